@@ -1,0 +1,279 @@
+// Public value types of the Listcast SDK. This header depends on the standard library only.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace listcast {
+
+inline constexpr std::size_t kMaxPayloadBytes = 2048;
+inline constexpr std::size_t kMaxTracksPerMember = 16;
+// Limit of TrackConfig::codec and TrackConfig::label.
+inline constexpr std::size_t kMaxTrackLabelBytes = 256;
+
+enum class ErrorCode : std::uint8_t {
+  kOk,
+  kInvalidArgument,
+  kNotJoined,
+  kUnknownTrack,
+  kTrackMuted,
+  kTooManyTracks,
+  kPayloadTooLarge,
+  kInvalidToken,
+  kTokenExpired,
+  kPermissionDenied,
+  kCallFull,
+  // No directory majority is reachable, or the directory is overloaded.
+  kDirectoryUnavailable,
+  // A later request of the same client replaced this one before it completed.
+  kSuperseded,
+};
+
+constexpr std::string_view to_string(ErrorCode code) {
+  constexpr std::string_view kNames[] = {"ok",
+                                         "invalid_argument",
+                                         "not_joined",
+                                         "unknown_track",
+                                         "track_muted",
+                                         "too_many_tracks",
+                                         "payload_too_large",
+                                         "invalid_token",
+                                         "token_expired",
+                                         "permission_denied",
+                                         "call_full",
+                                         "directory_unavailable",
+                                         "superseded"};
+  return kNames[static_cast<std::size_t>(code)];
+}
+
+// Membership
+
+// Identifies one directory request of one client. The first value is 1.
+using RequestId = std::uint64_t;
+
+enum class RequestKind : std::uint8_t { kJoin, kLeave, kSourceFilter, kReadMembership };
+
+enum class RequestOutcome : std::uint8_t {
+  // A majority of directory replicas stored the change, or answered the read.
+  kSaved,
+  // The change never takes effect.
+  kRefused,
+  // The change may still take effect. The client keeps retrying and reports the same request
+  // again once the outcome is known.
+  kUnknown,
+};
+
+struct RequestResult {
+  RequestId request_id = 0;
+  RequestKind kind = RequestKind::kJoin;
+  RequestOutcome outcome = RequestOutcome::kUnknown;
+  ErrorCode error = ErrorCode::kOk;
+  std::string message;
+  // With kSaved: the call instance, the roster version that reflects the request, and the
+  // member identifier of this client.
+  std::uint64_t call_id = 0;
+  std::uint64_t roster_version = 0;
+  std::uint32_t member_id = 0;
+};
+
+// The senders that a member receives, as in source-specific multicast. The default is everyone.
+struct SourceFilter {
+  enum class Mode : std::uint8_t { kExclude, kInclude };
+  Mode mode = Mode::kExclude;
+  std::vector<std::string> identities;
+
+  bool operator==(const SourceFilter&) const = default;
+};
+
+struct MemberInfo {
+  // Identifies one incarnation: a rejoin gets a new value and new sequence spaces.
+  std::uint32_t member_id = 0;
+  std::string identity;
+  SourceFilter source_filter;
+
+  bool operator==(const MemberInfo&) const = default;
+};
+
+struct RosterInfo {
+  // Identifies the call instance. A call name that is reused gets a new value.
+  std::uint64_t call_id = 0;
+  std::uint64_t version = 0;
+  // Includes the local member.
+  std::vector<MemberInfo> members;
+};
+
+enum class MembershipState : std::uint8_t { kIdle, kJoining, kJoined, kLeaving };
+
+enum class RemovalReason : std::uint8_t {
+  // The backend removed the member or ended the call, or the member expired.
+  kRemoved,
+  // Another client joined with the same identity.
+  kReplaced,
+};
+
+// Tracks and media
+
+enum class TrackKind : std::uint8_t { kAudio, kVideo };
+
+struct TrackConfig {
+  TrackKind kind = TrackKind::kAudio;
+  // Opaque to Listcast, for example "opus" or "vp8".
+  std::string codec;
+  // Opaque to Listcast, for example "camera" or "screen".
+  std::string label;
+  // Video tracks of one sender with the same nonzero group are encodings of one source. Each
+  // receiver gets at most one of them.
+  std::uint8_t simulcast_group = 0;
+  // Position within the simulcast group; 0 is the lowest quality.
+  std::uint8_t layer = 0;
+
+  bool operator==(const TrackConfig&) const = default;
+};
+
+struct TrackInfo {
+  std::uint32_t member_id = 0;
+  std::uint8_t track_id = 0;
+  TrackConfig config;
+  bool is_muted = false;
+
+  bool operator==(const TrackInfo&) const = default;
+};
+
+enum class TrackEvent : std::uint8_t { kPublished, kMuteChanged, kUnpublished };
+
+struct PublishResult {
+  ErrorCode error = ErrorCode::kOk;
+  std::uint8_t track_id = 0;
+};
+
+struct PacketFlags {
+  // Set on every packet of a frame that decodes without earlier frames. On a track that never
+  // sets it, every frame counts as such a frame.
+  bool is_keyframe = false;
+  // Clear on all but the last packet of a frame. Video is dropped by whole frames.
+  bool is_end_of_frame = true;
+};
+
+struct SendResult {
+  ErrorCode error = ErrorCode::kOk;
+  // Counts from 0 per track and incarnation and never wraps. A packet that is withheld also
+  // consumes a sequence number.
+  std::uint64_t sequence = 0;
+};
+
+// The views are valid only during the callback.
+struct PacketView {
+  std::uint32_t sender_id = 0;
+  std::string_view sender_identity;
+  std::uint8_t track_id = 0;
+  TrackKind kind = TrackKind::kAudio;
+  std::uint64_t sequence = 0;
+  PacketFlags flags;
+  std::span<const std::uint8_t> payload;
+};
+
+enum class GapReason : std::uint8_t {
+  // Sent to this receiver, but lost or too late.
+  kLost,
+  // Not sent to this receiver, or filtered by it: before its join, during a per-sender leave, on
+  // another layer, or withheld for lack of bandwidth.
+  kSkipped,
+};
+
+// Sequence numbers that are never delivered. Per (sender_id, track_id), packets and gaps together
+// cover every sequence number from 0 to the last delivered one, once and in order.
+struct Gap {
+  std::uint32_t sender_id = 0;
+  // Valid only during the callback.
+  std::string_view sender_identity;
+  std::uint8_t track_id = 0;
+  std::uint64_t first_sequence = 0;
+  std::uint64_t count = 0;
+  GapReason reason = GapReason::kLost;
+};
+
+// What a receiver accepts from one sender when it fits video to its downlink.
+struct VideoPreference {
+  bool is_enabled = true;
+  std::uint8_t max_layer = 255;
+  // Senders with a higher value get downlink capacity first.
+  std::uint8_t priority = 0;
+
+  bool operator==(const VideoPreference&) const = default;
+};
+
+// Transport
+
+enum class TransportMode : std::uint8_t {
+  // Not joined, or no relay has answered yet.
+  kConnecting,
+  // One copy goes to a relay, which reaches every member.
+  kRelay,
+  // A relay is reachable, and some members are reached directly.
+  kMixed,
+  // No relay is reachable: the client sends directly to other members.
+  kDirect,
+};
+
+enum class WithholdReason : std::uint8_t { kUplinkCapacity, kReceiverRequest, kUnreachable };
+
+// A local track that a subscribed receiver does not get, on any layer of its simulcast group.
+struct WithheldTrack {
+  std::uint32_t receiver_id = 0;
+  std::uint8_t track_id = 0;
+  WithholdReason reason = WithholdReason::kUplinkCapacity;
+
+  bool operator==(const WithheldTrack&) const = default;
+};
+
+struct TransportStatus {
+  TransportMode mode = TransportMode::kConnecting;
+  std::vector<WithheldTrack> withheld_tracks;
+
+  bool operator==(const TransportStatus&) const = default;
+};
+
+// Relay identifiers are those of the cluster file.
+struct RelaySelection {
+  // Carries this client's media in both directions.
+  std::optional<std::uint16_t> primary;
+  std::optional<std::uint16_t> backup;
+  // In another site than the primary, if the cluster has one.
+  std::optional<std::uint16_t> remote;
+
+  bool operator==(const RelaySelection&) const = default;
+};
+
+struct ClientStatistics {
+  std::uint64_t sent_packet_count = 0;
+  std::uint64_t sent_payload_bytes = 0;
+  // Accepted by send, then dropped for all receivers for lack of uplink capacity or of a path.
+  std::uint64_t withheld_packet_count = 0;
+  std::uint64_t delivered_packet_count = 0;
+  std::uint64_t delivered_payload_bytes = 0;
+  std::uint64_t lost_packet_count = 0;
+  std::uint64_t skipped_packet_count = 0;
+  // Arrived after their sequence number was delivered or reported as a gap.
+  std::uint64_t late_or_duplicate_packet_count = 0;
+  // From a sender that is not in the roster or that the source filter excludes.
+  std::uint64_t filtered_packet_count = 0;
+  std::uint64_t malformed_record_count = 0;
+  // Forwarded for members that reach no relay.
+  std::uint64_t forwarded_packet_count = 0;
+  std::uint64_t failover_count = 0;
+  // In bits per second with IP and UDP headers; absent while no limit has been observed.
+  std::optional<std::uint64_t> uplink_estimate_bps;
+  std::optional<std::uint64_t> downlink_estimate_bps;
+  // To the primary relay.
+  std::chrono::microseconds round_trip_time{0};
+  TransportMode mode = TransportMode::kConnecting;
+  RelaySelection relays;
+};
+
+}  // namespace listcast

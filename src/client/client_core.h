@@ -1,0 +1,104 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/datagram_sink.h"
+#include "base/random.h"
+#include "base/socket_address.h"
+#include "base/time.h"
+#include "client/client_listener.h"
+#include "listcast/types.h"
+
+namespace listcast::topology {
+class Topology;
+}
+
+namespace listcast::client {
+
+struct ClientOptions {
+  // Immutable, so any number of clients on any threads can share it.
+  std::shared_ptr<const topology::Topology> topology;
+  // The JWT from the backend. It names the call and the identity.
+  std::string token;
+  // Name of the nearest site. Without it, the client measures the round-trip time to each site.
+  std::optional<std::string> site;
+};
+
+// The sans-I/O state machine of one participant (one call name and identity) on one UDP socket.
+//
+// The driver passes every received datagram to handle_datagram, calls handle_timeout when
+// get_next_deadline has passed, and reads get_next_deadline again after every call into the core.
+// Datagrams of unknown sessions are ignored, so two cores can share a socket while one of them
+// finishes its leave. Not thread-safe. `sink`, `random` and `listener` must outlive the core.
+class ClientCore {
+ public:
+  // Throws std::invalid_argument for an unknown site or a token that is not a Listcast JWT.
+  ClientCore(ClientOptions options, base::DatagramSink& sink, base::Random& random,
+             ClientListener& listener);
+  ~ClientCore();
+  ClientCore(const ClientCore&) = delete;
+  ClientCore& operator=(const ClientCore&) = delete;
+
+  // `datagram` may be decrypted in place.
+  void handle_datagram(base::TimePoint now, const base::SocketAddress& source,
+                       std::span<std::uint8_t> datagram);
+  void handle_timeout(base::TimePoint now);
+  // TimePoint::max() when nothing is scheduled. A value in the past means "now".
+  base::TimePoint get_next_deadline() const;
+
+  // Membership. Every request ends in ClientListener::on_request_completed.
+
+  // While joining or joined, repeats the join with the same idempotency key, which changes
+  // nothing. After a leave, a refusal or a removal, starts a new incarnation, also while the leave
+  // is still pending. A refused join is not retried.
+  RequestId join(base::TimePoint now);
+  // Nothing is delivered once this returns. Retried until it is saved.
+  RequestId leave(base::TimePoint now);
+  // Reads the roster from a directory majority; get_roster then returns it or a newer one.
+  RequestId read_membership(base::TimePoint now);
+  // Nothing from an excluded sender is delivered once these return. Retried until saved.
+  RequestId set_source_filter(base::TimePoint now, SourceFilter filter);
+  RequestId leave_source(base::TimePoint now, std::string_view identity);
+  RequestId join_source(base::TimePoint now, std::string_view identity);
+  // `token` must name the same call and identity; otherwise returns kInvalidToken.
+  ErrorCode refresh_token(base::TimePoint now, std::string token);
+
+  // Sending. Tracks can be published in any state and persist across incarnations, with sequence
+  // numbers that restart at 0.
+
+  PublishResult publish_track(base::TimePoint now, TrackConfig config);
+  ErrorCode set_track_muted(base::TimePoint now, std::uint8_t track_id, bool is_muted);
+  ErrorCode unpublish_track(base::TimePoint now, std::uint8_t track_id);
+  // Copies `payload` (1 to kMaxPayloadBytes bytes). Returns kNotJoined until the join is saved. The
+  // deadline becomes `now`: consecutive sends leave together at the next handle_timeout.
+  SendResult send(base::TimePoint now, std::uint8_t track_id, std::span<const std::uint8_t> payload,
+                  PacketFlags flags = {});
+
+  // Receiving. Every track of every sender that the source filter admits is delivered by default.
+
+  ErrorCode request_keyframe(base::TimePoint now, std::uint32_t sender_id, std::uint8_t track_id);
+  void set_video_preference(base::TimePoint now, std::string_view identity,
+                            VideoPreference preference);
+
+  MembershipState get_state() const;
+  const std::string& get_call_name() const;
+  const std::string& get_identity() const;
+  // Absent unless the state is kJoined.
+  std::optional<std::uint32_t> get_member_id() const;
+  // Empty unless the state is kJoined.
+  const RosterInfo& get_roster() const;
+  const SourceFilter& get_source_filter() const;
+  RelaySelection get_relays() const;
+  ClientStatistics get_statistics() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace listcast::client
