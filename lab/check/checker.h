@@ -1,0 +1,42 @@
+// Evaluates a scenario's `expect` list on a recorded history.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "lab/scenario/scenario.h"
+
+namespace listcast::lab::check {
+
+enum class Status : uint8_t { kPass, kFail, kNotExercised, kUnsupported };
+
+struct CheckResult {
+  std::string promise;
+  Metric metric = Metric::kDeliveryRatio;
+  std::optional<double> value;  // Infinite for a request that never succeeded.
+  Status status = Status::kNotExercised;
+  std::string evidence;  // The worst case or the first violation, for a person to read.
+};
+
+struct Report {
+  std::vector<std::string> invalidity_reasons;  // Empty for a valid run.
+  std::vector<CheckResult> checks;              // In the order of Scenario::expect.
+};
+
+// Reads every history file below `directory`, whose writers must have been flushed, and writes the
+// gaps of each fault to directory/gaps.json. Throws std::runtime_error on a malformed history.
+Report check_history(const Scenario& scenario, const std::filesystem::path& directory);
+
+// True for a valid run in which every check passes.
+bool is_success(const Report& report);
+
+// One line per check and per invalidity reason.
+std::string format_summary(const Report& report);
+
+// The last line of a run's output, without the newline.
+std::string format_result_line(const Report& report);
+
+}  // namespace listcast::lab::check

@@ -1,0 +1,188 @@
+// The low-rate part of a history, stored as JSON lines. See docs/history-format.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+namespace listcast::lab::history {
+
+// Every time_ns is in nanoseconds on the scenario clock, so it is negative during the warmup.
+// `site`, `group`, `media_profile`, `home_link_class` and `fault` index the scenario's lists.
+
+enum class NodeRole : uint8_t { kRelay, kDirectory };
+
+struct Node {
+  std::string name;
+  NodeRole role = NodeRole::kRelay;
+  size_t site = 0;
+};
+
+struct Call {
+  uint32_t call = 0;
+  std::string name;
+  size_t group = 0;
+};
+
+// An identity with its home link.
+struct Participant {
+  uint32_t participant = 0;
+  size_t site = 0;
+  size_t media_profile = 0;
+  size_t home_link_class = 0;
+};
+
+// One stay of a participant in a call, from its first join request, under at most one member ID.
+// A rejoin, a move and a restart each begin a new one; a retry of a refused join does not. The
+// number is unique across machines and need not be dense.
+struct Incarnation {
+  uint32_t incarnation = 0;
+  uint32_t participant = 0;
+  uint32_t call = 0;
+};
+
+enum class RequestKind : uint8_t { kJoin, kLeave, kSourceLeave, kSourceJoin, kRepeatJoin, kRead };
+
+struct Request {
+  int64_t time_ns = 0;
+  uint64_t request = 0;  // Unique within the incarnation.
+  uint32_t incarnation = 0;
+  RequestKind kind = RequestKind::kJoin;
+  uint32_t source = 0;  // kSourceLeave, kSourceJoin: the sending participant.
+};
+
+enum class Result : uint8_t { kSaved, kRefused, kUnknown };
+
+// A request can have several outcomes, such as kUnknown and then kSaved. A successful read is
+// kSaved. An application's retry of a read reuses the request number.
+struct Outcome {
+  int64_t time_ns = 0;
+  uint64_t request = 0;
+  uint32_t incarnation = 0;
+  Result result = Result::kSaved;
+  uint64_t call_id = 0;  // kSaved: the product's ID of the call instance.
+  uint64_t version = 0;  // kSaved: the first roster version known to hold the change.
+  uint32_t member = 0;   // A saved join: the product's member ID.
+};
+
+struct RosterMember {
+  uint32_t participant = 0;
+  uint32_t member = 0;
+  std::vector<uint32_t> excluded_sources;  // Participants. Needed in FinalCall only.
+};
+
+// The client began to use this roster.
+struct Roster {
+  int64_t time_ns = 0;
+  uint32_t incarnation = 0;
+  uint64_t call_id = 0;
+  uint64_t version = 0;
+  std::vector<RosterMember> members;
+};
+
+// The SDK reported that the member was removed without its own request.
+struct Removal {
+  int64_t time_ns = 0;
+  uint32_t incarnation = 0;
+};
+
+// The directory's record of a call after the drain. A call that has ended has no members. Calls
+// whose record could not be read have no FinalCall.
+struct FinalCall {
+  uint32_t call = 0;
+  uint64_t call_id = 0;
+  uint64_t version = 0;
+  std::vector<RosterMember> members;
+};
+
+enum class HopKind : uint8_t { kUplink, kDownlink, kRelay, kRelayLink };
+
+struct Hop {
+  HopKind kind = HopKind::kRelay;
+  uint32_t participant = 0;  // kUplink, kDownlink.
+  std::string from;          // kRelay: the relay. kRelayLink: the sending relay.
+  std::string to;            // kRelayLink: the receiving relay.
+
+  auto operator<=>(const Hop&) const = default;
+};
+
+struct Endpoints {
+  std::vector<std::string> nodes;
+  std::vector<uint32_t> participants;
+};
+
+// A step of the fault timeline was applied, with its resolved target. With several machines, each
+// may record its own part of the step.
+struct AppliedFault {
+  int64_t time_ns = 0;
+  size_t fault = 0;
+  Endpoints target;       // The processes acted on, or side a of a partition.
+  Endpoints side_b;       // kPartition. Disjoint from `target`.
+  std::vector<Hop> hops;  // kLinkLoss, kLinkDelay.
+};
+
+// From this time the participant sends its media to, or receives it from, this relay. Record each
+// change. An empty name means none.
+struct RelayUse {
+  int64_t time_ns = 0;
+  uint32_t participant = 0;
+  bool is_uplink = false;
+  std::string relay;
+};
+
+// Datagrams offered to a hop and dropped on it since from_ns, at most about 1 s before time_ns.
+// For a link, the emulator's drops for any reason. For a relay, the kernel's drops at its sockets.
+// Intervals with no drop may be omitted.
+struct HopSample {
+  int64_t time_ns = 0;
+  int64_t from_ns = 0;
+  Hop hop;
+  uint64_t packet_count = 0;
+  uint64_t dropped_count = 0;
+};
+
+// Cumulative CPU time of a relay, about every 250 ms. It may start from 0 again after a restart.
+struct CpuSample {
+  int64_t time_ns = 0;
+  std::string node;
+  double cpu_s = 0;
+};
+
+// The operator API listed this verdict. Record it at every poll that shows it.
+struct Verdict {
+  int64_t time_ns = 0;
+  Hop hop;
+  bool is_loss = true;  // False: unreachable.
+};
+
+// The operator API answered a poll. Without any, attribution metrics are `unsupported`.
+struct VerdictPoll {
+  int64_t time_ns = 0;
+};
+
+// Client requests to the directory in the at most 100 ms before time_ns. Samples add up.
+struct DirectoryLoad {
+  int64_t time_ns = 0;
+  uint64_t request_count = 0;
+};
+
+// How well one part of the lab kept up over the run.
+struct Validity {
+  std::string component;
+  double lateness_p99_ms = 0;
+  uint64_t packet_count = 0;
+  uint64_t dropped_count = 0;  // Its own unintended drops.
+};
+
+// Anything else that makes the run invalid, such as a target that matched nothing.
+struct RunError {
+  std::string message;
+};
+
+using Event = std::variant<Node, Call, Participant, Incarnation, Request, Outcome, Roster, Removal,
+                           FinalCall, AppliedFault, RelayUse, HopSample, CpuSample, Verdict,
+                           VerdictPoll, DirectoryLoad, Validity, RunError>;
+
+}  // namespace listcast::lab::history

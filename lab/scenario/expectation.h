@@ -1,0 +1,79 @@
+// One entry of a scenario's `expect` list.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace listcast::lab {
+
+enum class Metric : uint8_t {
+  kDeliveryRatio,
+  kFlowDeliveryRatioP1,
+  kExcessLossPercent,
+  kAddedDelayP99Ms,
+  kDeliveryAgeMaxMs,
+  kDeliveryGapMaxMs,
+  kParticipantsPerRelayCore,
+  kDeliveredPpsPerRelayCore,
+  kDuplicateCount,
+  kOutOfOrderCount,
+  kUnreportedGapCount,
+  kInvalidDeliveryCount,
+  kDeliveryAfterLeaveAckCount,
+  kDeliveryAfterLeaveRequestCount,
+  kMembershipApplyMaxMs,
+  kMembershipRegressionCount,
+  kAcknowledgedChangeLossCount,
+  kUnrequestedRemovalCount,
+  kJoinAckP99Ms,
+  kMembershipReadP99Ms,
+  kJoinResponseMaxMs,
+  kJoinAckWithoutMajorityCount,
+  kRefusedJoinAppliedCount,
+  kDirectoryPeakRequestsPerS,
+  kUplinkOfferedLoadRatioMax,
+  kAttributionDelayMaxS,
+  kFalseBlameCount,
+  kAdjacentLinkBlameCount,
+};
+
+enum class Comparison : uint8_t { kAtMost, kAtLeast, kEqual, kReport };
+enum class Stream : uint8_t { kAudio, kVideo };
+
+// An empty list matches everything.
+struct Filter {
+  std::vector<size_t> groups;
+  std::optional<Stream> stream;
+  std::vector<size_t> home_link_classes;
+  std::vector<size_t> sender_home_link_classes;
+  std::vector<size_t> receiver_home_link_classes;
+  bool exclude_faulted_flows = false;
+  std::vector<size_t> faults;  // Indexes into Scenario::faults.
+  std::optional<size_t> lossy_home_link_class;
+
+  bool operator==(const Filter&) const = default;
+};
+
+struct Window {
+  double from_s = 0;
+  double to_s = 0;
+
+  bool operator==(const Window&) const = default;
+};
+
+struct Expectation {
+  std::string promise;
+  Metric metric = Metric::kDeliveryRatio;
+  Comparison comparison = Comparison::kReport;
+  double threshold = 0;
+  std::optional<Window> window;
+  Filter filter;
+};
+
+std::string_view get_name(Metric metric);
+
+}  // namespace listcast::lab
