@@ -1,0 +1,1 @@
+listcast_add_library(base fmt::fmt PkgConfig::sodium)

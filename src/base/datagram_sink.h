@@ -1,0 +1,37 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/socket_address.h"
+
+namespace listcast {
+
+// The kernel's limits for one UDP GSO send.
+inline constexpr size_t kMaxTrainDatagramCount = 64;
+inline constexpr size_t kMaxTrainSize = 65000;
+
+// Where a sans-I/O core sends datagrams: a socket, an emulator or the simulated network.
+class DatagramSink {
+ public:
+  virtual ~DatagramSink() = default;
+
+  // Sends a train: consecutive datagrams of `datagram_size` bytes, of which the last may be
+  // shorter. `train` is valid only during the call. The sink must not call back into the core.
+  virtual void send_train(const SocketAddress& destination, ByteView train,
+                          size_t datagram_size) = 0;
+
+  void send_datagram(const SocketAddress& destination, ByteView datagram) {
+    send_train(destination, datagram, datagram.size());
+  }
+};
+
+// Calls `handle_datagram` with each datagram of `train`.
+template <typename Span, typename Handler>
+void split_train(Span train, size_t datagram_size, Handler&& handle_datagram) {
+  for (size_t offset = 0; offset < train.size(); offset += datagram_size) {
+    handle_datagram(train.subspan(offset, std::min(datagram_size, train.size() - offset)));
+  }
+}
+
+}  // namespace listcast

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/socket_address.h"
+#include "base/time.h"
+
+namespace listcast::cluster {
+
+// Where others reach a port, and where its node binds it if that differs (NAT, proxy).
+struct NodeAddress {
+  SocketAddress advertised;
+  std::optional<SocketAddress> listen;
+
+  SocketAddress get_listen_address() const { return listen.value_or(advertised); }
+  friend bool operator==(const NodeAddress&, const NodeAddress&) = default;
+};
+
+struct RelayNode {
+  std::string name;
+  RelayId id{};
+  std::string site;
+  // The relay's share of its site's calls, relative to the other relays of the site.
+  uint32_t weight = 1;
+  // Worker w uses port + w of both UDP addresses.
+  NodeAddress client_address;
+  NodeAddress peer_address;
+  NodeAddress admin_address;
+};
+
+struct DirectoryNode {
+  std::string name;
+  uint16_t id = 0;
+  std::string site;
+  NodeAddress client_address;
+  NodeAddress peer_address;
+  NodeAddress admin_address;
+};
+
+struct MonitorNode {
+  std::string name;
+  NodeAddress admin_address;
+};
+
+struct Site {
+  std::string name;
+  std::string region;
+};
+
+// Settings that all relays share.
+struct RelayConfig {
+  uint32_t worker_count = 1;
+  // The longest time that relays, all together, hold a packet in order to batch it.
+  Duration max_hold_time = 7ms;
+  // How long a draining relay waits for its clients to move.
+  Duration drain_timeout = 10s;
+  bool telemetry = true;
+};
+
+struct DirectoryConfig {
+  uint32_t shard_count = 64;
+  // Replicas per shard: 1, 3 or 5.
+  uint32_t replica_count = 3;
+};
+
+// The public halves of one DirectoryKey.
+struct DirectoryPublicKey {
+  uint8_t id = 0;
+  Key exchange_key{};  // X25519, for the client handshake
+  Key signing_key{};   // Ed25519, for rosters
+};
+
+// The cluster file. It holds no secret, and clients read it too.
+struct ClusterConfig {
+  std::string name;
+  std::vector<Site> sites;
+  std::vector<RelayNode> relays;
+  std::vector<DirectoryNode> directories;
+  std::vector<MonitorNode> monitors;
+  RelayConfig relay;
+  DirectoryConfig directory;
+  // Clients connect with the first key and accept rosters signed by any.
+  std::vector<DirectoryPublicKey> directory_keys;
+};
+
+}  // namespace listcast::cluster

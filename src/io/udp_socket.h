@@ -1,0 +1,75 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <span>
+
+#include "base/datagram_sink.h"
+#include "base/time.h"
+#include "io/file_descriptor.h"
+
+namespace listcast::io {
+
+// Converts for a socket of `family`. An AF_INET6 socket takes IPv4 addresses in mapped form.
+socklen_t to_native_address(const SocketAddress& address, int family, sockaddr_storage& native);
+SocketAddress from_native_address(const sockaddr_storage& native);
+
+struct UdpSocketOptions {
+  // Requested size of each kernel buffer. Above net.core.rmem_max it needs CAP_NET_ADMIN.
+  int buffer_size = 4 * 1024 * 1024;
+  // Lets the kernel deliver consecutive datagrams of one sender as one train (UDP GRO).
+  bool receives_trains = false;
+  // Fills ReceivedTrain::arrival_time.
+  bool records_arrival_time = false;
+};
+
+struct UdpSocketStatistics {
+  uint64_t send_call_count = 0;
+  uint64_t sent_datagram_count = 0;
+  // Datagrams that the kernel refused, for example for lack of buffer space or of a route.
+  uint64_t send_failure_count = 0;
+  // Trains resent datagram by datagram because the kernel refused segmentation (UDP GSO).
+  uint64_t segmentation_fallback_count = 0;
+  uint64_t received_datagram_count = 0;
+};
+
+struct ReceivedTrain {
+  SocketAddress source;
+  // Pass both to split_train. Without receives_trains, `bytes` is one datagram.
+  MutableBytes bytes;
+  size_t datagram_size = 0;
+  // When the kernel received it, on the wall clock.
+  WallTime arrival_time;
+};
+
+// A bound, non-blocking UDP socket that never fragments. "[::]" binds IPv4 and IPv6.
+class UdpSocket final : public DatagramSink {
+ public:
+  static constexpr size_t kReceiveBatchSize = 32;
+
+  // Throws std::system_error that names `address`.
+  explicit UdpSocket(const SocketAddress& address, const UdpSocketOptions& options = {});
+
+  void send_train(const SocketAddress& destination, ByteView train, size_t datagram_size) override;
+
+  // Returns up to kReceiveBatchSize waiting trains; fewer means that the socket is empty. They
+  // stay valid until this thread calls receive_batch again, on any socket.
+  std::span<const ReceivedTrain> receive_batch();
+
+  // Returns how many trains the kernel has dropped because the receive buffer was full.
+  uint32_t read_overflow_count() const;
+
+  int get_descriptor() const { return descriptor_.get(); }
+  SocketAddress get_local_address() const;
+  const UdpSocketStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  // Returns 0 or an errno value.
+  int send_message(const SocketAddress& destination, ByteView train, size_t datagram_size);
+
+  int family_;
+  FileDescriptor descriptor_;
+  UdpSocketStatistics statistics_;
+};
+
+}  // namespace listcast::io

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <memory>
+
+#include "base/datagram_sink.h"
+#include "base/random.h"
+#include "base/token_bucket.h"
+#include "crypto/keys.h"
+#include "link/session.h"
+#include "link/timer_heap.h"
+#include "link/types.h"
+
+namespace listcast::link {
+
+// Receives an endpoint's events. A callback may send on any session, connect and close.
+class EndpointHandler {
+ public:
+  virtual ~EndpointHandler() = default;
+
+  // Responder side: returns the key that `credential` names, or nothing to ignore the handshake.
+  // It is the pre-shared key, or with kServerKey the X25519 private key. The credential is not
+  // authenticated yet.
+  virtual std::optional<Key> find_handshake_key(TimePoint /*now*/, ByteView /*credential*/) {
+    return std::nullopt;
+  }
+
+  // The session can carry records. An accepted session is new, and has proved its credential and
+  // address. A session from connect() reports this again after each reconnection, in which case
+  // the peer has lost all state about it.
+  virtual void handle_established(TimePoint now, Session& session) = 0;
+
+  // `record` is valid only during the call. Records may be lost or reordered, never duplicated.
+  virtual void handle_record(TimePoint now, Session& session, uint8_t type, ByteView record) = 0;
+
+  // Session::is_responsive changed, other than by handle_established.
+  virtual void handle_responsiveness_change(TimePoint /*now*/, Session& /*session*/) {}
+
+  // An accepted session timed out or its peer closed it, and is destroyed after the call. Never
+  // called for a session from connect(), which reconnects instead, nor after Endpoint::close.
+  virtual void handle_closed(TimePoint /*now*/, Session& /*session*/) {}
+
+  virtual void handle_feedback(TimePoint /*now*/, Session& /*session*/,
+                               const FeedbackSample& /*sample*/) {}
+
+  // The peer's address changed and has been validated.
+  virtual void handle_peer_migration(TimePoint /*now*/, Session& /*session*/) {}
+
+  // The peer sees this end at a new address, for example after a NAT rebinding.
+  virtual void handle_local_migration(TimePoint /*now*/, Session& /*session*/) {}
+};
+
+struct EndpointOptions {
+  Channel channel = Channel::kMedia;
+  HandshakePattern pattern = HandshakePattern::kPreSharedKey;
+  // How often an idle session exchanges feedback. The initiator sends and the responder answers.
+  // Accepted sessions close after 3 intervals and 5 s of silence, so both ends use the same value.
+  Duration idle_interval = 10s;
+  // Larger records are refused by send_record and dropped on receipt. At most kMaxRecordSize.
+  size_t max_record_size = 2560;
+  // Limits the bytes that wait in one session's queue.
+  size_t max_queue_size = 512 * 1024;
+  // Limits on the responder. A handshake costs it about 0.1 ms of CPU.
+  size_t max_session_count = 100'000;
+  double max_handshakes_per_second = 2000;
+};
+
+// Dropped datagrams and other events, cumulative.
+struct EndpointStatistics {
+  uint64_t malformed_count = 0;
+  uint64_t unsupported_version_count = 0;
+  uint64_t unknown_session_count = 0;
+  uint64_t authentication_failure_count = 0;
+  uint64_t replayed_count = 0;
+  uint64_t refused_handshake_count = 0;
+  uint64_t rate_limited_handshake_count = 0;
+  uint64_t accepted_handshake_count = 0;
+};
+
+// All sessions of one channel on one UDP socket. Sans-I/O and single-threaded.
+class Endpoint {
+ public:
+  // `handler`, `sink` and `random` outlive the endpoint.
+  Endpoint(const EndpointOptions& options, EndpointHandler& handler, DatagramSink& sink,
+           Random& random);
+  ~Endpoint();
+  Endpoint(const Endpoint&) = delete;
+  Endpoint& operator=(const Endpoint&) = delete;
+
+  // Opens a session that keeps itself connected, with backoff, until close(). `key` is the
+  // pre-shared key, or with kServerKey the responder's public key. `credential` has at most
+  // kMaxCredentialSize bytes and travels in the clear.
+  Session& connect(TimePoint now, const SocketAddress& address, ByteView credential,
+                   const Key& key);
+
+  // Sends what is queued, tells the peer, and invalidates `session`.
+  void close(TimePoint now, Session& session);
+
+  // Decrypts `datagram` in place.
+  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+
+  // Sends due records and runs timers. Call it at get_next_deadline(), which any other call on
+  // the endpoint or its sessions may move, and after reading the datagrams that have arrived.
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const { return timers_.get_earliest_deadline(); }
+
+  size_t get_session_count() const { return sessions_.size(); }
+  const EndpointStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  friend class Session;
+
+  Session& create_session(TimePoint now, const SocketAddress& address);
+  void destroy_session(Session& session);
+  void accept_handshake(TimePoint now, const SocketAddress& source, ByteView datagram);
+  void detect_pause(TimePoint now);
+
+  const EndpointOptions options_;
+  EndpointHandler& handler_;
+  DatagramSink& sink_;
+  Random& random_;
+  absl::flat_hash_map<uint32_t, std::unique_ptr<Session>> sessions_;
+  // Accepted sessions that await their first datagram, by the initiator's ephemeral key.
+  absl::flat_hash_map<Key, Session*> pending_sessions_;
+  // Closed sessions stay allocated until the call that closed them has returned.
+  std::vector<std::unique_ptr<Session>> closed_sessions_;
+  TimerHeap<Session> timers_;
+  TokenBucket handshake_limiter_;
+  TokenBucket reset_limiter_;
+  // When this process last resumed from a pause. Silence before then says nothing about peers.
+  TimePoint resume_time_;
+  EndpointStatistics statistics_;
+};
+
+}  // namespace listcast::link

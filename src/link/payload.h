@@ -1,0 +1,47 @@
+#pragma once
+
+#include <utility>
+
+#include "base/bytes.h"
+
+namespace listcast::link {
+
+// An immutable, reference-counted byte buffer, so that one copy of a packet waits in several
+// sessions' queues. Buffers are recycled through a per-thread pool. All handles to one buffer are
+// used by one thread at a time.
+class Payload {
+ public:
+  Payload() = default;
+  // Holds `first` followed by `second`.
+  explicit Payload(ByteView first, ByteView second = {});
+
+  Payload(const Payload& other) : block_(other.block_) {
+    if (block_ != nullptr) ++block_->reference_count;
+  }
+  Payload(Payload&& other) noexcept : block_(std::exchange(other.block_, nullptr)) {}
+  Payload& operator=(Payload other) noexcept {
+    std::swap(block_, other.block_);
+    return *this;
+  }
+  ~Payload() {
+    if (block_ != nullptr && --block_->reference_count == 0) release_block(block_);
+  }
+
+  ByteView get_bytes() const {
+    if (block_ == nullptr) return {};
+    return {reinterpret_cast<const uint8_t*>(block_ + 1), block_->size};
+  }
+
+ private:
+  // The bytes follow the block in memory.
+  struct Block {
+    uint32_t reference_count;
+    uint32_t size;
+  };
+
+  static void release_block(Block* block);
+
+  Block* block_ = nullptr;
+};
+
+}  // namespace listcast::link

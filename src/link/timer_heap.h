@@ -1,0 +1,72 @@
+#pragma once
+
+#include <limits>
+#include <vector>
+
+#include "base/time.h"
+
+namespace listcast::link {
+
+inline constexpr uint32_t kNotScheduled = std::numeric_limits<uint32_t>::max();
+
+// A binary min-heap of deadlines that can be changed in place. `Item` has a member `timer_index_`,
+// initially kNotScheduled, that only the heap modifies.
+template <typename Item>
+class TimerHeap {
+ public:
+  TimePoint get_earliest_deadline() const { return entries_.empty() ? kNever : entries_[0].deadline; }
+  Item& get_earliest_item() const { return *entries_[0].item; }
+
+  TimePoint get_deadline(const Item& item) const {
+    return item.timer_index_ == kNotScheduled ? kNever : entries_[item.timer_index_].deadline;
+  }
+
+  void schedule(Item& item, TimePoint deadline) {
+    if (item.timer_index_ == kNotScheduled) {
+      item.timer_index_ = entries_.size();
+      entries_.emplace_back();
+    }
+    insert_at(item.timer_index_, {deadline, &item});
+  }
+
+  void cancel(Item& item) {
+    const uint32_t index = item.timer_index_;
+    if (index == kNotScheduled) return;
+    item.timer_index_ = kNotScheduled;
+    const Entry last = entries_.back();
+    entries_.pop_back();
+    if (index < entries_.size()) insert_at(index, last);
+  }
+
+ private:
+  struct Entry {
+    TimePoint deadline;
+    Item* item = nullptr;
+  };
+
+  // Fills the vacant slot `index` with `entry`, sifting up or down as needed.
+  void insert_at(size_t index, Entry entry) {
+    while (index > 0 && entry.deadline < entries_[(index - 1) / 2].deadline) {
+      store(index, entries_[(index - 1) / 2]);
+      index = (index - 1) / 2;
+    }
+    for (size_t child = 2 * index + 1; child < entries_.size(); child = 2 * index + 1) {
+      if (child + 1 < entries_.size() && entries_[child + 1].deadline < entries_[child].deadline) {
+        ++child;
+      }
+      if (entry.deadline <= entries_[child].deadline) break;
+      store(index, entries_[child]);
+      index = child;
+    }
+    store(index, entry);
+  }
+
+  void store(size_t index, Entry entry) {
+    entries_[index] = entry;
+    entry.item->timer_index_ = index;
+  }
+
+  std::vector<Entry> entries_;
+};
+
+}  // namespace listcast::link

@@ -1,0 +1,114 @@
+// The records that clients and relays exchange on the media channel (docs/protocol.md).
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/socket_address.h"
+#include "base/time.h"
+
+namespace listcast::wire {
+
+// Link record types of the media channel. 11 to 15 are for sessions between two clients.
+inline constexpr uint8_t kUplinkMediaRecord = 4;         // Client to relay
+inline constexpr uint8_t kTransitMediaRecord = 5;        // Relay to relay
+inline constexpr uint8_t kDownlinkMediaRecord = 6;       // Relay to client
+inline constexpr uint8_t kAttachmentStatusRecord = 7;    // Relay to client
+inline constexpr uint8_t kDownlinkControlRecord = 8;     // Client to relay
+inline constexpr uint8_t kRouteAdvertisementRecord = 9;  // Relay to relay
+
+inline constexpr size_t kMaxReceiverCount = kMaxCallSize - 1;
+// The opaque payload: 2,048 bytes of application data and the SDK's end-to-end header.
+inline constexpr size_t kMaxMediaPayloadSize = 2048 + 128;
+inline constexpr size_t kMaxMediaHeaderSize = 17 + 8 * kMaxReceiverCount;
+
+// Control and audio overtake video in every queue, and video is shed first.
+enum class MediaClass : uint8_t { kControl, kAudio, kVideo };
+
+// One entry of the Xcast list.
+struct Receiver {
+  MemberId member{};
+  RelayId primary{};
+  // Used once if `primary` cannot deliver. May be kNoRelay.
+  RelayId backup{};
+
+  friend bool operator==(const Receiver&, const Receiver&) = default;
+};
+
+// Up to kMaxReceiverCount entries.
+class ReceiverList {
+ public:
+  void push_back(const Receiver& receiver) { entries_[size_++] = receiver; }
+  void clear() { size_ = 0; }
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+  const Receiver* begin() const { return entries_.data(); }
+  const Receiver* end() const { return entries_.data() + size_; }
+
+ private:
+  std::array<Receiver, kMaxReceiverCount> entries_;
+  uint8_t size_ = 0;
+};
+
+// The union of the three media headers. Each record type carries only the fields marked for it.
+struct MediaHeader {
+  MediaClass media_class = MediaClass::kControl;
+  // A telemetry probe: it follows its track's path, and the egress relay consumes it.
+  bool is_probe = false;
+  TrackId track{};
+  MemberId sender{};       // Transit, downlink
+  CallId call{};           // Transit
+  uint8_t hop_limit = 0;   // Transit: relay-to-relay hops left
+  Duration held_time{};    // Transit: how long earlier relays may have held the packet
+  ReceiverList receivers;  // Uplink, transit: at least one, and no member twice
+};
+
+struct MediaRecord {
+  MediaHeader header;
+  ByteView payload;
+};
+
+using MediaHeaderBuffer = std::array<uint8_t, kMaxMediaHeaderSize>;
+
+// A media record is its header followed by the payload. `record_type` is one of the three media
+// record types. Returns the used part of `buffer`.
+ByteView encode_media_header(uint8_t record_type, const MediaHeader& header,
+                             MediaHeaderBuffer& buffer);
+// The result's payload points into `record`. Returns nothing for any other record type.
+std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView record);
+
+// Sent when a client attaches, when its address changes, and repeatedly while the relay drains.
+struct AttachmentStatus {
+  // The relay still forwards, but the client should replace this attachment now.
+  bool is_draining = false;
+  // The client's address as the relay sees it.
+  SocketAddress reflexive_address;
+};
+
+Bytes encode_attachment_status(const AttachmentStatus& status);
+std::optional<AttachmentStatus> parse_attachment_status(ByteView record);
+
+// A client's instructions for its own downlink. They last until replaced or until it re-attaches.
+struct DownlinkControl {
+  // The relay paces video to keep the attachment below this rate. 0 turns pacing off.
+  uint32_t pacing_rate_kbps = 0;
+  // The relay sends this much padding once, back to back, as a capacity probe.
+  uint16_t padding_size = 0;
+};
+
+Bytes encode_downlink_control(const DownlinkControl& control);
+std::optional<DownlinkControl> parse_downlink_control(ByteView record);
+
+// The sender's own direct links that work in both directions.
+struct RouteAdvertisement {
+  // Increases with every change, so that a reordered advertisement is ignored.
+  uint32_t version = 0;
+  std::vector<RelayId> neighbors;
+};
+
+Bytes encode_route_advertisement(const RouteAdvertisement& advertisement);
+std::optional<RouteAdvertisement> parse_route_advertisement(ByteView record);
+
+}  // namespace listcast::wire
