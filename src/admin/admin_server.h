@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/http.h"
+#include "admin/metrics_writer.h"
+
+namespace listcast::admin {
+
+inline constexpr size_t kMaxRequestBodyBytes = 64 * 1024;
+
+struct AdminServerOptions {
+  std::string host = "127.0.0.1";  // An IP address, without brackets.
+  uint16_t port = 0;               // 0 picks a free port.
+  // Each is accepted as a bearer token; several overlap during a rotation. None refuses everyone.
+  std::vector<std::string> tokens;
+  size_t thread_count = 2;
+  // Returns the reason why the node is not ready, or nullopt if it is. Unset means always ready.
+  std::function<std::optional<std::string>()> check_readiness;
+  std::function<void(MetricsWriter&)> collect_metrics;
+};
+
+// A node's HTTP server. It answers /healthz, /readyz and /metrics without authentication.
+//
+// Callbacks run concurrently on the server's own threads. An HttpError that they throw becomes that
+// status; any other exception becomes 500. Declare the server after everything its callbacks use.
+class AdminServer {
+ public:
+  using Handler = std::function<HttpResponse(const HttpRequest&)>;
+
+  // Binds the address, or throws std::runtime_error.
+  explicit AdminServer(AdminServerOptions options);
+  ~AdminServer();
+
+  // Adds a route that requires a bearer token. `pattern` is a regular expression that must match
+  // the whole percent-decoded path, such as "/v1/calls/(.+)". The first match wins. Add all routes
+  // before start().
+  void add_route(Method method, const std::string& pattern, Handler handler);
+  // Adds a GET route that requires no token.
+  void add_public_route(const std::string& pattern, Handler handler);
+
+  // Starts the threads. They inherit the caller's signal mask.
+  void start();
+  // Waits for running handlers. Idempotent; the destructor calls it.
+  void stop();
+
+  // Thread-safe.
+  void set_tokens(std::vector<std::string> tokens);
+  uint16_t get_port() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace listcast::admin

@@ -1,0 +1,53 @@
+#include "admin/http.h"
+
+#include <fmt/format.h>
+
+#include <cctype>
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+namespace listcast::admin {
+
+const std::string& HttpRequest::get_parameter(const std::string& name) const {
+  const auto entry = query.find(name);
+  if (entry == query.end()) {
+    throw HttpError(400, fmt::format("query parameter '{}' is required", name));
+  }
+  return entry->second;
+}
+
+uint64_t HttpRequest::get_integer_parameter(const std::string& name, uint64_t maximum,
+                                            std::optional<uint64_t> default_value) const {
+  if (default_value && !query.contains(name)) return *default_value;
+  const std::string& text = get_parameter(name);
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || end != text.data() + text.size() || value > maximum) {
+    throw HttpError(
+        400, fmt::format("query parameter '{}' must be an integer from 0 to {}, got '{}'", name,
+                         maximum, text));
+  }
+  return value;
+}
+
+std::string serialize_json(const nlohmann::json& value, int indent) {
+  return value.dump(indent, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+HttpResponse make_json_response(const nlohmann::json& value, int status) {
+  return {.status = status, .body = serialize_json(value) + "\n"};
+}
+
+std::string encode_url_component(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char character : text) {
+    if (std::isalnum(character) || character == '-' || character == '_' || character == '.') {
+      encoded += static_cast<char>(character);
+    } else {
+      encoded += fmt::format("%{:02X}", character);
+    }
+  }
+  return encoded;
+}
+
+}  // namespace listcast::admin
