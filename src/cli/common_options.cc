@@ -1,0 +1,91 @@
+#include "cli/common_options.h"
+
+#include <fmt/core.h>
+
+#include <CLI/App.hpp>
+#include <nlohmann/json.hpp>
+
+#include "cluster/cluster_file.h"
+#include "cluster/keys_file.h"
+
+namespace listcast::cli {
+namespace {
+
+std::filesystem::path require_file(std::filesystem::path path, const char* option) {
+  std::error_code error;
+  // Other errors, such as a denied permission, are reported when the file is read.
+  if (std::filesystem::exists(path, error) || error) return path;
+  throw CommandError(ExitCode::kInvalidInput,
+                     fmt::format("{} does not exist: pass {} FILE, or run `listcast up` in this "
+                                 "directory to start a local cluster",
+                                 path.string(), option));
+}
+
+}  // namespace
+
+void CommonOptions::add_cluster_option(CLI::App& app) {
+  app.add_option("--cluster", cluster_file_, "Cluster file")
+      ->type_name("FILE")
+      ->envname("LISTCAST_CLUSTER")
+      ->capture_default_str();
+}
+
+void CommonOptions::add_keys_option(CLI::App& app) {
+  app.add_option("--keys", keys_file_, "Keys file (default: keys.toml beside the cluster file)")
+      ->type_name("FILE")
+      ->envname("LISTCAST_KEYS");
+}
+
+void CommonOptions::add_json_option(CLI::App& app) {
+  app.add_flag("--json", json_, "Print the result as JSON");
+}
+
+void CommonOptions::add_all_options(CLI::App& app) {
+  add_cluster_option(app);
+  add_keys_option(app);
+  add_json_option(app);
+}
+
+std::filesystem::path CommonOptions::get_cluster_file() const {
+  return require_file(cluster_file_, "--cluster");
+}
+
+std::filesystem::path CommonOptions::get_keys_file() const {
+  if (!keys_file_.empty()) return require_file(keys_file_, "--keys");
+  return require_file(std::filesystem::path(cluster_file_).replace_filename(kKeysFileName),
+                      "--keys");
+}
+
+cluster::ClusterConfig CommonOptions::load_config() const {
+  return cluster::load_cluster_config(get_cluster_file());
+}
+
+cluster::ClusterKeys CommonOptions::load_keys() const {
+  return cluster::load_cluster_keys(get_keys_file());
+}
+
+std::string CommonOptions::load_admin_token() const {
+  const cluster::ClusterKeys keys = load_keys();
+  if (keys.admin.empty()) {
+    throw CommandError(ExitCode::kInvalidInput,
+                       fmt::format("{} has no [[admin]] key", get_keys_file().string()));
+  }
+  return keys.admin.front();
+}
+
+void CommonOptions::print_result(const nlohmann::json& json, const std::string& text) const {
+  if (json_) {
+    fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  } else {
+    fmt::print("{}", text);
+  }
+  std::fflush(stdout);
+}
+
+void add_node_name_option(CLI::App& app, std::string& name) {
+  app.add_option("--name", name, "The node's name in the cluster file")
+      ->type_name("NAME")
+      ->required();
+}
+
+}  // namespace listcast::cli

@@ -1,0 +1,93 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <csignal>
+#include <map>
+
+#include "cli/command.h"
+#include "cluster/config_error.h"
+
+namespace listcast::cli {
+namespace {
+
+constexpr const char* kFooter =
+    "Run `listcast up` to start a local cluster, and `listcast COMMAND --help` for options.\n\n"
+    "Exit codes: 0 success, 1 failure, 2 invalid arguments or file, 3 unavailable, 4 not found,\n"
+    "5 unauthorized, 6 check failed.";
+
+// Groups that are not commands themselves.
+const std::map<std::string, std::string> kGroupDescriptions = {
+    {"call", "Inspect and control calls"},
+    {"cluster", "Generate, validate and edit the cluster file"},
+    {"keys", "Rotate and export keys"},
+    {"token", "Create access tokens"},
+};
+
+CLI::App& add_subcommand(CLI::App& root, const CommandEntry& entry) {
+  const size_t separator = entry.path.find(' ');
+  if (separator == std::string::npos) return *root.add_subcommand(entry.path, entry.description);
+  const std::string group_name = entry.path.substr(0, separator);
+  const auto groups = root.get_subcommands([&](CLI::App* app) { return app->check_name(group_name); });
+  CLI::App* group =
+      groups.empty()
+          ? root.add_subcommand(group_name, kGroupDescriptions.at(group_name))->require_subcommand(1)
+          : groups.front();
+  return *group->add_subcommand(entry.path.substr(separator + 1), entry.description);
+}
+
+ExitCode parse_and_run(int argc, char** argv) {
+  CLI::App root("Listcast carries live audio and video for small calls over a relay overlay.",
+                "listcast");
+  root.set_version_flag("--version", "listcast " LISTCAST_VERSION);
+  root.require_subcommand(0, 1);
+
+  std::vector<CommandEntry>& entries = get_command_entries();
+  std::ranges::sort(entries, {}, &CommandEntry::path);
+  std::map<const CLI::App*, std::unique_ptr<Command>> commands;
+  for (const CommandEntry& entry : entries) {
+    CLI::App& app = add_subcommand(root, entry);
+    commands.emplace(&app, entry.create_command()).first->second->add_options(app);
+  }
+  // Set last, because subcommands inherit the footer.
+  root.footer(kFooter);
+
+  try {
+    root.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return root.exit(error) == 0 ? ExitCode::kSuccess : ExitCode::kInvalidInput;
+  }
+  const CLI::App* selected = &root;
+  while (!selected->get_subcommands().empty()) selected = selected->get_subcommands().front();
+  if (selected == &root) {
+    fmt::print(stderr, "{}", root.help());
+    return ExitCode::kInvalidInput;
+  }
+  return commands.at(selected)->run_command();
+}
+
+ExitCode report_error(const std::exception& error, ExitCode exit_code) {
+  fmt::print(stderr, "listcast: {}\n", error.what());
+  return exit_code;
+}
+
+ExitCode run_program(int argc, char** argv) {
+  try {
+    return parse_and_run(argc, argv);
+  } catch (const CommandError& error) {
+    return report_error(error, error.get_exit_code());
+  } catch (const cluster::ConfigError& error) {
+    return report_error(error, ExitCode::kInvalidInput);
+  } catch (const std::exception& error) {
+    return report_error(error, ExitCode::kFailure);
+  }
+}
+
+}  // namespace
+}  // namespace listcast::cli
+
+int main(int argc, char** argv) {
+  // A peer that closes its TCP connection must not end the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  return static_cast<int>(listcast::cli::run_program(argc, argv));
+}

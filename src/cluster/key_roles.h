@@ -1,0 +1,21 @@
+#pragma once
+
+#include "cluster/cluster_config.h"
+#include "cluster/cluster_keys.h"
+#include "cluster/config_error.h"
+
+namespace listcast::cluster {
+
+// A holder of a keys file. Each needs only some of the lists.
+enum class KeyRole { kRelay, kDirectory, kMonitor, kBackend };
+
+// Throws ConfigError if a list that `role` needs is empty.
+void require_keys(const ClusterKeys& keys, KeyRole role);
+// Returns the lists that `role` needs.
+ClusterKeys select_keys(const ClusterKeys& keys, KeyRole role);
+
+DirectoryPublicKey derive_public_key(const DirectoryKey& key);
+// Throws ConfigError if directory nodes with `keys` could not serve clients with `config`.
+void check_directory_keys(const ClusterConfig& config, const ClusterKeys& keys);
+
+}  // namespace listcast::cluster
