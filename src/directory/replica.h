@@ -1,0 +1,144 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/datagram_sink.h"
+#include "base/random.h"
+#include "cluster/cluster_config.h"
+#include "cluster/cluster_keys.h"
+#include "directory/storage.h"
+#include "membership/roster.h"
+
+namespace listcast::directory {
+
+struct ReplicaOptions {
+  std::shared_ptr<const cluster::ClusterConfig> cluster;
+  cluster::ClusterKeys keys;
+  // The name of this node in cluster->directories.
+  std::string node_name;
+};
+
+// All four outlive the replica.
+struct ReplicaEnvironment {
+  DatagramSink& client_sink;  // Sends from the node's client address
+  DatagramSink& peer_sink;    // Sends from the node's peer address
+  Storage& storage;
+  Random& random;
+};
+
+// A backend's request. Each one is linearizable.
+struct AdminRequest {
+  enum class Action : uint8_t { kShow, kKick, kEnd };
+
+  Action action{};
+  std::string call_name;
+  // For kKick.
+  std::string identity;
+};
+
+struct AdminResult {
+  enum class Status : uint8_t {
+    kSaved,
+    // No such call, or for kKick no such member.
+    kNotFound,
+    // This node holds no replica of the call's shard.
+    kWrongNode,
+    // Not applied: no majority, or overload.
+    kUnavailable,
+    // The request timed out and may still take effect.
+    kUnknown,
+  };
+
+  Status status{};
+  // For kSaved and kNotFound, the roster after the request.
+  membership::Roster roster;
+};
+
+struct CallSummary {
+  std::string name;
+  CallId call_id{};
+  membership::RosterVersion version = 0;
+  size_t member_count = 0;
+};
+
+// Cumulative since the start of the process.
+struct ReplicaCounters {
+  // Client requests, polls and retries included.
+  uint64_t request_count = 0;
+  uint64_t poll_count = 0;
+  // Requests that changed a call and that this node acknowledged.
+  uint64_t acknowledged_change_count = 0;
+  uint64_t refused_request_count = 0;
+  uint64_t overloaded_request_count = 0;
+  uint64_t malformed_message_count = 0;
+  uint64_t ballot_conflict_count = 0;
+  uint64_t pushed_roster_count = 0;
+  uint64_t expired_member_count = 0;
+  uint64_t purged_record_count = 0;
+};
+
+struct PeerStatus {
+  std::string name;
+  bool is_reachable = false;
+  // Whether its cluster file places the shards differently, so that it is ignored.
+  bool has_placement_mismatch = false;
+};
+
+struct ReplicaStatus {
+  // Shards with a replica here; those that have finished recovery; those of them with a majority.
+  size_t shard_count = 0;
+  size_t recovered_shard_count = 0;
+  size_t available_shard_count = 0;
+  // Whether, for every shard, the other reachable and recovered replicas form a majority.
+  bool is_safe_to_restart = false;
+  size_t call_count = 0;
+  // Calls and tombstones.
+  size_t record_count = 0;
+  size_t client_session_count = 0;
+  size_t queued_request_count = 0;
+  std::vector<PeerStatus> peers;
+  ReplicaCounters counters;
+};
+
+// One directory node: its replicas of all shards placed on it. Sans-I/O and single-threaded. Reread
+// get_next_deadline() after any non-const call; output is batched until handle_timeout().
+class Replica {
+ public:
+  // Throws std::runtime_error if the node is not in the cluster, a key list is empty, or `state`
+  // belongs to another shard placement.
+  Replica(TimePoint now, WallTime wall_time, ReplicaOptions options, const StoredState& state,
+          const ReplicaEnvironment& environment);
+  ~Replica();
+
+  // Both decrypt `datagram` in place.
+  void handle_client_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void handle_peer_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  // All batches up to `sequence` are durable.
+  void handle_write_completion(TimePoint now, uint64_t sequence);
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+  // The wall clock advances with `now` between calls. Call it to follow a clock step.
+  void set_wall_time(TimePoint now, WallTime wall_time);
+  // Applies new keys and node addresses. Throws std::runtime_error, and changes nothing, for
+  // options that the constructor would reject.
+  void reload(TimePoint now, ReplicaOptions options);
+
+  // Calls `handle_result` once, within 5 s and possibly before returning. It must not call back.
+  void submit_admin_request(TimePoint now, AdminRequest request,
+                            std::function<void(const AdminResult&)> handle_result);
+  // Returns up to `limit` of this node's calls with names above `after_name`, in order of name.
+  // It reads local state only, so it may lag behind the majority.
+  std::vector<CallSummary> list_calls(const std::string& after_name, size_t limit) const;
+  ReplicaStatus get_status() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace listcast::directory

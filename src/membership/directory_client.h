@@ -1,0 +1,165 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "auth/ticket.h"
+#include "base/datagram_sink.h"
+#include "base/random.h"
+#include "cluster/cluster_config.h"
+#include "membership/roster.h"
+
+namespace listcast::membership {
+
+// Identifies a request within one DirectoryClient. Never 0.
+using RequestId = uint64_t;
+
+enum class Operation : uint8_t {
+  kJoin,
+  kLeave,
+  kSetSourceFilter,
+  kReadMembership,
+  kRepeatJoin,
+  kRefreshToken,
+};
+
+enum class Outcome : uint8_t {
+  // A majority of replicas holds the change; for a read, the roster is current. Final.
+  kSaved,
+  // The request has not taken effect and never will. Final.
+  kRefused,
+  // No answer within 3 s. The client keeps retrying, and reports a final outcome later.
+  kUnknown,
+};
+
+enum class RefusalReason : uint8_t {
+  kNone,
+  kInvalidToken,
+  kExpiredToken,
+  kCallFull,
+  // No replica answered, or none that answered can reach a majority.
+  kNoMajority,
+  kOverloaded,
+  kInvalidRequest,
+  // The member has left or has been removed.
+  kNotMember,
+};
+
+enum class RemovalReason : uint8_t {
+  kLeft,
+  kKicked,
+  kCallEnded,
+  // The same identity joined again.
+  kReplaced,
+  kExpired,
+  // The removal is too old for the directory to know its reason.
+  kUnknown,
+};
+
+// Return snake_case names, such as "call_full".
+const char* to_string(Operation operation);
+const char* to_string(Outcome outcome);
+const char* to_string(RefusalReason reason);
+const char* to_string(RemovalReason reason);
+
+struct RequestResult {
+  RequestId request_id = 0;
+  Operation operation{};
+  Outcome outcome{};
+  RefusalReason reason = RefusalReason::kNone;
+  // For a refusal, a sentence that names the cause.
+  std::string message;
+  // For kSaved, the version of a roster that reflects the request.
+  RosterVersion version = 0;
+};
+
+// get_roster() has a higher version. Reported only while the roster lists this member.
+struct RosterChanged {};
+// get_ticket() was renewed. Use it for later attachments and reconnections.
+struct TicketChanged {};
+// The directory no longer lists this member, for a reason other than its own leave().
+struct MemberRemoved {
+  RemovalReason reason{};
+};
+
+// A saved join reports RequestResult, then RosterChanged.
+using DirectoryEvent = std::variant<RequestResult, RosterChanged, TicketChanged, MemberRemoved>;
+
+struct JoinParameters {
+  // Names the call and the identity.
+  std::string token;
+  Key public_key{};
+  Locators locators;
+  SourceFilter filter;
+};
+
+// One member incarnation's connection to the directory: it joins once, watches the roster until it
+// leaves or is removed, and is then finished. A rejoin uses a new object. Sans-I/O and
+// single-threaded. Drain poll_event() and reread get_next_deadline() after any non-const call.
+class DirectoryClient {
+ public:
+  // `sink` and `random` outlive the client.
+  DirectoryClient(std::shared_ptr<const cluster::ClusterConfig> cluster, DatagramSink& sink,
+                  Random& random);
+  ~DirectoryClient();
+
+  // Reports an outcome within 3 s. Only the first call can succeed.
+  RequestId join(TimePoint now, JoinParameters parameters);
+  // Also cancels a join whose outcome is still open. Retries until it is saved.
+  RequestId leave(TimePoint now);
+  // Replaces the whole filter, and retries until it or a later one is saved. Like the three
+  // requests below, it waits for a pending join.
+  RequestId set_source_filter(TimePoint now, SourceFilter filter);
+  // A linearizable read: on kSaved, get_roster() is at least as new as the directory's roster was
+  // at the time of this call.
+  RequestId read_membership(TimePoint now);
+  // Sends the join again with its idempotency key. It changes nothing, and renews the ticket.
+  RequestId repeat_join(TimePoint now);
+  // Presents a new token for the same call and identity, applies its grants and renews the ticket.
+  // A token is checked only when presented: its expiry never removes a member.
+  RequestId refresh_token(TimePoint now, std::string token);
+
+  // Updates the directory's copy later, coalesced and with jitter, so that a relay or site failure
+  // causes no burst. Tell current members in-band. `locators.version` must increase.
+  void set_locators(TimePoint now, const Locators& locators);
+  // Names the members from which anything (media or control) arrived in the last 30 s. A member
+  // that any peer still hears never expires. Cheap: the list travels with the next poll.
+  void set_heard_members(std::vector<MemberId> members);
+  // Call it when this host's address has changed (NAT rebinding), so that pushes reach it again.
+  void handle_address_change(TimePoint now);
+  // Replaces node addresses and directory keys.
+  void set_cluster(TimePoint now, std::shared_ptr<const cluster::ClusterConfig> cluster);
+
+  // The current roster with its signature, for in-band gossip. At most kMaxSignedRosterSize bytes,
+  // typically 100 per member. After a saved leave it is the roster without this member.
+  ByteView get_signed_roster() const;
+  // Adopts a gossiped roster if it is authentic, names this call and is newer. Returns whether it
+  // did. An older one is rejected before its signature is checked.
+  bool accept_signed_roster(TimePoint now, ByteView signed_roster);
+
+  // Takes the datagrams for which link::get_channel() is kDirectory, and decrypts them in place.
+  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+  std::optional<DirectoryEvent> poll_event();
+
+  // Whether the join is saved and the member has since been neither removed nor saved as left.
+  bool is_member() const;
+  // The next three are valid once the join is saved. The roster's version never decreases.
+  const Roster& get_roster() const;
+  MemberId get_member_id() const;
+  const auth::Ticket& get_ticket() const;
+  // Requests and polls sent, retries included.
+  uint64_t get_sent_request_count() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+inline constexpr size_t kMaxSignedRosterSize = 25'000;
+
+}  // namespace listcast::membership

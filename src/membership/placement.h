@@ -1,0 +1,21 @@
+// Which directory nodes hold which call.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "cluster/cluster_config.h"
+
+namespace listcast::membership {
+
+uint32_t get_shard_index(const cluster::ClusterConfig& cluster, std::string_view call_name);
+
+// Returns the indexes in cluster.directories of the shard's replicas. They are in distinct sites as
+// far as there are sites. The result and its order depend on node and site names only.
+std::vector<size_t> get_shard_nodes(const cluster::ClusterConfig& cluster, uint32_t shard_index);
+
+// Returns the nodes of the call's shard, in the order in which clients prefer them as proposer.
+std::vector<size_t> get_call_nodes(const cluster::ClusterConfig& cluster,
+                                   std::string_view call_name);
+
+}  // namespace listcast::membership

@@ -1,0 +1,84 @@
+// The member list of one call, as clients see it.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "auth/token.h"
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/socket_address.h"
+
+namespace listcast::membership {
+
+// Increases with every change under one call name, also across reuses of the name, and names one
+// roster. Versions are not consecutive. 0 means no roster.
+using RosterVersion = uint64_t;
+
+// Where a member is attached.
+struct Locators {
+  // Chosen by the member. The higher version wins, whether from the roster or from the member.
+  uint32_t version = 0;
+  // Primary, backup in the same site, backup in another site. Unused entries are kNoRelay.
+  std::array<RelayId, 3> relays{};
+  // The directory omits it unless the member has the share_address grant.
+  std::optional<SocketAddress> reflexive_address;
+
+  friend bool operator==(const Locators&, const Locators&) = default;
+};
+
+// Selects the senders that a member receives. The default receives all.
+struct SourceFilter {
+  enum class Mode : uint8_t { kExclude, kInclude };
+
+  // These limits keep a full call's roster within one link record.
+  static constexpr size_t kMaxIdentityCount = 64;
+  static constexpr size_t kMaxTotalSize = 1536;
+
+  Mode mode = Mode::kExclude;
+  std::vector<std::string> identities;
+
+  bool accepts_sender(std::string_view identity) const;
+  // Adds or removes `identity`, as the mode requires.
+  void set_sender_accepted(std::string_view identity, bool is_accepted);
+  // Whether all identities are valid names, within the limits above.
+  bool is_valid() const;
+
+  friend bool operator==(const SourceFilter&, const SourceFilter&) = default;
+};
+
+struct Member {
+  MemberId id{};
+  std::string identity;
+  Locators locators;
+  Key public_key{};  // X25519
+  auth::Grants grants;
+  SourceFilter filter;
+  // Counts the member's set_source_filter requests. 0 is the filter of its join.
+  uint32_t filter_version = 0;
+
+  friend bool operator==(const Member&, const Member&) = default;
+};
+
+// Whether the grants of both and the receiver's filter let media flow from `sender` to `receiver`.
+bool is_subscribed(const Member& receiver, const Member& sender);
+
+struct Roster {
+  std::string call_name;
+  // Changes when the name is reused after the last member has gone.
+  CallId call_id{};
+  RosterVersion version = 0;
+  // In ascending order of id, with distinct identities. Empty once the call has ended.
+  std::vector<Member> members;
+
+  // Both return null if there is no such member.
+  const Member* find_member(MemberId id) const;
+  const Member* find_identity(std::string_view identity) const;
+
+  friend bool operator==(const Roster&, const Roster&) = default;
+};
+
+}  // namespace listcast::membership
