@@ -1,0 +1,141 @@
+// The C++ interface of the Listcast SDK. It depends on the standard library only.
+//
+// Threads. Every method may be called from any thread. One lock per Context serializes the methods
+// and callbacks of all its clients, and is held during callbacks. A callback must therefore not
+// wait for a thread that calls into the same Context.
+//
+// Callbacks run on the thread that processes the Context's events. They may call any method of any
+// Client of that Context, and create and destroy such clients, their own included. They must not
+// call process_events or wait_for_request, which throw std::logic_error, nor destroy a Context.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "listcast/export.h"
+#include "listcast/listener.h"
+#include "listcast/types.h"
+
+namespace listcast {
+
+namespace sdk {
+class Driver;
+class HostedClient;
+}  // namespace sdk
+
+enum class Threading : std::uint8_t {
+  // The Context processes events on a thread of its own.
+  kOwnThread,
+  // The application calls process_events whenever get_descriptor is readable.
+  kApplicationLoop,
+};
+
+struct ContextOptions {
+  // The path of the public cluster file, or its content. Set exactly one.
+  std::string cluster_file;
+  std::string cluster_text;
+  Threading threading = Threading::kOwnThread;
+};
+
+// The event loop of any number of clients of one cluster. It uses at most one core.
+class LISTCAST_EXPORT Context {
+ public:
+  // Throws std::invalid_argument for an unreadable or invalid cluster file.
+  explicit Context(const ContextOptions& options);
+  // Makes every client leave, and waits up to 1 s for the directory to save that. A Client that
+  // outlives its Context stays safe to use, but no longer communicates.
+  ~Context();
+  Context(const Context&) = delete;
+  Context& operator=(const Context&) = delete;
+
+  // Returns a descriptor that is readable while process_events has work, timers included. It is
+  // level-triggered. Do not read or close it.
+  int get_descriptor() const;
+
+  // Waits up to `timeout` for work, does it and runs the callbacks. Throws std::logic_error with
+  // Threading::kOwnThread.
+  void process_events(std::chrono::milliseconds timeout = {});
+
+ private:
+  friend class Client;
+  std::shared_ptr<sdk::Driver> driver_;
+};
+
+struct ClientOptions {
+  // The JWT from the backend. It names the call and the identity.
+  std::string token;
+  // The name of the nearest site. If empty, the client measures the round-trip time to each site.
+  std::string site;
+  // The UDP address to bind, such as "192.0.2.1:0" or "[::]:5004". If empty, any address and port.
+  std::string local_address;
+};
+
+// One participant: one identity in one call, on one UDP socket.
+class LISTCAST_EXPORT Client {
+ public:
+  // `listener` must outlive the client. Throws std::invalid_argument for a malformed token or
+  // address or an unknown site, and std::system_error if the socket cannot be opened.
+  Client(Context& context, const ClientOptions& options, Listener& listener);
+  // No callback starts after this returns. The Context completes the leave in the background.
+  ~Client();
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  // Membership. Every request ends in Listener::on_request_completed, which on another thread can
+  // run before the request's method has returned.
+
+  // After a leave, a refusal or a removal, starts a new incarnation. A refused join is not retried.
+  RequestId join();
+  // Nothing is delivered once this returns. Retried until it is saved.
+  RequestId leave();
+  // Reads the roster from a directory majority; get_roster then returns it or a newer one.
+  RequestId read_membership();
+  // Nothing from an excluded sender is delivered once these return. Retried until saved.
+  RequestId set_source_filter(const SourceFilter& filter);
+  RequestId leave_source(std::string_view identity);
+  RequestId join_source(std::string_view identity);
+
+  // Blocks until one of the latest 64 requests is saved or refused. After `timeout` the outcome is
+  // kUnknown. With Threading::kApplicationLoop it processes events meanwhile. Throws
+  // std::invalid_argument for any other `request_id`.
+  RequestResult wait_for_request(RequestId request_id, std::chrono::milliseconds timeout);
+
+  // `token` must name the same call and identity; otherwise returns kInvalidToken.
+  ErrorCode refresh_token(std::string_view token);
+
+  // Sending. Tracks can be published in any state and persist across incarnations.
+
+  PublishResult publish_track(const TrackConfig& config);
+  ErrorCode set_track_muted(std::uint8_t track_id, bool is_muted);
+  ErrorCode unpublish_track(std::uint8_t track_id);
+  // Copies `payload` (1 to kMaxPayloadBytes bytes) and never blocks on the network. Returns
+  // kNotJoined until the join is saved. A packet waits up to 1 ms for the end of its frame.
+  SendResult send(std::uint8_t track_id, std::span<const std::uint8_t> payload,
+                  PacketFlags flags = {});
+
+  // Receiving. Every track of every sender that the source filter admits is delivered by default.
+
+  ErrorCode request_keyframe(std::uint32_t sender_id, std::uint8_t track_id);
+  void set_video_preference(std::string_view identity, VideoPreference preference);
+
+  MembershipState get_state() const;
+  // Both come from the token and never change.
+  const std::string& get_call_name() const;
+  const std::string& get_identity() const;
+  // Absent unless the state is kJoined.
+  std::optional<std::uint32_t> get_member_id() const;
+  // Empty unless the state is kJoined.
+  RosterInfo get_roster() const;
+  ClientStatistics get_statistics() const;
+
+ private:
+  std::shared_ptr<sdk::Driver> driver_;
+  sdk::HostedClient* hosted_;
+};
+
+}  // namespace listcast
