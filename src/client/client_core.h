@@ -38,52 +38,50 @@ struct ClientOptions {
 class ClientCore {
  public:
   // Throws std::invalid_argument for an unknown site or a token that is not a Listcast JWT.
-  ClientCore(ClientOptions options, base::DatagramSink& sink, base::Random& random,
-             ClientListener& listener);
+  ClientCore(ClientOptions options, DatagramSink& sink, Random& random, ClientListener& listener);
   ~ClientCore();
   ClientCore(const ClientCore&) = delete;
   ClientCore& operator=(const ClientCore&) = delete;
 
   // `datagram` may be decrypted in place.
-  void handle_datagram(base::TimePoint now, const base::SocketAddress& source,
+  void handle_datagram(TimePoint now, const SocketAddress& source,
                        std::span<std::uint8_t> datagram);
-  void handle_timeout(base::TimePoint now);
+  void handle_timeout(TimePoint now);
   // TimePoint::max() when nothing is scheduled. A value in the past means "now".
-  base::TimePoint get_next_deadline() const;
+  TimePoint get_next_deadline() const;
 
   // Membership. Every request ends in ClientListener::on_request_completed.
 
   // While joining or joined, repeats the join with the same idempotency key, which changes
   // nothing. After a leave, a refusal or a removal, starts a new incarnation, also while the leave
   // is still pending. A refused join is not retried.
-  RequestId join(base::TimePoint now);
+  RequestId join(TimePoint now);
   // Nothing is delivered once this returns. Retried until it is saved.
-  RequestId leave(base::TimePoint now);
+  RequestId leave(TimePoint now);
   // Reads the roster from a directory majority; get_roster then returns it or a newer one.
-  RequestId read_membership(base::TimePoint now);
+  RequestId read_membership(TimePoint now);
   // Nothing from an excluded sender is delivered once these return. Retried until saved.
-  RequestId set_source_filter(base::TimePoint now, SourceFilter filter);
-  RequestId leave_source(base::TimePoint now, std::string_view identity);
-  RequestId join_source(base::TimePoint now, std::string_view identity);
+  RequestId set_source_filter(TimePoint now, SourceFilter filter);
+  RequestId leave_source(TimePoint now, std::string_view identity);
+  RequestId join_source(TimePoint now, std::string_view identity);
   // `token` must name the same call and identity; otherwise returns kInvalidToken.
-  ErrorCode refresh_token(base::TimePoint now, std::string token);
+  ErrorCode refresh_token(TimePoint now, std::string token);
 
   // Sending. Tracks can be published in any state and persist across incarnations, with sequence
   // numbers that restart at 0.
 
-  PublishResult publish_track(base::TimePoint now, TrackConfig config);
-  ErrorCode set_track_muted(base::TimePoint now, std::uint8_t track_id, bool is_muted);
-  ErrorCode unpublish_track(base::TimePoint now, std::uint8_t track_id);
+  PublishResult publish_track(TimePoint now, TrackConfig config);
+  ErrorCode set_track_muted(TimePoint now, std::uint8_t track_id, bool is_muted);
+  ErrorCode unpublish_track(TimePoint now, std::uint8_t track_id);
   // Copies `payload` (1 to kMaxPayloadBytes bytes). Returns kNotJoined until the join is saved. The
   // deadline becomes `now`: consecutive sends leave together at the next handle_timeout.
-  SendResult send(base::TimePoint now, std::uint8_t track_id, std::span<const std::uint8_t> payload,
+  SendResult send(TimePoint now, std::uint8_t track_id, std::span<const std::uint8_t> payload,
                   PacketFlags flags = {});
 
   // Receiving. Every track of every sender that the source filter admits is delivered by default.
 
-  ErrorCode request_keyframe(base::TimePoint now, std::uint32_t sender_id, std::uint8_t track_id);
-  void set_video_preference(base::TimePoint now, std::string_view identity,
-                            VideoPreference preference);
+  ErrorCode request_keyframe(TimePoint now, std::uint32_t sender_id, std::uint8_t track_id);
+  void set_video_preference(TimePoint now, std::string_view identity, VideoPreference preference);
 
   MembershipState get_state() const;
   const std::string& get_call_name() const;
