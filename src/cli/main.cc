@@ -28,11 +28,12 @@ CLI::App& add_subcommand(CLI::App& root, const CommandEntry& entry) {
   const size_t separator = entry.path.find(' ');
   if (separator == std::string::npos) return *root.add_subcommand(entry.path, entry.description);
   const std::string group_name = entry.path.substr(0, separator);
-  const auto groups = root.get_subcommands([&](CLI::App* app) { return app->check_name(group_name); });
-  CLI::App* group =
-      groups.empty()
-          ? root.add_subcommand(group_name, kGroupDescriptions.at(group_name))->require_subcommand(1)
-          : groups.front();
+  const auto groups =
+      root.get_subcommands([&](CLI::App* app) { return app->check_name(group_name); });
+  CLI::App* group = groups.empty()
+                        ? root.add_subcommand(group_name, kGroupDescriptions.at(group_name))
+                              ->require_subcommand(1)
+                        : groups.front();
   return *group->add_subcommand(entry.path.substr(separator + 1), entry.description);
 }
 

@@ -24,6 +24,9 @@ struct DirectoryKey {
   Key signing_seed{};     // Ed25519 seed
 };
 
+// The last completed stage of a key rotation that is in progress.
+enum class RotationStage { kNone, kAdded, kPromoted };
+
 // The keys file. In each list the first key is used for new credentials and all are accepted, so
 // keys overlap during rotation. A relay's copy needs only ticket, relay_link and admin.
 struct ClusterKeys {
@@ -34,6 +37,7 @@ struct ClusterKeys {
   std::vector<DirectoryKey> directory;
   // Bearer tokens of the operator HTTP API.
   std::vector<std::string> admin;
+  RotationStage rotation_stage = RotationStage::kNone;
 };
 
 // Returns the key of `keys` with the given id, or null.

@@ -21,7 +21,8 @@ std::vector<std::string> merge_environment(const std::map<std::string, std::stri
   std::vector<std::string> entries;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view text = *entry;
-    if (!overrides.contains(std::string(text.substr(0, text.find('='))))) entries.emplace_back(text);
+    if (!overrides.contains(std::string(text.substr(0, text.find('=')))))
+      entries.emplace_back(text);
   }
   for (const auto& [name, value] : overrides) {
     entries.emplace_back(name).append("=").append(value);

@@ -1,0 +1,9 @@
+# Commands register themselves from static initializers, which a static library would drop.
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(listcast ${sources})
+target_compile_definitions(listcast PRIVATE LISTCAST_VERSION="${PROJECT_VERSION}")
+target_link_libraries(listcast PRIVATE
+  CLI11::CLI11
+  listcast_admin
+  listcast_cluster
+)

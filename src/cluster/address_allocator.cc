@@ -1,0 +1,122 @@
+#include "cluster/address_allocator.h"
+
+#include <fmt/core.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <memory>
+#include <set>
+#include <system_error>
+
+#include "base/random.h"
+#include "cluster/config_error.h"
+
+namespace listcast::cluster {
+namespace {
+
+// Linux assigns ports from 32768 to unbound sockets, which could take one before its node starts.
+constexpr uint32_t kFreePortsBegin = 10000;
+constexpr uint32_t kFreePortsEnd = 32768;
+
+bool is_port_free(const SocketAddress& address, int socket_type) {
+  sockaddr_in ipv4_address{.sin_family = AF_INET, .sin_port = htons(address.port)};
+  ipv4_address.sin_addr.s_addr = htonl(address.get_ipv4());
+  sockaddr_in6 ipv6_address{.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
+  std::memcpy(&ipv6_address.sin6_addr, address.ip.data(), address.ip.size());
+
+  const int descriptor = ::socket(address.is_ipv4() ? AF_INET : AF_INET6, socket_type, 0);
+  int result = descriptor;
+  if (descriptor >= 0) {
+    result =
+        address.is_ipv4()
+            ? ::bind(descriptor, reinterpret_cast<sockaddr*>(&ipv4_address), sizeof(sockaddr_in))
+            : ::bind(descriptor, reinterpret_cast<sockaddr*>(&ipv6_address), sizeof(sockaddr_in6));
+  }
+  const int error_number = errno;
+  if (descriptor >= 0) ::close(descriptor);
+  if (result == 0 || error_number == EADDRINUSE) return result == 0;
+  throw std::system_error(error_number, std::generic_category(), "bind " + address.to_string());
+}
+
+// Returns the first of `port_count` consecutive ports in [begin, end) that are all available.
+template <typename Predicate>
+std::optional<uint16_t> find_port_range(uint32_t begin, uint32_t end, uint32_t port_count,
+                                        const Predicate& is_available) {
+  uint32_t range_begin = begin;
+  for (uint32_t port = begin; port < end; ++port) {
+    if (!is_available(static_cast<uint16_t>(port))) range_begin = port + 1;
+    if (port + 1 - range_begin >= port_count) return static_cast<uint16_t>(range_begin);
+  }
+  return std::nullopt;
+}
+
+[[noreturn]] void throw_no_free_port(const SocketAddress& host, const AddressRequest& request) {
+  throw ConfigError(fmt::format("{} has no {} consecutive free ports for {}", host.get_host(),
+                                request.port_count, request.node_name));
+}
+
+std::set<uint16_t> list_used_ports(const ClusterConfig& config, const SocketAddress& host) {
+  std::set<uint16_t> ports;
+  const auto add_ports = [&](const NodeAddress& address, uint32_t port_count) {
+    if (address.advertised.ip != host.ip) return;
+    for (uint32_t index = 0; index < port_count; ++index) {
+      ports.insert(address.advertised.port + index);
+    }
+  };
+  const auto add_node = [&](const auto& node, uint32_t port_count) {
+    add_ports(node.client_address, port_count);
+    add_ports(node.peer_address, port_count);
+    add_ports(node.admin_address, 1);
+  };
+  for (const RelayNode& relay : config.relays) add_node(relay, config.relay.worker_count);
+  for (const DirectoryNode& node : config.directories) add_node(node, 1);
+  for (const MonitorNode& monitor : config.monitors) add_ports(monitor.admin_address, 1);
+  return ports;
+}
+
+}  // namespace
+
+AddressAllocator make_host_per_node_allocator(uint32_t first_host, uint16_t first_port) {
+  return [=](const AddressRequest& request) {
+    return NodeAddress{SocketAddress::from_ipv4(first_host + request.node_index,
+                                                first_port + 100 * to_integer(request.port_kind))};
+  };
+}
+
+AddressAllocator make_free_port_allocator(const SocketAddress& host) {
+  // The random start keeps clusters that start at the same time apart.
+  auto next_port = std::make_shared<uint32_t>(
+      kFreePortsBegin + SystemRandom().draw_below(kFreePortsEnd - kFreePortsBegin));
+  return [=](const AddressRequest& request) {
+    const auto is_available = [&](uint16_t port) {
+      return is_port_free(host.with_port(port),
+                          request.port_kind == PortKind::kAdmin ? SOCK_STREAM : SOCK_DGRAM);
+    };
+    for (const uint32_t begin : {*next_port, kFreePortsBegin}) {
+      if (const auto port =
+              find_port_range(begin, kFreePortsEnd, request.port_count, is_available)) {
+        *next_port = *port + request.port_count;
+        return NodeAddress{host.with_port(*port)};
+      }
+    }
+    throw_no_free_port(host, request);
+  };
+}
+
+AddressAllocator make_next_port_allocator(const ClusterConfig& config, const SocketAddress& host,
+                                          const std::optional<SocketAddress>& listen_host,
+                                          uint16_t first_port) {
+  return [=, used_ports = list_used_ports(config, host)](const AddressRequest& request) mutable {
+    const auto port = find_port_range(
+        first_port + 1000 * to_integer(request.port_kind), UINT16_MAX + 1, request.port_count,
+        [&](uint16_t candidate) { return !used_ports.contains(candidate); });
+    if (!port) throw_no_free_port(host, request);
+    for (uint32_t index = 0; index < request.port_count; ++index) used_ports.insert(*port + index);
+    NodeAddress address{host.with_port(*port)};
+    if (listen_host) address.listen = listen_host->with_port(*port);
+    return address;
+  };
+}
+
+}  // namespace listcast::cluster

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "cluster/cluster_config.h"
+
+namespace listcast::cluster {
+
+inline constexpr uint16_t kDefaultFirstPort = 7000;
+
+enum class NodeKind { kRelay, kDirectory, kMonitor };
+enum class PortKind { kClient, kPeer, kAdmin };
+
+// One address that the generated cluster needs.
+struct AddressRequest {
+  NodeKind node_kind{};
+  std::string node_name;
+  // Empty for a monitor.
+  std::string site;
+  // Counts the nodes of all kinds, from 0.
+  size_t node_index = 0;
+  PortKind port_kind{};
+  // The number of consecutive ports: the worker count for a relay's UDP addresses, otherwise 1.
+  uint32_t port_count = 1;
+};
+
+using AddressAllocator = std::function<NodeAddress(const AddressRequest&)>;
+
+// Gives node n the host `first_host` + n and the ports `first_port` (client), + 100 (peer) and
+// + 200 (admin). Suits simulated networks and 127.0.0.0/8.
+AddressAllocator make_host_per_node_allocator(uint32_t first_host,
+                                              uint16_t first_port = kDefaultFirstPort);
+// Gives every node `host`, with ports that are free on this machine and below the ephemeral range.
+AddressAllocator make_free_port_allocator(const SocketAddress& host);
+
+// Gives a node `host` and the lowest ports that `config` does not use there, from `first_port`
+// (client), + 1000 (peer) and + 2000 (admin), so that a firewall can tell the three kinds apart.
+// The node binds the same ports of `listen_host`, if given.
+AddressAllocator make_next_port_allocator(const ClusterConfig& config, const SocketAddress& host,
+                                          const std::optional<SocketAddress>& listen_host = {},
+                                          uint16_t first_port = kDefaultFirstPort);
+
+}  // namespace listcast::cluster

@@ -1,0 +1,98 @@
+#include "cluster/edit.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "cluster/config_error.h"
+
+namespace listcast::cluster {
+namespace {
+
+template <typename Node>
+std::string find_unused_name(const std::vector<Node>& nodes, const std::string& prefix) {
+  std::set<std::string_view> names;
+  for (const Node& node : nodes) {
+    if (node.name.starts_with(prefix)) names.insert(node.name);
+  }
+  size_t index = 0;
+  while (names.contains(prefix + std::to_string(index))) ++index;
+  return prefix + std::to_string(index);
+}
+
+// Reuses the id of a removed node as late as possible, because rosters may still name it.
+template <typename Node>
+uint16_t find_unused_id(const std::vector<Node>& nodes, uint16_t max_id) {
+  std::vector<bool> is_used(size_t{UINT16_MAX} + 1);
+  uint16_t highest_id = 0;
+  for (const Node& node : nodes) {
+    is_used[static_cast<uint16_t>(node.id)] = true;
+    highest_id = std::max(highest_id, static_cast<uint16_t>(node.id));
+  }
+  if (highest_id < max_id) return highest_id + 1;
+  for (uint16_t id = 1; id < max_id; ++id) {
+    if (!is_used[id]) return id;
+  }
+  throw ConfigError(fmt::format("the cluster already has the maximum of {} such nodes", max_id));
+}
+
+size_t count_nodes(const ClusterConfig& config) {
+  return config.relays.size() + config.directories.size() + config.monitors.size();
+}
+
+template <typename Node>
+void assign_addresses(Node& node, NodeKind kind, size_t node_index, uint32_t udp_port_count,
+                      const AddressAllocator& allocate_address) {
+  const auto allocate_port = [&](PortKind port_kind, uint32_t port_count) {
+    return allocate_address({kind, node.name, node.site, node_index, port_kind, port_count});
+  };
+  node.client_address = allocate_port(PortKind::kClient, udp_port_count);
+  node.peer_address = allocate_port(PortKind::kPeer, udp_port_count);
+  node.admin_address = allocate_port(PortKind::kAdmin, 1);
+}
+
+}  // namespace
+
+RelayNode& add_relay(ClusterConfig& config, const std::string& site,
+                     const AddressAllocator& allocate_address) {
+  RelayNode relay{find_unused_name(config.relays, site + "-relay-"),
+                  RelayId{find_unused_id(config.relays, kMaxRelayId)}, site};
+  assign_addresses(relay, NodeKind::kRelay, count_nodes(config), config.relay.worker_count,
+                   allocate_address);
+  return config.relays.emplace_back(std::move(relay));
+}
+
+DirectoryNode& add_directory(ClusterConfig& config, const std::string& site,
+                             const AddressAllocator& allocate_address) {
+  DirectoryNode node{find_unused_name(config.directories, site + "-directory-"),
+                     find_unused_id(config.directories, UINT16_MAX), site};
+  assign_addresses(node, NodeKind::kDirectory, count_nodes(config), 1, allocate_address);
+  return config.directories.emplace_back(std::move(node));
+}
+
+MonitorNode& add_monitor(ClusterConfig& config, const AddressAllocator& allocate_address) {
+  MonitorNode monitor{find_unused_name(config.monitors, "monitor-")};
+  monitor.admin_address = allocate_address(
+      {NodeKind::kMonitor, monitor.name, "", count_nodes(config), PortKind::kAdmin, 1});
+  return config.monitors.emplace_back(std::move(monitor));
+}
+
+void move_directory(DirectoryNode& node, const AddressAllocator& allocate_address) {
+  assign_addresses(node, NodeKind::kDirectory, 0, 1, allocate_address);
+}
+
+void remove_relay(ClusterConfig& config, std::string_view name) {
+  std::erase_if(config.relays, [&](const RelayNode& relay) { return relay.name == name; });
+}
+
+void remove_site(ClusterConfig& config, std::string_view name) {
+  for (const DirectoryNode& node : config.directories) {
+    if (node.site != name) continue;
+    throw ConfigError(fmt::format("site {:?} has the directory node {}", name, node.name));
+  }
+  std::erase_if(config.relays, [&](const RelayNode& relay) { return relay.site == name; });
+  std::erase_if(config.sites, [&](const Site& site) { return site.name == name; });
+}
+
+}  // namespace listcast::cluster

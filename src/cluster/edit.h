@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "cluster/address_allocator.h"
+#include "cluster/cluster_config.h"
+
+// Changes to a cluster file. Each throws ConfigError; validate or save the result afterwards.
+namespace listcast::cluster {
+
+// Each gives the node the lowest unused name index and an id above those in use.
+RelayNode& add_relay(ClusterConfig& config, const std::string& site,
+                     const AddressAllocator& allocate_address);
+DirectoryNode& add_directory(ClusterConfig& config, const std::string& site,
+                             const AddressAllocator& allocate_address);
+MonitorNode& add_monitor(ClusterConfig& config, const AddressAllocator& allocate_address);
+
+// Gives `node` new addresses. Its id, and thus its shards, stay the same.
+void move_directory(DirectoryNode& node, const AddressAllocator& allocate_address);
+
+void remove_relay(ClusterConfig& config, std::string_view name);
+// Removes the site and its relays. Refuses a site that has a directory node.
+void remove_site(ClusterConfig& config, std::string_view name);
+
+}  // namespace listcast::cluster

@@ -1,0 +1,61 @@
+#include "cluster/hosts_file.h"
+
+#include <fmt/format.h>
+
+#include "cluster/edit.h"
+#include "cluster/settings_tables.h"
+#include "cluster/toml_table.h"
+
+namespace listcast::cluster {
+namespace {
+
+SocketAddress parse_host(const std::string& key_path, const std::string& text) {
+  if (const auto host = SocketAddress::parse_host(text, 0)) return *host;
+  throw KeyError(key_path, fmt::format("expected an IP address without a port, found {:?}", text));
+}
+
+void read_hosts(const TableReader& root, ClusterConfig& config) {
+  root.allow_keys({"name", "first_port", "listen_host", "monitors", "relay", "directory", "sites"});
+  config.name = root.read_string("name");
+  config.directory.replica_count = 0;
+  read_settings(root, config);
+  const auto first_port = root.read_integer<uint16_t>("first_port", kDefaultFirstPort);
+  std::optional<SocketAddress> listen_host;
+  if (root.has_key("listen_host")) {
+    listen_host = parse_host("listen_host", root.read_string("listen_host"));
+  }
+
+  const auto visit_hosts = [&](const TableReader& table, std::string_view key, const auto& visit) {
+    for (const std::string& text : table.read_strings(key)) {
+      const SocketAddress host = parse_host(table.get_key_path(key), text);
+      visit(make_next_port_allocator(config, host, listen_host, first_port));
+    }
+  };
+  root.visit_tables("sites", [&](TableReader& table) {
+    table.allow_keys({"name", "region", "relays", "directories"});
+    const std::string site = table.read_string("name");
+    config.sites.push_back({site, table.read_string("region", "")});
+    visit_hosts(table, "relays",
+                [&](const auto& allocator) { add_relay(config, site, allocator); });
+    visit_hosts(table, "directories",
+                [&](const auto& allocator) { add_directory(config, site, allocator); });
+  });
+  visit_hosts(root, "monitors", [&](const auto& allocator) { add_monitor(config, allocator); });
+  if (config.directory.replica_count == 0) {
+    config.directory.replica_count = find_max_replica_count(config.directories.size());
+  }
+}
+
+}  // namespace
+
+GeneratedCluster generate_from_hosts(std::string_view text, std::string_view source_name,
+                                     Random& random) {
+  GeneratedCluster cluster;
+  TableReader::read_document(text, source_name, /*is_secret=*/false, [&](TableReader& root) {
+    read_hosts(root, cluster.config);
+    cluster = complete_cluster(cluster.config, random);
+  });
+  return cluster;
+}
+
+}  // namespace listcast::cluster

@@ -1,0 +1,134 @@
+#include "cluster/keys_file.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/text_file.h"
+#include "cluster/toml_table.h"
+#include "cluster/validate.h"
+
+namespace listcast::cluster {
+namespace {
+
+// RFC 7518 section 3.2 requires an HS256 key at least as long as the hash.
+constexpr size_t kMinTextSecretSize = 32;
+// Indexed by RotationStage.
+constexpr std::array<std::string_view, 3> kRotationStageNames = {"none", "added", "promoted"};
+
+std::string read_text_secret(const TableReader& table) {
+  std::string secret = table.read_string("secret");
+  const auto is_visible = [](char character) { return character > ' ' && character <= '~'; };
+  if (secret.size() < kMinTextSecretSize || !std::ranges::all_of(secret, is_visible)) {
+    table.reject_value("secret", fmt::format("at least {} printable ASCII characters and no space",
+                                             kMinTextSecretSize));
+  }
+  return secret;
+}
+
+template <typename KeyType>
+void append_key(const TableReader& table, std::vector<KeyType>& keys, const KeyType& key) {
+  if (find_key(keys, key.id) != nullptr) {
+    throw KeyError(table.get_key_path("id"), fmt::format("{} is already used", key.id));
+  }
+  keys.push_back(key);
+}
+
+void read_secret_keys(const TableReader& root, std::string_view name,
+                      std::vector<SecretKey>& keys) {
+  root.visit_tables(name, [&](TableReader& table) {
+    table.allow_keys({"id", "secret"});
+    append_key(table, keys, {table.read_integer<uint8_t>("id"), table.read_key("secret")});
+  });
+}
+
+RotationStage read_rotation_stage(const TableReader& root) {
+  const auto* name =
+      std::ranges::find(kRotationStageNames, root.read_string("rotation_stage", "none"));
+  if (name == kRotationStageNames.end()) root.reject_value("rotation_stage", "added or promoted");
+  return static_cast<RotationStage>(name - kRotationStageNames.begin());
+}
+
+void read_cluster_keys(const TableReader& root, ClusterKeys& keys) {
+  root.check_version();
+  root.allow_keys({"version", "rotation_stage", "token", "ticket", "relay_link", "directory_link",
+                   "directory", "admin"});
+  keys.rotation_stage = read_rotation_stage(root);
+  root.visit_tables("token", [&](TableReader& table) {
+    table.allow_keys({"id", "secret"});
+    validate_name(table.get_key_path("id"), table.read_string("id"));
+    append_key(table, keys.token, {table.read_string("id"), read_text_secret(table)});
+  });
+  read_secret_keys(root, "ticket", keys.ticket);
+  read_secret_keys(root, "relay_link", keys.relay_link);
+  read_secret_keys(root, "directory_link", keys.directory_link);
+  root.visit_tables("directory", [&](TableReader& table) {
+    table.allow_keys({"id", "exchange_secret", "signing_seed"});
+    append_key(table, keys.directory,
+               {table.read_integer<uint8_t>("id"), table.read_key("exchange_secret"),
+                table.read_key("signing_seed")});
+  });
+  root.visit_tables("admin", [&](TableReader& table) {
+    table.allow_keys({"secret"});
+    keys.admin.push_back(read_text_secret(table));
+  });
+}
+
+std::string format_secret_keys(std::string_view name, const std::vector<SecretKey>& keys) {
+  std::string text;
+  for (const SecretKey& key : keys) {
+    text += fmt::format("\n[[{}]]\nid = {}\nsecret = {}\n", name, key.id, quote_key(key.secret));
+  }
+  return text;
+}
+
+}  // namespace
+
+ClusterKeys parse_cluster_keys(std::string_view text, std::string_view source_name) {
+  ClusterKeys keys;
+  TableReader::read_document(text, source_name, /*is_secret=*/true,
+                             [&](TableReader& root) { read_cluster_keys(root, keys); });
+  return keys;
+}
+
+std::string format_cluster_keys(const ClusterKeys& keys) {
+  std::string text = fmt::format(
+      "# Listcast keys file. Keep it secret. The first key of each list is in use.\nversion = {}\n",
+      kFileVersion);
+  if (keys.rotation_stage != RotationStage::kNone) {
+    text += fmt::format("rotation_stage = \"{}\"\n",
+                        kRotationStageNames.at(static_cast<size_t>(keys.rotation_stage)));
+  }
+  for (const TokenKey& key : keys.token) {
+    text += fmt::format("\n[[token]]\nid = {}\nsecret = {}\n", quote_string(key.id),
+                        quote_string(key.secret));
+  }
+  text += format_secret_keys("ticket", keys.ticket);
+  text += format_secret_keys("relay_link", keys.relay_link);
+  text += format_secret_keys("directory_link", keys.directory_link);
+  for (const DirectoryKey& key : keys.directory) {
+    text += fmt::format("\n[[directory]]\nid = {}\nexchange_secret = {}\nsigning_seed = {}\n",
+                        key.id, quote_key(key.exchange_secret), quote_key(key.signing_seed));
+  }
+  for (const std::string& secret : keys.admin) {
+    text += fmt::format("\n[[admin]]\nsecret = {}\n", quote_string(secret));
+  }
+  return text;
+}
+
+ClusterKeys load_cluster_keys(const std::filesystem::path& path) {
+  using std::filesystem::perms;
+  ClusterKeys keys = parse_cluster_keys(read_text_file(path), path.string());
+  const perms mode = std::filesystem::status(path).permissions();
+  if ((mode & perms::others_all) != perms::none) {
+    throw ConfigError(fmt::format("{0}: mode {1:04o} gives other users access; run `chmod 600 {0}`",
+                                  path.string(), static_cast<unsigned>(mode)));
+  }
+  return keys;
+}
+
+void save_cluster_keys(const std::filesystem::path& path, const ClusterKeys& keys) {
+  write_text_file(path, format_cluster_keys(keys), std::filesystem::perms{0600});
+}
+
+}  // namespace listcast::cluster

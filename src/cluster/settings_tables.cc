@@ -1,0 +1,46 @@
+#include "cluster/settings_tables.h"
+
+#include <fmt/format.h>
+
+namespace listcast::cluster {
+namespace {
+
+Duration read_duration(const TableReader& table, std::string_view key, Duration unit,
+                       Duration fallback, Duration maximum) {
+  const auto to_units = [&](Duration duration) { return 1.0 * duration / unit; };
+  return std::chrono::round<Duration>(
+      unit * table.read_number(key, to_units(fallback), to_units(maximum)));
+}
+
+void read_relay_settings(const TableReader& table, RelayConfig& relay) {
+  table.allow_keys({"worker_count", "max_hold_time_ms", "drain_timeout_s", "telemetry"});
+  relay.worker_count = table.read_integer<uint32_t>("worker_count", relay.worker_count);
+  relay.max_hold_time = read_duration(table, "max_hold_time_ms", 1ms, relay.max_hold_time, 20ms);
+  relay.drain_timeout = read_duration(table, "drain_timeout_s", 1s, relay.drain_timeout, 1h);
+  relay.telemetry = table.read_boolean("telemetry", relay.telemetry);
+}
+
+void read_directory_settings(const TableReader& table, DirectoryConfig& directory) {
+  table.allow_keys({"shard_count", "replica_count"});
+  directory.shard_count = table.read_integer<uint32_t>("shard_count", directory.shard_count);
+  directory.replica_count = table.read_integer<uint32_t>("replica_count", directory.replica_count);
+}
+
+}  // namespace
+
+void read_settings(const TableReader& root, ClusterConfig& config) {
+  root.visit_table("relay", [&](TableReader& table) { read_relay_settings(table, config.relay); });
+  root.visit_table("directory",
+                   [&](TableReader& table) { read_directory_settings(table, config.directory); });
+}
+
+std::string format_settings(const ClusterConfig& config) {
+  return fmt::format(
+      "\n[relay]\nworker_count = {}\nmax_hold_time_ms = {}\ndrain_timeout_s = {}\ntelemetry = {}\n"
+      "\n[directory]\nshard_count = {}\nreplica_count = {}\n",
+      config.relay.worker_count, to_milliseconds(config.relay.max_hold_time),
+      to_seconds(config.relay.drain_timeout), config.relay.telemetry, config.directory.shard_count,
+      config.directory.replica_count);
+}
+
+}  // namespace listcast::cluster

@@ -1,0 +1,68 @@
+#include "cluster/text_file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
+#include <cstring>
+#include <memory>
+
+#include "cluster/config_error.h"
+
+namespace listcast::cluster {
+namespace {
+
+using File = std::unique_ptr<FILE, int (*)(FILE*)>;
+
+bool copy_attributes(const std::filesystem::path& path, int descriptor, mode_t default_mode) {
+  struct stat attributes {};
+  if (::stat(path.c_str(), &attributes) < 0) return ::fchmod(descriptor, default_mode) == 0;
+  return ::fchown(descriptor, attributes.st_uid, attributes.st_gid) == 0 &&
+         ::fchmod(descriptor, attributes.st_mode & ACCESSPERMS) == 0;
+}
+
+bool sync_directory(const std::filesystem::path& path) {
+  const File directory(std::fopen(path.c_str(), "re"), std::fclose);
+  return directory && ::fsync(::fileno(directory.get())) == 0;
+}
+
+}  // namespace
+
+std::string read_text_file(const std::filesystem::path& path) {
+  const File file(std::fopen(path.c_str(), "re"), std::fclose);
+  std::string text;
+  std::array<char, 16384> buffer{};
+  while (file && text.size() <= kMaxFileSize) {
+    const size_t size = std::fread(buffer.data(), 1, buffer.size(), file.get());
+    if (size == 0) break;
+    text.append(buffer.data(), size);
+  }
+  if (!file || std::ferror(file.get()) != 0) {
+    throw ConfigError(fmt::format("cannot read {}: {}", path.string(), std::strerror(errno)));
+  }
+  return text;
+}
+
+void write_text_file(const std::filesystem::path& path, std::string_view text,
+                     std::filesystem::perms new_file_mode) {
+  // Resolved, so that a symbolic link survives the rename.
+  const auto target = std::filesystem::weakly_canonical(std::filesystem::absolute(path));
+  std::string temporary_path = target.string() + ".XXXXXX";
+  const int descriptor = ::mkostemp(temporary_path.data(), O_CLOEXEC);
+  const File file(descriptor < 0 ? nullptr : ::fdopen(descriptor, "w"), std::fclose);
+  if (file && std::fwrite(text.data(), 1, text.size(), file.get()) == text.size() &&
+      std::fflush(file.get()) == 0 &&
+      copy_attributes(target, descriptor, static_cast<mode_t>(new_file_mode)) &&
+      ::fsync(descriptor) == 0 && std::rename(temporary_path.c_str(), target.c_str()) == 0 &&
+      sync_directory(target.parent_path())) {
+    return;
+  }
+  const int error_number = errno;
+  if (descriptor >= 0) ::unlink(temporary_path.c_str());
+  throw std::system_error(error_number, std::generic_category(), "cannot write " + path.string());
+}
+
+}  // namespace listcast::cluster

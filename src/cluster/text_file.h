@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace listcast::cluster {
+
+// A cluster file with the maximum of 4,095 relays takes about 1 MiB.
+inline constexpr size_t kMaxFileSize = size_t{8} << 20;
+
+// Reads at most kMaxFileSize + 1 bytes, so that the parser can refuse a larger file. Throws
+// ConfigError.
+std::string read_text_file(const std::filesystem::path& path);
+
+// Replaces the file atomically and durably. An existing file keeps its mode and ownership; a new
+// one gets `new_file_mode`. Throws std::system_error.
+void write_text_file(const std::filesystem::path& path, std::string_view text,
+                     std::filesystem::perms new_file_mode);
+
+}  // namespace listcast::cluster

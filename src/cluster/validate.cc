@@ -1,0 +1,202 @@
+#include "cluster/validate.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "cluster/find_node.h"
+
+namespace listcast::cluster {
+namespace {
+
+void check_range(const std::string& key_path, uint64_t value, uint64_t minimum, uint64_t maximum) {
+  if (value >= minimum && value <= maximum) return;
+  throw KeyError(key_path, fmt::format("expected {} to {}, found {}", minimum, maximum, value));
+}
+
+// Values that may appear once, with the key that holds each.
+class UniqueValues {
+ public:
+  void add_value(const std::string& key_path, const std::string& value) {
+    const auto [entry, is_new] = key_paths_.emplace(value, key_path);
+    if (is_new) return;
+    throw KeyError(key_path, fmt::format("{} is already used by {}", value, entry->second));
+  }
+
+  void add_name(const std::string& table_path, const std::string& name) {
+    validate_name(table_path + ".name", name);
+    add_value(table_path + ".name", fmt::format("{:?}", name));
+  }
+
+ private:
+  std::map<std::string, std::string> key_paths_;
+};
+
+bool is_wildcard(const SocketAddress& address) {
+  return address.is_ipv4() ? address.get_ipv4() == 0 : address.ip == SocketAddress().ip;
+}
+
+void check_ports(const std::string& key_path, const SocketAddress& address, uint32_t port_count) {
+  const uint32_t last_first_port = UINT16_MAX + 1 - port_count;
+  if (address.port >= 1 && address.port <= last_first_port) return;
+  throw KeyError(key_path, fmt::format("expected a port from 1 to {}, found {}", last_first_port,
+                                       address.to_string()));
+}
+
+class Validator {
+ public:
+  explicit Validator(const ClusterConfig& config) : config_(config) {}
+
+  void check_settings() const {
+    validate_name("name", config_.name);
+    check_range("relay.worker_count", config_.relay.worker_count, 1, kMaxWorkerCount);
+    check_range("directory.shard_count", config_.directory.shard_count, 1, kMaxShardCount);
+    const uint32_t replica_count = config_.directory.replica_count;
+    if (replica_count != 1 && replica_count != 3 && replica_count != 5) {
+      throw KeyError("directory.replica_count",
+                     fmt::format("expected 1, 3 or 5, found {}", replica_count));
+    }
+  }
+
+  void check_sites() const {
+    if (config_.sites.empty() || config_.sites.size() > kMaxSiteCount) {
+      throw KeyError("sites", fmt::format("expected 1 to {} [[sites]], found {}", kMaxSiteCount,
+                                          config_.sites.size()));
+    }
+    UniqueValues names;
+    for (size_t index = 0; index < config_.sites.size(); ++index) {
+      const Site& site = config_.sites[index];
+      const std::string path = fmt::format("sites[{}]", index);
+      names.add_name(path, site.name);
+      if (!site.region.empty()) validate_name(path + ".region", site.region);
+    }
+  }
+
+  void check_relays() {
+    UniqueValues ids;
+    std::set<std::string_view> sites_with_relays;
+    for (size_t index = 0; index < config_.relays.size(); ++index) {
+      const RelayNode& relay = config_.relays[index];
+      const std::string path = fmt::format("relays[{}]", index);
+      check_node(path, relay, config_.relays.front(), config_.relay.worker_count);
+      check_range(path + ".id", to_integer(relay.id), 1, kMaxRelayId);
+      ids.add_value(path + ".id", std::to_string(to_integer(relay.id)));
+      check_range(path + ".weight", relay.weight, 1, kMaxRelayWeight);
+      sites_with_relays.insert(relay.site);
+    }
+    for (size_t index = 0; index < config_.sites.size(); ++index) {
+      if (sites_with_relays.contains(config_.sites[index].name)) continue;
+      throw KeyError(fmt::format("sites[{}].name", index),
+                     fmt::format("site {:?} has no relay", config_.sites[index].name));
+    }
+  }
+
+  void check_directories() {
+    UniqueValues ids;
+    for (size_t index = 0; index < config_.directories.size(); ++index) {
+      const DirectoryNode& node = config_.directories[index];
+      const std::string path = fmt::format("directories[{}]", index);
+      check_node(path, node, config_.directories.front(), 1);
+      check_range(path + ".id", node.id, 1, UINT16_MAX);
+      ids.add_value(path + ".id", std::to_string(node.id));
+    }
+    if (config_.directories.size() < config_.directory.replica_count) {
+      throw KeyError("directory.replica_count",
+                     fmt::format("{} replicas need as many [[directories]], found {}",
+                                 config_.directory.replica_count, config_.directories.size()));
+    }
+  }
+
+  void check_monitors() {
+    for (size_t index = 0; index < config_.monitors.size(); ++index) {
+      const std::string path = fmt::format("monitors[{}]", index);
+      node_names_.add_name(path, config_.monitors[index].name);
+      check_address(path + ".admin", config_.monitors[index].admin_address, 1, tcp_addresses_);
+    }
+  }
+
+  void check_directory_keys() const {
+    if (config_.directory_keys.empty()) {
+      throw KeyError("directory_keys", "expected at least one [[directory_keys]], found 0");
+    }
+    UniqueValues ids;
+    for (size_t index = 0; index < config_.directory_keys.size(); ++index) {
+      ids.add_value(fmt::format("directory_keys[{}].id", index),
+                    std::to_string(config_.directory_keys[index].id));
+    }
+  }
+
+ private:
+  template <typename Node>
+  void check_node(const std::string& path, const Node& node, const Node& first_node,
+                  uint32_t port_count) {
+    node_names_.add_name(path, node.name);
+    if (find_node(config_.sites, node.site) == nullptr) {
+      throw KeyError(path + ".site", fmt::format("{:?} is not in [[sites]]", node.site));
+    }
+    check_address(path + ".client", node.client_address, port_count, udp_addresses_);
+    check_address(path + ".peer", node.peer_address, port_count, udp_addresses_);
+    check_address(path + ".admin", node.admin_address, 1, tcp_addresses_);
+    // A node sends to its peers from one socket.
+    if (node.peer_address.advertised.is_ipv4() != first_node.peer_address.advertised.is_ipv4()) {
+      throw KeyError(path + ".peer_address",
+                     fmt::format("{} cannot reach {} of {}: peers need one IP version",
+                                 node.peer_address.advertised.to_string(),
+                                 first_node.peer_address.advertised.to_string(), first_node.name));
+    }
+  }
+
+  static void check_address(const std::string& prefix, const NodeAddress& address,
+                            uint32_t port_count, UniqueValues& used_addresses) {
+    const std::string key_path = prefix + "_address";
+    const SocketAddress& advertised = address.advertised;
+    if (is_wildcard(advertised)) {
+      throw KeyError(key_path,
+                     fmt::format("others cannot reach {}; a wildcard belongs in {}_listen",
+                                 advertised.to_string(), prefix));
+    }
+    check_ports(key_path, advertised, port_count);
+    if (address.listen) check_ports(prefix + "_listen", *address.listen, port_count);
+    used_addresses.add_value(key_path, advertised.to_string());
+    for (uint32_t worker = 1; worker < port_count; ++worker) {
+      used_addresses.add_value(key_path,
+                               advertised.with_port(advertised.port + worker).to_string());
+    }
+  }
+
+  const ClusterConfig& config_;
+  UniqueValues node_names_;
+  UniqueValues udp_addresses_;
+  UniqueValues tcp_addresses_;
+};
+
+}  // namespace
+
+void validate_name(const std::string& key_path, std::string_view name) {
+  const auto is_name_character = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
+           character == '.';
+  };
+  if (!name.empty() && name.size() <= kMaxNameSize && absl::ascii_isalnum(name.front()) &&
+      std::ranges::all_of(name, is_name_character)) {
+    return;
+  }
+  throw KeyError(key_path, fmt::format("expected 1 to {} ASCII letters, digits, '-', '_' or '.', "
+                                       "starting with a letter or digit, found {:?}",
+                                       kMaxNameSize, name));
+}
+
+void validate_cluster_config(const ClusterConfig& config) {
+  Validator validator(config);
+  validator.check_settings();
+  validator.check_sites();
+  validator.check_relays();
+  validator.check_directories();
+  validator.check_monitors();
+  validator.check_directory_keys();
+}
+
+}  // namespace listcast::cluster

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "cluster/cluster_config.h"
+#include "cluster/config_error.h"
+
+namespace listcast::cluster {
+
+inline constexpr size_t kMaxNameSize = 63;
+inline constexpr size_t kMaxSiteCount = 255;
+inline constexpr uint32_t kMaxWorkerCount = 64;
+inline constexpr uint32_t kMaxRelayWeight = 1000;
+inline constexpr uint32_t kMaxShardCount = 1024;
+
+// Throws KeyError for the first value that is out of range or contradicts another.
+void validate_cluster_config(const ClusterConfig& config);
+
+// Throws KeyError unless `name` is safe as a file name, metric label and URL path segment.
+void validate_name(const std::string& key_path, std::string_view name);
+
+}  // namespace listcast::cluster
