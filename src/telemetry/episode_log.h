@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "base/time.h"
+
+namespace listcast::telemetry {
+
+// A period during which one condition, identified by `key`, was observed repeatedly.
+template <typename Key, typename Detail>
+struct Episode {
+  Key key{};
+  TimePoint start_time;
+  TimePoint last_seen_time;
+  bool is_active = true;
+  Detail detail{};
+};
+
+// The active episodes, and the most recently ended ones so that a monitor can catch up.
+template <typename Key, typename Detail>
+class EpisodeLog {
+ public:
+  using Entry = Episode<Key, Detail>;
+
+  // An episode ends when it is not observed for `idle_timeout`.
+  EpisodeLog(Duration idle_timeout, size_t max_active_count, size_t max_ended_count)
+      : idle_timeout_(idle_timeout),
+        max_active_count_(max_active_count),
+        max_ended_count_(max_ended_count) {}
+
+  // Starts or extends the episode. Returns null if it is new and the log is full.
+  Detail* observe(TimePoint now, const Key& key) {
+    auto entry = active_.find(key);
+    if (entry == active_.end()) {
+      if (active_.size() >= max_active_count_) return nullptr;
+      entry = active_.emplace(key, Entry{.key = key, .start_time = now}).first;
+    }
+    entry->second.last_seen_time = now;
+    return &entry->second.detail;
+  }
+
+  Detail* find_active(const Key& key) {
+    const auto entry = active_.find(key);
+    return entry == active_.end() ? nullptr : &entry->second.detail;
+  }
+
+  void end_idle_episodes(TimePoint now) {
+    std::erase_if(active_, [&](const auto& entry) {
+      if (!is_idle(now, entry.second)) return false;
+      if (ended_.size() >= max_ended_count_) ended_.pop_front();
+      ended_.push_back(entry.second);
+      return true;
+    });
+  }
+
+  // Returns the active episodes, and the ended ones last seen at or after `since`.
+  std::vector<Entry> list_episodes(TimePoint now, TimePoint since) const {
+    std::vector<Entry> episodes;
+    const auto append = [&](const Entry& entry) {
+      const bool is_active = !is_idle(now, entry);
+      if (!is_active && entry.last_seen_time < since) return;
+      episodes.push_back(entry);
+      episodes.back().is_active = is_active;
+    };
+    for (const Entry& entry : ended_) append(entry);
+    for (const auto& [key, entry] : active_) append(entry);
+    return episodes;
+  }
+
+ private:
+  bool is_idle(TimePoint now, const Entry& entry) const {
+    return now - entry.last_seen_time > idle_timeout_;
+  }
+
+  Duration idle_timeout_;
+  size_t max_active_count_;
+  size_t max_ended_count_;
+  std::map<Key, Entry> active_;
+  std::deque<Entry> ended_;
+};
+
+}  // namespace listcast::telemetry

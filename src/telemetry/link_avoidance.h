@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+
+#include "telemetry/loss_window.h"
+
+namespace listcast::telemetry {
+
+// Decides whether routing should avoid a link. An avoided link carries too little traffic to show
+// that it has recovered, so it is retried after a hold time that doubles with each relapse.
+class LinkAvoidance {
+ public:
+  // `outbound` is the loss that the neighbor reports.
+  void update(TimePoint now, const LossWindow& outbound);
+  bool is_avoided() const { return is_avoided_; }
+
+ private:
+  bool is_persistently_lossy(TimePoint now, const LossWindow& outbound);
+
+  bool is_avoided_ = false;
+  std::optional<TimePoint> lossy_since_;
+  TimePoint release_time_;
+  Duration hold_time_{};
+};
+
+}  // namespace listcast::telemetry

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "link/types.h"
+#include "telemetry/loss_window.h"
+
+namespace listcast::telemetry {
+
+// How many missing datagrams per direction the sending or receiving relay may have dropped itself.
+struct LossAllowance {
+  uint64_t inbound_count = 0;
+  uint64_t outbound_count = 0;
+};
+
+// What one sample added.
+struct LinkIncrement {
+  LossCount inbound;
+  LossCount outbound;
+  uint64_t queue_drop_count = 0;
+};
+
+// Turns a session's cumulative datagram counters into loss windows. Counters that restart, or that
+// a peer misreports, never produce loss in the inbound window.
+class LinkMeter {
+ public:
+  LinkIncrement add_sample(TimePoint now, const link::SessionStatistics& statistics,
+                           const LossAllowance& allowance);
+
+  // Discards the loss that settles in the next moments, because it stems from an outage.
+  void discard_pending_loss(TimePoint now);
+
+  const LossWindow& get_inbound() const { return inbound_; }
+  const LossWindow& get_outbound() const { return outbound_; }
+  // Inbound datagrams that are missing but were within the allowance.
+  const LossWindow& get_excused() const { return excused_; }
+  uint32_t get_epoch() const { return previous_.epoch; }
+  Duration get_rtt() const { return previous_.smoothed_rtt; }
+
+ private:
+  link::SessionStatistics previous_;
+  std::optional<TimePoint> sample_time_;
+  TimePoint discard_end_time_;
+  LossWindow inbound_;
+  LossWindow outbound_;
+  LossWindow excused_;
+};
+
+}  // namespace listcast::telemetry

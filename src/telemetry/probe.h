@@ -1,0 +1,59 @@
+// The payload of a media record with the probe flag (docs/monitoring.md).
+//
+// A client sends a probe with an empty payload, with the class, track and receiver list of the
+// track's media. Each relay appends one block, and the egress relay keeps the result.
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "telemetry/types.h"
+
+namespace listcast::telemetry {
+
+// The time between two probes of a track that carries media. Audio's is longer, which keeps probes
+// under 1% of an audio-only call's bytes.
+constexpr Duration get_probe_interval(bool is_video) {
+  return is_video ? 1s : 2s;
+}
+
+// What one relay measured for the stream over the loss window.
+struct ProbeBlock {
+  RelayId relay{};
+  // The link into the relay: the stream's packets, or all datagrams for a client's uplink.
+  LossCount link;
+  Duration link_delay{};  // Half the round-trip time
+  LossCount inside_relay;
+
+  friend bool operator==(const ProbeBlock&, const ProbeBlock&) = default;
+};
+
+// The counters from which the next relay computes the stream's loss on the link between the two.
+struct BranchCounters {
+  uint32_t sent_count = 0;
+  uint16_t generation = 0;
+  // False if the stream table had no room.
+  bool is_counted = false;
+  // The kernel recently refused datagrams, which the next relay would mistake for link loss.
+  bool has_send_failures = false;
+
+  friend bool operator==(const BranchCounters&, const BranchCounters&) = default;
+};
+
+inline constexpr size_t kMaxProbeBlockCount = 8;
+inline constexpr size_t kMaxProbeSize = 7 + 20 * kMaxProbeBlockCount;
+using ProbeBuffer = std::array<uint8_t, kMaxProbeSize>;
+
+struct ProbePayload {
+  BranchCounters branch;
+  std::array<ProbeBlock, kMaxProbeBlockCount> blocks;
+  size_t block_count = 0;
+};
+
+// `blocks` has 1 to kMaxProbeBlockCount entries. Returns the used part of `buffer`.
+ByteView encode_probe(const BranchCounters& branch, std::span<const ProbeBlock> blocks,
+                      ProbeBuffer& buffer);
+std::optional<ProbePayload> parse_probe(ByteView payload);
+
+}  // namespace listcast::telemetry

@@ -1,0 +1,201 @@
+#include "telemetry/relay_telemetry.h"
+
+namespace listcast::telemetry {
+namespace {
+
+// A path or a degradation outlives two lost audio probes.
+constexpr Duration kPathTimeout = 6500ms;
+// Senders list a failed primary until they learn the new locator; pauses in that are one failover.
+constexpr Duration kFailoverTimeout = 5s;
+// A flow is degraded from this loss on its whole path.
+constexpr double kDegradedLossRatio = 0.01;
+constexpr size_t kMaxActiveEpisodeCount = 4096;
+constexpr size_t kMaxEndedEpisodeCount = 1024;
+
+}  // namespace
+
+RelayTelemetry::RelayTelemetry(const TelemetryOptions& options)
+    : options_(options),
+      sent_record_counts_(kMaxRelayId + 1),
+      streams_(options.stream_capacity),
+      attribution_(options.relay),
+      degradations_(kPathTimeout, kMaxActiveEpisodeCount, kMaxEndedEpisodeCount),
+      failovers_(kFailoverTimeout, kMaxActiveEpisodeCount, kMaxEndedEpisodeCount) {}
+
+std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const StreamId& id,
+                                                           const Hop& from, ByteView payload) {
+  if (!options_.is_enabled) return std::nullopt;
+  ++counters_.probe_count;
+  const std::optional<ProbePayload> upstream =
+      from.is_client() ? std::optional(ProbePayload{}) : parse_probe(payload);
+  if (!upstream || upstream->block_count == kMaxProbeBlockCount) {
+    count_dropped(DropReason::kMalformed);
+    return std::nullopt;
+  }
+
+  auto entry = paths_.find({id, from.relay});
+  if (entry == paths_.end()) {
+    if (paths_.size() >= options_.stream_capacity) return std::nullopt;
+    entry = paths_.emplace(std::pair(id, from.relay), std::make_unique<StreamPath>()).first;
+  }
+  StreamPath& path = *entry->second;
+  const ReceivedProbe probe{now, id, streams_.find_or_insert(id), &path};
+  path.probe_time = now;
+  path.receivers.clear();
+  path.blocks.assign(upstream->blocks.begin(), upstream->blocks.begin() + upstream->block_count);
+  path.blocks.push_back(measure_stream(probe, from, upstream->branch));
+  return probe;
+}
+
+ProbeBlock RelayTelemetry::measure_stream(const ReceivedProbe& probe, const Hop& from,
+                                          const BranchCounters& upstream) {
+  const TimePoint now = probe.time;
+  StreamPath& path = *probe.path;
+  if (upstream.has_send_failures) attribution_.note_upstream_send_failure(now, from.relay);
+  const LinkMeter& meter = attribution_.get_meter(from);
+  if (StreamCounters* stream = probe.counters) {
+    const uint32_t link_received_count =
+        from.is_client() ? 0 : stream->get_link_counter(from.relay, Direction::kInbound);
+    path.add_reading(now,
+                     {upstream, meter.get_epoch(), stream->generation, link_received_count,
+                      stream->received_count, stream->dropped_count},
+                     attribution_.is_overflowing(now, from));
+  }
+
+  ProbeBlock block{.relay = options_.relay,
+                   .link = meter.get_inbound().get_sum(now),
+                   .link_delay = meter.get_rtt() / 2,
+                   .inside_relay = path.inside_relay.get_sum(now)};
+  if (from.is_client()) {
+    // Without a stream count from a trusted upstream, the stream's share of the attachment's
+    // overflow loss stands in for its own.
+    const double overflow_ratio = meter.get_excused().get_sum(now).get_ratio();
+    const auto overflow_count = static_cast<uint64_t>(block.inside_relay.sent * overflow_ratio /
+                                                      std::max(0.01, 1 - overflow_ratio));
+    block.inside_relay += {overflow_count, overflow_count};
+  } else {
+    // Stream counts also miss packets that were reordered or dropped in the upstream queue, so they
+    // count against the link only while its datagram counters show drops.
+    const bool has_link_loss = block.link.lost > 0;
+    block.link = path.link.get_sum(now);
+    if (!has_link_loss) block.link.lost = 0;
+    attribution_.note_link_stream(now, from.relay, {probe.stream, block.link});
+  }
+  attribution_.note_relay_stream(now, {probe.stream, block.inside_relay});
+  return block;
+}
+
+ByteView RelayTelemetry::extend_probe(const ReceivedProbe& probe, RelayId to) {
+  BranchCounters branch{.has_send_failures =
+                            attribution_.count_recent_send_failures(probe.time) > 0};
+  if (probe.counters != nullptr) {
+    branch.sent_count = probe.counters->get_link_counter(to, Direction::kOutbound);
+    branch.generation = probe.counters->generation;
+    branch.is_counted = true;
+  }
+  return encode_probe(branch, probe.path->blocks, probe_buffer_);
+}
+
+RelayTelemetry::PathHops RelayTelemetry::list_path_hops(TimePoint now, const StreamId& stream,
+                                                        const StreamPath& path,
+                                                        MemberId receiver) const {
+  PathHops hops;
+  Hop upstream = Hop::for_client(stream.call, stream.sender);
+  for (const ProbeBlock& block : path.blocks) {
+    const HopType type = hops.empty() ? HopType::kUplink : HopType::kRelayLink;
+    hops.push_back({{type, block.relay, upstream}, block.link, block.link_delay});
+    hops.push_back({{HopType::kRelay, block.relay}, block.inside_relay});
+    upstream = Hop::for_relay(block.relay);
+  }
+  const Hop client = Hop::for_client(stream.call, receiver);
+  hops.push_back({{HopType::kDownlink, options_.relay, client},
+                  attribution_.get_downlink_loss(now, client),
+                  attribution_.get_meter(client).get_rtt() / 2});
+  return hops;
+}
+
+void RelayTelemetry::consume_probe(const ReceivedProbe& probe, MemberId receiver) {
+  if (probe.path->receivers.size() >= kMaxCallSize) return;
+  probe.path->receivers.push_back(receiver);
+
+  const PathHops hops = list_path_hops(probe.time, probe.stream, *probe.path, receiver);
+  const double loss_ratio = compute_path_loss_ratio(hops);
+  uint64_t lost_count = 0;
+  for (const HopMeasurement& hop : hops) lost_count += hop.count.lost;
+  if (loss_ratio < kDegradedLossRatio || lost_count < kMinLostCount) return;
+
+  DegradationDetail* detail = degradations_.observe(probe.time, hops.back().hop.peer);
+  if (detail == nullptr) return;
+  if (detail->senders.size() < kMaxCallSize &&
+      std::ranges::count(detail->senders, probe.stream.sender) == 0) {
+    detail->senders.push_back(probe.stream.sender);
+  }
+  if (loss_ratio <= detail->loss_ratio) return;
+  const HopMeasurement& worst = *std::ranges::max_element(
+      hops, {}, [](const HopMeasurement& hop) { return hop.count.get_ratio(); });
+  detail->stream = probe.stream;
+  detail->loss_ratio = loss_ratio;
+  detail->worst_hop = worst.hop;
+  detail->worst_hop_count = worst.count;
+}
+
+void RelayTelemetry::sample_link(TimePoint now, const Hop& hop,
+                                 const link::SessionStatistics& statistics, bool is_responsive,
+                                 const SocketAddress& peer_address) {
+  if (!options_.is_enabled) return;
+  attribution_.sample_link(now, hop, statistics, is_responsive, peer_address, counters_);
+}
+
+void RelayTelemetry::record_failover(TimePoint now, CallId call, RelayId primary, RelayId backup) {
+  ++counters_.failover_record_count;
+  if (!options_.is_enabled) return;
+  if (FailoverDetail* detail = failovers_.observe(now, {call, primary, backup})) {
+    ++detail->packet_count;
+  }
+}
+
+void RelayTelemetry::handle_timeout(TimePoint now) {
+  if (!options_.is_enabled) return;
+  attribution_.finish_round(now, counters_);
+  degradations_.end_idle_episodes(now);
+  failovers_.end_idle_episodes(now);
+  streams_.advance_tick();
+  if (now < next_sweep_time_) return;
+  next_sweep_time_ = now + kPathTimeout;
+  absl::erase_if(paths_,
+                 [&](const auto& entry) { return now - entry.second->probe_time > kPathTimeout; });
+}
+
+bool RelayTelemetry::is_link_lossy(RelayId neighbor) const {
+  return attribution_.is_link_avoided(neighbor);
+}
+
+Snapshot RelayTelemetry::take_snapshot(TimePoint now, TimePoint since) const {
+  Snapshot snapshot{.time = now,
+                    .counters = counters_,
+                    .links = attribution_.list_links(now),
+                    .verdicts = attribution_.list_verdicts(now, since),
+                    .degradations = degradations_.list_episodes(now, since),
+                    .failovers = failovers_.list_episodes(now, since)};
+  for (LinkSnapshot& link : snapshot.links) {
+    link.sent_record_count = sent_record_counts_[to_integer(link.neighbor) & kMaxRelayId];
+  }
+  return snapshot;
+}
+
+std::vector<Trace> RelayTelemetry::list_traces(TimePoint now, CallId call) const {
+  std::vector<Trace> traces;
+  for (const auto& [key, path] : paths_) {
+    if (key.first.call != call || now - path->probe_time > kPathTimeout) continue;
+    for (const MemberId receiver : path->receivers) {
+      const PathHops hops = list_path_hops(now, key.first, *path, receiver);
+      traces.push_back({key.first, receiver, now - path->probe_time, {hops.begin(), hops.end()}});
+    }
+  }
+  std::ranges::sort(traces, {}, [](const Trace& trace) {
+    return std::tuple(trace.stream, trace.receiver, trace.age);
+  });
+  return traces;
+}
+
+}  // namespace listcast::telemetry

@@ -1,0 +1,127 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "link/types.h"
+#include "telemetry/attribution.h"
+#include "telemetry/snapshot.h"
+#include "telemetry/stream_path.h"
+#include "telemetry/stream_table.h"
+
+namespace listcast::telemetry {
+
+// The period of the relay's sampling round: count_dropped for its sockets, then sample_link for
+// every neighbor and every active client, then handle_timeout.
+inline constexpr Duration kSampleInterval = 500ms;
+
+struct TelemetryOptions {
+  RelayId relay{};
+  // Off keeps only the relay's totals: no stream counters, probes, verdicts or link avoidance.
+  bool is_enabled = true;
+  // Twice as large as ten times the streams that cross a mean relay of the design target.
+  size_t stream_capacity = 32768;
+};
+
+// A probe between receive_probe and the end of its forwarding. It does not outlive the record.
+struct ReceivedProbe {
+  TimePoint time;
+  StreamId stream;
+  StreamCounters* counters = nullptr;
+  StreamPath* path = nullptr;
+};
+
+// One relay worker's counters, traces and verdicts. Sans-I/O and single-threaded, in bounded
+// memory.
+class RelayTelemetry {
+ public:
+  explicit RelayTelemetry(const TelemetryOptions& options);
+
+  // Counts a media record that is not a probe. Pass the result, which may be null, to count_sent
+  // and count_dropped for the same record.
+  StreamCounters* count_received(const StreamId& id, const Hop& from) {
+    ++counters_.received_record_count;
+    if (!options_.is_enabled) return nullptr;
+    StreamCounters* stream = streams_.find_or_insert(id);
+    if (stream == nullptr) {
+      ++counters_.uncounted_record_count;
+      return nullptr;
+    }
+    ++stream->received_count;
+    if (!from.is_client()) ++stream->get_link_counter(from.relay, Direction::kInbound);
+    return stream;
+  }
+
+  // Counts one copy that a session accepted.
+  void count_sent(StreamCounters* stream, const Hop& to) {
+    if (to.is_client()) {
+      ++counters_.delivered_record_count;
+      return;
+    }
+    ++counters_.forwarded_record_count;
+    ++sent_record_counts_[to_integer(to.relay) & kMaxRelayId];
+    if (stream != nullptr) ++stream->get_link_counter(to.relay, Direction::kOutbound);
+  }
+
+  // Counts a record, or one branch of it, that was not offered to a session. A session's own drops
+  // reach telemetry through sample_link.
+  void count_dropped(StreamCounters* stream, DropReason reason) {
+    count_dropped(reason);
+    if (stream != nullptr && is_relay_fault(reason)) ++stream->dropped_count;
+  }
+
+  // Counts `count` further drops that belong to no known stream.
+  void count_dropped(DropReason reason, uint64_t count = 1) {
+    counters_.drop_counts[to_integer(reason)] += count;
+  }
+
+  // Takes the place of count_received for a probe. A client's payload is ignored. Returns nothing
+  // if the probe is to be discarded.
+  std::optional<ReceivedProbe> receive_probe(TimePoint now, const StreamId& id, const Hop& from,
+                                             ByteView payload);
+  // Returns the payload for the branch to neighbor `to`, valid until the next call. Queue it with
+  // the priority of the probe's class, so that it keeps its position in the stream.
+  ByteView extend_probe(const ReceivedProbe& probe, RelayId to);
+  // Ends the probe's path at the local attachment of `receiver`. It is not sent to the client.
+  void consume_probe(const ReceivedProbe& probe, MemberId receiver);
+
+  void sample_link(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
+                   bool is_responsive, const SocketAddress& peer_address);
+  void remove_link(const Hop& hop) { attribution_.remove_link(hop); }
+
+  // Records that a list entry of `call` was rewritten to its backup. Call it for every such entry.
+  void record_failover(TimePoint now, CallId call, RelayId primary, RelayId backup);
+
+  // Ends a sampling round.
+  void handle_timeout(TimePoint now);
+
+  // Whether routing should prefer a clean detour to the direct link. Changes only in sample_link.
+  bool is_link_lossy(RelayId neighbor) const;
+
+  // Includes the episodes that are active or were last seen at or after `since`.
+  Snapshot take_snapshot(TimePoint now, TimePoint since = kNever) const;
+  // Returns the paths of the call's flows that leave the overlay at this relay.
+  std::vector<Trace> list_traces(TimePoint now, CallId call) const;
+
+ private:
+  using PathHops = absl::InlinedVector<HopMeasurement, 2 * kMaxProbeBlockCount + 1>;
+
+  ProbeBlock measure_stream(const ReceivedProbe& probe, const Hop& from,
+                            const BranchCounters& upstream);
+  PathHops list_path_hops(TimePoint now, const StreamId& stream, const StreamPath& path,
+                          MemberId receiver) const;
+
+  TelemetryOptions options_;
+  RelayCounters counters_;
+  std::vector<uint64_t> sent_record_counts_;  // Indexed by RelayId
+  StreamTable streams_;
+  absl::flat_hash_map<std::pair<StreamId, RelayId>, std::unique_ptr<StreamPath>> paths_;
+  TimePoint next_sweep_time_;
+  Attribution attribution_;
+  EpisodeLog<Hop, DegradationDetail> degradations_;
+  EpisodeLog<FailoverKey, FailoverDetail> failovers_;
+  ProbeBuffer probe_buffer_{};
+};
+
+}  // namespace listcast::telemetry

@@ -1,0 +1,123 @@
+// Copies of one relay worker's telemetry, which other threads may read.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/socket_address.h"
+#include "telemetry/episode_log.h"
+#include "telemetry/types.h"
+
+namespace listcast::telemetry {
+
+struct StreamLoss {
+  StreamId stream;
+  LossCount count;
+};
+
+// A hop's own counters over the loss window.
+struct Evidence {
+  LossCount count;
+  // For a relay: its drops by DropReason, and the inbound datagrams missing while it overflowed.
+  std::array<uint64_t, kRelayFaultCount> drop_counts{};
+  uint64_t overflow_loss_count = 0;
+  // The stream that lost the largest share on this hop.
+  std::optional<StreamLoss> worst_stream;
+};
+
+struct VerdictKey {
+  VerdictKind kind = VerdictKind::kLoss;
+  PathHop hop;
+
+  friend auto operator<=>(const VerdictKey&, const VerdictKey&) = default;
+};
+
+inline constexpr size_t kMaxVerdictCallCount = 32;
+
+struct VerdictDetail {
+  Evidence current;
+  Evidence peak;                 // The window with the most lost packets
+  SocketAddress client_address;  // For an uplink or a downlink
+  std::vector<CallId> calls;     // The first kMaxVerdictCallCount that lost packets here
+};
+using Verdict = Episode<VerdictKey, VerdictDetail>;
+
+// The worst moment of the worst flow to one receiver, whose attachment is the episode's key.
+struct DegradationDetail {
+  StreamId stream;
+  double loss_ratio = 0;  // Over the whole path
+  PathHop worst_hop;
+  LossCount worst_hop_count;
+  std::vector<MemberId> senders;  // Of all the receiver's degraded flows
+};
+using Degradation = Episode<Hop, DegradationDetail>;
+
+struct FailoverKey {
+  CallId call{};
+  RelayId primary{};
+  RelayId backup{};
+
+  friend auto operator<=>(const FailoverKey&, const FailoverKey&) = default;
+};
+
+struct FailoverDetail {
+  uint64_t packet_count = 0;
+};
+using Failover = Episode<FailoverKey, FailoverDetail>;
+
+struct HopMeasurement {
+  PathHop hop;
+  LossCount count;
+  Duration delay{};
+};
+
+// The path of a stream's latest probe to one receiver.
+struct Trace {
+  StreamId stream;
+  MemberId receiver{};
+  Duration age{};
+  std::vector<HopMeasurement> hops;
+};
+
+// Returns the share of packets that `hops` lose together.
+inline double compute_path_loss_ratio(const auto& hops) {
+  double delivery_ratio = 1;
+  for (const HopMeasurement& hop : hops) delivery_ratio *= 1 - hop.count.get_ratio();
+  return 1 - delivery_ratio;
+}
+
+// Datagram counts of the link to one neighbor. Outbound loss is what the neighbor reports.
+struct LinkSnapshot {
+  RelayId neighbor{};
+  bool is_responsive = false;
+  bool is_avoided = false;
+  Duration rtt{};
+  LossCount inbound_window;
+  LossCount outbound_window;
+  LossCount inbound_total;
+  uint64_t sent_record_count = 0;  // Media records since the relay started
+};
+
+// Cumulative since the relay started.
+struct RelayCounters {
+  uint64_t received_record_count = 0;
+  uint64_t delivered_record_count = 0;  // To clients
+  uint64_t forwarded_record_count = 0;  // To neighbors
+  uint64_t uncounted_record_count = 0;  // Of streams that did not fit the stream table
+  uint64_t probe_count = 0;
+  uint64_t failover_record_count = 0;
+  std::array<uint64_t, kDropReasonCount> drop_counts{};
+  LossCount uplink_total;
+  LossCount downlink_total;
+};
+
+struct Snapshot {
+  TimePoint time;
+  RelayCounters counters;
+  std::vector<LinkSnapshot> links;
+  std::vector<Verdict> verdicts;
+  std::vector<Degradation> degradations;
+  std::vector<Failover> failovers;
+};
+
+}  // namespace listcast::telemetry

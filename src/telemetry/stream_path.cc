@@ -1,0 +1,31 @@
+#include "telemetry/stream_path.h"
+
+#include <utility>
+
+namespace listcast::telemetry {
+
+void StreamPath::add_reading(TimePoint now, const ProbeReading& reading,
+                             bool is_relay_overflowing) {
+  const std::optional<ProbeReading> before = std::exchange(previous, reading);
+  if (!before || before->generation != reading.generation) return;
+  inside_relay.add(now, reading.received_count - before->received_count,
+                   reading.dropped_count - before->dropped_count);
+
+  const auto sent_count =
+      static_cast<int32_t>(reading.upstream.sent_count - before->upstream.sent_count);
+  if (!reading.upstream.is_counted || !before->upstream.is_counted || sent_count < 0 ||
+      reading.upstream.generation != before->upstream.generation ||
+      reading.link_epoch != before->link_epoch) {
+    early_packet_count = 0;
+    return;
+  }
+  const uint32_t arrived_count =
+      reading.link_received_count - before->link_received_count + early_packet_count;
+  const uint32_t matched_count = std::min<uint32_t>(sent_count, arrived_count);
+  early_packet_count = arrived_count - matched_count;
+  const uint32_t lost_count = sent_count - matched_count;
+  link.add(now, sent_count, is_relay_overflowing ? 0 : lost_count);
+  if (is_relay_overflowing) inside_relay.add(now, lost_count, lost_count);
+}
+
+}  // namespace listcast::telemetry

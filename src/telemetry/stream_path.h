@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+
+#include "telemetry/loss_window.h"
+#include "telemetry/probe.h"
+#include "telemetry/stream_table.h"
+
+namespace listcast::telemetry {
+
+// The counters that one probe compares, upstream's and this relay's.
+struct ProbeReading {
+  BranchCounters upstream;
+  uint32_t link_epoch = 0;
+  uint16_t generation = 0;
+  uint32_t link_received_count = 0;
+  uint32_t received_count = 0;
+  uint32_t dropped_count = 0;
+};
+
+// One stream as it arrives at this relay over one hop, according to its probes.
+struct StreamPath {
+  // Adds the difference from the previous reading to the windows. With `is_relay_overflowing`,
+  // packets missing on the link are charged to the relay.
+  void add_reading(TimePoint now, const ProbeReading& reading, bool is_relay_overflowing);
+
+  TimePoint probe_time;
+  std::optional<ProbeReading> previous;
+  // Packets that overtook the previous probe. They offset later loss, so reordering cancels out.
+  uint32_t early_packet_count = 0;
+  LossWindow link;
+  LossWindow inside_relay;
+  // The latest probe: its blocks, this relay's last, and the local receivers that it listed.
+  absl::InlinedVector<ProbeBlock, 2> blocks;
+  absl::InlinedVector<MemberId, kMaxCallSize> receivers;
+};
+
+}  // namespace listcast::telemetry

@@ -1,0 +1,122 @@
+// The identifiers and counters that all parts of telemetry share.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <compare>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace listcast::telemetry {
+
+// The other end of one of a relay's sessions: a neighbor relay or a client attachment.
+struct Hop {
+  CallId call{};
+  MemberId member{};
+  RelayId relay = kNoRelay;
+
+  static Hop for_relay(RelayId relay) { return {.relay = relay}; }
+  static Hop for_client(CallId call, MemberId member) { return {.call = call, .member = member}; }
+  bool is_client() const { return relay == kNoRelay; }
+
+  friend auto operator<=>(const Hop&, const Hop&) = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const Hop& hop) {
+    return Hash::combine(std::move(hash), hop.call, hop.member, hop.relay);
+  }
+};
+
+struct StreamId {
+  CallId call{};
+  MemberId sender{};
+  TrackId track{};
+
+  friend auto operator<=>(const StreamId&, const StreamId&) = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const StreamId& stream) {
+    return Hash::combine(std::move(hash), stream.call, stream.sender, stream.track);
+  }
+};
+
+enum class DropReason : uint8_t {
+  // The relay's own fault.
+  kClientSocketOverflow,  // Counted in trains by the kernel
+  kPeerSocketOverflow,
+  kSendFailure,    // The kernel refused a datagram.
+  kQueueOverflow,  // The queue to a responsive neighbor dropped a record. sample_link counts these.
+  kExpired,        // The record waited too long in the relay, for example during a pause.
+  kOverload,       // Shed on purpose because the relay is behind.
+  // A client or a failed node can cause the rest, so they are never evidence against the relay.
+  kDownlinkCongestion,  // The queue to a client dropped a record. sample_link counts these.
+  kNoRoute,
+  kNoAttachment,
+  kHopLimit,
+  kRateLimited,
+  kMalformed,
+  kUnauthenticated,
+  kReplayed,
+};
+
+inline constexpr std::array<std::string_view, 14> kDropReasonNames = {"client_socket_overflow",
+                                                                      "peer_socket_overflow",
+                                                                      "send_failure",
+                                                                      "queue_overflow",
+                                                                      "expired",
+                                                                      "overload",
+                                                                      "downlink_congestion",
+                                                                      "no_route",
+                                                                      "no_attachment",
+                                                                      "hop_limit",
+                                                                      "rate_limited",
+                                                                      "malformed",
+                                                                      "unauthenticated",
+                                                                      "replayed"};
+inline constexpr size_t kDropReasonCount = kDropReasonNames.size();
+inline constexpr size_t kRelayFaultCount = to_integer(DropReason::kDownlinkCongestion);
+static_assert(to_integer(DropReason::kReplayed) + 1 == kDropReasonCount);
+
+constexpr bool is_relay_fault(DropReason reason) {
+  return to_integer(reason) < kRelayFaultCount;
+}
+
+// Packets that entered a hop, and those among them that did not leave it.
+struct LossCount {
+  uint64_t sent = 0;
+  uint64_t lost = 0;
+
+  double get_ratio() const { return lost == 0 ? 0 : double(lost) / double(std::max(sent, lost)); }
+  LossCount& operator+=(const LossCount& other) {
+    sent += other.sent;
+    lost += other.lost;
+    return *this;
+  }
+  friend bool operator==(const LossCount&, const LossCount&) = default;
+};
+
+enum class HopType : uint8_t { kUplink, kRelay, kRelayLink, kDownlink };
+inline constexpr std::array<std::string_view, 4> kHopTypeNames = {"uplink", "relay", "relay_link",
+                                                                  "downlink"};
+
+// One directed hop of a path. `relay` receives from `peer` on an uplink or a relay link, and sends
+// to it on a downlink. For kRelay, `peer` is empty.
+struct PathHop {
+  HopType type = HopType::kRelay;
+  RelayId relay = kNoRelay;
+  Hop peer;
+
+  friend auto operator<=>(const PathHop&, const PathHop&) = default;
+};
+
+enum class VerdictKind : uint8_t {
+  // The hop's own counters show drops.
+  kLoss,
+  // The relay drops video that does not fit the rate that the client asked for. Not blame.
+  kCongestion,
+  // The link or relay does not answer. Not blame.
+  kUnreachable,
+};
+inline constexpr std::array<std::string_view, 3> kVerdictKindNames = {"loss", "congestion",
+                                                                      "unreachable"};
+
+}  // namespace listcast::telemetry
