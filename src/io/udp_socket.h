@@ -28,6 +28,8 @@ struct UdpSocketStatistics {
   uint64_t sent_datagram_count = 0;
   // Datagrams that the kernel refused, for example for lack of buffer space or of a route.
   uint64_t send_failure_count = 0;
+  // Datagrams larger than the local MTU. Path MTU probes cause these.
+  uint64_t oversized_datagram_count = 0;
   // Trains resent datagram by datagram because the kernel refused segmentation (UDP GSO).
   uint64_t segmentation_fallback_count = 0;
   uint64_t received_datagram_count = 0;

@@ -1,0 +1,1 @@
+listcast_add_library(io listcast_base Threads::Threads)

@@ -1,0 +1,1 @@
+listcast_add_library(topology listcast_base)

@@ -1,0 +1,1 @@
+listcast_add_library(wire listcast_base)

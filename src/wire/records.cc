@@ -1,0 +1,123 @@
+#include "wire/records.h"
+
+#include <algorithm>
+
+namespace listcast::wire {
+namespace {
+
+constexpr uint8_t kClassMask = 0x03;
+constexpr uint8_t kProbeFlag = 0x04;
+constexpr uint8_t kDrainingFlag = 0x01;
+constexpr Duration kHeldTimeUnit = 100us;
+static_assert(sizeof(Receiver) == 8, "a list entry is copied to the wire as it is");
+
+bool read_receivers(ByteReader& reader, ReceiverList& receivers) {
+  const auto count = reader.read<uint8_t>();
+  if (count == 0 || count > kMaxReceiverCount) return false;
+  for (size_t index = 0; index < count; ++index) {
+    const auto receiver = reader.read<Receiver>();
+    if (std::ranges::count(receivers, receiver.member, &Receiver::member) > 0) return false;
+    receivers.push_back(receiver);
+  }
+  return true;
+}
+
+template <typename... Values>
+Bytes encode_values(const Values&... values) {
+  Bytes bytes((sizeof(Values) + ...));
+  ByteWriter writer(bytes);
+  (writer.write(values), ...);
+  return bytes;
+}
+
+}  // namespace
+
+ByteView encode_media_header(uint8_t record_type, const MediaHeader& header,
+                             MediaHeaderBuffer& buffer) {
+  ByteWriter writer(buffer);
+  writer.write<uint8_t>(to_integer(header.media_class) | (header.is_probe ? kProbeFlag : 0));
+  writer.write(header.track);
+  if (record_type != kUplinkMediaRecord) writer.write(header.sender);
+  if (record_type == kTransitMediaRecord) {
+    writer.write(header.call);
+    writer.write(header.hop_limit);
+    writer.write<uint8_t>(
+        std::min<int64_t>((header.held_time + kHeldTimeUnit - 1ns) / kHeldTimeUnit, 255));
+  }
+  if (record_type != kDownlinkMediaRecord) {
+    writer.write<uint8_t>(header.receivers.size());
+    for (const Receiver& receiver : header.receivers) writer.write(receiver);
+  }
+  return writer.get_written();
+}
+
+std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView record) {
+  if (record_type < kUplinkMediaRecord || record_type > kDownlinkMediaRecord) return std::nullopt;
+  ByteReader reader(record);
+  std::optional<MediaRecord> result(std::in_place);
+  MediaHeader& header = result->header;
+  const auto flags = reader.read<uint8_t>();
+  header.media_class = MediaClass(flags & kClassMask);
+  header.is_probe = (flags & kProbeFlag) != 0;
+  header.track = reader.read<TrackId>();
+  if (record_type != kUplinkMediaRecord) header.sender = reader.read<MemberId>();
+  if (record_type == kTransitMediaRecord) {
+    header.call = reader.read<CallId>();
+    header.hop_limit = reader.read<uint8_t>();
+    header.held_time = reader.read<uint8_t>() * kHeldTimeUnit;
+  }
+  const bool has_valid_list =
+      record_type == kDownlinkMediaRecord || read_receivers(reader, header.receivers);
+  result->payload = reader.read_remainder();
+  if (!has_valid_list || !reader.is_valid() || header.media_class > MediaClass::kVideo ||
+      result->payload.size() > kMaxMediaPayloadSize) {
+    result.reset();
+  }
+  return result;
+}
+
+// The parsers below ignore trailing bytes, so that a later version can append fields.
+
+Bytes encode_attachment_status(const AttachmentStatus& status) {
+  return encode_values<uint8_t>(status.is_draining ? kDrainingFlag : 0, status.reflexive_address.ip,
+                                status.reflexive_address.port);
+}
+
+std::optional<AttachmentStatus> parse_attachment_status(ByteView record) {
+  ByteReader reader(record);
+  const AttachmentStatus status{(reader.read<uint8_t>() & kDrainingFlag) != 0,
+                                {reader.read<std::array<uint8_t, 16>>(), reader.read<uint16_t>()}};
+  return reader.is_valid() ? std::optional(status) : std::nullopt;
+}
+
+Bytes encode_downlink_control(const DownlinkControl& control) {
+  return encode_values(control.pacing_rate_kbps, control.padding_size);
+}
+
+std::optional<DownlinkControl> parse_downlink_control(ByteView record) {
+  ByteReader reader(record);
+  const DownlinkControl control{reader.read<uint32_t>(), reader.read<uint16_t>()};
+  return reader.is_valid() ? std::optional(control) : std::nullopt;
+}
+
+Bytes encode_route_advertisement(const RouteAdvertisement& advertisement) {
+  const size_t count = advertisement.neighbors.size();
+  Bytes bytes(sizeof(uint32_t) + sizeof(uint16_t) + count * sizeof(RelayId));
+  ByteWriter writer(bytes);
+  writer.write(advertisement.version);
+  writer.write<uint16_t>(count);
+  for (const RelayId neighbor : advertisement.neighbors) writer.write(neighbor);
+  return bytes;
+}
+
+std::optional<RouteAdvertisement> parse_route_advertisement(ByteView record) {
+  ByteReader reader(record);
+  RouteAdvertisement advertisement{.version = reader.read<uint32_t>()};
+  const size_t count = reader.read<uint16_t>();
+  if (!reader.is_valid() || count * sizeof(RelayId) > reader.get_remaining_size()) return {};
+  advertisement.neighbors.resize(count);
+  for (RelayId& neighbor : advertisement.neighbors) neighbor = reader.read<RelayId>();
+  return advertisement;
+}
+
+}  // namespace listcast::wire
