@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <memory>
 
 #include "base/datagram_sink.h"
@@ -112,9 +111,13 @@ class Endpoint {
  private:
   friend class Session;
 
-  Session& create_session(TimePoint now, const SocketAddress& address);
+  uint32_t draw_session_id();
+  Session& add_session(uint32_t id, const SocketAddress& address, bool is_initiator);
   void destroy_session(Session& session);
   void accept_handshake(TimePoint now, const SocketAddress& source, ByteView datagram);
+  void dispatch_data(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void dispatch_reset(TimePoint now, const SocketAddress& source, ByteView datagram);
+  Session* find_session(uint32_t id);
   void detect_pause(TimePoint now);
 
   const EndpointOptions options_;
@@ -124,13 +127,14 @@ class Endpoint {
   absl::flat_hash_map<uint32_t, std::unique_ptr<Session>> sessions_;
   // Accepted sessions that await their first datagram, by the initiator's ephemeral key.
   absl::flat_hash_map<Key, Session*> pending_sessions_;
+  std::vector<Session*> initiated_sessions_;
   // Closed sessions stay allocated until the call that closed them has returned.
   std::vector<std::unique_ptr<Session>> closed_sessions_;
   TimerHeap<Session> timers_;
   TokenBucket handshake_limiter_;
   TokenBucket reset_limiter_;
   // When this process last resumed from a pause. Silence before then says nothing about peers.
-  TimePoint resume_time_;
+  TimePoint resume_time_ = TimePoint::min();
   EndpointStatistics statistics_;
 };
 

@@ -1,15 +1,28 @@
 #pragma once
 
+#include <memory>
+
 #include "base/socket_address.h"
+#include "link/feedback.h"
+#include "link/handshake.h"
+#include "link/liveness.h"
+#include "link/loss_counter.h"
+#include "link/path_mtu.h"
 #include "link/payload.h"
+#include "link/reassembler.h"
+#include "link/replay_window.h"
+#include "link/send_queue.h"
+#include "link/timer_heap.h"
 #include "link/types.h"
 
 namespace listcast::link {
 
+class Endpoint;
+
 // An encrypted, unreliable record stream to one peer. Its Endpoint owns it.
 class Session {
  public:
-  // Queues the record `header` + `payload`. `header` has at most kMaxRecordHeaderSize bytes.
+  // Queues the record `header` + `payload`. With an empty `header`, `payload` is not copied.
   // Returns false, and drops the record, if the session is not established, the record exceeds
   // max_record_size or the queue is full.
   bool send_record(TimePoint now, uint8_t type, ByteView header, const Payload& payload,
@@ -23,7 +36,7 @@ class Session {
   // Holds back records without priority to keep the session, IP and UDP headers included, below
   // `bits_per_second`. Records that wait longer than 400 ms are dropped. 0 turns pacing off.
   void set_pacing_rate(TimePoint now, double bits_per_second);
-  size_t get_queued_size() const;
+  size_t get_queued_size() const { return queue_.get_size(); }
 
   // Makes the session active for the next second and sends feedback, or retries the handshake,
   // at the next handle_timeout. Use it to learn quickly whether an idle peer is alive.
@@ -32,22 +45,117 @@ class Session {
   // Replaces the credential and key for later reconnections of a session from connect().
   void set_credential(ByteView credential, const Key& key);
 
-  bool is_established() const;
+  bool is_established() const { return state_ == State::kEstablished; }
   // Whether the session is established and works in both directions. An active session detects a
   // failure within 150 ms, plus one round trip if it was idle. An idle one needs up to
   // idle_interval + 1 s.
-  bool is_responsive() const;
+  bool is_responsive() const { return is_established() && liveness_.is_responsive(); }
   // Whether either end sent media or called probe() in the last second.
-  bool is_active(TimePoint now) const;
-  TimePoint get_last_receive_time() const;
+  bool is_active(TimePoint now) const { return liveness_.is_active(now); }
+  TimePoint get_last_receive_time() const { return liveness_.get_last_receive_time(); }
 
-  ByteView get_credential() const;
-  const SocketAddress& get_peer_address() const;
-  const SessionStatistics& get_statistics() const;
+  ByteView get_credential() const { return credential_; }
+  const SocketAddress& get_peer_address() const { return peer_address_; }
+  const SessionStatistics& get_statistics() const { return statistics_; }
 
   // A value for the handler's own use, initially 0.
-  uint64_t get_tag() const;
-  void set_tag(uint64_t tag);
+  uint64_t get_tag() const { return tag_; }
+  void set_tag(uint64_t tag) { tag_ = tag; }
+
+ private:
+  friend class Endpoint;
+  friend class TimerHeap<Session>;
+
+  enum class State : uint8_t {
+    kConnecting,  // An initiator without keys
+    kPending,     // A responder that awaits the initiator's first data datagram
+    kEstablished,
+    kClosed,
+  };
+
+  // The keys and counters that one handshake starts.
+  struct Epoch {
+    SendState send;
+    crypto::Aead receive_cipher;
+    FeedbackCodec feedback;
+    uint64_t next_feedback_counter = 0;
+    uint32_t mtu_probe_count = 0;
+    LossCounter loss_counter;
+    ReplayWindow replay_window;
+    Reassembler reassembler;
+  };
+
+  // An initiator's handshake in progress. The previous epoch stays usable meanwhile.
+  struct Attempt {
+    HandshakeInitiator handshake;
+    TimePoint send_time;
+    TimePoint retry_time;
+    int send_count = 0;
+  };
+
+  // What a pending session needs in order to answer a repeated request.
+  struct Acceptance {
+    Key ephemeral_key;
+    Bytes response;
+    TimePoint time;
+  };
+
+  struct PathChallenge {
+    SocketAddress address;
+    uint64_t value = 0;
+    TimePoint send_time;
+  };
+
+  Session(Endpoint& endpoint, uint32_t id, const SocketAddress& address, bool is_initiator);
+
+  // session_handshake.cc
+  void begin_attempt(TimePoint send_time);
+  void send_handshake_request(TimePoint now);
+  void handle_handshake_response(TimePoint now, ByteView datagram);
+  void handle_reset(TimePoint now);
+  void begin_epoch(const HandshakeResult& result);
+  void establish(TimePoint now);
+  void handle_disconnection(TimePoint now);
+  TimePoint get_expiry_time() const;
+
+  // session_receive.cc
+  void handle_data(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void handle_mtu_probe(MutableBytes datagram);
+  void handle_frames(TimePoint now, uint64_t counter, ByteView frames);
+  void handle_feedback(TimePoint now, uint64_t counter, const FeedbackFrame& frame);
+  void handle_control(TimePoint now, const ControlFrame& frame);
+  void challenge_path(TimePoint now, const SocketAddress& address);
+
+  // session.cc
+  void handle_timeout(TimePoint now);
+  void flush(TimePoint now);
+  void send_control(const SocketAddress& destination, ControlType type, uint64_t value);
+  void send_mtu_probes(TimePoint now);
+  Packetizer& begin_batch(bool cuts_records);
+  size_t send_batch(Packetizer& packetizer, const SocketAddress& destination);
+  void update_timer();
+  void advance_timer(TimePoint deadline);
+
+  Endpoint& endpoint_;
+  uint32_t timer_index_ = kNotScheduled;
+  State state_;
+  bool is_initiator_;
+  uint64_t tag_ = 0;
+  SendQueue queue_;
+  Liveness liveness_;
+  PathMtu path_mtu_;
+  std::unique_ptr<Epoch> epoch_;
+  // Records are not cut before this time, because the peer has reported loss.
+  TimePoint lossy_until_ = TimePoint::min();
+  size_t pending_padding_size_ = 0;
+  SocketAddress peer_address_;
+  uint32_t id_;
+  SessionStatistics statistics_;
+  std::unique_ptr<Attempt> attempt_;
+  std::unique_ptr<Acceptance> acceptance_;
+  std::unique_ptr<PathChallenge> challenge_;
+  Bytes credential_;
+  Key key_{};
 };
 
 }  // namespace listcast::link

@@ -11,7 +11,6 @@ namespace listcast::link {
 // Record types 0 to 3 belong to the link layer. Each channel defines the meaning of the rest.
 inline constexpr uint8_t kFirstRecordType = 4;
 inline constexpr uint8_t kLastRecordType = 15;
-inline constexpr size_t kMaxRecordHeaderSize = 112;
 inline constexpr size_t kMaxRecordSize = 32 * 1024;
 inline constexpr size_t kMaxCredentialSize = 64;
 
@@ -40,11 +39,13 @@ struct SendOptions {
 };
 
 // Cumulative counters of one direction, as seen by its receiver. They restart with each epoch.
-// Lost datagrams are expected_count - received_count, which a reordered datagram raises briefly.
+// expected_count - received_count shows loss at once, but a reordered datagram raises it briefly.
 struct DirectionCounters {
   uint64_t expected_count = 0;  // The highest datagram counter received, plus one
   uint64_t received_count = 0;
   uint64_t received_bytes = 0;  // With IP and UDP headers
+  // Datagrams still missing 0.5 to 1 s after a later one arrived. Reordering does not raise it.
+  uint64_t lost_count = 0;
 };
 
 struct SessionStatistics {
@@ -69,6 +70,8 @@ struct FeedbackSample {
   Duration inbound_delay{};
   std::optional<Duration> outbound_delay;
   std::optional<Duration> rtt;
+  // When this end sent the frame that outbound_delay measures.
+  TimePoint outbound_send_time;
   // When the peer sent the frame, on its clock.
   Duration peer_time{};
   DirectionCounters outbound;

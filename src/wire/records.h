@@ -79,10 +79,13 @@ ByteView encode_media_header(uint8_t record_type, const MediaHeader& header,
 // The result's payload points into `record`. Returns nothing for any other record type.
 std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView record);
 
-// Sent when a client attaches, when its address changes, and repeatedly while the relay drains.
+// Sent when a client attaches, when its address changes, and repeatedly while a flag is set and
+// just after it clears.
 struct AttachmentStatus {
   // The relay still forwards, but the client should replace this attachment now.
   bool is_draining = false;
+  // The relay has lost the rest of the overlay, and can reach only its own clients or site.
+  bool is_isolated = false;
   // The client's address as the relay sees it.
   SocketAddress reflexive_address;
 };

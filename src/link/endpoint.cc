@@ -1,0 +1,193 @@
+#include "link/endpoint.h"
+
+#include <algorithm>
+
+namespace listcast::link {
+namespace {
+
+// A timer that runs this late means that the process was paused. Half the silence timeout.
+constexpr Duration kPauseThreshold = 75ms;
+// Enough to tell every client of a restarted relay within one round trip.
+constexpr double kMaxResetsPerSecond = 20'000;
+// The handshake limiter's burst. Longer bursts of key exchanges would delay media.
+constexpr double kHandshakeBurstSeconds = 0.25;
+
+struct [[gnu::packed]] ResetDatagram {
+  uint8_t first_byte;
+  // The id in the datagram that caused the reset.
+  uint32_t session_id;
+};
+
+}  // namespace
+
+Channel get_channel(ByteView datagram) {
+  return Channel(ByteReader(datagram).read<uint8_t>() >> 3 & 1);
+}
+
+Endpoint::Endpoint(const EndpointOptions& options, EndpointHandler& handler, DatagramSink& sink,
+                   Random& random)
+    : options_(options),
+      handler_(handler),
+      sink_(sink),
+      random_(random),
+      handshake_limiter_(options.max_handshakes_per_second,
+                         std::max(1.0, options.max_handshakes_per_second * kHandshakeBurstSeconds)),
+      reset_limiter_(kMaxResetsPerSecond, kMaxResetsPerSecond / 10) {}
+
+Endpoint::~Endpoint() = default;
+
+Session& Endpoint::connect(TimePoint now, const SocketAddress& address, ByteView credential,
+                           const Key& key) {
+  Session& session = add_session(draw_session_id(), address, /*is_initiator=*/true);
+  initiated_sessions_.push_back(&session);
+  session.set_credential(credential, key);
+  session.begin_attempt(now);
+  return session;
+}
+
+void Endpoint::close(TimePoint now, Session& session) {
+  if (session.state_ == Session::State::kClosed) return;
+  if (session.is_established()) {
+    session.queue_.set_pacing_rate(now, 0);
+    if (session.queue_.get_deadline() != kNever) session.liveness_.request_feedback();
+    session.flush(now);
+    session.send_control(session.peer_address_, ControlType::kClose, 0);
+  }
+  destroy_session(session);
+}
+
+void Endpoint::handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram) {
+  detect_pause(now);
+  if (datagram.empty() || get_channel(datagram) != options_.channel) {
+    ++statistics_.malformed_count;
+    return;
+  }
+  if (get_version(datagram[0]) != kProtocolVersion) {
+    ++statistics_.unsupported_version_count;
+    return;
+  }
+  switch (get_datagram_type(datagram[0])) {
+    case DatagramType::kData:
+    case DatagramType::kMtuProbe:
+      return dispatch_data(now, source, datagram);
+    case DatagramType::kHandshakeRequest:
+      return accept_handshake(now, source, datagram);
+    case DatagramType::kReset:
+      return dispatch_reset(now, source, datagram);
+    case DatagramType::kHandshakeResponse:
+      if (const std::optional<uint32_t> id = parse_response_session_id(datagram)) {
+        if (Session* session = find_session(*id)) session->handle_handshake_response(now, datagram);
+        return;
+      }
+  }
+  ++statistics_.malformed_count;
+}
+
+void Endpoint::handle_timeout(TimePoint now) {
+  detect_pause(now);
+  while (timers_.get_earliest_deadline() <= now) timers_.get_earliest_item().handle_timeout(now);
+  closed_sessions_.clear();
+}
+
+void Endpoint::dispatch_data(TimePoint now, const SocketAddress& source, MutableBytes datagram) {
+  if (datagram.size() < kDatagramOverhead) {
+    ++statistics_.malformed_count;
+    return;
+  }
+  const uint32_t id = ByteReader(datagram).read<DataHeader>().session_id;
+  Session* session = find_session(id);
+  if (session == nullptr || session->state_ == Session::State::kConnecting) {
+    ++statistics_.unknown_session_count;
+    if (session == nullptr && reset_limiter_.try_consume(now)) {
+      const ResetDatagram reset{encode_first_byte(options_.channel, DatagramType::kReset), id};
+      sink_.send_datagram(source, as_frame_bytes(reset));
+    }
+  } else if (get_datagram_type(datagram[0]) == DatagramType::kData) {
+    session->handle_data(now, source, datagram);
+  } else {
+    session->handle_mtu_probe(datagram);
+  }
+}
+
+void Endpoint::dispatch_reset(TimePoint now, const SocketAddress& source, ByteView datagram) {
+  const uint32_t peer_session_id = ByteReader(datagram).read<ResetDatagram>().session_id;
+  for (Session* session : initiated_sessions_) {
+    if (session->is_established() && session->epoch_->send.header.session_id == peer_session_id &&
+        session->peer_address_ == source) {
+      session->handle_reset(now);
+    }
+  }
+}
+
+void Endpoint::accept_handshake(TimePoint now, const SocketAddress& source, ByteView datagram) {
+  const std::optional<HandshakeRequest> request = parse_handshake_request(datagram);
+  if (!request) {
+    ++statistics_.malformed_count;
+    return;
+  }
+  if (const auto pending = pending_sessions_.find(request->ephemeral_key);
+      pending != pending_sessions_.end()) {
+    // Answering only the first address keeps "has the keys" a proof of that address.
+    Session& session = *pending->second;
+    if (session.peer_address_ == source) sink_.send_datagram(source, session.acceptance_->response);
+    return;
+  }
+  // With a pre-shared key, forged requests are cheap to reject and do not use up the limit.
+  const bool is_anonymous = options_.pattern == HandshakePattern::kServerKey;
+  if (sessions_.size() >= options_.max_session_count || handshake_limiter_.get_tokens(now) < 1) {
+    ++statistics_.rate_limited_handshake_count;
+    return;
+  }
+  const std::optional<Key> key = handler_.find_handshake_key(now, request->credential);
+  auto responder =
+      key ? HandshakeResponder::authenticate(options_.pattern, *request, *key) : std::nullopt;
+  if (responder || (key && is_anonymous)) handshake_limiter_.consume(now, 1);
+
+  const uint32_t id = responder ? draw_session_id() : 0;
+  Bytes response;
+  const auto result =
+      responder ? responder->write_response(options_.channel, id, random_, response) : std::nullopt;
+  if (!result) {
+    ++statistics_.refused_handshake_count;
+    return;
+  }
+  ++statistics_.accepted_handshake_count;
+  sink_.send_datagram(source, response);
+  Session& session = add_session(id, source, /*is_initiator=*/false);
+  session.credential_.assign(request->credential.begin(), request->credential.end());
+  session.acceptance_ = std::make_unique<Session::Acceptance>(
+      Session::Acceptance{request->ephemeral_key, std::move(response), now});
+  session.begin_epoch(*result);
+  session.update_timer();
+  pending_sessions_.emplace(request->ephemeral_key, &session);
+}
+
+uint32_t Endpoint::draw_session_id() {
+  while (true) {
+    if (const auto id = static_cast<uint32_t>(random_()); !sessions_.contains(id)) return id;
+  }
+}
+
+Session& Endpoint::add_session(uint32_t id, const SocketAddress& address, bool is_initiator) {
+  return *(sessions_[id] = std::unique_ptr<Session>(new Session(*this, id, address, is_initiator)));
+}
+
+Session* Endpoint::find_session(uint32_t id) {
+  const auto session = sessions_.find(id);
+  return session != sessions_.end() ? session->second.get() : nullptr;
+}
+
+void Endpoint::destroy_session(Session& session) {
+  session.state_ = Session::State::kClosed;
+  timers_.cancel(session);
+  if (session.acceptance_) pending_sessions_.erase(session.acceptance_->ephemeral_key);
+  if (session.is_initiator_) std::erase(initiated_sessions_, &session);
+  session.attempt_.reset();
+  closed_sessions_.push_back(std::move(sessions_.extract(session.id_).mapped()));
+}
+
+void Endpoint::detect_pause(TimePoint now) {
+  if (now - kPauseThreshold > timers_.get_earliest_deadline()) resume_time_ = now;
+}
+
+}  // namespace listcast::link

@@ -1,0 +1,62 @@
+// The two handshake datagrams (docs/protocol.md).
+#pragma once
+
+#include "crypto/noise.h"
+#include "link/format.h"
+
+namespace listcast::link {
+
+struct HandshakeResult {
+  Key send_key{};
+  Key receive_key{};
+  uint32_t peer_session_id = 0;
+};
+
+// One attempt of an initiator. Its request may be sent any number of times.
+class HandshakeInitiator {
+ public:
+  // Throws std::invalid_argument if `credential` is too long or `key` is no valid public key.
+  HandshakeInitiator(Channel channel, HandshakePattern pattern, ByteView credential, const Key& key,
+                     uint32_t session_id, Random& random);
+
+  ByteView get_request() const { return request_; }
+  std::optional<HandshakeResult> read_response(ByteView datagram) const;
+
+ private:
+  Bytes request_;
+  crypto::NoiseHandshake noise_;
+};
+
+// The fields of a request, which is not authenticated yet.
+struct HandshakeRequest {
+  ByteView prologue;
+  ByteView credential;
+  ByteView noise_message;
+  Key ephemeral_key{};
+};
+
+std::optional<HandshakeRequest> parse_handshake_request(ByteView datagram);
+// Returns the initiator's session id in a response.
+std::optional<uint32_t> parse_response_session_id(ByteView datagram);
+
+// Answers one request in two steps. With a pre-shared key only the second is expensive.
+class HandshakeResponder {
+ public:
+  // Returns nothing if `request` was not made with `key`.
+  static std::optional<HandshakeResponder> authenticate(HandshakePattern pattern,
+                                                        const HandshakeRequest& request,
+                                                        const Key& key);
+
+  // Fills `response`, which is no larger than the request.
+  std::optional<HandshakeResult> write_response(Channel channel, uint32_t session_id,
+                                                Random& random, Bytes& response);
+
+ private:
+  HandshakeResponder(const crypto::NoiseHandshake& noise, uint32_t peer_session_id)
+      : noise_(noise), peer_session_id_(peer_session_id) {}
+
+  crypto::NoiseHandshake noise_;
+  uint32_t peer_session_id_;
+};
+
+}  // namespace listcast::link

@@ -1,0 +1,103 @@
+#include "link/liveness.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace listcast::link {
+namespace {
+
+// Feedback of an active session shares a datagram with records after the first interval, and goes
+// alone after the second. With audio every 20 ms it never needs a datagram of its own.
+constexpr Duration kMinFeedbackInterval = 30ms;
+constexpr Duration kMaxFeedbackInterval = 45ms;
+// Three feedback intervals and some scheduling delay. A false alarm only moves traffic to a backup.
+constexpr Duration kActiveSilenceTimeout = 150ms;
+// Frequent feedback outlasts activity by this long, so the peer sees the active flag cleared.
+constexpr Duration kLingerDuration = 500ms;
+// An unanswered request is repeated after this long plus a round trip, and then with backoff.
+constexpr Duration kMinRetryInterval = 200ms;
+constexpr Duration kMaxRetryInterval = 2s;
+// Leaves time for several retries.
+constexpr Duration kIdleSilenceTimeout = 1s;
+
+}  // namespace
+
+void Liveness::start(TimePoint now) {
+  handle_datagram(now);
+  last_feedback_time_ = now;
+  active_since_ = now;
+  is_peer_active_ = false;
+  is_responsive_ = true;
+  has_pending_feedback_ = true;
+  // The responder establishes the session on this end's first datagram, which is repeated until
+  // answered.
+  request_time_ = is_initiator_ ? now + 1ns : TimePoint::min();
+}
+
+void Liveness::handle_feedback(TimePoint now, uint8_t flags) {
+  const bool was_peer_active = std::exchange(is_peer_active_, (flags & kActiveFlag) != 0);
+  if (is_peer_active_) peer_active_time_ = now;
+  if ((flags & kAnswerRequestedFlag) != 0 || (is_peer_active_ && !was_peer_active)) {
+    has_pending_feedback_ = true;
+  }
+  if ((flags & kSilenceFlag) != 0) {
+    is_responsive_ = false;
+  } else if (!is_responsive_ && (flags & kEchoFlag) != 0) {
+    // A new echo proves both directions. The peer needs the same proof.
+    is_responsive_ = true;
+    has_pending_feedback_ = true;
+  }
+}
+
+void Liveness::check_silence(TimePoint now, Duration rtt, TimePoint resume_time) {
+  if (now < get_silence_time(rtt, resume_time)) return;
+  is_silent_ = true;
+  is_responsive_ = false;
+  has_pending_feedback_ = true;
+}
+
+bool Liveness::sends_frequently(TimePoint time) const {
+  return time < std::max(active_until_, peer_active_time_) + kLingerDuration;
+}
+
+TimePoint Liveness::get_feedback_time(Duration rtt) const {
+  if (has_pending_feedback_) return last_feedback_time_;
+  if (sends_frequently(last_feedback_time_)) return last_feedback_time_ + kMaxFeedbackInterval;
+  if (!is_initiator_) return kNever;
+  if (is_responsive_ && !awaits_answer()) return last_feedback_time_ + idle_interval_;
+  const Duration backoff = awaits_answer() ? (last_feedback_time_ - request_time_) / 2 : 0ns;
+  return last_feedback_time_ +
+         std::min({std::max(backoff, kMinRetryInterval + rtt), kMaxRetryInterval, idle_interval_});
+}
+
+TimePoint Liveness::get_silence_time(Duration rtt, TimePoint resume_time) const {
+  if (is_silent_) return kNever;
+  const TimePoint start = std::max(last_receive_time_, resume_time);
+  if (is_peer_active_) return start + kActiveSilenceTimeout;
+  // An idle peer needs a round trip to answer our active flag.
+  const TimePoint active_time = std::max(start, active_since_ + rtt) + kActiveSilenceTimeout;
+  if (active_time < active_until_) return active_time;
+  if (!is_initiator_) return start + idle_interval_ + kIdleSilenceTimeout + 2 * rtt;
+  return awaits_answer() ? std::max(start, request_time_) + kIdleSilenceTimeout + 2 * rtt : kNever;
+}
+
+bool Liveness::wants_feedback(TimePoint now, Duration rtt, bool has_records) const {
+  return now >= get_feedback_time(rtt) || (has_records && sends_frequently(now) &&
+                                           now >= last_feedback_time_ + kMinFeedbackInterval);
+}
+
+uint8_t Liveness::begin_feedback(TimePoint now) {
+  // Pending feedback is an answer or a notification. Asking for an answer to it would never end.
+  const bool requests_answer = is_initiator_ && !sends_frequently(now) && !has_pending_feedback_;
+  if (requests_answer && !awaits_answer()) request_time_ = now;
+  has_pending_feedback_ = false;
+  last_feedback_time_ = now;
+  return (now < active_until_ ? kActiveFlag : 0) | (requests_answer ? kAnswerRequestedFlag : 0) |
+         (is_silent_ ? kSilenceFlag : 0);
+}
+
+TimePoint Liveness::get_deadline(Duration rtt, TimePoint resume_time) const {
+  return std::min(get_feedback_time(rtt), get_silence_time(rtt, resume_time));
+}
+
+}  // namespace listcast::link

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "link/format.h"
+
+namespace listcast::link {
+
+// Decides when a session sends feedback, and whether it works in both directions.
+//
+// An end that sends media is active: it flags its feedback, and both ends then send feedback
+// often. Each end times its own inbound silence and flags that too, so detection does not wait
+// for a round trip. An idle session costs one exchange per idle interval, started by the initiator.
+class Liveness {
+ public:
+  Liveness(bool is_initiator, Duration idle_interval)
+      : idle_interval_(idle_interval), is_initiator_(is_initiator) {}
+
+  // Starts an epoch in the responsive state.
+  void start(TimePoint now);
+
+  // Returns true if this end was not active, in which case the deadline has moved.
+  bool mark_active(TimePoint now) {
+    const bool was_active = now < active_until_;
+    if (!was_active) active_since_ = now;
+    active_until_ = now + kActiveDuration;
+    return !was_active;
+  }
+
+  void request_feedback() { has_pending_feedback_ = true; }
+
+  void handle_datagram(TimePoint now) {
+    last_receive_time_ = now;
+    is_silent_ = false;
+  }
+  void handle_feedback(TimePoint now, uint8_t flags);
+  // Silence counts from `resume_time` at the earliest.
+  void check_silence(TimePoint now, Duration rtt, TimePoint resume_time);
+
+  // Returns whether feedback is due, or nearly due and able to share a datagram with records.
+  bool wants_feedback(TimePoint now, Duration rtt, bool has_records) const;
+  // Returns the flags of a feedback frame that is sent now.
+  uint8_t begin_feedback(TimePoint now);
+
+  TimePoint get_deadline(Duration rtt, TimePoint resume_time) const;
+  bool is_responsive() const { return is_responsive_; }
+  bool is_active(TimePoint now) const {
+    return now < active_until_ || (is_peer_active_ && !is_silent_);
+  }
+  TimePoint get_last_receive_time() const { return last_receive_time_; }
+
+ private:
+  // Bridges the pauses between the packets of any live track.
+  static constexpr Duration kActiveDuration = 1s;
+
+  bool sends_frequently(TimePoint time) const;
+  bool awaits_answer() const { return request_time_ > last_receive_time_; }
+  TimePoint get_feedback_time(Duration rtt) const;
+  TimePoint get_silence_time(Duration rtt, TimePoint resume_time) const;
+
+  Duration idle_interval_;
+  TimePoint active_since_ = TimePoint::min();
+  TimePoint active_until_ = TimePoint::min();
+  TimePoint peer_active_time_ = TimePoint::min();
+  TimePoint last_receive_time_;
+  TimePoint last_feedback_time_;
+  // When the oldest unanswered request for feedback was sent.
+  TimePoint request_time_ = TimePoint::min();
+  bool is_initiator_;
+  bool is_peer_active_ = false;
+  bool is_silent_ = false;
+  bool is_responsive_ = false;
+  bool has_pending_feedback_ = false;
+};
+
+}  // namespace listcast::link

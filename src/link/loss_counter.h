@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+
+#include "link/types.h"
+
+namespace listcast::link {
+
+// Maintains the datagram counts of a session's inbound direction.
+class LossCounter {
+ public:
+  // `counter` belongs to an authentic datagram that is no duplicate.
+  void count_datagram(TimePoint now, uint64_t counter, DirectionCounters& counters) {
+    counters.expected_count = std::max(counters.expected_count, counter + 1);
+    ++counters.received_count;
+    if (counter < checkpoint_expected_count_) --checkpoint_missing_count_;
+    if (now < settle_time_) return;
+    counters.lost_count = std::max(counters.lost_count, checkpoint_missing_count_);
+    checkpoint_expected_count_ = counters.expected_count;
+    checkpoint_missing_count_ = counters.expected_count - counters.received_count;
+    settle_time_ = now + kReorderAllowance;
+  }
+
+ private:
+  // Far above the reordering of real paths, and short against the time to attribute loss.
+  static constexpr Duration kReorderAllowance = 500ms;
+
+  uint64_t checkpoint_expected_count_ = 0;
+  // How many counters below the checkpoint have not arrived.
+  uint64_t checkpoint_missing_count_ = 0;
+  TimePoint settle_time_ = TimePoint::min();
+};
+
+}  // namespace listcast::link

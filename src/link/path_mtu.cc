@@ -1,0 +1,57 @@
+#include "link/path_mtu.h"
+
+#include <algorithm>
+#include <array>
+
+namespace listcast::link {
+namespace {
+
+// Ethernet, and what common tunnels leave of it. Ascending.
+constexpr std::array<size_t, 4> kCandidates{1340, 1400, 1440, PathMtu::kMaxMtu};
+constexpr int kAttemptCount = 3;
+// Added to the round-trip time: the acknowledgement may wait in the peer's queue.
+constexpr Duration kProbeTimeout = 50ms;
+constexpr Duration kSearchInterval = 60s;
+constexpr Duration kVerificationInterval = 500ms;
+
+}  // namespace
+
+void PathMtu::begin_round(TimePoint now, bool verifies) {
+  is_verifying_ = verifies;
+  remaining_attempt_count_ = kAttemptCount;
+  probe_time_ = now;
+  if (verifies) {
+    next_verification_time_ = now + kVerificationInterval;
+  } else {
+    next_search_time_ = now + kSearchInterval;
+  }
+}
+
+void PathMtu::handle_loss(TimePoint now) {
+  if (mtu_ > kBaseMtu && probe_time_ == kNever && now >= next_verification_time_) {
+    begin_round(now, /*verifies=*/true);
+  }
+}
+
+void PathMtu::handle_acknowledgement(size_t size) {
+  if (probe_time_ == kNever || size < mtu_ || !std::ranges::binary_search(kCandidates, size))
+    return;
+  mtu_ = size;
+  if (is_verifying_ || mtu_ == kMaxMtu) probe_time_ = kNever;
+}
+
+std::span<const size_t> PathMtu::select_probes(TimePoint now, Duration rtt) {
+  if (now < probe_time_) return {};
+  if (remaining_attempt_count_ == 0) {
+    probe_time_ = kNever;
+    if (!is_verifying_) return {};
+    mtu_ = kBaseMtu;
+    begin_round(now, /*verifies=*/false);
+  }
+  --remaining_attempt_count_;
+  probe_time_ = now + rtt + kProbeTimeout;
+  if (is_verifying_) return {&mtu_, 1};
+  return {std::ranges::upper_bound(kCandidates, mtu_), kCandidates.end()};
+}
+
+}  // namespace listcast::link

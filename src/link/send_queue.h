@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/token_bucket.h"
+#include "link/packetizer.h"
+#include "link/payload.h"
+
+namespace listcast::link {
+
+// A session's waiting records: two priorities, one flush deadline and an optional pacer.
+class SendQueue {
+ public:
+  void push(TimePoint now, uint8_t type, Payload record, const SendOptions& options);
+
+  // Adds all priority records, and the others that the pacer allows, to `packetizer`. Returns how
+  // many records it dropped because they had waited too long.
+  size_t select_records(TimePoint now, Packetizer& packetizer);
+  // Removes the selected records after they were sent as `wire_size` bytes.
+  void remove_selected(TimePoint now, size_t wire_size);
+
+  void set_pacing_rate(TimePoint now, double bits_per_second);
+  // Returns when the next record is due.
+  TimePoint get_deadline() const;
+  size_t get_size() const { return size_; }
+
+ private:
+  struct Entry {
+    Payload record;
+    TimePoint enqueue_time;
+    uint8_t type;
+  };
+
+  std::vector<Entry> priority_entries_;
+  std::vector<Entry> bulk_entries_;
+  size_t selected_bulk_count_ = 0;
+  size_t size_ = 0;
+  TimePoint priority_deadline_ = kNever;
+  TimePoint bulk_deadline_ = kNever;
+  std::optional<TokenBucket> pacer_;
+};
+
+}  // namespace listcast::link

@@ -1,0 +1,112 @@
+// A session's life cycle: connection, reconnection and expiry.
+#include "link/endpoint.h"
+#include "link/session.h"
+
+namespace listcast::link {
+namespace {
+
+// A request is repeated after the first interval, which doubles up to the second or to the idle
+// interval. Repeating costs the responder no key exchange.
+constexpr Duration kFirstRetryInterval = 200ms;
+constexpr Duration kMaxRetryInterval = 4s;
+// Outlasts several repetitions of the initiator's first datagram.
+constexpr Duration kPendingTimeout = 5s;
+constexpr Duration kExpiryMargin = 5s;
+constexpr Duration kMaxInitialRtt = 1s;
+
+}  // namespace
+
+void Session::set_credential(ByteView credential, const Key& key) {
+  credential_.assign(credential.begin(), credential.end());
+  key_ = key;
+  if (attempt_) begin_attempt(attempt_->retry_time);
+}
+
+void Session::begin_attempt(TimePoint send_time) {
+  const EndpointOptions& options = endpoint_.options_;
+  attempt_ = std::make_unique<Attempt>(
+      Attempt{{options.channel, options.pattern, credential_, key_, id_, endpoint_.random_},
+              send_time,
+              send_time});
+  advance_timer(send_time);
+}
+
+void Session::send_handshake_request(TimePoint now) {
+  const Duration interval =
+      std::min({kFirstRetryInterval * (1 << std::min(attempt_->send_count, 8)), kMaxRetryInterval,
+                endpoint_.options_.idle_interval});
+  ++attempt_->send_count;
+  attempt_->send_time = now;
+  attempt_->retry_time = now + endpoint_.random_.draw_duration(interval * 3 / 4, interval * 5 / 4);
+  endpoint_.sink_.send_datagram(peer_address_, attempt_->handshake.get_request());
+}
+
+void Session::handle_handshake_response(TimePoint now, ByteView datagram) {
+  if (!attempt_) return;
+  const std::optional<HandshakeResult> result = attempt_->handshake.read_response(datagram);
+  if (!result) {
+    ++endpoint_.statistics_.authentication_failure_count;
+    return;
+  }
+  // After a repetition it is unknown which request was answered, so allow for the previous one.
+  const Duration rtt =
+      now - attempt_->send_time + (attempt_->send_count > 1 ? kFirstRetryInterval * 5 / 4 : 0ns);
+  attempt_.reset();
+  begin_epoch(*result);
+  statistics_.smoothed_rtt = std::clamp(rtt, 0ns, kMaxInitialRtt);
+  establish(now);
+}
+
+// A reset is not authenticated, so the current epoch stays in use until a handshake succeeds.
+void Session::handle_reset(TimePoint now) {
+  if (!attempt_) begin_attempt(now);
+}
+
+void Session::begin_epoch(const HandshakeResult& result) {
+  const DataHeader header{encode_first_byte(endpoint_.options_.channel, DatagramType::kData), 0,
+                          result.peer_session_id};
+  epoch_ = std::make_unique<Epoch>(
+      Epoch{{crypto::Aead(result.send_key), header}, crypto::Aead(result.receive_key)});
+  path_mtu_ = {};
+  statistics_ = {.epoch = statistics_.epoch + 1,
+                 .dropped_record_count = statistics_.dropped_record_count,
+                 .max_datagram_size = path_mtu_.get_mtu() - get_header_overhead(peer_address_)};
+}
+
+void Session::establish(TimePoint now) {
+  if (acceptance_) {
+    statistics_.smoothed_rtt = std::clamp(now - acceptance_->time, 0ns, kMaxInitialRtt);
+    endpoint_.pending_sessions_.erase(acceptance_->ephemeral_key);
+    acceptance_.reset();
+  }
+  state_ = State::kEstablished;
+  liveness_.start(now);
+  advance_timer(now);
+  endpoint_.handler_.handle_established(now, *this);
+}
+
+// The peer closed the session, or has been silent for so long that it has expired there too.
+void Session::handle_disconnection(TimePoint now) {
+  const bool was_established = is_established();
+  if (!is_initiator_) {
+    endpoint_.destroy_session(*this);
+    if (was_established) endpoint_.handler_.handle_closed(now, *this);
+    return;
+  }
+  const bool was_responsive = is_responsive();
+  state_ = State::kConnecting;
+  if (!attempt_) {
+    begin_attempt(now +
+                  endpoint_.random_.draw_duration(kFirstRetryInterval, 2 * kFirstRetryInterval));
+  }
+  update_timer();
+  if (was_responsive) endpoint_.handler_.handle_responsiveness_change(now, *this);
+}
+
+TimePoint Session::get_expiry_time() const {
+  if (state_ == State::kPending) return acceptance_->time + kPendingTimeout;
+  if (state_ != State::kEstablished) return kNever;
+  return liveness_.get_last_receive_time() + 3 * endpoint_.options_.idle_interval + kExpiryMargin;
+}
+
+}  // namespace listcast::link
