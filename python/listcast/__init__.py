@@ -1,0 +1,70 @@
+"""The Listcast SDK: live audio and video packets between the members of a call.
+
+    with listcast.Context(".listcast/cluster.toml") as context:
+        client = listcast.Client(context, token)
+        client.join().wait()
+        track_id = client.publish_track(listcast.TrackKind.AUDIO, codec="opus")
+        client.send(track_id, b"payload")
+        packet = client.read_event(listcast.Packet, timeout=5)
+
+The package loads liblistcast.so.0, or the file that $LISTCAST_LIBRARY names.
+"""
+
+from .client import Client, Request
+from .context import Context
+from .types import (
+    MAX_PAYLOAD_BYTES,
+    ErrorCode,
+    Event,
+    Gap,
+    GapReason,
+    KeyframeRequest,
+    ListcastError,
+    MembershipState,
+    Packet,
+    Removal,
+    RemovalReason,
+    RequestKind,
+    RequestOutcome,
+    RequestResult,
+    Roster,
+    Statistics,
+    TargetBitRate,
+    Track,
+    TrackEvent,
+    TrackKind,
+    Transport,
+    TransportMode,
+    WithheldTrack,
+    WithholdReason,
+)
+
+__all__ = [
+    "MAX_PAYLOAD_BYTES",
+    "Client",
+    "Context",
+    "ErrorCode",
+    "Event",
+    "Gap",
+    "GapReason",
+    "KeyframeRequest",
+    "ListcastError",
+    "MembershipState",
+    "Packet",
+    "Removal",
+    "RemovalReason",
+    "Request",
+    "RequestKind",
+    "RequestOutcome",
+    "RequestResult",
+    "Roster",
+    "Statistics",
+    "TargetBitRate",
+    "Track",
+    "TrackEvent",
+    "TrackKind",
+    "Transport",
+    "TransportMode",
+    "WithheldTrack",
+    "WithholdReason",
+]

@@ -1,0 +1,114 @@
+"""Converts the arguments of C callbacks to events."""
+
+from typing import Any, Callable
+
+from . import _native, types
+from ._native import decode_text
+
+_TRACK_KINDS = tuple(types.TrackKind)
+
+
+def convert_roster(pointer: Any) -> types.Roster:
+    roster = pointer[0]
+    members = [member[0] for member in roster.members[: roster.member_count]]
+    return types.Roster(
+        roster.call_id,
+        roster.version,
+        {decode_text(member.identity): member.member_id for member in members},
+    )
+
+
+def _convert_request_result(pointer: Any) -> types.RequestResult:
+    result = pointer[0]
+    return types.RequestResult(
+        result.request_id,
+        types.RequestKind(result.kind),
+        types.RequestOutcome(result.outcome),
+        types.ErrorCode(result.error),
+        decode_text(result.message),
+        result.call_id,
+        result.roster_version,
+        result.member_id,
+    )
+
+
+def _convert_packet(pointer: Any) -> types.Packet:
+    packet = pointer[0]
+    flags = packet.flags
+    return types.Packet(
+        packet.sender_id,
+        decode_text(packet.sender_identity),
+        packet.track_id,
+        _TRACK_KINDS[packet.kind],
+        packet.sequence,
+        flags & _native.PACKET_KEYFRAME != 0,
+        flags & _native.PACKET_FRAME_CONTINUES == 0,
+        packet.payload[: packet.payload_size],
+    )
+
+
+def _convert_gap(pointer: Any) -> types.Gap:
+    gap = pointer[0]
+    return types.Gap(
+        gap.sender_id,
+        decode_text(gap.sender_identity),
+        gap.track_id,
+        gap.first_sequence,
+        gap.count,
+        types.GapReason(gap.reason),
+    )
+
+
+def _convert_track(event: int, pointer: Any) -> types.Track:
+    track = pointer[0]
+    config = track.config[0]
+    return types.Track(
+        types.TrackEvent(event),
+        track.member_id,
+        track.track_id,
+        types.TrackKind(config.kind),
+        decode_text(config.codec),
+        decode_text(config.label),
+        config.simulcast_group,
+        config.layer,
+        track.is_muted,
+    )
+
+
+def _convert_transport(pointer: Any) -> types.Transport:
+    transport = pointer[0]
+    tracks = [track[0] for track in transport.withheld_tracks[: transport.withheld_track_count]]
+    return types.Transport(
+        types.TransportMode(transport.mode),
+        [
+            types.WithheldTrack(
+                track.receiver_id, track.track_id, types.WithholdReason(track.reason)
+            )
+            for track in tracks
+        ],
+    )
+
+
+_CONVERTERS: dict[str, Callable[..., types.Event]] = {
+    "on_request_completed": _convert_request_result,
+    "on_roster_changed": convert_roster,
+    "on_removed": lambda reason: types.Removal(types.RemovalReason(reason)),
+    "on_packet": _convert_packet,
+    "on_gap": _convert_gap,
+    "on_track_event": _convert_track,
+    "on_keyframe_request": types.KeyframeRequest,
+    "on_target_bit_rate": types.TargetBitRate,
+    "on_transport_changed": _convert_transport,
+}
+
+# The handler of each open client, by the `user_data` of its callbacks. The C callbacks below are
+# shared and never freed, so a client can close itself from within one.
+handlers: dict[int, Callable[[types.Event], None]] = {}
+
+
+def _create_callback(name: str) -> Any:
+    convert = _CONVERTERS[name]
+    return _native.CALLBACK_TYPES[name](lambda key, *arguments: handlers[key](convert(*arguments)))
+
+
+CALLBACKS = {name: _create_callback(name) for name in _CONVERTERS}

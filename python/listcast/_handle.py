@@ -1,0 +1,43 @@
+"""Ownership of a C object that several threads use."""
+
+import threading
+from typing import Any, Callable
+
+from ._native import check_status
+from .types import ErrorCode, ListcastError
+
+
+class Handle:
+    """Destroys its object once it is closed and no call is in progress."""
+
+    def __init__(self, name: str, pointer: Any, destroy: Callable[[Any], Any]) -> None:
+        self._name = name
+        self._pointer = pointer
+        self._destroy = destroy
+        self._lock = threading.Lock()
+        self._reference_count = 1
+        self.is_closed = False
+
+    def call(self, function: Callable[..., int], *arguments: Any) -> None:
+        """Calls `function` with the object first, and raises ListcastError for a failure."""
+        with self._lock:
+            if self.is_closed:
+                raise ListcastError(ErrorCode.INVALID_STATE, f"the {self._name} is closed")
+            self._reference_count += 1
+        try:
+            check_status(function(self._pointer, *arguments))
+        finally:
+            self._release_reference()
+
+    def close(self) -> None:
+        with self._lock:
+            was_closed, self.is_closed = self.is_closed, True
+        if not was_closed:
+            self._release_reference()
+
+    def _release_reference(self) -> None:
+        with self._lock:
+            self._reference_count -= 1
+            is_last = self._reference_count == 0
+        if is_last:
+            self._destroy(self._pointer)

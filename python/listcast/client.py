@@ -1,0 +1,240 @@
+"""One participant of a call."""
+
+import collections
+import ctypes
+import itertools
+import threading
+from typing import Any, Callable, Iterable, NamedTuple, Optional, TypeVar, overload
+
+from . import _events, _native
+from ._handle import Handle
+from ._native import check_range, decode_text, encode_text, library
+from .context import Context
+from .types import Event, MembershipState, Roster, Statistics, TrackKind, TransportMode
+
+# About 7 s of a 12-person call.
+MAX_QUEUED_EVENT_COUNT = 16384
+
+EventType = TypeVar("EventType", bound=Event)
+_handler_keys = itertools.count(1)
+
+
+class Request(NamedTuple):
+    """A pending directory request. Its RequestResult also arrives as an event."""
+
+    client: "Client"
+    request_id: int
+
+    def wait(self, timeout: float = 10) -> None:
+        """Returns once the request is saved. Not allowed in a handler.
+
+        Raises ListcastError with the reason of a refusal, or with ErrorCode.TIMEOUT if the outcome
+        is still unknown after `timeout` seconds.
+        """
+        self.client._handle.call(
+            library.listcast_wait_for_request, self.request_id, _native.convert_timeout(timeout)
+        )
+
+
+class Client:
+    """One identity in one call. Methods are thread-safe, and raise ListcastError on failure.
+
+    Events go to `on_event`, on the thread that processes the context's events. Without it, they
+    queue up for read_event; past MAX_QUEUED_EVENT_COUNT the oldest are dropped and counted in
+    `dropped_event_count`. listcast/client.h describes the methods in full.
+    """
+
+    def __init__(
+        self,
+        context: Context,
+        token: str,
+        *,
+        site: str = "",
+        local_address: str = "",
+        on_event: Optional[Callable[[Event], None]] = None,
+    ) -> None:
+        self.dropped_event_count = 0
+        self._queue: collections.deque[Event] = collections.deque(maxlen=MAX_QUEUED_EVENT_COUNT)
+        self._queue_changed = threading.Condition()
+        key = next(_handler_keys)
+        options = _native.ClientOptions(
+            token=encode_text("token", token),
+            site=encode_text("site", site),
+            local_address=encode_text("local_address", local_address),
+        )
+        callbacks = _native.Callbacks(user_data=key, **_events.CALLBACKS)
+        pointer = ctypes.c_void_p()
+        context._handle.call(library.listcast_create_client, options, callbacks, pointer)
+
+        def destroy_client(pointer: Any) -> None:
+            library.listcast_destroy_client(pointer)
+            del _events.handlers[key]
+            context._client_handles.discard(self._handle)
+
+        self._handle = Handle("client", pointer, destroy_client)
+        _events.handlers[key] = on_event or self._queue_event
+        context._client_handles.add(self._handle)
+        self.call_name = decode_text(self._read(library.listcast_get_call_name, ctypes.c_char_p))
+        self.identity = decode_text(self._read(library.listcast_get_identity, ctypes.c_char_p))
+
+    def close(self) -> None:
+        """Stops events, and leaves the call in the background."""
+        self._handle.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: Optional[object]) -> None:
+        self.close()
+
+    @overload
+    def read_event(self, *, timeout: Optional[float] = None) -> Event:
+        ...
+
+    @overload
+    def read_event(
+        self, event_type: type[EventType], *, timeout: Optional[float] = None
+    ) -> EventType:
+        ...
+
+    def read_event(self, event_type: Any = object, *, timeout: Optional[float] = None) -> Any:
+        """Returns the next event of `event_type` and discards those before it.
+
+        Raises TimeoutError after `timeout` seconds.
+        """
+
+        def pop_event() -> Optional[Event]:
+            while self._queue:
+                event = self._queue.popleft()
+                if isinstance(event, event_type):
+                    return event  # type: ignore[no-any-return]
+            return None
+
+        with self._queue_changed:
+            event = self._queue_changed.wait_for(pop_event, timeout)
+        if event is None:
+            raise TimeoutError(f"no event of type {event_type.__name__} within {timeout} s")
+        return event
+
+    def join(self) -> Request:
+        return self._start_request(library.listcast_join)
+
+    def leave(self) -> Request:
+        """Nothing more is delivered once this returns. Events already queued stay queued."""
+        return self._start_request(library.listcast_leave)
+
+    def read_membership(self) -> Request:
+        return self._start_request(library.listcast_read_membership)
+
+    def set_source_filter(self, identities: Iterable[str], *, include: bool = False) -> Request:
+        """Receives all senders but `identities`, or with `include` only them."""
+        encoded = [encode_text("identity", identity) for identity in identities]
+        return self._start_request(
+            library.listcast_set_source_filter,
+            _native.FILTER_INCLUDE if include else _native.FILTER_EXCLUDE,
+            (ctypes.c_char_p * len(encoded))(*encoded),
+            len(encoded),
+        )
+
+    def leave_source(self, identity: str) -> Request:
+        return self._start_request(library.listcast_leave_source, encode_text("identity", identity))
+
+    def join_source(self, identity: str) -> Request:
+        return self._start_request(library.listcast_join_source, encode_text("identity", identity))
+
+    def refresh_token(self, token: str) -> None:
+        self._handle.call(library.listcast_refresh_token, encode_text("token", token))
+
+    def publish_track(
+        self,
+        kind: TrackKind,
+        *,
+        codec: str = "",
+        label: str = "",
+        simulcast_group: int = 0,
+        layer: int = 0,
+    ) -> int:
+        """Returns the track_id."""
+        config = _native.TrackConfig(
+            codec=encode_text("codec", codec),
+            label=encode_text("label", label),
+            kind=check_range("kind", kind),
+            simulcast_group=check_range("simulcast_group", simulcast_group),
+            layer=check_range("layer", layer),
+        )
+        return int(self._read(library.listcast_publish_track, ctypes.c_uint8, config))
+
+    def set_track_muted(self, track_id: int, is_muted: bool) -> None:
+        self._handle.call(
+            library.listcast_set_track_muted, check_range("track_id", track_id), is_muted
+        )
+
+    def unpublish_track(self, track_id: int) -> None:
+        self._handle.call(library.listcast_unpublish_track, check_range("track_id", track_id))
+
+    def send(
+        self,
+        track_id: int,
+        payload: bytes,
+        *,
+        is_keyframe: bool = False,
+        is_end_of_frame: bool = True,
+    ) -> int:
+        """Returns the packet's sequence number."""
+        flags = _native.PACKET_KEYFRAME if is_keyframe else 0
+        flags |= 0 if is_end_of_frame else _native.PACKET_FRAME_CONTINUES
+        arguments = (check_range("track_id", track_id), payload, len(payload), flags)
+        return int(self._read(library.listcast_send, ctypes.c_uint64, *arguments))
+
+    def request_keyframe(self, sender_id: int, track_id: int) -> None:
+        self._handle.call(
+            library.listcast_request_keyframe,
+            check_range("sender_id", sender_id, 2**32 - 1),
+            check_range("track_id", track_id),
+        )
+
+    def set_video_preference(
+        self, identity: str, *, is_enabled: bool = True, max_layer: int = 255, priority: int = 0
+    ) -> None:
+        self._handle.call(
+            library.listcast_set_video_preference,
+            encode_text("identity", identity),
+            is_enabled,
+            check_range("max_layer", max_layer),
+            check_range("priority", priority),
+        )
+
+    def get_state(self) -> MembershipState:
+        return MembershipState(self._read(library.listcast_get_state, ctypes.c_uint32))
+
+    def get_member_id(self) -> int:
+        return int(self._read(library.listcast_get_member_id, ctypes.c_uint32))
+
+    def get_roster(self) -> Roster:
+        rosters: list[Roster] = []
+        callback = _native.RosterCallback(
+            lambda _, roster: rosters.append(_events.convert_roster(roster))
+        )
+        self._handle.call(library.listcast_get_roster, callback, None)
+        return rosters[0]
+
+    def get_statistics(self) -> Statistics:
+        buffer = _native.StatisticsBuffer()
+        self._handle.call(library.listcast_get_statistics, buffer)
+        statistics = Statistics(*(getattr(buffer, name) for name in Statistics._fields))
+        return statistics._replace(mode=TransportMode(statistics.mode))
+
+    def _queue_event(self, event: Event) -> None:
+        with self._queue_changed:
+            self.dropped_event_count += len(self._queue) == MAX_QUEUED_EVENT_COUNT
+            self._queue.append(event)
+            self._queue_changed.notify()
+
+    def _read(self, function: Any, output_type: Any, *arguments: Any) -> Any:
+        """Calls a function whose last parameter is an output, and returns that."""
+        output = output_type()
+        self._handle.call(function, *arguments, output)
+        return output.value
+
+    def _start_request(self, function: Any, *arguments: Any) -> Request:
+        return Request(self, self._read(function, ctypes.c_uint64, *arguments))

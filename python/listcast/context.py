@@ -1,0 +1,62 @@
+"""The event loop that clients share."""
+
+import atexit
+import ctypes
+import os
+from typing import Optional, Union
+
+from . import _native
+from ._handle import Handle
+from ._native import check_status, encode_text, library
+
+
+class Context:
+    """Hosts any number of clients of one cluster.
+
+    Pass the path of the public cluster file, or its content as `cluster_text`. With `own_thread`
+    false, call process_events whenever fileno is readable, for example from asyncio's add_reader.
+    """
+
+    def __init__(
+        self,
+        cluster_file: Union[str, "os.PathLike[str]"] = "",
+        *,
+        cluster_text: str = "",
+        own_thread: bool = True,
+    ) -> None:
+        options = _native.ContextOptions(
+            cluster_file=os.fsencode(cluster_file),
+            cluster_text=encode_text("cluster_text", cluster_text),
+            threading=(
+                _native.THREADING_OWN_THREAD if own_thread else _native.THREADING_APPLICATION_LOOP
+            ),
+        )
+        pointer = ctypes.c_void_p()
+        check_status(library.listcast_create_context(options, pointer))
+        self._handle = Handle("context", pointer, library.listcast_destroy_context)
+        self._client_handles: set[Handle] = set()
+        # A callback after the interpreter has shut down would crash it.
+        atexit.register(self.close)
+
+    def fileno(self) -> int:
+        """Returns a descriptor that is readable while process_events has work."""
+        descriptor = ctypes.c_int()
+        self._handle.call(library.listcast_get_descriptor, descriptor)
+        return descriptor.value
+
+    def process_events(self, timeout: float = 0) -> None:
+        """Waits up to `timeout` seconds for work, does it and runs the handlers."""
+        self._handle.call(library.listcast_process_events, _native.convert_timeout(timeout))
+
+    def close(self) -> None:
+        """Closes every client and waits up to 1 s for their leaves. Not allowed in a handler."""
+        atexit.unregister(self.close)
+        for handle in list(self._client_handles):
+            handle.close()
+        self._handle.close()
+
+    def __enter__(self) -> "Context":
+        return self
+
+    def __exit__(self, *exception: Optional[object]) -> None:
+        self.close()

@@ -1,0 +1,200 @@
+"""Value types. They mirror listcast/types.h, and enumerators have the values of the C interface."""
+
+from enum import IntEnum
+from typing import NamedTuple, Union
+
+MAX_PAYLOAD_BYTES = 2048
+
+
+class ErrorCode(IntEnum):
+    OK = 0
+    INVALID_ARGUMENT = 1
+    NOT_JOINED = 2
+    UNKNOWN_TRACK = 3
+    TRACK_MUTED = 4
+    TOO_MANY_TRACKS = 5
+    PAYLOAD_TOO_LARGE = 6
+    INVALID_TOKEN = 7
+    TOKEN_EXPIRED = 8
+    PERMISSION_DENIED = 9
+    CALL_FULL = 10
+    DIRECTORY_UNAVAILABLE = 11
+    SUPERSEDED = 12
+    TIMEOUT = 256
+    INVALID_STATE = 257
+    SYSTEM_ERROR = 258
+
+
+class ListcastError(Exception):
+    """A failed call or a refused request."""
+
+    def __init__(self, code: ErrorCode, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+class RequestKind(IntEnum):
+    JOIN = 0
+    LEAVE = 1
+    SOURCE_FILTER = 2
+    READ_MEMBERSHIP = 3
+
+
+class RequestOutcome(IntEnum):
+    SAVED = 0
+    REFUSED = 1
+    UNKNOWN = 2
+
+
+class MembershipState(IntEnum):
+    IDLE = 0
+    JOINING = 1
+    JOINED = 2
+    LEAVING = 3
+
+
+class RemovalReason(IntEnum):
+    REMOVED = 0
+    REPLACED = 1
+
+
+class TrackKind(IntEnum):
+    AUDIO = 0
+    VIDEO = 1
+
+
+class TrackEvent(IntEnum):
+    PUBLISHED = 0
+    MUTE_CHANGED = 1
+    UNPUBLISHED = 2
+
+
+class GapReason(IntEnum):
+    LOST = 0
+    SKIPPED = 1
+
+
+class TransportMode(IntEnum):
+    CONNECTING = 0
+    RELAY = 1
+    MIXED = 2
+    DIRECT = 3
+
+
+class WithholdReason(IntEnum):
+    UPLINK_CAPACITY = 0
+    RECEIVER_REQUEST = 1
+    UNREACHABLE = 2
+
+
+class RequestResult(NamedTuple):
+    """The outcome of a request. An UNKNOWN one is reported again when it resolves."""
+
+    request_id: int
+    kind: RequestKind
+    outcome: RequestOutcome
+    error: ErrorCode
+    message: str
+    call_id: int
+    roster_version: int
+    member_id: int
+
+
+class Roster(NamedTuple):
+    """`members` maps each identity, the local one included, to its member_id."""
+
+    call_id: int
+    version: int
+    members: dict[str, int]
+
+
+class Removal(NamedTuple):
+    """The membership ended without a leave."""
+
+    reason: RemovalReason
+
+
+class Packet(NamedTuple):
+    sender_id: int
+    sender_identity: str
+    track_id: int
+    kind: TrackKind
+    sequence: int
+    is_keyframe: bool
+    is_end_of_frame: bool
+    payload: bytes
+
+
+class Gap(NamedTuple):
+    """Sequence numbers that are never delivered."""
+
+    sender_id: int
+    sender_identity: str
+    track_id: int
+    first_sequence: int
+    packet_count: int
+    reason: GapReason
+
+
+class Track(NamedTuple):
+    """A change to a remote track."""
+
+    event: TrackEvent
+    member_id: int
+    track_id: int
+    kind: TrackKind
+    codec: str
+    label: str
+    simulcast_group: int
+    layer: int
+    is_muted: bool
+
+
+class KeyframeRequest(NamedTuple):
+    track_id: int
+
+
+class TargetBitRate(NamedTuple):
+    """The payload bit rate that all local video tracks together can use."""
+
+    bits_per_second: int
+
+
+class WithheldTrack(NamedTuple):
+    receiver_id: int
+    track_id: int
+    reason: WithholdReason
+
+
+class Transport(NamedTuple):
+    mode: TransportMode
+    withheld_tracks: list[WithheldTrack]
+
+
+class Statistics(NamedTuple):
+    """An estimate of 0 means that no limit has been observed, and a relay of 0 means none."""
+
+    sent_packet_count: int
+    sent_payload_bytes: int
+    withheld_packet_count: int
+    delivered_packet_count: int
+    delivered_payload_bytes: int
+    lost_packet_count: int
+    skipped_packet_count: int
+    late_or_duplicate_packet_count: int
+    filtered_packet_count: int
+    malformed_record_count: int
+    forwarded_packet_count: int
+    failover_count: int
+    uplink_estimate_bps: int
+    downlink_estimate_bps: int
+    round_trip_time_us: int
+    mode: TransportMode
+    primary_relay: int
+    backup_relay: int
+    remote_relay: int
+
+
+Event = Union[
+    Packet, Gap, Track, Roster, RequestResult, Removal, KeyframeRequest, TargetBitRate, Transport
+]
