@@ -254,7 +254,6 @@ std::vector<LinkSnapshot> Attribution::list_links(TimePoint now) const {
   for (const auto& [relay, neighbor] : neighbors_) {
     links.push_back({.neighbor = relay,
                      .is_responsive = neighbor.is_responsive,
-                     .is_avoided = neighbor.avoidance.is_avoided(),
                      .rtt = neighbor.meter.get_rtt(),
                      .inbound_window = neighbor.meter.get_inbound().get_sum(now),
                      .outbound_window = neighbor.meter.get_outbound().get_sum(now),

@@ -142,7 +142,7 @@ void RelayTelemetry::consume_probe(const ReceivedProbe& probe, MemberId receiver
 void RelayTelemetry::sample_link(TimePoint now, const Hop& hop,
                                  const link::SessionStatistics& statistics, bool is_responsive,
                                  const SocketAddress& peer_address) {
-  if (!options_.is_enabled) return;
+  if (!options_.is_enabled && hop.is_client()) return;
   attribution_.sample_link(now, hop, statistics, is_responsive, peer_address, counters_);
 }
 
@@ -167,7 +167,7 @@ void RelayTelemetry::handle_timeout(TimePoint now) {
 }
 
 bool RelayTelemetry::is_link_lossy(RelayId neighbor) const {
-  return attribution_.is_link_avoided(neighbor);
+  return options_.is_enabled && attribution_.is_link_avoided(neighbor);
 }
 
 Snapshot RelayTelemetry::take_snapshot(TimePoint now, TimePoint since) const {
@@ -177,7 +177,9 @@ Snapshot RelayTelemetry::take_snapshot(TimePoint now, TimePoint since) const {
                     .verdicts = attribution_.list_verdicts(now, since),
                     .degradations = degradations_.list_episodes(now, since),
                     .failovers = failovers_.list_episodes(now, since)};
+  if (!options_.is_enabled) snapshot.verdicts.clear();
   for (LinkSnapshot& link : snapshot.links) {
+    link.is_avoided = is_link_lossy(link.neighbor);
     link.sent_record_count = sent_record_counts_[to_integer(link.neighbor) & kMaxRelayId];
   }
   return snapshot;

@@ -18,7 +18,7 @@ inline constexpr Duration kSampleInterval = 500ms;
 
 struct TelemetryOptions {
   RelayId relay{};
-  // Off keeps only the relay's totals: no stream counters, probes, verdicts or link avoidance.
+  // Off keeps only relay and link totals: no stream counters, probes, verdicts or link avoidance.
   bool is_enabled = true;
   // Twice as large as ten times the streams that cross a mean relay of the design target.
   size_t stream_capacity = 32768;

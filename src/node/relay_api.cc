@@ -1,0 +1,173 @@
+#include "node/relay_api.h"
+
+#include <mutex>
+#include <nlohmann/json.hpp>
+
+#include "base/token_bucket.h"
+#include "io/clock.h"
+#include "node/relay_metrics.h"
+#include "telemetry/published_verdict.h"
+#include "telemetry/snapshot_merge.h"
+
+namespace listcast::node {
+namespace {
+
+using admin::HttpRequest;
+using nlohmann::json;
+
+// A trace scans a worker's stream paths on the forwarding thread.
+constexpr double kTracesPerSecond = 10;
+constexpr double kTraceBurstCount = 20;
+constexpr uint64_t kMaxEventAgeSeconds = 24 * 3600;
+
+class RelayApi {
+ public:
+  explicit RelayApi(RelayAccess access) : access_(std::move(access)) {}
+
+  json get_status(const HttpRequest&) {
+    const auto topology = access_.get_topology();
+    const telemetry::ApiFormat format = make_format(*topology);
+    const RelayState state = collect_state();
+    const telemetry::RelayCounters& counters = state.snapshot.counters;
+    const cluster::RelayNode* node = topology->find_relay(access_.relay);
+    json status = {{"name", format.get_relay_name(access_.relay)},
+                   {"site", node != nullptr ? node->site : ""},
+                   {"ready", !state.is_draining},
+                   {"draining", state.is_draining},
+                   {"attachment_count", state.workers.attachment_count},
+                   {"counters",
+                    {{"received_record_count", counters.received_record_count},
+                     {"delivered_record_count", counters.delivered_record_count},
+                     {"forwarded_record_count", counters.forwarded_record_count},
+                     {"failover_record_count", counters.failover_record_count},
+                     {"probe_count", counters.probe_count},
+                     {"received_datagram_count", state.workers.received_datagram_count},
+                     {"sent_datagram_count", state.workers.sent_datagram_count},
+                     {"send_call_count", state.workers.send_call_count}}},
+                   {"links", json::array()}};
+    for (size_t index = 0; index < telemetry::kDropReasonCount; ++index) {
+      status["drops"][std::string(telemetry::kDropReasonNames[index])] =
+          counters.drop_counts[index];
+    }
+    for (const auto& link : state.snapshot.links)
+      status["links"].push_back(format.format_link(link));
+    return status;
+  }
+
+  json list_verdicts(const HttpRequest&) {
+    const auto topology = access_.get_topology();
+    const telemetry::Snapshot snapshot = collect_state().snapshot;
+    return format_events(*topology, "verdicts", snapshot.verdicts);
+  }
+
+  json list_events(const HttpRequest& request) {
+    const std::chrono::seconds max_age(
+        request.get_integer_parameter("max_age_s", kMaxEventAgeSeconds, kMaxEventAgeSeconds));
+    const auto topology = access_.get_topology();
+    const telemetry::Snapshot snapshot = collect_state(io::read_clock() - max_age).snapshot;
+    return format_events(*topology, "events", snapshot.verdicts, snapshot.degradations,
+                         snapshot.failovers);
+  }
+
+  json list_traces(const HttpRequest& request) {
+    CallId call{};
+    try {
+      call = telemetry::parse_call_id(request.get_parameter("call_id"));
+    } catch (const std::invalid_argument& error) {
+      throw admin::HttpError(400, error.what());
+    }
+    if (const std::lock_guard lock(trace_mutex_); !trace_limit_.try_consume(io::read_clock())) {
+      throw admin::HttpError(429, "the relay answers at most 10 trace requests per second");
+    }
+    std::vector<telemetry::Trace> traces;
+    access_.visit_workers([&](const telemetry::RelayTelemetry& worker, const RelayWorkerStatus&) {
+      std::ranges::move(worker.list_traces(io::read_clock(), call), std::back_inserter(traces));
+    });
+    const auto topology = access_.get_topology();
+    const telemetry::ApiFormat format = make_format(*topology);
+    json flows = json::array();
+    for (const telemetry::Trace& trace : traces) flows.push_back(format.format_trace(trace));
+    return {{"flows", std::move(flows)}};
+  }
+
+  json start_drain(const HttpRequest&) {
+    access_.start_drain();
+    return {{"draining", true}};
+  }
+
+  std::optional<std::string> check_readiness() {
+    if (access_.is_draining()) return "the relay is draining";
+    // A stalled worker makes the check time out.
+    access_.visit_workers([](const auto&, const auto&) {});
+    return std::nullopt;
+  }
+
+  void write_metrics(admin::MetricsWriter& writer) {
+    const auto topology = access_.get_topology();
+    write_relay_metrics(access_.relay, collect_state(), make_format(*topology), writer);
+  }
+
+ private:
+  static telemetry::ApiFormat make_format(const topology::Topology& topology) {
+    return {topology, io::read_clock(), io::read_wall_clock()};
+  }
+
+  static json format_events(const topology::Topology& topology, const char* key,
+                            const auto&... episode_lists) {
+    const telemetry::ApiFormat format = make_format(topology);
+    json events = json::array();
+    const auto append = [&](const auto& episodes) {
+      for (const auto& episode : episodes) events.push_back(format.format_event(episode));
+    };
+    (append(episode_lists), ...);
+    return {{"time", telemetry::to_unix_seconds(io::read_wall_clock())}, {key, std::move(events)}};
+  }
+
+  // Workers only copy; merging and formatting stay on the HTTP thread.
+  RelayState collect_state(TimePoint since = kNever) {
+    RelayState state{.is_draining = access_.is_draining()};
+    std::vector<telemetry::Snapshot> snapshots;
+    access_.visit_workers(
+        [&](const telemetry::RelayTelemetry& worker, const RelayWorkerStatus& status) {
+          snapshots.push_back(worker.take_snapshot(io::read_clock(), since));
+          state.workers.attachment_count += status.attachment_count;
+          state.workers.received_datagram_count += status.received_datagram_count;
+          state.workers.sent_datagram_count += status.sent_datagram_count;
+          state.workers.send_call_count += status.send_call_count;
+        });
+    for (const auto& snapshot : snapshots) telemetry::merge_snapshot(snapshot, state.snapshot);
+    return state;
+  }
+
+  RelayAccess access_;
+  std::mutex trace_mutex_;
+  TokenBucket trace_limit_{kTracesPerSecond, kTraceBurstCount};
+};
+
+}  // namespace
+
+std::unique_ptr<admin::AdminServer> start_relay_api(const SocketAddress& address,
+                                                    std::vector<std::string> tokens,
+                                                    RelayAccess access) {
+  const auto api = std::make_shared<RelayApi>(std::move(access));
+  auto server = std::make_unique<admin::AdminServer>(admin::AdminServerOptions{
+      .host = address.get_host(),
+      .port = address.port,
+      .tokens = std::move(tokens),
+      .check_readiness = [api] { return api->check_readiness(); },
+      .collect_metrics = [api](admin::MetricsWriter& writer) { api->write_metrics(writer); }});
+  const auto add_route = [&](admin::Method method, const char* path, auto handler) {
+    server->add_route(method, path, [api, handler](const HttpRequest& request) {
+      return admin::make_json_response(std::invoke(handler, *api, request));
+    });
+  };
+  add_route(admin::Method::kGet, "/v1/status", &RelayApi::get_status);
+  add_route(admin::Method::kGet, "/v1/verdicts", &RelayApi::list_verdicts);
+  add_route(admin::Method::kGet, "/v1/events", &RelayApi::list_events);
+  add_route(admin::Method::kGet, "/v1/traces", &RelayApi::list_traces);
+  add_route(admin::Method::kPost, "/v1/drain", &RelayApi::start_drain);
+  server->start();
+  return server;
+}
+
+}  // namespace listcast::node

@@ -1,0 +1,152 @@
+#include "telemetry/api_format.h"
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "telemetry/loss_window.h"
+#include "telemetry/published_verdict.h"
+
+namespace listcast::telemetry {
+namespace {
+
+using nlohmann::json;
+
+double round_to_thousandths(double value) {
+  return std::round(value * 1000) / 1000;
+}
+
+double to_percent(double ratio) {
+  return round_to_thousandths(100 * ratio);
+}
+
+json format_stream(const StreamId& stream) {
+  return {{"call_id", format_call_id(stream.call)},
+          {"sender", to_integer(stream.sender)},
+          {"track", to_integer(stream.track)}};
+}
+
+json format_evidence(const Evidence& evidence, HopType hop_type) {
+  json result = format_loss_count(evidence.count);
+  result["window_s"] = kWindowSeconds;
+  if (hop_type == HopType::kRelay) {
+    json& drops = result["drops"] = json::object();
+    for (size_t index = 0; index < kRelayFaultCount; ++index) {
+      const uint64_t count = evidence.drop_counts[index];
+      if (count > 0) drops[std::string(kDropReasonNames[index])] = count;
+    }
+  }
+  if (evidence.worst_stream) {
+    result["worst_stream"] = format_stream(evidence.worst_stream->stream);
+    result["worst_stream"].update(format_loss_count(evidence.worst_stream->count));
+  }
+  return result;
+}
+
+}  // namespace
+
+double to_unix_seconds(WallTime time) {
+  return round_to_thousandths(to_seconds(time.time_since_epoch()));
+}
+
+json format_loss_count(const LossCount& count) {
+  const uint64_t sent_count = std::max(count.sent, count.lost);
+  return {{"sent", sent_count},
+          {"received", sent_count - count.lost},
+          {"lost", count.lost},
+          {"loss_percent", to_percent(count.get_ratio())}};
+}
+
+std::string ApiFormat::get_relay_name(RelayId relay) const {
+  const cluster::RelayNode* node = topology_.find_relay(relay);
+  return node != nullptr ? node->name : "#" + std::to_string(to_integer(relay));
+}
+
+json ApiFormat::format_hop(const PathHop& hop) const {
+  json result = {{"type", kHopTypeNames[to_integer(hop.type)]}};
+  if (hop.type == HopType::kRelayLink) {
+    result["from"] = get_relay_name(hop.peer.relay);
+    result["to"] = get_relay_name(hop.relay);
+    return result;
+  }
+  result["relay"] = get_relay_name(hop.relay);
+  if (hop.type != HopType::kRelay) {
+    result["call_id"] = format_call_id(hop.peer.call);
+    result["member"] = to_integer(hop.peer.member);
+  }
+  return result;
+}
+
+template <typename Key, typename Detail>
+json ApiFormat::format_episode(std::string_view kind, const Episode<Key, Detail>& episode,
+                               const PathHop& hop, const std::vector<CallId>& calls) const {
+  json call_list = json::array();
+  for (const CallId call : calls) call_list.push_back({{"call_id", format_call_id(call)}});
+  return {{"kind", kind},
+          {"hop", format_hop(hop)},
+          {"active", episode.is_active},
+          {"started_at", to_unix_seconds(wall_time_ - (now_ - episode.start_time))},
+          {"last_seen_at", to_unix_seconds(wall_time_ - (now_ - episode.last_seen_time))},
+          {"calls", std::move(call_list)}};
+}
+
+json ApiFormat::format_event(const Verdict& verdict) const {
+  const PathHop& hop = verdict.key.hop;
+  json event = format_episode(kVerdictKindNames[to_integer(verdict.key.kind)], verdict, hop,
+                              verdict.detail.calls);
+  if (hop.type == HopType::kUplink || hop.type == HopType::kDownlink) {
+    event["hop"]["address"] = verdict.detail.client_address.to_string();
+  }
+  if (verdict.key.kind != VerdictKind::kUnreachable) {
+    const Evidence& evidence = verdict.is_active ? verdict.detail.current : verdict.detail.peak;
+    event["loss_percent"] = to_percent(evidence.count.get_ratio());
+    event["evidence"] = format_evidence(evidence, hop.type);
+  }
+  return event;
+}
+
+json ApiFormat::format_event(const Degradation& degradation) const {
+  const DegradationDetail& detail = degradation.detail;
+  json event = format_episode("degraded", degradation, detail.worst_hop, {degradation.key.call});
+  event["loss_percent"] = to_percent(detail.loss_ratio);
+  event["evidence"] = format_evidence({detail.worst_hop_count}, HopType::kRelayLink);
+  event["flow"] = format_stream(detail.stream);
+  event["flow"]["receiver"] = to_integer(degradation.key.member);
+  event["flow"]["degraded_sender_count"] = detail.senders.size();
+  return event;
+}
+
+json ApiFormat::format_event(const Failover& failover) const {
+  json event = format_episode("failover", failover, {HopType::kRelay, failover.key.primary},
+                              {failover.key.call});
+  event["backup_relay"] = get_relay_name(failover.key.backup);
+  event["packet_count"] = failover.detail.packet_count;
+  return event;
+}
+
+json ApiFormat::format_trace(const Trace& trace) const {
+  json flow = format_stream(trace.stream);
+  flow["receiver"] = to_integer(trace.receiver);
+  flow["age_s"] = round_to_thousandths(to_seconds(trace.age));
+  flow["loss_percent"] = to_percent(compute_path_loss_ratio(trace.hops));
+  for (const HopMeasurement& measurement : trace.hops) {
+    json row = format_loss_count(measurement.count);
+    row["hop"] = format_hop(measurement.hop);
+    if (measurement.hop.type != HopType::kRelay) {
+      row["delay_ms"] = round_to_thousandths(to_milliseconds(measurement.delay));
+    }
+    flow["hops"].push_back(std::move(row));
+  }
+  return flow;
+}
+
+json ApiFormat::format_link(const LinkSnapshot& link) const {
+  return {{"neighbor", get_relay_name(link.neighbor)},
+          {"responsive", link.is_responsive},
+          {"avoided", link.is_avoided},
+          {"rtt_ms", round_to_thousandths(to_milliseconds(link.rtt))},
+          {"inbound", format_loss_count(link.inbound_window)},
+          {"outbound", format_loss_count(link.outbound_window)},
+          {"sent_record_count", link.sent_record_count}};
+}
+
+}  // namespace listcast::telemetry
