@@ -16,10 +16,6 @@ uint64_t subtract_saturating(uint64_t value, uint64_t subtrahend) {
   return value - std::min(value, subtrahend);
 }
 
-uint64_t get_lost_count(const link::DirectionCounters& counters) {
-  return subtract_saturating(counters.expected_count, counters.received_count);
-}
-
 }  // namespace
 
 void LinkMeter::discard_pending_loss(TimePoint now) {
@@ -39,13 +35,12 @@ LinkIncrement LinkMeter::add_sample(TimePoint now, const link::SessionStatistics
   LinkIncrement increment{
       .inbound = {subtract_saturating(statistics.inbound.expected_count,
                                       previous.inbound.expected_count),
-                  subtract_saturating(get_lost_count(statistics.inbound),
-                                      get_lost_count(previous.inbound))},
+                  subtract_saturating(statistics.inbound.lost_count, previous.inbound.lost_count)},
       .outbound = {subtract_saturating(statistics.sent_datagram_count,
                                        previous.sent_datagram_count),
-                   subtract_saturating(std::min(get_lost_count(statistics.outbound),
-                                                statistics.sent_datagram_count),
-                                       get_lost_count(previous.outbound))},
+                   subtract_saturating(
+                       std::min(statistics.outbound.lost_count, statistics.sent_datagram_count),
+                       previous.outbound.lost_count)},
       .queue_drop_count =
           subtract_saturating(statistics.dropped_record_count, previous.dropped_record_count)};
 
