@@ -20,6 +20,7 @@ namespace listcast::lab {
 inline constexpr size_t kMinCallSize = 3;
 inline constexpr size_t kMaxCallSize = 12;
 inline constexpr double kDrainDurationS = 3;
+inline constexpr double kMaxDurationS = 1e6;
 
 // One value of a discrete distribution. The shares of a distribution sum to 1.
 struct Share {

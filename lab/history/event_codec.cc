@@ -1,0 +1,104 @@
+#include "lab/history/event_codec.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <span>
+
+namespace listcast::lab::history {
+namespace {
+
+// Each table is in the order of its enumeration, or of the alternatives of Event.
+constexpr std::string_view kNodeRoleNames[] = {"relay", "directory"};
+constexpr std::string_view kRequestKindNames[] = {"join",        "leave",       "source_leave",
+                                                  "source_join", "repeat_join", "read"};
+constexpr std::string_view kResultNames[] = {"saved", "refused", "unknown"};
+constexpr std::string_view kHopKindNames[] = {"uplink", "downlink", "relay", "relay_link"};
+constexpr std::string_view kEventNames[] = {
+    "node",       "call",    "participant",  "incarnation",    "request",   "outcome",
+    "roster",     "removal", "final_call",   "fault",          "relay_use", "hop_sample",
+    "cpu_sample", "verdict", "verdict_poll", "directory_load", "validity",  "run_error"};
+static_assert(std::size(kEventNames) == std::variant_size_v<Event>);
+
+size_t find_name(const nlohmann::json& value, std::span<const std::string_view> names) {
+  const auto match = std::ranges::find(names, value.get_ref<const std::string&>());
+  if (match == names.end()) throw std::runtime_error("unknown name " + value.dump());
+  return match - names.begin();
+}
+
+}  // namespace
+
+// The library's own enumeration macro maps an unknown name to the first value without an error.
+#define LISTCAST_DEFINE_ENUM_NAMES(Enum)                                                \
+  void to_json(nlohmann::json& json, Enum value) {                                      \
+    json = k##Enum##Names[static_cast<size_t>(value)];                                  \
+  }                                                                                     \
+  void from_json(const nlohmann::json& json, std::add_lvalue_reference_t<Enum> value) { \
+    value = static_cast<Enum>(find_name(json, k##Enum##Names));                         \
+  }
+
+LISTCAST_DEFINE_ENUM_NAMES(NodeRole)
+LISTCAST_DEFINE_ENUM_NAMES(RequestKind)
+LISTCAST_DEFINE_ENUM_NAMES(Result)
+LISTCAST_DEFINE_ENUM_NAMES(HopKind)
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, site)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Call, call, name, group)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Participant, participant, site, media_profile, home_link_class)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Incarnation, incarnation, participant, call)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Request, time_ns, request, incarnation, kind, source)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, time_ns, request, incarnation, result, call_id, version,
+                                   member)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RosterMember, participant, member, excluded_sources)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roster, time_ns, incarnation, call_id, version, members)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Removal, time_ns, incarnation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FinalCall, call, call_id, version, members)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Hop, kind, participant, from, to)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoints, nodes, participants)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AppliedFault, time_ns, fault, target, side_b, hops)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RelayUse, time_ns, participant, is_uplink, relay)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HopSample, time_ns, from_ns, hop, packet_count, dropped_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CpuSample, time_ns, node, cpu_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Verdict, time_ns, hop, is_loss)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VerdictPoll, time_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DirectoryLoad, time_ns, request_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Validity, component, lateness_p99_ms, packet_count,
+                                   dropped_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunError, message)
+
+namespace {
+
+template <size_t kIndex = 0>
+Event decode_alternative(size_t index, const nlohmann::json& json) {
+  if constexpr (kIndex + 1 < std::variant_size_v<Event>) {
+    if (index != kIndex) return decode_alternative<kIndex + 1>(index, json);
+  }
+  return json.get<std::variant_alternative_t<kIndex, Event>>();
+}
+
+}  // namespace
+
+std::string encode_event(const Event& event) {
+  nlohmann::json json = std::visit([](const auto& value) { return nlohmann::json(value); }, event);
+  json["type"] = kEventNames[event.index()];
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+Event decode_event(std::string_view line) {
+  try {
+    const nlohmann::json json = nlohmann::json::parse(line);
+    return decode_alternative(find_name(json.at("type"), kEventNames), json);
+  } catch (const nlohmann::json::exception& error) {
+    throw std::runtime_error(error.what());
+  }
+}
+
+std::string format_hop(const Hop& hop) {
+  if (hop.kind == HopKind::kRelay) return "relay " + hop.from;
+  if (hop.kind == HopKind::kRelayLink) return fmt::format("link {} -> {}", hop.from, hop.to);
+  return fmt::format("{} of participant {}", kHopKindNames[static_cast<size_t>(hop.kind)],
+                     hop.participant);
+}
+
+}  // namespace listcast::lab::history
