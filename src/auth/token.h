@@ -1,7 +1,7 @@
 // Access tokens: HS256 JWTs that a backend mints and the directory verifies.
 //
 // Claims: `call` (call name), `sub` (identity), `exp`, and optionally `nbf` and the booleans
-// `publish`, `subscribe` and `share_address`. The header's optional `kid` selects the key.
+// `publish`, `subscribe` and `share_address`. Any configured key may have signed it.
 #pragma once
 
 #include <optional>

@@ -10,71 +10,10 @@
 #include "base/datagram_sink.h"
 #include "base/random.h"
 #include "cluster/cluster_config.h"
+#include "membership/request_result.h"
 #include "membership/roster.h"
 
 namespace listcast::membership {
-
-// Identifies a request within one DirectoryClient. Never 0.
-using RequestId = uint64_t;
-
-enum class Operation : uint8_t {
-  kJoin,
-  kLeave,
-  kSetSourceFilter,
-  kReadMembership,
-  kRepeatJoin,
-  kRefreshToken,
-};
-
-enum class Outcome : uint8_t {
-  // A majority of replicas holds the change; for a read, the roster is current. Final.
-  kSaved,
-  // The request has not taken effect and never will. Final.
-  kRefused,
-  // No answer within 3 s. The client keeps retrying, and reports a final outcome later.
-  kUnknown,
-};
-
-enum class RefusalReason : uint8_t {
-  kNone,
-  kInvalidToken,
-  kExpiredToken,
-  kCallFull,
-  // No replica answered, or none that answered can reach a majority.
-  kNoMajority,
-  kOverloaded,
-  kInvalidRequest,
-  // The member has left or has been removed.
-  kNotMember,
-};
-
-enum class RemovalReason : uint8_t {
-  kLeft,
-  kKicked,
-  kCallEnded,
-  // The same identity joined again.
-  kReplaced,
-  kExpired,
-  // The removal is too old for the directory to know its reason.
-  kUnknown,
-};
-
-// Return snake_case names, such as "call_full".
-const char* to_string(Operation operation);
-const char* to_string(Outcome outcome);
-const char* to_string(RefusalReason reason);
-const char* to_string(RemovalReason reason);
-
-struct RequestResult {
-  RequestId request_id = 0;
-  Operation operation{};
-  Outcome outcome{};
-  RefusalReason reason = RefusalReason::kNone;
-  // For a refusal, a sentence that names the cause.
-  std::string message;
-  // For kSaved, the version of a roster that reflects the request.
-  RosterVersion version = 0;
-};
 
 // get_roster() has a higher version. Reported only while the roster lists this member.
 struct RosterChanged {};
@@ -85,7 +24,8 @@ struct MemberRemoved {
   RemovalReason reason{};
 };
 
-// A saved join reports RequestResult, then RosterChanged.
+// A saved join reports RequestResult, then RosterChanged. If the member was removed before the
+// answer arrived, it has no ticket and MemberRemoved follows instead.
 using DirectoryEvent = std::variant<RequestResult, RosterChanged, TicketChanged, MemberRemoved>;
 
 struct JoinParameters {
@@ -112,7 +52,7 @@ class DirectoryClient {
   RequestId leave(TimePoint now);
   // Replaces the whole filter, and retries until it or a later one is saved. Like the three
   // requests below, it waits for a pending join.
-  RequestId set_source_filter(TimePoint now, SourceFilter filter);
+  RequestId set_source_filter(TimePoint now, const SourceFilter& filter);
   // A linearizable read: on kSaved, get_roster() is at least as new as the directory's roster was
   // at the time of this call.
   RequestId read_membership(TimePoint now);
@@ -120,7 +60,7 @@ class DirectoryClient {
   RequestId repeat_join(TimePoint now);
   // Presents a new token for the same call and identity, applies its grants and renews the ticket.
   // A token is checked only when presented: its expiry never removes a member.
-  RequestId refresh_token(TimePoint now, std::string token);
+  RequestId refresh_token(TimePoint now, const std::string& token);
 
   // Updates the directory's copy later, coalesced and with jitter, so that a relay or site failure
   // causes no burst. Tell current members in-band. `locators.version` must increase.

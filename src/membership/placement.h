@@ -11,7 +11,7 @@ namespace listcast::membership {
 uint32_t get_shard_index(const cluster::ClusterConfig& cluster, std::string_view call_name);
 
 // Returns the indexes in cluster.directories of the shard's replicas. They are in distinct sites as
-// far as there are sites. The result and its order depend on node and site names only.
+// far as there are sites, in order of name. The choice depends on node and site names only.
 std::vector<size_t> get_shard_nodes(const cluster::ClusterConfig& cluster, uint32_t shard_index);
 
 // Returns the nodes of the call's shard, in the order in which clients prefer them as proposer.

@@ -66,6 +66,27 @@ struct Member {
 // Whether the grants of both and the receiver's filter let media flow from `sender` to `receiver`.
 bool is_subscribed(const Member& receiver, const Member& sender);
 
+enum class RemovalReason : uint8_t {
+  kLeft,
+  kKicked,
+  kCallEnded,
+  // The same identity joined again.
+  kReplaced,
+  kExpired,
+  // The removal is too old for the directory to know its reason.
+  kUnknown,
+};
+
+// Returns a snake_case name, such as "call_ended".
+const char* to_string(RemovalReason reason);
+
+struct Removal {
+  MemberId member{};
+  RemovalReason reason{};
+
+  friend bool operator==(const Removal&, const Removal&) = default;
+};
+
 struct Roster {
   std::string call_name;
   // Changes when the name is reused after the last member has gone.
@@ -73,6 +94,8 @@ struct Roster {
   RosterVersion version = 0;
   // In ascending order of id, with distinct identities. Empty once the call has ended.
   std::vector<Member> members;
+  // The members that this version removed.
+  std::vector<Removal> removals;
 
   // Both return null if there is no such member.
   const Member* find_member(MemberId id) const;

@@ -1,0 +1,172 @@
+#include "auth/token.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <algorithm>
+#include <jwt/jwt.hpp>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+namespace listcast::auth {
+namespace {
+
+// Tolerates a backend whose clock is ahead of the directory's.
+constexpr auto kNotBeforeLeeway = 60s;
+// The year 2223. Later times overflow WallTime.
+constexpr double kMaxUnixTime = 8e9;
+
+struct TokenError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+std::string describe_name_rule(std::string_view subject) {
+  return fmt::format("{} must be 1 to {} bytes of UTF-8 without control characters", subject,
+                     kMaxNameSize);
+}
+
+// cpp-jwt asserts on characters outside base64url, so they are rejected first.
+void check_syntax(std::string_view token) {
+  if (token.size() > kMaxTokenSize) {
+    throw TokenError(
+        fmt::format("token has {} bytes; the limit is {}", token.size(), kMaxTokenSize));
+  }
+  const bool has_valid_characters = std::ranges::all_of(token, [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
+           character == '.';
+  });
+  if (!has_valid_characters || std::ranges::count(token, '.') != 2 || token.starts_with('.') ||
+      token.find("..") != std::string_view::npos) {
+    throw TokenError("token is not a JWT: expected three base64url parts separated by dots");
+  }
+}
+
+// cpp-jwt's own check compares signatures in variable time, and reads the system clock.
+bool has_valid_signature(const cluster::TokenKey& key, std::string_view token) {
+  const size_t dot_index = token.rfind('.');
+  const auto [digest, error] =
+      jwt::HMACSign<jwt::algo::HS256>::sign(key.secret, token.substr(0, dot_index));
+  const std::string expected = absl::WebSafeBase64Escape(digest);
+  const std::string_view actual = token.substr(dot_index + 1);
+  return !error && actual.size() == expected.size() &&
+         sodium_memcmp(actual.data(), expected.data(), expected.size()) == 0;
+}
+
+nlohmann::json decode_payload(std::string_view token) {
+  try {
+    const jwt::jwt_object object =
+        jwt::decode(token, jwt::params::algorithms({"HS256"}), jwt::params::verify(false));
+    if (object.header().algo() == jwt::algorithm::HS256) return object.payload().create_json_obj();
+  } catch (const std::exception&) {
+    throw TokenError("token is not a JWT: its header or payload is malformed");
+  }
+  throw TokenError("token algorithm must be HS256");
+}
+
+std::string read_name(const nlohmann::json& payload, const char* claim) {
+  const auto value = payload.find(claim);
+  if (value == payload.end() || !value->is_string() || !is_valid_name(value->get<std::string>())) {
+    throw TokenError(describe_name_rule(fmt::format("token claim '{}'", claim)));
+  }
+  return *value;
+}
+
+bool read_grant(const nlohmann::json& payload, const char* claim, bool default_value) {
+  const auto value = payload.find(claim);
+  if (value == payload.end()) return default_value;
+  if (!value->is_boolean()) {
+    throw TokenError(fmt::format("token claim '{}' must be true or false", claim));
+  }
+  return *value;
+}
+
+WallTime read_time(const nlohmann::json& payload, const char* claim) {
+  const auto value = payload.find(claim);
+  if (value == payload.end() || !value->is_number()) {
+    throw TokenError(fmt::format("token claim '{}' must be a Unix time in seconds", claim));
+  }
+  return std::chrono::system_clock::from_time_t(
+      static_cast<time_t>(std::clamp(value->get<double>(), 0.0, kMaxUnixTime)));
+}
+
+TokenClaims read_claims(const nlohmann::json& payload) {
+  const Grants defaults;
+  TokenClaims claims;
+  claims.call = read_name(payload, "call");
+  claims.identity = read_name(payload, "sub");
+  claims.grants = {read_grant(payload, "publish", defaults.can_publish),
+                   read_grant(payload, "subscribe", defaults.can_subscribe),
+                   read_grant(payload, "share_address", defaults.can_share_address)};
+  claims.expiry = read_time(payload, "exp");
+  return claims;
+}
+
+int64_t count_seconds(Duration duration) {
+  return std::chrono::ceil<std::chrono::seconds>(duration).count();
+}
+
+}  // namespace
+
+bool is_valid_name(std::string_view name) {
+  if (name.empty() || name.size() > kMaxNameSize) return false;
+  if (std::ranges::any_of(name, absl::ascii_iscntrl)) return false;
+  if (std::ranges::all_of(name, absl::ascii_isascii)) return true;
+  try {
+    // The serializer rejects invalid UTF-8.
+    return !nlohmann::json(name).dump().empty();
+  } catch (const nlohmann::json::type_error&) {
+    return false;
+  }
+}
+
+std::string create_token(const cluster::TokenKey& key, const TokenClaims& claims) {
+  if (!is_valid_name(claims.call)) throw std::invalid_argument(describe_name_rule("call name"));
+  if (!is_valid_name(claims.identity)) throw std::invalid_argument(describe_name_rule("identity"));
+  jwt::jwt_object object{jwt::params::algorithm("HS256"), jwt::params::secret(key.secret)};
+  object.header().add_header("kid", key.id);
+  object.add_claim("call", claims.call)
+      .add_claim("sub", claims.identity)
+      .add_claim("exp", std::chrono::system_clock::to_time_t(claims.expiry))
+      .add_claim("publish", claims.grants.can_publish)
+      .add_claim("subscribe", claims.grants.can_subscribe)
+      .add_claim("share_address", claims.grants.can_share_address);
+  return object.signature();
+}
+
+TokenResult verify_token(const std::vector<cluster::TokenKey>& keys, std::string_view token,
+                         WallTime now) {
+  try {
+    check_syntax(token);
+    if (std::ranges::none_of(keys, [&](auto& key) { return has_valid_signature(key, token); })) {
+      throw TokenError("token signature is not HS256 with any of the cluster's token keys");
+    }
+    const nlohmann::json payload = decode_payload(token);
+    TokenClaims claims = read_claims(payload);
+    if (payload.contains("nbf")) {
+      if (const WallTime start = read_time(payload, "nbf"); start > now + kNotBeforeLeeway) {
+        throw TokenError(fmt::format("token is not valid for another {} s",  //
+                                     count_seconds(start - now)));
+      }
+    }
+    if (claims.expiry <= now) {
+      return {.error = fmt::format("token expired {} s ago", count_seconds(now - claims.expiry)),
+              .is_expired = true};
+    }
+    return {.claims = std::move(claims)};
+  } catch (const TokenError& error) {
+    return {.error = error.what()};
+  }
+}
+
+TokenResult parse_token(std::string_view token) {
+  try {
+    check_syntax(token);
+    return {.claims = read_claims(decode_payload(token))};
+  } catch (const TokenError& error) {
+    return {.error = error.what()};
+  }
+}
+
+}  // namespace listcast::auth

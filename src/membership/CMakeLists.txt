@@ -1,0 +1,1 @@
+listcast_add_library(membership listcast_auth listcast_link listcast_topology)

@@ -1,0 +1,30 @@
+#include "membership/protocol.h"
+
+#include "crypto/keys.h"
+
+namespace listcast::membership {
+
+link::EndpointOptions make_endpoint_options() {
+  return {.channel = link::Channel::kDirectory,
+          .pattern = link::HandshakePattern::kServerKey,
+          // Polls keep the session alive, so the link's own keepalive can be rare.
+          .idle_interval = 60s,
+          .max_record_size = link::kMaxRecordSize,
+          .max_queue_size = 128 * 1024,
+          .max_session_count = 500'000,
+          // Leaves about a third of a core for established sessions.
+          .max_handshakes_per_second = 5000};
+}
+
+Bytes make_reconnect_datagram(uint64_t incarnation) {
+  constexpr size_t kTagSize = 16;
+  Key secret{};
+  ByteWriter(secret).write(incarnation);
+  const Key tag = crypto::derive_key(secret, "listcast reconnect 1", {});
+  // All bits of the first byte are set, so that link::get_channel selects the directory channel.
+  Bytes datagram(1 + kTagSize, 0xff);
+  std::copy_n(tag.begin(), kTagSize, datagram.begin() + 1);
+  return datagram;
+}
+
+}  // namespace listcast::membership

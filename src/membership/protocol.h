@@ -1,0 +1,32 @@
+// What clients and directory replicas agree on, beside messages.proto.
+#pragma once
+
+#include "link/endpoint.h"
+
+namespace listcast::membership {
+
+inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint8_t kMessageRecordType = link::kFirstRecordType;
+
+// The mean time between polls of one watched replica. With jitter it stays below 20 s, inside the
+// usual 30 s NAT mapping timeout.
+inline constexpr Duration kPollInterval = 15s;
+// A client that is connected polls at least this often, even if two polls in a row are lost.
+inline constexpr Duration kMaxPollGap = 25s;
+
+// A ticket outlasts a long directory outage. Clients renew it far earlier.
+inline constexpr Duration kTicketLifetime = 24h;
+
+// The number of replicas that form a majority, which is also the number that a client watches.
+constexpr size_t get_quorum_size(size_t replica_count) {
+  return replica_count / 2 + 1;
+}
+
+// The options of both ends' endpoints. The credential is the one-byte id of the directory key.
+link::EndpointOptions make_endpoint_options();
+
+// A restarted replica has lost its sessions. It sends this datagram, outside any session, to ask a
+// member to reconnect. Only the member and the directory can compute it.
+Bytes make_reconnect_datagram(uint64_t incarnation);
+
+}  // namespace listcast::membership

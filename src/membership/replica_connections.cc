@@ -1,0 +1,304 @@
+#include "membership/replica_connections.h"
+
+#include <algorithm>
+
+#include "cluster/find_node.h"
+#include "membership/placement.h"
+#include "membership/protocol.h"
+
+namespace listcast::membership {
+namespace {
+
+// A handshake takes one round trip, up to 340 ms between sites plus the home link. After this time
+// requests go to the next rank, and another replica is tried.
+constexpr Duration kConnectTimeout = 450ms;
+// A client without a majority applies changes within 2 s of regaining one: one retry interval and
+// up to three round trips (reset, handshake, poll).
+constexpr Duration kMinRetryInterval = 600ms;
+constexpr Duration kMaxRetryInterval = 900ms;
+// How long a handshake keeps retrying in the background once a majority is healthy without it.
+constexpr Duration kSurplusGracePeriod = 2s;
+// How long until a client returns to a preferred replica that failed. The spread keeps a replica
+// that comes back from meeting all its clients at once.
+constexpr Duration kMinReturnDelay = 30s;
+constexpr Duration kMaxReturnDelay = 120s;
+constexpr uint8_t kMaxUnansweredPollCount = 3;
+// Limits the effect of replayed reconnect datagrams.
+constexpr Duration kMinReconnectInterval = 1500ms;
+
+}  // namespace
+
+ReplicaConnections::ReplicaConnections(std::shared_ptr<const cluster::ClusterConfig> cluster,
+                                       Listener& listener, DatagramSink& sink, Random& random)
+    : cluster_(std::move(cluster)),
+      listener_(listener),
+      random_(random),
+      endpoint_(make_endpoint_options(), *this, sink, random) {}
+
+void ReplicaConnections::open(TimePoint now, const std::string& call_name) {
+  if (cluster_->directory_keys.empty()) return;
+  for (const size_t index : get_call_nodes(*cluster_, call_name)) {
+    const cluster::DirectoryNode& node = cluster_->directories[index];
+    connections_.push_back({.node_name = node.name, .address = node.client_address.advertised});
+  }
+  open_needed_connections(now);
+}
+
+void ReplicaConnections::start_watching(TimePoint now) {
+  is_watching_ = true;
+  poll_all(now);
+}
+
+void ReplicaConnections::close(TimePoint now) {
+  for (Connection& connection : connections_) {
+    if (connection.session != nullptr) endpoint_.close(now, *connection.session);
+  }
+  connections_.clear();
+  review_time_ = kNever;
+}
+
+void ReplicaConnections::set_cluster(TimePoint now,
+                                     std::shared_ptr<const cluster::ClusterConfig> cluster) {
+  if (cluster->directory_keys.empty()) return;
+  cluster_ = std::move(cluster);
+  const cluster::DirectoryPublicKey& key = cluster_->directory_keys.front();
+  for (size_t rank = 0; rank < connections_.size(); ++rank) {
+    Connection& connection = connections_[rank];
+    const auto* node = cluster::find_node(cluster_->directories, connection.node_name);
+    if (node != nullptr && node->client_address.advertised != connection.address) {
+      connection.address = node->client_address.advertised;
+      if (connection.session == nullptr) continue;
+      close_connection(now, rank);
+      open_connection(now, rank);
+    } else if (connection.session != nullptr) {
+      connection.session->set_credential({&key.id, 1}, key.exchange_key);
+    }
+  }
+}
+
+std::optional<size_t> ReplicaConnections::select_replica(TimePoint now) {
+  bool has_opened = false;
+  for (size_t rank = 0; rank < connections_.size(); ++rank) {
+    const Connection& connection = connections_[rank];
+    // Waiting for a preferred replica keeps a call's requests on one proposer. A member that is
+    // already watching only reconnects to replicas that have failed before.
+    if (connection.state == State::kConnecting && !is_watching_) return std::nullopt;
+    if (connection.state == State::kHealthy && now >= connection.avoidance_end) return rank;
+  }
+  for (size_t rank = 0; rank < connections_.size() && !has_opened; ++rank) {
+    has_opened = connections_[rank].state == State::kClosed;
+    if (has_opened) open_connection(now, rank);
+  }
+  return std::nullopt;
+}
+
+void ReplicaConnections::avoid_replica(TimePoint now, size_t rank, Duration duration) {
+  connections_[rank].avoidance_end = now + duration;
+}
+
+void ReplicaConnections::report_timeout(TimePoint now, size_t rank) {
+  Connection& connection = connections_[rank];
+  if (connection.state != State::kHealthy) return;
+  connection.state = State::kFailed;
+  connection.deadline = now;
+  review_time_ = now;
+}
+
+void ReplicaConnections::set_has_requests(TimePoint now, bool has_requests) {
+  if (has_requests_ && !has_requests && !connections_.empty()) review_time_ = now;
+  has_requests_ = has_requests;
+}
+
+void ReplicaConnections::send_request(TimePoint now, size_t rank, proto::Request request) {
+  const Connection& connection = connections_[rank];
+  if (connection.session == nullptr) return;
+  request.set_protocol_version(kProtocolVersion);
+  listener_.complete_request(request, !connection.is_authorized);
+  if (connection.session->send_record(now, kMessageRecordType,
+                                      as_bytes(request.SerializeAsString()))) {
+    ++sent_request_count_;
+  }
+}
+
+Duration ReplicaConnections::get_response_timeout(size_t rank) const {
+  const link::Session* session = connections_[rank].session;
+  const Duration rtt = session == nullptr ? 0ms : session->get_statistics().smoothed_rtt;
+  // The constant covers queueing on a home link that carries video.
+  return std::min<Duration>(rtt + rtt / 4 + 150ms, 1s);
+}
+
+void ReplicaConnections::poll_all(TimePoint now) {
+  for (Connection& connection : connections_) {
+    if (connection.state == State::kHealthy) connection.deadline = now;
+  }
+}
+
+void ReplicaConnections::reconnect(TimePoint now, const SocketAddress& address) {
+  for (size_t rank = 0; rank < connections_.size(); ++rank) {
+    const Connection& connection = connections_[rank];
+    if (connection.session == nullptr || connection.address != address ||
+        now < connection.open_time + kMinReconnectInterval) {
+      continue;
+    }
+    close_connection(now, rank);
+    open_connection(now, rank);
+  }
+}
+
+void ReplicaConnections::handle_datagram(TimePoint now, const SocketAddress& source,
+                                         MutableBytes datagram) {
+  endpoint_.handle_datagram(now, source, datagram);
+}
+
+void ReplicaConnections::handle_timeout(TimePoint now) {
+  for (size_t rank = 0; rank < connections_.size(); ++rank) {
+    if (connections_[rank].state != State::kClosed && connections_[rank].deadline <= now) {
+      run_timer(now, rank);
+    }
+  }
+  if (review_time_ <= now) {
+    review_time_ = kNever;
+    open_needed_connections(now);
+    close_surplus_connections(now);
+  }
+  endpoint_.handle_timeout(now);
+}
+
+TimePoint ReplicaConnections::get_next_deadline() const {
+  TimePoint deadline = std::min(review_time_, endpoint_.get_next_deadline());
+  for (const Connection& connection : connections_) {
+    if (connection.state != State::kClosed) deadline = std::min(deadline, connection.deadline);
+  }
+  return deadline;
+}
+
+void ReplicaConnections::handle_established(TimePoint now, link::Session& session) {
+  const size_t rank = session.get_tag();
+  Connection& connection = connections_[rank];
+  connection.state = State::kHealthy;
+  connection.is_authorized = false;
+  connection.unanswered_poll_count = 0;
+  connection.deadline = is_watching_ ? now : kNever;
+  review_time_ = now;
+  listener_.handle_session_loss(now, rank);
+  listener_.handle_connection_change(now);
+}
+
+void ReplicaConnections::handle_record(TimePoint now, link::Session& session, uint8_t type,
+                                       ByteView record) {
+  proto::Response response;
+  if (type != kMessageRecordType || !response.ParseFromArray(record.data(), record.size())) return;
+  const size_t rank = session.get_tag();
+  Connection& connection = connections_[rank];
+  const bool is_saved = response.status() == proto::Response::SAVED;
+  const bool confirms_watch = is_saved && response.request_id() == 0;
+  if (is_saved) connection.is_authorized = true;
+  // A replica that refuses the watch does not count towards the majority.
+  if (confirms_watch || !is_watching_) {
+    connection.unanswered_poll_count = 0;
+    connection.deadline =
+        is_watching_ ? now + random_.draw_duration(kPollInterval * 3 / 4, kPollInterval * 5 / 4)
+                     : kNever;
+    if (std::exchange(connection.state, State::kHealthy) != State::kHealthy) {
+      review_time_ = now;
+      listener_.handle_connection_change(now);
+    }
+  }
+  listener_.handle_response(now, rank, response);
+}
+
+void ReplicaConnections::open_connection(TimePoint now, size_t rank) {
+  const cluster::DirectoryPublicKey& key = cluster_->directory_keys.front();
+  Connection& connection = connections_[rank];
+  connection.session = &endpoint_.connect(now, connection.address, {&key.id, 1}, key.exchange_key);
+  connection.session->set_tag(rank);
+  connection.state = State::kConnecting;
+  connection.open_time = now;
+  connection.deadline = now + kConnectTimeout;
+}
+
+void ReplicaConnections::close_connection(TimePoint now, size_t rank) {
+  Connection& connection = connections_[rank];
+  endpoint_.close(now, *std::exchange(connection.session, nullptr));
+  connection.state = State::kClosed;
+  connection.deadline = now + random_.draw_duration(kMinReturnDelay, kMaxReturnDelay);
+  listener_.handle_session_loss(now, rank);
+}
+
+void ReplicaConnections::run_timer(TimePoint now, size_t rank) {
+  Connection& connection = connections_[rank];
+  if (connection.state == State::kHealthy &&
+      connection.unanswered_poll_count < kMaxUnansweredPollCount) {
+    ++connection.unanswered_poll_count;
+    connection.deadline = now + std::max(kMinRetryInterval, get_response_timeout(rank));
+    send_poll(now, rank);
+    return;
+  }
+  connection.deadline = now + random_.draw_duration(kMinRetryInterval, kMaxRetryInterval);
+  if (connection.session->is_established()) {
+    send_poll(now, rank);
+  } else {
+    connection.session->probe(now);
+  }
+  if (std::exchange(connection.state, State::kFailed) != State::kFailed) {
+    listener_.handle_connection_change(now);
+  }
+  review_time_ = now;
+}
+
+void ReplicaConnections::send_poll(TimePoint now, size_t rank) {
+  proto::Request request;
+  request.set_kind(proto::Request::POLL);
+  send_request(now, rank, std::move(request));
+}
+
+void ReplicaConnections::open_needed_connections(TimePoint now) {
+  const size_t quorum_size = get_quorum_size(connections_.size());
+  size_t live_count = count_connections(State::kHealthy) + count_connections(State::kConnecting);
+  size_t preferred_count = 0;
+  for (size_t rank = 0; rank < connections_.size(); ++rank) {
+    const Connection& connection = connections_[rank];
+    if (connection.state == State::kClosed) {
+      const bool outranks_member = preferred_count < quorum_size;
+      if (live_count < quorum_size || (outranks_member && connection.deadline <= now)) {
+        open_connection(now, rank);
+        ++live_count;
+      } else if (outranks_member) {
+        review_time_ = std::min(review_time_, connection.deadline);
+      }
+    }
+    preferred_count += connection.state == State::kHealthy || connection.state == State::kConnecting;
+  }
+}
+
+void ReplicaConnections::close_surplus_connections(TimePoint now) {
+  const size_t quorum_size = get_quorum_size(connections_.size());
+  // Only a replica that has confirmed the watch can take another's place.
+  const auto is_confirmed = [](const Connection& connection) {
+    return connection.state == State::kHealthy && connection.is_authorized;
+  };
+  if (has_requests_ || count_connections(State::kHealthy) < quorum_size ||
+      count_connections(State::kClosed) + quorum_size == connections_.size()) {
+    return;
+  }
+  const bool has_quorum =
+      static_cast<size_t>(std::ranges::count_if(connections_, is_confirmed)) >= quorum_size;
+  size_t kept_count = 0;
+  for (size_t rank = 0; rank < connections_.size(); ++rank) {
+    const Connection& connection = connections_[rank];
+    if (connection.state == State::kClosed) continue;
+    if (is_confirmed(connection) && kept_count < quorum_size) {
+      ++kept_count;
+    } else if (has_quorum && now >= connection.open_time + kSurplusGracePeriod) {
+      close_connection(now, rank);
+    }
+  }
+  // Closes the rest later, and schedules the return to the replicas that were just closed.
+  review_time_ = std::min(review_time_, now + kSurplusGracePeriod);
+}
+
+size_t ReplicaConnections::count_connections(State state) const {
+  return std::ranges::count(connections_, state, &Connection::state);
+}
+
+}  // namespace listcast::membership

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_config.h"
+#include "link/endpoint.h"
+#include "membership/messages.pb.h"
+
+namespace listcast::membership {
+
+// A client's sessions with the replicas of one call, each identified by its rank in
+// get_call_nodes. It keeps a majority of them connected and polled, preferring low ranks: any
+// majority that saves a change then includes a replica that this client watches.
+class ReplicaConnections final : private link::EndpointHandler {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // Sets the fields that all requests share. The token is needed if `needs_token`.
+    virtual void complete_request(proto::Request& request, bool needs_token) = 0;
+    virtual void handle_response(TimePoint now, size_t rank, const proto::Response& response) = 0;
+    // The replica has forgotten everything that it received so far, or cannot answer it any more.
+    virtual void handle_session_loss(TimePoint now, size_t rank) = 0;
+    // select_replica may have a new answer.
+    virtual void handle_connection_change(TimePoint now) = 0;
+  };
+
+  ReplicaConnections(std::shared_ptr<const cluster::ClusterConfig> cluster, Listener& listener,
+                     DatagramSink& sink, Random& random);
+
+  void open(TimePoint now, const std::string& call_name);
+  // Starts polling, which makes the replicas push rosters.
+  void start_watching(TimePoint now);
+  void close(TimePoint now);
+  void set_cluster(TimePoint now, std::shared_ptr<const cluster::ClusterConfig> cluster);
+  const cluster::ClusterConfig& get_cluster() const { return *cluster_; }
+
+  // Returns the replica that a request should go to now, if any.
+  std::optional<size_t> select_replica(TimePoint now);
+  // Keeps select_replica from returning `rank` for `duration`.
+  void avoid_replica(TimePoint now, size_t rank, Duration duration);
+  // Records that `rank` did not answer a request.
+  void report_timeout(TimePoint now, size_t rank);
+  // While requests are pending, no session is closed.
+  void set_has_requests(TimePoint now, bool has_requests);
+  void send_request(TimePoint now, size_t rank, proto::Request request);
+  // Returns how long an immediate answer from `rank` may take.
+  Duration get_response_timeout(size_t rank) const;
+  uint64_t get_sent_request_count() const { return sent_request_count_; }
+
+  void poll_all(TimePoint now);
+  // Replaces the session with the replica at `address`, which has restarted.
+  void reconnect(TimePoint now, const SocketAddress& address);
+
+  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+ private:
+  enum class State : uint8_t { kClosed, kConnecting, kHealthy, kFailed };
+
+  struct Connection {
+    std::string node_name;
+    SocketAddress address;
+    link::Session* session = nullptr;
+    State state = State::kClosed;
+    // Whether the replica has accepted this session's token or incarnation.
+    bool is_authorized = false;
+    uint8_t unanswered_poll_count = 0;
+    TimePoint open_time;
+    // kClosed: when to try again. kConnecting: when it fails. Otherwise: the next poll or retry.
+    TimePoint deadline;
+    TimePoint avoidance_end;
+  };
+
+  void handle_established(TimePoint now, link::Session& session) override;
+  void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
+
+  void open_connection(TimePoint now, size_t rank);
+  void close_connection(TimePoint now, size_t rank);
+  void run_timer(TimePoint now, size_t rank);
+  void send_poll(TimePoint now, size_t rank);
+  void open_needed_connections(TimePoint now);
+  void close_surplus_connections(TimePoint now);
+  size_t count_connections(State state) const;
+
+  std::shared_ptr<const cluster::ClusterConfig> cluster_;
+  Listener& listener_;
+  Random& random_;
+  link::Endpoint endpoint_;
+  std::vector<Connection> connections_;
+  bool is_watching_ = false;
+  bool has_requests_ = false;
+  // When the set of open connections is next reviewed.
+  TimePoint review_time_ = kNever;
+  uint64_t sent_request_count_ = 0;
+};
+
+}  // namespace listcast::membership

@@ -1,0 +1,196 @@
+#include "membership/request_tracker.h"
+
+#include <algorithm>
+
+namespace listcast::membership {
+namespace {
+
+// A join at a 340 ms round trip takes 1.7 s: handshake, request and three majority round trips.
+constexpr Duration kOutcomeTimeout = 3s;
+// A join whose attempts were all refused starts no new one after this time, so that its outcome is
+// known by kOutcomeTimeout.
+constexpr Duration kJoinRetryTimeout = 2400ms;
+// How often a replica that is working on a request is asked again, which detects its failure.
+constexpr Duration kProgressInterval = 400ms;
+// Reads get no PENDING answer, and under a burst they queue behind changes.
+constexpr Duration kReadProcessingTime = 1200ms;
+constexpr Duration kSelectionRetryInterval = 200ms;
+constexpr Duration kMaxRetryAfter = 5s;
+constexpr uint8_t kMaxUnansweredCount = 2;
+
+bool is_read(const proto::Request& message) {
+  return message.kind() == proto::Request::READ || message.kind() == proto::Request::RENEW;
+}
+
+bool is_transient(RefusalReason reason) {
+  return reason == RefusalReason::kNoMajority || reason == RefusalReason::kOverloaded;
+}
+
+RefusalReason decode_refusal_reason(uint32_t value) {
+  return value > to_integer(RefusalReason::kNotMember) ? RefusalReason::kInvalidRequest
+                                                       : static_cast<RefusalReason>(value);
+}
+
+}  // namespace
+
+TimePoint RequestTracker::PendingRequest::get_deadline() const {
+  return std::min(is_held ? kNever : send_time,
+                  is_reported_unknown ? kNever : start_time + kOutcomeTimeout);
+}
+
+void RequestTracker::add_request(TimePoint now, proto::Request message, bool is_held) {
+  const RequestId id = message.request_id();
+  requests_[id] = {.message = std::move(message),
+                   .start_time = now,
+                   .send_time = now,
+                   .is_held = is_held,
+                   .refusal_message = "no directory replica answered"};
+  connections_.set_has_requests(now, true);
+}
+
+void RequestTracker::release_held_requests(TimePoint now) {
+  for (auto& [id, request] : requests_) {
+    if (std::exchange(request.is_held, false)) request.send_time = now;
+  }
+}
+
+void RequestTracker::remove_request(TimePoint now, RequestId id) {
+  requests_.erase(id);
+  connections_.set_has_requests(now, !requests_.empty());
+}
+
+bool RequestTracker::has_open_attempt(RequestId id) const {
+  const auto entry = requests_.find(id);
+  return entry != requests_.end() && entry->second.has_open_attempt();
+}
+
+void RequestTracker::handle_response(TimePoint now, size_t rank, const proto::Response& response) {
+  const auto entry = requests_.find(response.request_id());
+  if (entry == requests_.end()) return;
+  PendingRequest& request = entry->second;
+  switch (response.status()) {
+    case proto::Response::PENDING:
+      if (request.rank != rank) return;
+      request.unanswered_count = 0;
+      request.send_time = now + kProgressInterval;
+      return;
+    case proto::Response::REFUSED:
+      request.reason = decode_refusal_reason(response.reason());
+      request.refusal_message = response.message();
+      return refuse_request(now, request);
+    case proto::Response::ATTEMPT_REFUSED:
+    case proto::Response::UNKNOWN:
+      return handle_attempt_refusal(now, rank, request, response);
+    default:
+      return;
+  }
+}
+
+void RequestTracker::handle_attempt_refusal(TimePoint now, size_t rank, PendingRequest& request,
+                                            const proto::Response& response) {
+  const auto open_attempt = request.open_attempts.find(rank);
+  // An answer to an earlier attempt says nothing about the latest one.
+  if (open_attempt == request.open_attempts.end() || response.attempt() != open_attempt->second) {
+    return;
+  }
+  if (response.status() == proto::Response::ATTEMPT_REFUSED) {
+    request.open_attempts.erase(open_attempt);
+    request.reason = decode_refusal_reason(response.reason());
+    request.refusal_message = response.message();
+    const bool is_join = request.message.kind() == proto::Request::JOIN;
+    const bool is_settled = !is_transient(request.reason) || (is_join && request.is_reported_unknown);
+    // Only a join or a token refresh can be refused for good: a replica that lags behind may not
+    // know the member yet.
+    const bool is_refusable = is_join || request.message.kind() == proto::Request::REFRESH_TOKEN;
+    if (is_settled && is_refusable && !request.has_open_attempt()) {
+      return refuse_request(now, request);
+    }
+  }
+  const Duration retry_after = std::clamp<Duration>(1ms * response.retry_after_ms(),
+                                                    kSelectionRetryInterval, kMaxRetryAfter);
+  const Duration delay = random_.draw_duration(retry_after, 2 * retry_after);
+  const bool is_overloaded = request.reason == RefusalReason::kOverloaded;
+  if (!is_overloaded) connections_.avoid_replica(now, rank, delay);
+  if (request.rank != rank) return;
+  request.rank.reset();
+  request.send_time = is_overloaded ? now + delay : now;
+}
+
+void RequestTracker::handle_session_loss(TimePoint now, size_t rank) {
+  for (auto& [id, request] : requests_) {
+    if (request.open_attempts.erase(rank) > 0) request.has_lost_attempt = true;
+    if (request.rank != rank) continue;
+    request.rank.reset();
+    request.send_time = now;
+  }
+}
+
+void RequestTracker::handle_connection_change(TimePoint now) {
+  for (auto& [id, request] : requests_) {
+    if (!request.rank) request.send_time = now;
+  }
+}
+
+void RequestTracker::handle_timeout(TimePoint now) {
+  // The listener may remove any request, so the loop holds an id instead of an iterator.
+  RequestId id = 0;
+  for (auto entry = requests_.begin(); entry != requests_.end(); entry = requests_.upper_bound(id)) {
+    id = entry->first;
+    if (entry->second.get_deadline() <= now) run_timer(now, entry->second);
+  }
+}
+
+TimePoint RequestTracker::get_next_deadline() const {
+  TimePoint deadline = kNever;
+  for (const auto& [id, request] : requests_) deadline = std::min(deadline, request.get_deadline());
+  return deadline;
+}
+
+void RequestTracker::run_timer(TimePoint now, PendingRequest& request) {
+  if (request.message.kind() == proto::Request::JOIN && !request.has_open_attempt() &&
+      now >= request.start_time + kJoinRetryTimeout) {
+    return refuse_request(now, request);
+  }
+  if (!request.is_held && request.send_time <= now) send_attempt(now, request);
+  if (!request.is_reported_unknown && now >= request.start_time + kOutcomeTimeout) {
+    request.is_reported_unknown = true;
+    listener_.handle_outcome(
+        now, {.request_id = request.message.request_id(), .outcome = Outcome::kUnknown});
+  }
+}
+
+void RequestTracker::send_attempt(TimePoint now, PendingRequest& request) {
+  if (request.rank && request.unanswered_count >= kMaxUnansweredCount) {
+    connections_.report_timeout(now, *request.rank);
+    request.rank.reset();
+  }
+  if (!request.rank) {
+    request.rank = connections_.select_replica(now);
+    request.unanswered_count = 0;
+  }
+  if (!request.rank) {
+    request.send_time = now + kSelectionRetryInterval;
+    return;
+  }
+  const size_t rank = *request.rank;
+  // The first retransmission of a read asks for progress, so later ones need no processing time.
+  const bool awaits_result = is_read(request.message) && request.message.attempt() == 0;
+  request.message.set_attempt(request.message.attempt() + 1);
+  request.message.set_has_open_attempt(request.has_open_attempt());
+  request.open_attempts[rank] = request.message.attempt();
+  ++request.unanswered_count;
+  request.send_time =
+      now + connections_.get_response_timeout(rank) + (awaits_result ? kReadProcessingTime : 0ms);
+  connections_.send_request(now, rank, request.message);
+}
+
+void RequestTracker::refuse_request(TimePoint now, PendingRequest& request) {
+  RequestResult result{.request_id = request.message.request_id(),
+                       .outcome = Outcome::kRefused,
+                       .reason = request.reason,
+                       .message = std::move(request.refusal_message)};
+  remove_request(now, result.request_id);
+  listener_.handle_outcome(now, std::move(result));
+}
+
+}  // namespace listcast::membership

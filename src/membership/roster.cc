@@ -1,0 +1,44 @@
+#include "membership/roster.h"
+
+#include <algorithm>
+
+namespace listcast::membership {
+
+bool SourceFilter::accepts_sender(std::string_view identity) const {
+  const bool is_listed = std::ranges::find(identities, identity) != identities.end();
+  return is_listed == (mode == Mode::kInclude);
+}
+
+void SourceFilter::set_sender_accepted(std::string_view identity, bool is_accepted) {
+  std::erase(identities, identity);
+  if (is_accepted == (mode == Mode::kInclude)) identities.emplace_back(identity);
+}
+
+bool SourceFilter::is_valid() const {
+  size_t total_size = 0;
+  for (const std::string& identity : identities) total_size += identity.size();
+  return identities.size() <= kMaxIdentityCount && total_size <= kMaxTotalSize &&
+         std::ranges::all_of(identities, auth::is_valid_name);
+}
+
+bool is_subscribed(const Member& receiver, const Member& sender) {
+  return receiver.id != sender.id && sender.grants.can_publish && receiver.grants.can_subscribe &&
+         receiver.filter.accepts_sender(sender.identity);
+}
+
+const char* to_string(RemovalReason reason) {
+  constexpr std::array kNames = {"left", "kicked", "call_ended", "replaced", "expired", "unknown"};
+  return kNames.at(to_integer(reason));
+}
+
+const Member* Roster::find_member(MemberId id) const {
+  const auto member = std::ranges::find(members, id, &Member::id);
+  return member == members.end() ? nullptr : &*member;
+}
+
+const Member* Roster::find_identity(std::string_view identity) const {
+  const auto member = std::ranges::find(members, identity, &Member::identity);
+  return member == members.end() ? nullptr : &*member;
+}
+
+}  // namespace listcast::membership

@@ -1,0 +1,34 @@
+// Converts rosters and their parts to and from protobuf. Decoders validate untrusted input.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "membership/roster.h"
+
+namespace listcast::membership {
+
+namespace proto {
+class Locators;
+class SourceFilter;
+}  // namespace proto
+
+// Returns 4 or 16 address bytes, followed by the port.
+std::string encode_address(const SocketAddress& address);
+std::optional<SocketAddress> decode_address(std::string_view bytes);
+
+std::optional<Key> decode_key(std::string_view bytes);
+
+void encode_locators(const Locators& locators, proto::Locators& message);
+std::optional<Locators> decode_locators(const proto::Locators& message);
+
+void encode_filter(const SourceFilter& filter, proto::SourceFilter& message);
+std::optional<SourceFilter> decode_filter(const proto::SourceFilter& message);
+
+// Returns kUnknown for a value that this version does not define.
+RemovalReason decode_removal_reason(uint32_t value);
+
+std::string encode_roster(const Roster& roster);
+std::optional<Roster> decode_roster(std::string_view bytes);
+
+}  // namespace listcast::membership

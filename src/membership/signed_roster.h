@@ -1,0 +1,32 @@
+// A signed roster is {format version, key id, Ed25519 signature} followed by the encoded roster.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_config.h"
+#include "cluster/cluster_keys.h"
+#include "membership/roster.h"
+
+namespace listcast::membership {
+
+class RosterSigner {
+ public:
+  explicit RosterSigner(const cluster::DirectoryKey& key);
+
+  // Returns the bytes that precede `encoded_roster` in a signed roster.
+  std::string make_signature_header(std::string_view encoded_roster) const;
+
+ private:
+  uint8_t key_id_;
+  std::array<uint8_t, 64> secret_key_{};
+};
+
+// Does not check the signature.
+std::optional<Roster> parse_signed_roster(ByteView signed_roster);
+
+bool has_valid_signature(const std::vector<cluster::DirectoryPublicKey>& keys,
+                         ByteView signed_roster);
+
+}  // namespace listcast::membership
