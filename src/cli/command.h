@@ -28,8 +28,9 @@ enum class ExitCode {
   kCheckFailed = 6,
 };
 
-// Makes main print the message and exit with the code. Any other exception exits with kFailure,
-// and a cluster::ConfigError with kInvalidInput.
+// Makes main print the message and exit with the code. A cluster::ConfigError exits with
+// kInvalidInput, an admin::HttpError according to its status, and any other exception with
+// kFailure.
 class CommandError : public std::runtime_error {
  public:
   CommandError(ExitCode exit_code, const std::string& message)

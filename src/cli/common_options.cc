@@ -88,4 +88,23 @@ void add_node_name_option(CLI::App& app, std::string& name) {
       ->required();
 }
 
+void NodeProcessOptions::add_options(CLI::App& app) {
+  files_.add_cluster_option(app);
+  files_.add_keys_option(app);
+  app.add_option("--name", name_, "The node's name in the cluster file (required)")
+      ->type_name("NAME");
+  app.add_option("--data-directory", data_directory_,
+                 "Where the node stores its data (relays store nothing)")
+      ->type_name("DIRECTORY");
+}
+
+node::NodeOptions NodeProcessOptions::get_node_options(bool needs_data_directory) const {
+  // Checked here because the parser would also require them of the node's subcommands.
+  if (name_.empty()) throw CommandError(ExitCode::kInvalidInput, "--name is required");
+  if (needs_data_directory && data_directory_.empty()) {
+    throw CommandError(ExitCode::kInvalidInput, "--data-directory is required");
+  }
+  return {files_.get_cluster_file(), files_.get_keys_file(), name_, data_directory_};
+}
+
 }  // namespace listcast::cli

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cluster/cluster_config.h"
 #include "cluster/cluster_keys.h"
+#include "node/node_options.h"
 
 namespace listcast::cli {
 
@@ -46,5 +47,18 @@ class CommonOptions {
 
 // Adds the required --name of a node process.
 void add_node_name_option(CLI::App& app, std::string& name);
+
+// The options of a node process: --cluster, --keys, --name and --data-directory.
+class NodeProcessOptions {
+ public:
+  void add_options(CLI::App& app);
+  // Throws a CommandError if the name, or a data directory that the node needs, is missing.
+  node::NodeOptions get_node_options(bool needs_data_directory) const;
+
+ private:
+  CommonOptions files_;
+  std::string name_;
+  std::string data_directory_;
+};
 
 }  // namespace listcast::cli

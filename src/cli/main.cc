@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cli/command.h"
+#include "cli/node_requests.h"
 #include "cluster/config_error.h"
 
 namespace listcast::cli {
@@ -79,6 +80,8 @@ ExitCode run_program(int argc, char** argv) {
     return report_error(error, error.get_exit_code());
   } catch (const cluster::ConfigError& error) {
     return report_error(error, ExitCode::kInvalidInput);
+  } catch (const admin::HttpError& error) {
+    return report_error(error, get_exit_code(error));
   } catch (const std::exception& error) {
     return report_error(error, ExitCode::kFailure);
   }

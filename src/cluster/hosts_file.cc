@@ -1,18 +1,12 @@
 #include "cluster/hosts_file.h"
 
-#include <fmt/format.h>
-
 #include "cluster/edit.h"
 #include "cluster/settings_tables.h"
 #include "cluster/toml_table.h"
+#include "cluster/validate.h"
 
 namespace listcast::cluster {
 namespace {
-
-SocketAddress parse_host(const std::string& key_path, const std::string& text) {
-  if (const auto host = SocketAddress::parse_host(text, 0)) return *host;
-  throw KeyError(key_path, fmt::format("expected an IP address without a port, found {:?}", text));
-}
 
 void read_hosts(const TableReader& root, ClusterConfig& config) {
   root.allow_keys({"name", "first_port", "listen_host", "monitors", "relay", "directory", "sites"});

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -63,6 +64,14 @@ void write_text_file(const std::filesystem::path& path, std::string_view text,
   const int error_number = errno;
   if (descriptor >= 0) ::unlink(temporary_path.c_str());
   throw std::system_error(error_number, std::generic_category(), "cannot write " + path.string());
+}
+
+// The lock is on the directory, because replacing the file changes its inode.
+EditLock::EditLock(const std::filesystem::path& path)
+    : directory_(std::fopen(std::filesystem::canonical(path).parent_path().c_str(), "re"),
+                 std::fclose) {
+  if (directory_ && ::flock(::fileno(directory_.get()), LOCK_EX) == 0) return;
+  throw std::system_error(errno, std::generic_category(), "cannot lock " + path.string());
 }
 
 }  // namespace listcast::cluster

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdio>
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -17,5 +19,14 @@ std::string read_text_file(const std::filesystem::path& path);
 // one gets `new_file_mode`. Throws std::system_error.
 void write_text_file(const std::filesystem::path& path, std::string_view text,
                      std::filesystem::perms new_file_mode);
+
+// Serializes the commands that read, change and replace a file in the same directory as `path`.
+class EditLock {
+ public:
+  explicit EditLock(const std::filesystem::path& path);
+
+ private:
+  std::unique_ptr<FILE, int (*)(FILE*)> directory_;
+};
 
 }  // namespace listcast::cluster

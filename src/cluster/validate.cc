@@ -189,6 +189,11 @@ void validate_name(const std::string& key_path, std::string_view name) {
                                        kMaxNameSize, name));
 }
 
+SocketAddress parse_host(const std::string& key_path, const std::string& text) {
+  if (const auto host = SocketAddress::parse_host(text, 0)) return *host;
+  throw KeyError(key_path, fmt::format("expected an IP address without a port, found {:?}", text));
+}
+
 void validate_cluster_config(const ClusterConfig& config) {
   Validator validator(config);
   validator.check_settings();

@@ -20,4 +20,7 @@ void validate_cluster_config(const ClusterConfig& config);
 // Throws KeyError unless `name` is safe as a file name, metric label and URL path segment.
 void validate_name(const std::string& key_path, std::string_view name);
 
+// Returns the IP address in `text` with port 0, or throws KeyError.
+SocketAddress parse_host(const std::string& key_path, const std::string& text);
+
 }  // namespace listcast::cluster

@@ -38,7 +38,7 @@ std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
   return pointers;
 }
 
-// Everything that the child needs, prepared before fork because the child must not allocate.
+// Everything that the child needs, prepared before vfork because the child must not allocate.
 struct ExecutionPlan {
   pid_t parent_pid = 0;
   char* const* arguments = nullptr;
@@ -66,6 +66,15 @@ void execute_plan(const ExecutionPlan& plan) {
   ::sigemptyset(&empty_mask);
   ::sigprocmask(SIG_SETMASK, &empty_mask, nullptr);
   ::execve(plan.arguments[0], plan.arguments, plan.environment);
+}
+
+// Uses vfork, because fork would stall every thread of a large parent while it copies page tables.
+// Not inlined, so that the child overwrites no variable of the caller.
+[[gnu::noinline]] pid_t start_child(const ExecutionPlan& plan, int error_descriptor) {
+  const pid_t pid = ::vfork();
+  if (pid != 0) return pid;
+  execute_plan(plan);
+  ::_exit(::write(error_descriptor, &errno, sizeof(errno)) < 0 ? 126 : 127);
 }
 
 int reap_child(pid_t pid) {
@@ -100,12 +109,7 @@ ChildProcess::ChildProcess(const SpawnOptions& options) {
   const FileDescriptor error_reader(pipe_ends[0]);
   FileDescriptor error_writer(pipe_ends[1]);
 
-  pid_ = check_system_call(::fork(), operation);
-  if (pid_ == 0) {
-    execute_plan(plan);
-    const int child_errno = errno;
-    ::_exit(::write(error_writer.get(), &child_errno, sizeof(child_errno)) < 0 ? 126 : 127);
-  }
+  pid_ = check_system_call(start_child(plan, error_writer.get()), operation);
   error_writer = FileDescriptor();
   int error_number = 0;
   while (::read(error_reader.get(), &error_number, sizeof(error_number)) < 0 && errno == EINTR) {

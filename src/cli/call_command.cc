@@ -1,0 +1,124 @@
+#include <fmt/format.h>
+
+#include <CLI/App.hpp>
+#include <nlohmann/json.hpp>
+
+#include "cli/check_name.h"
+#include "cli/common_options.h"
+#include "cli/directory_requests.h"
+#include "cli/table.h"
+
+namespace listcast::cli {
+namespace {
+
+using nlohmann::json;
+
+std::string format_relays(const cluster::ClusterConfig& config, const json& relay_ids) {
+  std::vector<std::string> names;
+  for (const uint16_t id : relay_ids) {
+    if (RelayId{id} == kNoRelay) continue;
+    const auto relay = std::ranges::find(config.relays, RelayId{id}, &cluster::RelayNode::id);
+    names.push_back(relay == config.relays.end() ? std::to_string(id) : relay->name);
+  }
+  return fmt::to_string(fmt::join(names, ","));
+}
+
+std::string format_grants(const json& grants) {
+  std::vector<std::string> names;
+  for (const auto& [name, is_granted] : grants.items()) {
+    if (is_granted) names.push_back(name);
+  }
+  return fmt::to_string(fmt::join(names, ","));
+}
+
+std::string format_filter(const json& filter) {
+  const json& identities = filter.at("identities");
+  const bool is_include = filter.at("mode") == "include";
+  if (identities.empty()) return is_include ? "nobody" : "everyone";
+  return fmt::format("{} {}", is_include ? "only" : "all but",
+                     fmt::join(identities.get<std::vector<std::string>>(), ","));
+}
+
+// A command about one call.
+class CallCommand : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    app.add_option("call", call_name_, "Call name")->type_name("NAME")->required();
+    options_.add_all_options(app);
+  }
+
+  ExitCode run_command() final {
+    const cluster::ClusterConfig config = options_.load_config();
+    const json roster =
+        send_call_request(config, options_.load_admin_token(), make_request(call_name_));
+    options_.print_result(roster, format_result(config, escape_text(call_name_), roster));
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  virtual CallRequest make_request(const std::string& call_name) const = 0;
+  virtual std::string format_result(const cluster::ClusterConfig& config,
+                                    const std::string& call_name, const json& roster) const = 0;
+
+  CommonOptions options_;
+  std::string call_name_;
+};
+
+class ShowCommand final : public CallCommand {
+  CallRequest make_request(const std::string& call_name) const override { return {call_name}; }
+
+  std::string format_result(const cluster::ClusterConfig& config, const std::string& call_name,
+                            const json& roster) const override {
+    std::vector<TableRow> rows = {{"MEMBER", "IDENTITY", "RELAYS", "GRANTS", "RECEIVES"}};
+    for (const json& member : roster.at("members")) {
+      rows.push_back({member.at("id").dump(), member.at("identity"),
+                      format_relays(config, member.at("relays")),
+                      format_grants(member.at("grants")), format_filter(member.at("filter"))});
+    }
+    return fmt::format("Call {}, id {}, version {}\n{}", call_name,
+                       roster.at("call_id").get<std::string>(), roster.at("version").dump(),
+                       format_table(rows));
+  }
+};
+
+class KickCommand final : public CallCommand {
+ public:
+  void add_options(CLI::App& app) override {
+    CallCommand::add_options(app);
+    app.add_option("identity", identity_, "The member's identity")->type_name("NAME")->required();
+  }
+
+ private:
+  CallRequest make_request(const std::string& call_name) const override {
+    check_name("identity", identity_);
+    return {call_name,
+            admin::Method::kPost,
+            "/v1/kick",
+            {{"call", call_name}, {"identity", identity_}}};
+  }
+
+  std::string format_result(const cluster::ClusterConfig& /*config*/, const std::string& call_name,
+                            const json& /*roster*/) const override {
+    return fmt::format("Removed {} from {}\n", escape_text(identity_), call_name);
+  }
+
+  std::string identity_;
+};
+
+class EndCommand final : public CallCommand {
+  CallRequest make_request(const std::string& call_name) const override {
+    return {call_name, admin::Method::kDelete};
+  }
+
+  std::string format_result(const cluster::ClusterConfig& /*config*/, const std::string& call_name,
+                            const json& /*roster*/) const override {
+    return fmt::format("Ended {}\n", call_name);
+  }
+};
+
+const Registration<ShowCommand> kShow("call show", "Show a call's members");
+const Registration<KickCommand> kKick("call kick", "Remove a member from a call");
+const Registration<EndCommand> kEnd("call end", "Remove every member of a call");
+
+}  // namespace
+}  // namespace listcast::cli

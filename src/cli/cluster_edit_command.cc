@@ -1,0 +1,184 @@
+#include <fmt/format.h>
+
+#include <CLI/App.hpp>
+#include <nlohmann/json.hpp>
+
+#include "cli/common_options.h"
+#include "cli/node_requests.h"
+#include "cluster/cluster_file.h"
+#include "cluster/edit.h"
+#include "cluster/text_file.h"
+#include "cluster/validate.h"
+
+namespace listcast::cli {
+namespace {
+
+using cluster::ClusterConfig;
+
+// Rewrites the cluster file. Running nodes apply it on SIGHUP.
+class EditCommand : public Command {
+ public:
+  void add_options(CLI::App& app) final {
+    add_edit_options(app);
+    options_.add_cluster_option(app);
+    options_.add_json_option(app);
+  }
+
+  ExitCode run_command() final {
+    const cluster::EditLock lock(options_.get_cluster_file());
+    ClusterConfig config = options_.load_config();
+    const Edit edit = edit_config(config);
+    cluster::save_cluster_config(options_.get_cluster_file(), config);
+    options_.print_result(
+        {{edit.verb, edit.node_names}},
+        fmt::format("{}: {} {}\nDistribute the file, then send SIGHUP to every node.\n",
+                    options_.get_cluster_file().string(), edit.verb,
+                    fmt::join(edit.node_names, ", ")));
+    return ExitCode::kSuccess;
+  }
+
+ protected:
+  struct Edit {
+    std::string verb;
+    std::vector<std::string> node_names;
+  };
+
+ private:
+  virtual void add_edit_options(CLI::App& app) = 0;
+  virtual Edit edit_config(ClusterConfig& config) = 0;
+
+  CommonOptions options_;
+};
+
+// How a node gets its addresses on a host.
+class PortOptions {
+ public:
+  void add_options(CLI::App& app) {
+    app.add_option("--listen-host", listen_host_, "Bind this IP address instead, such as 0.0.0.0")
+        ->type_name("IP");
+    app.add_option("--first-port", first_port_,
+                   "Lowest client port; peer ports start 1000 and admin ports 2000 above it")
+        ->type_name("PORT")
+        ->capture_default_str();
+  }
+
+  cluster::AddressAllocator make_allocator(const ClusterConfig& config,
+                                           const std::string& host) const {
+    std::optional<SocketAddress> listen_host;
+    if (!listen_host_.empty()) listen_host = cluster::parse_host("--listen-host", listen_host_);
+    return cluster::make_next_port_allocator(config, cluster::parse_host("host", host), listen_host,
+                                             first_port_);
+  }
+
+ private:
+  std::string listen_host_;
+  uint16_t first_port_ = cluster::kDefaultFirstPort;
+};
+
+class AddRelayCommand : public EditCommand {
+ protected:
+  void add_edit_options(CLI::App& app) override {
+    app.add_option("site", site_, "Site name")->type_name("NAME")->required();
+    app.add_option("host", hosts_, "One IP address per new relay")->type_name("IP")->required();
+    app.add_option("--weight", weight_, "Each relay's relative share of the site's calls")
+        ->capture_default_str();
+    ports_.add_options(app);
+  }
+
+  Edit edit_config(ClusterConfig& config) override {
+    get_node(config.sites, "site", site_);
+    Edit edit{"added"};
+    for (const std::string& host : hosts_) {
+      auto& relay = cluster::add_relay(config, site_, ports_.make_allocator(config, host));
+      relay.weight = weight_;
+      edit.node_names.push_back(relay.name);
+    }
+    return edit;
+  }
+
+  const std::string& get_site() const { return site_; }
+
+ private:
+  std::string site_;
+  std::vector<std::string> hosts_;
+  uint32_t weight_ = 1;
+  PortOptions ports_;
+};
+
+class AddSiteCommand final : public AddRelayCommand {
+  void add_edit_options(CLI::App& app) override {
+    AddRelayCommand::add_edit_options(app);
+    app.add_option("--region", region_, "The site's region")->type_name("NAME");
+  }
+
+  Edit edit_config(ClusterConfig& config) override {
+    config.sites.push_back({get_site(), region_});
+    return AddRelayCommand::edit_config(config);
+  }
+
+  std::string region_;
+};
+
+class RemoveRelayCommand final : public EditCommand {
+  void add_edit_options(CLI::App& app) override {
+    app.add_option("relay", names_, "Relay names")->type_name("NAME")->required();
+  }
+
+  Edit edit_config(ClusterConfig& config) override {
+    for (const std::string& name : names_) {
+      get_node(config.relays, "relay", name);
+      cluster::remove_relay(config, name);
+    }
+    return {"removed", names_};
+  }
+
+  std::vector<std::string> names_;
+};
+
+class RemoveSiteCommand final : public EditCommand {
+  void add_edit_options(CLI::App& app) override {
+    app.add_option("site", site_, "Site name")->type_name("NAME")->required();
+  }
+
+  Edit edit_config(ClusterConfig& config) override {
+    get_node(config.sites, "site", site_);
+    Edit edit{"removed"};
+    for (const cluster::RelayNode& relay : config.relays) {
+      if (relay.site == site_) edit.node_names.push_back(relay.name);
+    }
+    cluster::remove_site(config, site_);
+    return edit;
+  }
+
+  std::string site_;
+};
+
+class MoveDirectoryCommand final : public EditCommand {
+  void add_edit_options(CLI::App& app) override {
+    app.add_option("node", name_, "Directory node name")->type_name("NAME")->required();
+    app.add_option("host", host_, "IP address of the new machine")->type_name("IP")->required();
+    ports_.add_options(app);
+  }
+
+  Edit edit_config(ClusterConfig& config) override {
+    cluster::move_directory(get_node(config.directories, "directory node", name_),
+                            ports_.make_allocator(config, host_));
+    return {"moved", {name_}};
+  }
+
+  std::string name_;
+  std::string host_;
+  PortOptions ports_;
+};
+
+const Registration<AddRelayCommand> kAddRelay("cluster add-relay", "Add relays to a site");
+const Registration<AddSiteCommand> kAddSite("cluster add-site", "Add a site with its relays");
+const Registration<RemoveRelayCommand> kRemoveRelay("cluster remove-relay",
+                                                    "Remove relays; drain them first");
+const Registration<RemoveSiteCommand> kRemoveSite("cluster remove-site",
+                                                  "Remove a site and its relays; drain them first");
+const Registration<MoveDirectoryCommand> kMoveDirectory("cluster move-directory",
+                                                        "Move a directory node to another machine");
+
+}  // namespace
+}  // namespace listcast::cli

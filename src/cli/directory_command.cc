@@ -1,0 +1,76 @@
+#include <fmt/format.h>
+
+#include <CLI/App.hpp>
+#include <nlohmann/json.hpp>
+
+#include "cli/common_options.h"
+#include "cli/node_requests.h"
+#include "node/directory_node.h"
+
+namespace listcast::cli {
+namespace {
+
+class DirectoryCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    options_.add_options(app);
+    app.add_option("--marker-directory", marker_directory_,
+                   "A directory that a reboot erases; it makes a process restart fast")
+        ->type_name("DIRECTORY")
+        ->capture_default_str();
+    app.footer("SIGHUP reloads the cluster and keys files. SIGTERM and SIGINT stop the node.");
+  }
+
+  ExitCode run_command() override {
+    node::run_directory(options_.get_node_options(/*needs_data_directory=*/true),
+                        marker_directory_);
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  NodeProcessOptions options_;
+  std::string marker_directory_ = node::kDefaultMarkerDirectory;
+};
+
+class SafeToRestartCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    app.add_option("node", name_, "Directory node name")->type_name("NAME")->required();
+    options_.add_all_options(app);
+  }
+
+  ExitCode run_command() override {
+    const cluster::ClusterConfig config = options_.load_config();
+    const auto& node = get_node(config.directories, "directory node", name_);
+    const nlohmann::json status =
+        make_admin_client(node.admin_address.advertised, options_.load_admin_token())
+            .get_json("/v1/status");
+    const bool is_safe = status.at("safe_to_restart");
+    std::vector<std::string> unreachable_peers;
+    for (const nlohmann::json& peer : status.at("peers")) {
+      if (!peer.at("reachable")) unreachable_peers.push_back(peer.at("name"));
+    }
+    std::string text = fmt::format("{} is safe to restart\n", name_);
+    if (!is_safe) {
+      text = fmt::format("{} is not safe to restart: a shard would lose its majority\n", name_);
+    }
+    if (!unreachable_peers.empty()) {
+      text += fmt::format("Unreachable peers: {}\n", fmt::join(unreachable_peers, ", "));
+    }
+    options_.print_result(
+        {{"name", name_}, {"safe_to_restart", is_safe}, {"unreachable_peers", unreachable_peers}},
+        text);
+    return is_safe ? ExitCode::kSuccess : ExitCode::kCheckFailed;
+  }
+
+ private:
+  CommonOptions options_;
+  std::string name_;
+};
+
+const Registration<DirectoryCommand> kDirectory("directory", "Run one directory node");
+const Registration<SafeToRestartCommand> kSafeToRestart(
+    "directory safe-to-restart", "Ask whether every shard keeps its majority without a node");
+
+}  // namespace
+}  // namespace listcast::cli

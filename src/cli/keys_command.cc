@@ -1,0 +1,126 @@
+#include <fmt/format.h>
+
+#include <CLI/App.hpp>
+#include <nlohmann/json.hpp>
+
+#include "cli/common_options.h"
+#include "cluster/cluster_file.h"
+#include "cluster/key_lists.h"
+#include "cluster/key_rotation.h"
+#include "cluster/keys_file.h"
+#include "cluster/reload.h"
+#include "cluster/text_file.h"
+
+namespace listcast::cli {
+namespace {
+
+using cluster::KeyRole;
+
+const std::map<std::string, KeyRole> kRoles = {{"backend", KeyRole::kBackend},
+                                               {"directory", KeyRole::kDirectory},
+                                               {"monitor", KeyRole::kMonitor},
+                                               {"relay", KeyRole::kRelay}};
+
+const std::map<std::string, std::string> kNextSteps = {
+    {"add",
+     "When `listcast status` passes and clients have the new cluster file, run "
+     "`listcast keys rotate promote`."},
+    {"promote",
+     "When `listcast status` passes, backends and clients have the new files, and the old tokens "
+     "and tickets have expired, run `listcast keys rotate retire`."},
+    {"retire", "The rotation is complete when `listcast status` passes."}};
+
+class RotateCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    app.add_option("stage", stage_,
+                   "add: accept new keys; promote: use them; retire: refuse the old ones")
+        ->check(CLI::IsMember(kNextSteps))
+        ->required();
+    only_option_ =
+        app.add_option("--only", list_names_, "With `add`: rotate only these keys (default: all)")
+            ->delimiter(',')
+            ->allow_extra_args(false)
+            ->check(CLI::IsMember(std::vector(list_names_)));
+    options_.add_all_options(app);
+  }
+
+  ExitCode run_command() override {
+    if (stage_ != "add" && !only_option_->empty()) {
+      throw CommandError(ExitCode::kInvalidInput, "--only applies to the stage `add` alone");
+    }
+    const cluster::EditLock lock(options_.get_cluster_file());
+    cluster::ClusterConfig config = options_.load_config();
+    cluster::ClusterKeys keys = options_.load_keys();
+    const std::string previous_fingerprint = cluster::compute_fingerprint(config);
+    SystemRandom random;
+    if (stage_ == "add") cluster::add_new_keys(config, keys, list_names_, random);
+    if (stage_ == "promote") cluster::promote_new_keys(config, keys);
+    if (stage_ == "retire") cluster::retire_old_keys(config, keys);
+
+    // The keys file records the stage and is written last, so an interrupted stage can be repeated.
+    std::vector<std::string> files;
+    if (cluster::compute_fingerprint(config) != previous_fingerprint) {
+      cluster::save_cluster_config(files.emplace_back(options_.get_cluster_file()), config);
+    }
+    cluster::save_cluster_keys(files.emplace_back(options_.get_keys_file()), keys);
+    options_.print_result({{"stage", stage_}, {"changed_files", files}},
+                          fmt::format("Distribute {}, then send SIGHUP to every node.\n{}\n",
+                                      fmt::join(files, " and "), kNextSteps.at(stage_)));
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  CommonOptions options_;
+  std::string stage_;
+  std::vector<std::string> list_names_{cluster::kKeyListNames.begin(),
+                                       cluster::kKeyListNames.end()};
+  const CLI::Option* only_option_ = nullptr;
+};
+
+class ExportCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    app.add_option("role", role_, "Who receives the file")
+        ->check(CLI::IsMember(kRoles))
+        ->required();
+    app.add_option("output", output_file_, "The file to write")->type_name("FILE")->required();
+    options_.add_all_options(app);
+  }
+
+  ExitCode run_command() override {
+    const cluster::ClusterKeys keys = options_.load_keys();
+    if (std::filesystem::exists(output_file_) &&
+        (std::filesystem::equivalent(output_file_, options_.get_keys_file()) ||
+         !is_earlier_export(kRoles.at(role_)))) {
+      throw CommandError(
+          ExitCode::kInvalidInput,
+          fmt::format("{} holds keys that the export would discard; choose another output file",
+                      output_file_));
+    }
+    cluster::require_keys(keys, kRoles.at(role_));
+    cluster::save_cluster_keys(output_file_, cluster::select_keys(keys, kRoles.at(role_)));
+    options_.print_result({{"role", role_}, {"file", output_file_}},
+                          fmt::format("{}: the keys of a {}\n", output_file_, role_));
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  // Whether the existing output file is an earlier export for `role`.
+  bool is_earlier_export(KeyRole role) const {
+    const cluster::ClusterKeys keys = cluster::load_cluster_keys(output_file_);
+    return cluster::format_cluster_keys(keys) ==
+           cluster::format_cluster_keys(cluster::select_keys(keys, role));
+  }
+
+  CommonOptions options_;
+  std::string role_;
+  std::string output_file_;
+};
+
+const Registration<RotateCommand> kRotate("keys rotate", "Run one stage of a key rotation");
+const Registration<ExportCommand> kExport("keys export",
+                                          "Write only the keys that one kind of holder needs");
+
+}  // namespace
+}  // namespace listcast::cli

@@ -1,0 +1,105 @@
+#include "cli/local_cluster.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "cli/common_options.h"
+#include "cli/table.h"
+#include "cluster/cluster_file.h"
+#include "cluster/reload.h"
+#include "io/clock.h"
+#include "node/directory_node.h"
+
+namespace listcast::cli {
+namespace {
+
+// How long all nodes together may take to exit after SIGINT, before they are killed.
+constexpr Duration kStopTimeout = 5s;
+
+std::string read_last_line(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  std::string last_line;
+  for (std::string line; std::getline(file, line);) last_line = line;
+  return last_line;
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(std::filesystem::path state_directory)
+    : state_directory_(std::move(state_directory)) {
+  std::filesystem::create_directories(state_directory_ / "logs");
+  std::string path = node::kDefaultMarkerDirectory / "listcast-up-XXXXXX";
+  io::check_system_call(::mkdtemp(path.data()) == nullptr ? -1 : 0, "create " + path);
+  marker_directory_ = path;
+}
+
+LocalCluster::~LocalCluster() {
+  // SIGINT skips the drain, which has no relay left to move clients to.
+  for (auto& [name, process] : processes_) process.send_signal(SIGINT);
+  const TimePoint deadline = io::read_clock() + kStopTimeout;
+  for (auto& [name, process] : processes_)
+    process.stop_process(SIGCONT, deadline - io::read_clock());
+  std::error_code ignored_error;
+  std::filesystem::remove_all(marker_directory_, ignored_error);
+}
+
+void LocalCluster::apply_cluster_file() {
+  cluster::ClusterConfig config = cluster::load_cluster_config(state_directory_ / kClusterFileName);
+  if (!config_.sites.empty()) cluster::check_reload(config_, config);
+  config_ = std::move(config);
+  const std::vector<NodeSummary> nodes = list_nodes(config_);
+  for (auto& [name, process] : processes_) {
+    process.send_signal(cluster::find_node(nodes, name) != nullptr ? SIGHUP : SIGTERM);
+  }
+  for (const NodeSummary& node : nodes) {
+    if (!processes_.contains(node.name)) start_node(node);
+  }
+}
+
+std::vector<std::string> LocalCluster::reap_nodes() {
+  std::vector<std::string> messages;
+  for (auto entry = processes_.begin(); entry != processes_.end();) {
+    auto& [name, process] = *entry;
+    const std::optional<int> exit_code = process.wait_for_exit(0s);
+    if (exit_code) {
+      const std::filesystem::path log_file = get_log_file(name);
+      messages.push_back(fmt::format("{} exited with code {}; {} ends with: {}", name, *exit_code,
+                                     log_file.string(), escape_text(read_last_line(log_file))));
+    }
+    entry = exit_code ? processes_.erase(entry) : std::next(entry);
+  }
+  return messages;
+}
+
+std::vector<std::string> LocalCluster::list_unready_nodes() const {
+  const std::vector<NodeSummary> nodes = list_nodes(config_);
+  std::vector<std::string> names(nodes.size());
+  visit_concurrently(nodes.size(), [&](size_t index) {
+    const NodeSummary& node = nodes[index];
+    if (!make_admin_client(node.admin_address, "").is_ready()) names[index] = node.name;
+  });
+  std::erase(names, "");
+  return names;
+}
+
+std::filesystem::path LocalCluster::get_log_file(const std::string& node_name) const {
+  return state_directory_ / "logs" / (node_name + ".log");
+}
+
+void LocalCluster::start_node(const NodeSummary& node) {
+  io::SpawnOptions options{.arguments = {io::get_executable_path(), node.kind, "--name", node.name,
+                                         "--cluster", state_directory_ / kClusterFileName, "--keys",
+                                         state_directory_ / kKeysFileName},
+                           .log_file = get_log_file(node.name)};
+  const auto add_option = [&](const char* name, const std::filesystem::path& directory) {
+    std::filesystem::create_directories(directory);
+    options.arguments.insert(options.arguments.end(), {name, directory});
+  };
+  if (node.kind != "relay") add_option("--data-directory", state_directory_ / "data" / node.name);
+  if (node.kind == "directory") add_option("--marker-directory", marker_directory_);
+  processes_.emplace(node.name, options);
+}
+
+}  // namespace listcast::cli

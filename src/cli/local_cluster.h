@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cli/node_requests.h"
+#include "io/child_process.h"
+
+namespace listcast::cli {
+
+// One process per node of the cluster file in a state directory. The destructor stops them all.
+class LocalCluster {
+ public:
+  explicit LocalCluster(std::filesystem::path state_directory);
+  LocalCluster(const LocalCluster&) = delete;
+  LocalCluster& operator=(const LocalCluster&) = delete;
+  ~LocalCluster();
+
+  // Reads the cluster file, then starts the nodes that are not running, drains those that it no
+  // longer lists and makes the rest reload. Throws ConfigError, having changed nothing.
+  void apply_cluster_file();
+
+  // Returns one message for each node that has exited since the last call.
+  std::vector<std::string> reap_nodes();
+  // Returns the names of the nodes whose /readyz fails.
+  std::vector<std::string> list_unready_nodes() const;
+
+  const cluster::ClusterConfig& get_config() const { return config_; }
+  pid_t get_pid(const std::string& node_name) const { return processes_.at(node_name).get_pid(); }
+  std::filesystem::path get_log_file(const std::string& node_name) const;
+
+ private:
+  void start_node(const NodeSummary& node);
+
+  std::filesystem::path state_directory_;
+  // On tmpfs, for the directory nodes' restart markers.
+  std::filesystem::path marker_directory_;
+  cluster::ClusterConfig config_;
+  std::map<std::string, io::ChildProcess> processes_;
+};
+
+}  // namespace listcast::cli

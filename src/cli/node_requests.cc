@@ -1,0 +1,72 @@
+#include "cli/node_requests.h"
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <future>
+
+namespace listcast::cli {
+namespace {
+
+// Each request holds a descriptor, and the default limit is 1,024.
+constexpr size_t kMaxConcurrentRequests = 768;
+
+}  // namespace
+
+std::vector<NodeSummary> list_nodes(const cluster::ClusterConfig& config) {
+  using cluster::KeyRole;
+  std::vector<NodeSummary> nodes;
+  nodes.reserve(config.directories.size() + config.relays.size() + config.monitors.size());
+  for (const cluster::DirectoryNode& node : config.directories) {
+    nodes.push_back(
+        {"directory", KeyRole::kDirectory, node.name, node.site, node.admin_address.advertised});
+  }
+  for (const cluster::RelayNode& node : config.relays) {
+    nodes.push_back(
+        {"relay", KeyRole::kRelay, node.name, node.site, node.admin_address.advertised});
+  }
+  for (const cluster::MonitorNode& node : config.monitors) {
+    nodes.push_back({"monitor", KeyRole::kMonitor, node.name, "", node.admin_address.advertised});
+  }
+  return nodes;
+}
+
+admin::AdminClient make_admin_client(const SocketAddress& address, const std::string& token) {
+  return {address.get_host(), address.port, token};
+}
+
+void visit_concurrently(size_t count, const std::function<void(size_t)>& visit) {
+  std::atomic<size_t> next_index = 0;
+  std::vector<std::future<void>> workers;
+  while (next_index < count && workers.size() < std::min(count, kMaxConcurrentRequests)) {
+    workers.push_back(std::async(std::launch::async, [&] {
+      for (size_t index = next_index++; index < count; index = next_index++) visit(index);
+    }));
+  }
+  for (std::future<void>& worker : workers) worker.get();
+}
+
+ExitCode get_exit_code(const admin::HttpError& error) {
+  switch (error.get_status()) {
+    case 400:
+      return ExitCode::kInvalidInput;
+    case 401:
+    case 403:
+      return ExitCode::kUnauthorized;
+    case 404:
+      return ExitCode::kNotFound;
+    case 0:
+    case 503:
+    case 504:
+      return ExitCode::kUnavailable;
+    default:
+      return ExitCode::kFailure;
+  }
+}
+
+void throw_not_found(const std::string& kind, const std::string& name) {
+  throw CommandError(ExitCode::kNotFound,
+                     fmt::format("the cluster file has no {} {:?}", kind, name));
+}
+
+}  // namespace listcast::cli

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "admin/admin_client.h"
+#include "cli/command.h"
+#include "cluster/cluster_config.h"
+#include "cluster/find_node.h"
+#include "cluster/key_roles.h"
+
+namespace listcast::cli {
+
+// What relays, directory nodes and monitors have in common.
+struct NodeSummary {
+  // "relay", "directory" or "monitor", which is also the command that runs the node.
+  std::string kind;
+  cluster::KeyRole key_role{};
+  std::string name;
+  std::string site;
+  SocketAddress admin_address;
+};
+
+// Returns the directory nodes, relays and monitors, in that order.
+std::vector<NodeSummary> list_nodes(const cluster::ClusterConfig& config);
+
+admin::AdminClient make_admin_client(const SocketAddress& address, const std::string& token);
+
+// Calls visit(0) to visit(count - 1) concurrently, so that unreachable nodes time out together.
+// Rethrows an exception of `visit` once all calls have ended.
+void visit_concurrently(size_t count, const std::function<void(size_t)>& visit);
+
+// Returns the exit code that describes a failed request.
+ExitCode get_exit_code(const admin::HttpError& error);
+
+[[noreturn]] void throw_not_found(const std::string& kind, const std::string& name);
+
+// Returns the element of `nodes` named `name`, or throws a CommandError.
+template <typename Nodes>
+auto& get_node(Nodes& nodes, const std::string& kind, const std::string& name) {
+  const auto* node = cluster::find_node(nodes, name);
+  if (node == nullptr) throw_not_found(kind, name);
+  return nodes[node - nodes.data()];
+}
+
+}  // namespace listcast::cli

@@ -1,0 +1,87 @@
+#include <fmt/format.h>
+
+#include <CLI/App.hpp>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "cli/common_options.h"
+#include "cli/node_requests.h"
+#include "io/clock.h"
+#include "node/relay_node.h"
+
+namespace listcast::cli {
+namespace {
+
+// How long after its drain timeout a relay may take to exit.
+constexpr Duration kExitTimeout = 5s;
+constexpr Duration kPollInterval = 50ms;
+
+class RelayCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    options_.add_options(app);
+    app.footer(
+        "SIGHUP reloads the cluster and keys files. SIGTERM drains the relay, and SIGINT stops it "
+        "at once.");
+  }
+
+  ExitCode run_command() override {
+    node::run_relay(options_.get_node_options(/*needs_data_directory=*/false));
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  NodeProcessOptions options_;
+};
+
+// A supervisor may restart the relay between two polls, so a relay that answers can be done too.
+bool is_draining(const admin::AdminClient& client) {
+  try {
+    return client.get_json("/v1/status").at("draining");
+  } catch (const admin::HttpError& error) {
+    if (get_exit_code(error) != ExitCode::kUnavailable) throw;
+    return false;
+  }
+}
+
+class DrainCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    app.add_option("relay", name_, "Relay name")->type_name("NAME")->required();
+    app.add_flag("--no-wait", no_wait_, "Return as soon as the drain has started");
+    options_.add_all_options(app);
+  }
+
+  ExitCode run_command() override {
+    const cluster::ClusterConfig config = options_.load_config();
+    const admin::AdminClient client =
+        make_admin_client(get_node(config.relays, "relay", name_).admin_address.advertised,
+                          options_.load_admin_token());
+    client.request_json(admin::Method::kPost, "/v1/drain");
+    const Duration timeout = config.relay.drain_timeout + kExitTimeout;
+    const TimePoint deadline = io::read_clock() + timeout;
+    while (!no_wait_ && is_draining(client)) {
+      if (io::read_clock() > deadline) {
+        throw CommandError(ExitCode::kFailure, fmt::format("{} is still draining after {} s", name_,
+                                                           to_seconds(timeout)));
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    const std::string state = no_wait_ ? "draining" : "drained";
+    options_.print_result({{"name", name_}, {"state", state}},
+                          fmt::format("{} is {}\n", name_, state));
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  CommonOptions options_;
+  std::string name_;
+  bool no_wait_ = false;
+};
+
+const Registration<RelayCommand> kRelay("relay", "Run one relay");
+const Registration<DrainCommand> kDrain("relay drain",
+                                        "Move a relay's clients to other relays and stop it");
+
+}  // namespace
+}  // namespace listcast::cli

@@ -1,0 +1,63 @@
+#include <fmt/format.h>
+
+#include <CLI/App.hpp>
+#include <nlohmann/json.hpp>
+
+#include "auth/token.h"
+#include "cli/check_name.h"
+#include "cli/common_options.h"
+#include "cluster/key_roles.h"
+#include "io/clock.h"
+
+namespace listcast::cli {
+namespace {
+
+constexpr uint32_t kMaxLifetimeSeconds = 366 * 24 * 3600;
+
+class CreateTokenCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    app.add_option("--call", claims_.call, "Call name")->type_name("NAME")->required();
+    app.add_option("--identity", claims_.identity, "The participant's identity in the call")
+        ->type_name("NAME")
+        ->required();
+    app.add_option("--lifetime", lifetime_seconds_, "Seconds until the token expires")
+        ->check(CLI::Range(1U, kMaxLifetimeSeconds))
+        ->capture_default_str();
+    auth::Grants& grants = claims_.grants;
+    app.add_flag_callback(
+        "--no-publish", [&] { grants.can_publish = false; }, "Forbid sending media");
+    app.add_flag_callback(
+        "--no-subscribe", [&] { grants.can_subscribe = false; }, "Forbid receiving media");
+    app.add_flag_callback(
+        "--no-share-address", [&] { grants.can_share_address = false; },
+        "Hide the participant's IP address, which disables direct delivery");
+    options_.add_all_options(app);
+  }
+
+  ExitCode run_command() override {
+    check_name("--call", claims_.call);
+    check_name("--identity", claims_.identity);
+    const cluster::ClusterKeys keys = options_.load_keys();
+    cluster::require_keys(keys, cluster::KeyRole::kBackend);
+    claims_.expiry = io::read_wall_clock() + std::chrono::seconds(lifetime_seconds_);
+    const std::string token = auth::create_token(keys.token.front(), claims_);
+    options_.print_result({{"token", token},
+                           {"call", claims_.call},
+                           {"identity", claims_.identity},
+                           {"expiry", std::chrono::system_clock::to_time_t(claims_.expiry)}},
+                          token + "\n");
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  CommonOptions options_;
+  auth::TokenClaims claims_;
+  uint32_t lifetime_seconds_ = 3600;
+};
+
+const Registration<CreateTokenCommand> kCreate(
+    "token create", "Print a token that admits one identity to one call");
+
+}  // namespace
+}  // namespace listcast::cli

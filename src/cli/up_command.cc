@@ -1,0 +1,210 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/file.h>
+
+#include <CLI/App.hpp>
+#include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "cli/common_options.h"
+#include "cli/local_cluster.h"
+#include "cli/table.h"
+#include "cluster/cluster_file.h"
+#include "cluster/generate.h"
+#include "cluster/keys_file.h"
+#include "cluster/validate.h"
+#include "io/clock.h"
+#include "io/signal_reader.h"
+
+namespace listcast::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Nodes are ready in well under a second; this allows for a heavily loaded machine.
+constexpr Duration kStartTimeout = 60s;
+constexpr int kReadyPollIntervalMs = 20;
+// Its presence shows that `up` generated the files beside it, and may replace them.
+constexpr const char* kMarkerFileName = "generated-by-up";
+
+// Excludes another `up` from `directory` for as long as the result is open.
+io::FileDescriptor lock_state_directory(const fs::path& directory) {
+  fs::create_directories(directory);
+  const fs::path lock_file = directory / "up.lock";
+  io::FileDescriptor lock(io::check_system_call(
+      ::open(lock_file.c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0644), "open " + lock_file.string()));
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) < 0) {
+    throw CommandError(ExitCode::kInvalidInput,
+                       fmt::format("a cluster is already running in {}; stop it or pass another "
+                                   "--state-directory",
+                                   directory.string()));
+  }
+  return lock;
+}
+
+void remove_previous_state(const fs::path& directory) {
+  const bool is_generated = fs::exists(directory / kMarkerFileName);
+  for (const char* name : {kClusterFileName, kKeysFileName, "data", "logs"}) {
+    if (is_generated) fs::remove_all(directory / name);
+    if (!fs::exists(directory / name)) continue;
+    throw CommandError(ExitCode::kInvalidInput,
+                       fmt::format("{} was not created by `listcast up`; pass --existing to use "
+                                   "it, or another --state-directory",
+                                   (directory / name).string()));
+  }
+  const std::ofstream marker(directory / kMarkerFileName);
+}
+
+std::optional<int> wait_for_signal(io::SignalReader& signals, int timeout_ms) {
+  pollfd request{signals.get_descriptor(), POLLIN, 0};
+  ::poll(&request, 1, timeout_ms);
+  return signals.read_signal();
+}
+
+bool is_stop_signal(std::optional<int> signal_number) {
+  return signal_number == SIGINT || signal_number == SIGTERM;
+}
+
+// Returns false if a signal ended the wait.
+bool wait_until_ready(LocalCluster& cluster, io::SignalReader& signals) {
+  const TimePoint deadline = io::read_clock() + kStartTimeout;
+  while (!is_stop_signal(wait_for_signal(signals, kReadyPollIntervalMs))) {
+    const std::vector<std::string> unready_names = cluster.list_unready_nodes();
+    if (const std::vector<std::string> messages = cluster.reap_nodes(); !messages.empty()) {
+      throw CommandError(ExitCode::kFailure, messages.front());
+    }
+    if (unready_names.empty()) return true;
+    if (io::read_clock() < deadline) continue;
+    throw CommandError(ExitCode::kFailure,
+                       fmt::format("not ready after {} s: {}; see {}", to_seconds(kStartTimeout),
+                                   fmt::join(unready_names, ", "),
+                                   cluster.get_log_file(unready_names.front()).string()));
+  }
+  return false;
+}
+
+void supervise_cluster(LocalCluster& cluster, io::SignalReader& signals) {
+  const bool has_terminal = ::isatty(STDIN_FILENO) != 0;
+  while (true) {
+    const std::optional<int> signal_number = wait_for_signal(signals, -1);
+    if (is_stop_signal(signal_number)) return;
+    // A closed terminal also sends SIGHUP.
+    if (signal_number == SIGHUP && has_terminal && ::isatty(STDIN_FILENO) == 0) return;
+    for (const std::string& message : cluster.reap_nodes()) fmt::print(stderr, "{}\n", message);
+    if (signal_number != SIGHUP) continue;
+    try {
+      cluster.apply_cluster_file();
+    } catch (const cluster::ConfigError& error) {
+      fmt::print(stderr, "Not reloaded: {}\n", error.what());
+    }
+  }
+}
+
+class UpCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    app.option_defaults()->always_capture_default();
+    app.add_option("--sites", site_count_, "Number of sites, named site-0, site-1, ...")
+        ->check(CLI::Range(1U, 32U));
+    app.add_option("--relays-per-site", relays_per_site_, "Number of relays in each site")
+        ->check(CLI::Range(1U, 32U));
+    app.add_option("--replicas", spec_.directory.replica_count, "Number of directory replicas")
+        ->check(CLI::IsMember({1, 3, 5}));
+    app.add_option("--workers", spec_.relay.worker_count, "Worker threads per relay")
+        ->check(CLI::Range(1U, cluster::kMaxWorkerCount));
+    app.add_option("--state-directory", state_directory_,
+                   "Where to write the cluster file, keys, data and logs")
+        ->type_name("DIRECTORY");
+    app.add_flag("--ipv6", is_ipv6_, "Use ::1 instead of 127.0.0.1");
+    app.add_flag("--existing", is_existing_,
+                 "Run the cluster.toml, keys.toml and data already in the state directory")
+        ->excludes("--sites", "--relays-per-site", "--replicas", "--workers", "--ipv6");
+    options_.add_json_option(app);
+    app.footer(
+        "SIGINT and SIGTERM stop the cluster. SIGHUP applies changes to its cluster and keys "
+        "files,\nand starts every node that is not running.");
+  }
+
+  ExitCode run_command() override {
+    io::SignalReader signals({SIGINT, SIGTERM, SIGHUP, SIGCHLD});
+    const io::FileDescriptor lock = lock_state_directory(state_directory_);
+    if (!is_existing_) generate_files();
+    LocalCluster cluster(state_directory_);
+    cluster.apply_cluster_file();
+    if (!wait_until_ready(cluster, signals)) return ExitCode::kSuccess;
+    print_cluster(cluster);
+    supervise_cluster(cluster, signals);
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  fs::path get_cluster_file() const { return fs::path(state_directory_) / kClusterFileName; }
+  fs::path get_keys_file() const { return fs::path(state_directory_) / kKeysFileName; }
+
+  void generate_files() {
+    remove_previous_state(state_directory_);
+    for (uint32_t index = 0; index < site_count_; ++index) {
+      spec_.sites.push_back(
+          {.name = fmt::format("site-{}", index), .relay_count = relays_per_site_});
+    }
+    for (uint32_t index = 0; index < spec_.directory.replica_count; ++index) {
+      ++spec_.sites[index % site_count_].directory_count;
+    }
+    SocketAddress loopback = SocketAddress::from_ipv4(0x7f000001, 0);
+    if (is_ipv6_) loopback.ip = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
+    SystemRandom random;
+    const auto [config, keys] =
+        cluster::generate_cluster(spec_, cluster::make_free_port_allocator(loopback), random);
+    cluster::save_cluster_keys(get_keys_file(), keys);
+    cluster::save_cluster_config(get_cluster_file(), config);
+  }
+
+  void print_cluster(const LocalCluster& cluster) const {
+    nlohmann::json nodes = nlohmann::json::array();
+    std::vector<TableRow> rows = {{"NODE", "PID", "ADMIN ADDRESS"}};
+    for (const NodeSummary& node : list_nodes(cluster.get_config())) {
+      const pid_t pid = cluster.get_pid(node.name);
+      rows.push_back({node.name, std::to_string(pid), node.admin_address.to_string()});
+      nodes.push_back({{"name", node.name},
+                       {"kind", node.kind},
+                       {"site", node.site},
+                       {"pid", pid},
+                       {"admin_address", node.admin_address.to_string()}});
+    }
+    const std::string dashboard_url = cluster.get_config().monitors.empty()
+                                          ? "none"
+                                          : fmt::format("http://{}/", rows.back().back());
+    const std::string setup = state_directory_ == kDefaultStateDirectory
+                                  ? "in this directory:"
+                                  : fmt::format("after `export LISTCAST_CLUSTER={}`:",
+                                                fs::absolute(get_cluster_file()).string());
+    options_.print_result(
+        {{"cluster_file", fs::absolute(get_cluster_file())},
+         {"keys_file", fs::absolute(get_keys_file())},
+         {"dashboard_url", dashboard_url},
+         {"nodes", nodes}},
+        fmt::format(
+            "{}\nThe cluster is ready. Its files and logs are in {}. Ctrl-C stops it.\n"
+            "Dashboard: {}\n\n"
+            "In another terminal, {}\n"
+            "  listcast status\n"
+            "  listcast join --token \"$(listcast token create --call demo --identity ann)\"\n"
+            "  listcast call show demo\n",
+            format_table(rows), state_directory_, dashboard_url, setup));
+  }
+
+  CommonOptions options_;
+  cluster::ClusterSpec spec_{.name = "local", .monitor_count = 1};
+  uint32_t site_count_ = 3;
+  uint32_t relays_per_site_ = 2;
+  bool is_ipv6_ = false;
+  bool is_existing_ = false;
+  std::string state_directory_ = kDefaultStateDirectory;
+};
+
+const Registration<UpCommand> kUp("up", "Run a whole cluster on loopback until interrupted");
+
+}  // namespace
+}  // namespace listcast::cli
