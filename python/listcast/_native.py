@@ -32,7 +32,7 @@ PACKET_FRAME_CONTINUES = 2
 class SizedStructure(Structure):
     """A structure that the application allocates."""
 
-    _fields_ = [("struct_size", c_size_t)]
+    _fields_: list[Any] = [("struct_size", c_size_t)]
 
     def __init__(self, **members: Any) -> None:
         super().__init__(struct_size=ctypes.sizeof(self), **members)
