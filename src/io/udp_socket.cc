@@ -184,11 +184,12 @@ std::span<const ReceivedTrain> UdpSocket::receive_batch() {
   return {buffers->trains.data(), count};
 }
 
-uint32_t UdpSocket::read_overflow_count() const {
+ReceiveBufferState UdpSocket::read_receive_buffer() const {
   std::array<uint32_t, SK_MEMINFO_VARS> information{};
   socklen_t size = sizeof(information);
   getsockopt(descriptor_.get(), SOL_SOCKET, SO_MEMINFO, information.data(), &size);
-  return information[SK_MEMINFO_DROPS];
+  return {static_cast<double>(information[SK_MEMINFO_RMEM_ALLOC]) / information[SK_MEMINFO_RCVBUF],
+          information[SK_MEMINFO_DROPS]};
 }
 
 SocketAddress UdpSocket::get_local_address() const {

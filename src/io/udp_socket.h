@@ -35,6 +35,13 @@ struct UdpSocketStatistics {
   uint64_t received_datagram_count = 0;
 };
 
+struct ReceiveBufferState {
+  // The used fraction.
+  double fill = 0;
+  // How many trains the kernel has dropped because the buffer was full.
+  uint32_t overflow_count = 0;
+};
+
 struct ReceivedTrain {
   SocketAddress source;
   // Pass both to split_train. Without receives_trains, `bytes` is one datagram.
@@ -58,8 +65,7 @@ class UdpSocket final : public DatagramSink {
   // stay valid until this thread calls receive_batch again, on any socket.
   std::span<const ReceivedTrain> receive_batch();
 
-  // Returns how many trains the kernel has dropped because the receive buffer was full.
-  uint32_t read_overflow_count() const;
+  ReceiveBufferState read_receive_buffer() const;
 
   int get_descriptor() const { return descriptor_.get(); }
   SocketAddress get_local_address() const;

@@ -30,11 +30,14 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
     return false;
   }
   queue_.push(now, type, header.empty() ? payload : Payload(header, payload.get_bytes()), options);
-  if (options.is_media && liveness_.mark_active(now)) {
-    liveness_.request_feedback();
-    advance_timer(now);
+  if (options.is_media) {
+    last_media_time_ = now;
+    path_mtu_.handle_media(now);
+    if (liveness_.mark_active(now)) {
+      liveness_.request_feedback();
+      advance_timer(now);
+    }
   }
-  if (options.is_media) path_mtu_.handle_media(now);
   advance_timer(queue_.get_deadline());
   return true;
 }

@@ -1,0 +1,154 @@
+#include "relay/attachments.h"
+
+#include "auth/ticket.h"
+
+namespace listcast::relay {
+namespace {
+
+// An attachment may cause this many bytes of output: 36 Mbit/s to each of 11 receivers.
+constexpr double kMaxFanOutBytesPerSecond = 50e6;
+constexpr double kMaxFanOutBurstSize = 16e6;
+// A copy costs the relay about as much as this many bytes, however small it is.
+constexpr size_t kMinCopyCost = 500;
+// Status records are not acknowledged.
+constexpr Duration kStatusInterval = 250ms;
+constexpr int kStatusRepetitionCount = 4;
+
+}  // namespace
+
+Attachments::Attachments(const RelayConfig& config, std::function<WallTime()> read_wall_clock,
+                         MediaHandler& media_handler, telemetry::RelayTelemetry& telemetry,
+                         DatagramSink& sink, Random& random)
+    : ticket_keys_(config.keys.ticket),
+      read_wall_clock_(std::move(read_wall_clock)),
+      media_handler_(media_handler),
+      telemetry_(telemetry),
+      endpoint_({.max_queue_size = 1024 * 1024}, *this, sink, random) {}
+
+std::optional<Key> Attachments::find_handshake_key(TimePoint /*now*/, ByteView credential) {
+  const std::optional<auth::OpenedTicket> ticket = auth::open_ticket(ticket_keys_, credential);
+  if (!ticket || ticket->claims.expiry < read_wall_clock_()) return std::nullopt;
+  return ticket->secret;
+}
+
+void Attachments::handle_established(TimePoint now, link::Session& session) {
+  const auto ticket = auth::open_ticket(ticket_keys_, session.get_credential());
+  if (!ticket) {  // A reload removed the key during the handshake.
+    endpoint_.close(now, session);
+    return;
+  }
+  const auto [call, member, expiry] = ticket->claims;
+  if (link::Session* previous = find_session(call, member)) {
+    remove(*previous);
+    endpoint_.close(now, *previous);
+  }
+  session.set_tag(attachments_.size());
+  attachments_.push_back({telemetry::Hop::for_client(call, member),
+                          {kMaxFanOutBytesPerSecond, kMaxFanOutBurstSize},
+                          &session});
+  sessions_[{call, member}] = &session;
+  send_status(now, session);
+}
+
+void Attachments::handle_record(TimePoint now, link::Session& session, uint8_t type,
+                                ByteView record) {
+  Attachment& attachment = attachments_[session.get_tag()];
+  if ((type == wire::kUplinkMediaRecord && handle_uplink_media(now, attachment, record)) ||
+      (type == wire::kDownlinkControlRecord && handle_downlink_control(now, attachment, record))) {
+    return;
+  }
+  telemetry_.count_dropped(telemetry::DropReason::kMalformed);
+}
+
+// Returns false if `record` is malformed.
+bool Attachments::handle_uplink_media(TimePoint now, Attachment& attachment, ByteView record) {
+  auto media = wire::parse_media_record(wire::kUplinkMediaRecord, record);
+  if (!media) return false;
+  if (charge(now, attachment,
+             std::max(record.size(), kMinCopyCost) * media->header.receivers.size())) {
+    media->header.call = attachment.hop.call;
+    media->header.sender = attachment.hop.member;
+    media_handler_.handle_media(now, attachment.hop, *media);
+  }
+  return true;
+}
+
+// Returns false if `record` is malformed.
+bool Attachments::handle_downlink_control(TimePoint now, Attachment& attachment, ByteView record) {
+  const auto control = wire::parse_downlink_control(record);
+  if (!control) return false;
+  attachment.session->set_pacing_rate(now, control->pacing_rate_kbps * 1000.0);
+  if (control->padding_size > 0 && charge(now, attachment, control->padding_size + kMinCopyCost)) {
+    attachment.session->send_padding(now, control->padding_size);
+  }
+  return true;
+}
+
+bool Attachments::charge(TimePoint now, Attachment& attachment, size_t size) {
+  if (attachment.rate_limiter.try_consume(now, static_cast<double>(size))) return true;
+  telemetry_.count_dropped(telemetry::DropReason::kRateLimited);
+  return false;
+}
+
+void Attachments::handle_closed(TimePoint /*now*/, link::Session& session) {
+  remove(session);
+}
+
+void Attachments::handle_peer_migration(TimePoint now, link::Session& session) {
+  send_status(now, session);
+}
+
+void Attachments::remove(const link::Session& session) {
+  Attachment& attachment = attachments_[session.get_tag()];
+  telemetry_.remove_link(attachment.hop);
+  sessions_.erase({attachment.hop.call, attachment.hop.member});
+  attachments_.back().session->set_tag(session.get_tag());
+  attachment = attachments_.back();
+  attachments_.pop_back();
+}
+
+void Attachments::close_all(TimePoint now) {
+  while (!attachments_.empty()) {
+    link::Session& session = *attachments_.back().session;
+    remove(session);
+    endpoint_.close(now, session);
+  }
+}
+
+void Attachments::set_status(TimePoint now, bool is_draining, bool is_isolated) {
+  if (is_draining == is_draining_ && is_isolated == is_isolated_) return;
+  is_draining_ = is_draining;
+  is_isolated_ = is_isolated;
+  status_time_ = now;
+  remaining_status_count_ = kStatusRepetitionCount;
+}
+
+void Attachments::send_status(TimePoint now, link::Session& session) const {
+  session.send_record(
+      now, wire::kAttachmentStatusRecord,
+      wire::encode_attachment_status({is_draining_, is_isolated_, session.get_peer_address()}));
+}
+
+void Attachments::handle_timeout(TimePoint now) {
+  if (now >= status_time_) {
+    for (const Attachment& attachment : attachments_) send_status(now, *attachment.session);
+    const bool repeats = is_draining_ || is_isolated_ || --remaining_status_count_ > 0;
+    status_time_ = repeats ? now + kStatusInterval : kNever;
+  }
+  endpoint_.handle_timeout(now);
+}
+
+TimePoint Attachments::get_next_deadline() const {
+  return std::min(status_time_, endpoint_.get_next_deadline());
+}
+
+void Attachments::sample_links(TimePoint now) {
+  for (const Attachment& attachment : attachments_) {
+    const link::Session& session = *attachment.session;
+    if (!session.is_active(now)) continue;
+    telemetry_.sample_link(now, attachment.hop, session.get_statistics(), session.is_responsive(),
+                           session.get_peer_address());
+  }
+}
+
+}  // namespace listcast::relay

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+
+#include "link/endpoint.h"
+#include "relay/media_handler.h"
+#include "relay/relay_config.h"
+#include "telemetry/relay_telemetry.h"
+
+namespace listcast::relay {
+
+// The sessions of a worker's clients, one per (call, member). It is the only state that a relay
+// has about clients, and it says nothing about who else is in a call.
+class Attachments final : private link::EndpointHandler {
+ public:
+  Attachments(const RelayConfig& config, std::function<WallTime()> read_wall_clock,
+              MediaHandler& media_handler, telemetry::RelayTelemetry& telemetry, DatagramSink& sink,
+              Random& random);
+
+  void reconfigure(const RelayConfig& config) { ticket_keys_ = config.keys.ticket; }
+  // Tells the clients when a value changes, and repeats that while it matters.
+  void set_status(TimePoint now, bool is_draining, bool is_isolated);
+  void close_all(TimePoint now);
+
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+  // Reports the active attachments to telemetry.
+  void sample_links(TimePoint now);
+
+  link::Session* find_session(CallId call, MemberId member) const {
+    const auto session = sessions_.find({call, member});
+    return session != sessions_.end() ? session->second : nullptr;
+  }
+  size_t get_count() const { return attachments_.size(); }
+  link::Endpoint& get_endpoint() { return endpoint_; }
+
+ private:
+  struct Attachment {
+    telemetry::Hop hop;
+    TokenBucket rate_limiter;
+    link::Session* session = nullptr;
+  };
+
+  std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;
+  void handle_established(TimePoint now, link::Session& session) override;
+  void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
+  void handle_closed(TimePoint now, link::Session& session) override;
+  void handle_peer_migration(TimePoint now, link::Session& session) override;
+
+  bool handle_uplink_media(TimePoint now, Attachment& attachment, ByteView record);
+  bool handle_downlink_control(TimePoint now, Attachment& attachment, ByteView record);
+  bool charge(TimePoint now, Attachment& attachment, size_t size);
+  void send_status(TimePoint now, link::Session& session) const;
+  void remove(const link::Session& session);
+
+  std::vector<cluster::SecretKey> ticket_keys_;
+  std::function<WallTime()> read_wall_clock_;
+  MediaHandler& media_handler_;
+  telemetry::RelayTelemetry& telemetry_;
+  link::Endpoint endpoint_;
+  // A session's tag is its index here.
+  std::vector<Attachment> attachments_;
+  absl::flat_hash_map<std::pair<CallId, MemberId>, link::Session*> sessions_;
+  bool is_draining_ = false;
+  bool is_isolated_ = false;
+  TimePoint status_time_ = kNever;
+  int remaining_status_count_ = 0;
+};
+
+}  // namespace listcast::relay

@@ -1,0 +1,133 @@
+// A relay worker's data path.
+#include "relay/list_splitter.h"
+#include "relay/relay_core.h"
+
+namespace listcast::relay {
+namespace {
+
+using telemetry::DropReason;
+using telemetry::Hop;
+
+// Own site, third site, destination's site, primary, backup: the longest path that can help.
+constexpr uint8_t kInitialHopLimit = 5;
+// Relay links are busy enough to form trains with this share of the hold time. The rest of the
+// budget is worth more on the last hop.
+constexpr int kTransitHoldDivisor = 6;
+
+link::SendOptions get_send_options(const wire::MediaHeader& header, TimePoint deadline) {
+  return {.is_priority = header.media_class != wire::MediaClass::kVideo,
+          .is_media = true,
+          .deadline = deadline};
+}
+
+bool can_forward(const Hop& from, const wire::MediaHeader& header, const Branch& branch) {
+  // Sending an entry back unchanged would start a loop. A rewritten entry has no backup.
+  const auto is_addressed_there = [&](const wire::Receiver& receiver) {
+    return receiver.primary == from.relay || receiver.backup == kNoRelay;
+  };
+  return from.is_client() ||
+         (header.hop_limit > 0 && (branch.next_hop != from.relay ||
+                                   std::ranges::any_of(branch.receivers, is_addressed_there)));
+}
+
+}  // namespace
+
+struct RelayCore::Network {
+  RelayCore& core;
+  TimePoint now;
+  CallId call;
+
+  Route find_route(RelayId relay) const { return core.neighbors_.find_route(relay); }
+
+  LocalDelivery check_attachment(MemberId member) const {
+    const link::Session* session = core.attachments_.find_session(call, member);
+    if (session == nullptr) return LocalDelivery::kImpossible;
+    return session->is_responsive() ? LocalDelivery::kConfirmed : LocalDelivery::kDoubtful;
+  }
+
+  void handle_failover(RelayId primary, RelayId backup) const {
+    core.telemetry_.record_failover(now, call, primary, backup);
+  }
+};
+
+void RelayCore::handle_media(TimePoint now, const Hop& from, const wire::MediaRecord& record) {
+  last_media_time_ = now;
+  if (record.header.is_probe) {
+    forward_probe(now, from, record);
+  } else {
+    forward_media(now, from, record);
+  }
+}
+
+void RelayCore::forward_media(TimePoint now, const Hop& from, const wire::MediaRecord& record) {
+  const wire::MediaHeader& header = record.header;
+  telemetry::StreamCounters* stream =
+      telemetry_.count_received({header.call, header.sender, header.track}, from);
+  if (const std::optional<DropReason> reason = shedder_.check_record(header)) {
+    telemetry_.count_dropped(stream, *reason);
+    return;
+  }
+  Network network{*this, now, header.call};
+  const ListSplit split(header.receivers, self_, network);
+  hold_policy_.count_copies(split.get_local().size() + split.get_branches().size());
+
+  if (!split.get_local().empty()) {
+    wire::MediaHeaderBuffer buffer;
+    const link::Payload shared_record(
+        wire::encode_media_header(wire::kDownlinkMediaRecord, header, buffer), record.payload);
+    const link::SendOptions options =
+        get_send_options(header, now + get_hold_time() - header.held_time);
+    for (const wire::Receiver& receiver : split.get_local()) {
+      if (attachments_.find_session(header.call, receiver.member)
+              ->send_record(now, wire::kDownlinkMediaRecord, {}, shared_record, options)) {
+        telemetry_.count_sent(stream, Hop::for_client(header.call, receiver.member));
+      }
+    }
+  }
+  for (const Branch& branch : split.get_branches()) {
+    if (!can_forward(from, header, branch)) {
+      telemetry_.count_dropped(stream, DropReason::kHopLimit);
+    } else if (send_branch(now, from, header, branch, record.payload)) {
+      telemetry_.count_sent(stream, Hop::for_relay(branch.next_hop));
+    }
+  }
+  for (const wire::Receiver& receiver : split.get_undeliverable()) {
+    telemetry_.count_dropped(
+        stream, receiver.primary == self_ ? DropReason::kNoAttachment : DropReason::kNoRoute);
+  }
+}
+
+void RelayCore::forward_probe(TimePoint now, const Hop& from, const wire::MediaRecord& record) {
+  const wire::MediaHeader& header = record.header;
+  // A probe is never shed, because it reports the shedding. A stale one would report a false delay.
+  if (shedder_.check_record(header) == DropReason::kExpired) return;
+  const std::optional<telemetry::ReceivedProbe> probe = telemetry_.receive_probe(
+      now, {header.call, header.sender, header.track}, from, record.payload);
+  if (!probe) return;
+  Network network{*this, now, header.call};
+  const ListSplit split(header.receivers, self_, network);
+  for (const wire::Receiver& receiver : split.get_local()) {
+    telemetry_.consume_probe(*probe, receiver.member);
+  }
+  for (const Branch& branch : split.get_branches()) {
+    if (can_forward(from, header, branch)) {
+      send_branch(now, from, header, branch, telemetry_.extend_probe(*probe, branch.next_hop));
+    }
+  }
+}
+
+bool RelayCore::send_branch(TimePoint now, const Hop& from, wire::MediaHeader header,
+                            const Branch& branch, ByteView payload) {
+  const Duration hold_time = get_hold_time() / kTransitHoldDivisor;
+  header.receivers = branch.receivers;
+  header.hop_limit = (from.is_client() ? kInitialHopLimit : header.hop_limit) - 1;
+  header.held_time += hold_time;
+  wire::MediaHeaderBuffer buffer;
+  const link::Payload record(wire::encode_media_header(wire::kTransitMediaRecord, header, buffer),
+                             payload);
+  return neighbors_.get_session(branch.next_hop)
+      .send_record(now, wire::kTransitMediaRecord, {}, record,
+                   get_send_options(header, now + hold_time));
+}
+
+}  // namespace listcast::relay

@@ -1,0 +1,72 @@
+// The Xcast forwarding decision: a receiver list becomes disjoint sublists, one per next hop.
+#pragma once
+
+#include "relay/route_table.h"
+#include "wire/records.h"
+
+namespace listcast::relay {
+
+struct Branch {
+  RelayId next_hop = kNoRelay;
+  wire::ReceiverList receivers;
+};
+
+// How well this relay can deliver to one of its own clients.
+enum class LocalDelivery : uint8_t { kImpossible, kDoubtful, kConfirmed };
+
+// The sublists of one packet. Every entry of the input is in exactly one of them.
+class ListSplit {
+ public:
+  // `network` provides:
+  //   Route find_route(RelayId)              for another relay
+  //   LocalDelivery check_attachment(MemberId)
+  //   void handle_failover(RelayId primary, RelayId backup)
+  template <typename Network>
+  ListSplit(const wire::ReceiverList& receivers, RelayId self, Network& network) {
+    const auto resolve = [&](MemberId member, RelayId relay) -> Route {
+      if (relay != self) return network.find_route(relay);
+      const LocalDelivery delivery = network.check_attachment(member);
+      return {delivery == LocalDelivery::kImpossible ? kNoRelay : self,
+              delivery == LocalDelivery::kConfirmed};
+    };
+    for (wire::Receiver receiver : receivers) {
+      Route route = resolve(receiver.member, receiver.primary);
+      if (!route.is_confirmed && receiver.backup != kNoRelay) {
+        const Route backup_route = resolve(receiver.member, receiver.backup);
+        if (backup_route.is_confirmed ||
+            (route.next_hop == kNoRelay && backup_route.next_hop != kNoRelay)) {
+          network.handle_failover(receiver.primary, receiver.backup);
+          receiver = {receiver.member, receiver.backup, kNoRelay};
+          route = backup_route;
+        }
+      }
+      if (route.next_hop == kNoRelay) {
+        undeliverable_.push_back(receiver);
+      } else if (route.next_hop == self) {
+        local_.push_back(receiver);
+      } else {
+        get_branch(route.next_hop).receivers.push_back(receiver);
+      }
+    }
+  }
+
+  const wire::ReceiverList& get_local() const { return local_; }
+  std::span<const Branch> get_branches() const { return {branches_.data(), branch_count_}; }
+  const wire::ReceiverList& get_undeliverable() const { return undeliverable_; }
+
+ private:
+  Branch& get_branch(RelayId next_hop) {
+    for (size_t index = 0; index < branch_count_; ++index) {
+      if (branches_[index].next_hop == next_hop) return branches_[index];
+    }
+    branches_[branch_count_].next_hop = next_hop;
+    return branches_[branch_count_++];
+  }
+
+  wire::ReceiverList local_;
+  wire::ReceiverList undeliverable_;
+  std::array<Branch, wire::kMaxReceiverCount> branches_;
+  size_t branch_count_ = 0;
+};
+
+}  // namespace listcast::relay

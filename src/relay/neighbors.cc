@@ -1,0 +1,265 @@
+#include "relay/neighbors.h"
+
+#include <algorithm>
+
+namespace listcast::relay {
+namespace {
+
+constexpr std::string_view kLinkKeyPurpose = "listcast relay link 1";
+constexpr link::EndpointOptions kEndpointOptions{.idle_interval = 1s,
+                                                 .max_record_size = 2 * kMaxRelayId + 16,
+                                                 .max_queue_size = 8 * 1024 * 1024,
+                                                 .max_session_count = 2 * kMaxRelayId};
+
+// By then every neighbor of a dead relay has noticed, even over an idle link, and said so.
+constexpr Duration kAdvertisementSettleTime = 3s;
+// Changes within this interval share one advertisement.
+constexpr Duration kMinAdvertisementInterval = 20ms;
+// Advertisements are not acknowledged. A changed one is repeated at doubling intervals.
+constexpr Duration kFirstRepetitionInterval = 100ms;
+constexpr int kMaxRepetitionExponent = 7;
+// A neighbor that withdraws more links than this at once is itself failing or draining.
+constexpr size_t kMaxProbedWithdrawalCount = 8;
+
+struct [[gnu::packed]] Credential {
+  uint8_t key_id;
+  RelayId initiator;
+  RelayId responder;
+};
+
+RelayId get_neighbor(const link::Session& session) {
+  return RelayId(session.get_tag());
+}
+
+}  // namespace
+
+Neighbors::Neighbors(TimePoint now, RelayId self, uint16_t worker_index, const RelayConfig& config,
+                     MediaHandler& media_handler, telemetry::RelayTelemetry& telemetry,
+                     DatagramSink& sink, Random& random)
+    : self_(self),
+      worker_index_(worker_index),
+      config_(config),
+      media_handler_(media_handler),
+      telemetry_(telemetry),
+      endpoint_(kEndpointOptions, *this, sink, random),
+      routes_(config.topology, self) {
+  reconfigure(now, config);
+}
+
+void Neighbors::reconfigure(TimePoint now, const RelayConfig& config) {
+  RouteTable routes(config.topology, self_);
+  for (const LinkState& link : routes_.get_links()) {
+    const RelayId neighbor = link.neighbor;
+    if (routes.find_link(neighbor) != nullptr &&
+        config.topology->find_relay(neighbor)->peer_address.advertised ==
+            config_.topology->find_relay(neighbor)->peer_address.advertised) {
+      routes.modify_link(neighbor) = link;
+    } else {
+      close_link(now, neighbor);
+      telemetry_.remove_link(telemetry::Hop::for_relay(neighbor));
+    }
+  }
+  config_ = config;
+  routes_ = std::move(routes);
+  for (const LinkState& link : routes_.get_links()) {
+    peers_.resize(std::max<size_t>(peers_.size(), to_integer(link.neighbor) + 1));
+    if (self_ < link.neighbor) connect(now, link.neighbor);
+  }
+  schedule_advertisement(now);
+}
+
+// Opens the link, or gives an open one the current key for its next handshake.
+void Neighbors::connect(TimePoint now, RelayId neighbor) {
+  const cluster::SecretKey& key = config_.keys.relay_link.front();
+  const Credential credential{key.id, self_, neighbor};
+  const ByteView bytes = link::as_frame_bytes(credential);
+  link::Session*& session = peers_[to_integer(neighbor)].session;
+  if (session != nullptr) {
+    session->set_credential(bytes, derive_link_key(key, bytes));
+    return;
+  }
+  session = &endpoint_.connect(now, get_peer_address(neighbor), bytes, derive_link_key(key, bytes));
+  session->set_tag(to_integer(neighbor));
+}
+
+void Neighbors::close_link(TimePoint now, RelayId neighbor) {
+  link::Session*& session = peers_[to_integer(neighbor)].session;
+  if (session != nullptr) endpoint_.close(now, *std::exchange(session, nullptr));
+}
+
+void Neighbors::close_all(TimePoint now) {
+  for (const LinkState& link : routes_.get_links()) {
+    close_link(now, link.neighbor);
+    routes_.modify_link(link.neighbor).is_responsive = false;
+  }
+}
+
+SocketAddress Neighbors::get_peer_address(RelayId neighbor) const {
+  const SocketAddress& address = config_.topology->find_relay(neighbor)->peer_address.advertised;
+  return address.with_port(address.port + worker_index_);
+}
+
+Key Neighbors::derive_link_key(const cluster::SecretKey& key, ByteView credential) const {
+  return crypto::derive_key(crypto::derive_key(key.secret, kLinkKeyPurpose, credential), "worker",
+                            link::as_frame_bytes(worker_index_));
+}
+
+std::optional<Key> Neighbors::find_handshake_key(TimePoint /*now*/, ByteView credential) {
+  if (credential.size() != sizeof(Credential)) return std::nullopt;
+  const auto fields = ByteReader(credential).read<Credential>();
+  const cluster::SecretKey* key = cluster::find_key(config_.keys.relay_link, fields.key_id);
+  if (key == nullptr || fields.responder != self_ || fields.initiator >= self_ ||
+      routes_.find_link(fields.initiator) == nullptr) {
+    return std::nullopt;
+  }
+  return derive_link_key(*key, credential);
+}
+
+void Neighbors::handle_established(TimePoint now, link::Session& session) {
+  const auto credential = ByteReader(session.get_credential()).read<Credential>();
+  const RelayId neighbor =
+      credential.initiator == self_ ? credential.responder : credential.initiator;
+  if (routes_.find_link(neighbor) == nullptr) {  // A reload overtook the handshake.
+    endpoint_.close(now, session);
+    return;
+  }
+  Peer& peer = peers_[to_integer(neighbor)];
+  if (peer.session != &session) close_link(now, neighbor);
+  peer = {&session};
+  session.set_tag(to_integer(neighbor));
+  LinkState& link = routes_.modify_link(neighbor);
+  link.advertised_relays.clear();
+  link.rtt = session.get_statistics().smoothed_rtt;
+  set_responsive(now, neighbor, true);
+}
+
+void Neighbors::handle_record(TimePoint now, link::Session& session, uint8_t type,
+                              ByteView record) {
+  if (type == wire::kTransitMediaRecord) {
+    if (const auto media = wire::parse_media_record(type, record)) {
+      return media_handler_.handle_media(now, telemetry::Hop::for_relay(get_neighbor(session)),
+                                         *media);
+    }
+  } else if (type == wire::kRouteAdvertisementRecord) {
+    if (auto advertisement = wire::parse_route_advertisement(record)) {
+      return handle_advertisement(now, get_neighbor(session), std::move(*advertisement));
+    }
+  }
+  telemetry_.count_dropped(telemetry::DropReason::kMalformed);
+}
+
+void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& session) {
+  set_responsive(now, get_neighbor(session), session.is_responsive());
+  if (session.is_responsive() || !session.has_recent_media(now)) return;
+  // The failure may be wider. Test the idle links now rather than one by one as detours fail.
+  for (const LinkState& link : routes_.get_links()) probe_link(now, link.neighbor);
+}
+
+void Neighbors::handle_closed(TimePoint now, link::Session& session) {
+  peers_[to_integer(get_neighbor(session))].session = nullptr;
+  set_responsive(now, get_neighbor(session), false);
+}
+
+void Neighbors::set_responsive(TimePoint now, RelayId neighbor, bool is_responsive) {
+  LinkState& link = routes_.modify_link(neighbor);
+  if (link.is_responsive && !is_responsive) {
+    link.has_just_failed = true;
+    peers_[to_integer(neighbor)].failure_time = now;
+  }
+  link.is_responsive = is_responsive;
+  schedule_advertisement(now);
+}
+
+void Neighbors::handle_advertisement(TimePoint now, RelayId neighbor,
+                                     wire::RouteAdvertisement advertisement) {
+  uint32_t& version = peers_[to_integer(neighbor)].advertisement_version;
+  if (advertisement.version <= version) return;
+  version = advertisement.version;
+  std::ranges::sort(advertisement.neighbors);
+  std::vector<RelayId>& advertised = routes_.modify_link(neighbor).advertised_relays;
+  std::vector<RelayId> withdrawn;
+  std::ranges::set_difference(advertised, advertisement.neighbors, std::back_inserter(withdrawn));
+  advertised = std::move(advertisement.neighbors);
+  is_isolated_ = routes_.is_isolated();
+
+  // The neighbor may detour through this relay now, so find out whether our own links work.
+  if (withdrawn.size() > kMaxProbedWithdrawalCount) return;
+  const topology::Topology& topology = *config_.topology;
+  const bool is_local = topology.find_site(neighbor) == topology.find_site(self_);
+  for (const RelayId relay : withdrawn) {
+    const bool probes_site = is_local && topology.find_site(relay) != topology.find_site(self_);
+    for (const LinkState& link : routes_.get_links()) {
+      if (link.neighbor == relay ||
+          (probes_site && topology.find_site(link.neighbor) == topology.find_site(relay))) {
+        probe_link(now, link.neighbor);
+      }
+    }
+  }
+}
+
+void Neighbors::probe_link(TimePoint now, RelayId neighbor) {
+  link::Session* session = peers_[to_integer(neighbor)].session;
+  if (session != nullptr && session->is_responsive()) session->probe(now);
+}
+
+void Neighbors::start_drain(TimePoint now) {
+  is_draining_ = true;
+  schedule_advertisement(now);
+}
+
+void Neighbors::schedule_advertisement(TimePoint now) {
+  is_isolated_ = routes_.is_isolated();
+  ++advertisement_version_;
+  advertisement_repetition_count_ = 0;
+  advertisement_time_ = std::max(now, last_advertisement_time_ + kMinAdvertisementInterval);
+}
+
+void Neighbors::send_advertisements(TimePoint now) {
+  wire::RouteAdvertisement advertisement{advertisement_version_};
+  for (const LinkState& link : routes_.get_links()) {
+    if (link.is_responsive && !link.is_lossy && !is_draining_) {
+      advertisement.neighbors.push_back(link.neighbor);
+    }
+  }
+  const link::Payload record(wire::encode_route_advertisement(advertisement));
+  for (const LinkState& link : routes_.get_links()) {
+    if (!link.is_responsive) continue;
+    get_session(link.neighbor).send_record(now, wire::kRouteAdvertisementRecord, {}, record, {});
+  }
+  last_advertisement_time_ = now;
+  advertisement_time_ = now + kFirstRepetitionInterval * (1 << advertisement_repetition_count_);
+  advertisement_repetition_count_ =
+      std::min(advertisement_repetition_count_ + 1, kMaxRepetitionExponent);
+}
+
+void Neighbors::handle_timeout(TimePoint now) {
+  if (now >= advertisement_time_) send_advertisements(now);
+  endpoint_.handle_timeout(now);
+}
+
+TimePoint Neighbors::get_next_deadline() const {
+  return std::min(advertisement_time_, endpoint_.get_next_deadline());
+}
+
+void Neighbors::sample_links(TimePoint now) {
+  for (const LinkState& link : routes_.get_links()) {
+    const Peer& peer = peers_[to_integer(link.neighbor)];
+    const link::SessionStatistics statistics =
+        peer.session != nullptr ? peer.session->get_statistics() : link::SessionStatistics{};
+    telemetry_.sample_link(now, telemetry::Hop::for_relay(link.neighbor), statistics,
+                           link.is_responsive, get_peer_address(link.neighbor));
+    if (link.has_just_failed && now >= peer.failure_time + kAdvertisementSettleTime) {
+      routes_.modify_link(link.neighbor).has_just_failed = false;
+    }
+    // Routes follow only large changes of the round-trip time, because each move reorders packets.
+    if (link.is_responsive && abs(statistics.smoothed_rtt - link.rtt) > 20ms + link.rtt / 4) {
+      routes_.modify_link(link.neighbor).rtt = statistics.smoothed_rtt;
+    }
+    if (const bool is_lossy = telemetry_.is_link_lossy(link.neighbor); is_lossy != link.is_lossy) {
+      routes_.modify_link(link.neighbor).is_lossy = is_lossy;
+      schedule_advertisement(now);
+    }
+  }
+}
+
+}  // namespace listcast::relay

@@ -1,0 +1,76 @@
+#pragma once
+
+#include "link/endpoint.h"
+#include "relay/media_handler.h"
+#include "relay/relay_config.h"
+#include "relay/route_table.h"
+#include "telemetry/relay_telemetry.h"
+
+namespace listcast::relay {
+
+// A worker's links to the same worker of its neighbor relays, and the routes over them. Of two
+// neighbors, the one with the lower id connects.
+class Neighbors final : private link::EndpointHandler {
+ public:
+  Neighbors(TimePoint now, RelayId self, uint16_t worker_index, const RelayConfig& config,
+            MediaHandler& media_handler, telemetry::RelayTelemetry& telemetry, DatagramSink& sink,
+            Random& random);
+
+  // Opens and closes links as needed. The others are not disturbed.
+  void reconfigure(TimePoint now, const RelayConfig& config);
+  // Withdraws this relay's advertisement, so that no other relay's traffic transits it.
+  void start_drain(TimePoint now);
+  void close_all(TimePoint now);
+
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+  // Reports every link to telemetry, and refreshes the link states that change slowly.
+  void sample_links(TimePoint now);
+
+  Route find_route(RelayId destination) { return routes_.find_route(destination); }
+  // `neighbor` is the next hop of a current route.
+  link::Session& get_session(RelayId neighbor) { return *peers_[to_integer(neighbor)].session; }
+  bool is_isolated() const { return is_isolated_; }
+  link::Endpoint& get_endpoint() { return endpoint_; }
+
+ private:
+  struct Peer {
+    link::Session* session = nullptr;
+    uint32_t advertisement_version = 0;
+    TimePoint failure_time;
+  };
+
+  std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;
+  void handle_established(TimePoint now, link::Session& session) override;
+  void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
+  void handle_responsiveness_change(TimePoint now, link::Session& session) override;
+  void handle_closed(TimePoint now, link::Session& session) override;
+
+  void connect(TimePoint now, RelayId neighbor);
+  void close_link(TimePoint now, RelayId neighbor);
+  SocketAddress get_peer_address(RelayId neighbor) const;
+  Key derive_link_key(const cluster::SecretKey& key, ByteView credential) const;
+  void set_responsive(TimePoint now, RelayId neighbor, bool is_responsive);
+  void handle_advertisement(TimePoint now, RelayId neighbor,
+                            wire::RouteAdvertisement advertisement);
+  void probe_link(TimePoint now, RelayId neighbor);
+  void schedule_advertisement(TimePoint now);
+  void send_advertisements(TimePoint now);
+
+  RelayId self_;
+  uint16_t worker_index_;
+  RelayConfig config_;
+  MediaHandler& media_handler_;
+  telemetry::RelayTelemetry& telemetry_;
+  link::Endpoint endpoint_;
+  RouteTable routes_;
+  std::vector<Peer> peers_;  // Indexed by RelayId
+  uint32_t advertisement_version_ = 0;
+  int advertisement_repetition_count_ = 0;
+  TimePoint advertisement_time_ = kNever;
+  TimePoint last_advertisement_time_ = TimePoint::min();
+  bool is_draining_ = false;
+  bool is_isolated_ = false;
+};
+
+}  // namespace listcast::relay

@@ -1,0 +1,83 @@
+// A relay worker's life cycle and timers. forwarding.cc has its data path.
+#include "relay/relay_core.h"
+
+namespace listcast::relay {
+namespace {
+
+// Senders stop listing a drained relay within one inter-site round trip.
+constexpr Duration kDrainQuietTime = 500ms;
+
+}  // namespace
+
+RelayCore::RelayCore(TimePoint now, const RelayOptions& options, const RelayConfig& config,
+                     DatagramSink& client_sink, DatagramSink& peer_sink, Random& random)
+    : self_(options.relay),
+      settings_(config.topology->get_config().relay),
+      telemetry_({.relay = options.relay, .is_enabled = settings_.telemetry}),
+      attachments_(config, options.read_wall_clock, *this, telemetry_, client_sink, random),
+      neighbors_(now, options.relay, options.worker_index, config, *this, telemetry_, peer_sink,
+                 random),
+      sample_time_(now + telemetry::kSampleInterval) {
+  hold_policy_.set_max_hold_time(settings_.max_hold_time);
+}
+
+void RelayCore::reconfigure(TimePoint now, const RelayConfig& config) {
+  settings_ = config.topology->get_config().relay;
+  hold_policy_.set_max_hold_time(settings_.max_hold_time);
+  attachments_.reconfigure(config);
+  neighbors_.reconfigure(now, config);
+}
+
+void RelayCore::handle_timeout(TimePoint now) {
+  hold_policy_.update(now);
+  neighbors_.handle_timeout(now);
+  attachments_.set_status(now, drain_deadline_ != kNever, neighbors_.is_isolated());
+  attachments_.handle_timeout(now);
+  if (now >= sample_time_) sample_counters(now);
+}
+
+TimePoint RelayCore::get_next_deadline() const {
+  return std::min({sample_time_, neighbors_.get_next_deadline(), attachments_.get_next_deadline()});
+}
+
+void RelayCore::sample_counters(TimePoint now) {
+  using telemetry::DropReason;
+  constexpr std::array kReasons{DropReason::kMalformed, DropReason::kUnauthenticated,
+                                DropReason::kReplayed};
+  std::array<uint64_t, kReasons.size()> counts{};
+  for (const link::Endpoint* endpoint :
+       {&attachments_.get_endpoint(), &neighbors_.get_endpoint()}) {
+    const link::EndpointStatistics& statistics = endpoint->get_statistics();
+    counts[0] += statistics.malformed_count + statistics.unsupported_version_count;
+    counts[1] += statistics.authentication_failure_count + statistics.unknown_session_count +
+                 statistics.refused_handshake_count + statistics.rate_limited_handshake_count;
+    counts[2] += statistics.replayed_count;
+  }
+  for (size_t index = 0; index < kReasons.size(); ++index) {
+    telemetry_.count_dropped(kReasons[index], counts[index] - reported_drop_counts_[index]);
+  }
+  reported_drop_counts_ = counts;
+
+  neighbors_.sample_links(now);
+  attachments_.sample_links(now);
+  telemetry_.handle_timeout(now);
+  sample_time_ = now + telemetry::kSampleInterval;
+}
+
+void RelayCore::start_drain(TimePoint now) {
+  if (drain_deadline_ != kNever) return;
+  drain_deadline_ = now + settings_.drain_timeout;
+  neighbors_.start_drain(now);
+}
+
+bool RelayCore::is_drained(TimePoint now) const {
+  return now >= drain_deadline_ || (drain_deadline_ != kNever && attachments_.get_count() == 0 &&
+                                    now >= last_media_time_ + kDrainQuietTime);
+}
+
+void RelayCore::close_sessions(TimePoint now) {
+  neighbors_.close_all(now);
+  attachments_.close_all(now);
+}
+
+}  // namespace listcast::relay

@@ -1,0 +1,81 @@
+#pragma once
+
+#include "relay/attachments.h"
+#include "relay/hold_policy.h"
+#include "relay/load_shedder.h"
+#include "relay/neighbors.h"
+
+namespace listcast::relay {
+
+struct Branch;
+
+struct RelayOptions {
+  // In the topology, also after a reload.
+  RelayId relay{};
+  uint16_t worker_index = 0;
+  // For ticket expiry only.
+  std::function<WallTime()> read_wall_clock;
+};
+
+// One worker of a relay. Sans-I/O and single-threaded. It forwards by the list in each packet and
+// keeps no forwarding state per call or stream.
+class RelayCore final : private MediaHandler {
+ public:
+  // The sinks are the worker's client and peer sockets. They and `random` outlive the core.
+  RelayCore(TimePoint now, const RelayOptions& options, const RelayConfig& config,
+            DatagramSink& client_sink, DatagramSink& peer_sink, Random& random);
+
+  void handle_client_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram) {
+    attachments_.get_endpoint().handle_datagram(now, source, datagram);
+  }
+  void handle_peer_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram) {
+    neighbors_.get_endpoint().handle_datagram(now, source, datagram);
+  }
+  // Applies to the datagrams that follow.
+  void set_backlog(TimePoint now, const Backlog& backlog) { shedder_.set_backlog(now, backlog); }
+
+  // Call it at get_next_deadline(), and after each batch of datagrams.
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+  void reconfigure(TimePoint now, const RelayConfig& config);
+
+  // Asks the clients to move. Forwarding continues.
+  void start_drain(TimePoint now);
+  // Whether a drain has moved all clients and traffic away, or has reached its deadline.
+  bool is_drained(TimePoint now) const;
+  // Tells clients and neighbors that the relay stops, which spares them the silence timeout.
+  void close_sessions(TimePoint now);
+
+  // How long packets are currently held. A driver may delay reading by a fraction of it.
+  Duration get_hold_time() const { return hold_policy_.get_hold_time(); }
+  size_t get_attachment_count() const { return attachments_.get_count(); }
+  telemetry::RelayTelemetry& get_telemetry() { return telemetry_; }
+
+ private:
+  // What ListSplit asks about the packet that is being forwarded.
+  struct Network;
+
+  void handle_media(TimePoint now, const telemetry::Hop& from,
+                    const wire::MediaRecord& record) override;
+  void forward_media(TimePoint now, const telemetry::Hop& from, const wire::MediaRecord& record);
+  void forward_probe(TimePoint now, const telemetry::Hop& from, const wire::MediaRecord& record);
+  bool send_branch(TimePoint now, const telemetry::Hop& from, wire::MediaHeader header,
+                   const Branch& branch, ByteView payload);
+  void sample_counters(TimePoint now);
+
+  RelayId self_;
+  cluster::RelayConfig settings_;
+  telemetry::RelayTelemetry telemetry_;
+  Attachments attachments_;
+  Neighbors neighbors_;
+  HoldPolicy hold_policy_;
+  LoadShedder shedder_;
+  TimePoint sample_time_;
+  TimePoint last_media_time_ = TimePoint::min();
+  TimePoint drain_deadline_ = kNever;
+  // The endpoints' drop counts that telemetry already has.
+  std::array<uint64_t, 3> reported_drop_counts_{};
+};
+
+}  // namespace listcast::relay

@@ -1,0 +1,104 @@
+#include "relay/route_table.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace listcast::relay {
+namespace {
+
+// Detours whose first links are this close in round-trip time share the load.
+constexpr Duration kRttResolution = 20ms;
+constexpr topology::SiteIndex kUnknownSite = UINT16_MAX;
+
+}  // namespace
+
+RouteTable::RouteTable(std::shared_ptr<const topology::Topology> topology, RelayId self)
+    : topology_(std::move(topology)), self_(self) {
+  for (const RelayId neighbor : topology_->list_neighbors(self)) links_.push_back({neighbor});
+  cache_.resize(
+      to_integer(std::ranges::max(topology_->get_config().relays, {}, &cluster::RelayNode::id).id) +
+      1);
+}
+
+const LinkState* RouteTable::find_link(RelayId neighbor) const {
+  const auto link = std::ranges::lower_bound(links_, neighbor, {}, &LinkState::neighbor);
+  return link != links_.end() && link->neighbor == neighbor ? &*link : nullptr;
+}
+
+LinkState& RouteTable::modify_link(RelayId neighbor) {
+  ++generation_;
+  return links_[find_link(neighbor) - links_.data()];
+}
+
+topology::SiteIndex RouteTable::get_site(RelayId relay) const {
+  return topology_->find_site(relay).value_or(kUnknownSite);
+}
+
+// Returns the best responsive neighbor that satisfies `is_candidate`. A clean link beats a lossy
+// one, the destination's site beats ours, and ours beats a third.
+template <typename Predicate>
+RelayId RouteTable::select_detour(RelayId destination, Predicate is_candidate) const {
+  RelayId best = kNoRelay;
+  std::tuple<bool, bool, bool, int64_t, uint32_t> best_rank;
+  for (const LinkState& link : links_) {
+    if (!link.is_responsive || link.neighbor == destination || !is_candidate(link)) continue;
+    const topology::SiteIndex site = get_site(link.neighbor);
+    const uint32_t spread = (to_integer(link.neighbor) * 0x9e3779b1U ^
+                             (to_integer(self_) << 16 | to_integer(destination))) *
+                            0x85ebca6bU;
+    const std::tuple rank{link.is_lossy, site != get_site(destination), site != get_site(self_),
+                          link.rtt / kRttResolution, spread};
+    if (best == kNoRelay || rank < best_rank) {
+      best = link.neighbor;
+      best_rank = rank;
+    }
+  }
+  return best;
+}
+
+Route RouteTable::compute_route(RelayId destination) const {
+  const topology::SiteIndex site = get_site(destination);
+  if (site == kUnknownSite) return {};
+  const auto advertises_destination = [&](const LinkState& link) {
+    return std::ranges::binary_search(link.advertised_relays, destination);
+  };
+  const auto is_in_site = [&](RelayId relay) { return get_site(relay) == site; };
+
+  const LinkState* direct = find_link(destination);
+  if (direct != nullptr && direct->is_responsive) {
+    const RelayId clean_detour =
+        !direct->is_lossy ? kNoRelay : select_detour(destination, [&](const LinkState& link) {
+          return !link.is_lossy && advertises_destination(link);
+        });
+    return {clean_detour != kNoRelay ? clean_detour : destination, true};
+  }
+  if (const RelayId detour = select_detour(destination, advertises_destination);
+      detour != kNoRelay) {
+    return {detour, direct == nullptr || !direct->has_just_failed};
+  }
+  if (site == get_site(self_)) return {};
+  // No neighbor has a link to the destination. Its site knows best what to do.
+  if (const RelayId entry = select_detour(
+          destination, [&](const LinkState& link) { return is_in_site(link.neighbor); });
+      entry != kNoRelay) {
+    return {entry, false};
+  }
+  return {select_detour(destination,
+                        [&](const LinkState& link) {
+                          return std::ranges::any_of(link.advertised_relays, is_in_site);
+                        }),
+          false};
+}
+
+bool RouteTable::is_isolated() const {
+  const bool has_other_sites = topology_->get_config().sites.size() > 1;
+  const auto is_remote = [&](RelayId relay) {
+    return !has_other_sites || get_site(relay) != get_site(self_);
+  };
+  return !links_.empty() && std::ranges::none_of(links_, [&](const LinkState& link) {
+    return link.is_responsive &&
+           (is_remote(link.neighbor) || std::ranges::any_of(link.advertised_relays, is_remote));
+  });
+}
+
+}  // namespace listcast::relay

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "topology/topology.h"
+
+namespace listcast::relay {
+
+struct Route {
+  // kNoRelay if there is no way at all.
+  RelayId next_hop = kNoRelay;
+  // False if the destination may be dead, in which case its backup is the better choice.
+  bool is_confirmed = false;
+};
+
+// What a relay knows about one of its direct links.
+struct LinkState {
+  RelayId neighbor = kNoRelay;
+  bool is_responsive = false;
+  bool is_lossy = false;
+  // The link failed so recently that other relays may still advertise a dead neighbor.
+  bool has_just_failed = false;
+  Duration rtt{};
+  // The neighbor's own usable links, ascending.
+  std::vector<RelayId> advertised_relays;
+};
+
+// Next hops per destination relay, from this relay's links and its neighbors' direct links. Its
+// size depends on the number of relays only.
+class RouteTable {
+ public:
+  RouteTable(std::shared_ptr<const topology::Topology> topology, RelayId self);
+
+  // One entry per neighbor in the topology, ascending.
+  const std::vector<LinkState>& get_links() const { return links_; }
+  // Returns the state of the link to `neighbor`, which exists, and invalidates the routes.
+  LinkState& modify_link(RelayId neighbor);
+  const LinkState* find_link(RelayId neighbor) const;
+
+  Route find_route(RelayId destination) {
+    if (to_integer(destination) >= cache_.size()) return {};
+    CachedRoute& cached = cache_[to_integer(destination)];
+    if (cached.generation != generation_) cached = {compute_route(destination), generation_};
+    return cached.route;
+  }
+
+  // Whether this relay reaches no other site, or in a cluster of one site no other relay.
+  bool is_isolated() const;
+
+ private:
+  struct CachedRoute {
+    Route route;
+    uint64_t generation = 0;
+  };
+
+  Route compute_route(RelayId destination) const;
+  template <typename Predicate>
+  RelayId select_detour(RelayId destination, Predicate is_candidate) const;
+  topology::SiteIndex get_site(RelayId relay) const;
+
+  std::shared_ptr<const topology::Topology> topology_;
+  RelayId self_;
+  std::vector<LinkState> links_;
+  std::vector<CachedRoute> cache_;  // Indexed by RelayId
+  uint64_t generation_ = 1;
+};
+
+}  // namespace listcast::relay
