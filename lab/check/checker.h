@@ -9,6 +9,10 @@
 
 #include "lab/scenario/scenario.h"
 
+namespace listcast::lab::history {
+class History;
+}
+
 namespace listcast::lab::check {
 
 enum class Status : uint8_t { kPass, kFail, kNotExercised, kUnsupported };
@@ -24,7 +28,12 @@ struct CheckResult {
 struct Report {
   std::vector<std::string> invalidity_reasons;  // Empty for a valid run.
   std::vector<CheckResult> checks;              // In the order of Scenario::expect.
+  std::string gap_report;                       // The text of gaps.json.
 };
+
+// Throws std::runtime_error on a history that names something it does not define.
+Report check_history(const Scenario& scenario, const history::History& history,
+                     size_t thread_count);
 
 // Reads every history file below `directory`, whose writers must have been flushed, and writes the
 // gaps of each fault to directory/gaps.json. Throws std::runtime_error on a malformed history.

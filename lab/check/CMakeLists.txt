@@ -1,0 +1,1 @@
+listcast_add_library(lab_check listcast_lab_history listcast_lab_scenario)

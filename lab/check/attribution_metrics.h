@@ -1,0 +1,27 @@
+// The metrics that compare the operator API's verdicts with the drops that really happened.
+#pragma once
+
+#include <vector>
+
+#include "lab/check/measurement.h"
+#include "lab/check/run_model.h"
+
+namespace listcast::lab::check {
+
+// Loss has to be attributed when it exceeds this ratio for this long. The period is 10 s less a
+// tolerance, because a fault and its heal are applied a little after their nominal times.
+inline constexpr double kSustainedLossRatio = 0.01;
+inline constexpr int64_t kSustainedLossNs = 10 * kSecond - 100 * kMillisecond;
+
+// The faults that an attribution_delay_max_s expectation is about: those of its filter, or else
+// every link_loss and relay_overload that starts in its window.
+std::vector<const FaultSpan*> get_attributed_spans(const RunModel& model,
+                                                   const Expectation& expectation);
+
+// `has_lossy_flow` says that a flow over one of those faults had sustained loss end to end.
+Measurement measure_attribution_delay(const RunModel& model, const Expectation& expectation,
+                                      bool has_lossy_flow);
+// false_blame_count and adjacent_link_blame_count.
+Measurement count_wrong_verdicts(const RunModel& model, const Expectation& expectation);
+
+}  // namespace listcast::lab::check

@@ -1,0 +1,235 @@
+#include "lab/check/fault_model.h"
+
+#include <fmt/format.h>
+
+namespace listcast::lab::check {
+namespace {
+
+using history::Hop;
+using history::HopKind;
+
+std::set<Endpoint> get_endpoints(const history::Endpoints& endpoints) {
+  std::set<Endpoint> result(endpoints.nodes.begin(), endpoints.nodes.end());
+  result.insert(endpoints.participants.begin(), endpoints.participants.end());
+  return result;
+}
+
+bool is_restart(FaultAction action) {
+  return action == FaultAction::kRestart || action == FaultAction::kRestartWithEmptyDisk ||
+         action == FaultAction::kRestartWithOldDisk;
+}
+
+bool is_outage(FaultAction action) {
+  return action == FaultAction::kKill || action == FaultAction::kPause || is_restart(action);
+}
+
+// In either direction: a session needs both.
+bool is_separated(const FaultSpan& span, const Endpoint& first, const Endpoint& second) {
+  return span.action == FaultAction::kPartition &&
+         ((span.targets.contains(first) && span.side_b.contains(second)) ||
+          (span.targets.contains(second) && span.side_b.contains(first)));
+}
+
+}  // namespace
+
+FaultModel::FaultModel(const Scenario& scenario, const history::History& history)
+    : scenario_(scenario) {
+  for (const auto& node : history.get_events<history::Node>()) {
+    const bool is_new = node_sites_.emplace(node.name, node.site).second;
+    if (is_new && node.role == history::NodeRole::kDirectory) replicas_.push_back(node);
+  }
+  for (const auto& step : history.get_events<history::AppliedFault>()) apply_step(step);
+  for (const auto& use : history.get_events<history::RelayUse>()) {
+    std::vector<Use>& uses = uses_[{use.participant, use.is_uplink}];
+    if (!uses.empty()) uses.back().interval.to = use.time_ns;
+    uses.push_back({{use.time_ns, kNever}, use.relay});
+  }
+
+  // Participants on the same sides of the same partitions have the same reachability.
+  std::map<uint32_t, std::vector<std::pair<const FaultSpan*, bool>>> sides;
+  for (FaultSpan& span : spans_) {
+    for (auto& [endpoint, interval] : span.targets) {
+      interval = interval.intersect(span.interval);
+      if (is_outage(span.action)) downtime_[endpoint].add(interval);
+      const auto* participant = std::get_if<uint32_t>(&endpoint);
+      if (participant != nullptr && span.action == FaultAction::kPartition) {
+        sides[*participant].emplace_back(&span, false);
+      }
+    }
+    for (const Endpoint& endpoint : span.side_b) {
+      if (const auto* participant = std::get_if<uint32_t>(&endpoint)) {
+        sides[*participant].emplace_back(&span, true);
+      }
+    }
+  }
+  common_time_without_majority_ = find_time_without_majority(std::string());
+  std::map<decltype(sides)::mapped_type, IntervalSet> results;
+  for (const auto& [participant, signature] : sides) {
+    const auto [result, is_new] = results.try_emplace(signature);
+    if (is_new) result->second = find_time_without_majority(participant);
+    time_without_majority_[participant] = result->second;
+  }
+  for (const FaultSpan& span : spans_) {
+    if (scenario.faults[span.fault].loss_percent < 100) continue;
+    for (const Hop& hop : span.hops) {
+      if (hop.kind == HopKind::kRelayLink) continue;
+      time_without_majority_.try_emplace(hop.participant, common_time_without_majority_)
+          .first->second.add(span.interval);
+    }
+  }
+}
+
+void FaultModel::apply_step(const history::AppliedFault& step) {
+  if (step.fault >= scenario_.faults.size()) {
+    throw std::runtime_error(fmt::format("history names unknown fault {}", step.fault));
+  }
+  const Fault& fault = scenario_.faults[step.fault];
+  const std::set<Endpoint> targets = get_endpoints(step.target);
+  for (FaultSpan& span : spans_) {
+    if (fault.action == FaultAction::kHeal && span.fault == fault.healed_fault) {
+      span.interval.to = std::min(span.interval.to, step.time_ns);
+    }
+    const bool is_recovery =
+        (is_restart(fault.action) && is_outage(span.action)) ||
+        (fault.action == FaultAction::kResume && span.action == FaultAction::kPause);
+    if (!is_recovery) continue;
+    for (auto& [endpoint, interval] : span.targets) {
+      if (targets.contains(endpoint)) interval.to = std::min(interval.to, step.time_ns);
+    }
+  }
+  if (fault.action == FaultAction::kHeal || fault.action == FaultAction::kResume) return;
+
+  auto span = std::ranges::find(spans_, step.fault, &FaultSpan::fault);
+  if (span == spans_.end()) {
+    span = spans_.insert(span, {step.fault, fault.action, {step.time_ns, kNever}});
+  }
+  for (const Endpoint& endpoint : targets) {
+    span->targets[endpoint] = {step.time_ns, is_restart(fault.action) ? step.time_ns : kNever};
+  }
+  span->side_b.merge(get_endpoints(step.side_b));
+  span->hops.insert(step.hops.begin(), step.hops.end());
+}
+
+const IntervalSet& FaultModel::get_downtime(const Endpoint& endpoint) const {
+  static const IntervalSet kNone;
+  const auto entry = downtime_.find(endpoint);
+  return entry == downtime_.end() ? kNone : entry->second;
+}
+
+IntervalSet FaultModel::get_failure_time(const std::string& relay) const {
+  IntervalSet result = get_downtime(relay);
+  for (const FaultSpan& span : spans_) {
+    if (span.action == FaultAction::kRelayOverload && span.targets.contains(relay)) {
+      result.add(span.interval);
+    }
+  }
+  return result;
+}
+
+bool FaultModel::is_connected(const Endpoint& first, const Endpoint& second,
+                              int64_t time_ns) const {
+  return std::ranges::none_of(spans_, [&](const FaultSpan& span) {
+    return span.interval.contains(time_ns) && is_separated(span, first, second);
+  });
+}
+
+// Every shard has one replica per replica site, so a majority is a majority of sites.
+bool FaultModel::has_majority(const Endpoint& participant, int64_t time_ns) const {
+  std::vector<const history::Node*> reachable;
+  for (const history::Node& replica : replicas_) {
+    if (!get_downtime(replica.name).contains(time_ns) &&
+        is_connected(participant, replica.name, time_ns)) {
+      reachable.push_back(&replica);
+    }
+  }
+  return std::ranges::any_of(reachable, [&](const history::Node* proposer) {
+    std::set<size_t> sites;
+    for (const history::Node* acceptor : reachable) {
+      if (is_connected(proposer->name, acceptor->name, time_ns)) sites.insert(acceptor->site);
+    }
+    return sites.size() * 2 > scenario_.replica_sites.size();
+  });
+}
+
+IntervalSet FaultModel::find_time_without_majority(const Endpoint& participant) const {
+  std::set<int64_t> change_times;
+  for (const FaultSpan& span : spans_) {
+    for (const auto& [endpoint, interval] : span.targets) {
+      change_times.insert({interval.from, std::min(interval.to + 1, kNever)});
+    }
+  }
+  IntervalSet result;
+  for (auto time = change_times.begin(); time != change_times.end() && *time < kNever; ++time) {
+    const auto next = std::next(time);
+    if (!has_majority(participant, *time)) {
+      result.add({*time, next == change_times.end() ? kNever : *next - 1});
+    }
+  }
+  return result;
+}
+
+const IntervalSet& FaultModel::get_time_without_majority(uint32_t participant) const {
+  const auto entry = time_without_majority_.find(participant);
+  return entry == time_without_majority_.end() ? common_time_without_majority_ : entry->second;
+}
+
+std::span<const FaultModel::Use> FaultModel::get_uses(uint32_t participant, bool is_uplink) const {
+  static const Use kNoRelay;
+  const auto entry = uses_.find({participant, is_uplink});
+  return entry == uses_.end() ? std::span(&kNoRelay, 1) : std::span(entry->second);
+}
+
+std::set<std::string> FaultModel::get_used_relays(uint32_t participant,
+                                                  const Interval& interval) const {
+  std::set<std::string> relays;
+  for (const bool is_uplink : {false, true}) {
+    for (const Use& use : get_uses(participant, is_uplink)) {
+      if (!use.relay.empty() && use.interval.overlaps(interval)) relays.insert(use.relay);
+    }
+  }
+  return relays;
+}
+
+// Links are encrypted, so a flow's route is known only by its ends. Between sites it can include
+// one more relay in either site.
+bool FaultModel::may_use_link(const Hop& link, const std::string& ingress,
+                              const std::string& egress) const {
+  const auto is_same_site = [&](const std::string& first, const std::string& second) {
+    return node_sites_.contains(first) && node_sites_.contains(second) &&
+           node_sites_.at(first) == node_sites_.at(second);
+  };
+  if (is_same_site(link.from, link.to)) return link.from == ingress && link.to == egress;
+  return (link.from == ingress && is_same_site(link.to, egress)) ||
+         (link.to == egress && is_same_site(link.from, ingress));
+}
+
+IntervalSet FaultModel::get_faulted_use(const FaultSpan& span, uint32_t sender,
+                                        uint32_t receiver) const {
+  if (span.hops.contains({HopKind::kUplink, sender}) ||
+      span.hops.contains({HopKind::kDownlink, receiver})) {
+    return IntervalSet(span.interval);
+  }
+  IntervalSet result;
+  for (const Use& up : get_uses(sender, true)) {
+    for (const Use& down : get_uses(receiver, false)) {
+      const Interval common = up.interval.intersect(down.interval).intersect(span.interval);
+      if (common.is_empty()) continue;
+      const Endpoint path[] = {sender, up.relay, down.relay, receiver};
+      for (size_t index = 0; index < std::size(path); ++index) {
+        const auto target = span.targets.find(path[index]);
+        if (target != span.targets.end() && span.action != FaultAction::kPartition) {
+          result.add(common.intersect(target->second));
+        }
+        if (index > 0 && is_separated(span, path[index - 1], path[index])) result.add(common);
+      }
+      // The links of a span sort after its home links.
+      for (auto link = span.hops.lower_bound({HopKind::kRelayLink}); link != span.hops.end();
+           ++link) {
+        if (may_use_link(*link, up.relay, down.relay)) result.add(common);
+      }
+    }
+  }
+  return result;
+}
+
+}  // namespace listcast::lab::check

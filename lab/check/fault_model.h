@@ -1,0 +1,73 @@
+// Which nodes, participants and hops were faulted when, derived from the applied fault steps.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <unordered_map>
+#include <variant>
+#include <vector>
+
+#include "lab/check/intervals.h"
+#include "lab/history/history.h"
+#include "lab/scenario/scenario.h"
+
+namespace listcast::lab::check {
+
+// A node's name or a participant's number.
+using Endpoint = std::variant<std::string, uint32_t>;
+
+// One fault step, from when it was applied until its heal.
+struct FaultSpan {
+  size_t fault = 0;
+  FaultAction action = FaultAction::kKill;
+  Interval interval;
+  std::map<Endpoint, Interval> targets;  // Each until its own resume or restart. Or side a.
+  std::set<Endpoint> side_b;
+  std::set<history::Hop> hops;
+};
+
+class FaultModel {
+ public:
+  FaultModel(const Scenario& scenario, const history::History& history);
+
+  // In order of their start.
+  const std::vector<FaultSpan>& get_spans() const { return spans_; }
+  // Killed or paused.
+  const IntervalSet& get_downtime(const Endpoint& endpoint) const;
+  // Killed, paused or overloaded.
+  IntervalSet get_failure_time(const std::string& relay) const;
+  // The participant could not exchange datagrams with a connected majority of directory replicas.
+  const IntervalSet& get_time_without_majority(uint32_t participant) const;
+  // The relays that carried the participant's media during `interval`, in either direction.
+  std::set<std::string> get_used_relays(uint32_t participant, const Interval& interval) const;
+  // When media from `sender` to `receiver` used something that `span` had faulted.
+  IntervalSet get_faulted_use(const FaultSpan& span, uint32_t sender, uint32_t receiver) const;
+
+ private:
+  struct Use {
+    Interval interval;
+    std::string relay;
+  };
+
+  void apply_step(const history::AppliedFault& step);
+  bool is_connected(const Endpoint& first, const Endpoint& second, int64_t time_ns) const;
+  bool has_majority(const Endpoint& participant, int64_t time_ns) const;
+  IntervalSet find_time_without_majority(const Endpoint& participant) const;
+  std::span<const Use> get_uses(uint32_t participant, bool is_uplink) const;
+  bool may_use_link(const history::Hop& link, const std::string& ingress,
+                    const std::string& egress) const;
+
+  const Scenario& scenario_;
+  std::map<std::string, size_t> node_sites_;
+  std::vector<history::Node> replicas_;
+  std::vector<FaultSpan> spans_;
+  std::map<Endpoint, IntervalSet> downtime_;
+  std::map<std::pair<uint32_t, bool>, std::vector<Use>> uses_;
+  // Participants that no network fault names share common_time_without_majority_.
+  std::unordered_map<uint32_t, IntervalSet> time_without_majority_;
+  IntervalSet common_time_without_majority_;
+};
+
+}  // namespace listcast::lab::check

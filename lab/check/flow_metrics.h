@@ -1,0 +1,48 @@
+// The metrics that are computed from flows.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "lab/check/flow.h"
+#include "lab/check/measurement.h"
+
+namespace listcast::lab::check {
+
+// Accumulates one expectation over flows. Each thread has its own, and they are merged at the end.
+// It ignores a metric that does not depend on flows.
+class FlowAccumulator {
+ public:
+  FlowAccumulator(const RunModel& model, const Expectation& expectation);
+
+  void add_flow(const Flow& flow);
+  void merge(const FlowAccumulator& other);
+  // For delivered_pps_per_relay_core this is the delivery count, and for attribution_delay_max_s
+  // the count of flows that lost over 1% for 10 s on a faulted hop.
+  Measurement get_measurement() const;
+
+ private:
+  bool is_flow_admitted(const Flow& flow) const;
+  IntervalSet get_excluded_time(const Flow& flow) const;
+  void add_deliveries(const Flow& flow, const IntervalSet& send_time);
+  void add_delays(const Flow& flow, const IntervalSet& send_time);
+  void add_sustained_loss(const Flow& flow);
+
+  const RunModel* model_;
+  const Expectation* expectation_;
+  Measurement extreme_;  // The maximum, or the violation count.
+  uint64_t expected_count_ = 0;
+  uint64_t delivered_count_ = 0;
+  double configured_loss_count_ = 0;
+  std::vector<double> flow_ratios_;
+  std::vector<uint64_t> delay_histogram_;
+};
+
+// False for a video flow that delivery_gap_max_ms does not cover.
+bool has_gap_metric(const Scenario& scenario, const Flow& flow);
+
+// Calls `visit` with each time between deliveries of the packets sent in `send_time`.
+void visit_gaps(const Flow& flow, const IntervalSet& send_time,
+                const std::function<void(const Interval&)>& visit);
+
+}  // namespace listcast::lab::check

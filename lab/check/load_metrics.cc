@@ -1,0 +1,120 @@
+#include "lab/check/load_metrics.h"
+
+#include <fmt/format.h>
+
+#include <functional>
+#include <ranges>
+#include <utility>
+
+namespace listcast::lab::check {
+namespace {
+
+constexpr int64_t kUplinkPeriodNs = 2 * kSecond;
+
+double get_duration_s(const Interval& interval) {
+  return interval.is_empty() ? 0 : to_seconds(interval.to - interval.from);
+}
+
+// Each sample's increase is spread evenly over the time since the relay's previous sample.
+double get_relay_cpu_s(const RunModel& model, const Interval& window) {
+  std::map<std::string, const history::CpuSample*> previous_samples;
+  double total_s = 0;
+  for (const auto& sample : model.get_history().get_events<history::CpuSample>()) {
+    const history::CpuSample* previous = std::exchange(previous_samples[sample.node], &sample);
+    if (previous == nullptr || previous->time_ns == sample.time_ns) continue;
+    const Interval interval{previous->time_ns, sample.time_ns};
+    const bool has_restarted = sample.cpu_s < previous->cpu_s;
+    total_s += (sample.cpu_s - (has_restarted ? 0 : previous->cpu_s)) *
+               get_duration_s(interval.intersect(window)) / get_duration_s(interval);
+  }
+  return total_s;
+}
+
+Measurement divide_by_cpu_time(const RunModel& model, const Interval& window, double amount) {
+  if (model.get_history().get_events<history::CpuSample>().empty()) return {.is_supported = false};
+  const double cpu_s = get_relay_cpu_s(model, window);
+  if (cpu_s <= 0 || amount == 0) return {};
+  const double duration_s = get_duration_s(window);
+  return {amount / cpu_s,
+          fmt::format("{:.0f} on {:.3f} cores", amount / duration_s, cpu_s / duration_s)};
+}
+
+// Calls visit(time_ns, sum) with the sum of the samples in the `period_ns` up to each sample, from
+// those inside `window`.
+template <typename Sample, typename GetAmount, typename Visit>
+void visit_moving_sums(const std::vector<Sample>& samples, const Interval& window,
+                       int64_t period_ns, GetAmount get_amount, Visit visit) {
+  auto oldest = std::ranges::upper_bound(samples, window.from, {}, &Sample::time_ns);
+  uint64_t sum = 0;
+  for (auto sample = oldest; sample != samples.end() && sample->time_ns <= window.to; ++sample) {
+    sum += std::invoke(get_amount, *sample);
+    for (; oldest->time_ns <= sample->time_ns - period_ns; ++oldest) {
+      sum -= std::invoke(get_amount, *oldest);
+    }
+    visit(sample->time_ns, static_cast<double>(sum));
+  }
+}
+
+bool is_video_send(const history::MediaRecord& record) {
+  return record.kind == history::RecordKind::kSend &&
+         (record.argument & history::kSendIsVideo) != 0;
+}
+
+}  // namespace
+
+Measurement measure_participants_per_core(const RunModel& model, const Expectation& expectation) {
+  const Interval window = model.get_window(expectation);
+  const auto& all_records = model.get_history().get_media_records();
+  double sending_s = 0;
+  for (const Member& member : model.get_members()) {
+    const auto records = all_records.find(member.incarnation);
+    if (records == all_records.end() || !is_admitted(expectation.filter, member)) continue;
+    auto sends = records->second | std::views::filter(is_video_send);
+    if (sends.empty()) continue;
+    IntervalSet sending(window.intersect({sends.front().time_ns, sends.back().time_ns}));
+    sending.subtract(model.get_faults().get_downtime(member.get_participant()));
+    for (const Interval& interval : sending) sending_s += get_duration_s(interval);
+  }
+  return divide_by_cpu_time(model, window, sending_s);
+}
+
+Measurement measure_deliveries_per_core(const RunModel& model, const Expectation& expectation,
+                                        double delivery_count) {
+  return divide_by_cpu_time(model, model.get_window(expectation), delivery_count);
+}
+
+Measurement measure_directory_peak(const RunModel& model, const Expectation& expectation) {
+  const auto& samples = model.get_history().get_events<history::DirectoryLoad>();
+  if (samples.empty()) return {.is_supported = false};
+  Measurement result{0};
+  visit_moving_sums(samples, model.get_window(expectation), kSecond,
+                    &history::DirectoryLoad::request_count, [&](int64_t time_ns, double count) {
+                      result.keep_maximum(count, [&] {
+                        return fmt::format("the second before {:.1f} s", to_seconds(time_ns));
+                      });
+                    });
+  return result;
+}
+
+Measurement measure_uplink_load(const RunModel& model, const Expectation& expectation) {
+  const auto& all_records = model.get_history().get_uplink_records();
+  if (all_records.empty()) return {.is_supported = false};
+  Measurement result;
+  for (const Member& member : model.get_members()) {
+    const auto records = all_records.find(member.get_participant());
+    if (records == all_records.end() || !is_admitted(expectation.filter, member)) continue;
+    const HomeLinkClass& link =
+        model.get_scenario().home_links.classes[member.participant->home_link_class];
+    const double capacity_bytes = link.up_mbps * 1e6 / 8 * to_seconds(kUplinkPeriodNs);
+    visit_moving_sums(records->second, model.get_window(expectation), kUplinkPeriodNs,
+                      &history::MediaRecord::argument, [&](int64_t time_ns, double byte_count) {
+                        result.keep_maximum(byte_count / capacity_bytes, [&] {
+                          return fmt::format("the 2 s before {:.2f} s, {}", to_seconds(time_ns),
+                                             format_member(member));
+                        });
+                      });
+  }
+  return result;
+}
+
+}  // namespace listcast::lab::check

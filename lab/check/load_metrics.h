@@ -1,0 +1,15 @@
+// The metrics about relay CPU, directory requests and offered uplink load.
+#pragma once
+
+#include "lab/check/measurement.h"
+#include "lab/check/run_model.h"
+
+namespace listcast::lab::check {
+
+Measurement measure_participants_per_core(const RunModel& model, const Expectation& expectation);
+Measurement measure_deliveries_per_core(const RunModel& model, const Expectation& expectation,
+                                        double delivery_count);
+Measurement measure_directory_peak(const RunModel& model, const Expectation& expectation);
+Measurement measure_uplink_load(const RunModel& model, const Expectation& expectation);
+
+}  // namespace listcast::lab::check

@@ -1,0 +1,156 @@
+#include <fmt/format.h>
+
+#include "lab/check/membership_metrics.h"
+
+namespace listcast::lab::check {
+namespace {
+
+using history::RequestKind;
+
+// The longest part of `wait` outside `exemption`, or nothing if all of it is exempt. An exemption
+// ends kSettleNs after the recovery, and a wait that outlasts it counts from that recovery.
+std::optional<double> get_wait_ms(const Interval& wait, const IntervalSet& exemption) {
+  IntervalSet counted(wait);
+  counted.subtract(exemption);
+  std::optional<double> longest_ms;
+  for (const Interval& part : counted) {
+    const int64_t from_ns = std::max(wait.from, part.from - kSettleNs);
+    longest_ms = std::max(longest_ms.value_or(0), to_milliseconds(part.to - from_ns));
+  }
+  return longest_ms;
+}
+
+// The wait of `member` from `from_ns` until `done_ns`. A member that ends first stops waiting, and
+// one that still waits at the end of the run waits forever.
+std::optional<double> get_member_wait_ms(const RunModel& model, const Member& member,
+                                         int64_t from_ns, int64_t done_ns,
+                                         bool needs_majority = true) {
+  IntervalSet exemption = member.downtime_exemption;
+  if (needs_majority) exemption.add(member.majority_exemption);
+  const int64_t to_ns = std::min({done_ns, member.end_ns, member.removal_ns});
+  if (to_ns == kNever && !exemption.contains(model.get_end_ns())) return kInfinity;
+  return get_wait_ms({from_ns, std::max(from_ns, to_ns == kNever ? model.get_end_ns() : to_ns)},
+                     exemption);
+}
+
+int64_t get_apply_time(const Member& member, const Operation& change) {
+  for (const history::Roster* roster : member.rosters) {
+    if (roster->call_id == change.call_id && roster->version >= change.version) {
+      return roster->time_ns;
+    }
+  }
+  return kNever;
+}
+
+bool is_join(const Operation& operation) {
+  return operation.request.kind == RequestKind::kJoin ||
+         operation.request.kind == RequestKind::kRepeatJoin;
+}
+
+// A retry of a join is a later operation of the same incarnation.
+int64_t get_join_success_time(std::span<const Operation> attempts) {
+  for (const Operation& attempt : attempts) {
+    if (is_join(attempt) && attempt.is_saved()) return attempt.ack_ns;
+  }
+  return kNever;
+}
+
+// With no window and nothing to measure after time 0, measures the initial joins instead.
+template <typename Measure>
+Measurement measure_with_fallback(const RunModel& model, const Expectation& expectation,
+                                  Measure measure) {
+  Measurement result = measure(model.get_window(expectation));
+  if (result.value || expectation.window) return result;
+  return measure(Interval{-kNever, 0});
+}
+
+}  // namespace
+
+bool is_change(const Operation& operation) {
+  return operation.request.kind != RequestKind::kRepeatJoin &&
+         operation.request.kind != RequestKind::kRead;
+}
+
+std::string format_operation(const Member& member, const Operation& operation) {
+  return fmt::format("request {} at {:.3f} s of {}", operation.request.request,
+                     to_seconds(operation.request.time_ns), format_member(member));
+}
+
+Measurement measure_apply_delay(const RunModel& model, const Expectation& expectation) {
+  return measure_with_fallback(model, expectation, [&](const Interval& window) {
+    Measurement result;
+    for (const Member& author : model.get_members()) {
+      for (const Operation& change : author.operations) {
+        if (!is_change(change) || !window.contains(change.ack_ns)) continue;
+        for (const Member* member : model.get_call_members(author.call->call)) {
+          const Interval stay{member->join_ack_ns,
+                              std::min(member->end_ns, member->removal_ns) - 1};
+          if (member->call_id != change.call_id || !stay.contains(change.ack_ns) ||
+              !is_admitted(expectation.filter, *member)) {
+            continue;
+          }
+          const auto wait_ms =
+              get_member_wait_ms(model, *member, change.ack_ns, get_apply_time(*member, change));
+          if (!wait_ms) continue;
+          result.keep_maximum(*wait_ms, [&] {
+            return fmt::format("version {} at {}, from {}", change.version, format_member(*member),
+                               format_operation(author, change));
+          });
+        }
+      }
+    }
+    return result;
+  });
+}
+
+Measurement measure_success_delay(const RunModel& model, const Expectation& expectation) {
+  const bool is_read = expectation.metric == Metric::kMembershipReadP99Ms;
+  return measure_with_fallback(model, expectation, [&](const Interval& window) {
+    Measurement result;
+    std::vector<double> waits_ms;
+    for (const Member& member : model.get_members()) {
+      if (!is_admitted(expectation.filter, member)) continue;
+      for (size_t index = 0; index < member.operations.size(); ++index) {
+        const Operation& operation = member.operations[index];
+        const history::Request& request = operation.request;
+        const bool is_retry =
+            request.kind == RequestKind::kJoin && request.time_ns != member.join_request_ns;
+        const bool is_measured =
+            is_read ? request.kind == RequestKind::kRead : is_join(operation) && !is_retry;
+        if (!is_measured || !window.contains(request.time_ns)) continue;
+        const int64_t success_ns =
+            is_read ? operation.ack_ns
+                    : get_join_success_time(std::span(member.operations).subspan(index));
+        const auto wait_ms =
+            get_member_wait_ms(model, member, request.time_ns, success_ns, !is_read);
+        if (!wait_ms) continue;
+        waits_ms.push_back(*wait_ms);
+        result.keep_maximum(*wait_ms, [&] {
+          return fmt::format("maximum {:.1f} ms, {}", *wait_ms,
+                             format_operation(member, operation));
+        });
+      }
+    }
+    result.value = get_percentile(std::move(waits_ms), 99);
+    return result;
+  });
+}
+
+Measurement measure_join_response(const RunModel& model, const Expectation& expectation) {
+  return measure_with_fallback(model, expectation, [&](const Interval& window) {
+    Measurement result;
+    for (const Member& member : model.get_members()) {
+      if (!is_admitted(expectation.filter, member)) continue;
+      for (const Operation& join : member.operations) {
+        if (!is_join(join) || !window.contains(join.request.time_ns)) continue;
+        if (const auto wait_ms =
+                get_member_wait_ms(model, member, join.request.time_ns, join.response_ns, false)) {
+          result.keep_maximum(*wait_ms, [&] { return format_operation(member, join); });
+        }
+      }
+    }
+    return result;
+  });
+}
+
+}  // namespace listcast::lab::check

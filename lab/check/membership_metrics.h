@@ -1,0 +1,25 @@
+// The metrics about requests, rosters and the final directory state.
+#pragma once
+
+#include "lab/check/measurement.h"
+#include "lab/check/run_model.h"
+
+namespace listcast::lab::check {
+
+Measurement measure_apply_delay(const RunModel& model, const Expectation& expectation);
+// join_ack_p99_ms and membership_read_p99_ms.
+Measurement measure_success_delay(const RunModel& model, const Expectation& expectation);
+Measurement measure_join_response(const RunModel& model, const Expectation& expectation);
+
+Measurement count_regressions(const RunModel& model, const Expectation& expectation);
+Measurement count_lost_changes(const RunModel& model, const Expectation& expectation);
+Measurement count_unrequested_removals(const RunModel& model, const Expectation& expectation);
+Measurement count_acknowledged_joins(const RunModel& model, const Expectation& expectation);
+Measurement count_applied_refusals(const RunModel& model, const Expectation& expectation);
+
+// A join, a leave or a change of the source filter.
+bool is_change(const Operation& operation);
+// Such as "request 2 at 1.500 s of participant 7 (incarnation 12, call 3)".
+std::string format_operation(const Member& member, const Operation& operation);
+
+}  // namespace listcast::lab::check
