@@ -1,0 +1,95 @@
+#include "recorded_run.h"
+
+namespace listcast::lab::check {
+namespace {
+
+using enum Metric;
+using history::Hop;
+using history::HopKind;
+
+class AttributionMetricsTest : public RecordedRun {
+ protected:
+  AttributionMetricsTest() { events.add_event(history::VerdictPoll{}); }
+
+  void add_drops(const Hop& hop, int64_t from_s, int64_t to_s, uint64_t drops_per_thousand) {
+    for (int64_t second = from_s; second < to_s; ++second) {
+      events.add_event(history::HopSample{(second + 1) * kSecond, second * kSecond, hop, 1000,
+                                          drops_per_thousand});
+    }
+  }
+
+  size_t add_loss(const Hop& hop, uint64_t drops_per_thousand) {
+    add_drops(hop, 5, 30, drops_per_thousand);
+    return add_fault(5, {.action = FaultAction::kLinkLoss}, {.hops = {hop}});
+  }
+
+  void add_verdict(int64_t time_s, const Hop& hop, bool is_loss = true) {
+    events.add_event(history::Verdict{time_s * kSecond, hop, is_loss});
+  }
+
+  const Hop link{HopKind::kRelayLink, 0, "r0", "r1"};
+  const Hop reverse_link{HopKind::kRelayLink, 0, "r1", "r0"};
+  const Hop relay{HopKind::kRelay, 0, "r1"};
+};
+
+TEST_F(AttributionMetricsTest, NeedsRightHopAndDirection) {
+  const Filter filter{.faults = {add_loss(link, 20)}};
+  add_verdict(6, reverse_link);
+  add_verdict(7, link, false);
+  EXPECT_TRUE(std::isinf(measure_metric(kAttributionDelayMaxS, {}, filter)));
+  add_verdict(9, link);
+  EXPECT_EQ(measure_metric(kAttributionDelayMaxS, {}, filter), 4);
+  EXPECT_EQ(measure_metric(kAttributionDelayMaxS), 4);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 1);
+}
+
+TEST_F(AttributionMetricsTest, AddsSmallLossesOfListedFaults) {
+  const Hop downlink{HopKind::kDownlink, 1};
+  const size_t first = add_loss(link, 7);
+  const size_t second = add_loss(downlink, 7);
+  add_verdict(12, downlink);
+  EXPECT_TRUE(std::isnan(measure_metric(kAttributionDelayMaxS, {}, {.faults = {first}})));
+  EXPECT_EQ(measure_metric(kAttributionDelayMaxS, {}, {.faults = {first, second}}), 7);
+}
+
+TEST_F(AttributionMetricsTest, IsNotExercisedByShortLoss) {
+  add_fault(12, {.action = FaultAction::kHeal, .healed_fault = add_loss(link, 500)}, {});
+  EXPECT_TRUE(std::isnan(measure_metric(kAttributionDelayMaxS)));
+}
+
+TEST_F(AttributionMetricsTest, NeedsEveryLossyHomeLink) {
+  const Filter filter{.lossy_home_link_class = 1};
+  add_drops({HopKind::kUplink, 2}, 0, 30, 30);
+  add_drops({HopKind::kDownlink, 2}, 0, 30, 30);
+  add_verdict(3, {HopKind::kUplink, 2});
+  EXPECT_TRUE(std::isinf(measure_metric(kAttributionDelayMaxS, {}, filter)));
+  add_verdict(8, {HopKind::kDownlink, 2});
+  EXPECT_EQ(measure_metric(kAttributionDelayMaxS, {}, filter), 8);
+}
+
+TEST_F(AttributionMetricsTest, SeparatesOverloadedRelayFromItsLinks) {
+  add_fault(5, {.action = FaultAction::kRelayOverload}, {.target = {.nodes = {"r1"}}});
+  add_verdict(8, relay);
+  EXPECT_TRUE(std::isnan(measure_metric(kAttributionDelayMaxS)));
+  drop_packets(0, 1, 6, 7);
+  EXPECT_EQ(measure_metric(kAttributionDelayMaxS), 3);
+  EXPECT_EQ(measure_metric(kAdjacentLinkBlameCount), 0);
+  add_verdict(8, link);
+  add_verdict(8, {HopKind::kUplink, 1});
+  EXPECT_EQ(measure_metric(kAdjacentLinkBlameCount), 2);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 0);
+}
+
+TEST_F(AttributionMetricsTest, CountsVerdictWithoutRecentDrop) {
+  add_drops(link, 0, 2, 1);
+  add_verdict(21, link);
+  add_verdict(21, relay, false);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 0);
+  add_verdict(23, link);
+  add_verdict(24, link);
+  add_verdict(24, relay);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 2);
+}
+
+}  // namespace
+}  // namespace listcast::lab::check

@@ -1,0 +1,114 @@
+#include "recorded_run.h"
+
+namespace listcast::lab::check {
+namespace {
+
+using enum Metric;
+using enum history::RequestKind;
+using enum history::Result;
+
+class MembershipMetricsTest : public RecordedRun {
+ protected:
+  MembershipMetricsTest() { add_newcomer(); }
+
+  // The newcomer's join is saved as version 4 at 10 s. Participant 2 has yet to apply it.
+  void save_join() {
+    add_outcome(10, 3, add_request(9.75, 3, kJoin), kSaved, 4);
+    for (const uint32_t incarnation : {0, 1, 3}) add_roster(10, incarnation, 4, {0, 1, 2, 3});
+    set_final_call(4, {0, 1, 2, 3});
+  }
+};
+
+TEST_F(MembershipMetricsTest, MeasuresSlowestMemberToApplyChange) {
+  save_join();
+  EXPECT_TRUE(std::isinf(measure_metric(kMembershipApplyMaxMs)));
+  add_roster(12.5, 2, 5, {0, 1, 2, 3});
+  EXPECT_DOUBLE_EQ(measure_metric(kMembershipApplyMaxMs), 2500);
+  EXPECT_TRUE(std::isnan(measure_metric(kMembershipApplyMaxMs, Window{11, 30})));
+}
+
+TEST_F(MembershipMetricsTest, ExemptsMemberWithoutMajority) {
+  save_join();
+  const size_t cut = add_fault(8, {.action = FaultAction::kPartition},
+                               {.target = {.participants = {2}}, .side_b = {.nodes = {"d0"}}});
+  add_roster(19, 2, 4, {0, 1, 2, 3});
+  EXPECT_DOUBLE_EQ(measure_metric(kMembershipApplyMaxMs), 9000);
+  add_fault(9, {.action = FaultAction::kKill}, {.target = {.nodes = {"d1"}}});
+  EXPECT_EQ(measure_metric(kMembershipApplyMaxMs), 0);
+  add_fault(18, {.action = FaultAction::kRestart}, {.target = {.nodes = {"d1"}}});
+  EXPECT_EQ(measure_metric(kMembershipApplyMaxMs), 0);
+  add_fault(16, {.action = FaultAction::kHeal, .healed_fault = cut}, {});
+  EXPECT_NEAR(measure_metric(kMembershipApplyMaxMs), 3000, 0.001);
+}
+
+TEST_F(MembershipMetricsTest, MeasuresJoinsAndReadsAcrossRetries) {
+  const uint64_t first = add_request(5, 3, kJoin);
+  EXPECT_TRUE(std::isinf(measure_metric(kJoinResponseMaxMs)));
+  add_outcome(5.5, 3, first, kRefused);
+  EXPECT_TRUE(std::isinf(measure_metric(kJoinAckP99Ms)));
+  save_join();
+  EXPECT_DOUBLE_EQ(measure_metric(kJoinAckP99Ms), 5000);
+  EXPECT_DOUBLE_EQ(measure_metric(kJoinResponseMaxMs), 500);
+  EXPECT_EQ(measure_metric(kJoinAckWithoutMajorityCount, Window{9, 11}), 1);
+  EXPECT_EQ(measure_metric(kJoinAckWithoutMajorityCount, Window{9.9, 11}), 0);
+  EXPECT_EQ(measure_metric(kRefusedJoinAppliedCount), 0);
+
+  const uint64_t read = add_request(20, 0, kRead);
+  add_outcome(21, 0, read, kRefused);
+  events.add_event(history::Request{21 * kSecond, read, 0, kRead});
+  add_outcome(22, 0, read, kSaved, 4);
+  EXPECT_DOUBLE_EQ(measure_metric(kMembershipReadP99Ms), 2000);
+}
+
+TEST_F(MembershipMetricsTest, CountsRefusedJoinThatTakesEffect) {
+  add_outcome(5.5, 3, add_request(5, 3, kJoin), kRefused);
+  EXPECT_EQ(measure_metric(kRefusedJoinAppliedCount), 0);
+  add_roster(7, 0, 4, {0, 1, 2, 3});
+  EXPECT_EQ(measure_metric(kRefusedJoinAppliedCount), 1);
+  save_join();
+  EXPECT_EQ(measure_metric(kRefusedJoinAppliedCount), 1);
+}
+
+TEST_F(MembershipMetricsTest, CountsOlderVersionAndResurrectedMember) {
+  add_roster(5, 0, 5, {0, 1});
+  add_roster(6, 0, 4, {0, 1});
+  EXPECT_EQ(measure_metric(kMembershipRegressionCount), 1);
+  add_roster(7, 0, 6, {0, 1, 2});
+  EXPECT_EQ(measure_metric(kMembershipRegressionCount), 2);
+}
+
+TEST_F(MembershipMetricsTest, CountsLostJoinAndLostLeave) {
+  save_join();
+  EXPECT_EQ(measure_metric(kAcknowledgedChangeLossCount), 0);
+  set_final_call(5, {0, 1, 2});
+  EXPECT_EQ(measure_metric(kAcknowledgedChangeLossCount), 1);
+  add_outcome(21, 3, add_request(20, 3, kLeave), kSaved, 5);
+  EXPECT_EQ(measure_metric(kAcknowledgedChangeLossCount), 0);
+  set_final_call(6, {0, 1, 2, 3});
+  EXPECT_EQ(measure_metric(kAcknowledgedChangeLossCount), 1);
+}
+
+TEST_F(MembershipMetricsTest, CountsLostSourceLeaveUnlessSuperseded) {
+  add_outcome(6, 0, add_request(5, 0, kSourceLeave, 1), kSaved, 4);
+  set_final_call(4, {0, 1, 2});
+  EXPECT_EQ(measure_metric(kAcknowledgedChangeLossCount), 1);
+  final_call.members[0].excluded_sources = {1};
+  EXPECT_EQ(measure_metric(kAcknowledgedChangeLossCount), 0);
+  final_call.members[0].excluded_sources.clear();
+  add_request(7, 0, kSourceJoin, 1);
+  EXPECT_EQ(measure_metric(kAcknowledgedChangeLossCount), 0);
+}
+
+TEST_F(MembershipMetricsTest, CountsRemovalOfRunningMemberOnly) {
+  add_roster(20, 0, 4, {0, 1});
+  set_final_call(4, {0, 1});
+  EXPECT_EQ(measure_metric(kUnrequestedRemovalCount), 1);
+  add_fault(5, {.action = FaultAction::kKill}, {.target = {.participants = {2}}});
+  EXPECT_EQ(measure_metric(kUnrequestedRemovalCount), 0);
+  EXPECT_EQ(measure_metric(kAcknowledgedChangeLossCount), 0);
+  events.add_event(history::Removal{25 * kSecond, 1});
+  EXPECT_EQ(measure_metric(kUnrequestedRemovalCount), 1);
+}
+
+}  // namespace
+}  // namespace listcast::lab::check

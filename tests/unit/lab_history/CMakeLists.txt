@@ -1,0 +1,1 @@
+listcast_add_unit_test(lab_history listcast_lab_history)
