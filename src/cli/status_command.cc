@@ -42,8 +42,11 @@ bool has_keys(const cluster::ClusterKeys& keys, cluster::KeyRole role) {
 std::string describe_load(const NodeSummary& node, const json& status) {
   const auto get_count = [&](const char* key) { return status.at(key).get<uint64_t>(); };
   if (node.kind == "relay") {
+    const json& links = status.at("links");
+    const auto responsive_count = std::count_if(
+        links.begin(), links.end(), [](const json& link) { return link.at("responsive") == true; });
     return fmt::format("{} attachments, {}/{} links", get_count("attachment_count"),
-                       get_count("live_neighbor_count"), get_count("neighbor_count"));
+                       responsive_count, links.size());
   }
   if (node.kind == "directory") {
     return fmt::format("{} calls, {}/{} shards", get_count("call_count"),

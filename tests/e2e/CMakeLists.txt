@@ -1,0 +1,10 @@
+# One CTest test per test_*.py. Each starts real processes, so it reserves cores.
+find_program(PYTHON_EXECUTABLE python3 PATHS /usr/bin NO_DEFAULT_PATH)
+file(GLOB test_files CONFIGURE_DEPENDS test_*.py)
+foreach(test_file IN LISTS test_files)
+  cmake_path(GET test_file STEM stem)
+  string(REGEX REPLACE "^test_" "e2e." name ${stem})
+  add_test(NAME ${name} COMMAND ${PYTHON_EXECUTABLE} -B -m pytest -q ${test_file})
+  set_tests_properties(${name} PROPERTIES
+    LABELS e2e PROCESSORS 4 TIMEOUT 600 ENVIRONMENT LISTCAST_BUILD_DIRECTORY=${PROJECT_BINARY_DIR})
+endforeach()

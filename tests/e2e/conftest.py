@@ -1,0 +1,47 @@
+"""Fixtures of the end-to-end tests.
+
+To run one file by hand: python3 -m pytest tests/e2e/test_cli.py
+"""
+
+import os
+from pathlib import Path
+from typing import Any, Callable, Iterator
+
+import pytest
+
+from harness import BUILD_DIRECTORY, Cluster
+
+os.environ.setdefault("LISTCAST_LIBRARY", str(BUILD_DIRECTORY / "lib" / "liblistcast.so"))
+# A developer's own cluster must not become the target of a test.
+os.environ.pop("LISTCAST_CLUSTER", None)
+os.environ.pop("LISTCAST_KEYS", None)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """A running cluster that the tests of one file share, so they must leave its nodes alone."""
+    with Cluster(tmp_path_factory.mktemp("cluster")) as shared_cluster:
+        shared_cluster.start_all()
+        yield shared_cluster
+
+
+@pytest.fixture
+def make_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+    """Generates a private cluster from the arguments of Cluster. No node is started yet."""
+    clusters: list[Cluster] = []
+
+    def generate_cluster(**options: Any) -> Cluster:
+        clusters.append(Cluster(tmp_path / f"cluster-{len(clusters)}", **options))
+        return clusters[-1]
+
+    yield generate_cluster
+    for private_cluster in clusters:
+        private_cluster.close()
+
+
+@pytest.fixture
+def own_cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
+    """A running cluster that one test may break."""
+    private_cluster = make_cluster()
+    private_cluster.start_all()
+    return private_cluster

@@ -1,0 +1,210 @@
+"""Runs the `listcast` binary, and clusters of it on loopback."""
+
+import ctypes
+import itertools
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import tomllib
+import urllib.request
+from pathlib import Path
+from typing import Any, Callable, Optional, TypeVar
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = Path(
+    os.environ.get("LISTCAST_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build" / "release")
+)
+LISTCAST = BUILD_DIRECTORY / "bin" / "listcast"
+# Bounds every wait. A passing test never comes near it.
+TIMEOUT_SECONDS = 30
+PR_SET_PDEATHSIG = 1
+
+Value = TypeVar("Value")
+_prctl = ctypes.CDLL(None).prctl
+
+
+def wait_until(get_value: Callable[[], Value], timeout: float = TIMEOUT_SECONDS) -> Value:
+    """Returns the first true result of `get_value`."""
+    deadline = time.monotonic() + timeout
+    while not (value := get_value()):
+        assert time.monotonic() < deadline, f"the condition is still false after {timeout} s"
+        time.sleep(0.02)
+    return value
+
+
+def start_process(arguments: list[Any], **options: Any) -> subprocess.Popen[Any]:
+    """Starts a process that the kernel kills if the calling thread ends first."""
+    return subprocess.Popen(
+        [str(argument) for argument in arguments],
+        stdin=subprocess.DEVNULL,
+        preexec_fn=lambda: _prctl(PR_SET_PDEATHSIG, signal.SIGKILL),
+        **options,
+    )
+
+
+def run_listcast(
+    *arguments: Any, exit_code: Optional[int] = 0, **options: Any
+) -> subprocess.CompletedProcess[str]:
+    """Runs one command and checks its exit code, unless `exit_code` is None."""
+    result = subprocess.run(
+        [LISTCAST, *map(str, arguments)],
+        capture_output=True,
+        text=True,
+        timeout=2 * TIMEOUT_SECONDS,
+        **options,
+    )
+    assert exit_code in (None, result.returncode), f"{arguments}\n{result.stdout}{result.stderr}"
+    return result
+
+
+class Cluster:
+    """A generated cluster in which every node has its own loopback address and process.
+
+    Nodes are named site-0-relay-0, site-0-directory-0 and monitor-0. `settings` is TOML for the
+    [relay] and [directory] tables.
+    """
+
+    def __init__(
+        self,
+        directory: Path,
+        site_count: int = 3,
+        relays_per_site: int = 2,
+        replica_count: int = 3,
+        settings: str = "",
+        is_ipv6: bool = False,
+    ) -> None:
+        self.directory = directory
+        self.cluster_file = directory / "cluster.toml"
+        self.keys_file = directory / "keys.toml"
+        self.environment = {**os.environ, "LISTCAST_CLUSTER": str(self.cluster_file)}
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.sites = [f"site-{index}" for index in range(site_count)]
+        # A random subnet and port keep concurrent clusters apart.
+        generator = random.SystemRandom()
+        subnet = f"127.{generator.randrange(16, 255)}.{generator.randrange(256)}"
+        self._hosts = (f"{subnet}.{index}" for index in range(1, 255))
+        if is_ipv6:
+            self._hosts = itertools.repeat("::1")
+        self.first_port = generator.randrange(10000, 30000)
+
+        hosts = f'name = "test"\nfirst_port = {self.first_port}\n'
+        hosts += f"monitors = {self.allocate_hosts(1)}\n{settings}\n"
+        for index, site in enumerate(self.sites):
+            directory_count = len(range(index, replica_count, site_count))
+            hosts += f'[[sites]]\nname = "{site}"\n'
+            hosts += f"relays = {self.allocate_hosts(relays_per_site)}\n"
+            hosts += f"directories = {self.allocate_hosts(directory_count)}\n"
+        (directory / "logs").mkdir(parents=True)
+        (directory / "hosts.toml").write_text(hosts)
+        run_listcast("cluster", "generate", "hosts.toml", cwd=directory)
+        self.marker_directory = Path(tempfile.mkdtemp(prefix="listcast-test-", dir="/dev/shm"))
+
+    def __enter__(self) -> "Cluster":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        for name in list(self.processes):
+            self.stop_node(name, signal.SIGKILL)
+        shutil.rmtree(self.marker_directory)
+
+    def allocate_hosts(self, count: int) -> list[str]:
+        return list(itertools.islice(self._hosts, count))
+
+    def run_command(self, *arguments: Any, **options: Any) -> subprocess.CompletedProcess[str]:
+        """Like run_listcast, with this cluster's files."""
+        return run_listcast(*arguments, env=self.environment, **options)
+
+    def run_json(self, *arguments: Any, **options: Any) -> Any:
+        return json.loads(self.run_command(*arguments, "--json", **options).stdout)
+
+    def create_token(self, call: str, identity: str, *flags: str) -> str:
+        arguments = ["token", "create", f"--call={call}", f"--identity={identity}", *flags]
+        return self.run_command(*arguments).stdout.strip()
+
+    def read_keys(self) -> dict[str, Any]:
+        return tomllib.loads(self.keys_file.read_text())
+
+    def read_nodes(self, kind: Optional[str] = None) -> dict[str, dict[str, Any]]:
+        """Returns the cluster file's node tables by name, each with an added `kind`."""
+        config = tomllib.loads(self.cluster_file.read_text())
+        tables = {"directory": "directories", "relay": "relays", "monitor": "monitors"}
+        return {
+            node["name"]: {**node, "kind": node_kind}
+            for node_kind, table in tables.items()
+            if kind in (None, node_kind)
+            for node in config.get(table, [])
+        }
+
+    def get_url(self, name: str, path: str) -> str:
+        return f"http://{self.read_nodes()[name]['admin_address']}{path}"
+
+    def fetch_text(self, name: str, path: str, token: Optional[str] = None) -> str:
+        """Sends an authorized GET to a node. Raises urllib.error.HTTPError for an error status."""
+        token = token or self.read_keys()["admin"][0]["secret"]
+        request = urllib.request.Request(
+            self.get_url(name, path), headers={"Authorization": f"Bearer {token}"}
+        )
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(request, timeout=TIMEOUT_SECONDS) as response:
+            return str(response.read().decode())
+
+    def fetch_json(self, name: str, path: str) -> Any:
+        return json.loads(self.fetch_text(name, path))
+
+    def get_data_directory(self, name: str) -> Path:
+        return self.directory / "data" / name
+
+    def get_log_file(self, name: str) -> Path:
+        return self.directory / "logs" / f"{name}.log"
+
+    def start_node(
+        self, name: str, *arguments: Any, environment: Optional[dict[str, str]] = None
+    ) -> None:
+        """Starts a node without waiting for it. `arguments` and `environment` are additional."""
+        assert name not in self.processes
+        kind = self.read_nodes()[name]["kind"]
+        command = [LISTCAST, kind, "--name", name, *arguments]
+        if kind != "relay":
+            self.get_data_directory(name).mkdir(parents=True, exist_ok=True)
+            command += ["--data-directory", self.get_data_directory(name)]
+        if kind == "directory":
+            command += ["--marker-directory", self.marker_directory]
+        with self.get_log_file(name).open("ab") as log:
+            self.processes[name] = start_process(
+                command, stdout=log, stderr=log, env={**self.environment, **(environment or {})}
+            )
+
+    def start_all(self) -> None:
+        """Starts the nodes that are not running, and waits until all are ready."""
+        for name in self.read_nodes():
+            if name not in self.processes:
+                self.start_node(name)
+        self.wait_until_ready()
+
+    def wait_until_ready(self, *names: str) -> None:
+        """Waits until the nodes (default: all) are ready and run on the current files."""
+        self.run_command("status", "--wait", TIMEOUT_SECONDS, *names)
+
+    def wait_for_exit(self, name: str) -> int:
+        exit_code = self.processes[name].wait(TIMEOUT_SECONDS)
+        del self.processes[name]
+        return exit_code
+
+    def stop_node(self, name: str, signal_number: int = signal.SIGTERM) -> int:
+        """Returns the node's exit code."""
+        self.processes[name].send_signal(signal_number)
+        return self.wait_for_exit(name)
+
+    def reload_nodes(self) -> None:
+        """Makes the running nodes reload the files, and waits until they have."""
+        for process in self.processes.values():
+            process.send_signal(signal.SIGHUP)
+        self.wait_until_ready(*self.processes)
