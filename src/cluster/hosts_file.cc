@@ -11,8 +11,11 @@ namespace {
 void read_hosts(const TableReader& root, ClusterConfig& config) {
   root.allow_keys({"name", "first_port", "listen_host", "monitors", "relay", "directory", "sites"});
   config.name = root.read_string("name");
-  config.directory.replica_count = 0;
   read_settings(root, config);
+  validate_settings(config);
+  bool has_replica_count = false;
+  root.visit_table("directory",
+                   [&](TableReader& table) { has_replica_count = table.has_key("replica_count"); });
   const auto first_port = root.read_integer<uint16_t>("first_port", kDefaultFirstPort);
   std::optional<SocketAddress> listen_host;
   if (root.has_key("listen_host")) {
@@ -35,7 +38,7 @@ void read_hosts(const TableReader& root, ClusterConfig& config) {
                 [&](const auto& allocator) { add_directory(config, site, allocator); });
   });
   visit_hosts(root, "monitors", [&](const auto& allocator) { add_monitor(config, allocator); });
-  if (config.directory.replica_count == 0) {
+  if (!has_replica_count) {
     config.directory.replica_count = find_max_replica_count(config.directories.size());
   }
 }

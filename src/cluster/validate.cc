@@ -50,17 +50,6 @@ class Validator {
  public:
   explicit Validator(const ClusterConfig& config) : config_(config) {}
 
-  void check_settings() const {
-    validate_name("name", config_.name);
-    check_range("relay.worker_count", config_.relay.worker_count, 1, kMaxWorkerCount);
-    check_range("directory.shard_count", config_.directory.shard_count, 1, kMaxShardCount);
-    const uint32_t replica_count = config_.directory.replica_count;
-    if (replica_count != 1 && replica_count != 3 && replica_count != 5) {
-      throw KeyError("directory.replica_count",
-                     fmt::format("expected 1, 3 or 5, found {}", replica_count));
-    }
-  }
-
   void check_sites() const {
     if (config_.sites.empty() || config_.sites.size() > kMaxSiteCount) {
       throw KeyError("sites", fmt::format("expected 1 to {} [[sites]], found {}", kMaxSiteCount,
@@ -194,9 +183,20 @@ SocketAddress parse_host(const std::string& key_path, const std::string& text) {
   throw KeyError(key_path, fmt::format("expected an IP address without a port, found {:?}", text));
 }
 
+void validate_settings(const ClusterConfig& config) {
+  validate_name("name", config.name);
+  check_range("relay.worker_count", config.relay.worker_count, 1, kMaxWorkerCount);
+  check_range("directory.shard_count", config.directory.shard_count, 1, kMaxShardCount);
+  const uint32_t replica_count = config.directory.replica_count;
+  if (replica_count != 1 && replica_count != 3 && replica_count != 5) {
+    throw KeyError("directory.replica_count",
+                   fmt::format("expected 1, 3 or 5, found {}", replica_count));
+  }
+}
+
 void validate_cluster_config(const ClusterConfig& config) {
+  validate_settings(config);
   Validator validator(config);
-  validator.check_settings();
   validator.check_sites();
   validator.check_relays();
   validator.check_directories();

@@ -17,6 +17,9 @@ inline constexpr uint32_t kMaxShardCount = 1024;
 // Throws KeyError for the first value that is out of range or contradicts another.
 void validate_cluster_config(const ClusterConfig& config);
 
+// Checks only the name and the [relay] and [directory] tables.
+void validate_settings(const ClusterConfig& config);
+
 // Throws KeyError unless `name` is safe as a file name, metric label and URL path segment.
 void validate_name(const std::string& key_path, std::string_view name);
 

@@ -9,7 +9,7 @@ from typing import Any, Callable, Iterator
 
 import pytest
 
-from harness import BUILD_DIRECTORY, Cluster
+from harness.local_cluster import BUILD_DIRECTORY, Cluster
 
 os.environ.setdefault("LISTCAST_LIBRARY", str(BUILD_DIRECTORY / "lib" / "liblistcast.so"))
 # A developer's own cluster must not become the target of a test.

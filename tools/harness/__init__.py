@@ -1,0 +1,1 @@
+"""Drives Listcast processes for the demo and the end-to-end tests."""
