@@ -12,11 +12,13 @@ endforeach()
 add_executable(listcast ${sources})
 target_compile_definitions(listcast PRIVATE LISTCAST_VERSION="${PROJECT_VERSION}")
 target_link_libraries(listcast PRIVATE
+  absl::time
   CLI11::CLI11
   listcast_admin
   $<TARGET_NAME_IF_EXISTS:listcast_auth>
   listcast_cluster
   listcast_io
+  listcast_monitor
   $<TARGET_NAME_IF_EXISTS:listcast_membership>
   $<TARGET_NAME_IF_EXISTS:listcast_node>
 )

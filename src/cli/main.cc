@@ -22,6 +22,7 @@ const std::map<std::string, std::string> kGroupDescriptions = {
     {"call", "Inspect and control calls"},
     {"cluster", "Generate, validate and edit the cluster file"},
     {"keys", "Rotate and export keys"},
+    {"loss", "Find the hops that drop packets"},
     {"token", "Create access tokens"},
 };
 

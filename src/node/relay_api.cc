@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/token_bucket.h"
+#include "cluster/reload.h"
 #include "io/clock.h"
 #include "node/relay_metrics.h"
 #include "telemetry/published_verdict.h"
@@ -30,21 +31,27 @@ class RelayApi {
     const RelayState state = collect_state();
     const telemetry::RelayCounters& counters = state.snapshot.counters;
     const cluster::RelayNode* node = topology->find_relay(access_.relay);
-    json status = {{"name", format.get_relay_name(access_.relay)},
-                   {"site", node != nullptr ? node->site : ""},
-                   {"ready", !state.is_draining},
-                   {"draining", state.is_draining},
-                   {"attachment_count", state.workers.attachment_count},
-                   {"counters",
-                    {{"received_record_count", counters.received_record_count},
-                     {"delivered_record_count", counters.delivered_record_count},
-                     {"forwarded_record_count", counters.forwarded_record_count},
-                     {"failover_record_count", counters.failover_record_count},
-                     {"probe_count", counters.probe_count},
-                     {"received_datagram_count", state.workers.received_datagram_count},
-                     {"sent_datagram_count", state.workers.sent_datagram_count},
-                     {"send_call_count", state.workers.send_call_count}}},
-                   {"links", json::array()}};
+    json status = {
+        {"name", format.get_relay_name(access_.relay)},
+        {"site", node != nullptr ? node->site : ""},
+        {"ready", !state.is_draining},
+        {"draining", state.is_draining},
+        {"cluster_fingerprint", get_cluster_fingerprint(topology)},
+        {"keys_fingerprint", access_.get_keys_fingerprint()},
+        {"neighbor_count", state.snapshot.links.size()},
+        {"live_neighbor_count",
+         std::ranges::count_if(state.snapshot.links, &telemetry::LinkSnapshot::is_responsive)},
+        {"attachment_count", state.workers.attachment_count},
+        {"counters",
+         {{"received_record_count", counters.received_record_count},
+          {"delivered_record_count", counters.delivered_record_count},
+          {"forwarded_record_count", counters.forwarded_record_count},
+          {"failover_record_count", counters.failover_record_count},
+          {"probe_count", counters.probe_count},
+          {"received_datagram_count", state.workers.received_datagram_count},
+          {"sent_datagram_count", state.workers.sent_datagram_count},
+          {"send_call_count", state.workers.send_call_count}}},
+        {"links", json::array()}};
     for (size_t index = 0; index < telemetry::kDropReasonCount; ++index) {
       status["drops"][std::string(telemetry::kDropReasonNames[index])] =
           counters.drop_counts[index];
@@ -76,7 +83,7 @@ class RelayApi {
     } catch (const std::invalid_argument& error) {
       throw admin::HttpError(400, error.what());
     }
-    if (const std::lock_guard lock(trace_mutex_); !trace_limit_.try_consume(io::read_clock())) {
+    if (const std::lock_guard lock(mutex_); !trace_limit_.try_consume(io::read_clock())) {
       throw admin::HttpError(429, "the relay answers at most 10 trace requests per second");
     }
     std::vector<telemetry::Trace> traces;
@@ -108,6 +115,15 @@ class RelayApi {
   }
 
  private:
+  // Cached, because it serializes the whole cluster file.
+  std::string get_cluster_fingerprint(const std::shared_ptr<const topology::Topology>& topology) {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(fingerprinted_topology_, topology) != topology) {
+      cluster_fingerprint_ = cluster::compute_fingerprint(topology->get_config());
+    }
+    return cluster_fingerprint_;
+  }
+
   static telemetry::ApiFormat make_format(const topology::Topology& topology) {
     return {topology, io::read_clock(), io::read_wall_clock()};
   }
@@ -140,7 +156,9 @@ class RelayApi {
   }
 
   RelayAccess access_;
-  std::mutex trace_mutex_;
+  std::mutex mutex_;  // Guards the members below
+  std::shared_ptr<const topology::Topology> fingerprinted_topology_;
+  std::string cluster_fingerprint_;
   TokenBucket trace_limit_{kTracesPerSecond, kTraceBurstCount};
 };
 

@@ -28,6 +28,8 @@ struct RelayAccess {
   std::function<void(const RelayWorkerVisitor&)> visit_workers;
   std::function<bool()> is_draining;
   std::function<void()> start_drain;
+  // Returns cluster::compute_fingerprint of the loaded keys.
+  std::function<std::string()> get_keys_fingerprint = [] { return std::string(); };
 };
 
 // Starts the relay's HTTP API (docs/monitoring.md). Destroy it before the workers stop.

@@ -1,0 +1,99 @@
+#include <absl/time/clock.h>
+#include <fmt/format.h>
+
+#include <CLI/App.hpp>
+#include <nlohmann/json.hpp>
+
+#include "cli/check_name.h"
+#include "cli/event_text.h"
+#include "cli/monitor_requests.h"
+
+namespace listcast::cli {
+namespace {
+
+using nlohmann::json;
+
+// A user who reports a time is rarely more exact than this.
+constexpr absl::Duration kTimeTolerance = absl::Minutes(5);
+constexpr size_t kMaxEventCount = 1000;
+constexpr const char* kTimeForms =
+    "an age such as 90m or 2h, a local time such as 14:05 or '2027-01-31 14:05', or RFC 3339";
+
+absl::Time parse_time(std::string_view option, const std::string& text) {
+  const absl::Time now = absl::Now();
+  const absl::TimeZone zone = absl::LocalTimeZone();
+  absl::Duration age;
+  if (absl::ParseDuration(text, &age) && age >= absl::ZeroDuration()) return now - age;
+  absl::Time time;
+  for (const char* format :
+       {absl::RFC3339_full, "%Y-%m-%d %H:%M:%S", "%Y-%m-%d %H:%M", "%Y-%m-%d"}) {
+    if (absl::ParseTime(format, text, zone, &time, nullptr)) return time;
+  }
+  // A time of day means its latest occurrence.
+  for (const absl::CivilDay day : {absl::ToCivilDay(now, zone), absl::ToCivilDay(now, zone) - 1}) {
+    for (const char* format : {"%Y-%m-%d %H:%M:%S", "%Y-%m-%d %H:%M"}) {
+      const std::string dated_text = absl::FormatCivilTime(day) + " " + text;
+      if (absl::ParseTime(format, dated_text, zone, &time, nullptr) && time <= now) return time;
+    }
+  }
+  throw CommandError(ExitCode::kInvalidInput,
+                     fmt::format("{}: expected {}, found {:?}", option, kTimeForms, text));
+}
+
+std::string format_unix_seconds(absl::Time time) {
+  return std::to_string(std::clamp<int64_t>(absl::ToUnixSeconds(time), 0, 1'000'000'000'000));
+}
+
+class CallHistoryCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    app.add_option("call", call_name_, "Call name; the call may have ended")->required();
+    auto* since = app.add_option("--since", since_, "Start of the period")->type_name("TIME");
+    auto* until = app.add_option("--until", until_, "End of the period")->type_name("TIME");
+    app.add_option("--at", at_, "The 5 minutes before and after this time")
+        ->type_name("TIME")
+        ->excludes(since, until);
+    app.add_option("--monitor", monitor_name_, "Ask only this monitor");
+    options_.add_all_options(app);
+    app.footer(fmt::format("TIME is {}.", kTimeForms));
+  }
+
+  ExitCode run_command() override {
+    check_name("call", call_name_);
+    admin::QueryParameters query = {{"call", call_name_},
+                                    {"limit", std::to_string(kMaxEventCount)}};
+    if (!since_.empty()) query["since"] = format_unix_seconds(parse_time("--since", since_));
+    if (!until_.empty()) query["until"] = format_unix_seconds(parse_time("--until", until_));
+    if (!at_.empty()) {
+      const absl::Time time = parse_time("--at", at_);
+      query["since"] = format_unix_seconds(time - kTimeTolerance);
+      query["until"] = format_unix_seconds(time + kTimeTolerance);
+    }
+    json response = query_monitor(options_, monitor_name_, "/v1/history", query);
+    auto& events = response.at("events").get_ref<json::array_t&>();
+    std::ranges::stable_sort(events, {},
+                             [](const json& event) { return event.value("started_at", 0.0); });
+
+    std::string text =
+        events.empty() ? fmt::format("No loss or failover is recorded for call {:?}\n", call_name_)
+                       : format_event_table(events);
+    if (events.size() == kMaxEventCount)
+      text += "Earlier events are omitted; use --until or --at\n";
+    options_.print_result(response, text);
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  CommonOptions options_;
+  std::string call_name_;
+  std::string since_;
+  std::string until_;
+  std::string at_;
+  std::string monitor_name_;
+};
+
+const Registration<CallHistoryCommand> kCallHistory(
+    "call history", "Show a call's past loss and failovers, and the hops at fault");
+
+}  // namespace
+}  // namespace listcast::cli

@@ -1,0 +1,86 @@
+#include "cli/event_text.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/table.h"
+
+namespace listcast::cli {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxListedCallCount = 3;
+
+std::string get_text(const json& object, const char* key) {
+  return object.at(key);
+}
+
+std::string describe_member(const json& object, const char* id_key, const char* identity_key) {
+  return object.value(identity_key, "member " + object.at(id_key).dump());
+}
+
+std::string describe_calls(const json& calls) {
+  std::vector<std::string> names;
+  for (const json& call : calls) {
+    if (names.size() == kMaxListedCallCount) {
+      return fmt::format("{}, +{}", fmt::join(names, ", "), calls.size() - names.size());
+    }
+    names.push_back(call.value("call_name", get_text(call, "call_id")));
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+std::string describe_evidence(const json& event) {
+  if (event.contains("backup_relay")) return "moved to " + get_text(event, "backup_relay");
+  if (!event.contains("evidence")) return "no answer";
+  const json& evidence = event["evidence"];
+  std::string text = fmt::format("{} of {} lost in {} s", evidence.at("lost").dump(),
+                                 evidence.at("sent").dump(), evidence.at("window_s").dump());
+  const json drops = evidence.value("drops", json::object());
+  for (const auto& drop : drops.items())
+    text += fmt::format(", {} {}", drop.key(), drop.value().dump());
+  if (evidence.contains("worst_stream")) {
+    text +=
+        fmt::format(", worst stream {:.1f}%", evidence["worst_stream"].value("loss_percent", 0.0));
+  }
+  if (event.contains("flow")) {
+    text += fmt::format(", {} to {}", describe_member(event["flow"], "sender", "sender_identity"),
+                        describe_member(event["flow"], "receiver", "receiver_identity"));
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string describe_hop(const json& hop) {
+  const std::string type = hop.at("type");
+  if (type == "relay_link") {
+    return fmt::format("link {} -> {}", get_text(hop, "from"), get_text(hop, "to"));
+  }
+  const std::string relay = hop.at("relay");
+  if (type == "relay") return "relay " + relay;
+  const std::string client = describe_member(hop, "member", "identity");
+  return type == "uplink" ? fmt::format("uplink {} -> {}", client, relay)
+                          : fmt::format("downlink {} -> {}", relay, client);
+}
+
+std::string format_event_table(const json& events) {
+  std::vector<TableRow> rows = {{"STARTED", "FOR", "KIND", "HOP", "LOSS", "EVIDENCE", "CALLS"}};
+  for (const json& event : events) {
+    const double started_at = event.at("started_at");
+    rows.push_back(
+        {absl::FormatTime("%Y-%m-%d %H:%M:%S", absl::UnixEpoch() + absl::Seconds(started_at),
+                          absl::LocalTimeZone()),
+         fmt::format("{:.0f} s", event.at("last_seen_at").get<double>() - started_at),
+         event.at("kind"), describe_hop(event.at("hop")),
+         event.contains("loss_percent") ? fmt::format("{:.1f}%", event.value("loss_percent", 0.0))
+                                        : "-",
+         describe_evidence(event), describe_calls(event.at("calls"))});
+  }
+  return format_table(rows);
+}
+
+}  // namespace listcast::cli

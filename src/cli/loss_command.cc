@@ -1,0 +1,99 @@
+#include <fmt/format.h>
+
+#include <CLI/App.hpp>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <thread>
+
+#include "base/time.h"
+#include "cli/event_text.h"
+#include "cli/monitor_requests.h"
+#include "cli/node_requests.h"
+
+namespace listcast::cli {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kWatchInterval = 500ms;
+
+class LossListCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    app.add_flag("--watch", is_watching_, "Keep running, and print the list whenever it changes");
+    app.add_option("--limit", limit_, "The most verdicts to list")
+        ->check(CLI::Range(1, 10'000))
+        ->capture_default_str();
+    auto* monitor = app.add_option("--monitor", monitor_name_, "Ask only this monitor");
+    app.add_option("--relay", relay_name_, "Ask this relay instead of a monitor")
+        ->excludes(monitor);
+    options_.add_all_options(app);
+  }
+
+  ExitCode run_command() override {
+    std::set<std::string> printed_keys = print_verdicts(fetch_verdicts());
+    for (bool has_failed = false; is_watching_;) {
+      std::this_thread::sleep_for(kWatchInterval);
+      try {
+        const json response = fetch_verdicts();
+        if (std::exchange(has_failed, false) || list_keys(response) != printed_keys) {
+          if (!options_.is_json()) fmt::print("\n");
+          printed_keys = print_verdicts(response);
+        }
+      } catch (const std::runtime_error& error) {
+        if (!std::exchange(has_failed, true)) fmt::print(stderr, "listcast: {}\n", error.what());
+      }
+    }
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  json fetch_verdicts() const {
+    if (relay_name_.empty()) {
+      return query_monitor(options_, monitor_name_, "/v1/verdicts",
+                           {{"limit", std::to_string(limit_)}});
+    }
+    const cluster::ClusterConfig config = options_.load_config();
+    json response =
+        make_admin_client(get_node(config.relays, "relay", relay_name_).admin_address.advertised,
+                          options_.load_admin_token())
+            .get_json("/v1/verdicts");
+    auto& verdicts = response.at("verdicts").get_ref<json::array_t&>();
+    response["total_count"] = verdicts.size();
+    verdicts.resize(std::min(verdicts.size(), limit_));
+    return response;
+  }
+
+  static std::set<std::string> list_keys(const json& response) {
+    std::set<std::string> keys;
+    for (const json& verdict : response.at("verdicts")) {
+      keys.insert(verdict.at("kind").dump() + verdict.at("hop").dump());
+    }
+    return keys;
+  }
+
+  // Returns the keys of the printed verdicts.
+  std::set<std::string> print_verdicts(const json& response) const {
+    const json& verdicts = response.at("verdicts");
+    std::string text =
+        verdicts.empty() ? "No hop is losing packets\n" : format_event_table(verdicts);
+    const size_t omitted_count = response.at("total_count").get<size_t>() - verdicts.size();
+    if (omitted_count > 0)
+      text += fmt::format("{} more; raise --limit to see them\n", omitted_count);
+    options_.print_result(response, text);
+    std::fflush(stdout);
+    return list_keys(response);
+  }
+
+  CommonOptions options_;
+  bool is_watching_ = false;
+  size_t limit_ = 100;
+  std::string monitor_name_;
+  std::string relay_name_;
+};
+
+const Registration<LossListCommand> kLossList("loss list",
+                                              "List the hops that lose packets or do not answer");
+
+}  // namespace
+}  // namespace listcast::cli

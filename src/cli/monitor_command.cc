@@ -1,0 +1,80 @@
+#include <spdlog/spdlog.h>
+
+#include <CLI/App.hpp>
+#include <csignal>
+
+#include "cli/common_options.h"
+#include "cli/node_requests.h"
+#include "cluster/cluster_file.h"
+#include "cluster/keys_file.h"
+#include "io/event_loop.h"
+#include "io/signal_reader.h"
+#include "monitor/monitor.h"
+
+namespace listcast::cli {
+namespace {
+
+cluster::ClusterKeys load_monitor_keys(const node::NodeOptions& options) {
+  cluster::ClusterKeys keys = cluster::load_cluster_keys(options.keys_file);
+  cluster::require_keys(keys, cluster::KeyRole::kMonitor);
+  return keys;
+}
+
+void reload_files(const node::NodeOptions& options, monitor::Monitor& monitor) {
+  try {
+    monitor.reload_cluster(cluster::load_cluster_config(options.cluster_file),
+                           load_monitor_keys(options));
+    spdlog::info("monitor {} reloaded its configuration", options.name);
+  } catch (const cluster::ConfigError& error) {
+    spdlog::error("reload refused, the previous configuration stays in effect: {}", error.what());
+  }
+}
+
+class MonitorCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    options_.add_options(app);
+    app.add_option("--retention-days", retention_days_, "Delete events older than this")
+        ->check(CLI::Range(1, 3650))
+        ->capture_default_str();
+    app.add_option("--retention-mib", retention_mib_, "Delete the oldest events above this size")
+        ->check(CLI::Range(1, 1 << 20))
+        ->capture_default_str();
+    app.footer("SIGHUP reloads the cluster and keys files. SIGTERM and SIGINT stop the monitor.");
+  }
+
+  ExitCode run_command() override {
+    const node::NodeOptions options = options_.get_node_options(/*needs_data_directory=*/true);
+    const cluster::ClusterConfig config = cluster::load_cluster_config(options.cluster_file);
+    const SocketAddress address =
+        get_node(config.monitors, "monitor", options.name).admin_address.get_listen_address();
+
+    io::SignalReader signals{SIGHUP, SIGINT, SIGTERM};
+    monitor::Monitor monitor({.name = options.name,
+                              .listen_address = address,
+                              .data_directory = options.data_directory,
+                              .retention = {retention_days_ * 24h, retention_mib_ << 20}},
+                             config, load_monitor_keys(options));
+    spdlog::info("monitor {} serves http://{}/", options.name, address.to_string());
+
+    io::EventLoop loop;
+    bool is_running = true;
+    loop.add_reader(signals.get_descriptor(), [&] {
+      const std::optional<int> signal = signals.read_signal();
+      if (signal == SIGHUP) reload_files(options, monitor);
+      is_running = signal != SIGINT && signal != SIGTERM;
+    });
+    while (is_running) loop.run_once(kNever);
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  NodeProcessOptions options_;
+  int64_t retention_days_ = monitor::Retention().max_age / 24h;
+  uint64_t retention_mib_ = monitor::Retention().max_size_bytes >> 20;
+};
+
+const Registration<MonitorCommand> kMonitor("monitor", "Run one monitor, with its dashboard");
+
+}  // namespace
+}  // namespace listcast::cli

@@ -1,0 +1,84 @@
+#include "monitor/call_resolver.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "io/clock.h"
+#include "telemetry/api_format.h"
+
+namespace listcast::monitor {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kBatchSize = 256;
+constexpr size_t kMaxEntryCount = 100'000;
+// A call that keeps appearing in events is looked up again, for members that joined since.
+constexpr Duration kRefreshInterval = 20s;
+// Lookups that find nothing continue this long after the last event, to outlast a directory outage.
+constexpr Duration kEntryTimeout = 10min;
+
+}  // namespace
+
+void CallResolver::request_names(TimePoint now, const json& events) {
+  const std::lock_guard lock(mutex_);
+  for (const json& event : events) {
+    for (const json& call : event.at("calls")) {
+      const std::string call_id = call.at("call_id");
+      if (entries_.size() >= kMaxEntryCount && !entries_.contains(call_id)) continue;
+      Entry& entry = entries_[call_id];
+      entry.request_time = now;
+      entry.is_requested = true;
+    }
+  }
+}
+
+std::vector<std::string> CallResolver::select_batch(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(entries_,
+                [&](const auto& entry) { return now - entry.second.request_time > kEntryTimeout; });
+  std::vector<std::pair<TimePoint, std::string>> due_calls;
+  for (const auto& [call_id, entry] : entries_) {
+    if (entry.is_requested && entry.lookup_time <= now) {
+      due_calls.emplace_back(entry.lookup_time, call_id);
+    }
+  }
+  std::ranges::sort(due_calls);
+  due_calls.resize(std::min(due_calls.size(), kBatchSize));
+  std::vector<std::string> call_ids;
+  for (const auto& [lookup_time, call_id] : due_calls) {
+    entries_[call_id].lookup_time = now + kRefreshInterval;
+    call_ids.push_back(call_id);
+  }
+  return call_ids;
+}
+
+void CallResolver::resolve_batch(TimePoint now, const ClusterAccess& access, History& history) {
+  const std::vector<std::string> call_ids = select_batch(now);
+  if (call_ids.empty()) return;
+  const admin::QueryParameters query = {{"ids", fmt::format("{}", fmt::join(call_ids, ","))}};
+  std::vector<std::future<json>> responses;
+  responses.reserve(access.config.directories.size());
+  for (const cluster::DirectoryNode& node : access.config.directories) {
+    responses.push_back(std::async(std::launch::async, [&] {
+      return access.make_client(node.admin_address)
+          .get_json("/v1/call-instances", query)
+          .at("calls");
+    }));
+  }
+  for (std::future<json>& response : responses) {
+    try {
+      const json calls = response.get();
+      history.record_calls(calls, telemetry::to_unix_seconds(io::read_wall_clock()));
+      const std::lock_guard lock(mutex_);
+      for (const json& call : calls) entries_[call.at("call_id")].is_requested = false;
+    } catch (const std::exception& error) {
+      spdlog::debug("call name lookup failed: {}", error.what());
+    }
+  }
+}
+
+}  // namespace listcast::monitor

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+
+#include "admin/admin_client.h"
+#include "cluster/cluster_config.h"
+
+namespace listcast::monitor {
+
+// What it takes to call the HTTP API of any node.
+struct ClusterAccess {
+  cluster::ClusterConfig config;
+  std::string token;
+
+  admin::AdminClient make_client(const cluster::NodeAddress& admin_address) const {
+    return {admin_address.advertised.get_host(), admin_address.advertised.port, token};
+  }
+};
+
+}  // namespace listcast::monitor

@@ -1,0 +1,18 @@
+// Views of a Fleet for the HTTP API (docs/monitoring.md).
+#pragma once
+
+#include "admin/metrics_writer.h"
+#include "monitor/fleet.h"
+
+namespace listcast::monitor {
+
+// Returns every relay's state by site, and the links aggregated per ordered pair of sites.
+nlohmann::json summarize_sites(const Fleet& fleet);
+
+// Returns the links from one site to another, the worst first.
+nlohmann::json list_site_links(const Fleet& fleet, const std::string& from_site,
+                               const std::string& to_site);
+
+void write_fleet_metrics(const Fleet& fleet, admin::MetricsWriter& writer);
+
+}  // namespace listcast::monitor

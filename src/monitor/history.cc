@@ -1,0 +1,212 @@
+#include "monitor/history.h"
+
+#include <SQLiteCpp/SQLiteCpp.h>
+#include <SQLiteCpp/VariadicBind.h>
+#include <fmt/format.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "admin/http.h"
+#include "monitor/member_names.h"
+
+namespace listcast::monitor {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kSchemaVersion = 1;
+// Reports this close together belong to one episode. It absorbs the error of clock alignment.
+constexpr double kEpisodeGapSeconds = 2;
+constexpr size_t kMaxMembersPerCall = 256;
+
+constexpr auto kSchema = R"sql(
+  PRAGMA journal_mode = WAL;
+  PRAGMA synchronous = NORMAL;
+  PRAGMA journal_size_limit = 8388608;
+  PRAGMA foreign_keys = ON;
+  CREATE TABLE IF NOT EXISTS events (
+    id INTEGER PRIMARY KEY, key TEXT NOT NULL, started_at REAL NOT NULL,
+    last_seen_at REAL NOT NULL, loss_percent REAL NOT NULL, body TEXT NOT NULL);
+  CREATE INDEX IF NOT EXISTS events_by_key ON events (key, last_seen_at);
+  CREATE INDEX IF NOT EXISTS events_by_time ON events (last_seen_at);
+  CREATE TABLE IF NOT EXISTS event_calls (
+    event INTEGER REFERENCES events ON DELETE CASCADE, call_id TEXT,
+    PRIMARY KEY (event, call_id)) WITHOUT ROWID;
+  CREATE INDEX IF NOT EXISTS event_calls_by_call ON event_calls (call_id);
+  CREATE TABLE IF NOT EXISTS calls (
+    call_id TEXT PRIMARY KEY, name TEXT NOT NULL, identities TEXT NOT NULL,
+    updated_at REAL NOT NULL) WITHOUT ROWID;
+  CREATE INDEX IF NOT EXISTS calls_by_name ON calls (name);
+)sql";
+
+// Returns what stays the same across the reports of one episode.
+std::string make_event_key(const json& event) {
+  const std::string kind = event.at("kind");
+  if (event.contains("flow")) {
+    return json({kind, event["flow"].at("call_id"), event["flow"].at("receiver")}).dump();
+  }
+  json hop = event.at("hop");
+  hop.erase("address");
+  if (kind == "failover")
+    return json({kind, hop, event.at("backup_relay"), event.at("calls")}).dump();
+  return json({kind, hop}).dump();
+}
+
+template <typename... Values>
+void execute_statement(SQLite::Database& database, const char* sql, const Values&... values) {
+  SQLite::Statement statement(database, sql);
+
+  SQLite::bind(statement, values...);
+  statement.exec();
+}
+
+std::optional<CallNames> find_call(SQLite::Database& database, const std::string& call_id) {
+  SQLite::Statement select(database, "SELECT name, identities FROM calls WHERE call_id = ?");
+  select.bind(1, call_id);
+  if (!select.executeStep()) return std::nullopt;
+  return CallNames{select.getColumn(0).getString(),
+                   json::parse(select.getColumn(1).getString()).get<IdentityMap>()};
+}
+
+}  // namespace
+
+History::History(const std::filesystem::path& file, const Retention& retention)
+    : retention_(retention) {
+  try {
+    database_ = std::make_unique<SQLite::Database>(
+        file.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE, /*busy_timeout_ms=*/1000);
+    const int version = database_->execAndGet("PRAGMA user_version");
+    if (version != 0 && version != kSchemaVersion) {
+      throw std::runtime_error(fmt::format(
+          "its format version is {}, and this program reads only {}", version, kSchemaVersion));
+    }
+    database_->exec(fmt::format("{} PRAGMA user_version = {};", kSchema, kSchemaVersion));
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(
+        fmt::format("cannot open the history file {}: {}", file.string(), error.what()));
+  }
+}
+
+History::~History() = default;
+
+void History::record_events(const json& events) {
+  if (events.empty()) return;
+  const std::lock_guard lock(mutex_);
+  SQLite::Transaction transaction(*database_);
+  for (const json& event : events) record_event(event);
+  transaction.commit();
+}
+
+void History::record_event(const json& event) {
+  const std::string key = make_event_key(event);
+  const double started_at = event.at("started_at");
+  const double last_seen_at = event.at("last_seen_at");
+  const double loss_percent = event.value("loss_percent", 0.0);
+  const std::string body = admin::serialize_json(event);
+
+  SQLite::Statement select(*database_,
+                           "SELECT id FROM events WHERE key = ? AND last_seen_at >= ? "
+                           "AND started_at <= ? ORDER BY last_seen_at LIMIT 1");
+  SQLite::bind(select, key, started_at - kEpisodeGapSeconds, last_seen_at + kEpisodeGapSeconds);
+  int64_t id = 0;
+  if (select.executeStep()) {
+    id = select.getColumn(0).getInt64();
+    execute_statement(*database_,
+                      "UPDATE events SET started_at = min(started_at, ?2), "
+                      "last_seen_at = max(last_seen_at, ?3), loss_percent = max(loss_percent, ?4), "
+                      "body = iif(?4 >= loss_percent, ?5, body) WHERE id = ?1",
+                      id, started_at, last_seen_at, loss_percent, body);
+  } else {
+    execute_statement(*database_, "INSERT INTO events VALUES (NULL, ?, ?, ?, ?, ?)", key,
+                      started_at, last_seen_at, loss_percent, body);
+    id = database_->getLastInsertRowid();
+  }
+  for (const json& call : event.at("calls")) {
+    execute_statement(*database_, "INSERT OR IGNORE INTO event_calls VALUES (?, ?)", id,
+                      call.at("call_id").get<std::string>());
+  }
+}
+
+void History::record_calls(const json& calls, double now) {
+  const std::lock_guard lock(mutex_);
+  SQLite::Transaction transaction(*database_);
+  for (const json& call : calls) {
+    const std::string call_id = call.at("call_id");
+    CallNames names = parse_call_names(call);
+    if (auto stored = find_call(*database_, call_id)) names.identities.merge(stored->identities);
+    while (names.identities.size() > kMaxMembersPerCall) {
+      names.identities.erase(names.identities.begin());
+    }
+    execute_statement(*database_, "INSERT OR REPLACE INTO calls VALUES (?, ?, ?, ?)", call_id,
+                      names.name, admin::serialize_json(names.identities), now);
+  }
+  transaction.commit();
+}
+
+json History::list_events(const HistoryQuery& query) const {
+  const std::lock_guard lock(mutex_);
+  const char* call_filter =
+      query.call_name ? "AND id IN (SELECT event FROM calls JOIN event_calls USING (call_id) "
+                        "WHERE name = ?4)"
+                      : "";
+  SQLite::Statement select(*database_,
+                           fmt::format("SELECT body, started_at, last_seen_at FROM events "
+                                       "WHERE last_seen_at >= ?1 AND started_at <= ?2 {} "
+                                       "ORDER BY last_seen_at DESC LIMIT ?3",
+                                       call_filter));
+  SQLite::bind(select, query.since, query.until, static_cast<int64_t>(query.limit));
+  if (query.call_name) select.bind(4, *query.call_name);
+  json events = json::array();
+  while (select.executeStep()) {
+    json event = json::parse(select.getColumn(0).getString());
+    event["started_at"] = select.getColumn(1).getDouble();
+    event["last_seen_at"] = select.getColumn(2).getDouble();
+    event.erase("active");
+    events.push_back(std::move(event));
+  }
+  add_names(events);
+  return events;
+}
+
+void History::add_names(json& events) const {
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, std::optional<CallNames>> cache;
+  add_names_recursively(events, [&](const std::string& call_id) {
+    const auto [entry, is_new] = cache.try_emplace(call_id);
+    if (is_new) entry->second = find_call(*database_, call_id);
+    return entry->second ? &*entry->second : nullptr;
+  });
+}
+
+void History::apply_retention(double now) {
+  const std::lock_guard lock(mutex_);
+  // Names may arrive just before their call's first event is stored.
+  const auto delete_unreferenced_calls = [&] {
+    execute_statement(*database_,
+                      "DELETE FROM calls WHERE updated_at < ? AND NOT EXISTS "
+                      "(SELECT 1 FROM event_calls WHERE event_calls.call_id = calls.call_id)",
+                      now - 60);
+  };
+  execute_statement(*database_, "DELETE FROM events WHERE last_seen_at < ?",
+                    now - to_seconds(retention_.max_age));
+  delete_unreferenced_calls();
+  while (get_size_bytes() > retention_.max_size_bytes) {
+    const int deleted_count = database_->exec(
+        "DELETE FROM events WHERE id IN (SELECT id FROM events ORDER BY last_seen_at "
+        "LIMIT (SELECT (count(*) + 19) / 20 FROM events))");
+    delete_unreferenced_calls();
+    if (deleted_count == 0) break;
+  }
+}
+
+uint64_t History::get_size_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return database_
+      ->execAndGet(
+          "SELECT (page_count - freelist_count) * page_size "
+          "FROM pragma_page_count, pragma_freelist_count, pragma_page_size")
+      .getInt64();
+}
+
+}  // namespace listcast::monitor

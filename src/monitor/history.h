@@ -1,0 +1,61 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+
+namespace SQLite {
+class Database;
+}
+
+namespace listcast::monitor {
+
+// The oldest events are deleted when either limit is exceeded.
+struct Retention {
+  Duration max_age = 7 * 24h;
+  uint64_t max_size_bytes = 1024 * 1024 * 1024;
+};
+
+// Times are Unix seconds. An event matches if it overlaps [since, until].
+struct HistoryQuery {
+  std::optional<std::string> call_name;
+  double since = 0;
+  double until = 1e18;
+  uint64_t limit = 1000;
+};
+
+// Verdicts, degraded flows and failovers on disk, with the names of their calls. Thread-safe.
+// Every method throws if SQLite fails.
+class History {
+ public:
+  History(const std::filesystem::path& file, const Retention& retention);
+  ~History();
+
+  // Stores an array of events. Repeated reports of one episode extend one row, which keeps the
+  // evidence of the highest loss.
+  void record_events(const nlohmann::json& events);
+  // Stores an array of {call_id, name, members: [{id, identity}]}. Former members are kept.
+  void record_calls(const nlohmann::json& calls, double now);
+
+  // Returns the matching events, the most recently seen first.
+  nlohmann::json list_events(const HistoryQuery& query) const;
+  // Adds the known call names and member identities to an array of events.
+  void add_names(nlohmann::json& events) const;
+
+  void apply_retention(double now);
+  uint64_t get_size_bytes() const;
+
+ private:
+  void record_event(const nlohmann::json& event);
+
+  Retention retention_;
+  mutable std::recursive_mutex mutex_;
+  std::unique_ptr<SQLite::Database> database_;
+};
+
+}  // namespace listcast::monitor

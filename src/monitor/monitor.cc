@@ -1,0 +1,168 @@
+#include "monitor/monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/find_node.h"
+#include "cluster/reload.h"
+#include "io/clock.h"
+#include "monitor/call_trace.h"
+#include "monitor/dashboard.h"
+#include "monitor/fleet_summary.h"
+#include "telemetry/api_format.h"
+
+namespace listcast::monitor {
+namespace {
+
+using admin::HttpRequest;
+using nlohmann::json;
+
+constexpr uint64_t kMaxResultCount = 10'000;
+constexpr uint64_t kMaxUnixSeconds = 1'000'000'000'000;
+constexpr Duration kRetentionInterval = 30s;
+// A trace can hold a thread for several request timeouts.
+constexpr size_t kServerThreadCount = 8;
+
+std::filesystem::path prepare_history_file(const std::filesystem::path& data_directory) {
+  // The history holds identities and client addresses.
+  if (std::filesystem::create_directories(data_directory)) {
+    std::filesystem::permissions(data_directory, std::filesystem::perms::owner_all);
+  }
+  return data_directory / "history.sqlite";
+}
+
+}  // namespace
+
+Monitor::Monitor(const MonitorOptions& options, cluster::ClusterConfig config,
+                 const cluster::ClusterKeys& keys)
+    : name_(options.name),
+      poll_interval_(options.poll_interval),
+      history_(prepare_history_file(options.data_directory), options.retention),
+      fleet_(std::make_shared<Fleet>(ClusterAccess{std::move(config), keys.admin.at(0)},
+                                     poll_interval_)),
+      keys_fingerprint_(cluster::compute_fingerprint(keys, cluster::KeyRole::kMonitor)),
+      store_task_(poll_interval_, poll_interval_, [this] { store_events(); }),
+      resolve_task_(CallResolver::kInterval, CallResolver::kInterval,
+                    [this] {
+                      resolver_.resolve_batch(io::read_clock(), get_fleet()->get_access(),
+                                              history_);
+                    }),
+      server_(
+          {.host = options.listen_address.get_host(),
+           .port = options.listen_address.port,
+           .tokens = keys.admin,
+           .thread_count = kServerThreadCount,
+           .collect_metrics = [this](admin::MetricsWriter& writer) { write_metrics(writer); }}) {
+  add_routes();
+  add_dashboard_routes(server_);
+  server_.start();
+}
+
+Monitor::~Monitor() = default;
+
+void Monitor::reload_cluster(cluster::ClusterConfig config, const cluster::ClusterKeys& keys) {
+  auto fleet =
+      std::make_shared<Fleet>(ClusterAccess{std::move(config), keys.admin.at(0)}, poll_interval_);
+  server_.set_tokens(keys.admin);
+  // The old fleet answers until the new one has polled every relay.
+  std::this_thread::sleep_for(poll_interval_);
+  const std::lock_guard lock(mutex_);
+  fleet_.swap(fleet);
+  keys_fingerprint_ = cluster::compute_fingerprint(keys, cluster::KeyRole::kMonitor);
+}
+
+std::shared_ptr<Fleet> Monitor::get_fleet() const {
+  const std::lock_guard lock(mutex_);
+  return fleet_;
+}
+
+void Monitor::add_routes() {
+  const auto add_route = [this](const char* pattern, auto handler) {
+    server_.add_route(admin::Method::kGet, pattern, [handler](const HttpRequest& request) {
+      return admin::make_json_response(handler(request));
+    });
+  };
+  add_route("/v1/status", std::bind_front(&Monitor::get_status, this));
+  add_route("/v1/verdicts", std::bind_front(&Monitor::list_verdicts, this));
+  add_route("/v1/history", std::bind_front(&Monitor::list_history, this));
+  add_route("/v1/relays/(.+)", std::bind_front(&Monitor::get_relay_status, this));
+  add_route("/v1/sites", [this](const HttpRequest&) { return summarize_sites(*get_fleet()); });
+  add_route("/v1/links", [this](const HttpRequest& request) {
+    return list_site_links(*get_fleet(), request.get_parameter("from_site"),
+                           request.get_parameter("to_site"));
+  });
+  add_route("/v1/traces", [this](const HttpRequest& request) {
+    return trace_call(get_fleet()->get_access(), request.get_parameter("call"));
+  });
+}
+
+json Monitor::get_status(const HttpRequest&) const {
+  const std::string cluster_fingerprint =
+      cluster::compute_fingerprint(get_fleet()->get_access().config);
+  const std::lock_guard lock(mutex_);
+  return {{"name", name_},
+          {"ready", true},
+          {"cluster_fingerprint", cluster_fingerprint},
+          {"keys_fingerprint", keys_fingerprint_}};
+}
+
+json Monitor::list_verdicts(const HttpRequest& request) const {
+  const uint64_t limit = request.get_integer_parameter("limit", kMaxResultCount, kMaxResultCount);
+  json verdicts = get_fleet()->list_verdicts();
+  const size_t total_count = verdicts.size();
+  verdicts.get_ref<json::array_t&>().resize(std::min(total_count, limit));
+  try {
+    history_.add_names(verdicts);
+  } catch (const std::exception& error) {
+    spdlog::debug("verdicts have no call names: {}", error.what());
+  }
+  return {{"time", telemetry::to_unix_seconds(io::read_wall_clock())},
+          {"total_count", total_count},
+          {"verdicts", std::move(verdicts)}};
+}
+
+json Monitor::list_history(const HttpRequest& request) const {
+  HistoryQuery query;
+  if (request.query.contains("call")) query.call_name = request.get_parameter("call");
+  query.since = request.get_integer_parameter("since", kMaxUnixSeconds, 0);
+  query.until = request.get_integer_parameter("until", kMaxUnixSeconds, kMaxUnixSeconds);
+  query.limit = request.get_integer_parameter("limit", kMaxResultCount, query.limit);
+  return {{"events", history_.list_events(query)}};
+}
+
+json Monitor::get_relay_status(const HttpRequest& request) const {
+  const std::shared_ptr<Fleet> fleet = get_fleet();
+  const ClusterAccess& access = fleet->get_access();
+  const std::string& name = request.path_parameters.at(0);
+  const cluster::RelayNode* relay = cluster::find_node(access.config.relays, name);
+  if (relay == nullptr) throw admin::HttpError(404, "the cluster has no relay '" + name + "'");
+  return access.make_client(relay->admin_address).get_json("/v1/status");
+}
+
+void Monitor::write_metrics(admin::MetricsWriter& writer) const {
+  write_fleet_metrics(*get_fleet(), writer);
+  writer.add_counter("listcast_monitor_history_errors_total", "Failed writes to the history.",
+                     history_error_count_);
+  writer.add_gauge("listcast_monitor_history_bytes", "Used size of the history file.",
+                   history_.get_size_bytes());
+}
+
+void Monitor::store_events() {
+  const TimePoint now = io::read_clock();
+  try {
+    // Retention comes first, because it frees the pages that a full disk cannot supply.
+    if (now >= next_retention_time_) {
+      next_retention_time_ = now + kRetentionInterval;
+      history_.apply_retention(telemetry::to_unix_seconds(io::read_wall_clock()));
+    }
+    const json events = get_fleet()->take_events();
+    resolver_.request_names(now, events);
+    history_.record_events(events);
+  } catch (const std::exception& error) {
+    // Logs the 1st, 2nd, 4th, ... failure.
+    if (std::has_single_bit(++history_error_count_)) {
+      spdlog::error("cannot write the history: {}", error.what());
+    }
+  }
+}
+
+}  // namespace listcast::monitor

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "admin/admin_server.h"
+#include "cluster/cluster_config.h"
+#include "cluster/cluster_keys.h"
+#include "monitor/call_resolver.h"
+#include "monitor/history.h"
+#include "monitor/periodic_task.h"
+
+namespace listcast::monitor {
+
+class Fleet;
+
+struct MonitorOptions {
+  std::string name;
+  SocketAddress listen_address;
+  std::filesystem::path data_directory;
+  Retention retention;
+  // Adds up to this much to the time to attribute loss.
+  Duration poll_interval = 1s;
+};
+
+// Polls all relays, keeps their events on disk, and serves the JSON API and the dashboard. Monitors
+// are independent of each other, and no call depends on one.
+class Monitor {
+ public:
+  // `keys.admin` is not empty. Throws if the history or the address cannot be opened.
+  Monitor(const MonitorOptions& options, cluster::ClusterConfig config,
+          const cluster::ClusterKeys& keys);
+  ~Monitor();
+
+  void reload_cluster(cluster::ClusterConfig config, const cluster::ClusterKeys& keys);
+  uint16_t get_port() const { return server_.get_port(); }
+
+ private:
+  void add_routes();
+  nlohmann::json get_status(const admin::HttpRequest& request) const;
+  nlohmann::json list_verdicts(const admin::HttpRequest& request) const;
+  nlohmann::json list_history(const admin::HttpRequest& request) const;
+  nlohmann::json get_relay_status(const admin::HttpRequest& request) const;
+  void write_metrics(admin::MetricsWriter& writer) const;
+  void store_events();
+  std::shared_ptr<Fleet> get_fleet() const;
+
+  std::string name_;
+  Duration poll_interval_;
+  History history_;
+  TimePoint next_retention_time_;
+  std::atomic<uint64_t> history_error_count_ = 0;
+  CallResolver resolver_;
+  mutable std::mutex mutex_;  // Guards fleet_ and keys_fingerprint_
+  std::shared_ptr<Fleet> fleet_;
+  std::string keys_fingerprint_;
+  PeriodicTask store_task_;
+  PeriodicTask resolve_task_;
+  admin::AdminServer server_;
+};
+
+}  // namespace listcast::monitor

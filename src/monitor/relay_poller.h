@@ -1,0 +1,70 @@
+#pragma once
+
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/admin_client.h"
+#include "base/time.h"
+#include "telemetry/types.h"
+
+namespace listcast::monitor {
+
+// The link from `neighbor` into the polled relay.
+struct InboundLink {
+  std::string neighbor;
+  bool is_responsive = false;
+  double rtt_ms = 0;
+  telemetry::LossCount count;
+};
+
+// What a monitor last learned from one relay. Times are Unix seconds on the monitor's clock.
+struct RelayReport {
+  // The relay has answered every poll from first_answer_at to last_answer_at. 0 before any answer.
+  double first_answer_at = 0;
+  double last_answer_at = 0;
+  std::optional<double> unreachable_since;
+  std::string error;
+  bool is_draining = false;
+  uint64_t attachment_count = 0;
+  double packets_per_second = 0;
+};
+
+// Polls one relay. One thread calls poll_relay; the other methods are thread-safe.
+class RelayPoller {
+ public:
+  // Every poll reads the verdicts. Polls `detail_interval` apart also read status and events.
+  RelayPoller(admin::AdminClient client, Duration detail_interval)
+      : client_(std::move(client)), detail_interval_(detail_interval) {}
+
+  void poll_relay();
+
+  RelayReport get_report() const;
+  std::vector<InboundLink> list_links() const;
+  // Returns nothing once the relay's last answer is too old to vouch for.
+  nlohmann::json list_verdicts() const;
+  // Returns the events read since the previous call.
+  nlohmann::json take_events();
+
+ private:
+  nlohmann::json fetch_events(const std::string& key, const admin::QueryParameters& query = {});
+  void poll_verdicts();
+  void poll_details(TimePoint now);
+
+  admin::AdminClient client_;
+  Duration detail_interval_;
+  std::optional<TimePoint> detail_time_;
+  uint64_t received_record_count_ = 0;
+  std::optional<double> first_failure_at_;
+
+  mutable std::mutex mutex_;
+  RelayReport report_;
+  std::vector<InboundLink> links_;
+  nlohmann::json verdicts_ = nlohmann::json::array();
+  TimePoint verdict_time_;
+  nlohmann::json events_ = nlohmann::json::array();
+};
+
+}  // namespace listcast::monitor
