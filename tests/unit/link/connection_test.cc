@@ -1,0 +1,159 @@
+#include "tests/unit/link/link_fixture.h"
+
+namespace listcast::link {
+namespace {
+
+TEST_F(LinkTest, RefusesAWrongKeyWithoutAnswering) {
+  Session& session = client.endpoint->connect(network.now, server.port.address, {}, Key{9});
+  network.run_for(1s);
+  EXPECT_FALSE(session.is_established());
+  EXPECT_GT(server.endpoint->get_statistics().refused_handshake_count, 0);
+  EXPECT_EQ(server.port.datagram_count, 0);
+}
+
+TEST_F(LinkTest, ConnectsWithAServerKey) {
+  const EndpointOptions options{.channel = Channel::kDirectory,
+                                .pattern = HandshakePattern::kServerKey};
+  Peer initiator(network, 3, options);
+  Peer responder(network, 4, options);
+  initiator.endpoint->connect(network.now, responder.port.address, {},
+                              crypto::KeyPair::from_secret(kKey).public_key);
+  network.run_for(100ms);
+  EXPECT_NE(responder.session, nullptr);
+}
+
+TEST_F(LinkTest, ConnectsDespiteTheLossOfAnyEarlyDatagrams) {
+  for (uint32_t loss_mask = 0; loss_mask < 64; ++loss_mask) {
+    client.restart();
+    server.restart();
+    network.filter = [mask = loss_mask](const auto& /*datagram*/) mutable {
+      return std::exchange(mask, mask / 2) % 2 == 0;
+    };
+    client.endpoint->connect(network.now, server.port.address, {}, kKey);
+    network.run_for(20s);
+    ASSERT_TRUE(server.session != nullptr && server.session->is_responsive()) << loss_mask;
+    ASSERT_TRUE(client.session->is_responsive()) << loss_mask;
+  }
+}
+
+TEST_F(LinkTest, ReplayedAndModifiedDatagramsHaveNoEffect) {
+  std::vector<MemoryNetwork::Datagram> captured;
+  network.filter = [&](const MemoryNetwork::Datagram& datagram) {
+    if (datagram.source == client.port.address) captured.push_back(datagram);
+    return true;
+  };
+  connect();
+  stream(client, 200ms);
+  network.filter = nullptr;
+  const Session* original_session = server.session;
+  const MemoryNetwork::Port& attacker = network.bind(9);
+  SeededRandom random(1);
+  for (MemoryNetwork::Datagram datagram : captured) {
+    datagram.source = attacker.address;
+    network.deliver_after(0ms, datagram);
+    datagram.bytes[random.draw_below(datagram.bytes.size())] ^= 1 << random.draw_below(8);
+    network.deliver_after(0ms, datagram);
+    datagram.bytes.resize(random.draw_below(datagram.bytes.size()));
+    network.deliver_after(0ms, datagram);
+  }
+  network.run_for(10s);
+  EXPECT_EQ(server.records.size(), 10);
+  EXPECT_EQ(server.session, original_session);
+  EXPECT_EQ(server.session->get_peer_address(), client.port.address);
+  EXPECT_EQ(server.endpoint->get_session_count(), 1);
+}
+
+class FailureTest : public LinkTest,
+                    public ::testing::WithParamInterface<std::tuple<bool, bool, int>> {};
+
+TEST_P(FailureTest, BothEndsDetectAOneWayFailureAndRecover) {
+  const auto [is_client_sending, is_client_blocked, delay_ms] = GetParam();
+  Peer& sender = is_client_sending ? client : server;
+  network.delay = delay_ms * 1ms;
+  connect();
+  stream(sender, 2s);
+  EXPECT_EQ(client.failure_count + server.failure_count, 0);
+
+  block_from(is_client_blocked ? client : server);
+  stream(sender, 160ms + 2 * network.delay);
+  EXPECT_FALSE(client.session->is_responsive());
+  EXPECT_FALSE(server.session->is_responsive());
+
+  network.run_for(15s);
+  EXPECT_EQ(client.failure_count + server.failure_count, 2);
+  network.filter = nullptr;
+  network.run_for(3s);
+  EXPECT_TRUE(client.session->is_responsive());
+  EXPECT_TRUE(server.session->is_responsive());
+}
+
+INSTANTIATE_TEST_SUITE_P(Directions, FailureTest,
+                         ::testing::Combine(::testing::Bool(), ::testing::Bool(),
+                                            ::testing::Values(1, 170)));
+
+TEST_F(LinkTest, RaisesNoFalseAlarmWhenMediaStartsAndStops) {
+  network.delay = 170ms;
+  connect();
+  SeededRandom random(1);
+  for (int round = 0; round < 100; ++round) {
+    stream(random.draw_below(2) == 0 ? client : server, random.draw_duration(1ms, 500ms));
+    network.run_for(random.draw_duration(0s, 3s));
+  }
+  EXPECT_EQ(client.failure_count + server.failure_count, 0);
+}
+
+TEST_F(LinkTest, IdleSessionCostsOneExchangePerInterval) {
+  connect();
+  const size_t initial_count = client.port.datagram_count + server.port.datagram_count;
+  network.run_for(100s);
+  EXPECT_EQ(client.port.datagram_count + server.port.datagram_count - initial_count, 20);
+  EXPECT_EQ(client.failure_count + server.failure_count, 0);
+}
+
+TEST_F(LinkTest, OwnPauseIsNotMistakenForThePeersSilence) {
+  connect();
+  stream(server, 1s);
+  client.port.is_stopped = true;
+  stream(server, 300ms);
+  client.port.is_stopped = false;
+  client.endpoint->handle_timeout(network.now);
+  EXPECT_TRUE(client.session->is_responsive());
+}
+
+TEST_F(LinkTest, ReconnectsWithinTwoRoundTripsAfterARestart) {
+  connect();
+  stream(client, 200ms);
+  server.restart();
+  server.records.clear();
+  stream(client, 60ms);
+  EXPECT_EQ(client.session->get_statistics().epoch, 2);
+  EXPECT_FALSE(server.records.empty());
+}
+
+TEST_F(LinkTest, FollowsAnAddressChangeOfAReceiveOnlyPeer) {
+  connect();
+  stream(server, 200ms);
+  client.port.address.port = 2;
+  stream(server, 100ms);
+  client.records.clear();
+  stream(server, 100ms);
+  EXPECT_EQ(client.records.size(), 5);
+  EXPECT_EQ(client.session->get_statistics().epoch, 1);
+}
+
+TEST_F(LinkTest, CloseAndSilenceRemoveTheAcceptedSession) {
+  connect();
+  client.send(Bytes(5));
+  client.endpoint->close(network.now, *client.session);
+  network.run_for(network.delay);
+  EXPECT_EQ(server.records.size(), 1);
+  EXPECT_EQ(server.session, nullptr);
+
+  connect();
+  client.port.is_stopped = true;
+  network.run_for(36s);
+  EXPECT_EQ(server.endpoint->get_session_count(), 0);
+}
+
+}  // namespace
+}  // namespace listcast::link

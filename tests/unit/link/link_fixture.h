@@ -1,0 +1,93 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "link/endpoint.h"
+#include "tests/support/memory_network.h"
+
+namespace listcast::link {
+
+using testing::MemoryNetwork;
+
+inline constexpr Key kKey{1, 2, 3};
+
+// An endpoint with one session, which records what happens to it.
+class Peer final : private EndpointHandler {
+ public:
+  Peer(MemoryNetwork& network, uint32_t host_index, const EndpointOptions& options = {})
+      : port(network.bind(host_index)), network_(network), random_(host_index), options_(options) {
+    restart();
+  }
+
+  void restart() {
+    session = nullptr;
+    endpoint =
+        std::make_unique<Endpoint>(options_, static_cast<EndpointHandler&>(*this), port, random_);
+    network_.connect(port, *endpoint);
+  }
+
+  bool send(const Bytes& record, SendOptions options = {.is_media = true}) {
+    return session->send_record(network_.now, kFirstRecordType, {}, Payload(record), options);
+  }
+
+  MemoryNetwork::Port& port;
+  std::unique_ptr<Endpoint> endpoint;
+  Session* session = nullptr;
+  std::vector<Bytes> records;
+  std::vector<FeedbackSample> samples;
+  int failure_count = 0;
+
+ private:
+  std::optional<Key> find_handshake_key(TimePoint /*now*/, ByteView /*credential*/) override {
+    return kKey;
+  }
+  void handle_established(TimePoint /*now*/, Session& established) override {
+    session = &established;
+  }
+  void handle_record(TimePoint /*now*/, Session& /*session*/, uint8_t /*type*/,
+                     ByteView record) override {
+    records.emplace_back(record.begin(), record.end());
+  }
+  void handle_responsiveness_change(TimePoint /*now*/, Session& changed) override {
+    failure_count += changed.is_responsive() ? 0 : 1;
+  }
+  void handle_closed(TimePoint /*now*/, Session& closed) override {
+    if (session == &closed) session = nullptr;
+  }
+  void handle_feedback(TimePoint /*now*/, Session& /*session*/,
+                       const FeedbackSample& sample) override {
+    samples.push_back(sample);
+  }
+
+  MemoryNetwork& network_;
+  SeededRandom random_;
+  EndpointOptions options_;
+};
+
+class LinkTest : public ::testing::Test {
+ protected:
+  void connect() {
+    client.session =
+        &client.endpoint->connect(network.now, server.port.address, as_bytes("id"), kKey);
+    network.run_for(2s);
+    ASSERT_NE(server.session, nullptr);
+  }
+
+  // Sends one media record every 20 ms.
+  void stream(Peer& sender, Duration duration, size_t record_size = 100) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
+      sender.send(Bytes(record_size));
+      network.run_for(20ms);
+    }
+  }
+
+  void block_from(const Peer& peer) {
+    network.filter = [&peer](const auto& datagram) { return datagram.source != peer.port.address; };
+  }
+
+  MemoryNetwork network;
+  Peer client{network, 1};
+  Peer server{network, 2};
+};
+
+}  // namespace listcast::link

@@ -1,0 +1,88 @@
+#include "tests/unit/relay/overlay_fixture.h"
+
+namespace listcast::relay {
+namespace {
+
+class FailoverTest : public OverlayTest {
+ protected:
+  // The sender is on relay 1. The receiver is on relay 3, with backup 4.
+  void SetUp() override {
+    start_overlay(3, 2);
+    sender = &add_client(1, 2);
+    receiver = &add_client(3, 4);
+    run_stream(1s);
+  }
+
+  Duration run_stream(Duration duration) { return stream(*sender, *receiver, duration); }
+  int get_delivering_relay() const { return to_integer(receiver->deliveries.back().relay); }
+
+  TestClient* sender = nullptr;
+  TestClient* receiver = nullptr;
+};
+
+TEST_F(FailoverTest, SilentEgressIsReplacedByTheBackupAndReturns) {
+  get_relay(3).set_stopped(true);
+  EXPECT_LT(run_stream(5s), 250ms);
+  EXPECT_EQ(get_delivering_relay(), 4);
+  get_relay(3).set_stopped(false);
+  EXPECT_LE(run_stream(5s), 40ms);
+  EXPECT_EQ(get_delivering_relay(), 3);
+}
+
+TEST_F(FailoverTest, RestartedEgressLosesLittle) {
+  get_relay(3).restart();
+  EXPECT_LT(run_stream(3s), 150ms);
+  EXPECT_EQ(get_delivering_relay(), 3);
+}
+
+TEST_F(FailoverTest, EgressThatCannotReachItsClientUsesTheBackup) {
+  network.filter = [&](const MemoryNetwork::Datagram& datagram) {
+    return datagram.source != get_relay(3).client_port.address;
+  };
+  EXPECT_LT(run_stream(5s), 250ms);
+  EXPECT_EQ(get_delivering_relay(), 4);
+}
+
+TEST_F(FailoverTest, OneWayLinkIsBypassed) {
+  cut_links([](int source, int destination) { return source == 1 && destination == 3; });
+  EXPECT_LT(run_stream(5s), 250ms);
+  EXPECT_EQ(get_delivering_relay(), 3);
+}
+
+TEST_F(FailoverTest, CutBetweenTwoSitesIsBypassedThroughAThird) {
+  cut_links(
+      [](int source, int destination) { return (source + 1) / 2 + (destination + 1) / 2 == 3; });
+  EXPECT_LT(run_stream(5s), 450ms);
+  EXPECT_GT(get_relay(5).get_counters().forwarded_record_count +
+                get_relay(6).get_counters().forwarded_record_count,
+            200);
+}
+
+TEST_F(FailoverTest, IsolatedRelayTellsItsClients) {
+  EXPECT_FALSE(sender->primary_status.is_isolated);
+  cut_links([](int source, int destination) { return source == 1 || destination == 1; });
+  run_stream(400ms);
+  EXPECT_TRUE(sender->primary_status.is_isolated);
+  network.filter = nullptr;
+  run_stream(2s);
+  EXPECT_FALSE(sender->primary_status.is_isolated);
+}
+
+TEST_F(FailoverTest, DrainTellsClientsForwardsMeanwhileAndMeetsItsDeadline) {
+  get_relay(3).core->start_drain(network.now);
+  EXPECT_LE(run_stream(9s), 20ms);
+  EXPECT_TRUE(receiver->primary_status.is_draining);
+  EXPECT_FALSE(get_relay(3).core->is_drained(network.now));
+  EXPECT_TRUE(get_relay(3).core->is_drained(network.now + 1s));
+}
+
+TEST_F(FailoverTest, ReloadThatRemovesARelayDisturbsNoOtherLink) {
+  cluster::ClusterConfig reduced = config.topology->get_config();
+  reduced.relays.pop_back();
+  config.topology = std::make_shared<topology::Topology>(reduced);
+  for (int relay = 1; relay <= 5; ++relay) get_relay(relay).core->reconfigure(network.now, config);
+  EXPECT_LE(run_stream(2s), 20ms);
+}
+
+}  // namespace
+}  // namespace listcast::relay

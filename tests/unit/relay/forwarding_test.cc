@@ -1,0 +1,132 @@
+#include <malloc.h>
+
+#include "tests/unit/relay/overlay_fixture.h"
+
+namespace listcast::relay {
+namespace {
+
+using telemetry::DropReason;
+
+TEST_F(OverlayTest, OneCopyCrossesEachBranchFromTheFirstPacketOn) {
+  start_overlay(3, 2);
+  TestClient& sender = add_client(1);
+  const std::initializer_list<const TestClient*> receivers{&add_client(1), &add_client(3),
+                                                           &add_client(3), &add_client(3),
+                                                           &add_client(5), &add_client(5)};
+  sender.send(receivers);
+  network.run_for(100ms);
+
+  for (const TestClient* receiver : receivers) {
+    ASSERT_EQ(receiver->deliveries.size(), 1);
+    EXPECT_EQ(receiver->deliveries[0].sender, sender.entry.member);
+  }
+  EXPECT_EQ(get_relay(1).get_counters().received_record_count, 1);
+  EXPECT_EQ(get_relay(1).get_counters().forwarded_record_count, 2);
+  EXPECT_EQ(get_relay(3).get_counters().received_record_count, 1);
+  EXPECT_EQ(get_relay(5).get_counters().received_record_count, 1);
+}
+
+TEST_F(OverlayTest, TransitRelayForwardsCallsItHasNeverSeenInConstantMemory) {
+  start_overlay(2, 8);
+  // The test takes the place of relay 1, so that it can send packets of any number of calls.
+  class Origin final : public MediaHandler {
+    void handle_media(TimePoint /*now*/, const telemetry::Hop& /*from*/,
+                      const wire::MediaRecord& /*record*/) override {}
+  } origin;
+  telemetry::RelayTelemetry origin_telemetry({RelayId{1}});
+  SeededRandom random(99);
+  MemoryNetwork::Port& port = get_relay(1).peer_port;
+  Neighbors neighbors(network.now, RelayId{1}, 0, config, origin, origin_telemetry, port, random);
+  network.connect(port, neighbors.get_endpoint());
+  network.run_for(1s);
+  constexpr RelayId kDestination{13};
+  const RelayId transit = neighbors.find_route(kDestination).next_hop;
+  ASSERT_NE(transit, kDestination);
+
+  const auto send_calls = [&](int call_count) {
+    for (int index = 0; index < call_count; ++index) {
+      wire::MediaHeader header{.call = CallId(random()), .hop_limit = 4};
+      header.receivers.push_back({MemberId{1}, kDestination, kNoRelay});
+      wire::MediaHeaderBuffer buffer;
+      neighbors.get_session(transit).send_record(
+          network.now, wire::kTransitMediaRecord,
+          wire::encode_media_header(wire::kTransitMediaRecord, header, buffer));
+      if (index % 100 == 0) network.run_for(1ms);
+    }
+    network.run_for(100ms);
+    return mallinfo2().uordblks + mallinfo2().hblkhd;
+  };
+  const size_t initial_size = send_calls(50'000);
+  EXPECT_LT(send_calls(200'000), initial_size + 100'000);
+  EXPECT_EQ(get_relay(to_integer(transit)).core->get_attachment_count(), 0);
+  EXPECT_EQ(get_relay(13).get_counters().received_record_count, 250'000);
+}
+
+TEST_F(OverlayTest, EveryPairOfRelaysIsConnected) {
+  start_overlay(3, 6);
+  for (int relay = 1; relay <= 18; ++relay) add_client(relay);
+  for (TestClient& sender : clients) {
+    for (const TestClient& receiver : clients) sender.send({&receiver});
+  }
+  network.run_for(100ms);
+  for (const TestClient& receiver : clients) EXPECT_EQ(receiver.deliveries.size(), clients.size());
+}
+
+TEST_F(OverlayTest, AListCannotAddressAnotherCall) {
+  start_overlay(1, 1);
+  TestClient& outsider = add_client(1, 0, CallId{78});
+  TestClient& member = add_client(1);
+  outsider.send({&member});
+  network.run_for(100ms);
+  EXPECT_TRUE(member.deliveries.empty());
+  EXPECT_EQ(get_relay(1).get_drop_count(DropReason::kNoAttachment), 1);
+}
+
+TEST_F(OverlayTest, CountsBadInputAndKeepsServingOthers) {
+  start_overlay(1, 1);
+  TestClient& sender = add_client(1);
+  TestClient& receiver = add_client(1);
+  EXPECT_FALSE(add_client(1, 0, kCall, kWallTime - 1s).primary_session->is_established());
+  sender.send({&receiver, &receiver});
+  sender.primary_session->send_record(network.now, wire::kTransitMediaRecord, Bytes(50));
+  network.deliver_after(0ms, {sender.port.address, get_relay(1).client_port.address, Bytes(200)});
+  EXPECT_LE(stream(sender, receiver, 1s), 20ms);
+  EXPECT_EQ(receiver.deliveries.size(), 50);
+  EXPECT_EQ(get_relay(1).get_drop_count(DropReason::kMalformed), 3);
+  EXPECT_GT(get_relay(1).get_drop_count(DropReason::kUnauthenticated), 0);
+}
+
+TEST_F(OverlayTest, LimitsTheFanOutRateOfOneAttachment) {
+  start_overlay(1, 1);
+  TestClient& sender = add_client(1);
+  TestClient& receiver = add_client(1);
+  for (int index = 0; index < 30'000; ++index) {
+    sender.send({&receiver});
+    if (index % 200 == 0) network.run_for(1ms);
+  }
+  EXPECT_GT(get_relay(1).get_drop_count(DropReason::kRateLimited), 4000);
+}
+
+TEST_F(OverlayTest, OverloadShedsVideoAndAPauseDiscardsEverything) {
+  start_overlay(1, 1);
+  TestClient& sender = add_client(1);
+  TestClient& receiver = add_client(1);
+  const auto count_deliveries = [&](const Backlog& backlog) {
+    get_relay(1).core->set_backlog(network.now, backlog);
+    receiver.deliveries.clear();
+    sender.send({&receiver}, wire::MediaClass::kAudio);
+    sender.send({&receiver}, wire::MediaClass::kVideo);
+    network.run_for(30ms);
+    return receiver.deliveries.size();
+  };
+  EXPECT_EQ(count_deliveries({.age = 100ms}), 2) << "one burst is no overload";
+  EXPECT_EQ(count_deliveries({.buffer_fill = 0.9}), 1);
+  EXPECT_EQ(count_deliveries({.is_stale = true}), 0);
+  for (int round = 0; round < 20; ++round) count_deliveries({.age = 20ms});
+  EXPECT_EQ(count_deliveries({.age = 20ms}), 1);
+  for (int round = 0; round < 33; ++round) count_deliveries({});
+  EXPECT_EQ(count_deliveries({}), 2);
+}
+
+}  // namespace
+}  // namespace listcast::relay

@@ -1,0 +1,96 @@
+#include "wire/records.h"
+
+#include <gmock/gmock.h>
+
+#include "base/random.h"
+
+namespace listcast::wire {
+namespace {
+
+using ::testing::ElementsAreArray;
+
+MediaHeader draw_header(Random& random, size_t receiver_count) {
+  MediaHeader header{MediaClass(random.draw_below(3)),
+                     random.draw_below(2) == 1,
+                     TrackId(random()),
+                     MemberId(random()),
+                     CallId(random()),
+                     static_cast<uint8_t>(random()),
+                     random.draw_below(256) * 100us};
+  for (size_t index = 0; index < receiver_count; ++index) {
+    header.receivers.push_back({MemberId(index), RelayId(random()), RelayId(random())});
+  }
+  return header;
+}
+
+Bytes encode_record(uint8_t type, const MediaHeader& header, size_t payload_size) {
+  MediaHeaderBuffer buffer;
+  const ByteView encoded = encode_media_header(type, header, buffer);
+  Bytes record(encoded.begin(), encoded.end());
+  record.resize(record.size() + payload_size, 7);
+  return record;
+}
+
+TEST(MediaRecordTest, TransitRecordsRoundTrip) {
+  SeededRandom random(1);
+  for (int iteration = 0; iteration < 1000; ++iteration) {
+    const MediaHeader header = draw_header(random, 1 + random.draw_below(kMaxReceiverCount));
+    const size_t payload_size = random.draw_below(kMaxMediaPayloadSize + 1);
+    const Bytes record = encode_record(kTransitMediaRecord, header, payload_size);
+    const MediaRecord parsed = parse_media_record(kTransitMediaRecord, record).value();
+    const auto get_fields = [](const MediaHeader& source) {
+      return std::tie(source.media_class, source.is_probe, source.track, source.sender, source.call,
+                      source.hop_limit, source.held_time);
+    };
+    ASSERT_EQ(get_fields(parsed.header), get_fields(header));
+    ASSERT_TRUE(std::ranges::equal(parsed.header.receivers, header.receivers));
+    ASSERT_EQ(parsed.payload.size(), payload_size);
+  }
+}
+
+TEST(MediaRecordTest, HeaderSizesMatchTheProtocolDocument) {
+  SeededRandom random(1);
+  const MediaHeader header = draw_header(random, kMaxReceiverCount);
+  EXPECT_EQ(encode_record(kUplinkMediaRecord, header, 0).size(), 91);
+  EXPECT_EQ(encode_record(kTransitMediaRecord, header, 0).size(), kMaxMediaHeaderSize);
+  EXPECT_EQ(encode_record(kDownlinkMediaRecord, header, 0).size(), 6);
+}
+
+TEST(MediaRecordTest, RejectsInvalidRecords) {
+  SeededRandom random(1);
+  const auto parses = [](const Bytes& record) {
+    return parse_media_record(kUplinkMediaRecord, record).has_value();
+  };
+  MediaHeader header = draw_header(random, 2);
+  Bytes record = encode_record(kUplinkMediaRecord, header, 0);
+  EXPECT_TRUE(parses(record));
+  while (!record.empty()) {
+    record.pop_back();
+    EXPECT_FALSE(parses(record)) << "truncated to " << record.size();
+  }
+  EXPECT_FALSE(parses(encode_record(kUplinkMediaRecord, header, kMaxMediaPayloadSize + 1)));
+  EXPECT_FALSE(parses(encode_record(kUplinkMediaRecord, draw_header(random, 0), 10)));
+  header.receivers.push_back({MemberId{0}, RelayId{9}, kNoRelay});
+  EXPECT_FALSE(parses(encode_record(kUplinkMediaRecord, header, 10))) << "member listed twice";
+}
+
+TEST(ControlRecordTest, RoundTrips) {
+  const SocketAddress address = SocketAddress::parse("[2001:db8::1]:9").value();
+  const auto status =
+      parse_attachment_status(encode_attachment_status({false, true, address})).value();
+  EXPECT_EQ(std::tie(status.is_draining, status.is_isolated, status.reflexive_address),
+            std::tuple(false, true, address));
+  const auto control = parse_downlink_control(encode_downlink_control({4000, 9000})).value();
+  EXPECT_EQ(std::pair(control.pacing_rate_kbps, control.padding_size),
+            std::pair(4000U, uint16_t{9000}));
+
+  const RouteAdvertisement advertisement{7, {RelayId{1}, RelayId{600}}};
+  Bytes record = encode_route_advertisement(advertisement);
+  EXPECT_THAT(parse_route_advertisement(record).value().neighbors,
+              ElementsAreArray(advertisement.neighbors));
+  record.pop_back();
+  EXPECT_FALSE(parse_route_advertisement(record));
+}
+
+}  // namespace
+}  // namespace listcast::wire
