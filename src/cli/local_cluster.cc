@@ -18,6 +18,18 @@ namespace {
 // How long all nodes together may take to exit after SIGINT, before they are killed.
 constexpr Duration kStopTimeout = 5s;
 
+// A link in the state directory to a directory on tmpfs, for the directory nodes' restart markers.
+constexpr const char* kMarkerLinkName = "markers";
+constexpr const char* kMarkerPrefix = "listcast-up-";
+
+void remove_marker_directory(const std::filesystem::path& state_directory) {
+  std::error_code error;
+  const auto target = std::filesystem::read_symlink(state_directory / kMarkerLinkName, error);
+  if (error || !target.filename().string().starts_with(kMarkerPrefix)) return;
+  std::filesystem::remove_all(node::kDefaultMarkerDirectory / target.filename(), error);
+  std::filesystem::remove(state_directory / kMarkerLinkName, error);
+}
+
 std::string read_last_line(const std::filesystem::path& path) {
   std::ifstream file(path);
   std::string last_line;
@@ -30,9 +42,11 @@ std::string read_last_line(const std::filesystem::path& path) {
 LocalCluster::LocalCluster(std::filesystem::path state_directory)
     : state_directory_(std::move(state_directory)) {
   std::filesystem::create_directories(state_directory_ / "logs");
-  std::string path = node::kDefaultMarkerDirectory / "listcast-up-XXXXXX";
+  // The link lets this run remove the markers of one that was killed.
+  remove_marker_directory(state_directory_);
+  std::string path = node::kDefaultMarkerDirectory / (std::string(kMarkerPrefix) + "XXXXXX");
   io::check_system_call(::mkdtemp(path.data()) == nullptr ? -1 : 0, "create " + path);
-  marker_directory_ = path;
+  std::filesystem::create_directory_symlink(path, state_directory_ / kMarkerLinkName);
 }
 
 LocalCluster::~LocalCluster() {
@@ -41,8 +55,7 @@ LocalCluster::~LocalCluster() {
   const TimePoint deadline = io::read_clock() + kStopTimeout;
   for (auto& [name, process] : processes_)
     process.stop_process(SIGCONT, deadline - io::read_clock());
-  std::error_code ignored_error;
-  std::filesystem::remove_all(marker_directory_, ignored_error);
+  remove_marker_directory(state_directory_);
 }
 
 void LocalCluster::apply_cluster_file() {
@@ -98,7 +111,9 @@ void LocalCluster::start_node(const NodeSummary& node) {
     options.arguments.insert(options.arguments.end(), {name, directory});
   };
   if (node.kind != "relay") add_option("--data-directory", state_directory_ / "data" / node.name);
-  if (node.kind == "directory") add_option("--marker-directory", marker_directory_);
+  if (node.kind == "directory")
+    add_option("--marker-directory",
+               std::filesystem::canonical(state_directory_ / kMarkerLinkName));
   processes_.emplace(node.name, options);
 }
 

@@ -35,8 +35,6 @@ class LocalCluster {
   void start_node(const NodeSummary& node);
 
   std::filesystem::path state_directory_;
-  // On tmpfs, for the directory nodes' restart markers.
-  std::filesystem::path marker_directory_;
   cluster::ClusterConfig config_;
   std::map<std::string, io::ChildProcess> processes_;
 };

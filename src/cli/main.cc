@@ -26,6 +26,29 @@ const std::map<std::string, std::string> kGroupDescriptions = {
     {"token", "Create access tokens"},
 };
 
+// Shows an option's argument, default and environment variable, without its validators.
+class HelpFormatter final : public CLI::Formatter {
+ public:
+  std::string make_option_opts(const CLI::Option* option) const override {
+    if (option->get_type_size() == 0) return "";
+    const std::string type = option->get_type_name();
+    const size_t choices = type.find('{');
+    return " " +
+           (choices == std::string::npos ? type.substr(0, type.find(':')) : type.substr(choices)) +
+           (option->get_expected_max() > 1 ? "..." : "");
+  }
+
+  std::string make_option_desc(const CLI::Option* option) const override {
+    std::string text = option->get_description();
+    if (option->get_required() && !option->get_positional()) text += " (required)";
+    if (option->get_type_size() != 0 && !option->get_default_str().empty()) {
+      text += fmt::format(" (default: {})", option->get_default_str());
+    }
+    if (!option->get_envname().empty()) text += fmt::format(" [${}]", option->get_envname());
+    return text;
+  }
+};
+
 CLI::App& add_subcommand(CLI::App& root, const CommandEntry& entry) {
   const size_t separator = entry.path.find(' ');
   if (separator == std::string::npos) return *root.add_subcommand(entry.path, entry.description);
@@ -34,7 +57,6 @@ CLI::App& add_subcommand(CLI::App& root, const CommandEntry& entry) {
       root.get_subcommands([&](CLI::App* app) { return app->check_name(group_name); });
   CLI::App* group = groups.empty()
                         ? root.add_subcommand(group_name, kGroupDescriptions.at(group_name))
-                              ->require_subcommand(1)
                         : groups.front();
   return *group->add_subcommand(entry.path.substr(separator + 1), entry.description);
 }
@@ -44,6 +66,7 @@ ExitCode parse_and_run(int argc, char** argv) {
                 "listcast");
   root.set_version_flag("--version", "listcast " LISTCAST_VERSION);
   root.require_subcommand(0, 1);
+  root.formatter(std::make_shared<HelpFormatter>());
 
   std::vector<CommandEntry>& entries = get_command_entries();
   std::ranges::sort(entries, {}, &CommandEntry::path);
@@ -62,7 +85,7 @@ ExitCode parse_and_run(int argc, char** argv) {
   }
   const CLI::App* selected = &root;
   while (!selected->get_subcommands().empty()) selected = selected->get_subcommands().front();
-  if (selected == &root) {
+  if (!commands.contains(selected)) {
     fmt::print(stderr, "{}", root.help());
     return ExitCode::kInvalidInput;
   }

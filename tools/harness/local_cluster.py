@@ -1,6 +1,5 @@
 """Runs the `listcast` binary, and clusters of it on loopback."""
 
-import ctypes
 import itertools
 import json
 import os
@@ -22,10 +21,8 @@ BUILD_DIRECTORY = Path(
 LISTCAST = BUILD_DIRECTORY / "bin" / "listcast"
 # Bounds every wait. A passing test never comes near it.
 TIMEOUT_SECONDS = 30
-PR_SET_PDEATHSIG = 1
 
 Value = TypeVar("Value")
-_prctl = ctypes.CDLL(None).prctl
 
 
 def wait_until(get_value: Callable[[], Value], timeout: float = TIMEOUT_SECONDS) -> Value:
@@ -40,9 +37,8 @@ def wait_until(get_value: Callable[[], Value], timeout: float = TIMEOUT_SECONDS)
 def start_process(arguments: list[Any], **options: Any) -> subprocess.Popen[Any]:
     """Starts a process that the kernel kills if the calling thread ends first."""
     return subprocess.Popen(
-        [str(argument) for argument in arguments],
+        ["setpriv", "--pdeathsig", "KILL", *map(str, arguments)],
         stdin=subprocess.DEVNULL,
-        preexec_fn=lambda: _prctl(PR_SET_PDEATHSIG, signal.SIGKILL),
         **options,
     )
 

@@ -1,0 +1,117 @@
+"""`listcast up`."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import listcast
+from harness.local_cluster import LISTCAST, TIMEOUT_SECONDS, run_listcast, start_process, wait_until
+
+
+@contextlib.contextmanager
+def run_up(directory, *arguments):
+    """Yields the process and its report, once the cluster is ready."""
+    command = [LISTCAST, "up", "--json", *arguments]
+    with start_process(command, cwd=directory, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            text = ""
+            while not text.endswith("\n}\n"):
+                line = process.stdout.readline()
+                assert line, "listcast up exited"
+                text += line
+            yield process, json.loads(text)
+        finally:
+            process.terminate()
+
+
+def is_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def join_call(directory):
+    token = run_listcast("token", "create", "--call=demo", "--identity=ann", cwd=directory).stdout
+    with listcast.Context(directory / ".listcast" / "cluster.toml") as context:
+        listcast.Client(context, token.strip()).join().wait()
+        assert "ann" in run_listcast("call", "show", "demo", cwd=directory).stdout
+
+
+def test_default_cluster_works_without_options_and_stops_cleanly(tmp_path):
+    with run_up(tmp_path) as (process, report):
+        kinds = [node["kind"] for node in report["nodes"]]
+        assert kinds == ["directory"] * 3 + ["relay"] * 6 + ["monitor"]
+        assert all(node["admin_address"].startswith("127.0.0.1:") for node in report["nodes"])
+        assert "10 of 10 nodes" in run_listcast("status", cwd=tmp_path).stdout
+        join_call(tmp_path)
+        assert "already running" in run_listcast("up", cwd=tmp_path, exit_code=2).stderr
+        arguments = Path(f"/proc/{report['nodes'][0]['pid']}/cmdline").read_text().split("\0")
+        marker_directory = Path(arguments[arguments.index("--marker-directory") + 1])
+        process.send_signal(signal.SIGINT)
+        assert process.wait(TIMEOUT_SECONDS) == 0
+    assert not any(is_running(node["pid"]) for node in report["nodes"])
+    assert not marker_directory.exists()
+
+    keys_file = Path(report["keys_file"])
+    first_keys = keys_file.read_text()
+    with run_up(tmp_path, "--existing"):
+        assert keys_file.read_text() == first_keys
+        join_call(tmp_path)
+    with run_up(tmp_path):
+        assert keys_file.read_text() != first_keys
+
+
+@pytest.mark.parametrize(
+    "arguments, node_count",
+    [
+        (["--ipv6", "--workers=2"], 10),
+        (["--sites=1", "--relays-per-site=1", "--replicas=1"], 3),
+        (["--sites=2", "--replicas=5"], 10),
+    ],
+)
+def test_other_layouts(tmp_path, arguments, node_count):
+    with run_up(tmp_path, *arguments) as (_, report):
+        assert len(report["nodes"]) == node_count
+        assert ("[::1]" in report["dashboard_url"]) == ("--ipv6" in arguments)
+        join_call(tmp_path)
+
+
+def test_hangup_applies_the_file_and_restarts_dead_nodes(tmp_path):
+    with run_up(tmp_path) as (process, report):
+        pids = {node["name"]: node["pid"] for node in report["nodes"]}
+        os.kill(pids["site-0-relay-0"], signal.SIGKILL)
+        wait_until(lambda: not is_running(pids["site-0-relay-0"]))
+        assert "9 of 10 nodes" in run_listcast("status", cwd=tmp_path, exit_code=6).stdout
+        run_listcast("cluster", "remove-relay", "site-1-relay-0", cwd=tmp_path)
+        process.send_signal(signal.SIGHUP)
+        assert "9 of 9 nodes" in run_listcast("status", "--wait=30", cwd=tmp_path).stdout
+        wait_until(lambda: not is_running(pids["site-1-relay-0"]))
+
+
+def test_nodes_die_with_a_killed_parent(tmp_path):
+    with run_up(tmp_path) as (process, report):
+        process.kill()
+        wait_until(lambda: not any(is_running(node["pid"]) for node in report["nodes"]))
+    # The next run removes what this one left behind.
+    with run_up(tmp_path):
+        join_call(tmp_path)
+
+
+def test_foreign_files_are_not_replaced(tmp_path):
+    (tmp_path / "keys.toml").write_text("production")
+    result = run_listcast("up", "--state-directory", tmp_path, exit_code=2)
+    assert "was not created by `listcast up`" in result.stderr
+    assert (tmp_path / "keys.toml").read_text() == "production"
+
+
+def test_node_that_cannot_start_is_reported(cluster, tmp_path):
+    for file in (cluster.cluster_file, cluster.keys_file):
+        (tmp_path / file.name).symlink_to(file)
+    result = run_listcast("up", "--existing", "--state-directory", tmp_path, exit_code=1)
+    assert "Address already in use" in result.stderr
