@@ -1,3 +1,6 @@
+add_library(test_interposer MODULE interposer.cc)
+set_target_properties(test_interposer PROPERTIES CXX_VISIBILITY_PRESET default)
+
 # One CTest test per test_*.py. Each starts real processes, so it reserves cores.
 find_program(PYTHON_EXECUTABLE python3 PATHS /usr/bin NO_DEFAULT_PATH)
 file(GLOB test_files CONFIGURE_DEPENDS test_*.py)

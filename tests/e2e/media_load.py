@@ -4,7 +4,7 @@ import itertools
 import threading
 import time
 from pathlib import Path
-from typing import Optional
+from typing import Iterator, Optional
 
 import jwt
 
@@ -25,7 +25,7 @@ class Member:
     """A client that publishes one audio and one video track, and records what it receives."""
 
     def __init__(self, context: listcast.Context, token: str, site: str) -> None:
-        self.sent_count = 0
+        self.sent_counts = dict.fromkeys(PAYLOAD_SIZES, 0)
         # (sender identity, kind) -> [(index, arrival time)]
         self.arrivals: dict[tuple[str, listcast.TrackKind], list[tuple[int, float]]] = {}
         self.errors: list[object] = []
@@ -33,11 +33,15 @@ class Member:
         self.client.join().wait()
         self._track_ids = {kind: self.client.publish_track(kind) for kind in PAYLOAD_SIZES}
 
-    def send_packets(self) -> None:
-        for kind, track_id in self._track_ids.items():
-            payload = make_payload(self.client.identity, self.sent_count, kind)
-            self.client.send(track_id, payload, is_keyframe=True)
-        self.sent_count += 1
+    def send_keyframe(self, kind: listcast.TrackKind, packet_count: int) -> None:
+        for part in range(packet_count):
+            self.client.send(
+                self._track_ids[kind],
+                make_payload(self.client.identity, self.sent_counts[kind], kind),
+                is_keyframe=True,
+                is_end_of_frame=part == packet_count - 1,
+            )
+            self.sent_counts[kind] += 1
 
     def _handle_event(self, event: listcast.Event) -> None:
         if isinstance(event, listcast.Removal):
@@ -48,6 +52,9 @@ class Member:
                 self.errors.append(event)
             flow = self.arrivals.setdefault((event.sender_identity, event.kind), [])
             flow.append((index, time.monotonic()))
+
+
+Track = tuple[Member, listcast.TrackKind]
 
 
 class MediaLoad:
@@ -70,10 +77,11 @@ class MediaLoad:
             for call in range(call_count)
         ]
         self.members = list(itertools.chain(*self.calls))
+        # The packet count of each video frame. Tests may replace it.
+        self.frame_sizes: Iterator[int] = itertools.repeat(1)
         self._stop = threading.Event()
         self._thread = threading.Thread(target=self._send_media, daemon=True)
         self._thread.start()
-        self._first_indexes: dict[Member, int] = {}
         self.wait_for_delivery()
         wait_until(lambda: all(relays[1] for relays in self.list_relays()))
         self.start_window()
@@ -95,16 +103,16 @@ class MediaLoad:
 
     def start_window(self) -> None:
         """Makes check_delivery ignore what was sent so far."""
-        self._first_indexes = {member: member.sent_count for member in self.members}
+        self._first_indexes = self._copy_sent_counts()
 
     def wait_for_delivery(self, duration: float = 0.2) -> None:
         """Waits until every flow has delivered a packet sent `duration` seconds from now."""
         packet_count = round(duration / PACKET_INTERVAL_SECONDS)
-        indexes = {member: member.sent_count + packet_count for member in self.members}
+        sent_counts = self._copy_sent_counts()
         wait_until(
             lambda: all(
-                arrivals and arrivals[-1][0] >= indexes[sender]
-                for sender, _, arrivals in self._list_flows()
+                arrivals and arrivals[-1][0] >= sent_counts[track] + packet_count
+                for track, _, arrivals in self._list_flows()
             )
         )
 
@@ -115,8 +123,8 @@ class MediaLoad:
         """
         self.wait_for_delivery()
         assert [error for member in self.members for error in member.errors] == []
-        for sender, name, arrivals in self._list_flows():
-            first_index = self._first_indexes[sender]
+        for track, name, arrivals in self._list_flows():
+            first_index = self._first_indexes[track]
             indexes = [index for index, _ in arrivals]
             assert indexes == sorted(set(indexes)), f"{name}: duplicated or reordered"
             if max_gap is None:
@@ -132,10 +140,17 @@ class MediaLoad:
         modes = {member.client.get_statistics().mode for member in self.members}
         assert modes == {listcast.TransportMode.RELAY}
 
-    def _list_flows(self) -> list[tuple[Member, str, list[tuple[int, float]]]]:
+    def _copy_sent_counts(self) -> dict[Track, int]:
+        return {
+            (member, kind): count
+            for member in self.members
+            for kind, count in member.sent_counts.items()
+        }
+
+    def _list_flows(self) -> list[tuple[Track, str, list[tuple[int, float]]]]:
         return [
             (
-                sender,
+                (sender, kind),
                 f"{sender.client.call_name} {sender.client.identity}"
                 f" -> {receiver.client.identity} {kind.name}",
                 list(receiver.arrivals.get((sender.client.identity, kind), [])),
@@ -147,8 +162,10 @@ class MediaLoad:
 
     def _send_media(self) -> None:
         while not self._stop.wait(PACKET_INTERVAL_SECONDS):
+            frame_size = next(self.frame_sizes)
             for member in self.members:
-                member.send_packets()
+                member.send_keyframe(listcast.TrackKind.AUDIO, 1)
+                member.send_keyframe(listcast.TrackKind.VIDEO, frame_size)
 
 
 def create_token(key: dict[str, str], call: str, identity: str) -> str:
@@ -161,6 +178,17 @@ def start_load(
 ) -> MediaLoad:
     token_key = cluster.read_keys()["token"][0]
     return MediaLoad(cluster.cluster_file, token_key, sites or cluster.sites, call_count, prefix)
+
+
+def find_busiest_relay(cluster: Cluster, load: MediaLoad) -> str:
+    """Returns the name of the relay that is the primary of the most members."""
+    primary_ids = [relays[0] for relays in load.list_relays()]
+    relays = cluster.read_nodes("relay")
+    return max(relays, key=lambda name: primary_ids.count(relays[name]["id"]))
+
+
+def get_delivered_count(cluster: Cluster, relay: str) -> int:
+    return cluster.fetch_json(relay, "/v1/status")["counters"]["delivered_record_count"]
 
 
 def check_new_call(cluster: Cluster, prefix: str, sites: Optional[list[str]] = None) -> None:

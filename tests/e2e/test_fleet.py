@@ -9,23 +9,13 @@ import pytest
 
 import listcast
 from harness.local_cluster import wait_until
-from media_load import check_new_call, start_load
+from media_load import check_new_call, find_busiest_relay, get_delivered_count, start_load
 from port_forwarder import PortForwarder
 
 
 def distribute_files(cluster, load):
     cluster.reload_nodes()
     load.context.update_cluster(cluster.cluster_file.read_text())
-
-
-def find_busiest_relay(cluster, load):
-    primary_ids = [relays[0] for relays in load.list_relays()]
-    relays = cluster.read_nodes("relay")
-    return max(relays, key=lambda name: primary_ids.count(relays[name]["id"]))
-
-
-def get_delivered_count(cluster, relay):
-    return cluster.fetch_json(relay, "/v1/status")["counters"]["delivered_record_count"]
 
 
 def wait_until_safe_to_restart(cluster, name):

@@ -38,8 +38,7 @@ def start_process(arguments: list[Any], **options: Any) -> subprocess.Popen[Any]
     """Starts a process that the kernel kills if the calling thread ends first."""
     return subprocess.Popen(
         ["setpriv", "--pdeathsig", "KILL", *map(str, arguments)],
-        stdin=subprocess.DEVNULL,
-        **options,
+        **{"stdin": subprocess.DEVNULL, **options},
     )
 
 

@@ -1,0 +1,110 @@
+// A preloaded library that makes the kernel misbehave, as its environment variables select:
+//   INTERPOSER_REFUSE_SEGMENTATION   segmented sends fail with EIO
+//   INTERPOSER_RECEIVE_BUFFER_SIZE   replaces the requested SO_RCVBUF
+//   INTERPOSER_CLOCK_OFFSET_FILE     holds an int64 of seconds that is added to the wall clock
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <netinet/udp.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <cstdint>
+#include <cstdio>
+#include <cstdlib>
+#include <ctime>
+#include <string>
+#include <string_view>
+
+namespace {
+
+template <typename Function>
+Function* find_original(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+}
+
+int64_t read_clock_offset() {
+  static const volatile int64_t* const offset = []() -> int64_t* {
+    const char* path = std::getenv("INTERPOSER_CLOCK_OFFSET_FILE");
+    if (path == nullptr) return nullptr;
+    return static_cast<int64_t*>(
+        mmap(nullptr, sizeof(int64_t), PROT_READ, MAP_SHARED, open(path, O_RDONLY | O_CLOEXEC), 0));
+  }();
+  return offset == nullptr ? 0 : *offset;
+}
+
+void abort_unless(bool condition, const char* message) {
+  if (condition) return;
+  std::fputs(message, stderr);
+  std::abort();
+}
+
+// Returns whether to refuse `message`. Aborts unless the thread resends each refused train exactly
+// once, before anything else.
+bool check_segmented_send(const msghdr& message) {
+  thread_local std::string refused_train;
+  thread_local size_t resent_size = 0;
+  const std::string_view bytes(static_cast<char*>(message.msg_iov->iov_base),
+                               message.msg_iov->iov_len);
+  const cmsghdr* control = CMSG_FIRSTHDR(&message);
+  if (resent_size < refused_train.size()) {
+    abort_unless(control == nullptr && refused_train.compare(resent_size, bytes.size(), bytes) == 0,
+                 "interposer: a refused train was not resent\n");
+    resent_size += bytes.size();
+    return false;
+  }
+  abort_unless(refused_train.find(bytes) == std::string::npos,
+               "interposer: a refused train was resent twice\n");
+  if (control == nullptr || control->cmsg_type != UDP_SEGMENT) return false;
+  refused_train = bytes;
+  resent_size = 0;
+  return true;
+}
+
+}  // namespace
+
+extern "C" {
+
+ssize_t sendmsg(int descriptor, const msghdr* message, int flags) {
+  static auto* const original = find_original<decltype(sendmsg)>("sendmsg");
+  static const bool is_enabled = std::getenv("INTERPOSER_REFUSE_SEGMENTATION") != nullptr;
+  if (!is_enabled || !check_segmented_send(*message)) return original(descriptor, message, flags);
+  errno = EIO;
+  return -1;
+}
+
+int setsockopt(int descriptor, int level, int name, const void* value, socklen_t size) noexcept {
+  static auto* const original =
+      find_original<int(int, int, int, const void*, socklen_t)>("setsockopt");
+  const char* setting = std::getenv("INTERPOSER_RECEIVE_BUFFER_SIZE");
+  if (setting == nullptr || level != SOL_SOCKET || (name != SO_RCVBUF && name != SO_RCVBUFFORCE)) {
+    return original(descriptor, level, name, value, size);
+  }
+  const int buffer_size = std::atoi(setting);
+  return original(descriptor, level, name, &buffer_size, sizeof(buffer_size));
+}
+
+int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  static auto* const original = find_original<int(clockid_t, timespec*)>("clock_gettime");
+  const int result = original(clock, time);
+  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)
+    time->tv_sec += read_clock_offset();
+  return result;
+}
+
+// A real step moves the kernel's receive timestamps too.
+int recvmmsg(int descriptor, mmsghdr* messages, unsigned count, int flags, timespec* timeout) {
+  static auto* const original = find_original<decltype(recvmmsg)>("recvmmsg");
+  const int received_count = original(descriptor, messages, count, flags, timeout);
+  for (int index = 0; index < received_count; ++index) {
+    msghdr& header = messages[index].msg_hdr;
+    for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+         control = CMSG_NXTHDR(&header, control)) {
+      if (control->cmsg_level != SOL_SOCKET || control->cmsg_type != SCM_TIMESTAMPNS) continue;
+      reinterpret_cast<timespec*>(CMSG_DATA(control))->tv_sec += read_clock_offset();
+    }
+  }
+  return received_count;
+}
+
+}  // extern "C"
