@@ -1,5 +1,7 @@
 """Runs the `listcast` binary, and clusters of it on loopback."""
 
+import functools
+import ipaddress
 import itertools
 import json
 import os
@@ -12,7 +14,7 @@ import time
 import tomllib
 import urllib.request
 from pathlib import Path
-from typing import Any, Callable, Optional, TypeVar
+from typing import Any, Callable, Iterator, Optional, TypeVar
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(
@@ -23,6 +25,8 @@ LISTCAST = BUILD_DIRECTORY / "bin" / "listcast"
 TIMEOUT_SECONDS = 30
 
 Value = TypeVar("Value")
+# Cached, because starting each of 600 nodes reads the cluster file.
+parse_toml = functools.lru_cache(maxsize=1)(tomllib.loads)
 
 
 def wait_until(get_value: Callable[[], Value], timeout: float = TIMEOUT_SECONDS) -> Value:
@@ -79,10 +83,10 @@ class Cluster:
         self.environment = {**os.environ, "LISTCAST_CLUSTER": str(self.cluster_file)}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.sites = [f"site-{index}" for index in range(site_count)]
-        # A random subnet and port keep concurrent clusters apart.
+        # A random first host and port keep concurrent clusters apart.
         generator = random.SystemRandom()
-        subnet = f"127.{generator.randrange(16, 255)}.{generator.randrange(256)}"
-        self._hosts = (f"{subnet}.{index}" for index in range(1, 255))
+        first_host = ipaddress.ip_address("127.16.0.0") + generator.randrange(200 << 16)
+        self._hosts: Iterator[str] = (str(first_host + index) for index in itertools.count())
         if is_ipv6:
             self._hosts = itertools.repeat("::1")
         self.first_port = generator.randrange(10000, 30000)
@@ -129,7 +133,7 @@ class Cluster:
 
     def read_nodes(self, kind: Optional[str] = None) -> dict[str, dict[str, Any]]:
         """Returns the cluster file's node tables by name, each with an added `kind`."""
-        config = tomllib.loads(self.cluster_file.read_text())
+        config = parse_toml(self.cluster_file.read_text())
         tables = {"directory": "directories", "relay": "relays", "monitor": "monitors"}
         return {
             node["name"]: {**node, "kind": node_kind}
