@@ -26,8 +26,8 @@ class Listener {
 
   // A receiver needs a keyframe on a local track. Requests are coalesced per track.
   virtual void on_keyframe_request(std::uint8_t /*track_id*/) {}
-  // The payload bit rate that all local video tracks together can use. Not called while the
-  // uplink has shown no limit.
+  // The payload bit rate that all local video tracks together can use. It starts as
+  // kUnlimitedBitRate, and returns to that when the uplink no longer shows a limit.
   virtual void on_target_bit_rate(std::uint64_t /*bits_per_second*/) {}
   virtual void on_transport_changed(const TransportStatus& /*status*/) {}
 };

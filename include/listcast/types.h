@@ -16,6 +16,10 @@ inline constexpr std::size_t kMaxPayloadBytes = 2048;
 inline constexpr std::size_t kMaxTracksPerMember = 16;
 // Limit of TrackConfig::codec and TrackConfig::label.
 inline constexpr std::size_t kMaxTrackLabelBytes = 256;
+// Limit of the sum of both over a member's published tracks.
+inline constexpr std::size_t kMaxTotalTrackLabelBytes = 1280;
+// The target bit rate of an uplink without a known limit.
+inline constexpr std::uint64_t kUnlimitedBitRate = UINT64_MAX;
 
 enum class ErrorCode : std::uint8_t {
   kOk,
@@ -162,7 +166,7 @@ struct PacketFlags {
 
 struct SendResult {
   ErrorCode error = ErrorCode::kOk;
-  // Counts from 0 per track and incarnation and never wraps. A packet that is withheld also
+  // Counts from 0 per track id and incarnation and never wraps. A packet that is withheld also
   // consumes a sequence number.
   std::uint64_t sequence = 0;
 };
@@ -253,7 +257,7 @@ struct RelaySelection {
 struct ClientStatistics {
   std::uint64_t sent_packet_count = 0;
   std::uint64_t sent_payload_bytes = 0;
-  // Accepted by send, then dropped for all receivers for lack of uplink capacity or of a path.
+  // Video that was accepted by send, then withheld from all of its receivers.
   std::uint64_t withheld_packet_count = 0;
   std::uint64_t delivered_packet_count = 0;
   std::uint64_t delivered_payload_bytes = 0;

@@ -34,11 +34,12 @@ struct ClientOptions {
 // The driver passes every received datagram to handle_datagram, calls handle_timeout when
 // get_next_deadline has passed, and reads get_next_deadline again after every call into the core.
 // Datagrams of unknown sessions are ignored, so two cores can share a socket while one of them
-// finishes its leave. Not thread-safe. `sink`, `random` and `listener` must outlive the core.
+// finishes its leave. The listener is called only from handle_datagram and handle_timeout, and may
+// call any other method. Not thread-safe. `sink`, `random` and `listener` must outlive the core.
 class ClientCore {
  public:
   // Throws std::invalid_argument for an unknown site or a token that is not a Listcast JWT.
-  ClientCore(ClientOptions options, DatagramSink& sink, Random& random, ClientListener& listener);
+  ClientCore(ClientOptions options, DatagramSink& sink, Random& random, Listener& listener);
   ~ClientCore();
   ClientCore(const ClientCore&) = delete;
   ClientCore& operator=(const ClientCore&) = delete;
@@ -50,7 +51,7 @@ class ClientCore {
   // TimePoint::max() when nothing is scheduled. A value in the past means "now".
   TimePoint get_next_deadline() const;
 
-  // Membership. Every request ends in ClientListener::on_request_completed.
+  // Membership. Every request ends in Listener::on_request_completed.
 
   // While joining or joined, repeats the join with the same idempotency key, which changes
   // nothing. After a leave, a refusal or a removal, starts a new incarnation, also while the leave

@@ -1,36 +1,9 @@
 #pragma once
 
-#include <cstdint>
-
-#include "listcast/types.h"
+#include "listcast/listener.h"
 
 namespace listcast::client {
 
-// Receives the events of one ClientCore, on the thread that drives it. A callback may call any
-// method of the core except handle_datagram, handle_timeout and the destructor.
-class ClientListener {
- public:
-  virtual ~ClientListener() = default;
-
-  // Called only from handle_datagram or handle_timeout, so never before the request's RequestId
-  // was returned. A request reported as kUnknown is reported again when it resolves.
-  virtual void on_request_completed(const RequestResult& /*result*/) {}
-  // The client sends and receives according to this roster from now on. Versions only increase.
-  virtual void on_roster_changed(const RosterInfo& /*roster*/) {}
-  // The membership ended without a leave. The state is kIdle.
-  virtual void on_removed(RemovalReason /*reason*/) {}
-
-  virtual void on_packet(const PacketView& /*packet*/) {}
-  virtual void on_gap(const Gap& /*gap*/) {}
-  // About a remote track. Packets of a track can arrive before its kPublished event.
-  virtual void on_track_event(TrackEvent /*event*/, const TrackInfo& /*track*/) {}
-
-  // A receiver needs a keyframe on a local track. Requests are coalesced per track.
-  virtual void on_keyframe_request(std::uint8_t /*track_id*/) {}
-  // The payload bit rate that all local video tracks together can use. Not called while the
-  // uplink has shown no limit.
-  virtual void on_target_bit_rate(std::uint64_t /*bits_per_second*/) {}
-  virtual void on_transport_changed(const TransportStatus& /*status*/) {}
-};
+using ClientListener = Listener;
 
 }  // namespace listcast::client

@@ -1,0 +1,324 @@
+#include "client/attachment_set.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "client/relay_ranking.h"
+
+namespace listcast::client {
+namespace {
+
+constexpr size_t kAttachmentCount = 3;
+// Covers a round trip of 340 ms and one retransmission of the handshake.
+constexpr Duration kHandshakeTimeout = 1s;
+// Once one relay has answered a handshake, the others of its site are due within this time.
+constexpr Duration kSameSiteHandshakeTimeout = 300ms;
+// Added to the round-trip time of a probe. It covers the relay's feedback interval and one loss.
+constexpr Duration kProbeMargin = 70ms;
+// A working primary is replaced only by a relay that has answered this recently.
+constexpr Duration kMaxAnswerAge = 250ms;
+// A surplus attachment stays open until every sender has the locators without it.
+constexpr Duration kCloseDelay = 5s;
+// How long a recovered relay has to stay up before its clients return. A client in another site
+// returns sooner, because the detour adds delay. Each further failure doubles the time, up to 16
+// times, until the relay has been up for kFailureMemory.
+constexpr Duration kSameSiteReturnDelay = 5s;
+constexpr Duration kOtherSiteReturnDelay = 1s;
+constexpr uint8_t kMaxFailureCount = 5;
+constexpr Duration kFailureMemory = 60s;
+// How often a client without any relay retries all of them.
+constexpr Duration kSearchInterval = 500ms;
+
+}  // namespace
+
+AttachmentSet::AttachmentSet(const topology::Topology& topology, uint64_t call_hash,
+                             std::optional<topology::SiteIndex> home_site, link::Endpoint& endpoint,
+                             Random& random)
+    : topology_(topology),
+      call_hash_(call_hash),
+      endpoint_(endpoint),
+      return_delay_factor_(to_seconds(random.draw_duration(1s, 2s))),
+      is_measuring_sites_(!home_site && topology.get_config().sites.size() > 1) {
+  rank_attachments(home_site.value_or(call_hash % topology.get_config().sites.size()));
+  if (attachments_.empty()) throw std::invalid_argument("the cluster file lists no relay");
+  // The join request publishes these locators, before any attachment exists.
+  std::ranges::transform(list_required_indexes(), locators_.relays.begin(),
+                         [&](size_t index) { return attachments_[index].relay; });
+  locators_.version = 1;
+}
+
+void AttachmentSet::set_ticket(TimePoint now, const auth::Ticket& ticket) {
+  ticket_ = ticket;
+  for (const Attachment& attachment : attachments_) {
+    if (attachment.session) attachment.session->set_credential(ticket.credential, ticket.secret);
+  }
+  if (is_measuring_sites_) {
+    for (const RelayId relay : list_measurement_relays(topology_, call_hash_)) {
+      connect(now, find_or_append(relay));
+    }
+  }
+  update(now);
+}
+
+void AttachmentSet::close_sessions(TimePoint now) {
+  for (Attachment& attachment : attachments_) {
+    if (attachment.session) endpoint_.close(now, *std::exchange(attachment.session, nullptr));
+  }
+}
+
+void AttachmentSet::handle_established(TimePoint now, link::Session& session) {
+  const topology::SiteIndex site = get_attachment(session).site;
+  if (std::exchange(is_measuring_sites_, false)) {
+    rank_attachments(site);
+    primary_index_ = &get_attachment(session) - attachments_.data();
+  }
+  Attachment& attachment = get_attachment(session);
+  attachment.is_avoided = false;
+  mark_up(now, attachment);
+  for (Attachment& other : attachments_) {
+    if (other.site == site && other.answer_deadline != kNever && !other.is_established()) {
+      other.answer_deadline = std::min(other.answer_deadline, now + kSameSiteHandshakeTimeout);
+    }
+  }
+  schedule(now);
+}
+
+void AttachmentSet::handle_responsiveness_change(TimePoint now, link::Session& session) {
+  Attachment& attachment = get_attachment(session);
+  session.is_responsive() ? mark_up(now, attachment) : mark_down(now, attachment);
+}
+
+void AttachmentSet::handle_acknowledgement(TimePoint now, link::Session& session) {
+  if (session.is_responsive()) mark_up(now, get_attachment(session));
+}
+
+void AttachmentSet::handle_status(TimePoint now, link::Session& session,
+                                  const wire::AttachmentStatus& status) {
+  Attachment& attachment = get_attachment(session);
+  const bool is_avoided = status.is_draining || status.is_isolated;
+  if (std::exchange(attachment.is_avoided, is_avoided) != is_avoided) {
+    attachment.recovery_time = now;
+    attachment.failure_count = std::max<uint8_t>(attachment.failure_count, 1);
+    schedule(now);
+  }
+  // Behind a NAT that maps each destination separately, the relays report different addresses.
+  const bool is_authoritative = &session == get_primary_session() || !locators_.reflexive_address;
+  if (is_authoritative && locators_.reflexive_address != status.reflexive_address) {
+    locators_.reflexive_address = status.reflexive_address;
+    ++locators_.version;
+    schedule(now);
+  }
+}
+
+void AttachmentSet::probe_idle_primary(TimePoint now) {
+  Attachment& primary = attachments_[primary_index_];
+  if (primary.session && !primary.session->is_active(now)) probe(now, primary);
+}
+
+void AttachmentSet::probe_all(TimePoint now) {
+  for (Attachment& attachment : attachments_) probe(now, attachment);
+}
+
+void AttachmentSet::update(TimePoint now) {
+  if (!ticket_) return;
+  // After a pause of this process, the answers may still be waiting in the socket.
+  const bool was_paused = next_deadline_ != kNever && now - next_deadline_ > kProbeMargin;
+  for (Attachment& attachment : attachments_) {
+    if (now < attachment.answer_deadline) continue;
+    if (was_paused) {
+      attachment.answer_deadline = now + kProbeMargin;
+    } else {
+      mark_down(now, attachment);
+    }
+  }
+  next_deadline_ = kNever;
+  update_sessions(now);
+  select_primary(now);
+  update_locators();
+  if (!has_relay()) {
+    if (now >= next_search_time_) {
+      probe_all(now);
+      next_search_time_ = now + kSearchInterval;
+    }
+    schedule(next_search_time_);
+  }
+  for (const Attachment& attachment : attachments_) {
+    schedule(std::min(attachment.answer_deadline, attachment.close_time));
+  }
+}
+
+bool AttachmentSet::expects_relay_loss() const {
+  const Attachment& primary = attachments_[primary_index_];
+  return primary.is_down || (primary.answer_deadline != kNever && primary.is_established() &&
+                             primary.site != attachments_.front().site);
+}
+
+void AttachmentSet::rank_attachments(topology::SiteIndex home_site) {
+  const std::vector<Attachment> previous = std::exchange(attachments_, {});
+  for (const RelayId relay : rank_candidate_relays(topology_, home_site, call_hash_)) {
+    find_or_append(relay);
+  }
+  for (const Attachment& attachment : previous) {
+    if (attachment.session) find_or_append(attachment.relay) = attachment;
+  }
+}
+
+AttachmentSet::Attachment& AttachmentSet::find_or_append(RelayId relay) {
+  const auto found = std::ranges::find(attachments_, relay, &Attachment::relay);
+  if (found != attachments_.end()) return *found;
+  return attachments_.emplace_back(Attachment{relay, topology_.find_site(relay).value_or(0)});
+}
+
+AttachmentSet::Attachment& AttachmentSet::get_attachment(const link::Session& session) {
+  return *std::ranges::find(attachments_, &session, &Attachment::session);
+}
+
+void AttachmentSet::connect(TimePoint now, Attachment& attachment) {
+  const auto address = topology_.find_client_address(attachment.relay, call_hash_);
+  if (attachment.session || !address || !ticket_) return;
+  attachment.session = &endpoint_.connect(now, *address, ticket_->credential, ticket_->secret);
+  attachment.session->set_tag(kRelaySessionTag);
+  attachment.answer_deadline = now + kHandshakeTimeout;
+}
+
+void AttachmentSet::probe(TimePoint now, Attachment& attachment) {
+  if (!attachment.session) return;
+  attachment.session->probe(now);
+  if (attachment.is_down || attachment.answer_deadline != kNever) return;
+  attachment.answer_deadline =
+      now + attachment.session->get_statistics().smoothed_rtt * 9 / 8 + kProbeMargin;
+  schedule(attachment.answer_deadline);
+}
+
+void AttachmentSet::mark_down(TimePoint now, Attachment& attachment) {
+  attachment.answer_deadline = kNever;
+  if (std::exchange(attachment.is_down, true)) return;
+  if (now - attachment.recovery_time > kFailureMemory) attachment.failure_count = 0;
+  attachment.failure_count = std::min<uint8_t>(attachment.failure_count + 1, kMaxFailureCount);
+  // All standbys are probed at once, so a failed site costs one timeout, not one per relay.
+  if (&attachment == &attachments_[primary_index_]) probe_all(now);
+  schedule(now);
+}
+
+void AttachmentSet::mark_up(TimePoint now, Attachment& attachment) {
+  attachment.answer_time = now;
+  if (std::exchange(attachment.answer_deadline, kNever) != kNever) schedule(now);
+  if (!std::exchange(attachment.is_down, false)) return;
+  attachment.recovery_time = now;
+  schedule(now);
+}
+
+std::vector<size_t> AttachmentSet::list_required_indexes() const {
+  const bool is_single_site = topology_.get_site_relays(attachments_.front().site).size() ==
+                              topology_.get_config().relays.size();
+  const size_t site_limit = is_single_site ? kAttachmentCount : kAttachmentCount - 1;
+  std::vector<size_t> indexes;
+  std::vector<topology::SiteIndex> usable_sites;
+  for (size_t index = 0; index < attachments_.size(); ++index) {
+    if (usable_sites.size() == kAttachmentCount) break;
+    const Attachment& attachment = attachments_[index];
+    if (std::cmp_equal(std::ranges::count(usable_sites, attachment.site), site_limit)) continue;
+    // A failed relay keeps its session, whose reconnection detects the recovery.
+    indexes.push_back(index);
+    if (!attachment.is_down && !attachment.is_avoided) usable_sites.push_back(attachment.site);
+  }
+  return indexes;
+}
+
+void AttachmentSet::update_sessions(TimePoint now) {
+  const std::vector<size_t> required = list_required_indexes();
+  for (size_t index = 0; index < attachments_.size(); ++index) {
+    Attachment& attachment = attachments_[index];
+    if (index == primary_index_ || std::ranges::binary_search(required, index)) {
+      attachment.close_time = kNever;
+      connect(now, attachment);
+    } else if (now >= attachment.close_time) {
+      endpoint_.close(now, *attachment.session);
+      attachment = {attachment.relay, attachment.site};
+    } else if (attachment.session && attachment.close_time == kNever) {
+      attachment.close_time = now + kCloseDelay;
+    }
+  }
+}
+
+bool AttachmentSet::is_eligible(const Attachment& attachment) const {
+  return !attachment.is_down && attachment.session != nullptr &&
+         (attachment.is_established() ||
+          std::ranges::find(locators_.relays, attachment.relay) != locators_.relays.end());
+}
+
+TimePoint AttachmentSet::get_return_time(const Attachment& attachment) const {
+  const Attachment& primary = attachments_[primary_index_];
+  if (attachment.failure_count == 0 || primary.is_avoided || primary.answer_deadline != kNever) {
+    return TimePoint::min();
+  }
+  const Duration delay =
+      attachment.site == primary.site ? kSameSiteReturnDelay : kOtherSiteReturnDelay;
+  return attachment.recovery_time + from_seconds(to_seconds(delay) * return_delay_factor_ *
+                                                 (1 << (attachment.failure_count - 1)));
+}
+
+void AttachmentSet::select_primary(TimePoint now) {
+  if (!has_relay()) {
+    // The switch does not wait for the probe's answer: sending to a failed relay loses no more
+    // than waiting would.
+    for (const bool is_avoided : {false, true}) {
+      const auto found = std::ranges::find_if(attachments_, [&](const Attachment& attachment) {
+        return is_eligible(attachment) && attachment.is_avoided == is_avoided;
+      });
+      if (found == attachments_.end()) continue;
+      ++failover_count_;
+      return switch_primary(now, found - attachments_.begin());
+    }
+    return;
+  }
+  const size_t end = attachments_[primary_index_].is_avoided ? attachments_.size() : primary_index_;
+  for (size_t index = 0; index < end; ++index) {
+    Attachment& candidate = attachments_[index];
+    if (candidate.is_down || candidate.is_avoided || !candidate.is_established()) continue;
+    if (const TimePoint return_time = get_return_time(candidate); now < return_time) {
+      schedule(return_time);
+    } else if (candidate.answer_time >= now - kMaxAnswerAge) {
+      return switch_primary(now, index);
+    } else {
+      return probe(now, candidate);
+    }
+  }
+}
+
+void AttachmentSet::switch_primary(TimePoint now, size_t index) {
+  const Attachment& previous = attachments_[std::exchange(primary_index_, index)];
+  const Attachment& primary = attachments_[index];
+  reorder_hint_ = {};
+  if (!previous.is_down && previous.session && previous.site != primary.site) {
+    // By the triangle inequality, the old path is at most this much longer than the new one.
+    reorder_hint_ = previous.session->get_statistics().smoothed_rtt;
+  }
+  switch_time_ = now;
+  schedule(now);
+}
+
+void AttachmentSet::update_locators() {
+  if (!has_relay()) return;
+  const Attachment& primary = attachments_[primary_index_];
+  std::vector<const Attachment*> standbys;
+  for (const Attachment& attachment : attachments_) {
+    if (&attachment != &primary && is_eligible(attachment)) standbys.push_back(&attachment);
+  }
+  std::ranges::stable_sort(standbys, {}, [](const Attachment* attachment) {
+    return std::pair(attachment->is_avoided, attachment->close_time != kNever);
+  });
+  std::array<RelayId, kAttachmentCount> relays{primary.relay};
+  for (size_t index = 1; index < relays.size() && !standbys.empty(); ++index) {
+    // The backup is preferably in the primary's site, and the third relay outside it.
+    auto found = std::ranges::find_if(standbys, [&](const Attachment* attachment) {
+      return !attachment->is_avoided && (attachment->site == primary.site) == (index == 1);
+    });
+    if (found == standbys.end()) found = standbys.begin();
+    relays[index] = (*found)->relay;
+    standbys.erase(found);
+  }
+  if (std::exchange(locators_.relays, relays) != relays) ++locators_.version;
+}
+
+}  // namespace listcast::client

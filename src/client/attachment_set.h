@@ -1,0 +1,109 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "auth/ticket.h"
+#include "link/endpoint.h"
+#include "membership/roster.h"
+#include "topology/topology.h"
+#include "wire/records.h"
+
+namespace listcast::client {
+
+// The link::Session tag of every session to a relay.
+inline constexpr uint64_t kRelaySessionTag = 1;
+
+// Keeps a client attached to three relays and chooses the primary among them. Never contacts the
+// directory. The handle_* methods record an event; update() acts on it.
+class AttachmentSet {
+ public:
+  // Without `home_site`, the site whose relay answers first becomes the home site.
+  AttachmentSet(const topology::Topology& topology, uint64_t call_hash,
+                std::optional<topology::SiteIndex> home_site, link::Endpoint& endpoint,
+                Random& random);
+
+  // The first ticket starts the attachments.
+  void set_ticket(TimePoint now, const auth::Ticket& ticket);
+  void close_sessions(TimePoint now);
+
+  void handle_established(TimePoint now, link::Session& session);
+  void handle_responsiveness_change(TimePoint now, link::Session& session);
+  // The relay of `session` has acknowledged a recent datagram.
+  void handle_acknowledgement(TimePoint now, link::Session& session);
+  void handle_status(TimePoint now, link::Session& session, const wire::AttachmentStatus& status);
+  // Checks the primary if it is idle, because traffic has arrived through another relay.
+  void probe_idle_primary(TimePoint now);
+  // Makes every relay learn this client's new address.
+  void probe_all(TimePoint now);
+
+  void update(TimePoint now);
+  TimePoint get_next_deadline() const { return next_deadline_; }
+
+  const membership::Locators& get_locators() const { return locators_; }
+  // While no relay is reachable, the session of the last primary. Null before the first ticket.
+  link::Session* get_primary_session() const { return attachments_[primary_index_].session; }
+  bool has_relay() const { return !attachments_[primary_index_].is_down; }
+  // Whether no relay is reachable, or only one of another site that has not answered yet.
+  bool expects_relay_loss() const;
+  // How much later than its successors a packet on the previous primary's path can arrive, and
+  // since when. The hint is zero if that relay failed or was not slower.
+  Duration get_reorder_hint() const { return reorder_hint_; }
+  TimePoint get_switch_time() const { return switch_time_; }
+  uint64_t get_failover_count() const { return failover_count_; }
+
+ private:
+  struct Attachment {
+    RelayId relay{};
+    topology::SiteIndex site = 0;
+    bool is_down = false;
+    // The relay forwards, but drains or is cut off from the other sites.
+    bool is_avoided = false;
+    uint8_t failure_count = 0;
+    link::Session* session = nullptr;
+    // Set while a handshake or a probe is unanswered.
+    TimePoint answer_deadline = kNever;
+    TimePoint answer_time = TimePoint::min();
+    // When it last recovered from a failure.
+    TimePoint recovery_time;
+    // Set while the attachment is surplus.
+    TimePoint close_time = kNever;
+
+    bool is_established() const { return session != nullptr && session->is_established(); }
+  };
+
+  void rank_attachments(topology::SiteIndex home_site);
+  Attachment& find_or_append(RelayId relay);
+  Attachment& get_attachment(const link::Session& session);
+  void connect(TimePoint now, Attachment& attachment);
+  void probe(TimePoint now, Attachment& attachment);
+  void mark_down(TimePoint now, Attachment& attachment);
+  void mark_up(TimePoint now, Attachment& attachment);
+  // Returns the relays that should have a session, and among them the three to rely on.
+  std::vector<size_t> list_required_indexes() const;
+  void update_sessions(TimePoint now);
+  bool is_eligible(const Attachment& attachment) const;
+  TimePoint get_return_time(const Attachment& attachment) const;
+  void select_primary(TimePoint now);
+  void switch_primary(TimePoint now, size_t index);
+  void update_locators();
+  void schedule(TimePoint time) { next_deadline_ = std::min(next_deadline_, time); }
+
+  const topology::Topology& topology_;
+  const uint64_t call_hash_;
+  link::Endpoint& endpoint_;
+  // In [1, 2]. Spreads the return of a recovered relay's clients over time.
+  const double return_delay_factor_;
+  bool is_measuring_sites_;
+  std::optional<auth::Ticket> ticket_;
+  std::vector<Attachment> attachments_;  // Best first
+  size_t primary_index_ = 0;
+  membership::Locators locators_;
+  Duration reorder_hint_{};
+  TimePoint switch_time_;
+  TimePoint next_search_time_;
+  TimePoint next_deadline_ = kNever;
+  uint64_t failover_count_ = 0;
+};
+
+}  // namespace listcast::client

@@ -1,0 +1,85 @@
+#include "client/capacity_estimator.h"
+
+#include <algorithm>
+
+namespace listcast::client {
+namespace {
+
+// Covers a round trip of 340 ms and the burst before it.
+constexpr Duration kLogDuration = 700ms;
+// Margins that keep a measured rate below the true one despite jitter and a datagram in transit.
+constexpr Duration kTimingMargin = 3ms;
+constexpr double kSizeMargin = 1500;
+// Wire timestamps are truncated to microseconds.
+constexpr Duration kTimestampResolution = 2us;
+constexpr double kMinBitsPerSecond = 200e3;
+// On such a link a keyframe queues for less than the pacer would delay it.
+constexpr double kFastLinkBitsPerSecond = 15e6;
+constexpr double kFastLinkDemandRatio = 3;
+
+// A probe fills the queue for this long if the estimate is right, and delays audio by as much.
+constexpr Duration kProbeDuration = 40ms;
+constexpr size_t kMinProbeSize = 4000;
+constexpr size_t kMaxProbeSize = 60000;
+// Probes follow each other closely while they raise the estimate.
+constexpr double kProbeSuccessRatio = 1.08;
+constexpr Duration kRisingProbeInterval = 200ms;
+constexpr Duration kUrgentProbeInterval = 1200ms;
+constexpr Duration kRoutineProbeInterval = 5s;
+
+}  // namespace
+
+void CapacityEstimator::add_arrival(TimePoint time, uint64_t byte_total) {
+  // Trimming in halves keeps the cost per entry constant.
+  if (!arrivals_.empty() && time - arrivals_.front().time > 2 * kLogDuration) {
+    std::erase_if(arrivals_, [&](const Arrival& old) { return time - old.time > kLogDuration; });
+  }
+  arrivals_.push_back({time, byte_total});
+}
+
+std::optional<uint64_t> CapacityEstimator::find_total_before(TimePoint time,
+                                                             uint64_t current_total) const {
+  const auto later =
+      std::ranges::lower_bound(arrivals_, time - kTimestampResolution, {}, &Arrival::time);
+  if (later == arrivals_.begin()) return std::nullopt;
+  return later == arrivals_.end() ? current_total : later->byte_total;
+}
+
+void CapacityEstimator::add_departure(TimePoint time, uint64_t byte_total, double delivery_ratio) {
+  for (auto arrival = arrivals_.rbegin(); arrival != arrivals_.rend(); ++arrival) {
+    if (time - arrival->time > kLogDuration) break;
+    if (arrival->byte_total >= byte_total || arrival->time > time) continue;
+    const double bit_count =
+        8 * ((byte_total - arrival->byte_total) * delivery_ratio - kSizeMargin);
+    const double duration = to_seconds(time - arrival->time + kTimingMargin);
+    if (bit_count > bits_per_second_ * duration) bits_per_second_ = bit_count / duration;
+  }
+}
+
+void CapacityEstimator::handle_saturation(TimePoint now, double bits_per_second) {
+  is_limited_ = true;
+  bits_per_second_ = std::max(bits_per_second, kMinBitsPerSecond);
+  // Traffic from before a drop in capacity proves nothing about the link now.
+  arrivals_.clear();
+  // The first probe checks the measurement soon, in case a transient caused it.
+  probe_time_ = now;
+  probed_bits_per_second_ = 0;
+}
+
+void CapacityEstimator::release_limit(double demand) {
+  if (bits_per_second_ > std::max(kFastLinkBitsPerSecond, demand * kFastLinkDemandRatio)) {
+    is_limited_ = false;
+  }
+}
+
+size_t CapacityEstimator::poll_probe(TimePoint now, bool is_urgent) {
+  const bool is_rising = bits_per_second_ > probed_bits_per_second_ * kProbeSuccessRatio;
+  const Duration slow_interval = is_urgent ? kUrgentProbeInterval : kRoutineProbeInterval;
+  if (now < probe_time_ + (is_rising ? kRisingProbeInterval : slow_interval)) return 0;
+  probe_time_ = now;
+  probed_bits_per_second_ = bits_per_second_;
+  const auto size = static_cast<size_t>(bits_per_second_ / 8 * to_seconds(kProbeDuration));
+  return std::clamp(size, kMinProbeSize, kMaxProbeSize);
+}
+
+}  // namespace listcast::client

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+
+namespace listcast::client {
+
+// Estimates the capacity of one direction of the home link. The estimate falls only when the link
+// is seen saturated, and rises only to a rate that the link has demonstrably carried.
+class CapacityEstimator {
+ public:
+  // Every byte beyond the first `byte_total` entered the link's queue at `time` or later.
+  void add_arrival(TimePoint time, uint64_t byte_total);
+  // Returns the bytes that had entered the queue before `time`, if the log reaches back that far.
+  std::optional<uint64_t> find_total_before(TimePoint time, uint64_t current_total) const;
+  // The first `byte_total` bytes had left the queue by `time`, and `delivery_ratio` of them
+  // arrived.
+  void add_departure(TimePoint time, uint64_t byte_total, double delivery_ratio);
+  void handle_saturation(TimePoint now, double bits_per_second);
+  // Forgets the limit if the link is now known to be much faster than `demand`.
+  void release_limit(double demand);
+
+  // Returns the size of a burst of padding that is due now, or 0. `is_urgent`: media is withheld.
+  size_t poll_probe(TimePoint now, bool is_urgent);
+
+  double get_bits_per_second() const { return bits_per_second_; }
+  // Whether the link has been seen saturated. Otherwise the estimate is only a lower bound.
+  bool is_limited() const { return is_limited_; }
+
+ private:
+  struct Arrival {
+    TimePoint time;
+    uint64_t byte_total = 0;
+  };
+
+  // What any usable link carries: the audio of a full call.
+  static constexpr double kInitialBitsPerSecond = 1e6;
+
+  std::vector<Arrival> arrivals_;
+  double bits_per_second_ = kInitialBitsPerSecond;
+  bool is_limited_ = false;
+  TimePoint probe_time_ = TimePoint::min();
+  // The estimate when the last probe was sent.
+  double probed_bits_per_second_ = 0;
+};
+
+}  // namespace listcast::client

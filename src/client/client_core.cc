@@ -1,0 +1,153 @@
+#include "client/client_core.h"
+
+#include "client/client_implementation.h"
+#include "client/public_types.h"
+
+namespace listcast::client {
+namespace {
+
+membership::SourceFilter change_filter(membership::SourceFilter filter, std::string_view identity,
+                                       bool is_accepted) {
+  filter.set_sender_accepted(identity, is_accepted);
+  return filter;
+}
+
+}  // namespace
+
+ClientCore::ClientCore(ClientOptions options, DatagramSink& sink, Random& random,
+                       Listener& listener)
+    : implementation_(
+          std::make_unique<Implementation>(std::move(options), sink, random, listener)) {}
+
+ClientCore::~ClientCore() = default;
+
+void ClientCore::handle_datagram(TimePoint now, const SocketAddress& source,
+                                 std::span<std::uint8_t> datagram) {
+  implementation_->handle_datagram(now, source, datagram);
+}
+
+void ClientCore::handle_timeout(TimePoint now) {
+  implementation_->handle_timeout(now);
+}
+
+TimePoint ClientCore::get_next_deadline() const {
+  return implementation_->get_next_deadline();
+}
+
+RequestId ClientCore::join(TimePoint now) {
+  return implementation_->join(now);
+}
+
+RequestId ClientCore::leave(TimePoint now) {
+  return implementation_->leave(now);
+}
+
+RequestId ClientCore::read_membership(TimePoint now) {
+  return implementation_->read_membership(now);
+}
+
+RequestId ClientCore::set_source_filter(TimePoint now, SourceFilter filter) {
+  return implementation_->set_source_filter(now, to_directory_filter(std::move(filter)));
+}
+
+RequestId ClientCore::leave_source(TimePoint now, std::string_view identity) {
+  return implementation_->set_source_filter(
+      now, change_filter(implementation_->settings.source_filter, identity, false));
+}
+
+RequestId ClientCore::join_source(TimePoint now, std::string_view identity) {
+  return implementation_->set_source_filter(
+      now, change_filter(implementation_->settings.source_filter, identity, true));
+}
+
+ErrorCode ClientCore::refresh_token(TimePoint now, std::string token) {
+  return implementation_->refresh_token(now, std::move(token));
+}
+
+PublishResult ClientCore::publish_track(TimePoint now, TrackConfig config) {
+  const PublishResult result = implementation_->settings.tracks.publish(std::move(config));
+  implementation_->apply_settings(now);
+  return result;
+}
+
+ErrorCode ClientCore::set_track_muted(TimePoint now, std::uint8_t track_id, bool is_muted) {
+  const ErrorCode error = implementation_->settings.tracks.set_muted(track_id, is_muted);
+  implementation_->apply_settings(now);
+  return error;
+}
+
+ErrorCode ClientCore::unpublish_track(TimePoint now, std::uint8_t track_id) {
+  const ErrorCode error = implementation_->settings.tracks.unpublish(track_id);
+  implementation_->apply_settings(now);
+  return error;
+}
+
+SendResult ClientCore::send(TimePoint now, std::uint8_t track_id,
+                            std::span<const std::uint8_t> payload, PacketFlags flags) {
+  const TrackCatalog::Entry* track = implementation_->settings.tracks.find(track_id);
+  Incarnation* incarnation = implementation_->find_incarnation();
+  if (track == nullptr) return {ErrorCode::kUnknownTrack};
+  if (payload.empty()) return {ErrorCode::kInvalidArgument};
+  if (payload.size() > kMaxPayloadBytes) return {ErrorCode::kPayloadTooLarge};
+  if (track->is_muted) return {ErrorCode::kTrackMuted};
+  if (incarnation == nullptr) return {ErrorCode::kNotJoined};
+  if (!incarnation->can_publish()) return {ErrorCode::kPermissionDenied};
+  return {ErrorCode::kOk, incarnation->send_packet(now, track_id, payload, flags)};
+}
+
+ErrorCode ClientCore::request_keyframe(TimePoint now, std::uint32_t sender_id,
+                                       std::uint8_t track_id) {
+  Incarnation* incarnation = implementation_->find_incarnation();
+  if (incarnation == nullptr) return ErrorCode::kNotJoined;
+  return incarnation->request_keyframe(now, MemberId{sender_id}, track_id);
+}
+
+void ClientCore::set_video_preference(TimePoint now, std::string_view identity,
+                                      VideoPreference preference) {
+  VideoPreferences& preferences = implementation_->settings.video_preferences;
+  if (preference == VideoPreference{}) {
+    preferences.erase(std::string(identity));
+  } else {
+    preferences[std::string(identity)] = preference;
+  }
+  implementation_->apply_settings(now);
+}
+
+MembershipState ClientCore::get_state() const {
+  return implementation_->get_state();
+}
+
+const std::string& ClientCore::get_call_name() const {
+  return implementation_->claims.call;
+}
+
+const std::string& ClientCore::get_identity() const {
+  return implementation_->claims.identity;
+}
+
+std::optional<std::uint32_t> ClientCore::get_member_id() const {
+  const membership::DirectoryClient* directory = implementation_->find_directory_client();
+  return directory ? std::optional(to_integer(directory->get_member_id())) : std::nullopt;
+}
+
+const RosterInfo& ClientCore::get_roster() const {
+  return implementation_->roster;
+}
+
+const SourceFilter& ClientCore::get_source_filter() const {
+  return implementation_->public_source_filter;
+}
+
+RelaySelection ClientCore::get_relays() const {
+  return get_statistics().relays;
+}
+
+ClientStatistics ClientCore::get_statistics() const {
+  ClientStatistics statistics = implementation_->statistics;
+  if (const Incarnation* incarnation = implementation_->find_incarnation()) {
+    incarnation->fill_statistics(statistics);
+  }
+  return statistics;
+}
+
+}  // namespace listcast::client

@@ -1,0 +1,256 @@
+#include "client/client_implementation.h"
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+
+#include "client/public_types.h"
+
+namespace listcast::client {
+namespace {
+
+// Bounds the leaves that wait for an unreachable directory. A member whose leave is abandoned is
+// replaced by the next join, or expires.
+constexpr size_t kMaxMembershipCount = 8;
+
+}  // namespace
+
+ClientCore::Implementation::Implementation(ClientOptions options, DatagramSink& sink,
+                                           Random& random, Listener& listener)
+    : options_(std::move(options)), sink_(sink), random_(random), listener_(listener) {
+  if (!options_.topology) throw std::invalid_argument("topology is null");
+  auth::TokenResult token = auth::parse_token(options_.token);
+  if (!token.claims) throw std::invalid_argument(token.error);
+  claims = std::move(*token.claims);
+  if (!options_.site) return;
+  home_site_ = options_.topology->find_site(*options_.site);
+  if (!home_site_) {
+    throw std::invalid_argument(
+        fmt::format("site \"{}\" is not in the cluster file", *options_.site));
+  }
+}
+
+void ClientCore::Implementation::handle_datagram(TimePoint now, const SocketAddress& source,
+                                                 MutableBytes datagram) {
+  if (link::get_channel(datagram) == link::Channel::kMedia) {
+    if (current_) current_->incarnation->handle_datagram(now, source, datagram);
+    return;
+  }
+  for (const auto& membership : memberships_) {
+    membership->directory.handle_datagram(now, source, datagram);
+  }
+  process_events(now);
+}
+
+void ClientCore::Implementation::handle_timeout(TimePoint now) {
+  if (has_pending_events_ || now >= directory_deadline_) {
+    for (const auto& membership : memberships_) membership->directory.handle_timeout(now);
+    process_events(now);
+  }
+  if (current_) current_->incarnation->handle_timeout(now);
+}
+
+TimePoint ClientCore::Implementation::get_next_deadline() const {
+  if (has_pending_events_) return TimePoint{};
+  return std::min(directory_deadline_,
+                  current_ ? current_->incarnation->get_next_deadline() : kNever);
+}
+
+RequestId ClientCore::Implementation::join(TimePoint now) {
+  if (current_) {
+    return track_request(*current_, current_->directory.repeat_join(now), RequestKind::kJoin);
+  }
+  const topology::Topology& topology = *options_.topology;
+  auto membership = std::make_unique<Membership>(
+      std::shared_ptr<const cluster::ClusterConfig>(options_.topology, &topology.get_config()),
+      sink_, random_);
+  membership->incarnation = std::make_unique<Incarnation>(
+      Incarnation::Dependencies{topology, settings, membership->directory, has_pending_events_,
+                                sink_, random_, listener_, statistics},
+      topology::hash_call_name(claims.call), home_site_);
+  current_ = memberships_.emplace_back(std::move(membership)).get();
+  const membership::RequestId id = current_->directory.join(
+      now, {options_.token, current_->incarnation->get_public_key(),
+            current_->incarnation->get_locators(), settings.source_filter});
+  return track_request(*current_, id, RequestKind::kJoin);
+}
+
+RequestId ClientCore::Implementation::leave(TimePoint now) {
+  Membership* membership = current_ ? current_ : find_leaving_membership();
+  if (membership == nullptr) {
+    return complete_locally(RequestKind::kLeave, ErrorCode::kNotJoined, "the client is not joined");
+  }
+  if (current_) end_membership();
+  return track_request(*membership, membership->directory.leave(now), RequestKind::kLeave);
+}
+
+RequestId ClientCore::Implementation::read_membership(TimePoint now) {
+  if (current_ == nullptr) {
+    return complete_locally(RequestKind::kReadMembership, ErrorCode::kNotJoined,
+                            "the client is not joined");
+  }
+  return track_request(*current_, current_->directory.read_membership(now),
+                       RequestKind::kReadMembership);
+}
+
+RequestId ClientCore::Implementation::set_source_filter(TimePoint now,
+                                                        membership::SourceFilter filter) {
+  if (!filter.is_valid()) {
+    return complete_locally(
+        RequestKind::kSourceFilter, ErrorCode::kInvalidArgument,
+        fmt::format("the source filter has {} identities; it may have {} valid names of {} bytes "
+                    "in total",
+                    filter.identities.size(), membership::SourceFilter::kMaxIdentityCount,
+                    membership::SourceFilter::kMaxTotalSize));
+  }
+  if (current_ == nullptr) {
+    return complete_locally(RequestKind::kSourceFilter, ErrorCode::kNotJoined,
+                            "the client is not joined");
+  }
+  public_source_filter = to_public_filter(filter);
+  settings.source_filter = filter;
+  apply_settings(now);
+  return track_request(*current_, current_->directory.set_source_filter(now, std::move(filter)),
+                       RequestKind::kSourceFilter);
+}
+
+ErrorCode ClientCore::Implementation::refresh_token(TimePoint now, std::string token) {
+  const auth::TokenResult parsed = auth::parse_token(token);
+  if (!parsed.claims || parsed.claims->call != claims.call ||
+      parsed.claims->identity != claims.identity) {
+    return ErrorCode::kInvalidToken;
+  }
+  options_.token = std::move(token);
+  if (current_) current_->directory.refresh_token(now, options_.token);
+  has_pending_events_ = true;
+  return ErrorCode::kOk;
+}
+
+void ClientCore::Implementation::apply_settings(TimePoint now) {
+  if (current_) current_->incarnation->apply_settings(now);
+}
+
+MembershipState ClientCore::Implementation::get_state() const {
+  if (current_) return current_->is_joined ? MembershipState::kJoined : MembershipState::kJoining;
+  return find_leaving_membership() ? MembershipState::kLeaving : MembershipState::kIdle;
+}
+
+Incarnation* ClientCore::Implementation::find_incarnation() const {
+  return current_ && current_->is_joined ? current_->incarnation.get() : nullptr;
+}
+
+const membership::DirectoryClient* ClientCore::Implementation::find_directory_client() const {
+  return current_ && current_->is_joined ? &current_->directory : nullptr;
+}
+
+RequestId ClientCore::Implementation::track_request(Membership& membership,
+                                                    membership::RequestId directory_id,
+                                                    RequestKind kind) {
+  membership.open_requests.push_back({directory_id, ++last_request_id_, kind});
+  has_pending_events_ = true;
+  return last_request_id_;
+}
+
+RequestId ClientCore::Implementation::complete_locally(RequestKind kind, ErrorCode error,
+                                                       std::string message) {
+  local_results_.push_back(
+      {++last_request_id_, kind, RequestOutcome::kRefused, error, std::move(message)});
+  has_pending_events_ = true;
+  return last_request_id_;
+}
+
+ClientCore::Implementation::Membership* ClientCore::Implementation::find_leaving_membership()
+    const {
+  if (memberships_.empty()) return nullptr;
+  const auto& requests = memberships_.back()->open_requests;
+  const bool is_leaving =
+      std::ranges::find(requests, RequestKind::kLeave, &OpenRequest::kind) != requests.end();
+  return is_leaving ? memberships_.back().get() : nullptr;
+}
+
+void ClientCore::Implementation::end_membership() {
+  Incarnation& incarnation = *std::exchange(current_, nullptr)->incarnation;
+  incarnation.stop();
+  statistics.failover_count += incarnation.get_failover_count();
+  roster = {};
+  settings.source_filter = {};
+  public_source_filter = {};
+  has_pending_events_ = true;
+}
+
+void ClientCore::Implementation::process_events(TimePoint now) {
+  has_pending_events_ = false;
+  for (const RequestResult& result : std::exchange(local_results_, {})) {
+    listener_.on_request_completed(result);
+  }
+  // A callback may append to memberships_.
+  for (size_t index = 0; index < memberships_.size(); ++index) {
+    Membership& membership = *memberships_[index];
+    while (const auto event = membership.directory.poll_event()) {
+      if (const auto* result = std::get_if<membership::RequestResult>(&*event)) {
+        handle_result(now, membership, *result);
+      } else if (&membership != current_) {
+        continue;
+      } else if (const auto* removal = std::get_if<membership::MemberRemoved>(&*event)) {
+        end_membership();
+        listener_.on_removed(to_public_reason(removal->reason));
+      } else if (std::holds_alternative<membership::TicketChanged>(*event)) {
+        if (membership.is_joined) membership.incarnation->apply_ticket(now);
+      } else if (adopt_roster(now)) {
+        // A copy, because a leave from within the callback clears the roster.
+        listener_.on_roster_changed(RosterInfo(roster));
+      }
+    }
+  }
+
+  size_t surplus_count = std::max(memberships_.size(), kMaxMembershipCount) - kMaxMembershipCount;
+  directory_deadline_ = kNever;
+  for (auto& membership : memberships_) {
+    if (membership.get() != current_) {
+      if (membership->incarnation) std::exchange(membership->incarnation, {})->close_sessions(now);
+      if (membership->open_requests.empty() || surplus_count > 0) {
+        surplus_count -= surplus_count > 0 ? 1 : 0;
+        membership.reset();
+        continue;
+      }
+    }
+    directory_deadline_ = std::min(directory_deadline_, membership->directory.get_next_deadline());
+  }
+  std::erase(memberships_, nullptr);
+}
+
+void ClientCore::Implementation::handle_result(TimePoint now, Membership& membership,
+                                               const membership::RequestResult& result) {
+  const bool is_saved = result.outcome == membership::Outcome::kSaved;
+  const bool is_final = result.outcome != membership::Outcome::kUnknown;
+  const auto request =
+      std::ranges::find(membership.open_requests, result.request_id, &OpenRequest::directory_id);
+  if (request == membership.open_requests.end()) return;
+  RequestResult report{request->id, request->kind, to_public_outcome(result.outcome),
+                       to_error_code(result.reason), result.message};
+  if (is_final) membership.open_requests.erase(request);
+  if (is_saved) {
+    report.call_id = to_integer(membership.directory.get_roster().call_id);
+    report.roster_version = result.version;
+    report.member_id = to_integer(membership.directory.get_member_id());
+  }
+  const bool is_current = &membership == current_;
+  if (is_current && is_final && !is_saved && result.operation == membership::Operation::kJoin) {
+    end_membership();
+  }
+  // The application may send, or read the roster, as soon as it sees the result.
+  const bool has_new_roster = is_current && is_saved && adopt_roster(now);
+  listener_.on_request_completed(report);
+  if (has_new_roster && &membership == current_) listener_.on_roster_changed(RosterInfo(roster));
+}
+
+bool ClientCore::Implementation::adopt_roster(TimePoint now) {
+  const membership::DirectoryClient& directory = current_->directory;
+  if (!directory.is_member() || directory.get_roster().version <= roster.version) return false;
+  current_->is_joined = true;
+  current_->incarnation->apply_roster(now);
+  roster = to_public_roster(directory.get_roster());
+  return true;
+}
+
+}  // namespace listcast::client

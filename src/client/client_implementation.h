@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/client_core.h"
+#include "client/incarnation.h"
+
+namespace listcast::client {
+
+// The membership life cycle behind ClientCore: requests, their results, and the incarnations.
+class ClientCore::Implementation {
+ public:
+  Implementation(ClientOptions options, DatagramSink& sink, Random& random, Listener& listener);
+
+  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+  RequestId join(TimePoint now);
+  RequestId leave(TimePoint now);
+  RequestId read_membership(TimePoint now);
+  RequestId set_source_filter(TimePoint now, membership::SourceFilter filter);
+  ErrorCode refresh_token(TimePoint now, std::string token);
+  // Call it after changing `settings`.
+  void apply_settings(TimePoint now);
+
+  MembershipState get_state() const;
+  // Both return null unless the state is kJoined.
+  Incarnation* find_incarnation() const;
+  const membership::DirectoryClient* find_directory_client() const;
+
+  auth::TokenClaims claims;
+  ClientSettings settings;
+  RosterInfo roster;
+  SourceFilter public_source_filter;
+  ClientStatistics statistics;
+
+ private:
+  struct OpenRequest {
+    membership::RequestId directory_id = 0;
+    RequestId id = 0;
+    RequestKind kind{};
+  };
+
+  // One join and what follows from it. After its end it stays until its requests have completed.
+  struct Membership {
+    Membership(std::shared_ptr<const cluster::ClusterConfig> cluster, DatagramSink& sink,
+               Random& random)
+        : directory(std::move(cluster), sink, random) {}
+
+    membership::DirectoryClient directory;
+    std::unique_ptr<Incarnation> incarnation;
+    std::vector<OpenRequest> open_requests;
+    bool is_joined = false;
+  };
+
+  RequestId track_request(Membership& membership, membership::RequestId directory_id,
+                          RequestKind kind);
+  RequestId complete_locally(RequestKind kind, ErrorCode error, std::string message);
+  Membership* find_leaving_membership() const;
+  void end_membership();
+  // Reports what the directory clients have learned, and destroys what has ended.
+  void process_events(TimePoint now);
+  void handle_result(TimePoint now, Membership& membership,
+                     const membership::RequestResult& result);
+  // Returns whether the current membership has a new roster.
+  bool adopt_roster(TimePoint now);
+
+  ClientOptions options_;
+  DatagramSink& sink_;
+  Random& random_;
+  Listener& listener_;
+  std::optional<topology::SiteIndex> home_site_;
+  // Oldest first. A listener callback may append, so nothing is erased during one.
+  std::vector<std::unique_ptr<Membership>> memberships_;
+  // The last membership, unless it has ended.
+  Membership* current_ = nullptr;
+  std::vector<RequestResult> local_results_;
+  RequestId last_request_id_ = 0;
+  bool has_pending_events_ = false;
+  // The earliest deadline of the directory clients, which changes far less often than it is read.
+  TimePoint directory_deadline_ = kNever;
+};
+
+}  // namespace listcast::client

@@ -1,0 +1,84 @@
+#include "client/control_channel.h"
+
+#include <algorithm>
+
+namespace listcast::client {
+namespace {
+
+// The first retransmission is early because a lost locator update prolongs a delivery gap. The
+// interval doubles up to 800 ms, which still applies a roster within 2 s of a healed partition.
+constexpr Duration kFirstRetransmissionInterval = 100ms;
+constexpr uint32_t kMaxDoublingCount = 3;
+// The directory normally pushes a roster to every member within this time, so that comparing
+// versions finds no difference.
+constexpr Duration kRosterComparisonDelay = 300ms;
+// A peer that has not confirmed the roster by now gets a copy.
+constexpr Duration kRosterGossipDelay = 550ms;
+
+}  // namespace
+
+void ControlChannel::set_state(TimePoint now, std::string state, bool has_new_locators) {
+  if (state_version_ > 0 && state == state_) return;
+  state_ = std::move(state);
+  ++state_version_;
+  if (has_new_locators) locator_state_version_ = state_version_;
+  restart_retransmission(now);
+}
+
+void ControlChannel::set_roster_version(TimePoint now, uint64_t version) {
+  if (peer_roster_version_ >= roster_version_) roster_lag_time_ = now;
+  if (is_synchronized()) {
+    attempt_count_ = 0;
+    send_time_ = kNever;
+  }
+  roster_version_ = version;
+  send_time_ = std::min(send_time_, now + kRosterComparisonDelay);
+}
+
+void ControlChannel::restart_retransmission(TimePoint now) {
+  attempt_count_ = 0;
+  send_time_ = now;
+}
+
+bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& message) {
+  acknowledged_version_ =
+      std::clamp(message.acknowledged_version(), acknowledged_version_, state_version_);
+  peer_roster_version_ = std::max(peer_roster_version_, message.roster_version());
+  if (message.needs_reply()) reply_time_ = now;
+  if (!message.has_state() || message.state_version() <= peer_state_version_) return false;
+  peer_state_version_ = message.state_version();
+  return true;
+}
+
+std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(TimePoint now) {
+  if (now < get_next_deadline()) return std::nullopt;
+  reply_time_ = kNever;
+  Transmission transmission;
+  proto::ControlMessage& message = transmission.message;
+  message.set_roster_version(roster_version_);
+  message.set_acknowledged_version(peer_state_version_);
+  if (is_synchronized() || now < send_time_) return transmission;
+
+  message.set_needs_reply(true);
+  if (acknowledged_version_ < state_version_) {
+    message.set_state_version(state_version_);
+    message.set_state(state_);
+  }
+  transmission.is_for_all_locators =
+      attempt_count_ >= kMaxDoublingCount || acknowledged_version_ < locator_state_version_;
+  transmission.needs_roster =
+      peer_roster_version_ < roster_version_ && now >= roster_lag_time_ + kRosterGossipDelay;
+  send_time_ =
+      now + kFirstRetransmissionInterval * (1 << std::min(attempt_count_++, kMaxDoublingCount));
+  return transmission;
+}
+
+TimePoint ControlChannel::get_next_deadline() const {
+  return is_synchronized() ? reply_time_ : std::min(reply_time_, send_time_);
+}
+
+bool ControlChannel::is_synchronized() const {
+  return acknowledged_version_ == state_version_ && peer_roster_version_ >= roster_version_;
+}
+
+}  // namespace listcast::client

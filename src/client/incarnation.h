@@ -1,0 +1,110 @@
+#pragma once
+
+#include "client/direct_sessions.h"
+#include "client/downlink_allocation.h"
+#include "client/media_receiver.h"
+#include "client/uplink_planner.h"
+
+namespace listcast::client {
+
+// The application's choices, which outlive an incarnation.
+struct ClientSettings {
+  TrackCatalog tracks;
+  membership::SourceFilter source_filter;
+  VideoPreferences video_preferences;
+};
+
+// The media plane of one membership, from its join request until its leave or removal.
+//
+// Events only record facts and request an update. The update derives routes, allocations and the
+// state for each peer from those facts, so no transition has a code path of its own.
+class Incarnation final : private link::EndpointHandler {
+ public:
+  // All references outlive the incarnation.
+  struct Dependencies {
+    const topology::Topology& topology;
+    const ClientSettings& settings;
+    membership::DirectoryClient& directory;
+    // Set after each use of `directory` that may have queued an event or moved its deadline.
+    bool& is_directory_changed;
+    DatagramSink& sink;
+    Random& random;
+    Listener& listener;
+    ClientStatistics& statistics;
+  };
+
+  Incarnation(const Dependencies& dependencies, uint64_t call_hash,
+              std::optional<topology::SiteIndex> home_site);
+
+  const Key& get_public_key() const { return key_pair_.public_key; }
+  const membership::Locators& get_locators() const { return attachments_.get_locators(); }
+  bool can_publish() const { return member_ && member_->grants.can_publish; }
+
+  // Both read the directory client, whose join is saved. The first apply_roster starts the media.
+  void apply_roster(TimePoint now);
+  void apply_ticket(TimePoint now);
+  // The next three may be called from a listener callback.
+  void apply_settings(TimePoint now);
+  // Ends all delivery and all events.
+  void stop();
+  // `track_id` is published and not muted.
+  uint64_t send_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
+  ErrorCode request_keyframe(TimePoint now, MemberId sender, uint8_t track_id);
+  // Sends what is queued and tells the relays and peers. Only the destructor may follow.
+  void close_sessions(TimePoint now);
+
+  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+  // Sets the fields that describe the current state and are not counted in place.
+  void fill_statistics(ClientStatistics& statistics) const;
+  uint64_t get_failover_count() const { return attachments_.get_failover_count(); }
+
+ private:
+  std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;
+  void handle_established(TimePoint now, link::Session& session) override;
+  void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
+  void handle_responsiveness_change(TimePoint now, link::Session& session) override;
+  void handle_closed(TimePoint now, link::Session& session) override;
+  void handle_feedback(TimePoint now, link::Session& session,
+                       const link::FeedbackSample& sample) override;
+  void handle_local_migration(TimePoint now, link::Session& session) override;
+
+  void handle_media_record(TimePoint now, MemberId sender, const wire::MediaRecord& record);
+  void remove_peer(TimePoint now, Peer& peer);
+  void request_update(TimePoint now) { update_time_ = std::min(update_time_, now); }
+  void update(TimePoint now);
+  proto::PeerState describe_local_state() const;
+  void update_directory(TimePoint now);
+  void report_events();
+
+  const Dependencies dependencies_;
+  const crypto::KeyPair key_pair_;
+  // This member's roster entry, once the join is saved.
+  std::optional<membership::Member> member_;
+  bool is_stopped_ = false;
+
+  PeerTable peers_;
+  // The members below refer to each other, and use those references only after construction.
+  RateController rate_controller_;
+  link::Endpoint endpoint_;
+  AttachmentSet attachments_;
+  DirectSessions direct_sessions_;
+  Router router_;
+  Pacer pacer_;
+  MediaSender sender_;
+  UplinkPlanner uplink_planner_;
+  ControlPlane control_;
+  MediaReceiver receiver_;
+
+  TimePoint update_time_ = kNever;
+  TimePoint heard_report_time_ = kNever;
+  TimePoint migration_time_ = TimePoint::min();
+  uint32_t directory_locator_version_ = 0;
+  bool has_unreported_update_ = false;
+  TransportStatus reported_status_;
+  uint64_t reported_target_bit_rate_ = kUnlimitedBitRate;
+};
+
+}  // namespace listcast::client

@@ -1,0 +1,283 @@
+#include "client/rate_controller.h"
+
+#include <cmath>
+
+#include "link/format.h"
+
+namespace listcast::client {
+namespace {
+
+// The share of the estimate that the pacers use. The rest absorbs the estimate's error.
+constexpr double kUplinkPacingRatio = 0.95;
+constexpr double kDownlinkPacingRatio = 0.97;
+constexpr double kDrainPacingRatio = 0.5;
+// Outlasts the backlog in the relay's pacer and then the one in the modem.
+constexpr Duration kDrainDuration = 500ms;
+// Queues that follow a drain are left to the allocation.
+constexpr Duration kMinDrainInterval = 2s;
+// A path without feedback for this long says nothing about the current queue.
+constexpr Duration kMaxFeedbackAge = 150ms;
+constexpr Duration kPathExpiry = 10s;
+constexpr double kReallocationThreshold = 0.03;
+
+// Bytes sent prove a rate only if the queue has not overflowed.
+constexpr double kMinDeliveryRatio = 0.88;
+constexpr Duration kMaxProvingQueueDelay = 120ms;
+constexpr Duration kDeliveryRatioTime = 300ms;
+// With several paths no single receiver sees the delivery rate, so a queue that stays above
+// kCongestedQueueDelay for kCongestionDuration lowers the estimate by a factor.
+constexpr Duration kCongestedQueueDelay = 70ms;
+constexpr Duration kCongestionDuration = 150ms;
+constexpr double kDecreaseFactor = 0.8;
+// Time for one reaction to show in the feedback.
+constexpr Duration kMinDecreaseInterval = 500ms;
+
+// A probe is sent only into an empty queue.
+constexpr Duration kMaxQueueDelayForProbe = 15ms;
+// A feedback frame this soon after the padding measures when the padding left the queue.
+constexpr Duration kProbeMarkerDelay = 1ms;
+// A DownlinkControl record can be lost, so it is repeated; one that ends pacing, for a while.
+constexpr Duration kControlInterval = 300ms;
+constexpr Duration kControlRepetitionTime = 2s;
+
+bool differs(double value, double reference) {
+  return std::abs(value - reference) > reference * kReallocationThreshold;
+}
+
+}  // namespace
+
+void RateController::send_train(const SocketAddress& destination, ByteView train,
+                                size_t datagram_size) {
+  const size_t datagram_count = (train.size() + datagram_size - 1) / datagram_size;
+  sent_bytes_ += train.size() + datagram_count * link::get_header_overhead(destination);
+  sink_.send_train(destination, train, datagram_size);
+}
+
+void RateController::commit_sent_bytes(TimePoint now) {
+  if (sent_bytes_ == committed_sent_bytes_) return;
+  // An idle client keeps no log.
+  if (uplink_demand_.bits_per_second > 0) uplink_.add_arrival(now, committed_sent_bytes_);
+  pacer_.consume(now, sent_bytes_ - committed_sent_bytes_);
+  committed_sent_bytes_ = sent_bytes_;
+}
+
+void RateController::count_received_datagram(const SocketAddress& source, size_t size) {
+  downlink_totals_.received_bytes += size + link::get_header_overhead(source);
+}
+
+void RateController::handle_established(const link::Session& session) {
+  std::erase_if(paths_, [&](const PathMonitor& path) { return path.session == &session; });
+  if (&session == controlled_session_) controlled_session_ = nullptr;
+}
+
+bool RateController::handle_feedback(TimePoint now, link::Session& session,
+                                     const link::FeedbackSample& sample) {
+  const bool is_primary = &session == attachments_.get_primary_session();
+  if (!is_primary && session.get_tag() == kRelaySessionTag) return false;
+  PathMonitor& path = get_path(now, session);
+  path.feedback_time = now;
+  path.downlink.add_sample(now, sample.inbound_delay);
+  if (sample.outbound_delay) path.uplink.add_sample(now, *sample.outbound_delay);
+  if (!session.is_active(now)) return false;
+
+  estimate_uplink(now, path, sample);
+  estimate_downlink(now, path, session.get_statistics().inbound);
+  probe_uplink(now);
+  if (is_primary) control_downlink(now);
+  return differs(get_uplink_capacity().value_or(0), allocated_uplink_capacity_) ||
+         differs(get_downlink_capacity().value_or(0), allocated_downlink_capacity_);
+}
+
+void RateController::set_mode(TimePoint now, TransportMode mode) {
+  const bool has_direct_receivers = mode == TransportMode::kMixed || mode == TransportMode::kDirect;
+  if (std::exchange(has_direct_receivers_, has_direct_receivers) == has_direct_receivers) return;
+  uplink_detector_.reset();
+  uplink_uncongested_time_ = now;
+  update_pacer(now);
+}
+
+void RateController::set_demand(TimePoint now, Demand uplink, Demand downlink) {
+  uplink_demand_ = uplink;
+  downlink_demand_ = downlink;
+  allocated_uplink_capacity_ = get_uplink_capacity().value_or(0);
+  allocated_downlink_capacity_ = get_downlink_capacity().value_or(0);
+  uplink_.release_limit(uplink.bits_per_second);
+  downlink_.release_limit(downlink.bits_per_second);
+  update_pacer(now);
+}
+
+std::optional<double> RateController::get_uplink_capacity() const {
+  if (!uplink_.is_limited() && !has_direct_receivers_) return std::nullopt;
+  return uplink_.get_bits_per_second();
+}
+
+std::optional<double> RateController::get_downlink_capacity() const {
+  if (!downlink_.is_limited()) return std::nullopt;
+  return downlink_.get_bits_per_second();
+}
+
+bool RateController::handle_timeout(TimePoint now) {
+  if (now >= probe_marker_time_) {
+    probe_marker_time_ = kNever;
+    for (link::Session* session : list_media_sessions()) session->probe(now);
+  }
+  if (now < drain_timer_) return false;
+  drain_timer_ = kNever;
+  return true;
+}
+
+PathMonitor& RateController::get_path(TimePoint now, const link::Session& session) {
+  const auto found = std::ranges::find(paths_, &session, &PathMonitor::session);
+  if (found != paths_.end() && now - found->feedback_time < kPathExpiry) return *found;
+  std::erase_if(paths_,
+                [&](const PathMonitor& path) { return now - path.feedback_time >= kPathExpiry; });
+  uplink_detector_.reset();
+  const link::SessionStatistics& statistics = session.get_statistics();
+  return paths_.emplace_back(PathMonitor{
+      .session = &session, .outbound = statistics.outbound, .inbound = statistics.inbound});
+}
+
+Duration RateController::find_shared_queue_delay(TimePoint now,
+                                                 QueueDelayFilter PathMonitor::*direction) const {
+  Duration queue_delay = Duration::max();
+  for (const PathMonitor& path : paths_) {
+    if (now - path.feedback_time > kMaxFeedbackAge) continue;
+    queue_delay = std::min(queue_delay, (path.*direction).get_queue_delay());
+  }
+  return queue_delay;
+}
+
+void RateController::estimate_uplink(TimePoint now, PathMonitor& path,
+                                     const link::FeedbackSample& sample) {
+  const link::DirectionCounters& outbound = sample.outbound;
+  const double weight =
+      std::exp(-to_seconds(now - uplink_feedback_time_) / to_seconds(kDeliveryRatioTime));
+  uplink_feedback_time_ = now;
+  uplink_expected_count_ =
+      uplink_expected_count_ * weight +
+      static_cast<int64_t>(outbound.expected_count - path.outbound.expected_count);
+  uplink_received_count_ =
+      uplink_received_count_ * weight +
+      static_cast<int64_t>(outbound.received_count - path.outbound.received_count);
+  path.outbound = outbound;
+  if (!sample.outbound_delay || uplink_demand_.bits_per_second == 0) return;
+
+  const Duration queue_delay = path.uplink.get_queue_delay();
+  const double delivery_ratio =
+      std::min(1.0, uplink_received_count_ / std::max(uplink_expected_count_, 1.0));
+  if (path.uplink.is_calibrated() && delivery_ratio >= kMinDeliveryRatio &&
+      queue_delay <= kMaxProvingQueueDelay) {
+    if (const auto total = uplink_.find_total_before(sample.outbound_send_time, sent_bytes_)) {
+      uplink_.add_departure(sample.outbound_send_time + queue_delay, *total, delivery_ratio);
+    }
+  }
+
+  if (!has_direct_receivers_) {
+    if (path.session != attachments_.get_primary_session()) return;
+    if (const auto capacity =
+            uplink_detector_.add_sample({sample.peer_time, queue_delay, outbound.received_bytes,
+                                         outbound.expected_count, outbound.received_count})) {
+      handle_uplink_saturation(now, *capacity, queue_delay);
+    }
+  } else if (const Duration shared_delay = find_shared_queue_delay(now, &PathMonitor::uplink);
+             shared_delay < kCongestedQueueDelay) {
+    uplink_uncongested_time_ = now;
+  } else if (now - uplink_uncongested_time_ >= kCongestionDuration &&
+             now - kMinDecreaseInterval >= uplink_saturation_time_) {
+    const double offered_rate =
+        std::min(uplink_.get_bits_per_second(), uplink_demand_.bits_per_second);
+    handle_uplink_saturation(now, offered_rate * kDecreaseFactor, shared_delay);
+  }
+  update_pacer(now);
+}
+
+void RateController::handle_uplink_saturation(TimePoint now, double bits_per_second,
+                                              Duration queue_delay) {
+  uplink_.handle_saturation(now, bits_per_second);
+  update_pacer(now);
+  if (now - kMinDecreaseInterval < uplink_saturation_time_) return;
+  uplink_saturation_time_ = now;
+  // Video waits until the modem's queue has drained, because audio cannot overtake it there.
+  pacer_.consume(now, bits_per_second / 8 * to_seconds(queue_delay));
+}
+
+void RateController::estimate_downlink(TimePoint now, PathMonitor& path,
+                                       const link::DirectionCounters& inbound) {
+  downlink_totals_.expected_count += inbound.expected_count - path.inbound.expected_count;
+  downlink_totals_.received_count += inbound.received_count - path.inbound.received_count;
+  path.inbound = inbound;
+  downlink_totals_.time = now.time_since_epoch();
+  downlink_totals_.queue_delay = find_shared_queue_delay(now, &PathMonitor::downlink);
+
+  if (const auto capacity = downlink_detector_.add_sample(downlink_totals_)) {
+    const bool was_limited = downlink_.is_limited();
+    const double allocated =
+        was_limited ? std::min(allocated_downlink_capacity_, downlink_demand_.bits_per_second)
+                    : downlink_demand_.bits_per_second;
+    downlink_.handle_saturation(now, *capacity);
+    if (allocated * kDownlinkPacingRatio > *capacity * 1.15 &&
+        now - kMinDrainInterval >= drain_end_time_) {
+      drain_timer_ = drain_end_time_ = now + kDrainDuration;
+    }
+  } else if (downlink_.is_limited() && path.downlink.is_calibrated()) {
+    downlink_.add_departure(now, downlink_totals_.received_bytes, 1);
+    downlink_.add_arrival(now - path.downlink.get_queue_delay(), downlink_totals_.received_bytes);
+  }
+}
+
+void RateController::probe_uplink(TimePoint now) {
+  if (!get_uplink_capacity() || uplink_demand_.bits_per_second == 0 ||
+      find_shared_queue_delay(now, &PathMonitor::uplink) > kMaxQueueDelayForProbe) {
+    return;
+  }
+  const bool is_urgent = uplink_demand_.is_restricted || pacer_.get_backlog() > kMaxFeedbackAge;
+  // A link without a known limit is probed only if its lower bound restricts the media.
+  if (!uplink_.is_limited() && !is_urgent) return;
+  const size_t size = uplink_.poll_probe(now, is_urgent);
+  if (size == 0) return;
+  // Spreading the padding keeps it from queueing in any one receiver's downlink.
+  const std::vector<link::Session*> sessions = list_media_sessions();
+  for (link::Session* session : sessions) session->send_padding(now, size / sessions.size());
+  probe_marker_time_ = now + kProbeMarkerDelay;
+}
+
+void RateController::control_downlink(TimePoint now) {
+  link::Session& session = *attachments_.get_primary_session();
+  wire::DownlinkControl control;
+  if (const auto capacity = get_downlink_capacity()) {
+    const bool is_draining = is_draining_downlink(now);
+    control.pacing_rate_kbps =
+        *capacity * (is_draining ? kDrainPacingRatio : kDownlinkPacingRatio) / 1000;
+    control_end_time_ = now + kControlRepetitionTime;
+    if (downlink_totals_.queue_delay <= kMaxQueueDelayForProbe) {
+      control.padding_size = downlink_.poll_probe(now, downlink_demand_.is_restricted);
+    }
+  }
+  const bool is_current = &session == controlled_session_ && control.padding_size == 0 &&
+                          !differs(control.pacing_rate_kbps, pacing_rate_kbps_);
+  if (control_end_time_ == TimePoint::min() ||
+      (is_current && (now < control_time_ || now > control_end_time_))) {
+    return;
+  }
+  session.send_record(now, wire::kDownlinkControlRecord, wire::encode_downlink_control(control));
+  controlled_session_ = &session;
+  pacing_rate_kbps_ = control.pacing_rate_kbps;
+  control_time_ = now + kControlInterval;
+}
+
+void RateController::update_pacer(TimePoint now) {
+  const std::optional<double> capacity = get_uplink_capacity();
+  pacer_.set_rate(now, capacity ? std::optional(*capacity * kUplinkPacingRatio) : std::nullopt);
+}
+
+std::vector<link::Session*> RateController::list_media_sessions() const {
+  std::vector<link::Session*> sessions;
+  if (attachments_.has_relay()) sessions.push_back(attachments_.get_primary_session());
+  for (const Peer& peer : peers_.list()) {
+    link::Session* session = peer.route == Route::kDirect ? peer.find_direct_session() : nullptr;
+    if (session && session->is_responsive()) sessions.push_back(session);
+  }
+  return sessions;
+}
+
+}  // namespace listcast::client

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace listcast::client {
+
+// Measures the bit rate of one track, averaged over its keyframes.
+class RateMeter {
+ public:
+  void count_packet(TimePoint now, size_t wire_size) {
+    if (interval_size_ == 0 && total_duration_ == 0ns) interval_start_ = now;
+    interval_size_ += wire_size;
+    ++interval_packet_count_;
+  }
+
+  // Closes the current interval if it is long enough.
+  void update(TimePoint now);
+
+  // Both are 0 until the first interval has closed.
+  double get_bits_per_second() const { return to_rate(total_size_ * 8); }
+  double get_packets_per_second() const { return to_rate(total_packet_count_); }
+  // Follows the bit rate in steps, so that announcing it takes few messages.
+  uint32_t get_announced_kbps() const { return announced_kbps_; }
+
+ private:
+  double to_rate(double amount) const {
+    return total_duration_ > 0ns ? amount / to_seconds(total_duration_) : 0;
+  }
+
+  TimePoint interval_start_;
+  size_t interval_size_ = 0;
+  size_t interval_packet_count_ = 0;
+  // Sums over past intervals with exponentially decreasing weights.
+  double total_size_ = 0;
+  double total_packet_count_ = 0;
+  Duration total_duration_{};
+  // Consecutive intervals far above (positive) or below (negative) the average.
+  int outlier_count_ = 0;
+  uint32_t announced_kbps_ = 0;
+};
+
+}  // namespace listcast::client

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+
+namespace listcast::client {
+
+// One observation at the far end of a bottleneck. The counters are cumulative.
+struct DeliverySample {
+  Duration time{};  // On the receiver's clock
+  Duration queue_delay{};
+  uint64_t received_bytes = 0;
+  uint64_t expected_count = 0;
+  uint64_t received_count = 0;
+};
+
+// Measures a link's capacity as its delivery rate while its queue is not empty. Loss without a
+// queue, a constant extra delay and a stalled process are not saturation.
+class SaturationDetector {
+ public:
+  // Returns the capacity in bits per second while the link is saturated.
+  std::optional<double> add_sample(const DeliverySample& sample);
+  void reset() { busy_samples_.clear(); }
+
+ private:
+  std::vector<DeliverySample> busy_samples_;
+};
+
+}  // namespace listcast::client

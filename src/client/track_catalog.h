@@ -1,0 +1,36 @@
+#pragma once
+
+#include <vector>
+
+#include "listcast/types.h"
+
+namespace listcast::client {
+
+// The tracks that the application has published. They outlive an incarnation.
+class TrackCatalog {
+ public:
+  struct Entry {
+    bool is_published = false;
+    bool is_muted = false;
+    // Counts the uses of this track id.
+    uint32_t generation = 0;
+    TrackConfig config;
+  };
+
+  PublishResult publish(TrackConfig config);
+  ErrorCode set_muted(uint8_t track_id, bool is_muted);
+  ErrorCode unpublish(uint8_t track_id);
+
+  // Returns null unless the track is published.
+  const Entry* find(uint8_t track_id) const {
+    return track_id < entries_.size() && entries_[track_id].is_published ? &entries_[track_id]
+                                                                         : nullptr;
+  }
+  // Every published track has a lower id.
+  size_t get_id_limit() const { return entries_.size(); }
+
+ private:
+  std::vector<Entry> entries_;  // Indexed by track id
+};
+
+}  // namespace listcast::client
