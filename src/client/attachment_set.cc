@@ -34,7 +34,7 @@ constexpr Duration kSearchInterval = 500ms;
 AttachmentSet::AttachmentSet(const topology::Topology& topology, uint64_t call_hash,
                              std::optional<topology::SiteIndex> home_site, link::Endpoint& endpoint,
                              Random& random)
-    : topology_(topology),
+    : topology_(&topology),
       call_hash_(call_hash),
       endpoint_(endpoint),
       return_delay_factor_(to_seconds(random.draw_duration(1s, 2s))),
@@ -53,10 +53,31 @@ void AttachmentSet::set_ticket(TimePoint now, const auth::Ticket& ticket) {
     if (attachment.session) attachment.session->set_credential(ticket.credential, ticket.secret);
   }
   if (is_measuring_sites_) {
-    for (const RelayId relay : list_measurement_relays(topology_, call_hash_)) {
+    for (const RelayId relay : list_measurement_relays(*topology_, call_hash_)) {
       connect(now, find_or_append(relay));
     }
   }
+  update(now);
+}
+
+void AttachmentSet::set_topology(TimePoint now, const topology::Topology& topology) {
+  const std::string& home_site = topology_->get_config().sites[attachments_.front().site].name;
+  const RelayId primary = attachments_[primary_index_].relay;
+  for (Attachment& attachment : attachments_) {
+    const auto address = topology.find_client_address(attachment.relay, call_hash_);
+    attachment.site = topology.find_site(attachment.relay).value_or(0);
+    attachment.is_avoided |= !address;
+    if (attachment.session && address &&
+        address != topology_->find_client_address(attachment.relay, call_hash_)) {
+      endpoint_.close(now, *std::exchange(attachment.session, nullptr));
+      mark_down(now, attachment);
+    }
+  }
+  topology_ = &topology;
+  rank_attachments(
+      topology.find_site(home_site).value_or(call_hash_ % topology.get_config().sites.size()));
+  const Attachment& attachment = find_or_append(primary);
+  primary_index_ = &attachment - attachments_.data();
   update(now);
 }
 
@@ -95,7 +116,8 @@ void AttachmentSet::handle_acknowledgement(TimePoint now, link::Session& session
 void AttachmentSet::handle_status(TimePoint now, link::Session& session,
                                   const wire::AttachmentStatus& status) {
   Attachment& attachment = get_attachment(session);
-  const bool is_avoided = status.is_draining || status.is_isolated;
+  const bool is_avoided =
+      status.is_draining || status.is_isolated || !topology_->find_relay(attachment.relay);
   if (std::exchange(attachment.is_avoided, is_avoided) != is_avoided) {
     attachment.recovery_time = now;
     attachment.failure_count = std::max<uint8_t>(attachment.failure_count, 1);
@@ -155,18 +177,18 @@ bool AttachmentSet::expects_relay_loss() const {
 
 void AttachmentSet::rank_attachments(topology::SiteIndex home_site) {
   const std::vector<Attachment> previous = std::exchange(attachments_, {});
-  for (const RelayId relay : rank_candidate_relays(topology_, home_site, call_hash_)) {
+  for (const RelayId relay : rank_candidate_relays(*topology_, home_site, call_hash_)) {
     find_or_append(relay);
   }
   for (const Attachment& attachment : previous) {
-    if (attachment.session) find_or_append(attachment.relay) = attachment;
+    if (attachment.session || attachment.is_down) find_or_append(attachment.relay) = attachment;
   }
 }
 
 AttachmentSet::Attachment& AttachmentSet::find_or_append(RelayId relay) {
   const auto found = std::ranges::find(attachments_, relay, &Attachment::relay);
   if (found != attachments_.end()) return *found;
-  return attachments_.emplace_back(Attachment{relay, topology_.find_site(relay).value_or(0)});
+  return attachments_.emplace_back(Attachment{relay, topology_->find_site(relay).value_or(0)});
 }
 
 AttachmentSet::Attachment& AttachmentSet::get_attachment(const link::Session& session) {
@@ -174,7 +196,7 @@ AttachmentSet::Attachment& AttachmentSet::get_attachment(const link::Session& se
 }
 
 void AttachmentSet::connect(TimePoint now, Attachment& attachment) {
-  const auto address = topology_.find_client_address(attachment.relay, call_hash_);
+  const auto address = topology_->find_client_address(attachment.relay, call_hash_);
   if (attachment.session || !address || !ticket_) return;
   attachment.session = &endpoint_.connect(now, *address, ticket_->credential, ticket_->secret);
   attachment.session->set_tag(kRelaySessionTag);
@@ -209,8 +231,8 @@ void AttachmentSet::mark_up(TimePoint now, Attachment& attachment) {
 }
 
 std::vector<size_t> AttachmentSet::list_required_indexes() const {
-  const bool is_single_site = topology_.get_site_relays(attachments_.front().site).size() ==
-                              topology_.get_config().relays.size();
+  const bool is_single_site = topology_->get_site_relays(attachments_.front().site).size() ==
+                              topology_->get_config().relays.size();
   const size_t site_limit = is_single_site ? kAttachmentCount : kAttachmentCount - 1;
   std::vector<size_t> indexes;
   std::vector<topology::SiteIndex> usable_sites;

@@ -25,6 +25,8 @@ class AttachmentSet {
 
   // The first ticket starts the attachments.
   void set_ticket(TimePoint now, const auth::Ticket& ticket);
+  // Moves to the relays that `topology` prefers. The previous topology is still alive.
+  void set_topology(TimePoint now, const topology::Topology& topology);
   void close_sessions(TimePoint now);
 
   void handle_established(TimePoint now, link::Session& session);
@@ -89,7 +91,7 @@ class AttachmentSet {
   void update_locators();
   void schedule(TimePoint time) { next_deadline_ = std::min(next_deadline_, time); }
 
-  const topology::Topology& topology_;
+  const topology::Topology* topology_;
   const uint64_t call_hash_;
   link::Endpoint& endpoint_;
   // In [1, 2]. Spreads the return of a recovered relay's clients over time.

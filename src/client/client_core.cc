@@ -64,6 +64,10 @@ ErrorCode ClientCore::refresh_token(TimePoint now, std::string token) {
   return implementation_->refresh_token(now, std::move(token));
 }
 
+void ClientCore::set_topology(TimePoint now, std::shared_ptr<const topology::Topology> topology) {
+  implementation_->set_topology(now, std::move(topology));
+}
+
 PublishResult ClientCore::publish_track(TimePoint now, TrackConfig config) {
   const PublishResult result = implementation_->settings.tracks.publish(std::move(config));
   implementation_->apply_settings(now);

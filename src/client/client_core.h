@@ -67,6 +67,9 @@ class ClientCore {
   RequestId join_source(TimePoint now, std::string_view identity);
   // `token` must name the same call and identity; otherwise returns kInvalidToken.
   ErrorCode refresh_token(TimePoint now, std::string token);
+  // Adopts a newer cluster file without a rejoin, and leaves relays that it no longer lists. Must
+  // not be called from a listener callback.
+  void set_topology(TimePoint now, std::shared_ptr<const topology::Topology> topology);
 
   // Sending. Tracks can be published in any state and persist across incarnations, with sequence
   // numbers that restart at 0.

@@ -22,9 +22,7 @@ ClientCore::Implementation::Implementation(ClientOptions options, DatagramSink& 
   auth::TokenResult token = auth::parse_token(options_.token);
   if (!token.claims) throw std::invalid_argument(token.error);
   claims = std::move(*token.claims);
-  if (!options_.site) return;
-  home_site_ = options_.topology->find_site(*options_.site);
-  if (!home_site_) {
+  if (options_.site && !options_.topology->find_site(*options_.site)) {
     throw std::invalid_argument(
         fmt::format("site \"{}\" is not in the cluster file", *options_.site));
   }
@@ -61,13 +59,12 @@ RequestId ClientCore::Implementation::join(TimePoint now) {
     return track_request(*current_, current_->directory.repeat_join(now), RequestKind::kJoin);
   }
   const topology::Topology& topology = *options_.topology;
-  auto membership = std::make_unique<Membership>(
-      std::shared_ptr<const cluster::ClusterConfig>(options_.topology, &topology.get_config()),
-      sink_, random_);
+  auto membership = std::make_unique<Membership>(get_cluster(), sink_, random_);
   membership->incarnation = std::make_unique<Incarnation>(
-      Incarnation::Dependencies{topology, settings, membership->directory, has_pending_events_,
-                                sink_, random_, listener_, statistics},
-      topology::hash_call_name(claims.call), home_site_);
+      Incarnation::Dependencies{settings, membership->directory, has_pending_events_, sink_,
+                                random_, listener_, statistics},
+      topology, topology::hash_call_name(claims.call),
+      options_.site ? topology.find_site(*options_.site) : std::nullopt);
   current_ = memberships_.emplace_back(std::move(membership)).get();
   const membership::RequestId id = current_->directory.join(
       now, {options_.token, current_->incarnation->get_public_key(),
@@ -126,6 +123,15 @@ ErrorCode ClientCore::Implementation::refresh_token(TimePoint now, std::string t
   return ErrorCode::kOk;
 }
 
+void ClientCore::Implementation::set_topology(TimePoint now,
+                                              std::shared_ptr<const topology::Topology> topology) {
+  if (!topology) throw std::invalid_argument("topology is null");
+  if (current_) current_->incarnation->set_topology(now, *topology);
+  options_.topology = std::move(topology);
+  for (const auto& membership : memberships_) membership->directory.set_cluster(now, get_cluster());
+  has_pending_events_ = true;
+}
+
 void ClientCore::Implementation::apply_settings(TimePoint now) {
   if (current_) current_->incarnation->apply_settings(now);
 }
@@ -141,6 +147,10 @@ Incarnation* ClientCore::Implementation::find_incarnation() const {
 
 const membership::DirectoryClient* ClientCore::Implementation::find_directory_client() const {
   return current_ && current_->is_joined ? &current_->directory : nullptr;
+}
+
+std::shared_ptr<const cluster::ClusterConfig> ClientCore::Implementation::get_cluster() const {
+  return {options_.topology, &options_.topology->get_config()};
 }
 
 RequestId ClientCore::Implementation::track_request(Membership& membership,

@@ -22,6 +22,7 @@ class ClientCore::Implementation {
   RequestId read_membership(TimePoint now);
   RequestId set_source_filter(TimePoint now, membership::SourceFilter filter);
   ErrorCode refresh_token(TimePoint now, std::string token);
+  void set_topology(TimePoint now, std::shared_ptr<const topology::Topology> topology);
   // Call it after changing `settings`.
   void apply_settings(TimePoint now);
 
@@ -55,6 +56,7 @@ class ClientCore::Implementation {
     bool is_joined = false;
   };
 
+  std::shared_ptr<const cluster::ClusterConfig> get_cluster() const;
   RequestId track_request(Membership& membership, membership::RequestId directory_id,
                           RequestKind kind);
   RequestId complete_locally(RequestKind kind, ErrorCode error, std::string message);
@@ -71,7 +73,6 @@ class ClientCore::Implementation {
   DatagramSink& sink_;
   Random& random_;
   Listener& listener_;
-  std::optional<topology::SiteIndex> home_site_;
   // Oldest first. A listener callback may append, so nothing is erased during one.
   std::vector<std::unique_ptr<Membership>> memberships_;
   // The last membership, unless it has ended.

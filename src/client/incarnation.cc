@@ -20,18 +20,18 @@ constexpr link::EndpointOptions kEndpointOptions{.max_session_count = 128,
 
 }  // namespace
 
-Incarnation::Incarnation(const Dependencies& dependencies, uint64_t call_hash,
-                         std::optional<topology::SiteIndex> home_site)
+Incarnation::Incarnation(const Dependencies& dependencies, const topology::Topology& topology,
+                         uint64_t call_hash, std::optional<topology::SiteIndex> home_site)
     : dependencies_(dependencies),
       key_pair_(crypto::KeyPair::generate(dependencies.random)),
       rate_controller_(dependencies.sink, pacer_, peers_, attachments_),
       endpoint_(kEndpointOptions, *this, rate_controller_, dependencies.random),
-      attachments_(dependencies.topology, call_hash, home_site, endpoint_, dependencies.random),
+      attachments_(topology, call_hash, home_site, endpoint_, dependencies.random),
       direct_sessions_(key_pair_, peers_, endpoint_, rate_controller_),
       router_(peers_, attachments_),
       pacer_(router_),
       sender_(dependencies.settings.tracks, peers_, pacer_, dependencies.listener,
-              dependencies.statistics, dependencies.topology.get_config().relay.telemetry),
+              dependencies.statistics, topology.get_config().relay.telemetry),
       uplink_planner_(peers_, sender_, router_),
       control_(peers_, router_, sender_, dependencies.directory, dependencies.statistics),
       receiver_(peers_, attachments_, pacer_, control_, dependencies.statistics) {}
@@ -68,6 +68,11 @@ void Incarnation::apply_roster(TimePoint now) {
 void Incarnation::apply_ticket(TimePoint now) {
   attachments_.set_ticket(now, dependencies_.directory.get_ticket());
   request_update(now);
+}
+
+void Incarnation::set_topology(TimePoint now, const topology::Topology& topology) {
+  attachments_.set_topology(now, topology);
+  if (member_) request_update(now);
 }
 
 void Incarnation::apply_settings(TimePoint now) {

@@ -22,7 +22,6 @@ class Incarnation final : private link::EndpointHandler {
  public:
   // All references outlive the incarnation.
   struct Dependencies {
-    const topology::Topology& topology;
     const ClientSettings& settings;
     membership::DirectoryClient& directory;
     // Set after each use of `directory` that may have queued an event or moved its deadline.
@@ -33,8 +32,8 @@ class Incarnation final : private link::EndpointHandler {
     ClientStatistics& statistics;
   };
 
-  Incarnation(const Dependencies& dependencies, uint64_t call_hash,
-              std::optional<topology::SiteIndex> home_site);
+  Incarnation(const Dependencies& dependencies, const topology::Topology& topology,
+              uint64_t call_hash, std::optional<topology::SiteIndex> home_site);
 
   const Key& get_public_key() const { return key_pair_.public_key; }
   const membership::Locators& get_locators() const { return attachments_.get_locators(); }
@@ -43,6 +42,8 @@ class Incarnation final : private link::EndpointHandler {
   // Both read the directory client, whose join is saved. The first apply_roster starts the media.
   void apply_roster(TimePoint now);
   void apply_ticket(TimePoint now);
+  // `topology`, like the constructor's, stays alive until the next call has returned.
+  void set_topology(TimePoint now, const topology::Topology& topology);
   // The next three may be called from a listener callback.
   void apply_settings(TimePoint now);
   // Ends all delivery and all events.
