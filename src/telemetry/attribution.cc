@@ -103,7 +103,7 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay,
                                   const link::SessionStatistics& statistics, bool is_responsive,
                                   RelayCounters& counters) {
   Neighbor& neighbor = neighbors_[relay];
-  if (now < neighbor.send_failure_end_time) neighbor.meter.discard_pending_loss(now);
+  if (now < neighbor.send_failure_end_time) neighbor.meter.discard_pending_loss();
   const LinkIncrement increment = neighbor.meter.add_sample(
       now, statistics,
       {kMaxTrainLength * count_recent_drops(now, DropReason::kPeerSocketOverflow),
@@ -139,7 +139,7 @@ void Attribution::sample_client(TimePoint now, const Hop& hop,
       {kMaxTrainLength * count_recent_drops(now, DropReason::kClientSocketOverflow),
        count_recent_send_failures(now)});
   // Total silence is an outage of unknown location, not evidence against the home link.
-  if (!is_responsive && increment.inbound.sent == 0) client->meter.discard_pending_loss(now);
+  if (!is_responsive && increment.inbound.sent == 0) client->meter.discard_pending_loss();
   client->congestion.add(now, increment.outbound.sent + increment.queue_drop_count,
                          is_responsive ? increment.queue_drop_count : 0);
   counters.drop_counts[to_integer(DropReason::kDownlinkCongestion)] += increment.queue_drop_count;
@@ -222,7 +222,7 @@ void Attribution::note_relay_stream(TimePoint now, const StreamLoss& loss) {
 
 void Attribution::note_upstream_send_failure(TimePoint now, RelayId neighbor) {
   const auto entry = neighbors_.find(neighbor);
-  if (entry != neighbors_.end()) entry->second.send_failure_end_time = now + 1s;
+  if (entry != neighbors_.end()) entry->second.send_failure_end_time = now + kStreamEvidenceTimeout;
 }
 
 const LinkMeter& Attribution::get_meter(const Hop& hop) const {

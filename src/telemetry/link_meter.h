@@ -27,8 +27,9 @@ class LinkMeter {
   LinkIncrement add_sample(TimePoint now, const link::SessionStatistics& statistics,
                            const LossAllowance& allowance);
 
-  // Discards the loss that settles in the next moments, because it stems from an outage.
-  void discard_pending_loss(TimePoint now);
+  // Discards every gap in the counters until datagrams have arrived in two more samples, by which
+  // time both ends have seen the gaps of an outage.
+  void discard_pending_loss() { discarding_sample_count_ = 2; }
 
   const LossWindow& get_inbound() const { return inbound_; }
   const LossWindow& get_outbound() const { return outbound_; }
@@ -40,7 +41,10 @@ class LinkMeter {
  private:
   link::SessionStatistics previous_;
   std::optional<TimePoint> sample_time_;
-  TimePoint discard_end_time_;
+  int discarding_sample_count_ = 0;
+  // Settled loss counts only above these values.
+  uint64_t inbound_baseline_ = 0;
+  uint64_t outbound_baseline_ = 0;
   LossWindow inbound_;
   LossWindow outbound_;
   LossWindow excused_;

@@ -1,0 +1,1 @@
+listcast_add_unit_test(admin listcast_admin listcast_io)

@@ -1,0 +1,129 @@
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <atomic>
+#include <nlohmann/json.hpp>
+
+#include "admin/admin_client.h"
+#include "admin/admin_server.h"
+#include "io/file_descriptor.h"
+
+namespace listcast::admin {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class AdminTest : public testing::Test {
+ protected:
+  AdminTest() {
+    const auto echo_request = [](const HttpRequest& request) {
+      return make_json_response({{"path", request.path_parameters},
+                                 {"query", request.query},
+                                 {"limit", request.get_integer_parameter("limit", 100, 7)},
+                                 {"body", request.body}});
+    };
+    server.add_route(Method::kGet, "/v1/echo/(.+)", echo_request);
+    server.add_route(Method::kPost, "/v1/echo", echo_request);
+    server.add_route(Method::kGet, "/v1/fail",
+                     [](const HttpRequest&) -> HttpResponse { throw std::logic_error("broken"); });
+    server.start();
+  }
+
+  // Sends `request` unchanged and returns the start of the response.
+  std::string send_raw_request(const std::string& request) const {
+    const io::FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
+    const sockaddr_in address{AF_INET, htons(server.get_port()), {htonl(INADDR_LOOPBACK)}};
+    EXPECT_EQ(
+        connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    send(connection.get(), request.data(), request.size(), MSG_NOSIGNAL);
+    std::string response(12, '\0');
+    recv(connection.get(), response.data(), response.size(), MSG_WAITALL);
+    return response;
+  }
+
+  std::atomic<bool> is_ready = false;
+  AdminServer server{{.tokens = {"first", "second"},
+                      .check_readiness = [this]() -> std::optional<std::string> {
+                        if (is_ready) return std::nullopt;
+                        return "recovering";
+                      },
+                      .collect_metrics =
+                          [](MetricsWriter& writer) {
+                            writer.add_counter("listcast_a_total", "A.", 1, {{"name", "x\"\ny"}});
+                            writer.add_gauge("listcast_b", "B.", 2);
+                            writer.add_counter("listcast_a_total", "A.", 3, {{"name", "z"}});
+                          }}};
+  AdminClient client{"127.0.0.1", server.get_port(), "second", std::chrono::seconds(20)};
+};
+
+TEST_F(AdminTest, SeparatesLivenessFromReadiness) {
+  client.token = "";
+  EXPECT_EQ(client.send_request(Method::kGet, "/healthz").status, 200);
+  EXPECT_FALSE(client.is_ready());
+  EXPECT_THAT(client.send_request(Method::kGet, "/readyz").body, HasSubstr("recovering"));
+  is_ready = true;
+  EXPECT_TRUE(client.is_ready());
+}
+
+TEST_F(AdminTest, GroupsMetricFamiliesAndEscapesLabels) {
+  EXPECT_THAT(client.send_request(Method::kGet, "/metrics").body,
+              HasSubstr("# TYPE listcast_a_total counter\nlistcast_a_total{name=\"x\\\"\\ny\"} 1\n"
+                        "listcast_a_total{name=\"z\"} 3\n"));
+}
+
+TEST_F(AdminTest, AcceptsOnlyCurrentTokens) {
+  const auto get_status = [&](const std::string& token) {
+    client.token = token;
+    return client.send_request(Method::kGet, "/v1/echo/x").status;
+  };
+  for (const char* token : {"", "firs", "firstt", "FIRST"}) EXPECT_EQ(get_status(token), 401);
+  EXPECT_EQ(get_status("first"), 200);
+  server.set_tokens({"third", ""});
+  EXPECT_EQ(get_status("first"), 401);
+  EXPECT_EQ(get_status(""), 401);
+  EXPECT_EQ(get_status("third"), 200);
+}
+
+TEST_F(AdminTest, PreservesSpecialCharacters) {
+  const std::string text = "a/b c+d&e=f?g#h%41\xc3\xa9";
+  const nlohmann::json response =
+      client.get_json("/v1/echo/" + encode_url_component(text), {{"name", text}});
+  EXPECT_EQ(response["path"][0], text);
+  EXPECT_EQ(response["query"]["name"], text);
+  EXPECT_EQ(client.request_json(Method::kPost, "/v1/echo", {}, text)["body"], text);
+}
+
+TEST_F(AdminTest, ReportsErrorsWithTheirCause) {
+  EXPECT_THAT(
+      [&] {
+        client.get_json("/v1/echo/x", {{"limit", "101"}});
+      },
+      testing::ThrowsMessage<HttpError>(HasSubstr("from 0 to 100, got '101'")));
+  EXPECT_EQ(client.send_request(Method::kGet, "/v1/fail").status, 500);
+  EXPECT_EQ(client.send_request(Method::kGet, "/v1/%ff").status, 404);
+  EXPECT_EQ(client.send_request(Method::kDelete, "/v1/echo").status, 405);
+  server.stop();
+  EXPECT_THAT([&] { client.get_json("/healthz"); },
+              testing::Throws<HttpError>(testing::Property(&HttpError::get_status, 0)));
+}
+
+TEST_F(AdminTest, RefusesOversizedRequestsBeforeReadingTheBody) {
+  const std::string start = "POST /v1/echo HTTP/1.1\r\nAuthorization: Bearer first\r\n";
+  EXPECT_THAT(send_raw_request(start + "\r\n"), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(send_raw_request(start + "Content-Length: 65537\r\n\r\n"),
+              StartsWith("HTTP/1.1 413"));
+  EXPECT_THAT(send_raw_request(start + "Transfer-Encoding: chunked\r\n\r\n"),
+              StartsWith("HTTP/1.1 411"));
+  EXPECT_EQ(client.send_request(Method::kGet, "/v1/echo/" + std::string(2000, 'x')).status, 414);
+}
+
+TEST_F(AdminTest, RefusesAPortInUse) {
+  EXPECT_THAT(
+      [&] { AdminServer({.port = server.get_port()}); },
+      testing::ThrowsMessage<std::runtime_error>(HasSubstr(std::to_string(server.get_port()))));
+}
+
+}  // namespace
+}  // namespace listcast::admin

@@ -1,0 +1,110 @@
+#include "monitor/fleet.h"
+
+#include <gmock/gmock.h>
+
+#include "admin/admin_server.h"
+#include "io/clock.h"
+#include "monitor/fleet_summary.h"
+#include "telemetry/api_format.h"
+#include "telemetry/published_verdict.h"
+
+namespace listcast::monitor {
+namespace {
+
+using nlohmann::json;
+using telemetry::HopType;
+using telemetry::VerdictKind;
+
+double read_unix_seconds() {
+  return telemetry::to_unix_seconds(io::read_wall_clock());
+}
+
+// Answers like a relay whose wall clock is an hour ahead, with one verdict on the link from
+// `neighbor` that started 5 s ago.
+class FakeRelay {
+ public:
+  FakeRelay(const std::string& name, const std::string& neighbor, const std::string& kind)
+      : name_(name) {
+    for (const std::string key : {"verdicts", "events"}) {
+      server_.add_route(admin::Method::kGet, "/v1/" + key, [=](const admin::HttpRequest&) {
+        const double time = read_unix_seconds() + 3600;
+        const json verdict = {{"kind", kind},
+                              {"hop", {{"type", "relay_link"}, {"from", neighbor}, {"to", name}}},
+                              {"started_at", time - 5},
+                              {"last_seen_at", time},
+                              {"calls", json::array()}};
+        return admin::make_json_response({{"time", time}, {key, json::array({verdict})}});
+      });
+    }
+    server_.add_route(admin::Method::kGet, "/v1/status", [=](const admin::HttpRequest&) {
+      const json link = {{"neighbor", neighbor},
+                         {"responsive", true},
+                         {"rtt_ms", 1},
+                         {"inbound", {{"sent", 200}, {"lost", 10}}}};
+      return admin::make_json_response({{"draining", false},
+                                        {"attachment_count", 3},
+                                        {"counters", {{"received_record_count", 0}}},
+                                        {"links", json::array({link})}});
+    });
+    server_.start();
+  }
+
+  cluster::RelayNode get_node() const {
+    return {.name = name_,
+            .site = "site-" + name_,
+            .admin_address = {SocketAddress::from_ipv4(0x7f000001, server_.get_port())}};
+  }
+  void refuse_requests() { server_.set_tokens({}); }
+
+ private:
+  std::string name_;
+  admin::AdminServer server_{{.tokens = {"token"}}};
+};
+
+bool wait_until(const std::function<bool()>& condition) {
+  const TimePoint deadline = io::read_clock() + 20s;
+  while (!condition()) {
+    if (io::read_clock() > deadline) return false;
+    std::this_thread::sleep_for(10ms);
+  }
+  return true;
+}
+
+class FleetTest : public testing::Test {
+ protected:
+  bool has_verdict(VerdictKind kind, HopType type) const {
+    return std::ranges::any_of(
+        telemetry::parse_verdicts({{"verdicts", fleet.list_verdicts()}}),
+        [&](const auto& verdict) { return verdict.kind == kind && verdict.hop_type == type; });
+  }
+
+  FakeRelay first{"a", "b", "unreachable"};
+  FakeRelay second{"b", "a", "loss"};
+  Fleet fleet{{{.relays = {first.get_node(), second.get_node()}}, "token"}, 20ms};
+};
+
+TEST_F(FleetTest, ConvertsTimesToItsOwnClock) {
+  ASSERT_TRUE(wait_until([&] { return has_verdict(VerdictKind::kLoss, HopType::kRelayLink); }));
+  EXPECT_NEAR(fleet.list_verdicts().back()["started_at"], read_unix_seconds() - 5, 60);
+}
+
+TEST_F(FleetTest, ReportsAFailedRelayOnceAndWithdrawsItsVerdicts) {
+  ASSERT_TRUE(
+      wait_until([&] { return has_verdict(VerdictKind::kUnreachable, HopType::kRelayLink); }));
+  second.refuse_requests();
+  ASSERT_TRUE(wait_until([&] { return has_verdict(VerdictKind::kUnreachable, HopType::kRelay); }));
+  EXPECT_FALSE(has_verdict(VerdictKind::kUnreachable, HopType::kRelayLink));
+  EXPECT_TRUE(wait_until([&] { return fleet.list_verdicts().size() == 1; }));
+  EXPECT_THAT(fleet.list_verdicts()[0].value("error", ""), testing::HasSubstr("bearer token"));
+}
+
+TEST_F(FleetTest, AggregatesLinksByDirection) {
+  ASSERT_TRUE(wait_until([&] { return summarize_sites(fleet)["site_links"].size() == 2; }));
+  const json links = list_site_links(fleet, "site-a", "site-b")["links"];
+  ASSERT_EQ(links.size(), 1);
+  EXPECT_EQ(links[0]["from"], "a");
+  EXPECT_EQ(links[0]["loss_percent"], 5);
+}
+
+}  // namespace
+}  // namespace listcast::monitor

@@ -1,0 +1,101 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "telemetry/loss_window.h"
+#include "telemetry/probe.h"
+#include "telemetry/stream_path.h"
+#include "telemetry/stream_table.h"
+
+namespace listcast::telemetry {
+namespace {
+
+TEST(LossWindowTest, MatchesASumOverAllAdditions) {
+  std::mt19937_64 random(1);
+  LossWindow window;
+  std::vector<std::pair<TimePoint, LossCount>> additions;
+  TimePoint now;
+  for (int step = 0; step < 2000; ++step) {
+    now += random() % 20 == 0 ? random() % 30 * 1000ms : random() % 900 * 1ms;
+    if (random() % 4 != 0) {
+      additions.emplace_back(now, LossCount{random() % 1000, random() % 10});
+      window.add(now, additions.back().second.sent, additions.back().second.lost);
+    }
+    const auto second_count = static_cast<int64_t>(1 + random() % kWindowSeconds);
+    LossCount expected;
+    for (const auto& [time, count] : additions) {
+      if (now.time_since_epoch() / 1s - time.time_since_epoch() / 1s < second_count)
+        expected += count;
+    }
+    ASSERT_EQ(window.get_sum(now, second_count), expected) << step;
+  }
+}
+
+TEST(StreamTableTest, ReplacesOnlyIdleStreams) {
+  StreamTable table(64);
+  StreamCounters* active = table.find_or_insert({CallId{1}});
+  active->received_count = 5;
+  size_t uncounted_count = 0;
+  for (uint64_t call = 2; call < 1000; ++call) {
+    uncounted_count += table.find_or_insert({CallId{call}}) == nullptr ? 1 : 0;
+  }
+  EXPECT_GT(uncounted_count, 900);
+  for (uint32_t tick = 0; tick < StreamTable::kIdleTickCount; ++tick) {
+    table.advance_tick();
+    ASSERT_EQ(table.find_or_insert({CallId{1}}), active);
+  }
+  for (uint64_t call = 1000; call < 1016; ++call) {
+    const StreamCounters* stream = table.find_or_insert({CallId{call}});
+    ASSERT_NE(stream, nullptr);
+    EXPECT_EQ(stream->received_count, 0);
+  }
+  EXPECT_EQ(active->received_count, 5);
+}
+
+TEST(StreamTableTest, StartsANewGenerationWhenLinkCountersRunOut) {
+  StreamTable table(1);
+  StreamCounters& stream = *table.find_or_insert({CallId{1}});
+  const uint16_t generation = stream.generation;
+  for (uint16_t relay = 1; relay <= kMaxCallSize; ++relay) {
+    ++stream.get_link_counter(RelayId{relay}, Direction::kOutbound);
+  }
+  EXPECT_EQ(stream.generation, generation);
+  EXPECT_EQ(stream.get_link_counter(RelayId{1}, Direction::kInbound), 0);
+  EXPECT_NE(stream.generation, generation);
+}
+
+TEST(StreamPathTest, HandlesWraparoundAndIgnoresChangedGenerations) {
+  StreamPath path;
+  const auto add_reading = [&](uint32_t sent_count, uint32_t received_count, uint16_t generation) {
+    path.add_reading({}, {{sent_count, generation, true}, 1, 0, received_count}, false);
+  };
+  add_reading(UINT32_MAX - 9, UINT32_MAX - 19, 1);
+  add_reading(90, 77, 1);
+  add_reading(5000, 177, 2);
+  add_reading(5100, 277, 2);
+  EXPECT_EQ(path.link.get_sum({}), (LossCount{200, 3}));
+}
+
+TEST(ProbeTest, RoundTripsAndRefusesEveryOtherSize) {
+  std::mt19937 random(1);
+  std::vector<ProbeBlock> blocks;
+  while (blocks.size() < kMaxProbeBlockCount) {
+    blocks.push_back(
+        {RelayId(random()), {random(), random()}, random() % 60000 * 50us, {random(), random()}});
+    const BranchCounters branch{uint32_t(random()), uint16_t(random()), random() % 2 == 0,
+                                random() % 2 == 0};
+    ProbeBuffer buffer;
+    const ByteView bytes = encode_probe(branch, blocks, buffer);
+    const ProbePayload probe = parse_probe(bytes).value_or(ProbePayload{});
+    EXPECT_EQ(probe.branch, branch);
+    EXPECT_TRUE(std::ranges::equal(std::span(probe.blocks).first(probe.block_count), blocks));
+  }
+  size_t valid_size_count = 0;
+  for (size_t size = 0; size < 2 * kMaxProbeSize; ++size) {
+    valid_size_count += parse_probe(Bytes(size, 0xff)) ? 1 : 0;
+  }
+  EXPECT_EQ(valid_size_count, kMaxProbeBlockCount);
+}
+
+}  // namespace
+}  // namespace listcast::telemetry

@@ -1,0 +1,191 @@
+#include "telemetry/relay_telemetry.h"
+
+#include <gmock/gmock.h>
+#include <malloc.h>
+
+#include <random>
+
+#include "telemetry/snapshot_merge.h"
+
+namespace listcast::telemetry {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr RelayId kRelay{1};
+constexpr RelayId kNeighbor{2};
+const Hop kClient = Hop::for_client(CallId{7}, MemberId{1});
+
+class RelayTelemetryTest : public testing::Test {
+ protected:
+  // Runs sampling rounds of 100 records each. `sample_links` supplies the links' counters.
+  void run_rounds(int round_count, const std::function<void()>& sample_links) {
+    for (int round = 0; round < round_count; ++round) {
+      now += kSampleInterval;
+      for (int index = 0; index < 100; ++index) telemetry.count_received({CallId{7}}, kClient);
+      sample_links();
+      telemetry.handle_timeout(now);
+    }
+  }
+
+  // Advances `statistics` by 100 datagrams each way and samples it.
+  void sample_traffic(const Hop& hop, uint64_t inbound_lost_count, uint64_t outbound_lost_count) {
+    statistics.sent_datagram_count += 100;
+    for (const auto& [counters, lost_count] :
+         {std::pair(&statistics.inbound, inbound_lost_count),
+          std::pair(&statistics.outbound, outbound_lost_count)}) {
+      counters->expected_count += 100;
+      counters->received_count += 100 - lost_count;
+      counters->lost_count += lost_count;
+    }
+    telemetry.sample_link(now, hop, statistics, true, {});
+  }
+
+  std::vector<VerdictKey> list_verdict_keys() const {
+    std::vector<VerdictKey> keys;
+    for (const Verdict& verdict : telemetry.take_snapshot(now, {}).verdicts)
+      keys.push_back(verdict.key);
+    return keys;
+  }
+
+  TimePoint now{100s};
+  RelayTelemetry telemetry{{.relay = kRelay}};
+  link::SessionStatistics statistics{.epoch = 1};
+};
+
+TEST_F(RelayTelemetryTest, LyingClientCanOnlyGetItsOwnHomeLinkBlamed) {
+  RelayTelemetry egress({.relay = kNeighbor});
+  std::mt19937_64 random(1);
+  ProbeBuffer buffer;
+  const std::array forged_blocks{ProbeBlock{RelayId{9}, {1000, 900}, 1s, {1000, 900}}};
+  run_rounds(200, [&] {
+    const auto draw_count = [&] { return random() >> random() % 64; };
+    for (link::DirectionCounters* counters : {&statistics.inbound, &statistics.outbound}) {
+      *counters = {draw_count(), draw_count(), draw_count(), draw_count()};
+    }
+    statistics.sent_datagram_count += 100;
+    statistics.dropped_record_count += 50;
+    telemetry.sample_link(now, kClient, statistics, true, {});
+    for (size_t reason = kRelayFaultCount; reason < kDropReasonCount; ++reason) {
+      telemetry.count_dropped(telemetry.count_received({CallId{7}}, kClient), DropReason(reason));
+    }
+    const ByteView forged =
+        encode_probe({uint32_t(random()), 0, true, true}, forged_blocks, buffer);
+    const auto probe = telemetry.receive_probe(now, {CallId{7}}, kClient, forged);
+    const ByteView payload = probe ? telemetry.extend_probe(*probe, kNeighbor) : ByteView();
+    const ProbePayload parsed = parse_probe(payload).value_or(ProbePayload{});
+    ASSERT_EQ(parsed.block_count, 1);
+    EXPECT_EQ(parsed.blocks[0].relay, kRelay);
+    EXPECT_EQ(parsed.blocks[0].inside_relay.lost, 0);
+    EXPECT_FALSE(parsed.branch.has_send_failures);
+    egress.receive_probe(now, {CallId{7}}, Hop::for_relay(kRelay), payload);
+    egress.handle_timeout(now);
+  });
+  ASSERT_FALSE(list_verdict_keys().empty());
+  for (const VerdictKey& key : list_verdict_keys()) EXPECT_EQ(key.hop.peer, kClient);
+  EXPECT_THAT(egress.take_snapshot(now, {}).verdicts, IsEmpty());
+}
+
+TEST_F(RelayTelemetryTest, ChargesClientSocketOverflowAndSendFailuresToTheRelay) {
+  run_rounds(20, [&] {
+    telemetry.count_dropped(DropReason::kClientSocketOverflow, 5);
+    telemetry.count_dropped(DropReason::kSendFailure, 5);
+    sample_traffic(kClient, 5, 5);
+  });
+  EXPECT_THAT(list_verdict_keys(),
+              testing::ElementsAre(VerdictKey{VerdictKind::kLoss, {HopType::kRelay, kRelay}}));
+}
+
+TEST_F(RelayTelemetryTest, DoesNotBlameALinkForItsSendersFailedSends) {
+  ProbeBuffer buffer;
+  const std::array blocks{ProbeBlock{kNeighbor}};
+  run_rounds(20, [&] {
+    sample_traffic(Hop::for_relay(kNeighbor), 5, 0);
+    telemetry.receive_probe(now, {CallId{7}}, Hop::for_relay(kNeighbor),
+                            encode_probe({.has_send_failures = true}, blocks, buffer));
+  });
+  EXPECT_THAT(list_verdict_keys(), IsEmpty());
+}
+
+TEST_F(RelayTelemetryTest, ReportsASilentNeighborAsUnreachableAndNotAsLossy) {
+  const Hop neighbor = Hop::for_relay(kNeighbor);
+  run_rounds(4, [&] { sample_traffic(neighbor, 0, 0); });
+  run_rounds(10, [&] {
+    statistics.sent_datagram_count += 100;
+    statistics.dropped_record_count += 100;
+    telemetry.sample_link(now, neighbor, statistics, false, {});
+  });
+  EXPECT_THAT(list_verdict_keys(),
+              testing::ElementsAre(
+                  VerdictKey{VerdictKind::kUnreachable, {HopType::kRelayLink, kRelay, neighbor}}));
+}
+
+TEST_F(RelayTelemetryTest, DoesNotBlameAHomeLinkForAnOutageOrForLossWhileIdle) {
+  run_rounds(4, [&] { sample_traffic(kClient, 0, 0); });
+  run_rounds(2, [&] { telemetry.sample_link(now, kClient, statistics, false, {}); });
+  run_rounds(1, [&] { sample_traffic(kClient, 90, 0); });
+  run_rounds(1, [&] { sample_traffic(kClient, 0, 90); });
+  run_rounds(4, [&] { sample_traffic(kClient, 0, 0); });
+  run_rounds(60, [] {});
+  run_rounds(1, [&] { sample_traffic(kClient, 5, 5); });
+  run_rounds(4, [&] { sample_traffic(kClient, 0, 0); });
+  EXPECT_THAT(list_verdict_keys(), IsEmpty());
+  run_rounds(1, [&] { sample_traffic(kClient, 5, 0); });
+  EXPECT_EQ(list_verdict_keys().size(), 1);
+}
+
+TEST_F(RelayTelemetryTest, MergesTheWorkersVerdictsOnOneLink) {
+  run_rounds(5, [&] { sample_traffic(Hop::for_relay(kNeighbor), 5, 0); });
+  const Snapshot worker = telemetry.take_snapshot(now);
+  Snapshot total;
+  merge_snapshot(worker, total);
+  merge_snapshot(worker, total);
+  ASSERT_EQ(total.verdicts.size(), 1);
+  EXPECT_EQ(total.verdicts[0].detail.current.count, (LossCount{800, 40}));
+  ASSERT_EQ(total.links.size(), 1);
+  EXPECT_EQ(total.links[0].inbound_total, (LossCount{800, 40}));
+  EXPECT_EQ(total.counters.received_record_count, 1000);
+}
+
+TEST(DisabledTelemetryTest, KeepsTotalsOnly) {
+  RelayTelemetry telemetry({.relay = kRelay, .is_enabled = false});
+  EXPECT_EQ(telemetry.count_received({CallId{7}}, kClient), nullptr);
+  EXPECT_FALSE(telemetry.receive_probe({}, {CallId{7}}, kClient, {}));
+  EXPECT_EQ(telemetry.take_snapshot({}).counters.received_record_count, 1);
+}
+
+// 7,000 streams are ten times a relay's share of the design target, at two tracks per participant.
+// Every flow is lossy, every call fails over, and each call is replaced every 20 s.
+TEST_F(RelayTelemetryTest, MemoryStaysFlatUnderChurnWhileEveryFlowIsLossy) {
+  const auto get_allocated_size = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  constexpr uint64_t kStreamCount = 7000;
+  constexpr uint64_t kReplacedCount = kStreamCount / 40;
+  uint64_t first_call = 1;
+  const auto forward_streams = [&] {
+    statistics.sent_datagram_count += 100;
+    statistics.outbound.lost_count += 10;
+    for (uint64_t call = first_call; call < first_call + kStreamCount; ++call) {
+      const Hop client = Hop::for_client(CallId{call}, MemberId{2});
+      telemetry.sample_link(now, client, statistics, true, {});
+      telemetry.count_sent(telemetry.count_received({CallId{call}}, client), client);
+      telemetry.record_failover(now, CallId{call}, kNeighbor, kRelay);
+      const auto probe = telemetry.receive_probe(now, {CallId{call}}, client, {});
+      if (probe) telemetry.consume_probe(*probe, client.member);
+      if (call < first_call + kReplacedCount) telemetry.remove_link(client);
+    }
+    first_call += kReplacedCount;
+  };
+  run_rounds(78, forward_streams);
+  const size_t settled_size = get_allocated_size();
+  run_rounds(78, forward_streams);
+  EXPECT_LE(get_allocated_size(), settled_size * 1.05);
+  EXPECT_LT(get_allocated_size(), 32 << 20);
+  RecordProperty("allocated_kib", std::to_string(get_allocated_size() >> 10));
+  const Snapshot snapshot = telemetry.take_snapshot(now);
+  EXPECT_GT(snapshot.verdicts.size(), kStreamCount * 0.9);
+  EXPECT_LT(snapshot.counters.uncounted_record_count,
+            snapshot.counters.received_record_count / 1000);
+}
+
+}  // namespace
+}  // namespace listcast::telemetry
