@@ -150,6 +150,7 @@ class RelayApi {
           state.workers.received_datagram_count += status.received_datagram_count;
           state.workers.sent_datagram_count += status.sent_datagram_count;
           state.workers.send_call_count += status.send_call_count;
+          state.workers.segmentation_fallback_count += status.segmentation_fallback_count;
         });
     for (const auto& snapshot : snapshots) telemetry::merge_snapshot(snapshot, state.snapshot);
     return state;

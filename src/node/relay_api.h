@@ -15,6 +15,7 @@ struct RelayWorkerStatus {
   uint64_t received_datagram_count = 0;
   uint64_t sent_datagram_count = 0;
   uint64_t send_call_count = 0;
+  uint64_t segmentation_fallback_count = 0;
 };
 
 using RelayWorkerVisitor =

@@ -65,6 +65,7 @@ void RelayWorker::visit(const RelayWorkerVisitor& visitor) {
       status.received_datagram_count += statistics.received_datagram_count;
       status.sent_datagram_count += statistics.sent_datagram_count;
       status.send_call_count += statistics.send_call_count;
+      status.segmentation_fallback_count += statistics.segmentation_fallback_count;
     }
     visitor(core_.get_telemetry(), status);
   });

@@ -11,9 +11,9 @@ namespace listcast::telemetry {
 // drop.
 inline constexpr int64_t kWindowSeconds = 12;
 
-// Fewer lost packets than this are noise. A path that loses over 1% of an audio stream for 10 s
-// loses at least 6.
-inline constexpr uint64_t kMinLostCount = 3;
+// A path that loses over 1% of an audio stream for 10 s loses at least 6 packets, so one of up to
+// five lossy hops loses this many.
+inline constexpr uint64_t kMinLostCount = 2;
 
 // Whether `count` shows loss of at least `min_ratio` that is not noise.
 inline bool is_significant(const LossCount& count, double min_ratio) {

@@ -4,7 +4,7 @@ import {createElement, createNote, createPanel, createRelayLink, formatLoss, for
 import {createEventTable} from './events.js';
 
 // The relays' own thresholds for a hop.
-const isLossy = (count) => count.lost >= 3 && count.loss_percent >= 0.2;
+const isLossy = (count) => count.lost >= 2 && count.loss_percent >= 0.2;
 
 function createNode(label, count) {
   if (!count) return createElement('span', {className: 'node'}, label);
