@@ -67,7 +67,8 @@ def start_participants(cluster, environment):
         "    load.check_delivery(json.loads(line))\n"
         "    print('delivered', flush=True)\n"
     )
-    arguments = [str(cluster.cluster_file), cluster.read_keys()["token"][0], cluster.sites, 1, "own"]
+    token_key = cluster.read_keys()["token"][0]
+    arguments = [str(cluster.cluster_file), token_key, cluster.sites, 1, "own"]
     return start_process(
         [sys.executable, "-B", "-c", script, json.dumps(arguments)],
         env={**cluster.environment, **environment, "PYTHONPATH": ":".join(sys.path)},
@@ -79,7 +80,8 @@ def start_participants(cluster, environment):
 
 def read_primary_relay(cluster, participants):
     relay_id = int(participants.stdout.readline())
-    return next(name for name, node in cluster.read_nodes("relay").items() if node["id"] == relay_id)
+    relays = cluster.read_nodes("relay")
+    return next(name for name, node in relays.items() if node["id"] == relay_id)
 
 
 def check_participants(participants, max_gap=None):
@@ -137,7 +139,7 @@ def test_dead_sender_and_relay_leave_no_route_behind(own_cluster):
     cluster.start_all()
 
     def count_forwarded_records():
-        statuses = [cluster.fetch_json(relay, "/v1/status") for relay in cluster.read_nodes("relay")]
+        statuses = [cluster.fetch_json(name, "/v1/status") for name in cluster.read_nodes("relay")]
         return sum(status["counters"]["forwarded_record_count"] for status in statuses)
 
     time.sleep(0.5)
