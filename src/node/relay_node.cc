@@ -8,6 +8,7 @@
 #include "cluster/find_node.h"
 #include "cluster/key_roles.h"
 #include "cluster/keys_file.h"
+#include "cluster/reload.h"
 #include "io/signal_reader.h"
 #include "node/relay_worker.h"
 
@@ -53,7 +54,8 @@ class RelayNode {
                             [this](const RelayWorkerVisitor& visitor) {
                               for (const auto& worker : workers_) worker->visit(visitor);
                             },
-                            [this] { return is_draining_.load(); }, [this] { start_drain(); }});
+                            [this] { return is_draining_.load(); }, [this] { start_drain(); },
+ [this] { const std::lock_guard lock(config_mutex_); return cluster::compute_fingerprint(config_.keys, cluster::KeyRole::kRelay); }});
     loop_.add_reader(signals_.get_descriptor(), [this] { handle_signal(); });
     spdlog::info("relay {} (id {}) serves clients on {} with {} worker(s)", node.name,
                  to_integer(node.id), node.client_address.get_listen_address().to_string(),
@@ -98,17 +100,17 @@ class RelayNode {
   }
 
   void check_reloadable(const relay::RelayConfig& config) const {
+    cluster::check_reload(config_.topology->get_config(), config.topology->get_config());
     const auto get_fixed_settings = [this](const relay::RelayConfig& source) {
       const cluster::RelayNode& node = get_own_node(options_, source);
       const cluster::RelayConfig& settings = source.topology->get_config().relay;
       return std::tuple(
           node.id, node.client_address.get_listen_address(), node.peer_address.get_listen_address(),
-          node.admin_address.get_listen_address(), settings.worker_count, settings.telemetry);
+          node.admin_address.get_listen_address(), settings.telemetry);
     };
     if (get_fixed_settings(config) != get_fixed_settings(config_)) {
       throw cluster::ConfigError(
-          "a change of this relay's id or listen addresses, of worker_count or of telemetry needs "
-          "a restart");
+          "a change of this relay's id or listen addresses, or of telemetry, needs a restart");
     }
   }
 
