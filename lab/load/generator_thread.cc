@@ -1,0 +1,144 @@
+#include "lab/load/generator_thread.h"
+
+#include <utility>
+
+#include "io/clock.h"
+
+namespace listcast::lab {
+namespace {
+
+// Several sockets multiply the receive buffer, and give a NAT other ports to rebind to.
+constexpr size_t kSharedSocketCount = 6;
+// Within the history format's limit of 100 ms.
+constexpr Duration kDirectorySampleInterval = 50ms;
+// Bounds the time that timers can keep the thread from its sockets and its delay line.
+constexpr Duration kMaxTimerBatchDuration = 200us;
+
+Duration get_poll_interval(const Scenario& scenario) {
+  Duration interval = 1ms;
+  for (const HomeLinkClass& link_class : scenario.home_links.classes) {
+    interval = std::min(interval, from_seconds(link_class.delay_ms / 1000));
+  }
+  return std::max<Duration>(interval, 250us);
+}
+
+uint64_t get_thread_seed(const MachineContext& machine, size_t thread_index) {
+  return FastRandom(machine.scenario.seed,
+                    machine.layout.machines.own_index << 16 | thread_index)();
+}
+
+std::string get_file_name(const MachineContext& machine, size_t thread_index) {
+  return "machine" + std::to_string(machine.layout.machines.own_index) + "-generator" +
+         std::to_string(thread_index);
+}
+
+}  // namespace
+
+GeneratorThread::GeneratorThread(MachineContext& machine, const GeneratorOptions& options,
+                                 size_t thread_index)
+    : EmulatorThread(get_poll_interval(machine.scenario), options.uses_gro,
+                     FastRandom(get_thread_seed(machine, thread_index), 0)),
+      thread_count_(options.thread_count),
+      thread_index_(thread_index),
+      context_{machine,
+               *this,
+               {options.history_directory, get_file_name(machine, thread_index)},
+               {options.history_directory, get_file_name(machine, thread_index)},
+               SeededRandom(get_thread_seed(machine, thread_index)),
+               std::vector<Counter>(machine.layout.nodes.size())} {
+  for (size_t i = 0; i < kSharedSocketCount && !machine.layout.machines.is_distributed(); ++i) {
+    context_.shared_sockets.push_back(get_sockets().open_socket(SocketAddress::from_ipv4(0, 0), 0));
+  }
+}
+
+void GeneratorThread::add_participant(const PlannedParticipant& plan, ParticipantSlot slot) {
+  post_task([this, plan, slot] {
+    participants_.emplace_back(context_, plan, slot, participants_.size());
+  });
+}
+
+void GeneratorThread::command_participant(ParticipantSlot slot,
+                                          std::function<void(Participant&)> command) {
+  post_task([this, slot, command = std::move(command)] {
+    Participant& participant = participants_[slot.index / thread_count_];
+    context_.now = io::read_clock();
+    command(participant);
+    advance_timer(participant, participant.get_next_deadline());
+  });
+}
+
+void GeneratorThread::start_media(TimePoint origin) {
+  post_task([this, origin] {
+    context_.origin = origin;
+    context_.events.set_origin(origin);
+    set_media_running(true);
+  });
+}
+
+void GeneratorThread::stop_media() {
+  post_task([this] { set_media_running(false); });
+}
+
+void GeneratorThread::set_media_running(bool is_running) {
+  context_.is_media_running = is_running;
+  for (Participant& participant : participants_) {
+    context_.now = io::read_clock();
+    participant.update_media();
+    advance_timer(participant, participant.get_next_deadline());
+  }
+}
+
+void GeneratorThread::flush_history() {
+  context_.events.flush_events();
+  context_.media.flush();
+}
+
+void GeneratorThread::handle_received_datagram(const ReceivedDatagram& datagram) {
+  const std::optional<ParticipantSlot> slot =
+      context_.machine.addresses.find_slot(datagram.destination);
+  if (!slot || slot->index % thread_count_ != thread_index_ ||
+      slot->index / thread_count_ >= participants_.size()) {
+    return;
+  }
+  Participant& participant = participants_[slot->index / thread_count_];
+  participant.get_network().handle_received_datagram(datagram);
+  advance_timer(participant, participant.get_network().get_sample_time());
+}
+
+void GeneratorThread::handle_due_datagram(TimePoint now, Datagram& datagram) {
+  context_.now = now;
+  Participant& participant = participants_[datagram.owner_index];
+  if (datagram.stage == Datagram::Stage::kBeforeHomeLink) {
+    participant.get_network().handle_arrived_datagram(datagram);
+  } else {
+    participant.handle_datagram(datagram);
+  }
+  advance_timer(participant, participant.get_next_deadline());
+}
+
+// A deadline that moved later is left in the heap; the early timeout does nothing.
+void GeneratorThread::advance_timer(Participant& participant, TimePoint deadline) {
+  if (deadline < timers_.get_deadline(participant)) timers_.schedule(participant, deadline);
+}
+
+TimePoint GeneratorThread::run_timers() {
+  const TimePoint start_time = context_.now = io::read_clock();
+  while (timers_.get_earliest_deadline() <= start_time &&
+         context_.now < start_time + kMaxTimerBatchDuration) {
+    Participant& participant = timers_.get_earliest_item();
+    participant.handle_timeout();
+    timers_.schedule(participant, std::max(participant.get_next_deadline(), context_.now + 1ns));
+    context_.now = io::read_clock();
+  }
+  if (context_.now >= directory_sample_time_) record_directory_load();
+  return timers_.get_earliest_deadline();
+}
+
+void GeneratorThread::record_directory_load() {
+  directory_sample_time_ = context_.now + kDirectorySampleInterval;
+  if (context_.directory_request_count == 0) return;
+  context_.events.record_event(history::DirectoryLoad{
+      to_event_time(context_.now), std::exchange(context_.directory_request_count, 0)});
+}
+
+}  // namespace listcast::lab

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "lab/load/participant.h"
+
+namespace listcast::lab {
+
+struct GeneratorOptions {
+  size_t thread_count = 1;
+  // Receives with UDP GRO, which makes a relay's trains cheaper than plain sockets do.
+  bool uses_gro = false;
+  std::filesystem::path history_directory;
+};
+
+// Runs the participants whose slot index modulo the thread count is `thread_index`.
+class GeneratorThread final : public EmulatorThread {
+ public:
+  GeneratorThread(MachineContext& machine, const GeneratorOptions& options, size_t thread_index);
+
+  // These functions can be called from any thread. Participants are added in slot order.
+  void add_participant(const PlannedParticipant& plan, ParticipantSlot slot);
+  void command_participant(ParticipantSlot slot, std::function<void(Participant&)> command);
+  void start_media(TimePoint origin);
+  void stop_media();
+  uint32_t get_node_load(EndpointIndex node) const { return context_.node_loads[node].get_value(); }
+  uint32_t get_saved_join_count() const { return context_.saved_join_count.get_value(); }
+
+  // Called after stop_thread.
+  void flush_history();
+
+ private:
+  void handle_received_datagram(const ReceivedDatagram& datagram) override;
+  void handle_due_datagram(TimePoint now, Datagram& datagram) override;
+  TimePoint run_timers() override;
+
+  void set_media_running(bool is_running);
+  void advance_timer(Participant& participant, TimePoint deadline);
+  void record_directory_load();
+
+  size_t thread_count_;
+  size_t thread_index_;
+  ThreadContext context_;
+  std::deque<Participant> participants_;
+  link::TimerHeap<Participant> timers_;
+  TimePoint directory_sample_time_;
+};
+
+}  // namespace listcast::lab

@@ -1,0 +1,204 @@
+#include "lab/load/home_network.h"
+
+#include <utility>
+
+namespace listcast::lab {
+namespace {
+
+// The intervals of the history format.
+constexpr Duration kDropSampleInterval = 1s;
+constexpr Duration kByteSampleInterval = 15ms;
+
+HomeLink create_home_link(const Scenario& scenario, const PlannedParticipant& plan,
+                          Direction direction) {
+  return {scenario.home_links.classes[plan.home_link_class], direction,
+          scenario.home_links.queue_limit_ms, plan.seed};
+}
+
+}  // namespace
+
+HomeNetwork::HomeNetwork(ThreadContext& context, const PlannedParticipant& plan,
+                         ParticipantSlot slot, uint32_t owner_index)
+    : context_(context),
+      participant_(plan.index),
+      site_(plan.site),
+      slot_(slot),
+      owner_index_(owner_index),
+      uplink_{create_home_link(context.machine.scenario, plan, Direction::kUp)},
+      downlink_{create_home_link(context.machine.scenario, plan, Direction::kDown)},
+      nat_(context.machine.scenario.home_links.classes[plan.home_link_class].nat_filtering,
+           from_seconds(context.machine.scenario.home_links.nat_mapping_timeout_s)) {
+  bind_address();
+}
+
+void HomeNetwork::bind_address() {
+  const SocketAddress address =
+      context_.machine.addresses.get_address(slot_, address_change_count_, port_change_count_);
+  OpenSocket socket;
+  if (const auto& shared = context_.shared_sockets; !shared.empty()) {
+    socket = shared[(owner_index_ + port_change_count_) % shared.size()];
+  } else if (const auto own = std::ranges::find(own_sockets_, address.port, &OpenSocket::port);
+             own != own_sockets_.end()) {
+    socket = *own;
+  } else {
+    socket = own_sockets_.emplace_back(context_.thread.get_sockets().open_socket(address, 0));
+  }
+  public_address_ = address.with_port(socket.port);
+  descriptor_ = socket.descriptor;
+}
+
+void HomeNetwork::rebind_nat(bool changes_address) {
+  address_change_count_ += changes_address;
+  ++port_change_count_;
+  nat_.remove_mapping();
+  bind_address();
+}
+
+std::optional<HomeNetwork::Remote> HomeNetwork::find_remote(const SocketAddress& address) const {
+  const ClusterLayout& layout = context_.machine.layout;
+  if (const auto node = layout.node_by_client_address.find(address);
+      node != layout.node_by_client_address.end()) {
+    return Remote{node->second, layout.nodes[node->second].site};
+  }
+  const auto location = context_.machine.addresses.find_participant(address);
+  if (!location) return {};
+  return Remote{layout.get_participant_endpoint(location->participant), location->site};
+}
+
+Duration HomeNetwork::get_site_delay(size_t source_site, size_t destination_site) const {
+  return context_.machine.layout.site_delays[source_site][destination_site];
+}
+
+void HomeNetwork::send_train(const SocketAddress& destination, ByteView train,
+                             size_t datagram_size) {
+  // Only the scenario's nodes and participants exist; nothing else is ever sent to.
+  const std::optional<Remote> remote = find_remote(destination);
+  if (!remote) return;
+  const ClusterLayout& layout = context_.machine.layout;
+  const TimePoint now = context_.now;
+  if (nat_.has_expired(now)) rebind_nat(/*changes_address=*/false);
+  nat_.record_outbound(now, destination);
+  const bool is_directory =
+      remote->endpoint >= layout.relay_count && remote->endpoint < layout.nodes.size();
+
+  split_train(train, datagram_size, [&](ByteView bytes) {
+    ++uplink_.packet_count;
+    context_.directory_request_count += is_directory;
+    if (context_.machine.records_uplink_bytes && context_.is_media_running) {
+      offered_byte_count_ += bytes.size() + kIpAndUdpHeaderSize;
+      byte_sample_time_ = std::min(byte_sample_time_, now + kByteSampleInterval);
+    }
+    const std::optional<TimePoint> exit_time = uplink_.link.transmit_datagram(now, bytes.size());
+    const std::optional<Duration> added_delay = context_.thread.get_link_faults().apply_rules(
+        layout.get_participant_endpoint(participant_), remote->endpoint, bytes.size());
+    if (!exit_time || !added_delay || bytes.size() > kMaxDatagramSize) {
+      count_drop(uplink_, now);
+      return;
+    }
+    Datagram& datagram = context_.thread.get_delay_line().add_datagram(
+        *exit_time + *added_delay + get_site_delay(site_, remote->site), bytes);
+    datagram.stage = Datagram::Stage::kBeforeSocket;
+    datagram.descriptor = descriptor_;
+    datagram.source = public_address_;
+    datagram.destination = destination;
+  });
+}
+
+void HomeNetwork::handle_received_datagram(const ReceivedDatagram& received) {
+  const std::optional<Remote> remote = find_remote(received.source);
+  if (!remote) return;
+  const ClusterLayout& layout = context_.machine.layout;
+  Duration delay{};
+  if (remote->endpoint < layout.nodes.size()) {
+    const std::optional<Duration> added_delay = context_.thread.get_link_faults().apply_rules(
+        remote->endpoint, layout.get_participant_endpoint(participant_), received.bytes.size());
+    if (!added_delay || received.bytes.size() > kMaxDatagramSize) {
+      ++downlink_.packet_count;
+      count_drop(downlink_, received.arrival_time);
+      return;
+    }
+    delay = get_site_delay(remote->site, site_) + *added_delay;
+  } else if (received.bytes.size() > kMaxDatagramSize) {
+    return;
+  }
+
+  const TimePoint entry_time = received.arrival_time + delay;
+  // A datagram from far away must not take its position in the downlink queue before it arrives.
+  if (delay <= get_site_delay(site_, site_)) {
+    enter_downlink(entry_time, received.source, remote->endpoint, received.destination,
+                   received.bytes);
+    return;
+  }
+  Datagram& datagram = context_.thread.get_delay_line().add_datagram(entry_time, received.bytes);
+  datagram.stage = Datagram::Stage::kBeforeHomeLink;
+  datagram.owner_index = owner_index_;
+  datagram.source = received.source;
+  datagram.source_endpoint = remote->endpoint;
+  datagram.destination = received.destination;
+}
+
+void HomeNetwork::handle_arrived_datagram(Datagram& datagram) {
+  enter_downlink(datagram.due_time, datagram.source, datagram.source_endpoint, datagram.destination,
+                 datagram.get_bytes());
+}
+
+void HomeNetwork::enter_downlink(TimePoint time, const SocketAddress& source,
+                                 EndpointIndex source_endpoint, const SocketAddress& destination,
+                                 ByteView bytes) {
+  const bool is_admitted = destination == public_address_ && nat_.admits_inbound(time, source);
+  // Refusing a peer's NAT traversal attempt is not loss on the downlink.
+  if (!is_admitted && source_endpoint >= context_.machine.layout.nodes.size()) return;
+  ++downlink_.packet_count;
+  const std::optional<TimePoint> exit_time =
+      is_admitted ? downlink_.link.transmit_datagram(time, bytes.size()) : std::nullopt;
+  if (!exit_time) {
+    count_drop(downlink_, time);
+    return;
+  }
+  Datagram& datagram = context_.thread.get_delay_line().add_datagram(*exit_time, bytes);
+  datagram.stage = Datagram::Stage::kBeforeParticipant;
+  datagram.owner_index = owner_index_;
+  datagram.source = source;
+  datagram.source_endpoint = source_endpoint;
+}
+
+void HomeNetwork::count_drop(DirectionState& direction, TimePoint time) {
+  if (drop_sample_time_ == kNever) {
+    uplink_.packet_count = downlink_.packet_count = 0;
+    direction.packet_count = 1;
+    drop_sample_start_time_ = time;
+    drop_sample_time_ = time + kDropSampleInterval;
+  }
+  ++direction.dropped_count;
+  direction.last_drop_time = time;
+}
+
+void HomeNetwork::record_samples() {
+  if (context_.now >= drop_sample_time_) record_drop_samples();
+  if (context_.now >= byte_sample_time_) {
+    context_.media.record_uplink_bytes(context_.to_record_time(context_.now), participant_,
+                                       std::exchange(offered_byte_count_, 0));
+    byte_sample_time_ = kNever;
+  }
+}
+
+void HomeNetwork::record_drop_samples() {
+  const TimePoint now = context_.now;
+  drop_sample_time_ = kNever;
+  for (DirectionState* direction : {&uplink_, &downlink_}) {
+    if (direction->dropped_count > 0 || now < direction->last_drop_time + kDropSampleLinger) {
+      const auto kind =
+          direction == &uplink_ ? history::HopKind::kUplink : history::HopKind::kDownlink;
+      context_.events.record_event(history::HopSample{to_event_time(now),
+                                                      to_event_time(drop_sample_start_time_),
+                                                      {kind, participant_},
+                                                      direction->packet_count,
+                                                      direction->dropped_count});
+      drop_sample_time_ = now + kDropSampleInterval;
+    }
+    direction->packet_count = direction->dropped_count = 0;
+  }
+  drop_sample_start_time_ = now;
+}
+
+}  // namespace listcast::lab

@@ -1,0 +1,54 @@
+// The state that participants share: within the machine, and within one generator thread.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "base/random.h"
+#include "cluster/cluster_keys.h"
+#include "lab/layout/participant_addresses.h"
+#include "lab/load/event_recorder.h"
+#include "lab/network/counter.h"
+#include "lab/network/emulator_thread.h"
+#include "topology/topology.h"
+
+namespace listcast::lab {
+
+inline constexpr EndpointIndex kNoEndpoint = std::numeric_limits<EndpointIndex>::max();
+
+struct MachineContext {
+  const Scenario& scenario;
+  const ClusterLayout& layout;
+  const ParticipantAddresses& addresses;
+  std::shared_ptr<const topology::Topology> topology;
+  cluster::TokenKey token_key;
+  bool records_uplink_bytes = false;
+  // By participant: the relay identifier that the SDK reports as primary, or 0.
+  std::vector<std::atomic<uint16_t>> primary_relays;
+  std::atomic<uint32_t> incarnation_count{0};
+};
+
+struct ThreadContext {
+  // Media records, unlike events, are written with their time on the scenario clock.
+  int64_t to_record_time(TimePoint time) const { return (time - origin).count(); }
+
+  MachineContext& machine;
+  EmulatorThread& thread;
+  EventRecorder events;
+  history::MediaWriter media;
+  SeededRandom random;
+  // By node: a relay's media packets, or a directory node's acknowledged changes.
+  std::vector<Counter> node_loads;
+  // Empty when each participant has its own socket.
+  std::vector<OpenSocket> shared_sockets;
+  Counter saved_join_count;
+  uint64_t directory_request_count = 0;
+  bool is_media_running = false;
+  TimePoint origin;
+  // The time of the call into a client core that is in progress, and the source of its datagram.
+  TimePoint now;
+  EndpointIndex current_source = kNoEndpoint;
+};
+
+}  // namespace listcast::lab

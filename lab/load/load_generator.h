@@ -1,0 +1,44 @@
+#pragma once
+
+#include "lab/load/generator_thread.h"
+
+namespace listcast::lab {
+
+// The participants of this machine, spread over threads. One thread calls all functions, with
+// every participant of the scenario; those of other machines are ignored.
+class LoadGenerator {
+ public:
+  // `participant_capacity` bounds the number of add_participant calls.
+  LoadGenerator(const Scenario& scenario, const ClusterLayout& layout,
+                std::shared_ptr<const topology::Topology> topology, cluster::TokenKey token_key,
+                size_t participant_capacity, const GeneratorOptions& options);
+  ~LoadGenerator();
+
+  // Participants are added in index order.
+  void add_participant(const PlannedParticipant& plan);
+  // Runs `command` soon, on the participant's thread.
+  void command_participant(uint32_t participant, std::function<void(Participant&)> command);
+  bool is_local(uint32_t participant) const;
+
+  void start_media(TimePoint origin);
+  void stop_media();
+  // Stops the threads and completes their history files.
+  void finish_run();
+
+  std::vector<EmulatorThread*> list_threads() const;
+  const ParticipantAddresses& get_addresses() const { return addresses_; }
+  uint32_t get_saved_join_count() const;
+  // Returns a wrapping count of a relay's media packets or a directory node's acknowledged changes.
+  uint32_t get_node_load(EndpointIndex node) const;
+  std::optional<EndpointIndex> find_primary_relay(uint32_t participant) const;
+
+ private:
+  GeneratorThread& get_thread(uint32_t participant) const;
+
+  ParticipantAddresses addresses_;
+  MachineContext context_;
+  std::vector<ParticipantSlot> slots_;
+  std::vector<std::unique_ptr<GeneratorThread>> threads_;
+};
+
+}  // namespace listcast::lab

@@ -1,0 +1,110 @@
+#include "lab/load/media_source.h"
+
+#include <cmath>
+#include <random>
+
+#include "lab/scenario/workload.h"
+
+namespace listcast::lab {
+namespace {
+
+// The scenario format's limit on keyframes for joining members.
+constexpr Duration kRequestedKeyframeInterval = 1s;
+
+double get_bytes_per_second(const VideoProfile& video) {
+  return video.bit_rate_mbps * 1e6 / 8;
+}
+
+// Returns the least n, which may be negative, for which origin + n * interval is not before `now`.
+int64_t get_next_tick_index(TimePoint origin, Duration interval, TimePoint now) {
+  return static_cast<int64_t>(std::ceil(to_seconds(now - origin) / to_seconds(interval)));
+}
+
+}  // namespace
+
+MediaSource::MediaSource(const MediaProfile& profile, double phase, FastRandom random)
+    : profile_(profile), phase_(phase), random_(random) {
+  if (profile.video) {
+    frames_per_keyframe_ = std::llround(profile.video->keyframe_interval_s * profile.video->fps);
+  }
+}
+
+void MediaSource::start_source(TimePoint origin, TimePoint now) {
+  // One phase spreads keyframes over their interval, and thereby also frames and audio packets.
+  const double keyframe_interval_s = profile_.video ? profile_.video->keyframe_interval_s : 0;
+  origin += from_seconds(phase_ * std::max(keyframe_interval_s, 1.0));
+  if (profile_.audio) {
+    const Duration interval = from_seconds(1 / profile_.audio->pps);
+    next_audio_time_ = origin + interval * get_next_tick_index(origin, interval, now);
+  }
+  if (profile_.video) {
+    const Duration interval = from_seconds(1 / profile_.video->fps);
+    next_frame_index_ = get_next_tick_index(origin, interval, now);
+    next_frame_time_ = origin + interval * next_frame_index_;
+  }
+}
+
+void MediaSource::stop_source() {
+  next_audio_time_ = next_frame_time_ = kNever;
+  remaining_packet_count_ = 0;
+}
+
+TimePoint MediaSource::get_next_video_time() const {
+  return remaining_packet_count_ > 0 ? pacer_time_ : std::max(pacer_time_, next_frame_time_);
+}
+
+MediaPacket MediaSource::take_packet() {
+  if (!profile_.audio || get_next_video_time() < next_audio_time_) return take_video_packet();
+  next_audio_time_ += from_seconds(1 / profile_.audio->pps);
+  return {.size =
+              get_quantile(profile_.audio->payload_bytes_distribution, random_.draw_fraction())};
+}
+
+void MediaSource::begin_frame() {
+  if (!profile_.video) return;
+  const VideoProfile& video = *profile_.video;
+  is_keyframe_ = frames_per_keyframe_ > 0 && next_frame_index_ % frames_per_keyframe_ == 0;
+  if (is_keyframe_requested_ && next_frame_time_ >= next_requested_keyframe_time_) {
+    is_keyframe_ = true;
+    next_requested_keyframe_time_ = next_frame_time_ + kRequestedKeyframeInterval;
+  }
+  if (is_keyframe_) is_keyframe_requested_ = false;
+
+  double size = get_bytes_per_second(video) / video.fps;
+  if (frames_per_keyframe_ > 0) {
+    size *= frames_per_keyframe_ / (frames_per_keyframe_ - 1 + video.keyframe_size_ratio);
+  }
+  if (is_keyframe_) size *= video.keyframe_size_ratio;
+  // A log-normal factor with mean 1.
+  const double variance = std::log1p(std::pow(video.frame_size_coefficient_of_variation, 2));
+  size *= std::exp(std::sqrt(variance) * std::normal_distribution()(random_) - variance / 2);
+  remaining_size_ = std::max<size_t>(std::llround(size), 1);
+  remaining_packet_count_ = (remaining_size_ - 1) / video.max_packet_bytes + 1;
+
+  pacer_time_ = std::max(pacer_time_, next_frame_time_);
+  next_frame_time_ += from_seconds(1 / video.fps);
+  ++next_frame_index_;
+}
+
+MediaPacket MediaSource::take_video_packet() {
+  if (remaining_packet_count_ == 0) begin_frame();
+  const size_t size = (remaining_size_ - 1) / remaining_packet_count_ + 1;
+  remaining_size_ -= size;
+  --remaining_packet_count_;
+  if (profile_.video && profile_.video->pacing_rate_multiple) {
+    pacer_time_ += from_seconds(
+        size / (get_bytes_per_second(*profile_.video) * *profile_.video->pacing_rate_multiple));
+  }
+  return {true, size, {.is_keyframe = is_keyframe_, .is_end_of_frame = remaining_size_ == 0}};
+}
+
+double estimate_packet_rate(const MediaProfile& profile) {
+  double rate = profile.audio ? profile.audio->pps : 0;
+  if (profile.video) {
+    rate += get_bytes_per_second(*profile.video) / profile.video->max_packet_bytes +
+            profile.video->fps / 2;
+  }
+  return rate;
+}
+
+}  // namespace listcast::lab

@@ -1,0 +1,95 @@
+#include "lab/load/participant.h"
+
+#include <utility>
+
+namespace listcast::lab {
+namespace {
+
+// About what a 512 KiB receive buffer holds.
+constexpr size_t kSocketBufferDatagramCount = 256;
+
+}  // namespace
+
+Participant::Participant(ThreadContext& context, const PlannedParticipant& plan,
+                         ParticipantSlot slot, uint32_t owner_index)
+    : context_(context), plan_(plan), network_(context, plan, slot, owner_index) {
+  context.events.record_event(
+      history::Participant{plan.index, plan.site, plan.media_profile, plan.home_link_class});
+}
+
+void Participant::join_call(const CallReference& call) {
+  if (state_ == State::kPaused)
+    deferred_operations_.emplace_back([this, call] { join_call(call); });
+  if (state_ != State::kRunning) return;
+  if (clients_.empty() || clients_.back()->get_call_index() != call.index) {
+    clients_.push_back(std::make_unique<CallClient>(context_, plan_, call, network_));
+  }
+  clients_.back()->join_call();
+}
+
+void Participant::run_operation(const Operation& operation) {
+  if (state_ == State::kPaused) {
+    deferred_operations_.emplace_back([this, operation] { run_operation(operation); });
+  } else if (!clients_.empty()) {
+    operation(*clients_.back());
+  }
+}
+
+void Participant::pause_process() {
+  if (state_ == State::kRunning) state_ = State::kPaused;
+}
+
+void Participant::resume_process() {
+  if (state_ != State::kPaused) return;
+  state_ = State::kRunning;
+  for (const auto& client : clients_) client->skip_missed_media();
+  for (Datagram& datagram : std::exchange(socket_buffer_, {})) handle_datagram(datagram);
+  for (const auto& operation : std::exchange(deferred_operations_, {})) operation();
+}
+
+void Participant::kill_process() {
+  state_ = State::kKilled;
+  clients_.clear();
+  deferred_operations_.clear();
+  socket_buffer_.clear();
+}
+
+void Participant::restart_process() {
+  kill_process();
+  network_.rebind_nat(/*changes_address=*/false);
+  state_ = State::kRunning;
+}
+
+void Participant::update_media() {
+  for (const auto& client : clients_) client->update_media();
+}
+
+void Participant::handle_datagram(Datagram& datagram) {
+  if (state_ == State::kPaused && socket_buffer_.size() < kSocketBufferDatagramCount) {
+    socket_buffer_.push_back(datagram);
+  }
+  if (state_ != State::kRunning || clients_.empty()) return;
+  context_.current_source = datagram.source_endpoint;
+  for (size_t i = 0; i + 1 < clients_.size(); ++i) {
+    // A core may decrypt in place.
+    Datagram copy = datagram;
+    clients_[i]->handle_datagram(copy.source, copy.get_bytes());
+  }
+  clients_.back()->handle_datagram(datagram.source, datagram.get_bytes());
+  context_.current_source = kNoEndpoint;
+}
+
+void Participant::handle_timeout() {
+  network_.record_samples();
+  if (state_ != State::kRunning) return;
+  for (const auto& client : clients_) client->handle_timeout();
+}
+
+TimePoint Participant::get_next_deadline() const {
+  TimePoint deadline = network_.get_sample_time();
+  if (state_ != State::kRunning) return deadline;
+  for (const auto& client : clients_) deadline = std::min(deadline, client->get_next_deadline());
+  return deadline;
+}
+
+}  // namespace listcast::lab

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "lab/load/call_client.h"
+#include "lab/load/home_network.h"
+#include "link/timer_heap.h"
+
+namespace listcast::lab {
+
+// One emulated client process with its home network. Every function uses ThreadContext::now.
+class Participant {
+ public:
+  using Operation = std::function<void(CallClient&)>;
+
+  Participant(ThreadContext& context, const PlannedParticipant& plan, ParticipantSlot slot,
+              uint32_t owner_index);
+
+  // A paused participant runs these two once it resumes, and a killed one ignores them.
+  void join_call(const CallReference& call);
+  // Applies `operation` to the client of the call that was joined last.
+  void run_operation(const Operation& operation);
+
+  void pause_process();
+  void resume_process();
+  void kill_process();
+  // Starts again on a new port, as a member of no call.
+  void restart_process();
+
+  void update_media();
+  HomeNetwork& get_network() { return network_; }
+
+  // Takes a datagram of the stage kBeforeParticipant.
+  void handle_datagram(Datagram& datagram);
+  void handle_timeout();
+  TimePoint get_next_deadline() const;
+
+ private:
+  friend class link::TimerHeap<Participant>;
+
+  enum class State : uint8_t { kRunning, kPaused, kKilled };
+
+  ThreadContext& context_;
+  PlannedParticipant plan_;
+  HomeNetwork network_;
+  State state_ = State::kRunning;
+  // The clients of earlier calls remain, to finish their leaves and to expose late deliveries.
+  std::vector<std::unique_ptr<CallClient>> clients_;
+  std::vector<std::function<void()>> deferred_operations_;
+  // What the kernel would hold for a paused process.
+  std::vector<Datagram> socket_buffer_;
+  uint32_t timer_index_ = link::kNotScheduled;
+};
+
+}  // namespace listcast::lab

@@ -1,0 +1,187 @@
+// The `listcast-lab` command: runs a scenario on real node processes and checks its history.
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <set>
+
+#include "io/child_process.h"
+#include "lab/check/checker.h"
+#include "lab/nodes/temporary_directory.h"
+#include "lab/runner/output_directory.h"
+#include "lab/runner/scenario_run.h"
+
+namespace listcast::lab {
+namespace {
+
+constexpr int kFailedExitCode = 1;
+constexpr int kUsageExitCode = 2;
+
+struct Arguments {
+  std::filesystem::path scenario_file;
+  std::filesystem::path history_directory;
+  bool is_reduced = false;
+  std::optional<uint64_t> seed;
+  std::vector<std::string> hosts;
+  double start_time_s = 0;
+  std::optional<double> max_hold_time_ms;
+  RunOptions options;
+};
+
+void add_scenario_options(CLI::App& command, Arguments& arguments) {
+  command.add_option("scenario", arguments.scenario_file, "The scenario file")
+      ->required()
+      ->check(CLI::ExistingFile);
+  command.add_flag("--reduced", arguments.is_reduced, "Apply environment.reduced_profile");
+}
+
+void add_run_options(CLI::App& run, Arguments& arguments) {
+  RunOptions& options = arguments.options;
+  run.add_option("--seed", arguments.seed, "Replace the scenario's seed");
+  run.add_option("--output", options.output_directory,
+                 "The directory for logs and history (default: a temporary one, kept on failure)");
+
+  run.option_defaults()->group("Several machines");
+  CLI::Option* hosts =
+      run.add_option("--hosts", arguments.hosts, "The IPv4 address of each machine, with commas")
+          ->delimiter(',')
+          ->allow_extra_args(false)
+          ->check(CLI::ValidIPV4);
+  hosts->needs(run.add_option("--machine-index", options.machines.own_index,
+                              "This machine's position in --hosts, from 0")
+                   ->needs(hosts));
+  hosts->needs(run.add_option("--start-time", arguments.start_time_s,
+                              "The Unix time at which the scenario clock reads 0")
+                   ->needs(hosts));
+  run.add_option("--first-port", options.machines.first_port, "The lowest port used on each host")
+      ->capture_default_str()
+      ->check(CLI::Range(1024, 60000));
+
+  run.option_defaults()->group("Experiments");
+  run.add_option("--listcast", options.program, "The node program (default: beside this one)")
+      ->check(CLI::ExistingFile);
+  run.add_flag("--gro", options.uses_gro, "Let participants receive with UDP GRO");
+  run.add_option("--generator-threads", options.generator_thread_count, "Default: from the load")
+      ->check(CLI::Range(1, 1024));
+  run.add_option("--proxy-threads", options.proxy_thread_count, "Default: from the load")
+      ->check(CLI::Range(1, 1024));
+  run.add_option("--relay-workers", options.relay.worker_count, "Workers per relay")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 64));
+  run.add_option("--relay-hold-ms", arguments.max_hold_time_ms, "The relays' batching budget")
+      ->check(CLI::Range(0.0, 100.0));
+  run.add_flag("!--no-telemetry", options.relay.telemetry, "Turn the relays' telemetry off");
+}
+
+RunOptions complete_options(const Arguments& arguments) {
+  RunOptions options = arguments.options;
+  if (options.program.empty())
+    options.program = io::get_executable_path().parent_path() / "listcast";
+  if (arguments.max_hold_time_ms) {
+    options.relay.max_hold_time = from_seconds(*arguments.max_hold_time_ms / 1000);
+  }
+  options.start_time = WallTime(from_seconds(arguments.start_time_s));
+  std::set<std::string> seen_hosts;
+  for (const std::string& host : arguments.hosts) {
+    const std::optional<SocketAddress> address = SocketAddress::parse_host(host, 0);
+    if (!address || !seen_hosts.insert(host).second) {
+      throw std::invalid_argument("--hosts has a malformed or repeated address: " + host);
+    }
+    options.machines.hosts.push_back(address->get_ipv4());
+  }
+  return options;
+}
+
+// Each participant of a distributed run has its own socket.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+int print_report(const check::Report& report) {
+  fmt::print("{}{}\n", check::format_summary(report), check::format_result_line(report));
+  return check::is_success(report) ? 0 : kFailedExitCode;
+}
+
+// The report of a run that did not finish.
+check::Report create_aborted_report(const Scenario& scenario, const std::string& reason) {
+  check::Report report{{reason}};
+  for (const Expectation& expectation : scenario.expect) {
+    report.checks.push_back({expectation.promise, expectation.metric});
+  }
+  return report;
+}
+
+int execute_run_command(const Scenario& scenario, const Arguments& arguments) {
+  RunOptions options = complete_options(arguments);
+  const bool is_temporary = options.output_directory.empty();
+  if (is_temporary) {
+    options.output_directory = create_unique_directory(std::filesystem::temp_directory_path());
+  }
+  prepare_output_directory(options.output_directory, arguments.scenario_file);
+  fmt::print("{}, seed {}, output in {}\n", scenario.name, scenario.seed,
+             options.output_directory.string());
+  raise_descriptor_limit();
+  std::signal(SIGPIPE, SIG_IGN);
+  try {
+    io::SignalReader signals({SIGINT, SIGTERM});
+    run_scenario(scenario, options, signals);
+  } catch (const std::exception& error) {
+    return print_report(create_aborted_report(scenario, error.what()));
+  }
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  if (options.machines.is_distributed()) {
+    fmt::print("Collect every machine's history directory and run `listcast-lab check` on them.\n");
+    return 0;
+  }
+  const check::Report report = check::check_history(scenario, options.output_directory / "history");
+  if (is_temporary && check::is_success(report))
+    std::filesystem::remove_all(options.output_directory);
+  return print_report(report);
+}
+
+int execute_command(int argument_count, char** argument_values) {
+  Arguments arguments;
+  CLI::App app("Runs scenarios on real Listcast nodes and checks their promises.", "listcast-lab");
+  app.require_subcommand(1);
+  app.footer(
+      "Exit codes: 0 every check passed, 1 a check failed or the run is invalid, 2 bad input.");
+  CLI::App& run = *app.add_subcommand("run", "Run a scenario and check its expectations");
+  add_scenario_options(run, arguments);
+  add_run_options(run, arguments);
+  CLI::App& check = *app.add_subcommand("check", "Check a recorded or merged history");
+  add_scenario_options(check, arguments);
+  check
+      .add_option("directory", arguments.history_directory,
+                  "Searched recursively for history files")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  try {
+    app.parse(argument_count, argument_values);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kUsageExitCode;
+  }
+
+  Scenario scenario = load_scenario(arguments.scenario_file, arguments.is_reduced);
+  scenario.seed = arguments.seed.value_or(scenario.seed);
+  if (run.parsed()) return execute_run_command(scenario, arguments);
+  return print_report(check::check_history(scenario, arguments.history_directory));
+}
+
+}  // namespace
+}  // namespace listcast::lab
+
+int main(int argument_count, char** argument_values) {
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  try {
+    return listcast::lab::execute_command(argument_count, argument_values);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "listcast-lab: {}\n", error.what());
+    return listcast::lab::kUsageExitCode;
+  }
+}

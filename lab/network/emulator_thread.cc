@@ -1,0 +1,133 @@
+#include "lab/network/emulator_thread.h"
+
+#include <pthread.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "io/clock.h"
+#include "lab/network/train_sender.h"
+
+namespace listcast::lab {
+namespace {
+
+// The least time between two wakeups. It bounds the cost of sleeping, and adds half of itself to
+// the mean delay of a datagram.
+constexpr Duration kMinTickInterval = 150us;
+// Lets the thread preempt unrelated processes. The kernel grants it only with CAP_SYS_NICE.
+constexpr int kNiceValue = -10;
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
+
+EmulatorThread::EmulatorThread(Duration poll_interval, bool uses_gro, FastRandom random)
+    : poll_interval_(poll_interval), sockets_(uses_gro), link_faults_(random) {}
+
+void EmulatorThread::start_thread(const std::string& name) {
+  thread_ = std::jthread([this, name](const std::stop_token& stop_token) {
+    pthread_setname_np(pthread_self(), name.c_str());
+    prctl(PR_SET_TIMERSLACK, 1);
+    setpriority(PRIO_PROCESS, gettid(), kNiceValue);
+    try {
+      run_loop(stop_token);
+    } catch (const std::exception&) {
+      const std::lock_guard lock(mutex_);
+      failure_ = std::current_exception();
+    }
+  });
+}
+
+void EmulatorThread::stop_thread() {
+  thread_ = {};
+}
+
+void EmulatorThread::check_thread() {
+  const std::lock_guard lock(mutex_);
+  if (failure_) std::rethrow_exception(failure_);
+}
+
+void EmulatorThread::post_task(std::function<void()> task) {
+  const std::lock_guard lock(mutex_);
+  tasks_.push_back(std::move(task));
+}
+
+void EmulatorThread::add_link_rule(std::shared_ptr<const LinkRule> rule) {
+  post_task([this, rule = std::move(rule)] { link_faults_.add_rule(rule); });
+}
+
+void EmulatorThread::remove_link_rules(size_t fault_index) {
+  post_task([this, fault_index] { link_faults_.remove_rules(fault_index); });
+}
+
+void EmulatorThread::begin_measurement() {
+  post_task([this] {
+    statistics_ = {};
+    initial_overflow_count_ = sockets_.read_overflow_count();
+    initial_cpu_time_ = read_thread_cpu_time();
+  });
+}
+
+void EmulatorThread::end_measurement() {
+  post_task([this] {
+    final_statistics_ = statistics_;
+    final_statistics_.dropped_count += sockets_.read_overflow_count() - initial_overflow_count_;
+    final_statistics_.cpu_time = read_thread_cpu_time() - initial_cpu_time_;
+  });
+}
+
+void EmulatorThread::run_loop(const std::stop_token& stop_token) {
+  const SocketGroup::Handler handler = [this](const ReceivedDatagram& datagram) {
+    ++statistics_.packet_count;
+    handle_received_datagram(datagram);
+  };
+  while (!stop_token.stop_requested()) {
+    const TimePoint tick_time = io::read_clock();
+    run_tasks();
+    const bool is_drained = sockets_.poll_sockets(handler);
+    process_due_datagrams(io::read_clock());
+    const TimePoint timer_deadline = run_timers();
+    if (!is_drained) continue;
+    const TimePoint deadline =
+        std::min({timer_deadline, delay_line_.get_next_due_time(), tick_time + poll_interval_});
+    std::this_thread::sleep_until(std::max(deadline, tick_time + kMinTickInterval));
+  }
+  run_tasks();
+}
+
+void EmulatorThread::run_tasks() {
+  std::vector<std::function<void()>> tasks;
+  {
+    const std::lock_guard lock(mutex_);
+    tasks.swap(tasks_);
+  }
+  for (const auto& task : tasks) task();
+}
+
+void EmulatorThread::process_due_datagrams(TimePoint limit) {
+  while (delay_line_.get_next_due_time() <= limit) {
+    Datagram& datagram = delay_line_.take_datagram();
+    if (datagram.stage == Datagram::Stage::kBeforeSocket) {
+      outgoing_.push_back(&datagram);
+      continue;
+    }
+    const TimePoint now = io::read_clock();
+    record_lateness(now - datagram.due_time);
+    handle_due_datagram(now, datagram);
+    delay_line_.release_datagram(datagram);
+  }
+  statistics_.dropped_count += send_as_trains(outgoing_);
+  statistics_.packet_count += outgoing_.size();
+  const TimePoint now = io::read_clock();
+  for (Datagram* datagram : outgoing_) {
+    record_lateness(now - datagram->due_time);
+    delay_line_.release_datagram(*datagram);
+  }
+  outgoing_.clear();
+}
+
+}  // namespace listcast::lab

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <atomic>
+#include <exception>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "lab/network/delay_line.h"
+#include "lab/network/emulator_statistics.h"
+#include "lab/network/link_faults.h"
+#include "lab/network/socket_group.h"
+
+namespace listcast::lab {
+
+// The event loop that the load generator and the node proxy share: it polls sockets, holds
+// datagrams in a delay line, sends them when due, and measures its own lateness.
+class EmulatorThread {
+ public:
+  // The thread polls at least every `poll_interval`. Datagrams are not late as long as that is
+  // below the smallest delay that it adds to a received datagram.
+  EmulatorThread(Duration poll_interval, bool uses_gro, FastRandom random);
+  virtual ~EmulatorThread() = default;
+
+  void start_thread(const std::string& name);
+  // The owner calls this before destruction.
+  void stop_thread();
+  // Rethrows the exception that ended the thread, if any.
+  void check_thread();
+
+  // These functions can be called from any thread, and take effect in order.
+  void post_task(std::function<void()> task);
+  void add_link_rule(std::shared_ptr<const LinkRule> rule);
+  void remove_link_rules(size_t fault_index);
+  void begin_measurement();
+  void end_measurement();
+
+  // Covers the time from begin_measurement to end_measurement. Valid after stop_thread.
+  const EmulatorStatistics& get_statistics() const { return final_statistics_; }
+
+  // These functions are for the thread itself, or for its owner before start_thread.
+  SocketGroup& get_sockets() { return sockets_; }
+  DelayLine& get_delay_line() { return delay_line_; }
+  LinkFaults& get_link_faults() { return link_faults_; }
+  void record_lateness(Duration lateness) { statistics_.record_lateness(lateness); }
+
+ private:
+  virtual void handle_received_datagram(const ReceivedDatagram& datagram) = 0;
+  // Receives the due datagrams of every stage but kBeforeSocket.
+  virtual void handle_due_datagram(TimePoint /*now*/, Datagram& /*datagram*/) {}
+  // Runs the timers that are due and returns the next deadline.
+  virtual TimePoint run_timers() { return kNever; }
+
+  void run_loop(const std::stop_token& stop_token);
+  void run_tasks();
+  void process_due_datagrams(TimePoint limit);
+
+  Duration poll_interval_;
+  SocketGroup sockets_;
+  DelayLine delay_line_;
+  LinkFaults link_faults_;
+  std::vector<Datagram*> outgoing_;
+  EmulatorStatistics statistics_;
+  EmulatorStatistics final_statistics_;
+  uint64_t initial_overflow_count_ = 0;
+  Duration initial_cpu_time_{};
+
+  std::mutex mutex_;
+  std::vector<std::function<void()>> tasks_;
+  std::exception_ptr failure_;
+  std::jthread thread_;
+};
+
+}  // namespace listcast::lab

@@ -1,0 +1,44 @@
+#include "lab/network/link_faults.h"
+
+#include "lab/network/home_link.h"
+
+namespace listcast::lab {
+
+EndpointSet EndpointSet::create_universal_set() {
+  EndpointSet set;
+  set.is_universal_ = true;
+  return set;
+}
+
+void EndpointSet::insert(EndpointIndex endpoint) {
+  if (endpoint >= members_.size()) members_.resize(endpoint + 1, is_universal_);
+  members_[endpoint] = true;
+}
+
+void LinkFaults::add_rule(std::shared_ptr<const LinkRule> rule) {
+  rules_.push_back({std::move(rule)});
+}
+
+void LinkFaults::remove_rules(size_t fault_index) {
+  std::erase_if(rules_,
+                [&](const ActiveRule& active) { return active.rule->fault_index == fault_index; });
+}
+
+std::optional<Duration> LinkFaults::apply_rules(EndpointIndex source, EndpointIndex destination,
+                                                size_t udp_payload_size) {
+  Duration added_delay{};
+  for (auto& [rule, loss_models] : rules_) {
+    if (!rule->sources.contains(source) || !rule->destinations.contains(destination)) continue;
+    added_delay += rule->added_delay;
+    if (udp_payload_size + kIpAndUdpHeaderSize < rule->min_packet_bytes) continue;
+    if (rule->loss_percent >= 100) return {};
+    if (rule->loss_percent == 0) continue;
+    LossModel& loss =
+        loss_models.try_emplace({source, destination}, rule->loss_percent, rule->mean_burst_packets)
+            .first->second;
+    if (loss.draw_loss(random_)) return {};
+  }
+  return added_delay;
+}
+
+}  // namespace listcast::lab

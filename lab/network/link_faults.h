@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "lab/layout/cluster_layout.h"
+#include "lab/network/fast_random.h"
+#include "lab/network/loss_model.h"
+
+namespace listcast::lab {
+
+class EndpointSet {
+ public:
+  static EndpointSet create_universal_set();
+
+  void insert(EndpointIndex endpoint);
+  bool contains(EndpointIndex endpoint) const {
+    return endpoint < members_.size() ? members_[endpoint] : is_universal_;
+  }
+
+ private:
+  std::vector<bool> members_;
+  bool is_universal_ = false;
+};
+
+// Loss or delay on every path from one of `sources` to one of `destinations`. A partition is a
+// loss of 100%.
+struct LinkRule {
+  size_t fault_index = 0;
+  EndpointSet sources;
+  EndpointSet destinations;
+  double loss_percent = 0;
+  double mean_burst_packets = 1;
+  size_t min_packet_bytes = 0;
+  Duration added_delay{};
+};
+
+// The link faults in force, as one emulator thread applies them.
+class LinkFaults {
+ public:
+  explicit LinkFaults(FastRandom random) : random_(random) {}
+
+  void add_rule(std::shared_ptr<const LinkRule> rule);
+  void remove_rules(size_t fault_index);
+
+  // Returns the delay that the faults add to a datagram, or nothing if they drop it.
+  std::optional<Duration> apply_rules(EndpointIndex source, EndpointIndex destination,
+                                      size_t udp_payload_size);
+
+ private:
+  struct ActiveRule {
+    std::shared_ptr<const LinkRule> rule;
+    // The burst state of each (source, destination) pair.
+    absl::flat_hash_map<std::pair<EndpointIndex, EndpointIndex>, LossModel> loss_models;
+  };
+
+  FastRandom random_;
+  std::vector<ActiveRule> rules_;
+};
+
+}  // namespace listcast::lab

@@ -1,0 +1,102 @@
+#include "lab/network/node_proxy.h"
+
+namespace listcast::lab {
+namespace {
+
+// The delay inside a site is typically 0.25 ms.
+constexpr Duration kPollInterval = 250us;
+// The smallest relay-to-relay datagram with an audio packet is larger; a feedback frame is smaller.
+constexpr size_t kMinMediaDatagramSize = 96;
+
+}  // namespace
+
+class NodeProxy::Worker final : public EmulatorThread {
+ public:
+  Worker(NodeProxy& proxy, FastRandom random)
+      : EmulatorThread(kPollInterval, /*uses_gro=*/true, random), proxy_(proxy) {}
+
+ private:
+  void handle_received_datagram(const ReceivedDatagram& datagram) override {
+    proxy_.forward_datagram(*this, datagram);
+  }
+
+  NodeProxy& proxy_;
+};
+
+NodeProxy::NodeProxy(const ClusterLayout& layout, size_t thread_count, uint64_t seed)
+    : layout_(layout), counters_(layout.nodes.size() * layout.nodes.size()) {
+  for (size_t i = 0; i < thread_count; ++i) {
+    threads_.push_back(std::make_unique<Worker>(*this, FastRandom(~seed, i)));
+  }
+  for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {
+    const NodeLayout& node = layout.nodes[index];
+    // All links to one node belong to one thread, which is the only writer of their counters.
+    SocketGroup& sockets = threads_[index % thread_count]->get_sockets();
+    for (uint16_t offset = 0; offset < node.port_count; ++offset) {
+      Port port{index, layout.is_local(node), add_port_offset(node.peer_listen_address, offset),
+                add_port_offset(node.peer_advertised_address, offset),
+                add_port_offset(node.peer_tunnel_address, offset)};
+      const uint32_t tag = ports_.size();
+      port.advertised_descriptor = sockets.open_socket(port.advertised_address, tag).descriptor;
+      if (port.is_local && layout.machines.is_distributed()) {
+        port.tunnel_descriptor = sockets.open_socket(port.tunnel_address, tag).descriptor;
+      }
+      port_by_source_[port.is_local ? port.listen_address : port.tunnel_address] = tag;
+      ports_.push_back(port);
+    }
+  }
+  for (const auto& thread : threads_) thread->start_thread("proxy");
+}
+
+NodeProxy::~NodeProxy() {
+  for (const auto& thread : threads_) thread->stop_thread();
+}
+
+std::vector<EmulatorThread*> NodeProxy::list_threads() const {
+  std::vector<EmulatorThread*> threads;
+  threads.reserve(threads_.size());
+  for (const auto& thread : threads_) threads.push_back(thread.get());
+  return threads;
+}
+
+void NodeProxy::forward_datagram(EmulatorThread& thread, const ReceivedDatagram& received) {
+  const auto entry = port_by_source_.find(received.source);
+  if (entry == port_by_source_.end()) return;
+  const Port& source = ports_[entry->second];
+  const Port& destination = ports_[received.socket_tag];
+  const bool fits_mtu = received.bytes.size() <= kMaxDatagramSize;
+
+  // The sender's machine emulates the link. The receiver's machine adds only its polling delay.
+  Duration delay = kPollInterval;
+  if (source.is_local) {
+    LinkCounters& counters = counters_[destination.node * layout_.nodes.size() + source.node];
+    counters.packet_count.increment();
+    if (received.bytes.size() >= kMinMediaDatagramSize) counters.media_count.increment();
+    const std::optional<Duration> added_delay =
+        thread.get_link_faults().apply_rules(source.node, destination.node, received.bytes.size());
+    if (!added_delay || !fits_mtu) {
+      counters.dropped_count.increment();
+      return;
+    }
+    delay =
+        layout_.site_delays[layout_.nodes[source.node].site][layout_.nodes[destination.node].site] +
+        *added_delay;
+  } else if (!destination.is_local || !fits_mtu) {
+    return;
+  }
+
+  Datagram& datagram =
+      thread.get_delay_line().add_datagram(received.arrival_time + delay, received.bytes);
+  datagram.stage = Datagram::Stage::kBeforeSocket;
+  if (destination.is_local) {
+    datagram.descriptor = source.advertised_descriptor;
+    datagram.source = source.advertised_address;
+    datagram.destination = destination.listen_address;
+  } else {
+    datagram.descriptor = source.tunnel_descriptor;
+    datagram.source = source.tunnel_address;
+    datagram.destination = destination.tunnel_address;
+  }
+}
+
+}  // namespace listcast::lab

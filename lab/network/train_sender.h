@@ -1,0 +1,14 @@
+#pragma once
+
+#include <span>
+
+#include "lab/network/delay_line.h"
+
+namespace listcast::lab {
+
+// Sends `datagrams` from their descriptors and source IP addresses, and reorders the span. Those
+// of one path keep their order and leave as UDP GSO trains where their sizes allow. Returns how
+// many the kernel refused.
+size_t send_as_trains(std::span<Datagram*> datagrams);
+
+}  // namespace listcast::lab

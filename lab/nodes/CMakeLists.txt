@@ -1,0 +1,2 @@
+listcast_add_library(lab_nodes listcast_lab_layout listcast_admin listcast_cluster listcast_io)
+add_dependencies(listcast_lab_nodes listcast_unsynced_writes)

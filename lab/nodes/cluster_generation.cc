@@ -1,0 +1,39 @@
+#include "lab/nodes/cluster_generation.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace listcast::lab {
+namespace {
+
+cluster::NodeAddress get_address(const ClusterLayout& layout,
+                                 const cluster::AddressRequest& request) {
+  if (request.node_kind == cluster::NodeKind::kMonitor) return {layout.monitor_address};
+  const auto node = std::ranges::find(layout.nodes, request.node_name, &NodeLayout::name);
+  if (node == layout.nodes.end()) {
+    throw std::logic_error("the layout has no node named " + request.node_name);
+  }
+  if (request.port_kind == cluster::PortKind::kClient) return {node->client_address};
+  if (request.port_kind == cluster::PortKind::kAdmin) return {node->admin_address};
+  return {node->peer_advertised_address, node->peer_listen_address};
+}
+
+}  // namespace
+
+cluster::GeneratedCluster generate_lab_cluster(const Scenario& scenario,
+                                               const ClusterLayout& layout,
+                                               const cluster::RelayConfig& relay_config,
+                                               Random& random) {
+  cluster::ClusterSpec spec{.name = "lab", .monitor_count = 1, .relay = relay_config};
+  spec.directory.replica_count = scenario.replica_sites.size();
+  for (const Site& site : scenario.sites) {
+    spec.sites.push_back({site.name, site.region, static_cast<uint32_t>(site.relay_count)});
+  }
+  for (const NodeLayout& node : layout.nodes)
+    spec.sites[node.site].directory_count += !node.is_relay;
+  return cluster::generate_cluster(
+      spec, [&](const cluster::AddressRequest& request) { return get_address(layout, request); },
+      random);
+}
+
+}  // namespace listcast::lab

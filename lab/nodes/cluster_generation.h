@@ -1,0 +1,14 @@
+#pragma once
+
+#include "cluster/generate.h"
+#include "lab/layout/cluster_layout.h"
+
+namespace listcast::lab {
+
+// Returns the cluster file and keys for `layout`, with one monitor. The keys come from `random`.
+cluster::GeneratedCluster generate_lab_cluster(const Scenario& scenario,
+                                               const ClusterLayout& layout,
+                                               const cluster::RelayConfig& relay_config,
+                                               Random& random);
+
+}  // namespace listcast::lab

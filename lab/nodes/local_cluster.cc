@@ -1,0 +1,67 @@
+#include "lab/nodes/local_cluster.h"
+
+#include "cluster/cluster_file.h"
+#include "cluster/keys_file.h"
+
+namespace listcast::lab {
+
+LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::GeneratedCluster& cluster,
+                           const std::filesystem::path& program,
+                           const std::filesystem::path& output_directory,
+                           bool tracks_unsynced_writes)
+    : layout_(layout),
+      admin_token_(cluster.keys.admin.front()),
+      processes_(layout.nodes.size() + 1) {
+  const std::filesystem::path node_directory = output_directory / "nodes";
+  const NodeSettings settings{program,
+                              node_directory / "cluster.toml",
+                              node_directory / "keys.toml",
+                              output_directory / "logs",
+                              node_directory,
+                              marker_directory_.get_path(),
+                              tracks_unsynced_writes};
+  cluster::save_cluster_config(settings.cluster_file, cluster.config);
+  cluster::save_cluster_keys(settings.keys_file, cluster.keys);
+  for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {
+    const NodeLayout& node = layout.nodes[index];
+    if (!layout.is_local(node)) continue;
+    processes_[index] =
+        std::make_unique<NodeProcess>(settings, node.is_relay ? "relay" : "directory", node.name);
+  }
+  if (layout.monitor_machine == layout.machines.own_index) {
+    processes_.back() =
+        std::make_unique<NodeProcess>(settings, "monitor", cluster.config.monitors.front().name);
+  }
+  for (const auto& process : processes_) {
+    if (process) process->start_process();
+  }
+}
+
+LocalCluster::~LocalCluster() {
+  for (const auto& process : processes_) {
+    if (process) process->begin_kill();
+  }
+}
+
+admin::AdminClient LocalCluster::create_admin_client(const SocketAddress& address) const {
+  return {address.get_host(), address.port, admin_token_};
+}
+
+std::optional<std::string> LocalCluster::find_unready_node() {
+  for (; ready_count_ < layout_.nodes.size(); ++ready_count_) {
+    const NodeLayout& node = layout_.nodes[ready_count_];
+    if (!create_admin_client(node.admin_address).is_ready()) return node.name;
+  }
+  return {};
+}
+
+std::vector<std::string> LocalCluster::detect_crashes() {
+  std::vector<std::string> descriptions;
+  for (const auto& process : processes_) {
+    if (!process) continue;
+    if (auto description = process->detect_crash()) descriptions.push_back(std::move(*description));
+  }
+  return descriptions;
+}
+
+}  // namespace listcast::lab

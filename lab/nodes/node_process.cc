@@ -1,0 +1,148 @@
+#include "lab/nodes/node_process.h"
+
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "io/udp_socket.h"
+
+namespace listcast::lab {
+namespace {
+
+// Nothing reads from the socket or accepts on it.
+io::FileDescriptor bind_unused_socket(const SocketAddress& address, int type) {
+  const std::string operation = "hold " + address.to_string();
+  io::FileDescriptor descriptor(
+      io::check_system_call(socket(AF_INET, type | SOCK_CLOEXEC, 0), operation));
+  if (type == SOCK_STREAM) {
+    // The killed process's connections linger on the port, with one of these options.
+    const int enabled = 1;
+    setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+    setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEPORT, &enabled, sizeof(enabled));
+  }
+  sockaddr_storage native;
+  const socklen_t length = io::to_native_address(address, AF_INET, native);
+  io::check_system_call(bind(descriptor.get(), reinterpret_cast<sockaddr*>(&native), length),
+                        operation);
+  if (type == SOCK_STREAM) io::check_system_call(listen(descriptor.get(), 0), operation);
+  return descriptor;
+}
+
+}  // namespace
+
+NodeProcess::NodeProcess(const NodeSettings& settings, const std::string& role,
+                         const std::string& name)
+    : name_(name),
+      spawn_options_{{settings.program, role, "--cluster", settings.cluster_file, "--keys",
+                      settings.keys_file, "--name", name},
+                     settings.log_directory / (name + ".log")} {
+  if (role == "relay") return;
+  std::vector<std::string>& arguments = spawn_options_.arguments;
+  const NodeDisk& disk = disk_.emplace(settings.disk_directory / name);
+  arguments.insert(arguments.end(), {"--data-directory", disk.get_data_directory()});
+  if (role != "directory") return;
+  marker_directory_ = settings.marker_directory / name;
+  clear_directory(marker_directory_);
+  arguments.insert(arguments.end(), {"--marker-directory", marker_directory_});
+  if (settings.tracks_unsynced_writes) spawn_options_.environment = disk.get_tracking_environment();
+}
+
+void NodeProcess::start_process() {
+  if (process_) return;
+  held_ports_.clear();
+  process_.emplace(spawn_options_);
+}
+
+void NodeProcess::begin_kill() {
+  if (process_) process_->send_signal(SIGKILL);
+}
+
+void NodeProcess::kill_process() {
+  throttle_.reset();
+  process_.reset();
+  is_paused_ = false;
+}
+
+void NodeProcess::pause_process() {
+  if (!process_) return;
+  throttle_.reset();
+  process_->send_signal(SIGSTOP);
+  is_paused_ = true;
+}
+
+void NodeProcess::resume_process() {
+  if (process_) process_->send_signal(SIGCONT);
+  is_paused_ = false;
+}
+
+void NodeProcess::set_cpu_limit(std::optional<double> core_count) {
+  throttle_.reset();
+  if (process_ && core_count && !is_paused_) throttle_.emplace(process_->get_pid(), *core_count);
+}
+
+void NodeProcess::hold_ports(const NodeLayout& node) {
+  held_ports_.clear();
+  for (uint16_t offset = 0; offset < node.port_count; ++offset) {
+    for (const SocketAddress& address : {node.client_address, node.peer_listen_address}) {
+      held_ports_.push_back(bind_unused_socket(add_port_offset(address, offset), SOCK_DGRAM));
+    }
+  }
+  held_ports_.push_back(bind_unused_socket(node.admin_address, SOCK_STREAM));
+}
+
+void NodeProcess::discard_unsynced_writes() {
+  if (!disk_) return;
+  disk_->discard_unsynced_writes();
+  clear_directory(marker_directory_);
+}
+
+void NodeProcess::erase_disk() {
+  if (disk_) disk_->erase_data();
+}
+
+void NodeProcess::save_snapshot(const std::string& name) {
+  if (!disk_) return;
+  if (process_) {
+    process_->send_signal(SIGSTOP);
+    siginfo_t ignored_status;
+    waitid(P_PID, process_->get_pid(), &ignored_status, WSTOPPED | WEXITED | WNOWAIT);
+  }
+  disk_->save_snapshot(name);
+  if (!is_paused_) resume_process();
+}
+
+void NodeProcess::restore_snapshot(const std::string& name) {
+  if (disk_) disk_->restore_snapshot(name);
+}
+
+std::optional<std::string> NodeProcess::detect_crash() {
+  // The throttle signals by process ID, so it must end before the process is reaped.
+  siginfo_t status{};
+  if (!process_ || waitid(P_PID, process_->get_pid(), &status, WEXITED | WNOHANG | WNOWAIT) != 0 ||
+      status.si_pid == 0) {
+    return {};
+  }
+  kill_process();
+  return fmt::format("{} ended unexpectedly with {} {}; see {}", name_,
+                     status.si_code == CLD_EXITED ? "exit code" : "signal", status.si_status,
+                     spawn_options_.log_file.string());
+}
+
+std::optional<Duration> NodeProcess::read_cpu_time() const {
+  if (!process_) return {};
+  return read_process_cpu_time(process_->get_pid());
+}
+
+std::optional<size_t> NodeProcess::read_resident_bytes() const {
+  if (!process_) return {};
+  size_t virtual_page_count = 0;
+  size_t resident_page_count = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", process_->get_pid())) >> virtual_page_count >>
+      resident_page_count;
+  return resident_page_count * sysconf(_SC_PAGESIZE);
+}
+
+}  // namespace listcast::lab

@@ -1,0 +1,57 @@
+#include "lab/runner/resource_report.h"
+
+#include <fmt/format.h>
+
+#include "io/clock.h"
+
+namespace listcast::lab {
+
+history::Validity report_validity(const std::string& component,
+                                  const std::vector<EmulatorThread*>& threads, double duration_s) {
+  EmulatorStatistics total;
+  for (const EmulatorThread* thread : threads) total.merge_statistics(thread->get_statistics());
+  const double lateness_p99_ms = to_milliseconds(total.get_lateness(0.99));
+  fmt::print(
+      "{}: {} threads, {:.2f} cores, {:.0f} datagrams/s, {} dropped, lateness p50 {:.2f} ms, "
+      "p99 {:.2f} ms, p99.9 {:.2f} ms\n",
+      component, threads.size(), to_seconds(total.cpu_time) / duration_s,
+      total.packet_count / duration_s, total.dropped_count,
+      to_milliseconds(total.get_lateness(0.5)), lateness_p99_ms,
+      to_milliseconds(total.get_lateness(0.999)));
+  return {component, lateness_p99_ms, total.packet_count, total.dropped_count};
+}
+
+NodeUsage::NodeUsage(const ClusterLayout& layout, const LocalCluster& cluster)
+    : start_time_(io::read_clock()) {
+  const auto add_process = [&](const std::string& role, const NodeProcess* process) {
+    if (process) processes_[role].emplace_back(process, process->read_cpu_time().value_or(0ns));
+  };
+  for (EndpointIndex node = 0; node < layout.nodes.size(); ++node) {
+    add_process(layout.nodes[node].is_relay ? "relay" : "directory", cluster.find_process(node));
+  }
+  add_process("monitor", cluster.find_monitor());
+}
+
+void NodeUsage::print_usage() const {
+  const double elapsed_s = to_seconds(io::read_clock() - start_time_);
+  for (const auto& [role, processes] : processes_) {
+    size_t running_count = 0;
+    double core_count = 0;
+    double max_core_count = 0;
+    size_t max_resident_bytes = 0;
+    for (const auto& [process, initial_cpu_time] : processes) {
+      const std::optional<Duration> cpu_time = process->read_cpu_time();
+      if (!cpu_time) continue;
+      // A restart resets the CPU time, so the figure of a restarted node is too low.
+      const double cores = to_seconds(std::max(*cpu_time - initial_cpu_time, 0ns)) / elapsed_s;
+      ++running_count;
+      core_count += cores;
+      max_core_count = std::max(max_core_count, cores);
+      max_resident_bytes = std::max(max_resident_bytes, process->read_resident_bytes().value_or(0));
+    }
+    fmt::print("{}: {} running, {:.2f} cores, at most {:.2f} cores and {} MiB each\n", role,
+               running_count, core_count, max_core_count, max_resident_bytes >> 20);
+  }
+}
+
+}  // namespace listcast::lab

@@ -1,0 +1,329 @@
+#include "lab/runner/scenario_run.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "io/clock.h"
+#include "lab/layout/loopback_block.h"
+#include "lab/nodes/cluster_generation.h"
+#include "lab/runner/final_calls.h"
+#include "lab/runner/resource_report.h"
+#include "lab/runner/thread_counts.h"
+#include "lab/runner/verdict_poller.h"
+#include "lab/timeline/churn_events.h"
+#include "lab/timeline/churn_phases.h"
+#include "lab/timeline/fault_injector.h"
+
+namespace listcast::lab {
+namespace {
+
+// How often a wait looks for signals, crashed nodes and failed threads.
+constexpr Duration kHealthCheckInterval = 100ms;
+constexpr Duration kSetupPollInterval = 20ms;
+// For all nodes to become ready, and for a pause in the progress of the initial joins.
+constexpr Duration kSetupTimeout = 60s;
+// The initial joins are paced, because they are setup and not a burst that the scenario asks for.
+constexpr double kInitialJoinsPerSecond = 5000;
+constexpr size_t kMaxPendingJoinCount = 5000;
+// For reading the final directory state. Other machines keep their nodes running for as long.
+constexpr Duration kFinalReadTimeout = 15s;
+constexpr Duration kFinalReadTimePerCall = 2ms;
+
+cluster::GeneratedCluster generate_cluster(const Scenario& scenario, const ClusterLayout& layout,
+                                           const RunOptions& options) {
+  // Machines share no secret, so a distributed run derives its keys from the common arguments.
+  SeededRandom shared_random(scenario.seed ^ options.start_time.time_since_epoch().count());
+  SystemRandom system_random;
+  Random& random = options.machines.is_distributed() ? static_cast<Random&>(shared_random)
+                                                     : static_cast<Random&>(system_random);
+  return generate_lab_cluster(scenario, layout, options.relay, random);
+}
+
+class ScenarioRun {
+ public:
+  ScenarioRun(const Scenario& scenario, const RunOptions& options, io::SignalReader& signals);
+
+  void execute_run();
+
+ private:
+  std::string get_machine_name() const {
+    return fmt::format("machine{}", options_.machines.own_index);
+  }
+  // One machine records what all machines know.
+  bool records_shared_events() const {
+    return options_.machines.own_index == layout_.first_participant_machine;
+  }
+  std::vector<EmulatorThread*> list_emulator_threads() const;
+
+  void check_health();
+  void wait_until(TimePoint time);
+  void wait_for_nodes();
+  void establish_calls();
+  void choose_origin();
+  void schedule_steps();
+  void add_checked_step(double time_s, const std::string& name, std::function<void()> step);
+  void apply_fault(size_t fault_index);
+  void record_final_calls();
+
+  const Scenario& scenario_;
+  const RunOptions& options_;
+  io::SignalReader& signals_;
+  const std::filesystem::path history_directory_ = options_.output_directory / "history";
+
+  Population population_{scenario_};
+  const size_t initial_count_ = population_.participants.size();
+  const std::vector<ChurnArrival> arrivals_ = draw_churn_arrivals(scenario_);
+  const size_t participant_capacity_ = initial_count_ + count_possible_newcomers(arrivals_);
+  const LoopbackBlock loopback_block_;
+  const ClusterLayout layout_;
+  const cluster::GeneratedCluster cluster_ = generate_cluster(scenario_, layout_, options_);
+  const std::shared_ptr<const topology::Topology> topology_ =
+      std::make_shared<topology::Topology>(cluster_.config);
+  const ThreadCounts thread_counts_;
+
+  EventRecorder events_{history_directory_, get_machine_name()};
+  NodeProxy proxy_;
+  LocalCluster nodes_;
+  LoadGenerator generator_;
+
+  TimePoint origin_;
+  TimePoint health_check_time_;
+  Timeline timeline_;
+  TrafficSampler sampler_{layout_, nodes_, proxy_, generator_, events_};
+  PredictedTraffic prediction_{scenario_, layout_, *topology_, population_};
+  TargetResolver resolver_;
+  ParticipantDriver driver_{population_, generator_, records_shared_events() ? &events_ : nullptr};
+  ChurnPhases churn_phases_{scenario_, population_, driver_, timeline_};
+  ChurnEvents churn_events_{scenario_, population_, driver_, resolver_, timeline_};
+  FaultInjector faults_{{scenario_, layout_, nodes_, generator_, list_emulator_threads(), sampler_,
+                         population_, driver_, resolver_}};
+  std::optional<NodeUsage> usage_;
+};
+
+ScenarioRun::ScenarioRun(const Scenario& scenario, const RunOptions& options,
+                         io::SignalReader& signals)
+    : scenario_(scenario),
+      options_(options),
+      signals_(signals),
+      layout_(create_cluster_layout(scenario, options.machines, loopback_block_.get_first_address(),
+                                    initial_count_, options.relay.worker_count)),
+      thread_counts_(choose_thread_counts(
+          scenario, layout_, population_.get_workload(),
+          static_cast<double>(participant_capacity_) / std::max<size_t>(initial_count_, 1))),
+      proxy_(layout_, options.proxy_thread_count.value_or(thread_counts_.proxy), scenario.seed),
+      nodes_(layout_, cluster_, options.program, options.output_directory,
+             std::ranges::any_of(scenario.faults, &Fault::drop_unsynced_writes)),
+      generator_(scenario, layout_, topology_, cluster_.keys.token.front(), participant_capacity_,
+                 {options.generator_thread_count.value_or(thread_counts_.generator),
+                  options.uses_gro, history_directory_}),
+      resolver_(scenario, layout_, population_,
+                options.machines.is_distributed() ? static_cast<TrafficView&>(prediction_)
+                                                  : static_cast<TrafficView&>(sampler_)) {}
+
+void ScenarioRun::execute_run() {
+  for (const NodeLayout& node : layout_.nodes) {
+    if (!records_shared_events()) break;
+    events_.record_event(history::Node{
+        node.name, node.is_relay ? history::NodeRole::kRelay : history::NodeRole::kDirectory,
+        node.site});
+  }
+  if (options_.machines.own_index >= layout_.first_participant_machine) wait_for_nodes();
+  establish_calls();
+  choose_origin();
+  schedule_steps();
+  {
+    std::optional<VerdictPoller> poller;
+    if (nodes_.find_monitor() != nullptr) {
+      poller.emplace(nodes_.create_admin_client(layout_.monitor_address),
+                     generator_.get_addresses(), history_directory_, origin_);
+    }
+    const double end_s = scenario_.duration_s + kDrainDurationS;
+    while (!timeline_.is_empty() && timeline_.get_next_time_s() <= end_s) {
+      wait_until(origin_ + from_seconds(timeline_.get_next_time_s()));
+      timeline_.run_next_step();
+    }
+    wait_until(origin_ + from_seconds(end_s));
+  }
+  record_final_calls();
+
+  generator_.finish_run();
+  for (EmulatorThread* thread : proxy_.list_threads()) thread->stop_thread();
+  const std::string prefix = options_.machines.is_distributed() ? get_machine_name() + ' ' : "";
+  events_.record_event(
+      report_validity(prefix + "load generator", generator_.list_threads(), scenario_.duration_s));
+  events_.record_event(
+      report_validity(prefix + "node proxy", proxy_.list_threads(), scenario_.duration_s));
+  events_.flush_events();
+}
+
+std::vector<EmulatorThread*> ScenarioRun::list_emulator_threads() const {
+  std::vector<EmulatorThread*> threads = generator_.list_threads();
+  std::ranges::copy(proxy_.list_threads(), std::back_inserter(threads));
+  return threads;
+}
+
+void ScenarioRun::check_health() {
+  health_check_time_ = io::read_clock() + kHealthCheckInterval;
+  if (const std::optional<int> signal = signals_.read_signal()) {
+    throw std::runtime_error(fmt::format("interrupted by signal {}", *signal));
+  }
+  for (EmulatorThread* thread : list_emulator_threads()) thread->check_thread();
+  for (const std::string& description : nodes_.detect_crashes()) {
+    if (origin_ == TimePoint()) throw std::runtime_error(description);
+    events_.record_event(history::RunError{description});
+  }
+}
+
+void ScenarioRun::wait_until(TimePoint time) {
+  do {
+    if (io::read_clock() >= health_check_time_) check_health();
+    std::this_thread::sleep_until(std::min(time, health_check_time_));
+  } while (io::read_clock() < time);
+}
+
+void ScenarioRun::wait_for_nodes() {
+  const TimePoint start_time = io::read_clock();
+  while (const std::optional<std::string> node = nodes_.find_unready_node()) {
+    if (io::read_clock() > start_time + kSetupTimeout) {
+      throw std::runtime_error(
+          fmt::format("{} is not ready after {} s", *node, to_seconds(kSetupTimeout)));
+    }
+    wait_until(io::read_clock() + kSetupPollInterval);
+  }
+  fmt::print("{} nodes ready in {:.1f} s\n", layout_.nodes.size(),
+             to_seconds(io::read_clock() - start_time));
+}
+
+void ScenarioRun::establish_calls() {
+  driver_.register_newcomers();
+  std::vector<uint32_t> participants;
+  for (uint32_t participant = 0; participant < initial_count_; ++participant) {
+    if (generator_.is_local(participant)) participants.push_back(participant);
+  }
+  const double machine_share = static_cast<double>(participants.size()) / (initial_count_ + 1);
+  const size_t batch_size =
+      1 + machine_share * kInitialJoinsPerSecond * to_seconds(kSetupPollInterval);
+  const TimePoint start_time = io::read_clock();
+  TimePoint progress_time = start_time;
+  size_t requested_count = 0;
+  for (size_t saved_count = 0; saved_count < participants.size();) {
+    const size_t limit = std::min<size_t>(
+        {participants.size(), requested_count + batch_size,
+         saved_count + 1 + static_cast<size_t>(machine_share * kMaxPendingJoinCount)});
+    while (requested_count < limit) driver_.request_join(participants[requested_count++]);
+    wait_until(io::read_clock() + kSetupPollInterval);
+    if (generator_.get_saved_join_count() > saved_count) progress_time = io::read_clock();
+    saved_count = generator_.get_saved_join_count();
+    if (io::read_clock() > progress_time + kSetupTimeout) {
+      throw std::runtime_error(
+          fmt::format("only {} of {} initial joins were saved", saved_count, participants.size()));
+    }
+  }
+  fmt::print("{} participants joined in {:.1f} s\n", participants.size(),
+             to_seconds(io::read_clock() - start_time));
+}
+
+void ScenarioRun::choose_origin() {
+  const Duration warmup = from_seconds(scenario_.warmup_s);
+  Duration lead_time = warmup;
+  if (options_.machines.is_distributed()) lead_time = options_.start_time - io::read_wall_clock();
+  if (lead_time < warmup) {
+    throw std::runtime_error(fmt::format("the setup ended {:.1f} s too late for --start-time",
+                                         to_seconds(warmup - lead_time)));
+  }
+  origin_ = io::read_clock() + lead_time;
+  events_.set_origin(origin_);
+}
+
+void ScenarioRun::schedule_steps() {
+  timeline_.add_step(-scenario_.warmup_s, [this] { generator_.start_media(origin_); });
+  for (int index = 0;; ++index) {
+    const double time_s = index * TrafficSampler::kIntervalS - scenario_.warmup_s;
+    if (time_s > scenario_.duration_s + kDrainDurationS) break;
+    timeline_.add_step(time_s, [this] { sampler_.take_sample(); });
+  }
+  timeline_.add_step(0, [this] {
+    for (EmulatorThread* thread : list_emulator_threads()) thread->begin_measurement();
+    usage_.emplace(layout_, nodes_);
+  });
+  timeline_.add_step(scenario_.duration_s, [this] {
+    generator_.stop_media();
+    for (EmulatorThread* thread : list_emulator_threads()) thread->end_measurement();
+    if (usage_) usage_->print_usage();
+  });
+
+  for (size_t index = 0; index < scenario_.faults.size(); ++index) {
+    const Fault& fault = scenario_.faults[index];
+    if (fault.action == FaultAction::kRestartWithOldDisk) {
+      timeline_.add_step(fault.snapshot_at_s, [this, index] { faults_.save_snapshots(index); });
+    }
+    add_checked_step(fault.at_s, fmt::format("faults[{}]", index),
+                     [=, this] { apply_fault(index); });
+  }
+  for (const NatRebind& rebind : scenario_.home_links.nat_rebinds) {
+    add_checked_step(rebind.at_s, "a NAT rebinding", [this, &rebind] {
+      for (const uint32_t participant : resolver_.resolve_target(rebind.target).participants) {
+        generator_.command_participant(participant, [&rebind](Participant& self) {
+          self.get_network().rebind_nat(rebind.changes_address);
+        });
+      }
+    });
+  }
+  for (const ChurnEvent& event : scenario_.churn_events) {
+    add_checked_step(event.at_s, "a churn event", [&] { churn_events_.start_event(event); });
+  }
+  for (const ChurnArrival& arrival : arrivals_) {
+    timeline_.add_step(arrival.time_s, [&] { churn_phases_.handle_arrival(arrival); });
+  }
+}
+
+void ScenarioRun::add_checked_step(double time_s, const std::string& name,
+                                   std::function<void()> step) {
+  timeline_.add_step(time_s, [=, this, step = std::move(step)] {
+    try {
+      step();
+    } catch (const StepError& error) {
+      events_.record_event(
+          history::RunError{fmt::format("{} at {} s did not run: {}", name, time_s, error.what())});
+    }
+  });
+}
+
+void ScenarioRun::apply_fault(size_t fault_index) {
+  history::AppliedFault record = faults_.apply_fault(fault_index);
+  const Fault& fault = scenario_.faults[fault_index];
+  const std::vector<std::string>& nodes = record.target.nodes;
+  fmt::print("{} s: {}, {} nodes{}, {} participants, {} links\n", fault.at_s,
+             get_name(fault.action), nodes.size(), nodes.size() == 1 ? " (" + nodes[0] + ")" : "",
+             record.target.participants.size(), record.hops.size());
+  if (records_shared_events()) events_.record_event(std::move(record));
+}
+
+void ScenarioRun::record_final_calls() {
+  std::vector<const PlannedCall*> calls;
+  for (const PlannedCall& call : population_.get_workload().get_calls()) {
+    if (generator_.is_local(call.participants.front())) calls.push_back(&call);
+  }
+  std::set<std::string> stopped_nodes;
+  for (const EndpointIndex node : resolver_.stopped_nodes) {
+    stopped_nodes.insert(layout_.nodes[node].name);
+  }
+  const TimePoint deadline =
+      io::read_clock() + kFinalReadTimeout + kFinalReadTimePerCall * population_.calls.size();
+  std::vector<history::FinalCall> records =
+      read_final_calls(calls, cluster_.config, nodes_, stopped_nodes, deadline);
+  if (records.size() < calls.size()) {
+    fmt::print("{} of {} calls could not be read from the directory\n",
+               calls.size() - records.size(), calls.size());
+  }
+  for (history::FinalCall& record : records) events_.record_event(std::move(record));
+  if (options_.machines.is_distributed()) wait_until(deadline);
+}
+
+}  // namespace
+
+void run_scenario(const Scenario& scenario, const RunOptions& options, io::SignalReader& signals) {
+  ScenarioRun(scenario, options, signals).execute_run();
+}
+
+}  // namespace listcast::lab

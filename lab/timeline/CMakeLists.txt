@@ -1,0 +1,1 @@
+listcast_add_library(lab_timeline listcast_lab_load listcast_lab_nodes)

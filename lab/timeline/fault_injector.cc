@@ -1,0 +1,151 @@
+#include "lab/timeline/fault_injector.h"
+
+#include "io/clock.h"
+#include "lab/timeline/link_rules.h"
+
+namespace listcast::lab {
+
+history::AppliedFault FaultInjector::apply_fault(size_t fault_index) {
+  const Fault& fault = run_.scenario.faults[fault_index];
+  ResolvedTarget target;
+  ResolvedTarget side_b;
+  if (fault.action == FaultAction::kHeal) {
+    const auto healed = applied_targets_.find(fault.healed_fault);
+    if (healed == applied_targets_.end()) throw StepError("the fault that it heals has not begun");
+    target = healed->second;
+  } else if (fault.action == FaultAction::kPartition) {
+    std::array<std::vector<ResolvedTarget>, 2> sides;
+    for (const Target& part : fault.side_a) sides[0].push_back(run_.resolver.resolve_target(part));
+    for (const Target& part : fault.side_b) sides[1].push_back(run_.resolver.resolve_target(part));
+    std::tie(target, side_b) = separate_sides(sides[0], sides[1]);
+  } else {
+    target = run_.resolver.resolve_target(fault.target);
+  }
+
+  history::AppliedFault record{
+      to_event_time(io::read_clock()), fault_index, describe_endpoints(run_.layout, target),
+      describe_endpoints(run_.layout, side_b), describe_hops(run_.layout, target)};
+  if (fault.action == FaultAction::kPartition) {
+    add_link_rule(create_partition_rule(run_.layout, fault_index, target, side_b));
+    if (!fault.one_way)
+      add_link_rule(create_partition_rule(run_.layout, fault_index, side_b, target));
+  } else {
+    apply_action(fault_index, target);
+  }
+  applied_targets_[fault_index] = std::move(target);
+  return record;
+}
+
+void FaultInjector::apply_action(size_t fault_index, const ResolvedTarget& target) {
+  const Fault& fault = run_.scenario.faults[fault_index];
+  if (fault.action == FaultAction::kHeal) return heal_fault(fault.healed_fault, target);
+  if (fault.action == FaultAction::kLinkLoss || fault.action == FaultAction::kLinkDelay) {
+    return add_link_rule(create_link_rule(run_.layout, fault_index, fault, target));
+  }
+  if (!target.links.empty() || target.home_link_direction) {
+    throw StepError("its target is a link, but its action needs processes");
+  }
+  switch (fault.action) {
+    case FaultAction::kPause:
+    case FaultAction::kResume:
+      return set_paused(target, fault.action == FaultAction::kPause);
+    case FaultAction::kRelayOverload:
+      return visit_local_nodes(target, [&](EndpointIndex node, NodeProcess& process) {
+        if (node >= run_.layout.relay_count) return;
+        process.set_cpu_limit(fault.cpu_quota_fraction * run_.sampler.get_recent_core_count(node));
+      });
+    default:
+      break;
+  }
+  // The remaining actions begin with a kill.
+  kill_target(target);
+  visit_local_nodes(target, [&](EndpointIndex node, NodeProcess& process) {
+    if (fault.silent) process.hold_ports(run_.layout.nodes[node]);
+    if (fault.drop_unsynced_writes) process.discard_unsynced_writes();
+    if (fault.action == FaultAction::kRestartWithEmptyDisk) process.erase_disk();
+    if (fault.action == FaultAction::kRestartWithOldDisk) {
+      process.restore_snapshot(std::to_string(fault_index));
+    }
+  });
+  if (fault.action != FaultAction::kKill) start_target(target);
+}
+
+void FaultInjector::heal_fault(size_t fault_index, const ResolvedTarget& target) {
+  switch (run_.scenario.faults[fault_index].action) {
+    case FaultAction::kKill:
+      kill_target(target);
+      return start_target(target);
+    case FaultAction::kPause:
+      return set_paused(target, false);
+    case FaultAction::kRelayOverload:
+      return visit_local_nodes(
+          target, [](EndpointIndex, NodeProcess& process) { process.set_cpu_limit({}); });
+    default:
+      for (EmulatorThread* thread : run_.emulator_threads) thread->remove_link_rules(fault_index);
+  }
+}
+
+void FaultInjector::save_snapshots(size_t fault_index) {
+  for (EndpointIndex node = 0; node < run_.layout.nodes.size(); ++node) {
+    NodeProcess* process = run_.cluster.find_process(node);
+    if (process != nullptr) process->save_snapshot(std::to_string(fault_index));
+  }
+}
+
+void FaultInjector::add_link_rule(LinkRule rule) {
+  const auto shared_rule = std::make_shared<const LinkRule>(std::move(rule));
+  for (EmulatorThread* thread : run_.emulator_threads) thread->add_link_rule(shared_rule);
+}
+
+void FaultInjector::kill_target(const ResolvedTarget& target) {
+  visit_local_nodes(target, [](EndpointIndex, NodeProcess& process) { process.begin_kill(); });
+  command_participants(target, &Participant::kill_process);
+  visit_local_nodes(target, [](EndpointIndex, NodeProcess& process) { process.kill_process(); });
+  set_stopped(target, true);
+}
+
+void FaultInjector::start_target(const ResolvedTarget& target) {
+  command_participants(target, &Participant::restart_process);
+  for (const uint32_t participant : target.participants) run_.driver.request_join(participant);
+  visit_local_nodes(target, [](EndpointIndex, NodeProcess& process) { process.start_process(); });
+  set_stopped(target, false);
+}
+
+void FaultInjector::set_paused(const ResolvedTarget& target, bool is_paused) {
+  visit_local_nodes(target, [&](EndpointIndex, NodeProcess& process) {
+    is_paused ? process.pause_process() : process.resume_process();
+  });
+  command_participants(target,
+                       is_paused ? &Participant::pause_process : &Participant::resume_process);
+  set_stopped(target, is_paused);
+}
+
+void FaultInjector::set_stopped(const ResolvedTarget& target, bool is_stopped) {
+  for (const uint32_t participant : target.participants) {
+    run_.population.participants[participant].is_suspended = is_stopped;
+  }
+  for (const EndpointIndex node : target.nodes) {
+    if (is_stopped) {
+      run_.resolver.stopped_nodes.insert(node);
+    } else {
+      run_.resolver.stopped_nodes.erase(node);
+    }
+  }
+}
+
+void FaultInjector::visit_local_nodes(
+    const ResolvedTarget& target,
+    const std::function<void(EndpointIndex, NodeProcess&)>& visit_node) {
+  for (const EndpointIndex node : target.nodes) {
+    if (NodeProcess* process = run_.cluster.find_process(node)) visit_node(node, *process);
+  }
+}
+
+void FaultInjector::command_participants(const ResolvedTarget& target,
+                                         void (Participant::*command)()) {
+  for (const uint32_t participant : target.participants) {
+    run_.generator.command_participant(participant, command);
+  }
+}
+
+}  // namespace listcast::lab

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "lab/timeline/participant_driver.h"
+#include "lab/timeline/target_resolver.h"
+#include "lab/timeline/traffic_sampler.h"
+
+namespace listcast::lab {
+
+// Applies the scenario's faults to this machine's processes, participants and emulated links.
+class FaultInjector {
+ public:
+  struct Dependencies {
+    const Scenario& scenario;
+    const ClusterLayout& layout;
+    LocalCluster& cluster;
+    LoadGenerator& generator;
+    std::vector<EmulatorThread*> emulator_threads;
+    const TrafficSampler& sampler;
+    Population& population;
+    ParticipantDriver& driver;
+    TargetResolver& resolver;
+  };
+
+  explicit FaultInjector(Dependencies dependencies) : run_(std::move(dependencies)) {}
+
+  // Applies Scenario::faults[fault_index] and returns its record. Throws StepError.
+  history::AppliedFault apply_fault(size_t fault_index);
+  // Copies every local disk for a restart_with_old_disk, whose target is not yet resolved.
+  void save_snapshots(size_t fault_index);
+
+ private:
+  void apply_action(size_t fault_index, const ResolvedTarget& target);
+  void heal_fault(size_t fault_index, const ResolvedTarget& target);
+  void add_link_rule(LinkRule rule);
+  void kill_target(const ResolvedTarget& target);
+  void start_target(const ResolvedTarget& target);
+  void set_paused(const ResolvedTarget& target, bool is_paused);
+  void set_stopped(const ResolvedTarget& target, bool is_stopped);
+  void visit_local_nodes(const ResolvedTarget& target,
+                         const std::function<void(EndpointIndex, NodeProcess&)>& visit_node);
+  void command_participants(const ResolvedTarget& target, void (Participant::*command)());
+
+  Dependencies run_;
+  // By fault index.
+  std::map<size_t, ResolvedTarget> applied_targets_;
+};
+
+}  // namespace listcast::lab

@@ -1,0 +1,130 @@
+#include "lab/timeline/traffic_sampler.h"
+
+#include <utility>
+
+#include "io/clock.h"
+#include "lab/nodes/socket_drops.h"
+
+namespace listcast::lab {
+namespace {
+
+constexpr size_t kRecentSampleCount = 2 / TrafficSampler::kIntervalS + 1;
+constexpr size_t kSamplesPerDropSample = 1 / TrafficSampler::kIntervalS;
+// Fewer media datagrams than this in 2 s are handshakes and probes; one audio stream has 100.
+constexpr uint32_t kMinActiveLinkLoad = 20;
+
+}  // namespace
+
+TrafficSampler::TrafficSampler(const ClusterLayout& layout, const LocalCluster& cluster,
+                               const NodeProxy& proxy, const LoadGenerator& generator,
+                               EventRecorder& events)
+    : layout_(layout),
+      cluster_(cluster),
+      proxy_(proxy),
+      generator_(generator),
+      events_(events),
+      link_totals_(layout.relay_count * layout.relay_count),
+      socket_drop_counts_(layout.relay_count),
+      relay_loads_(layout.relay_count),
+      drop_sample_time_(io::read_clock()) {}
+
+void TrafficSampler::take_sample() {
+  Sample sample{io::read_clock()};
+  for (EndpointIndex node = 0; node < layout_.nodes.size(); ++node) {
+    sample.node_loads.push_back(generator_.get_node_load(node));
+    const NodeProcess* process = node < layout_.relay_count ? cluster_.find_process(node) : nullptr;
+    const std::optional<Duration> cpu_time = process ? process->read_cpu_time() : std::nullopt;
+    sample.cpu_times.push_back(cpu_time.value_or(0ns));
+    if (!cpu_time) continue;
+    events_.record_event(history::CpuSample{to_event_time(io::read_clock()),
+                                            layout_.nodes[node].name, to_seconds(*cpu_time)});
+  }
+  sample.link_loads.reserve(link_totals_.size());
+  for (EndpointIndex destination = 0; destination < layout_.relay_count; ++destination) {
+    for (EndpointIndex source = 0; source < layout_.relay_count; ++source) {
+      sample.link_loads.push_back(proxy_.get_counters(source, destination).media_count.get_value());
+    }
+  }
+  const TimePoint now = samples_.emplace_back(std::move(sample)).time;
+  if (samples_.size() > kRecentSampleCount) samples_.pop_front();
+  if (sample_count_++ % kSamplesPerDropSample != 0) return;
+  record_link_drops(now);
+  record_socket_drops(now);
+  drop_sample_time_ = now;
+}
+
+void TrafficSampler::record_link_drops(TimePoint now) {
+  for (size_t index = 0; index < link_totals_.size(); ++index) {
+    const EndpointIndex source = index % layout_.relay_count;
+    const EndpointIndex destination = index / layout_.relay_count;
+    const LinkCounters& counters = proxy_.get_counters(source, destination);
+    LinkTotals& totals = link_totals_[index];
+    const uint32_t dropped_count = counters.dropped_count.get_value() - totals.dropped_count;
+    const uint32_t packet_count = counters.packet_count.get_value() - totals.packet_count;
+    totals.dropped_count += dropped_count;
+    totals.packet_count += packet_count;
+    if (dropped_count > 0) totals.last_drop_time = now;
+    if (totals.dropped_count == 0 || now > totals.last_drop_time + kDropSampleLinger) continue;
+    events_.record_event(
+        history::HopSample{to_event_time(now),
+                           to_event_time(drop_sample_time_),
+                           {history::HopKind::kRelayLink, 0, layout_.nodes[source].name,
+                            layout_.nodes[destination].name},
+                           std::max(packet_count, dropped_count),
+                           dropped_count});
+  }
+}
+
+void TrafficSampler::record_socket_drops(TimePoint now) {
+  const auto drop_counts = read_socket_drop_counts();
+  for (EndpointIndex relay = 0; relay < layout_.relay_count; ++relay) {
+    const NodeLayout& node = layout_.nodes[relay];
+    if (!layout_.is_local(node)) continue;
+    uint64_t total = 0;
+    for (uint16_t offset = 0; offset < node.port_count; ++offset) {
+      for (const SocketAddress& address : {node.client_address, node.peer_listen_address}) {
+        const auto entry = drop_counts.find(add_port_offset(address, offset));
+        if (entry != drop_counts.end()) total += entry->second;
+      }
+    }
+    // A restart begins with new sockets.
+    const uint64_t previous_total = std::exchange(socket_drop_counts_[relay], total);
+    const uint64_t dropped_count = total >= previous_total ? total - previous_total : total;
+    const uint32_t load = samples_.back().node_loads[relay];
+    const uint32_t packet_count = load - std::exchange(relay_loads_[relay], load);
+    if (dropped_count == 0) continue;
+    events_.record_event(history::HopSample{to_event_time(now),
+                                            to_event_time(drop_sample_time_),
+                                            {history::HopKind::kRelay, 0, node.name},
+                                            std::max<uint64_t>(packet_count, dropped_count),
+                                            dropped_count});
+  }
+}
+
+RecentTraffic TrafficSampler::get_recent_traffic() const {
+  const Sample& first = samples_.front();
+  const Sample& last = samples_.back();
+  RecentTraffic traffic;
+  for (EndpointIndex node = 0; node < layout_.nodes.size(); ++node) {
+    traffic.node_loads.push_back(last.node_loads[node] - first.node_loads[node]);
+  }
+  for (size_t index = 0; index < last.link_loads.size(); ++index) {
+    const uint32_t load = last.link_loads[index] - first.link_loads[index];
+    if (load < kMinActiveLinkLoad) continue;
+    traffic.link_loads[{index % layout_.relay_count, index / layout_.relay_count}] = load;
+  }
+  return traffic;
+}
+
+double TrafficSampler::get_recent_core_count(EndpointIndex relay) const {
+  // A restart resets the CPU time, so only the samples after the last decrease count.
+  size_t first = samples_.size() - 1;
+  while (first > 0 && samples_[first - 1].cpu_times[relay] <= samples_[first].cpu_times[relay]) {
+    --first;
+  }
+  if (first == samples_.size() - 1) return 0;
+  return to_seconds(samples_.back().cpu_times[relay] - samples_[first].cpu_times[relay]) /
+         to_seconds(samples_.back().time - samples_[first].time);
+}
+
+}  // namespace listcast::lab

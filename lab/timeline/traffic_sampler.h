@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+
+#include "lab/load/load_generator.h"
+#include "lab/network/node_proxy.h"
+#include "lab/nodes/local_cluster.h"
+#include "lab/timeline/traffic_view.h"
+
+namespace listcast::lab {
+
+// Observes this machine's nodes and links from outside. It records relay CPU time and real drops in
+// the history, and keeps the last 2 s for target selection.
+class TrafficSampler final : public TrafficView {
+ public:
+  // How often the owner calls take_sample.
+  static constexpr double kIntervalS = 0.25;
+
+  TrafficSampler(const ClusterLayout& layout, const LocalCluster& cluster, const NodeProxy& proxy,
+                 const LoadGenerator& generator, EventRecorder& events);
+
+  void take_sample();
+
+  RecentTraffic get_recent_traffic() const override;
+  std::optional<EndpointIndex> find_primary_relay(uint32_t participant) const override {
+    return generator_.find_primary_relay(participant);
+  }
+  // Returns the mean number of cores that a local relay used in the last 2 s.
+  double get_recent_core_count(EndpointIndex relay) const;
+
+ private:
+  struct Sample {
+    TimePoint time;
+    std::vector<uint32_t> node_loads;
+    std::vector<Duration> cpu_times;
+    // [destination * relay count + source]
+    std::vector<uint32_t> link_loads;
+  };
+  struct LinkTotals {
+    uint32_t packet_count = 0;
+    uint32_t dropped_count = 0;
+    TimePoint last_drop_time;
+  };
+
+  void record_link_drops(TimePoint now);
+  void record_socket_drops(TimePoint now);
+
+  const ClusterLayout& layout_;
+  const LocalCluster& cluster_;
+  const NodeProxy& proxy_;
+  const LoadGenerator& generator_;
+  EventRecorder& events_;
+  std::deque<Sample> samples_;
+  size_t sample_count_ = 0;
+  // As of drop_sample_time_.
+  std::vector<LinkTotals> link_totals_;
+  std::vector<uint64_t> socket_drop_counts_;
+  std::vector<uint32_t> relay_loads_;
+  TimePoint drop_sample_time_;
+};
+
+}  // namespace listcast::lab

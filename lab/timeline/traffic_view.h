@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "lab/layout/cluster_layout.h"
+#include "lab/timeline/population.h"
+#include "topology/topology.h"
+
+namespace listcast::lab {
+
+using Link = std::pair<EndpointIndex, EndpointIndex>;
+
+// The last 2 s of traffic, by which targets are selected.
+struct RecentTraffic {
+  // By node: a relay's media packets, or a directory node's acknowledged changes.
+  std::vector<uint64_t> node_loads;
+  // The media datagrams of each relay link that carried any.
+  std::map<Link, uint64_t> link_loads;
+};
+
+class TrafficView {
+ public:
+  virtual ~TrafficView() = default;
+  virtual RecentTraffic get_recent_traffic() const = 0;
+  virtual std::optional<EndpointIndex> find_primary_relay(uint32_t participant) const = 0;
+};
+
+// The traffic that the workload and the relay placement imply, without failovers. No machine sees
+// all traffic of a distributed run, so they all select targets by this prediction.
+class PredictedTraffic final : public TrafficView {
+ public:
+  PredictedTraffic(const Scenario& scenario, const ClusterLayout& layout,
+                   const topology::Topology& topology, const Population& population)
+      : scenario_(scenario), layout_(layout), topology_(topology), population_(population) {}
+
+  RecentTraffic get_recent_traffic() const override;
+  std::optional<EndpointIndex> find_primary_relay(uint32_t participant) const override;
+
+ private:
+  EndpointIndex predict_relay(uint32_t participant, uint32_t call) const;
+
+  const Scenario& scenario_;
+  const ClusterLayout& layout_;
+  const topology::Topology& topology_;
+  const Population& population_;
+};
+
+}  // namespace listcast::lab
