@@ -1,0 +1,155 @@
+#!/usr/bin/python3
+"""Prints a large scenario: `generate.py NAME`. Twenty sites make these too long to edit by hand."""
+
+import argparse
+import json
+import math
+from pathlib import Path
+from typing import Any
+
+JsonObject = dict[str, Any]
+
+# Name, region, latitude, longitude and participant weight. The weights sum to 100.
+SITES = [
+    ("frankfurt", "europe", 50.1, 8.7, 15), ("virginia", "americas", 39.0, -77.5, 12),
+    ("london", "europe", 51.5, -0.1, 9), ("chicago", "americas", 41.9, -87.6, 7),
+    ("stockholm", "europe", 59.3, 18.1, 6), ("oregon", "americas", 45.8, -119.7, 6),
+    ("paris", "europe", 48.9, 2.4, 6), ("mumbai", "asia", 19.1, 72.9, 5),
+    ("tokyo", "asia", 35.7, 139.7, 5), ("singapore", "asia", 1.3, 103.8, 4),
+    ("dallas", "americas", 32.8, -96.8, 4), ("madrid", "europe", 40.4, -3.7, 4),
+    ("warsaw", "europe", 52.2, 21.0, 3), ("toronto", "americas", 43.7, -79.4, 3),
+    ("sao-paulo", "americas", -23.5, -46.6, 3), ("milan", "europe", 45.5, 9.2, 2),
+    ("seoul", "asia", 37.6, 127.0, 2), ("sydney", "asia", -33.9, 151.2, 2),
+    ("dubai", "asia", 25.2, 55.3, 1), ("johannesburg", "africa", -26.2, 28.0, 1),
+]
+REFERENCE = json.loads((Path(__file__).parent.parent / "reference.json").read_text())
+FRANKFURT = {"type": "site", "site": "frankfurt"}
+
+
+def get_delay_ms(source: int, destination: int) -> float:
+    """Light in fiber covers 200 km per ms, on routes 1.4 times the great-circle distance."""
+    if source == destination:
+        return 0.25
+    latitude_a, longitude_a = map(math.radians, SITES[source][2:4])
+    latitude_b, longitude_b = map(math.radians, SITES[destination][2:4])
+    angle = math.acos(math.sin(latitude_a) * math.sin(latitude_b) + math.cos(latitude_a)
+                      * math.cos(latitude_b) * math.cos(longitude_a - longitude_b))
+    return round(1 + 6371 * angle * 1.4 / 200)
+
+
+def create_group(name: str, count: int, media: JsonObject, **options: Any) -> JsonObject:
+    return {**REFERENCE["calls"][0], "name": name, "count": count, "media_shares": media, **options}
+
+
+def create_check(promise: str, metric: str, operator: str = "report",
+                 threshold: float | None = None, **options: Any) -> JsonObject:
+    return {"promise": promise, "metric": metric, "operator": operator, "threshold": threshold,
+            **options}
+
+
+def create_scenario(name: str, purpose: str, site_count: int, relay_count: int) -> JsonObject:
+    """Returns a scenario without calls that checks the promises that hold in every run."""
+    sites = SITES[:site_count]
+    zero_counts = [
+        ("P1", "acknowledged_change_loss_count"), ("P1", "unrequested_removal_count"),
+        ("P2", "membership_regression_count"), ("P3", "delivery_after_leave_request_count"),
+        ("P4", "duplicate_count"), ("P4", "out_of_order_count"), ("P4", "unreported_gap_count"),
+        ("P4", "invalid_delivery_count"), ("P7", "false_blame_count"),
+    ]
+    return {
+        "name": name, "purpose": purpose, "seed": 1, "duration_s": 40, "warmup_s": 10,
+        "environment": {"machine_count": 1, "cores_per_machine": 32},
+        "sites": [{"name": site[0], "region": site[1], "relay_count": relay_count,
+                   "participant_weight": site[4]} for site in sites],
+        "inter_site_one_way_delay_ms": {
+            source[0]: {destination[0]: get_delay_ms(i, j) for j, destination in enumerate(sites)}
+            for i, source in enumerate(sites)},
+        "directory": {"replica_sites": [site[0] for site in sites[:5 if site_count >= 5 else 3]]},
+        "calls": [],
+        "media": {**REFERENCE["media"], "silent": {"audio": None, "video": None},
+                  "audio_only": {"audio": REFERENCE["media"]["paced"]["audio"], "video": None}},
+        "home_links": REFERENCE["home_links"],
+        "churn": {"phases": [], "events": []},
+        "faults": [],
+        "expect": [create_check(promise, metric, "==", 0) for promise, metric in zero_counts]
+        + [create_check("P2", "membership_apply_max_ms", "<=", 2000)],
+    }
+
+
+def create_control_plane(name: str, purpose: str) -> JsonObject:
+    scenario = create_scenario(name, purpose, site_count=20, relay_count=30)
+    scenario["calls"] = [
+        create_group("background", 39900, {"silent": 1}),
+        create_group("canary", 100, {"audio_only": 0.8, "paced": 0.1, "bursty": 0.1},
+                     excluded_from_churn_phases=True)]
+    scenario["environment"]["reduced_profile"] = {
+        "call_counts": {"background": 3900}, "background_churn_multiplier": 0.1}
+    return scenario
+
+
+def create_churn(from_s: int, to_s: int, joins_per_s: int, leaves_per_s: int,
+                 whole_calls: bool) -> JsonObject:
+    return {"from_s": from_s, "to_s": to_s, "joins_per_s": joins_per_s,
+            "leaves_per_s": leaves_per_s, "source_specific_leaves_per_s": 0,
+            "source_specific_joins_per_s": 0, "group": "background", "whole_calls": whole_calls}
+
+
+def create_full_scale() -> JsonObject:
+    scenario = create_control_plane(
+        "full-scale", "40,000 calls on 600 relays lose their busiest site during a join burst.")
+    scenario["duration_s"] = 50
+    scenario["churn"]["phases"] = [create_churn(0, 25, 1500, 500, whole_calls=True)]
+    scenario["faults"] = [
+        {"at_s": 10, "action": "kill", "silent": True, "target": FRANKFURT},
+        {"at_s": 15, "action": "link_loss", "id": "lossy_link", "loss_percent": 5,
+         "target": {"type": "relay_link", "from_site": "virginia", "to_site": "chicago",
+                    "select": "busiest"}},
+        {"at_s": 35, "action": "restart", "target": FRANKFURT}]
+    scenario["expect"] += [
+        create_check("P5", "delivery_gap_max_ms", "<=", 1000),
+        create_check("C2", "delivery_ratio", ">=", 0.999, filter={"exclude_faulted_flows": True}),
+        create_check("P6", "attribution_delay_max_s", "<=", 15, filter={"faults": ["lossy_link"]}),
+        create_check("C4", "directory_peak_requests_per_s", window_s=[3, 10]),
+        create_check("C4", "directory_peak_requests_per_s", window_s=[10, 20]),
+        create_check("C4", "join_ack_p99_ms", window_s=[0, 9]),
+        create_check("C4", "join_ack_p99_ms", "<=", 2000, window_s=[9, 25])]
+    return scenario
+
+
+def create_directory_load() -> JsonObject:
+    scenario = create_control_plane(
+        "directory-load", "100,000 reads in one second, then 10,000 changes per second.")
+    scenario["duration_s"] = 25
+    scenario["churn"] = {
+        "phases": [create_churn(0, 10, 100, 100, whole_calls=False),
+                   create_churn(10, 20, 5000, 5000, whole_calls=False)],
+        "events": [{"at_s": 3, "spread_s": 1, "operation": "read_membership",
+                    "target": {"type": "participants", "group": "background", "share": 0.5}}]}
+    scenario["expect"] += [
+        create_check("C4", "membership_read_p99_ms", "<=", 2000),
+        create_check("C4", "directory_peak_requests_per_s", window_s=[2, 6]),
+        create_check("C4", "join_ack_p99_ms", "<=", 2000, window_s=[10, 20]),
+        create_check("C2", "delivery_ratio", ">=", 0.999)]
+    return scenario
+
+
+def main() -> None:
+    generators = {"full-scale": create_full_scale, "directory-load": create_directory_load}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("name", choices=generators)
+    scenario = generators[parser.parse_args().name]()
+    # One line per list item or per entry of an object.
+    sections = []
+    for key, value in scenario.items():
+        text = json.dumps(value)
+        if isinstance(value, list) and value:
+            text = "[\n" + ",\n".join(f"    {json.dumps(item)}" for item in value) + "\n  ]"
+        elif isinstance(value, dict) and len(text) > 100:
+            lines = (f'    "{name}": {json.dumps(item)}' for name, item in value.items())
+            text = "{\n" + ",\n".join(lines) + "\n  }"
+        sections.append(f'  "{key}": {text}')
+    print("{\n" + ",\n".join(sections) + "\n}")
+
+
+if __name__ == "__main__":
+    main()
