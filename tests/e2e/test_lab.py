@@ -1,0 +1,134 @@
+"""Runs listcast-lab on real node processes.
+
+A busy machine can make a run invalid through lateness alone, so these tests assert on the checks
+and on the history, and accept no other reason for invalidity.
+"""
+
+import json
+import os
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+from harness.local_cluster import BUILD_DIRECTORY
+
+LAB = BUILD_DIRECTORY / "bin" / "listcast-lab"
+SCENARIO_FILE = Path(__file__).parents[2] / "scenarios" / "every-action.json"
+
+
+def write_scenario(directory: Path, **changes: Any) -> Path:
+    path = directory / "scenario.json"
+    path.write_text(json.dumps({**json.loads(SCENARIO_FILE.read_text()), **changes}))
+    return path
+
+
+def run_lab(*arguments: object) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([LAB, *map(str, arguments)], capture_output=True, text=True, timeout=200)
+
+
+def read_events(directory: Path, event_type: str) -> list[dict[str, Any]]:
+    events = (json.loads(line) for path in directory.rglob("*.events.jsonl")
+              for line in path.read_text().splitlines())
+    return [event for event in events if event["type"] == event_type]
+
+
+def assert_checks_pass(result: subprocess.CompletedProcess[str], directory: Path) -> None:
+    report = json.loads(result.stdout.splitlines()[-1])
+    assert {check["status"] for check in report["checks"]} == {"pass"}, result.stdout
+    assert read_events(directory, "run_error") == []
+    assert result.returncode == (0 if report["valid"] else 1)
+
+
+def list_children(process_id: int) -> list[int]:
+    children = []
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        try:
+            if int(path.read_text().rsplit(")", 1)[1].split()[1]) == process_id:
+                children.append(int(path.parent.name))
+        except OSError:
+            continue
+    return children
+
+
+def is_running(process_id: int) -> bool:
+    try:
+        return Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()[0] != "Z"
+    except OSError:
+        return False
+
+
+def test_every_action_runs_and_keeps_the_safety_promises(tmp_path: Path) -> None:
+    result = run_lab("run", SCENARIO_FILE, "--output", tmp_path)
+    assert_checks_pass(result, tmp_path)
+
+    steps = json.loads(SCENARIO_FILE.read_text())["faults"]
+    faults = {event["fault"]: event for event in read_events(tmp_path, "fault")}
+    assert sorted(faults) == list(range(len(steps)))
+    samples = read_events(tmp_path, "hop_sample")
+    for index in (0, 2):
+        assert any(sample["hop"] in faults[index]["hops"] and sample["dropped_count"] > 0
+                   for sample in samples), f"faults[{index}] dropped nothing"
+    assert {event["kind"] for event in read_events(tmp_path, "request")} == {
+        "join", "leave", "source_leave", "source_join", "repeat_join", "read"}
+    assert run_lab("check", SCENARIO_FILE, tmp_path).stdout.splitlines()[-1] == (
+        result.stdout.splitlines()[-1])
+
+
+def test_machines_share_one_scenario(tmp_path: Path) -> None:
+    scenario = write_scenario(
+        tmp_path, duration_s=5,
+        environment={"machine_count": 6, "cores_per_machine": 1, "relay_machine_count": 3,
+                     "relays_per_machine": 2, "directory_machine_count": 1,
+                     "participant_machine_count": 2},
+        faults=[{"at_s": 2, "action": "kill",
+                 "target": {"type": "relay", "site": "a", "select": "busiest"}}])
+    # 127.32.0.0/11 is outside the blocks that the lab reserves.
+    prefix = f"127.{32 + os.getpid() // 256 % 32}.{os.getpid() % 256}"
+    hosts = ",".join(f"{prefix}.{index + 1}" for index in range(6))
+    start_time = time.time() + 15
+    machines = [subprocess.Popen(
+        [LAB, "run", scenario, "--hosts", hosts, "--machine-index", str(index),
+         "--start-time", str(start_time), "--output", tmp_path / str(index)]) for index in range(6)]
+    try:
+        assert [machine.wait(timeout=120) for machine in machines] == [0] * 6
+    finally:
+        for machine in machines:
+            machine.kill()
+
+    assert_checks_pass(run_lab("check", scenario, tmp_path), tmp_path)
+    participants = [{event["participant"] for event in read_events(tmp_path / name, "participant")}
+                    for name in ("4", "5")]
+    assert all(participants) and not participants[0] & participants[1]
+    assert len(read_events(tmp_path, "fault")) == 1
+
+
+def test_nodes_end_with_a_killed_lab(tmp_path: Path) -> None:
+    with subprocess.Popen([LAB, "run", SCENARIO_FILE, "--output", tmp_path],
+                          stdout=subprocess.PIPE, text=True) as lab:
+        assert lab.stdout and any("nodes ready" in line for line in lab.stdout)
+        nodes = list_children(lab.pid)
+        lab.kill()
+    assert len(nodes) == 10
+    deadline = time.monotonic() + 30
+    while any(map(is_running, nodes)):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def test_a_target_without_a_match_makes_the_run_invalid(tmp_path: Path) -> None:
+    relay = {"type": "relay", "site": "a", "select": "busiest"}
+    scenario = write_scenario(
+        tmp_path, duration_s=1, warmup_s=0, churn={"phases": [], "events": []},
+        home_links={**json.loads(SCENARIO_FILE.read_text())["home_links"], "nat_rebinds": []},
+        faults=[{"at_s": 0.5, "action": "kill", "target": relay}] * 3)
+    result = run_lab("run", scenario, "--output", tmp_path)
+    assert result.returncode == 1
+    assert "faults[2] at 0.5 s did not run: its target matches nothing" in result.stdout
+    assert json.loads(result.stdout.splitlines()[-1])["valid"] is False
+
+
+def test_an_unknown_key_is_named(tmp_path: Path) -> None:
+    result = run_lab("run", write_scenario(tmp_path, duration=3))
+    assert result.returncode == 2
+    assert "duration" in result.stderr
