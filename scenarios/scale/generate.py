@@ -133,11 +133,57 @@ def create_directory_load() -> JsonObject:
     return scenario
 
 
+def create_throughput(machine_count: int, call_count: int) -> JsonObject:
+    """Reference calls in equal sites. 60% of the machines run relays, 10 each."""
+    relay_machine_count = machine_count * 6 // 10
+    site_count = max(relay_machine_count // 3, 3)
+    scenario = create_scenario(f"throughput-{machine_count}", "Media on separate machines.",
+                               site_count, relay_machine_count // site_count * 10)
+    for site in scenario["sites"]:
+        site["participant_weight"] = 1
+    scenario["duration_s"] = 20
+    scenario["warmup_s"] = 5
+    scenario["environment"] = {
+        "machine_count": machine_count, "cores_per_machine": 4,
+        "relay_machine_count": relay_machine_count, "relays_per_machine": 10,
+        "directory_machine_count": machine_count // 10,
+        "participant_machine_count": machine_count - relay_machine_count - machine_count // 10}
+    scenario["calls"] = [create_group("background", call_count, {"paced": 0.6, "bursty": 0.4})]
+    scenario["expect"] += [
+        create_check("main", "delivery_ratio", ">=", 0.999),
+        create_check("main", "flow_delivery_ratio_p1", ">=", 0.995),
+        create_check("main", "added_delay_p99_ms", filter={"home_link_classes": ["fast"]}),
+        create_check("main", "delivered_pps_per_relay_core"),
+        create_check("P5", "delivery_gap_max_ms", "<=", 1000)]
+    return scenario
+
+
+def create_machine_faults(machine_count: int, call_count: int) -> JsonObject:
+    """Churn without faults of its own: the operator fails whole machines during the run."""
+    scenario = create_throughput(machine_count, call_count)
+    scenario["name"] = f"machine-faults-{machine_count}"
+    scenario["duration_s"] = 60
+    scenario["churn"]["phases"] = [create_churn(0, 60, 5, 5, whole_calls=False)]
+    scenario["expect"] = [
+        check for check in scenario["expect"]
+        if check["promise"] != "main" and check["metric"] != "false_blame_count"]
+    scenario["expect"] += [create_check("main", "delivery_ratio"),
+                           create_check("P1", "join_ack_p99_ms", "<=", 2000)]
+    return scenario
+
+
 def main() -> None:
-    generators = {"full-scale": create_full_scale, "directory-load": create_directory_load}
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--machines", type=int, default=10, choices=(10, 30, 100))
+    parser.add_argument("--calls", type=int, default=10, help="for the last two scenarios")
+    generators = {
+        "full-scale": create_full_scale,
+        "directory-load": create_directory_load,
+        "throughput": lambda: create_throughput(arguments.machines, arguments.calls),
+        "machine-faults": lambda: create_machine_faults(arguments.machines, arguments.calls)}
     parser.add_argument("name", choices=generators)
-    scenario = generators[parser.parse_args().name]()
+    arguments: argparse.Namespace = parser.parse_args()
+    scenario = generators[arguments.name]()
     # One line per list item or per entry of an object.
     sections = []
     for key, value in scenario.items():
