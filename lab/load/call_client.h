@@ -16,7 +16,7 @@ struct CallReference {
 
 // The application around one client core: it submits media, verifies what it receives, retries
 // refused joins and reads, and records all of it. Every function uses ThreadContext::now.
-class CallClient final : private client::ClientListener {
+class CallClient final : private Listener {
  public:
   CallClient(ThreadContext& context, const PlannedParticipant& plan, const CallReference& call,
              DatagramSink& sink);
