@@ -6,7 +6,8 @@
 //
 // Callbacks run on the thread that processes the Context's events. They may call any method of any
 // Client of that Context, and create and destroy such clients, their own included. They must not
-// call process_events or wait_for_request, which throw std::logic_error, nor destroy a Context.
+// destroy a Context, and process_events, update_cluster and wait_for_request throw
+// std::logic_error there.
 #pragma once
 
 #include <chrono>
@@ -60,6 +61,10 @@ class LISTCAST_EXPORT Context {
   // Waits up to `timeout` for work, does it and runs the callbacks. Throws std::logic_error with
   // Threading::kOwnThread.
   void process_events(std::chrono::milliseconds timeout = {});
+
+  // Gives all clients a newer cluster file, with added or removed nodes or rotated keys. Throws
+  // std::invalid_argument if it is invalid, or is a change that a running cluster cannot make.
+  void update_cluster(std::string_view cluster_text);
 
  private:
   friend class Client;

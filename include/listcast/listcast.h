@@ -18,6 +18,7 @@ extern "C" {
 #endif
 
 #define LISTCAST_MAX_PAYLOAD_BYTES 2048
+#define LISTCAST_UNLIMITED_BIT_RATE UINT64_MAX
 
 typedef int32_t ListcastStatus;
 enum {
@@ -213,6 +214,8 @@ LISTCAST_EXPORT ListcastStatus listcast_destroy_context(ListcastContext* context
 LISTCAST_EXPORT ListcastStatus listcast_get_descriptor(ListcastContext* context, int* descriptor);
 LISTCAST_EXPORT ListcastStatus listcast_process_events(ListcastContext* context,
                                                        uint32_t timeout_ms);
+LISTCAST_EXPORT ListcastStatus listcast_update_cluster(ListcastContext* context,
+                                                       const char* cluster_text);
 
 // `callbacks` may be NULL.
 LISTCAST_EXPORT ListcastStatus listcast_create_client(ListcastContext* context,

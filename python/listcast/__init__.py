@@ -14,6 +14,7 @@ from .client import Client, Request
 from .context import Context
 from .types import (
     MAX_PAYLOAD_BYTES,
+    UNLIMITED_BIT_RATE,
     ErrorCode,
     Event,
     Gap,
@@ -41,6 +42,7 @@ from .types import (
 
 __all__ = [
     "MAX_PAYLOAD_BYTES",
+    "UNLIMITED_BIT_RATE",
     "Client",
     "Context",
     "ErrorCode",

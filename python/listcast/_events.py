@@ -1,5 +1,6 @@
 """Converts the arguments of C callbacks to events."""
 
+import threading
 from typing import Any, Callable
 
 from . import _native, types
@@ -106,9 +107,24 @@ _CONVERTERS: dict[str, Callable[..., types.Event]] = {
 handlers: dict[int, Callable[[types.Event], None]] = {}
 
 
+class _DispatchState(threading.local):
+    is_in_handler = False
+
+
+dispatch_state = _DispatchState()
+
+
 def _create_callback(name: str) -> Any:
     convert = _CONVERTERS[name]
-    return _native.CALLBACK_TYPES[name](lambda key, *arguments: handlers[key](convert(*arguments)))
+
+    def dispatch_event(key: int, *arguments: Any) -> None:
+        dispatch_state.is_in_handler = True
+        try:
+            handlers[key](convert(*arguments))
+        finally:
+            dispatch_state.is_in_handler = False
+
+    return _native.CALLBACK_TYPES[name](dispatch_event)
 
 
 CALLBACKS = {name: _create_callback(name) for name in _CONVERTERS}

@@ -159,6 +159,7 @@ _PARAMETER_TYPES: dict[str, list[Any]] = {
     "destroy_context": [c_void_p],
     "get_descriptor": [c_void_p, POINTER(c_int)],
     "process_events": [c_void_p, c_uint32],
+    "update_cluster": [c_void_p, c_char_p],
     "create_client": [c_void_p, POINTER(ClientOptions), POINTER(Callbacks), POINTER(c_void_p)],
     "join": [c_void_p, _REQUEST_ID],
     "leave": [c_void_p, _REQUEST_ID],

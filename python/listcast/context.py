@@ -5,9 +5,10 @@ import ctypes
 import os
 from typing import Optional, Union
 
-from . import _native
+from . import _events, _native
 from ._handle import Handle
 from ._native import check_status, encode_text, library
+from .types import ErrorCode, ListcastError
 
 
 class Context:
@@ -48,8 +49,15 @@ class Context:
         """Waits up to `timeout` seconds for work, does it and runs the handlers."""
         self._handle.call(library.listcast_process_events, _native.convert_timeout(timeout))
 
+    def update_cluster(self, cluster_text: str) -> None:
+        """Gives all clients a newer cluster file. Not allowed in a handler."""
+        text = encode_text("cluster_text", cluster_text)
+        self._handle.call(library.listcast_update_cluster, text)
+
     def close(self) -> None:
         """Closes every client and waits up to 1 s for their leaves. Not allowed in a handler."""
+        if _events.dispatch_state.is_in_handler:
+            raise ListcastError(ErrorCode.INVALID_STATE, "a handler must not close a context")
         atexit.unregister(self.close)
         for handle in list(self._client_handles):
             handle.close()

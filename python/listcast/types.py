@@ -4,6 +4,7 @@ from enum import IntEnum
 from typing import NamedTuple, Union
 
 MAX_PAYLOAD_BYTES = 2048
+UNLIMITED_BIT_RATE = 2**64 - 1
 
 
 class ErrorCode(IntEnum):
@@ -155,7 +156,7 @@ class KeyframeRequest(NamedTuple):
 
 
 class TargetBitRate(NamedTuple):
-    """The payload bit rate that all local video tracks together can use."""
+    """The payload bit rate that all local video tracks together can use, or UNLIMITED_BIT_RATE."""
 
     bits_per_second: int
 

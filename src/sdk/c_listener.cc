@@ -1,0 +1,131 @@
+#include "sdk/c_listener.h"
+
+#include "base/ids.h"
+
+namespace listcast::sdk {
+namespace {
+
+// The C structures list elements by pointer, so that the element types can grow.
+template <typename Element>
+std::vector<const Element*> list_addresses(const std::vector<Element>& elements) {
+  std::vector<const Element*> addresses;
+  addresses.reserve(elements.size());
+  for (const Element& element : elements) addresses.push_back(&element);
+  return addresses;
+}
+
+// Returns a NUL-terminated copy of `identity` that lasts until this thread's next call. Callbacks
+// do not nest, and the reused buffer avoids an allocation per packet.
+const char* terminate_identity(std::string_view identity) {
+  thread_local std::string buffer;
+  return buffer.assign(identity).c_str();
+}
+
+}  // namespace
+
+void invoke_roster_callback(ListcastRosterCallback callback, void* user_data,
+                            const RosterInfo& roster) {
+  std::vector<ListcastMember> members;
+  members.reserve(roster.members.size());
+  for (const MemberInfo& member : roster.members) {
+    members.push_back({.identity = member.identity.c_str(), .member_id = member.member_id});
+  }
+  const auto addresses = list_addresses(members);
+  const ListcastRoster converted{.call_id = roster.call_id,
+                                 .version = roster.version,
+                                 .members = addresses.data(),
+                                 .member_count = addresses.size()};
+  callback(user_data, &converted);
+}
+
+void CListener::on_request_completed(const RequestResult& result) {
+  if (!callbacks_.on_request_completed) return;
+  const ListcastRequestResult converted{.request_id = result.request_id,
+                                        .call_id = result.call_id,
+                                        .roster_version = result.roster_version,
+                                        .message = result.message.c_str(),
+                                        .member_id = result.member_id,
+                                        .kind = to_integer(result.kind),
+                                        .outcome = to_integer(result.outcome),
+                                        .error = to_integer(result.error)};
+  callbacks_.on_request_completed(callbacks_.user_data, &converted);
+}
+
+void CListener::on_roster_changed(const RosterInfo& roster) {
+  if (!callbacks_.on_roster_changed) return;
+  invoke_roster_callback(callbacks_.on_roster_changed, callbacks_.user_data, roster);
+}
+
+void CListener::on_removed(RemovalReason reason) {
+  if (callbacks_.on_removed) callbacks_.on_removed(callbacks_.user_data, to_integer(reason));
+}
+
+void CListener::on_packet(const PacketView& packet) {
+  if (!callbacks_.on_packet) return;
+  uint32_t flags = 0;
+  if (packet.flags.is_keyframe) flags |= LISTCAST_PACKET_KEYFRAME;
+  if (!packet.flags.is_end_of_frame) flags |= LISTCAST_PACKET_FRAME_CONTINUES;
+  const ListcastPacket converted{.payload = packet.payload.data(),
+                                 .payload_size = packet.payload.size(),
+                                 .sender_identity = terminate_identity(packet.sender_identity),
+                                 .sequence = packet.sequence,
+                                 .sender_id = packet.sender_id,
+                                 .kind = to_integer(packet.kind),
+                                 .flags = flags,
+                                 .track_id = packet.track_id};
+  callbacks_.on_packet(callbacks_.user_data, &converted);
+}
+
+void CListener::on_gap(const Gap& gap) {
+  if (!callbacks_.on_gap) return;
+  const ListcastGap converted{.sender_identity = terminate_identity(gap.sender_identity),
+                              .first_sequence = gap.first_sequence,
+                              .count = gap.count,
+                              .sender_id = gap.sender_id,
+                              .reason = to_integer(gap.reason),
+                              .track_id = gap.track_id};
+  callbacks_.on_gap(callbacks_.user_data, &converted);
+}
+
+void CListener::on_track_event(TrackEvent event, const TrackInfo& track) {
+  if (!callbacks_.on_track_event) return;
+  const ListcastTrackConfig config{.struct_size = sizeof(config),
+                                   .codec = track.config.codec.c_str(),
+                                   .label = track.config.label.c_str(),
+                                   .kind = to_integer(track.config.kind),
+                                   .simulcast_group = track.config.simulcast_group,
+                                   .layer = track.config.layer};
+  const ListcastTrack converted{.config = &config,
+                                .member_id = track.member_id,
+                                .track_id = track.track_id,
+                                .is_muted = track.is_muted};
+  callbacks_.on_track_event(callbacks_.user_data, to_integer(event), &converted);
+}
+
+void CListener::on_keyframe_request(uint8_t track_id) {
+  if (!callbacks_.on_keyframe_request) return;
+  callbacks_.on_keyframe_request(callbacks_.user_data, track_id);
+}
+
+void CListener::on_target_bit_rate(uint64_t bits_per_second) {
+  if (!callbacks_.on_target_bit_rate) return;
+  callbacks_.on_target_bit_rate(callbacks_.user_data, bits_per_second);
+}
+
+void CListener::on_transport_changed(const TransportStatus& status) {
+  if (!callbacks_.on_transport_changed) return;
+  std::vector<ListcastWithheldTrack> tracks;
+  tracks.reserve(status.withheld_tracks.size());
+  for (const WithheldTrack& track : status.withheld_tracks) {
+    tracks.push_back({.receiver_id = track.receiver_id,
+                      .reason = to_integer(track.reason),
+                      .track_id = track.track_id});
+  }
+  const auto addresses = list_addresses(tracks);
+  const ListcastTransport converted{.withheld_tracks = addresses.data(),
+                                    .withheld_track_count = addresses.size(),
+                                    .mode = to_integer(status.mode)};
+  callbacks_.on_transport_changed(callbacks_.user_data, &converted);
+}
+
+}  // namespace listcast::sdk

@@ -1,0 +1,54 @@
+#include <stdexcept>
+
+#include "cluster/cluster_file.h"
+#include "listcast/client.h"
+#include "sdk/driver.h"
+
+namespace listcast {
+namespace {
+
+// The internal exception types are not exported, so the application could not catch them.
+template <typename Function>
+auto convert_config_error(Function function) {
+  try {
+    return function();
+  } catch (const std::runtime_error& error) {
+    throw std::invalid_argument(error.what());
+  }
+}
+
+cluster::ClusterConfig load_config(const ContextOptions& options) {
+  if (options.cluster_file.empty() == options.cluster_text.empty()) {
+    throw std::invalid_argument("exactly one of cluster_file and cluster_text must be set");
+  }
+  return convert_config_error([&] {
+    return options.cluster_file.empty()
+               ? cluster::parse_cluster_config(options.cluster_text, "cluster_text")
+               : cluster::load_cluster_config(options.cluster_file);
+  });
+}
+
+}  // namespace
+
+Context::Context(const ContextOptions& options)
+    : driver_(std::make_shared<sdk::Driver>(load_config(options), options.threading)) {}
+
+Context::~Context() {
+  driver_->shut_down();
+}
+
+int Context::get_descriptor() const {
+  return driver_->get_descriptor();
+}
+
+void Context::process_events(std::chrono::milliseconds timeout) {
+  driver_->process_events(timeout);
+}
+
+void Context::update_cluster(std::string_view cluster_text) {
+  convert_config_error([&] {
+    driver_->update_cluster(cluster::parse_cluster_config(cluster_text, "cluster_text"));
+  });
+}
+
+}  // namespace listcast

@@ -1,0 +1,254 @@
+#include "sdk/driver.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <pthread.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <stdexcept>
+
+#include "cluster/reload.h"
+#include "io/clock.h"
+
+namespace listcast::sdk {
+namespace {
+
+// How long shut_down waits for leaves: one directory write at the largest inter-site round trip.
+constexpr Duration kShutdownTimeout = 1s;
+// How often a thread that waits for a request checks whether another thread has completed it.
+constexpr Duration kRequestPollInterval = 10ms;
+
+thread_local bool is_thread_dispatching = false;
+
+// Clamps `timeout`, because milliseconds::max() overflows a TimePoint.
+TimePoint compute_deadline(std::chrono::milliseconds timeout) {
+  return io::read_clock() +
+         std::clamp<std::chrono::milliseconds>(timeout, 0ms, std::chrono::years(1));
+}
+
+timespec to_timespec(Duration duration) {
+  return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
+}
+
+// A dual-stack socket needs IPv6 support in the kernel, so only a cluster with IPv6 gets one.
+SocketAddress select_wildcard_address(const cluster::ClusterConfig& config) {
+  const auto has_ipv4 = [](const auto& node) { return node.client_address.advertised.is_ipv4(); };
+  const bool is_ipv4_only = std::ranges::all_of(config.relays, has_ipv4) &&
+                            std::ranges::all_of(config.directories, has_ipv4);
+  return is_ipv4_only ? SocketAddress::from_ipv4(0, 0) : SocketAddress{};
+}
+
+// Blocks every signal in its scope. A thread started there never takes the application's signals.
+class ScopedSignalBlock {
+ public:
+  ScopedSignalBlock() {
+    sigset_t all_signals;
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask_);
+  }
+  ~ScopedSignalBlock() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+
+ private:
+  sigset_t previous_mask_;
+};
+
+}  // namespace
+
+Driver::Access::Access(Driver& driver, HostedClient& hosted)
+    : lock_(driver.mutex_), driver_(driver), hosted_(hosted) {
+  if (!driver_.is_dispatching_) driver_.now_ = io::read_clock();
+}
+
+Driver::Access::~Access() {
+  const TimePoint deadline = std::max(hosted_.get_next_deadline(), driver_.now_ + allowed_delay_);
+  if (deadline >= driver_.deadlines_.get_deadline(hosted_)) return;
+  driver_.deadlines_.schedule(hosted_, deadline);
+  if (!driver_.is_dispatching_) driver_.arm_timer();
+}
+
+Driver::Driver(cluster::ClusterConfig config, Threading threading)
+    : threading_(threading),
+      topology_(std::make_shared<topology::Topology>(std::move(config))),
+      wildcard_address_(select_wildcard_address(topology_->get_config())),
+      timer_(io::check_system_call(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC),
+                                   "timerfd_create")) {
+  // Rearming resets the descriptor, which saves reading it. TimePoint::min() forces that.
+  loop_.add_reader(timer_.get(), [this] { armed_deadline_ = TimePoint::min(); });
+  if (threading_ == Threading::kOwnThread) {
+    const ScopedSignalBlock signal_block;
+    thread_ = std::thread([this] {
+      pthread_setname_np(pthread_self(), "listcast");
+      while (!is_stopping_) run_once(kNever);
+    });
+  }
+}
+
+void Driver::check_outside_callback(std::string_view function_name) {
+  if (is_thread_dispatching) {
+    throw std::logic_error(fmt::format("{} must not be called from a callback", function_name));
+  }
+}
+
+void Driver::process_events(std::chrono::milliseconds timeout) {
+  check_outside_callback("process_events");
+  if (threading_ != Threading::kApplicationLoop) {
+    throw std::logic_error("process_events needs a context with application-loop threading");
+  }
+  run_once(timeout > 0s ? compute_deadline(timeout) : TimePoint{});
+}
+
+void Driver::shut_down() {
+  check_outside_callback("The destructor of Context");
+  is_stopping_ = true;
+  if (thread_.joinable()) {
+    loop_.post([] {});
+    thread_.join();
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [key, hosted] : clients_) {
+      const Access access(*this, *hosted);
+      hosted->ensure_leave(access.get_time());
+    }
+  }
+  const TimePoint deadline = io::read_clock() + kShutdownTimeout;
+  while (has_leaving_client() && io::read_clock() < deadline) run_once(deadline);
+  // Sends what the completed leaves queued, such as the closing of sessions.
+  run_once(TimePoint{});
+}
+
+void Driver::update_cluster(cluster::ClusterConfig config) {
+  check_outside_callback("update_cluster");
+  auto topology = std::make_shared<topology::Topology>(std::move(config));
+  const std::lock_guard lock(mutex_);
+  cluster::check_reload(topology_->get_config(), topology->get_config());
+  topology_ = std::move(topology);
+  wildcard_address_ = select_wildcard_address(topology_->get_config());
+  for (const auto& [key, hosted] : clients_) {
+    const Access access(*this, *hosted);
+    access.get_core().set_topology(access.get_time(), topology_);
+  }
+}
+
+HostedClient& Driver::create_client(const ClientOptions& options, Listener& listener) {
+  const std::lock_guard lock(mutex_);
+  const std::optional<SocketAddress> local_address =
+      options.local_address.empty() ? wildcard_address_
+                                    : SocketAddress::parse(options.local_address);
+  if (!local_address) {
+    throw std::invalid_argument(
+        fmt::format("local_address {:?} is not an IP address and port", options.local_address));
+  }
+  client::ClientOptions core_options{.topology = topology_, .token = options.token};
+  if (!options.site.empty()) core_options.site = options.site;
+  auto owner = std::make_unique<HostedClient>(std::move(core_options), *local_address, random_,
+                                              listener, request_completed_);
+  HostedClient& hosted = *owner;
+  loop_.add_reader(hosted.get_socket().get_descriptor(),
+                   [this, &hosted] { receive_datagrams(hosted); });
+  clients_.emplace(&hosted, std::move(owner));
+  return hosted;
+}
+
+void Driver::release_client(HostedClient& hosted) {
+  const Access access(*this, hosted);
+  hosted.release(access.get_time());
+}
+
+RequestResult Driver::wait_for_request(HostedClient& hosted, RequestId request_id,
+                                       std::chrono::milliseconds timeout) {
+  check_outside_callback("wait_for_request");
+  const TimePoint deadline = compute_deadline(timeout);
+  std::unique_lock lock(mutex_);
+  while (true) {
+    std::optional<RequestResult> result = hosted.find_request_result(request_id);
+    if (!result) {
+      throw std::invalid_argument(
+          fmt::format("request_id {} is not a recent request of this client", request_id));
+    }
+    const TimePoint now = io::read_clock();
+    if (result->outcome != RequestOutcome::kUnknown || now >= deadline || is_stopping_) {
+      return *std::move(result);
+    }
+    if (threading_ == Threading::kOwnThread) {
+      request_completed_.wait_until(lock, deadline);
+    } else {
+      lock.unlock();
+      run_once(std::min(deadline, now + kRequestPollInterval));
+      lock.lock();
+    }
+  }
+}
+
+void Driver::run_once(TimePoint deadline) {
+  // Waiting without the lock lets other threads call into the clients.
+  if (deadline != TimePoint{} && !wait_for_work(deadline)) return;
+  const std::lock_guard lock(mutex_);
+  is_dispatching_ = is_thread_dispatching = true;
+  const absl::Cleanup end_dispatch = [this] { is_dispatching_ = is_thread_dispatching = false; };
+  loop_.run_once(TimePoint{});
+  run_due_timers();
+  arm_timer();
+}
+
+bool Driver::wait_for_work(TimePoint deadline) const {
+  pollfd entry{.fd = loop_.get_descriptor(), .events = POLLIN};
+  if (deadline == kNever) return ppoll(&entry, 1, nullptr, nullptr) > 0;
+  const timespec timeout = to_timespec(std::max(Duration{}, deadline - io::read_clock()));
+  return ppoll(&entry, 1, &timeout, nullptr) > 0;
+}
+
+bool Driver::has_leaving_client() {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(clients_, [](const auto& entry) {
+    return entry.second->get_core().get_state() == MembershipState::kLeaving;
+  });
+}
+
+void Driver::receive_datagrams(HostedClient& hosted) {
+  for (const io::ReceivedTrain& train : hosted.get_socket().receive_batch()) {
+    now_ = io::read_clock();
+    split_train(train.bytes, train.datagram_size, [&](MutableBytes datagram) {
+      hosted.get_core().handle_datagram(now_, train.source, datagram);
+    });
+  }
+  deadlines_.schedule(hosted, hosted.get_next_deadline());
+}
+
+void Driver::run_due_timers() {
+  // Each client runs at most once, so that a callback that always sends cannot hold the lock.
+  const TimePoint start_time = io::read_clock();
+  due_clients_.clear();
+  while (deadlines_.get_earliest_deadline() <= start_time) {
+    due_clients_.push_back(&deadlines_.get_earliest_item());
+    deadlines_.cancel(*due_clients_.back());
+  }
+  for (HostedClient* hosted : due_clients_) {
+    now_ = io::read_clock();
+    hosted->get_core().handle_timeout(now_);
+    if (hosted->is_finished(now_)) {
+      deadlines_.cancel(*hosted);
+      loop_.remove_reader(hosted->get_socket().get_descriptor());
+      clients_.erase(hosted);
+    } else {
+      deadlines_.schedule(*hosted, hosted->get_next_deadline());
+    }
+  }
+}
+
+void Driver::arm_timer() {
+  // A timer that fires early only costs a wakeup, so a deadline that moved later is left alone.
+  const TimePoint deadline = deadlines_.get_earliest_deadline();
+  if (armed_deadline_ != TimePoint::min() && deadline >= armed_deadline_) return;
+  armed_deadline_ = deadline;
+  itimerspec setting{};  // Zero disarms.
+  if (deadline != kNever) {
+    setting.it_value = to_timespec(std::max(deadline.time_since_epoch(), 1ns));
+  }
+  timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+}
+
+}  // namespace listcast::sdk

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <unordered_map>
+
+#include "io/event_loop.h"
+#include "listcast/client.h"
+#include "sdk/hosted_client.h"
+#include "topology/topology.h"
+
+namespace listcast::sdk {
+
+// Runs client cores on real sockets and the real clock. All public methods are thread-safe.
+class Driver {
+ public:
+  // Holds the lock for one application call into a client, and then reschedules that client.
+  class Access {
+   public:
+    Access(Driver& driver, HostedClient& hosted);
+    ~Access();
+    Access(const Access&) = delete;
+    Access& operator=(const Access&) = delete;
+
+    client::ClientCore& get_core() const { return hosted_.get_core(); }
+    TimePoint get_time() const { return driver_.now_; }
+    // Lets the work that this call caused wait for up to `delay`.
+    void allow_delay(Duration delay) { allowed_delay_ = delay; }
+
+   private:
+    std::lock_guard<std::recursive_mutex> lock_;
+    Driver& driver_;
+    HostedClient& hosted_;
+    Duration allowed_delay_{};
+  };
+
+  Driver(cluster::ClusterConfig config, Threading threading);
+
+  // Throws std::logic_error if the calling thread is inside a callback of any driver.
+  static void check_outside_callback(std::string_view function_name);
+
+  int get_descriptor() const { return loop_.get_descriptor(); }
+  void process_events(std::chrono::milliseconds timeout);
+  // Stops the thread, makes every client leave and waits briefly for that. Call it once.
+  void shut_down();
+  // Throws cluster::KeyError for a change that a running cluster cannot make.
+  void update_cluster(cluster::ClusterConfig config);
+
+  HostedClient& create_client(const ClientOptions& options, Listener& listener);
+  // The driver destroys `hosted` once it has left.
+  void release_client(HostedClient& hosted);
+  RequestResult wait_for_request(HostedClient& hosted, RequestId request_id,
+                                 std::chrono::milliseconds timeout);
+
+ private:
+  void run_once(TimePoint deadline);
+  // Returns false if `deadline` passed or a signal arrived first.
+  bool wait_for_work(TimePoint deadline) const;
+  bool has_leaving_client();
+  void receive_datagrams(HostedClient& hosted);
+  void run_due_timers();
+  void arm_timer();
+
+  const Threading threading_;
+  SystemRandom random_;
+
+  // Recursive, because callbacks run with it held and call back into clients.
+  std::recursive_mutex mutex_;
+  std::condition_variable_any request_completed_;
+  std::shared_ptr<const topology::Topology> topology_;
+  SocketAddress wildcard_address_;
+  io::EventLoop loop_;
+  // Makes the loop's descriptor readable at the earliest deadline of all clients.
+  io::FileDescriptor timer_;
+  TimePoint armed_deadline_ = kNever;
+  link::TimerHeap<HostedClient> deadlines_;
+  std::vector<HostedClient*> due_clients_;
+  std::unordered_map<HostedClient*, std::unique_ptr<HostedClient>> clients_;
+  // The time passed to the cores. It stands still during a callback, so that a core never sees it
+  // go backwards when the callback returns.
+  TimePoint now_;
+  bool is_dispatching_ = false;
+
+  std::atomic<bool> is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace listcast::sdk
