@@ -16,6 +16,7 @@ target_link_libraries(listcast PRIVATE
   CLI11::CLI11
   listcast_admin
   $<TARGET_NAME_IF_EXISTS:listcast_auth>
+  listcast_bridge
   listcast_cluster
   listcast_io
   listcast_monitor

@@ -1,0 +1,175 @@
+#include "bridge/bridge.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/ids.h"
+
+namespace listcast::bridge {
+namespace {
+
+constexpr std::array kTransportModeNames = {"connecting", "relay", "mixed", "direct"};
+
+}  // namespace
+
+Bridge::Bridge(io::EventLoop& loop, const BridgeOptions& options, EventHandler handle_event)
+    : loop_(loop),
+      handle_event_(std::move(handle_event)),
+      sdp_directory_(options.sdp_directory),
+      port_allocator_(options.first_rtp_address),
+      output_socket_(options.first_rtp_address.with_port(0)),
+      context_({.cluster_file = options.cluster_file, .threading = Threading::kApplicationLoop}),
+      client_(context_, options.client, *this) {
+  std::filesystem::create_directories(sdp_directory_);
+  for (const InputOptions& input : options.inputs) open_input(input, options.first_rtp_address);
+  loop_.add_reader(context_.get_descriptor(), [this] { context_.process_events(); });
+}
+
+Bridge::~Bridge() {
+  loop_.remove_reader(context_.get_descriptor());
+}
+
+void Bridge::report_statistics() {
+  InputStatistics input;
+  for (const RtpInput& entry : inputs_) {
+    input.malformed_packet_count += entry.get_statistics().malformed_packet_count;
+    input.oversized_packet_count += entry.get_statistics().oversized_packet_count;
+    input.refused_packet_count += entry.get_statistics().refused_packet_count;
+  }
+  const ClientStatistics client = client_.get_statistics();
+  handle_event_(
+      {{"event", "summary"},
+       {"sent_packet_count", client.sent_packet_count},
+       {"sent_payload_bytes", client.sent_payload_bytes},
+       {"withheld_packet_count", client.withheld_packet_count},
+       {"delivered_packet_count", client.delivered_packet_count},
+       {"lost_packet_count", client.lost_packet_count},
+       {"skipped_packet_count", client.skipped_packet_count},
+       {"failover_count", client.failover_count},
+       {"primary_relay", client.relays.primary.value_or(0)},
+       {"malformed_packet_count", input.malformed_packet_count},
+       {"oversized_packet_count", input.oversized_packet_count},
+       {"refused_packet_count", input.refused_packet_count},
+       {"unforwarded_packet_count", unforwarded_packet_count_}},
+      fmt::format("sent {} packets, received {}, lost {}; {} failovers", client.sent_packet_count,
+                  client.delivered_packet_count, client.lost_packet_count, client.failover_count));
+}
+
+void Bridge::on_request_completed(const RequestResult& result) {
+  if (result.kind != RequestKind::kJoin || result.outcome != RequestOutcome::kSaved) return;
+  handle_event_({{"event", "joined"},
+                 {"call", client_.get_call_name()},
+                 {"identity", client_.get_identity()},
+                 {"member_id", result.member_id}},
+                fmt::format("joined {} as {}", client_.get_call_name(), client_.get_identity()));
+}
+
+void Bridge::on_roster_changed(const RosterInfo& roster) {
+  // Departures go first, because a member that rejoins has the same SDP file.
+  const size_t departure_count = std::erase_if(outputs_, [&](const auto& entry) {
+    return std::ranges::count(roster.members, entry.first, &MemberInfo::member_id) == 0;
+  });
+  const size_t remaining_count = outputs_.size();
+  std::vector<std::string> identities;
+  for (const MemberInfo& member : roster.members) {
+    identities.push_back(member.identity);
+    outputs_.try_emplace(member.member_id, output_socket_, sdp_directory_, member);
+  }
+  if (departure_count == 0 && outputs_.size() == remaining_count) return;
+  handle_event_({{"event", "roster"}, {"version", roster.version}, {"members", identities}},
+                fmt::format("members: {}", fmt::join(identities, ", ")));
+}
+
+void Bridge::on_removed(RemovalReason reason) {
+  removal_reason_ = reason;
+}
+
+void Bridge::on_packet(const PacketView& packet) {
+  const auto entry = outputs_.find(packet.sender_id);
+  if (entry == outputs_.end() || !entry->second.forward_packet(packet)) ++unforwarded_packet_count_;
+}
+
+void Bridge::on_gap(const Gap& gap) {
+  if (gap.reason != GapReason::kLost) return;
+  handle_event_(
+      {{"event", "loss"},
+       {"identity", gap.sender_identity},
+       {"track_id", gap.track_id},
+       {"first_sequence", gap.first_sequence},
+       {"packet_count", gap.count}},
+      fmt::format("lost {} packets of {}, track {}", gap.count, gap.sender_identity, gap.track_id));
+}
+
+void Bridge::on_track_event(TrackEvent event, const TrackInfo& track) {
+  const auto entry = outputs_.find(track.member_id);
+  if (entry == outputs_.end()) return;
+  try {
+    if (event == TrackEvent::kPublished) open_output(entry->second, track);
+    if (event == TrackEvent::kUnpublished) entry->second.remove_track(track.track_id);
+  } catch (const std::runtime_error& error) {
+    // A full disk or a lack of ports affects one track, and a callback must not throw.
+    report_warning(fmt::format("track {} of {}: {}", track.track_id, entry->second.get_identity(),
+                               error.what()));
+  }
+}
+
+void Bridge::on_keyframe_request(uint8_t track_id) {
+  handle_event_({{"event", "keyframe_request"}, {"track_id", track_id}},
+                fmt::format("a receiver waits for a keyframe on track {}", track_id));
+}
+
+void Bridge::on_target_bit_rate(uint64_t bits_per_second) {
+  if (bits_per_second == kUnlimitedBitRate) {
+    return handle_event_({{"event", "target_bit_rate"}, {"bits_per_second", nullptr}},
+                         "the uplink shows no limit");
+  }
+  handle_event_({{"event", "target_bit_rate"}, {"bits_per_second", bits_per_second}},
+                fmt::format("the uplink carries {} kbit/s of video", bits_per_second / 1000));
+}
+
+void Bridge::on_transport_changed(const TransportStatus& status) {
+  const char* mode = kTransportModeNames[to_integer(status.mode)];
+  const size_t withheld_count = status.withheld_tracks.size();
+  handle_event_({{"event", "transport"}, {"mode", mode}, {"withheld_track_count", withheld_count}},
+                fmt::format("transport: {}, {} tracks withheld", mode, withheld_count));
+}
+
+void Bridge::open_input(const InputOptions& input, const SocketAddress& host) {
+  std::optional<PortReservation> ports;
+  if (input.port == 0) ports = port_allocator_.reserve_ports();
+  const SocketAddress address = ports ? ports->get_rtp_address() : host.with_port(input.port);
+  const RtpInput& opened = inputs_.emplace_back(loop_, client_, *input.codec, address,
+                                                std::bind_front(&Bridge::report_warning, this));
+  handle_event_({{"event", "input"},
+                 {"track_id", opened.get_track_id()},
+                 {"codec", input.codec->name},
+                 {"host", address.get_host()},
+                 {"port", address.port}},
+                fmt::format("send {} to rtp://{}", input.codec->name, address.to_string()));
+}
+
+void Bridge::open_output(RtpOutput& output, const TrackInfo& track) {
+  const Codec* codec = find_codec(track.config.codec);
+  if (!codec)
+    throw std::runtime_error(fmt::format("codec {:?} is not bridged", track.config.codec));
+  PortReservation ports = port_allocator_.reserve_ports();
+  const SocketAddress address = ports.get_rtp_address();
+  output.add_track(track.track_id, *codec, std::move(ports));
+  handle_event_({{"event", "output"},
+                 {"identity", output.get_identity()},
+                 {"track_id", track.track_id},
+                 {"codec", codec->name},
+                 {"payload_type", codec->payload_type},
+                 {"host", address.get_host()},
+                 {"port", address.port},
+                 {"sdp_file", output.get_sdp_file().string()}},
+                fmt::format("{} of {} arrives on {}; play {}", codec->name, output.get_identity(),
+                            address.to_string(), output.get_sdp_file().string()));
+}
+
+void Bridge::report_warning(const std::string& message) {
+  handle_event_({{"event", "warning"}, {"message", message}}, "warning: " + message);
+}
+
+}  // namespace listcast::bridge

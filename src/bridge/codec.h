@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "listcast/types.h"
+
+namespace listcast::bridge {
+
+// What one RTP payload says about its frame.
+enum class FrameType : uint8_t { kUndetermined, kKeyframe, kDeltaFrame };
+
+// RFC 7741, sections 4.2 and 4.3.
+FrameType classify_vp8_payload(ByteView payload);
+// RFC 6184, packetization modes 0 and 1.
+FrameType classify_h264_payload(ByteView payload);
+
+struct Codec {
+  // The value of TrackConfig::codec.
+  std::string_view name;
+  TrackKind kind;
+  // Written into outgoing packets, so that an SDP file holds for whatever the sender uses.
+  uint8_t payload_type;
+  std::string_view rtp_map;
+  std::string_view format_parameters;
+  // Null for audio, where every packet is a frame.
+  FrameType (*classify_payload)(ByteView payload);
+};
+
+inline constexpr std::array kCodecs = {
+    Codec{"opus", TrackKind::kAudio, 111, "opus/48000/2", "", nullptr},
+    Codec{"vp8", TrackKind::kVideo, 96, "VP8/90000", "", classify_vp8_payload},
+    Codec{"h264", TrackKind::kVideo, 97, "H264/90000", "packetization-mode=1",
+          classify_h264_payload},
+};
+
+// Returns null for a codec that the bridge does not carry.
+inline const Codec* find_codec(std::string_view name) {
+  const auto* codec = std::ranges::find(kCodecs, name, &Codec::name);
+  return codec == kCodecs.end() ? nullptr : codec;
+}
+
+}  // namespace listcast::bridge

@@ -1,0 +1,191 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "bridge/bridge.h"
+#include "cli/command.h"
+#include "cli/common_options.h"
+#include "cli/table.h"
+#include "cluster/cluster_file.h"
+#include "io/clock.h"
+#include "io/signal_reader.h"
+
+namespace listcast::cli {
+namespace {
+
+// Longer than the client takes to find that no directory majority is reachable.
+constexpr Duration kJoinTimeout = 15s;
+// Covers a directory failover. A member whose leave is not saved expires in the directory.
+constexpr auto kLeaveTimeout = 2s;
+constexpr size_t kMaxTokenFileSize = 64 * 1024;
+
+// Parses "CODEC" or "CODEC:PORT".
+bridge::InputOptions parse_input(const std::string& text) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits(':', 1));
+  const bridge::Codec* codec = bridge::find_codec(parts.first);
+  uint32_t port = 0;
+  if (!codec || (!parts.second.empty() && !absl::SimpleAtoi(parts.second, &port)) || port > 65534) {
+    throw std::invalid_argument(fmt::format(
+        "--send {:?} is not CODEC or CODEC:PORT, with opus, vp8 or h264 and a port up to 65534",
+        text));
+  }
+  return {codec, static_cast<uint16_t>(port)};
+}
+
+ExitCode select_exit_code(ErrorCode error) {
+  switch (error) {
+    case ErrorCode::kInvalidToken:
+    case ErrorCode::kTokenExpired:
+    case ErrorCode::kPermissionDenied:
+      return ExitCode::kUnauthorized;
+    case ErrorCode::kDirectoryUnavailable:
+      return ExitCode::kUnavailable;
+    default:
+      return ExitCode::kFailure;
+  }
+}
+
+class JoinCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    common_.add_cluster_option(app);
+    common_.add_json_option(app);
+    app.add_option("--token", token_, "Access token; it names the call and the identity")
+        ->envname("LISTCAST_TOKEN");
+    app.add_option("--token-file", token_file_, "File that contains the token")
+        ->check(CLI::ExistingFile);
+    app.add_option("--site", site_, "Nearest site (default: the lowest round-trip time)");
+    app.add_option("--send", inputs_,
+                   "Publish the RTP stream that arrives on a local port: opus, vp8 or h264, "
+                   "optionally with :PORT. Repeat it for each track")
+        ->type_name("CODEC[:PORT]");
+    app.add_option("--sdp-directory", sdp_directory_, "Where IDENTITY.sdp appears for each sender")
+        ->capture_default_str();
+    app.add_option("--rtp-address", rtp_address_,
+                   "Local address of the RTP ports, and the first, even port to select from")
+        ->capture_default_str();
+    app.add_option("--duration", duration_seconds_, "Leave after this many seconds")
+        ->check(CLI::Range(0.001, 1e9));
+    app.footer("SIGUSR1 reloads the cluster file and the token file.");
+  }
+
+  ExitCode run_command() override {
+    io::SignalReader signals({SIGINT, SIGTERM, SIGHUP, SIGPIPE, SIGUSR1});
+    io::EventLoop loop;
+    std::optional<bridge::Bridge> bridge;
+    try {
+      bridge.emplace(loop, build_options(), std::bind_front(&JoinCommand::print_event, this));
+    } catch (const std::invalid_argument& error) {
+      throw CommandError(ExitCode::kInvalidInput, error.what());
+    }
+    Client& client = bridge->get_client();
+    loop.add_reader(signals.get_descriptor(), [&] {
+      if (signals.read_signal() == SIGUSR1) return reload_files(*bridge);
+      is_stopping_ = true;
+    });
+
+    join_call(loop, client);
+    const TimePoint end_time =
+        duration_seconds_ ? io::read_clock() + from_seconds(*duration_seconds_) : kNever;
+    while (!is_stopping_ && !bridge->get_removal_reason() && io::read_clock() < end_time) {
+      loop.run_once(end_time);
+    }
+    bridge->report_statistics();
+    if (const std::optional<RemovalReason> reason = bridge->get_removal_reason()) {
+      throw CommandError(ExitCode::kFailure, *reason == RemovalReason::kReplaced
+                                                 ? "another client joined with the same identity"
+                                                 : "the member was removed, or the call has ended");
+    }
+    client.wait_for_request(client.leave(), kLeaveTimeout);
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  bridge::BridgeOptions build_options() const {
+    const std::optional<SocketAddress> address = SocketAddress::parse(rtp_address_);
+    if (!address || address->port == 0 || address->port % 2 != 0) {
+      throw std::invalid_argument(
+          fmt::format("--rtp-address {:?} is not an IP address with an even port", rtp_address_));
+    }
+    if (token_.empty() && token_file_.empty()) {
+      throw std::invalid_argument(
+          "pass --token or --token-file, or set LISTCAST_TOKEN; `listcast token create` makes one");
+    }
+    bridge::BridgeOptions options{.cluster_file = common_.get_cluster_file(),
+                                  .client = {.token = read_token(), .site = site_},
+                                  .first_rtp_address = *address,
+                                  .sdp_directory = sdp_directory_};
+    for (const std::string& input : inputs_) options.inputs.push_back(parse_input(input));
+    return options;
+  }
+
+  std::string read_token() const {
+    if (token_file_.empty()) return token_;
+    std::string text(kMaxTokenFileSize, '\0');
+    text.resize(std::ifstream(token_file_).read(text.data(), text.size()).gcount());
+    return std::string(absl::StripAsciiWhitespace(text));
+  }
+
+  // The call continues with the previous files if a new one is refused.
+  void reload_files(bridge::Bridge& bridge) const {
+    std::string result;
+    try {
+      bridge.get_context().update_cluster(cluster::format_cluster_config(common_.load_config()));
+      result = to_string(bridge.get_client().refresh_token(read_token()));
+    } catch (const std::exception& error) {
+      result = error.what();
+    }
+    print_event({{"event", "reload"}, {"result", result}}, "reload: " + result);
+  }
+
+  // Returns when the join is saved or a signal has arrived.
+  void join_call(io::EventLoop& loop, Client& client) const {
+    const RequestId request_id = client.join();
+    const TimePoint deadline = io::read_clock() + kJoinTimeout;
+    while (!is_stopping_) {
+      const RequestResult result = client.wait_for_request(request_id, 0ms);
+      if (result.outcome == RequestOutcome::kSaved) return;
+      if (result.outcome == RequestOutcome::kRefused) {
+        throw CommandError(
+            select_exit_code(result.error),
+            fmt::format("the join was refused ({}): {}", to_string(result.error), result.message));
+      }
+      if (io::read_clock() >= deadline) {
+        throw CommandError(
+            ExitCode::kUnavailable,
+            fmt::format("the outcome of the join is unknown after {} s", to_seconds(kJoinTimeout)));
+      }
+      loop.run_once(deadline);
+    }
+  }
+
+  void print_event(const nlohmann::json& event, const std::string& text) const {
+    // A write error needs no check, because SIGPIPE stops the bridge.
+    std::cout << (common_.is_json()
+                      ? event.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace)
+                      : escape_text(text))
+              << std::endl;
+  }
+
+  CommonOptions common_;
+  std::string token_;
+  std::string token_file_;
+  std::string site_;
+  std::vector<std::string> inputs_;
+  std::string sdp_directory_ = ".";
+  std::string rtp_address_ = "127.0.0.1:6000";
+  std::optional<double> duration_seconds_;
+  bool is_stopping_ = false;
+};
+
+const Registration<JoinCommand> kJoin(
+    "join", "Join a call and bridge its tracks to plain RTP on local ports");
+
+}  // namespace
+}  // namespace listcast::cli
