@@ -19,5 +19,7 @@ include(cmake/targets.cmake)
 listcast_add_subdirectories(src/* lab)
 if(BUILD_TESTING)
   enable_testing()
-  listcast_add_subdirectories(tests/unit/* tests/* examples bench)
+  listcast_add_subdirectories(tests/unit/* tests/* examples bench bench/*)
 endif()
+
+include(cmake/package.cmake)

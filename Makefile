@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 BUILD_DIRECTORY := build/release
 
-.PHONY: build configure test lint clean
+.PHONY: build configure demo package test test-clone lint clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-lab
@@ -10,8 +10,27 @@ configure:
 	tools/install-packages build
 	cmake --preset release --log-level=WARNING
 
+demo: configure
+	tools/install-packages demo
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast
+	/usr/bin/python3 -B -u tools/demo.py
+
+package: configure
+	tools/install-packages package
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast_shared
+	rm -rf build/packages
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B build/packages
+
+# Packages a fresh clone of the last commit, and tests those packages. It rebuilds everything.
+test-clone:
+	tools/install-packages test
+	directory=$$(mktemp -d) && trap 'rm -rf "$$directory"' EXIT && \
+	  git clone -q "file://$(CURDIR)" "$$directory" && $(MAKE) -C "$$directory" package && \
+	  LISTCAST_PACKAGE_DIRECTORY="$$directory/build/packages" \
+	  /usr/bin/python3 -B -m pytest -q tests/e2e/test_package.py
+
 test: configure
-	tools/install-packages demo test
+	tools/install-packages demo package test
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --no-tests=error
 

@@ -1,0 +1,64 @@
+# Install rules, and the Debian packages that CPack makes of them: one per component.
+include(CMakePackageConfigHelpers)
+
+set(library_directory lib/${CMAKE_LIBRARY_ARCHITECTURE})
+set(cmake_package_directory ${library_directory}/cmake/Listcast)
+
+install(TARGETS listcast COMPONENT nodes)
+install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system COMPONENT nodes)
+install(FILES deploy/debian/60-listcast.conf DESTINATION lib/sysctl.d COMPONENT nodes)
+install(FILES README.md DESTINATION share/doc/listcast COMPONENT nodes OPTIONAL)
+install(DIRECTORY docs deploy DESTINATION share/doc/listcast COMPONENT nodes
+  PATTERN debian EXCLUDE PATTERN systemd EXCLUDE)
+
+install(TARGETS listcast_shared EXPORT ListcastConfig
+  LIBRARY DESTINATION ${library_directory} COMPONENT library NAMELINK_COMPONENT development
+  INCLUDES DESTINATION include)
+install(DIRECTORY include/listcast TYPE INCLUDE COMPONENT development)
+install(DIRECTORY examples DESTINATION share/doc/liblistcast-dev COMPONENT development)
+install(EXPORT ListcastConfig NAMESPACE Listcast:: DESTINATION ${cmake_package_directory}
+  COMPONENT development)
+write_basic_package_version_file(ListcastConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${PROJECT_BINARY_DIR}/ListcastConfigVersion.cmake
+  DESTINATION ${cmake_package_directory} COMPONENT development)
+configure_file(cmake/listcast.pc.in listcast.pc @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/listcast.pc DESTINATION ${library_directory}/pkgconfig
+  COMPONENT development)
+
+install(DIRECTORY python/listcast DESTINATION lib/python3/dist-packages COMPONENT python
+  PATTERN __pycache__ EXCLUDE)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The Listcast project")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Relay overlay for live audio and video calls")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+
+set(CPACK_DEBIAN_NODES_PACKAGE_NAME listcast)
+set(CPACK_DEBIAN_NODES_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_NODES_DESCRIPTION "Relay, directory and monitor nodes, and the command-line tool.")
+set(CPACK_DEBIAN_NODES_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_NODES_PACKAGE_DEPENDS "adduser, procps")
+set(CPACK_DEBIAN_NODES_PACKAGE_CONTROL_EXTRA
+  ${PROJECT_SOURCE_DIR}/deploy/debian/postinst ${PROJECT_SOURCE_DIR}/deploy/debian/prerm)
+
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME liblistcast0)
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libs)
+set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The client SDK's shared library.")
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
+
+set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME liblistcast-dev)
+set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
+set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "C and C++ headers, CMake package and pkg-config file.")
+set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS "liblistcast0 (= ${PROJECT_VERSION})")
+
+set(CPACK_DEBIAN_PYTHON_PACKAGE_NAME python3-listcast)
+set(CPACK_DEBIAN_PYTHON_PACKAGE_SECTION python)
+set(CPACK_DEBIAN_PYTHON_PACKAGE_ARCHITECTURE all)
+set(CPACK_DEBIAN_PYTHON_DESCRIPTION "The client SDK's Python package.")
+set(CPACK_DEBIAN_PYTHON_PACKAGE_DEPENDS "liblistcast0 (>= ${PROJECT_VERSION}), python3 (>= 3.9)")
+
+include(CPack)

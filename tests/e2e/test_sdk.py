@@ -1,0 +1,244 @@
+"""The Python package, and through it the C interface, against a running cluster."""
+
+import asyncio
+import re
+import subprocess
+import sys
+import time
+from typing import Any, Callable, Iterator
+
+import jwt
+import listcast
+import pytest
+from listcast import ErrorCode, TrackKind
+
+from harness.local_cluster import (
+    BUILD_DIRECTORY,
+    SOURCE_DIRECTORY,
+    TIMEOUT_SECONDS,
+    Cluster,
+    wait_until,
+)
+
+MintToken = Callable[..., str]
+
+
+@pytest.fixture
+def context(cluster: Cluster) -> Iterator[listcast.Context]:
+    with listcast.Context(cluster.cluster_file) as opened:
+        yield opened
+
+
+@pytest.fixture
+def mint_token(cluster: Cluster, request: pytest.FixtureRequest) -> MintToken:
+    """Mints tokens for the test's own call as a backend does, with a stock JWT library."""
+    key = cluster.read_keys()["token"][0]
+
+    def encode_token(
+        identity: str, secret: str = key["secret"], algorithm: str = "HS256", **claims: Any
+    ) -> str:
+        claims = {"call": request.node.name, "sub": identity, "exp": time.time() + 600, **claims}
+        claims = {name: value for name, value in claims.items() if value is not None}
+        return jwt.encode(claims, secret, algorithm, headers={"kid": key["id"]})
+
+    return encode_token
+
+
+def join_call(context: listcast.Context, token: str) -> listcast.Client:
+    client = listcast.Client(context, token)
+    client.join().wait(TIMEOUT_SECONDS)
+    return client
+
+
+def read_event(client: listcast.Client, event_type: Any) -> Any:
+    return client.read_event(event_type, timeout=TIMEOUT_SECONDS)
+
+
+def publish_track(sender: listcast.Client, receiver: listcast.Client, kind: TrackKind) -> int:
+    """Returns once `receiver` has seen the track."""
+    track_id = sender.publish_track(kind)
+    assert read_event(receiver, listcast.Track).track_id == track_id
+    return track_id
+
+
+def get_error_code(function: Callable[[], object]) -> ErrorCode:
+    with pytest.raises(listcast.ListcastError) as error:
+        function()
+    assert str(error.value)
+    return error.value.code
+
+
+def test_events_carry_every_field(context: listcast.Context, mint_token: MintToken) -> None:
+    ann, bob = join_call(context, mint_token("änn")), join_call(context, mint_token("bob"))
+    ann_id = ann.get_member_id()
+    assert read_event(bob, listcast.Roster).members == {"änn": ann_id, "bob": bob.get_member_id()}
+    assert bob.get_roster().members["änn"] == ann_id
+    assert (ann.identity, ann.get_state()) == ("änn", listcast.MembershipState.JOINED)
+
+    track_id = ann.publish_track(TrackKind.VIDEO, codec="vp8", label="camera")
+    track = (ann_id, track_id, TrackKind.VIDEO, "vp8", "camera", 0, 0, False)
+    assert read_event(bob, listcast.Track) == (listcast.TrackEvent.PUBLISHED, *track)
+    assert ann.send(track_id, b"a\0b", is_keyframe=True, is_end_of_frame=False) == 0
+    assert ann.send(track_id, b"c", is_keyframe=True) == 1
+    assert [read_event(bob, listcast.Packet) for _ in range(2)] == [
+        (ann_id, "änn", track_id, TrackKind.VIDEO, 0, True, False, b"a\0b"),
+        (ann_id, "änn", track_id, TrackKind.VIDEO, 1, True, True, b"c"),
+    ]
+    statistics = bob.get_statistics()
+    assert statistics.delivered_payload_bytes == 4
+    assert statistics.mode == listcast.TransportMode.RELAY
+    assert 0 != statistics.primary_relay != statistics.remote_relay != 0
+
+    bob.request_keyframe(ann_id, track_id)
+    assert read_event(ann, listcast.KeyframeRequest).track_id == track_id
+    ann.set_track_muted(track_id, True)
+    assert read_event(bob, listcast.Track).is_muted
+    assert get_error_code(lambda: ann.send(track_id, b"x")) == ErrorCode.TRACK_MUTED
+    ann.unpublish_track(track_id)
+    assert read_event(bob, listcast.Track).event == listcast.TrackEvent.UNPUBLISHED
+
+    join_call(context, mint_token("bob"))
+    assert read_event(bob, listcast.Removal).reason == listcast.RemovalReason.REPLACED
+
+
+def test_filtered_packets_are_reported_as_skipped(
+    context: listcast.Context, mint_token: MintToken
+) -> None:
+    ann, bob = join_call(context, mint_token("ann")), join_call(context, mint_token("bob"))
+    track_id = publish_track(ann, bob, TrackKind.AUDIO)
+
+    def wait_until_applied(request: listcast.Request) -> None:
+        request.wait(TIMEOUT_SECONDS)
+        ann.read_membership().wait(TIMEOUT_SECONDS)
+
+    wait_until_applied(bob.set_source_filter(["cat"], include=True))
+    ann.send(track_id, b"excluded")
+    wait_until_applied(bob.join_source("ann"))
+    ann.send(track_id, b"included")
+    gap = read_event(bob, listcast.Gap)
+    assert gap == (ann.get_member_id(), "ann", track_id, 0, 1, listcast.GapReason.SKIPPED)
+    assert read_event(bob, listcast.Packet).payload == b"included"
+
+
+def test_bad_tokens_are_refused(context: listcast.Context, mint_token: MintToken) -> None:
+    def get_join_error(token: str) -> ErrorCode:
+        return get_error_code(lambda: join_call(context, token))
+
+    assert get_join_error(mint_token("ann", secret="x" * 32)) == ErrorCode.INVALID_TOKEN
+    assert get_join_error(mint_token("ann", exp=time.time() - 600)) == ErrorCode.TOKEN_EXPIRED
+    for token in (
+        "not a token",
+        mint_token("ann", secret="", algorithm="none"),
+        mint_token("ann", exp=None),
+        mint_token("ann", call=None),
+        mint_token("a" * 129),
+    ):
+        assert get_join_error(token) in (ErrorCode.INVALID_ARGUMENT, ErrorCode.INVALID_TOKEN)
+    assert list(join_call(context, mint_token("bob")).get_roster().members) == ["bob"]
+
+
+def test_token_without_publish_grant_cannot_send(
+    context: listcast.Context, mint_token: MintToken
+) -> None:
+    ann = join_call(context, mint_token("ann", publish=False))
+    code = get_error_code(lambda: ann.send(ann.publish_track(TrackKind.AUDIO), b"x"))
+    assert code == ErrorCode.PERMISSION_DENIED
+
+
+def test_token_is_refreshed_mid_call(context: listcast.Context, mint_token: MintToken) -> None:
+    expiry = time.time() + 3
+    ann = join_call(context, mint_token("ann", exp=expiry))
+    bob = join_call(context, mint_token("bob"))
+    member_id, track_id = ann.get_member_id(), publish_track(ann, bob, TrackKind.AUDIO)
+    assert get_error_code(lambda: ann.refresh_token(mint_token("eve"))) == ErrorCode.INVALID_TOKEN
+    ann.refresh_token(mint_token("ann"))
+    while time.time() < expiry + 1:
+        sequence = ann.send(track_id, b"x")
+        packet = read_event(bob, listcast.Packet)
+        assert (packet.sender_id, packet.sequence) == (member_id, sequence)
+        time.sleep(0.02)
+    ann.leave().wait(TIMEOUT_SECONDS)
+    ann.join().wait(TIMEOUT_SECONDS)
+
+
+def test_payload_limit(context: listcast.Context, mint_token: MintToken) -> None:
+    ann, bob = join_call(context, mint_token("ann")), join_call(context, mint_token("bob"))
+    track_id = publish_track(ann, bob, TrackKind.AUDIO)
+    payload = bytes(range(256)) * 8
+    with pytest.raises(listcast.ListcastError, match="payload_too_large.*2049.*2048"):
+        ann.send(track_id, payload + b"x")
+    assert get_error_code(lambda: ann.send(track_id, b"")) == ErrorCode.INVALID_ARGUMENT
+    assert get_error_code(lambda: ann.send(track_id + 256, b"x")) == ErrorCode.INVALID_ARGUMENT
+    assert ann.send(track_id, payload) == 0
+    assert read_event(bob, listcast.Packet).payload == payload
+
+
+def test_13th_member_is_refused_until_one_leaves(
+    cluster: Cluster, context: listcast.Context, mint_token: MintToken
+) -> None:
+    members = [join_call(context, mint_token(f"member{index}")) for index in range(12)]
+    late_member = listcast.Client(context, mint_token("late"))
+    assert get_error_code(late_member.join().wait) == ErrorCode.CALL_FULL
+    result = cluster.run_command("join", "--token", mint_token("bridge"), exit_code=1)
+    assert "call_full" in result.stderr
+    members[0].leave().wait(TIMEOUT_SECONDS)
+    late_member.join().wait(TIMEOUT_SECONDS)
+    assert len(late_member.get_roster().members) == 12
+
+
+def test_handler_can_close_its_client(context: listcast.Context, mint_token: MintToken) -> None:
+    ann = join_call(context, mint_token("ann"))
+    codes = []
+
+    def close_client(event: listcast.Event) -> None:
+        if isinstance(event, listcast.Track):
+            codes.append(get_error_code(bob.read_membership().wait))
+            codes.append(get_error_code(context.close))
+            bob.close()
+
+    bob = listcast.Client(context, mint_token("bob"), on_event=close_client)
+    bob.join()
+    wait_until(lambda: len(ann.get_roster().members) == 2)
+    ann.publish_track(TrackKind.AUDIO)
+    wait_until(lambda: len(ann.get_roster().members) == 1)
+    assert codes + [get_error_code(bob.join)] == [ErrorCode.INVALID_STATE] * 3
+
+
+def test_runs_in_asyncio_loop(cluster: Cluster, mint_token: MintToken) -> None:
+    async def read_roster() -> listcast.Roster:
+        events: asyncio.Queue[listcast.Event] = asyncio.Queue()
+        cluster_text = cluster.cluster_file.read_text()
+        with listcast.Context(cluster_text=cluster_text, own_thread=False) as context:
+            asyncio.get_running_loop().add_reader(context, context.process_events)
+            listcast.Client(context, mint_token("ann"), on_event=events.put_nowait).join()
+            while not isinstance(event := await events.get(), listcast.Roster):
+                pass
+            asyncio.get_running_loop().remove_reader(context)
+            return event
+
+    assert list(asyncio.run(asyncio.wait_for(read_roster(), TIMEOUT_SECONDS)).members) == ["ann"]
+
+
+def test_interpreter_exit_leaves_the_call(
+    cluster: Cluster, context: listcast.Context, mint_token: MintToken
+) -> None:
+    ann = join_call(context, mint_token("ann"))
+    script = "import listcast, sys; listcast.Client(listcast.Context(sys.argv[1]), sys.argv[2])"
+    command = [sys.executable, "-B", "-c", f"{script}.join().wait()", cluster.cluster_file]
+    subprocess.run(
+        [*command, mint_token("bob")],
+        cwd=SOURCE_DIRECTORY / "python",
+        timeout=TIMEOUT_SECONDS,
+        check=True,
+    )
+    ann.read_membership().wait(TIMEOUT_SECONDS)
+    assert list(ann.get_roster().members) == ["ann"]
+
+
+def test_library_exports_only_its_interface() -> None:
+    command = ["nm", "--dynamic", "--defined-only", "--demangle", "--just-symbols"]
+    output = subprocess.check_output([*command, BUILD_DIRECTORY / "lib/liblistcast.so"], text=True)
+    symbols = {line.split("@")[0] for line in output.splitlines()} - {"LISTCAST_0"}
+    methods = {name for name in symbols if re.match(r"listcast::(Client|Context)::", name)}
+    header = (SOURCE_DIRECTORY / "include/listcast/listcast.h").read_text()
+    assert methods and symbols - methods == set(re.findall(r"\b(listcast_\w+)\(", header))

@@ -1,0 +1,233 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <poll.h>
+#include <sys/resource.h>
+
+#include <atomic>
+#include <deque>
+#include <set>
+#include <thread>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "test_cluster.h"
+
+namespace listcast::sdk {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+// A client with one audio track.
+struct Member final : Listener {
+  Member(Context& context, const std::string& identity, size_t call_index = 0,
+         const TestCluster& cluster = get_shared_cluster())
+      : client(std::make_unique<Client>(
+            context, ClientOptions{.token = cluster.create_token(identity, call_index)}, *this)),
+        track_id(client->publish_track({}).track_id) {}
+
+  void on_packet(const PacketView& packet) override {
+    if (handle_packet) handle_packet(packet);
+    ++packet_count;
+  }
+  SendResult send_text(std::string_view text) const {
+    return client->send(track_id, as_bytes(text));
+  }
+
+  std::function<void(const PacketView&)> handle_packet;
+  std::atomic<size_t> packet_count = 0;
+  std::unique_ptr<Client> client;
+  uint8_t track_id;
+};
+
+ContextOptions make_options(Threading threading = Threading::kOwnThread) {
+  return {.cluster_file = get_shared_cluster().get_cluster_file(), .threading = threading};
+}
+
+// Sends until `receiver` has one more packet. The first ones can precede the sender's roster.
+bool send_until_received(const Member& sender, const Member& receiver) {
+  const size_t initial_count = receiver.packet_count;
+  return wait_until([&] {
+    sender.send_text("hello");
+    return receiver.packet_count > initial_count;
+  });
+}
+
+size_t count_descriptors() {
+  return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+}
+
+TEST(Client, NamesEachInvalidOption) {
+  const auto throws_message = [](const char* text) {
+    return ThrowsMessage<std::invalid_argument>(HasSubstr(text));
+  };
+  EXPECT_THAT([] { Context context({}); }, throws_message("exactly one"));
+  EXPECT_THAT([] { Context context({.cluster_file = "/missing"}); }, throws_message("/missing"));
+  EXPECT_THAT([] { Context context({.cluster_text = "="}); }, throws_message("cluster_text"));
+
+  Context context(make_options());
+  Listener listener;
+  const std::string token = get_shared_cluster().create_token("ann");
+  EXPECT_THAT([&] { Client(context, {.token = "abc"}, listener); }, throws_message("token"));
+  EXPECT_THAT([&] { Client(context, {token, "mars"}, listener); }, throws_message("mars"));
+  EXPECT_THAT([&] { Client(context, {token, "", "host"}, listener); }, throws_message("host"));
+  EXPECT_THAT([&] { Client(context, {token}, listener).wait_for_request(7, 0ms); },
+              throws_message("request_id 7"));
+  EXPECT_THROW(context.process_events(), std::logic_error);
+}
+
+TEST(Client, RunsOnlyInApplicationLoop) {
+  Context context(make_options(Threading::kApplicationLoop));
+  Member ann(context, "ann");
+  Member bob(context, "bob");
+  std::set<std::thread::id> callback_threads;
+  bob.handle_packet = [&](const PacketView&) {
+    callback_threads.insert(std::this_thread::get_id());
+    if (bob.packet_count < 20) ann.send_text("next");
+  };
+  ann.client->join();
+  bob.client->join();
+  // The descriptor is the only wakeup, so a timer that fails to signal it stalls the test.
+  pollfd entry{.fd = context.get_descriptor(), .events = POLLIN};
+  const TimePoint deadline = std::chrono::steady_clock::now() + kTestTimeout;
+  while (bob.packet_count < 20 && std::chrono::steady_clock::now() < deadline) {
+    ASSERT_EQ(poll(&entry, 1, kTestTimeout.count()), 1);
+    context.process_events();
+    if (bob.packet_count == 0) ann.send_text("first");
+  }
+  EXPECT_GE(bob.packet_count, 20U);
+  EXPECT_THAT(callback_threads, testing::ElementsAre(std::this_thread::get_id()));
+}
+
+TEST(Client, CarriesLargestPayloadOverIpv6) {
+  const TestCluster cluster({"--ipv6", "--sites", "2", "--replicas", "1"});
+  Context context({.cluster_file = cluster.get_cluster_file()});
+  Member ann(context, "ann", 0, cluster);
+  Member bob(context, "bob", 0, cluster);
+  const std::string payload(kMaxPayloadBytes, 'x');
+  bob.handle_packet = [&](const PacketView& packet) {
+    EXPECT_EQ(as_text(packet.payload), payload);
+  };
+  ASSERT_TRUE(join_call(*ann.client) && join_call(*bob.client));
+  EXPECT_EQ(ann.send_text(payload + "x").error, ErrorCode::kPayloadTooLarge);
+  EXPECT_TRUE(wait_until([&] {
+    ann.send_text(payload);
+    return bob.packet_count > 0;
+  }));
+}
+
+TEST(Client, AllowsCallsFromManyThreads) {
+  Context context(make_options());
+  Member ann(context, "ann");
+  Member bob(context, "bob");
+  std::optional<uint64_t> last_sequence;
+  bob.handle_packet = [&](const PacketView& packet) {
+    EXPECT_GT(packet.sequence, last_sequence);
+    last_sequence = packet.sequence;
+  };
+  ASSERT_TRUE(join_call(*ann.client) && join_call(*bob.client) && send_until_received(ann, bob));
+
+  constexpr size_t kSendCount = 100;
+  std::array<std::vector<uint64_t>, 4> sequences;
+  {
+    std::vector<std::jthread> threads;
+    threads.reserve(sequences.size());
+    for (size_t index = 0; index < sequences.size(); ++index) {
+      threads.emplace_back([&, index] {
+        const Member visitor(context, "visitor" + std::to_string(index));
+        EXPECT_TRUE(join_call(*visitor.client));
+        while (sequences[index].size() < kSendCount) {
+          sequences[index].push_back(ann.send_text("concurrent").sequence);
+          EXPECT_GE(bob.client->get_roster().members.size(), 2U);
+          std::this_thread::sleep_for(1ms);
+        }
+      });
+    }
+  }
+  std::set<uint64_t> distinct;
+  for (const auto& list : sequences) distinct.insert(list.begin(), list.end());
+  EXPECT_EQ(distinct.size(), sequences.size() * kSendCount);
+  EXPECT_TRUE(wait_until([&] { return bob.packet_count > distinct.size(); }));
+}
+
+TEST(Client, AllowsReentrantCallsAndRefusesBlockingOnes) {
+  Context context(make_options());
+  Member ann(context, "ann");
+  Member bob(context, "bob");
+  std::unique_ptr<Member> created;
+  bob.handle_packet = [&](const PacketView& packet) {
+    EXPECT_EQ(bob.client->send(bob.track_id, packet.payload).error, ErrorCode::kOk);
+    EXPECT_THROW(bob.client->wait_for_request(1, 1s), std::logic_error);
+    if (created) return;
+    created = std::make_unique<Member>(context, "cat");
+    created->client->join();
+  };
+  ASSERT_TRUE(join_call(*ann.client) && join_call(*bob.client));
+  EXPECT_TRUE(send_until_received(ann, ann));
+  EXPECT_TRUE(wait_until([&] { return ann.client->get_roster().members.size() == 3; }));
+  bob.client->leave();
+}
+
+TEST(Client, DeliversNothingAfterLeaveOrDestructionInCallback) {
+  Context context(make_options());
+  const size_t initial_descriptor_count = count_descriptors();
+  Member ann(context, "ann");
+  Member bob(context, "bob");
+  Member cat(context, "cat");
+  bob.handle_packet = [&](const PacketView&) { bob.client->leave(); };
+  cat.handle_packet = [&](const PacketView&) { cat.client.reset(); };
+  ASSERT_TRUE(join_call(*bob.client) && join_call(*cat.client) && join_call(*ann.client));
+  EXPECT_TRUE(wait_until([&] {
+    // A burst puts more packets behind the one whose callback ends the membership.
+    for (int index = 0; index < 8; ++index) ann.send_text("burst");
+    return ann.client->get_roster().members.size() == 1;
+  }));
+  EXPECT_EQ(bob.packet_count, 1U);
+  EXPECT_EQ(cat.packet_count, 1U);
+  EXPECT_TRUE(wait_until([&] { return count_descriptors() == initial_descriptor_count + 2; }));
+}
+
+TEST(Client, LeavesWhenContextIsDestroyedFirst) {
+  Context observer_context(make_options());
+  const Member observer(observer_context, "observer");
+  auto context = std::make_unique<Context>(make_options());
+  const Member ann(*context, "ann");
+  ASSERT_TRUE(join_call(*ann.client) && join_call(*observer.client));
+  context.reset();
+  EXPECT_EQ(ann.send_text("late").error, ErrorCode::kNotJoined);
+  EXPECT_EQ(ann.client->wait_for_request(ann.client->join(), 1h).outcome, RequestOutcome::kUnknown);
+  // Expiry takes far longer than this, so only a leave explains the roster.
+  const TimePoint deadline = std::chrono::steady_clock::now() + 5s;
+  EXPECT_TRUE(wait_until([&] { return observer.client->get_roster().members.size() == 1; }));
+  EXPECT_LT(std::chrono::steady_clock::now(), deadline);
+}
+
+TEST(Client, SharesOneThreadWithThousandsOfOthers) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  const size_t client_count = std::min<size_t>(2000, limit.rlim_cur / 4 * 2);
+  constexpr size_t kJoinBatchSize = 50;
+
+  Context context(make_options());
+  std::deque<Member> members;
+  for (size_t index = 0; index < client_count; ++index) {
+    members.emplace_back(context, "member" + std::to_string(index), index / 2).client->join();
+    if ((index + 1) % kJoinBatchSize != 0) continue;
+    ASSERT_EQ(members.back().client->wait_for_request(1, kTestTimeout).outcome,
+              RequestOutcome::kSaved);
+  }
+  for (size_t index = 0; index < client_count; index += 2) {
+    ASSERT_TRUE(wait_until([&] {
+      if (members[index + 1].packet_count > 0) return true;
+      for (size_t next = index; next < std::min(index + kJoinBatchSize, client_count); next += 2) {
+        members[next].send_text("hello");
+      }
+      return false;
+    })) << index;
+  }
+}
+
+}  // namespace
+}  // namespace listcast::sdk

@@ -1,0 +1,86 @@
+"""A UDP proxy in front of relay ports. It counts and drops datagrams outside the nodes."""
+
+import collections
+import random
+import selectors
+import socket
+import threading
+from typing import Iterable
+
+from .local_cluster import Cluster
+
+Address = tuple[str, int]
+MAX_DATAGRAM_SIZE = 65535
+BUFFER_SIZE = 4 << 20
+STOP_POLL_INTERVAL_SECONDS = 0.1
+
+
+def parse_address(text: str) -> Address:
+    host, port = text.rsplit(":", 1)
+    return host, int(port)
+
+
+class UdpProxy:
+    """Takes over the `port_name` ("peer" or "client") port of `relays`, before they start.
+
+    A path is (source, destination). Each end is a relay's name, or the address of a client.
+    """
+
+    def __init__(self, cluster: Cluster, port_name: str, relays: Iterable[str]) -> None:
+        self.byte_counts: collections.Counter[tuple[object, object]] = collections.Counter()
+        self.loss_ratios: dict[tuple[object, object], float] = {}
+        self._random = random.Random(1)
+        self._selector = selectors.DefaultSelector()
+        self._upstream_sockets: dict[tuple[Address, Address], socket.socket] = {}
+        self._is_stopping = False
+
+        nodes = cluster.read_nodes("relay")
+        key = f"{port_name}_address"
+        self._names = {parse_address(node[key]): name for name, node in nodes.items()}
+        text = cluster.cluster_file.read_text()
+        for relay in relays:
+            address = nodes[relay][key]
+            listen_address = parse_address(address)
+            proxy_socket = self._open_socket(listen_address[0], listen_address, None)
+            advertised = "{}:{}".format(*proxy_socket.getsockname())
+            line = f'{key} = "{address}"\n'
+            assert line in text
+            text = text.replace(line, f'{key} = "{advertised}"\n{port_name}_listen = "{address}"\n')
+        cluster.cluster_file.write_text(text)
+        self._thread = threading.Thread(target=self._forward_datagrams, daemon=True)
+        self._thread.start()
+
+    def __enter__(self) -> "UdpProxy":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._is_stopping = True
+        self._thread.join()
+        for key in list(self._selector.get_map().values()):
+            assert isinstance(key.fileobj, socket.socket)
+            key.fileobj.close()
+        self._selector.close()
+
+    def _open_socket(
+        self, host: str, destination: Address, reply_socket: socket.socket | None
+    ) -> socket.socket:
+        """Opens a socket whose datagrams go to `destination`, through `reply_socket` if set."""
+        opened = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        opened.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_SIZE)
+        opened.bind((host, 0))
+        self._selector.register(opened, selectors.EVENT_READ, (opened, destination, reply_socket))
+        return opened
+
+    def _forward_datagrams(self) -> None:
+        while not self._is_stopping:
+            for key, _ in self._selector.select(STOP_POLL_INTERVAL_SECONDS):
+                inbound, destination, outbound = key.data
+                datagram, source = inbound.recvfrom(MAX_DATAGRAM_SIZE)
+                outbound = outbound or self._upstream_sockets.get((source, destination))
+                if outbound is None:
+                    outbound = self._open_socket(destination[0], source, inbound)
+                    self._upstream_sockets[source, destination] = outbound
+                path = (self._names.get(source, source), self._names.get(destination, destination))
+                self.byte_counts[path] += len(datagram)
+                if self._random.random() >= self.loss_ratios.get(path, 0):
+                    outbound.sendto(datagram, destination)
