@@ -40,10 +40,8 @@ def wait_until(get_value: Callable[[], Value], timeout: float = TIMEOUT_SECONDS)
 
 def start_process(arguments: list[Any], **options: Any) -> subprocess.Popen[Any]:
     """Starts a process that the kernel kills if the calling thread ends first."""
-    return subprocess.Popen(
-        ["setpriv", "--pdeathsig", "KILL", *map(str, arguments)],
-        **{"stdin": subprocess.DEVNULL, **options},
-    )
+    options.setdefault("stdin", subprocess.DEVNULL)
+    return subprocess.Popen(["setpriv", "--pdeathsig", "KILL", *map(str, arguments)], **options)
 
 
 def run_listcast(
