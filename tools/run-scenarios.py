@@ -43,7 +43,7 @@ def run_scenario(lab: Path, scenario: Path, seed: int, output_root: Path) -> Run
         prefixes = ("fail", "not_exercised", "unsupported", "invalid")
         report += [line for line in lines if line.startswith(prefixes)] or lines[-5:]
     print("\n    ".join(report), flush=True)
-    return Run(scenario, is_success, [entry for entry in faults if entry["action"] in FAULT_ACTIONS])
+    return Run(scenario, is_success, [step for step in faults if step["action"] in FAULT_ACTIONS])
 
 
 def format_distribution(values: list[float]) -> str:

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <functional>
-#include <ranges>
 #include <utility>
 
 namespace listcast::lab::check {
@@ -69,9 +68,10 @@ Measurement measure_participants_per_core(const RunModel& model, const Expectati
   for (const Member& member : model.get_members()) {
     const auto records = all_records.find(member.incarnation);
     if (records == all_records.end() || !is_admitted(expectation.filter, member)) continue;
-    auto sends = records->second | std::views::filter(is_video_send);
-    if (sends.empty()) continue;
-    IntervalSet sending(window.intersect({sends.front().time_ns, sends.back().time_ns}));
+    const auto first = std::ranges::find_if(records->second, is_video_send);
+    if (first == records->second.end()) continue;
+    const auto last = std::find_if(records->second.rbegin(), records->second.rend(), is_video_send);
+    IntervalSet sending(window.intersect({first->time_ns, last->time_ns}));
     sending.subtract(model.get_faults().get_downtime(member.get_participant()));
     for (const Interval& interval : sending) sending_s += get_duration_s(interval);
   }

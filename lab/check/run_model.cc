@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
-
 namespace listcast::lab::check {
 namespace {
 
@@ -25,12 +23,10 @@ void check_index(size_t index, size_t count, std::string_view kind) {
 }
 
 Operation* find_operation(Member& member, uint64_t request, int64_t time_ns) {
-  for (Operation& operation : std::views::reverse(member.operations)) {
-    if (operation.request.request == request && operation.request.time_ns <= time_ns) {
-      return &operation;
-    }
-  }
-  return nullptr;
+  const auto match = std::find_if(member.operations.rbegin(), member.operations.rend(), [&](const Operation& operation) {
+    return operation.request.request == request && operation.request.time_ns <= time_ns;
+  });
+  return match == member.operations.rend() ? nullptr : &*match;
 }
 
 void apply_outcome(const history::Outcome& outcome, Operation& operation, Member& member) {
@@ -133,7 +129,8 @@ void RunModel::add_rosters() {
 void RunModel::find_member_ends() {
   std::vector<Member*> newest_first;
   newest_first.reserve(members_.size());
-  for (Member& member : std::views::reverse(members_)) newest_first.push_back(&member);
+  for (Member& member : members_) newest_first.push_back(&member);
+  std::ranges::reverse(newest_first);
   std::ranges::stable_sort(newest_first, std::greater(), &Member::join_request_ns);
   std::unordered_map<uint32_t, int64_t> next_join_ns;
   for (Member* member : newest_first) {
