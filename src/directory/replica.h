@@ -20,6 +20,9 @@ struct ReplicaOptions {
   cluster::ClusterKeys keys;
   // The name of this node in cluster->directories.
   std::string node_name;
+  // An ended call's tombstone is erased after one to three of these. Each purge rewrites the live
+  // calls of its shard. Below 20 s, a delayed join could outlive the record of its leave.
+  Duration purge_interval = 5min;
 };
 
 // All four outlive the replica.
@@ -77,7 +80,8 @@ struct ReplicaCounters {
   uint64_t malformed_message_count = 0;
   uint64_t ballot_conflict_count = 0;
   uint64_t pushed_roster_count = 0;
-  uint64_t expired_member_count = 0;
+  // Expiries that this node proposed. One may remove several members.
+  uint64_t expiry_count = 0;
   uint64_t purged_record_count = 0;
 };
 
@@ -134,6 +138,8 @@ class Replica {
   // Returns up to `limit` of this node's calls with names above `after_name`, in order of name.
   // It reads local state only, so it may lag behind the majority.
   std::vector<CallSummary> list_calls(const std::string& after_name, size_t limit) const;
+  // Returns the rosters of those of `call_ids` that this node knows, also from local state.
+  std::vector<membership::Roster> find_rosters(const std::vector<CallId>& call_ids) const;
   ReplicaStatus get_status() const;
 
  private:

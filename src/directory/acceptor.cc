@@ -1,0 +1,69 @@
+#include "directory/acceptor.h"
+
+namespace listcast::directory {
+
+void Acceptor::handle_vote_request(NodeIndex sender, Shard& shard, proto::VoteRequest& request) {
+  if (!shard.is_recovered || store_.is_stalled()) return;
+  const std::string& call_name = request.call_name();
+  const Ballot ballot = Ballot::decode(request.ballot());
+  proto::Vote vote = make_vote(shard, request);
+  if (request.phase() == proto::READ) {
+    if (const Register* entry = shard.find_register(call_name)) {
+      entry->accepted.encode(*vote.mutable_accepted());
+    }
+    return send_vote(sender, std::move(vote), false);
+  }
+
+  store_.observe_counter(ballot.counter);
+  Register* entry = ballot.counter > shard.promised_counter
+                        ? &store_.get_or_create_register(shard, call_name)
+                        : nullptr;
+  if (entry == nullptr || ballot < entry->promised) {
+    vote.set_is_rejection(true);
+    return send_vote(sender, std::move(vote), false);
+  }
+  entry->promised = ballot;
+  entry->vote_time = context_.now;
+  if (request.phase() == proto::ACCEPT) {
+    if (!request.has_value()) return;
+    store_.adopt_value(shard, call_name, ballot, ValuePointer(request.release_value()));
+    return send_vote(sender, std::move(vote), true);
+  }
+
+  entry->accepted.encode(*vote.mutable_accepted());
+  if (entry->accepted > Ballot::decode(request.known_ballot())) {
+    *vote.mutable_value() = *entry->value;
+  }
+  if (request.silence_seconds() != 0) {
+    presence_.report_heard_members(call_name, 1s * request.silence_seconds(), vote);
+  }
+  send_vote(sender, std::move(vote), !store_.is_promise_durable(ballot.counter));
+}
+
+void Acceptor::handle_sweep_request(NodeIndex sender, Shard& shard,
+                                    const proto::VoteRequest& request, bool is_ready) {
+  const uint64_t counter = request.ballot().counter();
+  store_.observe_counter(counter);
+  shard.promised_counter = std::max(shard.promised_counter, counter);
+  if (is_ready && shard.is_recovered) send_vote(sender, make_vote(shard, request), true);
+}
+
+proto::Vote Acceptor::make_vote(const Shard& shard, const proto::VoteRequest& request) const {
+  proto::Vote vote;
+  vote.set_phase(request.phase());
+  vote.set_shard(shard.index);
+  vote.set_call_name(request.call_name());
+  *vote.mutable_ballot() = request.ballot();
+  for (const NodeIndex node : shard.nodes) vote.add_boot_ids(network_.get_boot_id(node));
+  vote.set_purge_floor(shard.purge_floor);
+  return vote;
+}
+
+void Acceptor::send_vote(NodeIndex destination, proto::Vote vote, bool waits_for_disk) {
+  if (!waits_for_disk) return network_.send_message(destination, MessageType::kVote, vote);
+  store_.run_when_durable([this, destination, vote = std::move(vote)] {
+    network_.send_message(destination, MessageType::kVote, vote);
+  });
+}
+
+}  // namespace listcast::directory

@@ -1,0 +1,247 @@
+#include "directory/call_record.h"
+
+#include <algorithm>
+
+#include "membership/roster_codec.h"
+
+namespace listcast::directory {
+namespace {
+
+using membership::Member;
+using membership::RefusalReason;
+using membership::RemovalReason;
+using Kind = Operation::Kind;
+using Status = OperationResult::Status;
+
+// A departure outlives every copy of its join: a replica holds a request for at most 5 s, refuses
+// joins after a pause of its own, and a datagram is assumed to live for less than 10 s.
+constexpr int64_t kDepartureRetentionSeconds = 20;
+// The latest ones stay regardless, so that a member that was offline learns why it was removed.
+constexpr int kRetainedDepartureCount = 4;
+// With 12 more for the members, the value still fits one link record.
+constexpr int kMaxDepartureCount = 180;
+
+void restrict_address(Member& member, const SocketAddress& source_address) {
+  if (!member.grants.can_share_address) {
+    member.locators.reflexive_address.reset();
+  } else if (!member.locators.reflexive_address) {
+    member.locators.reflexive_address = source_address;
+  }
+}
+
+}  // namespace
+
+const proto::MemberSecret* find_member(const proto::CallValue& value, uint64_t incarnation) {
+  const auto entry = std::ranges::find(value.members(), incarnation, &proto::MemberSecret::incarnation);
+  return entry == value.members().end() ? nullptr : &*entry;
+}
+
+const proto::Departure* find_departure(const proto::CallValue& value, uint64_t incarnation) {
+  const auto entry = std::ranges::find(value.departures(), incarnation, &proto::Departure::incarnation);
+  return entry == value.departures().end() ? nullptr : &*entry;
+}
+
+CallRecord::CallRecord(const std::string& call_name, ValuePointer base, uint64_t version,
+                       WallTime wall_time, Random& random)
+    : call_name_(call_name),
+      base_(base ? std::move(base) : std::make_shared<proto::CallValue>()),
+      version_(version),
+      unix_time_(std::chrono::system_clock::to_time_t(wall_time)),
+      random_(random) {
+  // Even a read of an unused name commits a versioned tombstone.
+  if (base_->version() == 0) begin_change();
+}
+
+OperationResult CallRecord::apply_operation(const Operation& operation) {
+  switch (operation.kind) {
+    case Kind::kRead:
+    case Kind::kRewrite:
+      break;
+    case Kind::kJoin:
+    case Kind::kResolveJoin:
+      return apply_join(operation);
+    case Kind::kLeave:
+      return apply_leave(operation);
+    case Kind::kSetFilter:
+    case Kind::kSetLocators:
+    case Kind::kSetGrants:
+      return apply_member_update(operation);
+    case Kind::kKick:
+    case Kind::kEnd:
+    case Kind::kExpire:
+      return apply_removal(operation);
+  }
+  return {Status::kSaved};
+}
+
+ValuePointer CallRecord::build_value() {
+  if (!is_changed_) return base_;
+  auto& departures = *value_.mutable_departures();
+  const auto retained = departures.end() - std::min(departures.size(), kRetainedDepartureCount);
+  departures.erase(std::remove_if(departures.begin(), retained,
+                                  [&](const auto& departure) { return is_obsolete(departure); }),
+                   retained);
+  membership::Roster& roster = get_roster();
+  roster.call_name = call_name_;
+  roster.call_id = CallId{value_.call_id()};
+  roster.version = version_;
+  value_.set_roster(encode_roster(roster));
+  value_.set_version(version_);
+  return std::make_shared<const proto::CallValue>(std::move(value_));
+}
+
+membership::Roster& CallRecord::get_roster() {
+  if (!roster_) roster_ = membership::decode_roster(base_->roster()).value_or(membership::Roster{});
+  return *roster_;
+}
+
+void CallRecord::begin_change() {
+  if (std::exchange(is_changed_, true)) return;
+  value_ = *base_;
+  get_roster().removals.clear();
+}
+
+OperationResult CallRecord::apply_join(const Operation& operation) {
+  if (find_member(get_value(), operation.requester) != nullptr) return {Status::kSaved};
+  const bool is_resolution = operation.kind == Kind::kResolveJoin;
+  if (const proto::Departure* departure = find_departure(get_value(), operation.requester)) {
+    if (departure->member_id() != 0) return {Status::kSaved};
+    return {Status::kRefusedForAllAttempts,
+            is_resolution ? RefusalReason::kExpiredToken : RefusalReason::kCallFull};
+  }
+  if (!can_add_departure()) return {Status::kRefused, RefusalReason::kOverloaded};
+  if (is_resolution) return refuse_join(operation, RefusalReason::kExpiredToken);
+
+  membership::Roster& roster = get_roster();
+  const Member* predecessor = roster.find_identity(operation.member.identity);
+  if (predecessor == nullptr && roster.members.size() >= kMaxCallSize) {
+    return refuse_join(operation, RefusalReason::kCallFull);
+  }
+  begin_change();
+  if (roster.members.empty()) {
+    value_.set_call_id(random_());
+    value_.set_last_member_id(0);
+    roster.removals.clear();
+  }
+  if (predecessor != nullptr) remove_member(predecessor->id, RemovalReason::kReplaced, 0);
+
+  value_.set_last_member_id(value_.last_member_id() + 1);
+  Member& member = roster.members.emplace_back(operation.member);
+  member.id = MemberId{value_.last_member_id()};
+  restrict_address(member, operation.source_address);
+  proto::MemberSecret& secret = *value_.add_members();
+  secret.set_member_id(value_.last_member_id());
+  secret.set_incarnation(operation.requester);
+  secret.set_address(membership::encode_address(operation.source_address));
+  secret.set_join_version(version_);
+  return {.status = Status::kSaved, .is_change = true};
+}
+
+OperationResult CallRecord::refuse_join(const Operation& operation, RefusalReason reason) {
+  if (!operation.has_open_attempt) return {Status::kRefused, reason};
+  add_departure(operation.requester);
+  return {Status::kRefusedForAllAttempts, reason};
+}
+
+OperationResult CallRecord::apply_leave(const Operation& operation) {
+  if (const proto::MemberSecret* secret = find_member(get_value(), operation.requester)) {
+    remove_member(MemberId{secret->member_id()}, RemovalReason::kLeft, 0);
+    return {.status = Status::kSaved, .is_change = true};
+  }
+  if (find_departure(get_value(), operation.requester) == nullptr) {
+    if (!can_add_departure()) return {Status::kRefused, RefusalReason::kOverloaded};
+    add_departure(operation.requester);
+  }
+  return {Status::kSaved};
+}
+
+OperationResult CallRecord::apply_member_update(const Operation& operation) {
+  const proto::MemberSecret* secret = find_member(get_value(), operation.requester);
+  // The answer tells a former member of its removal.
+  if (secret == nullptr) return {Status::kSaved};
+  std::vector<Member>& members = get_roster().members;
+  const auto member = std::ranges::find(members, MemberId{secret->member_id()}, &Member::id);
+  if (member == members.end()) return {Status::kSaved};
+
+  const Member& update = operation.member;
+  if (operation.kind == Kind::kSetFilter) {
+    if (update.filter_version <= member->filter_version) return {Status::kSaved};
+    member->filter = update.filter;
+    member->filter_version = update.filter_version;
+  } else if (operation.kind == Kind::kSetLocators) {
+    if (update.locators.version <= member->locators.version) return {Status::kSaved};
+    member->locators = update.locators;
+  } else {
+    if (update.identity != member->identity) return {Status::kRefused, RefusalReason::kInvalidToken};
+    if (operation.token_sequence <= secret->token_sequence()) return {Status::kSaved};
+    member->grants = update.grants;
+  }
+  begin_change();
+  restrict_address(*member, operation.source_address);
+  proto::MemberSecret& changed = *std::ranges::find(*value_.mutable_members(), operation.requester,
+                                                    &proto::MemberSecret::incarnation);
+  changed.set_address(membership::encode_address(operation.source_address));
+  changed.set_token_sequence(std::max(changed.token_sequence(), operation.token_sequence));
+  return {.status = Status::kSaved, .is_change = true};
+}
+
+OperationResult CallRecord::apply_removal(const Operation& operation) {
+  if (operation.kind != Kind::kExpire &&
+      std::ranges::count(get_value().departures(), operation.requester,
+                         &proto::Departure::request_nonce) > 0) {
+    return {Status::kSaved};
+  }
+  const auto is_selected = [&](const Member& member) {
+    if (operation.kind == Kind::kKick) return member.identity == operation.member.identity;
+    return operation.kind == Kind::kEnd ||
+           (operation.call_id == get_value().call_id() &&
+            std::ranges::count(operation.silent_members, to_integer(member.id)) > 0);
+  };
+  std::vector<MemberId> selected;
+  for (const Member& member : get_roster().members) {
+    if (is_selected(member)) selected.push_back(member.id);
+  }
+  if (selected.empty()) return {Status::kRefused, RefusalReason::kNotMember};
+  const RemovalReason reason = operation.kind == Kind::kKick  ? RemovalReason::kKicked
+                               : operation.kind == Kind::kEnd ? RemovalReason::kCallEnded
+                                                              : RemovalReason::kExpired;
+  for (const MemberId id : selected) remove_member(id, reason, operation.requester);
+  return {.status = Status::kSaved, .is_change = true};
+}
+
+void CallRecord::remove_member(MemberId id, RemovalReason reason, uint64_t request_nonce) {
+  begin_change();
+  membership::Roster& roster = get_roster();
+  std::erase_if(roster.members, [&](const Member& member) { return member.id == id; });
+  if (roster.removals.size() < kMaxCallSize) roster.removals.push_back({id, reason});
+  auto& secrets = *value_.mutable_members();
+  const auto secret = std::ranges::find(secrets, to_integer(id), &proto::MemberSecret::member_id);
+  if (secret == secrets.end()) return;
+  proto::Departure& departure = add_departure(secret->incarnation());
+  departure.set_member_id(to_integer(id));
+  departure.set_reason(to_integer(reason));
+  departure.set_request_nonce(request_nonce);
+  secrets.erase(secret);
+}
+
+proto::Departure& CallRecord::add_departure(uint64_t incarnation) {
+  begin_change();
+  proto::Departure& departure = *value_.add_departures();
+  departure.set_incarnation(incarnation);
+  departure.set_version(version_);
+  departure.set_unix_time(unix_time_);
+  return departure;
+}
+
+bool CallRecord::is_obsolete(const proto::Departure& departure) const {
+  // After a backward clock step, entries from the future would otherwise fill the list.
+  return std::abs(unix_time_ - departure.unix_time()) > kDepartureRetentionSeconds;
+}
+
+bool CallRecord::can_add_departure() const {
+  return std::ranges::count_if(get_value().departures(), [&](const auto& departure) {
+           return !is_obsolete(departure);
+         }) < kMaxDepartureCount;
+}
+
+}  // namespace listcast::directory

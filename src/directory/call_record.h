@@ -1,0 +1,53 @@
+#pragma once
+
+#include "base/random.h"
+#include "directory/operation.h"
+
+namespace listcast::directory {
+
+// Both return null if `value` has no such entry.
+const proto::MemberSecret* find_member(const proto::CallValue& value, uint64_t incarnation);
+const proto::Departure* find_departure(const proto::CallValue& value, uint64_t incarnation);
+
+// Applies operations to a copy of one call's value.
+class CallRecord {
+ public:
+  // `base` is null for an unused name. A change gets `version`, which is above the base's.
+  CallRecord(const std::string& call_name, ValuePointer base, uint64_t version, WallTime wall_time,
+             Random& random);
+
+  // Leaves OperationResult::commit unset.
+  OperationResult apply_operation(const Operation& operation);
+  bool is_changed() const { return is_changed_; }
+  // Returns the new value, or the base if nothing changed.
+  ValuePointer build_value();
+
+ private:
+  const proto::CallValue& get_value() const { return is_changed_ ? value_ : *base_; }
+  membership::Roster& get_roster();
+  // Must precede any change to value_ or roster_.
+  void begin_change();
+
+  OperationResult apply_join(const Operation& operation);
+  OperationResult refuse_join(const Operation& operation, membership::RefusalReason reason);
+  OperationResult apply_leave(const Operation& operation);
+  OperationResult apply_member_update(const Operation& operation);
+  OperationResult apply_removal(const Operation& operation);
+
+  void remove_member(MemberId id, membership::RemovalReason reason, uint64_t request_nonce);
+  proto::Departure& add_departure(uint64_t incarnation);
+  bool is_obsolete(const proto::Departure& departure) const;
+  bool can_add_departure() const;
+
+  const std::string& call_name_;
+  const ValuePointer base_;
+  const uint64_t version_;
+  const int64_t unix_time_;
+  Random& random_;
+  bool is_changed_ = false;
+  proto::CallValue value_;
+  // Decoded on first use.
+  std::optional<membership::Roster> roster_;
+};
+
+}  // namespace listcast::directory

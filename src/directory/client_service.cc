@@ -1,0 +1,282 @@
+#include "directory/client_service.h"
+
+#include <fmt/format.h>
+
+#include "auth/ticket.h"
+#include "directory/call_record.h"
+#include "membership/protocol.h"
+#include "membership/roster_codec.h"
+
+namespace listcast::directory {
+namespace {
+
+using membership::RefusalReason;
+using membership::proto::Response;
+using Kind = Operation::Kind;
+
+// Long enough to drain the socket buffer.
+constexpr Duration kJoinRefusalAfterPause = 1s;
+constexpr uint32_t kRetryAfterMilliseconds = 250;
+constexpr size_t kMaxPendingRequestCount = 128;
+
+std::string describe_refusal(RefusalReason reason) {
+  switch (reason) {
+    case RefusalReason::kCallFull:
+      return fmt::format("the call is full: it has {} members", kMaxCallSize);
+    case RefusalReason::kExpiredToken:
+      return "token expired before the join was saved";
+    case RefusalReason::kInvalidToken:
+      return "token names another identity";
+    case RefusalReason::kOverloaded:
+      return "the directory is overloaded";
+    default:
+      return "no majority of the call's directory replicas is reachable";
+  }
+}
+
+}  // namespace
+
+ClientService::ClientService(NodeContext& context, Proposer& proposer, WatchService& watches,
+                             DatagramSink& sink)
+    : context_(context),
+      proposer_(proposer),
+      watches_(watches),
+      endpoint_(membership::make_endpoint_options(), *this, sink, context.random) {}
+
+void ClientService::handle_pause() {
+  join_refusal_end_ = context_.now + kJoinRefusalAfterPause;
+}
+
+void ClientService::handle_datagram(const SocketAddress& source, MutableBytes datagram) {
+  endpoint_.handle_datagram(context_.now, source, datagram);
+}
+
+std::optional<Key> ClientService::find_handshake_key(TimePoint /*now*/, ByteView credential) {
+  if (credential.size() != 1) return std::nullopt;
+  const auto* key = cluster::find_key(context_.options.keys.directory, credential[0]);
+  if (key == nullptr) return std::nullopt;
+  return key->exchange_secret;
+}
+
+void ClientService::handle_established(TimePoint /*now*/, link::Session& session) {
+  session.set_tag(++last_client_id_);
+  clients_[last_client_id_] = {.id = last_client_id_, .link = &session};
+}
+
+void ClientService::handle_closed(TimePoint /*now*/, link::Session& session) {
+  const auto client = clients_.find(session.get_tag());
+  watches_.remove_watcher(client->second);
+  clients_.erase(client);
+}
+
+void ClientService::handle_record(TimePoint /*now*/, link::Session& session, uint8_t type,
+                                  ByteView record) {
+  ClientSession& client = clients_.at(session.get_tag());
+  Request request;
+  if (type != membership::kMessageRecordType ||
+      !request.ParseFromArray(record.data(), record.size())) {
+    ++context_.counters.malformed_message_count;
+    return;
+  }
+  ++context_.counters.request_count;
+  if (request.kind() == Request::JOIN) {
+    if (request.attempt() <= client.last_join_attempt) return;
+    client.last_join_attempt = request.attempt();
+  }
+  if (const std::optional<Refusal> refusal = authorize_session(client, request)) {
+    return send_refusal(client, request.request_id(), request.attempt(), Response::ATTEMPT_REFUSED,
+                        *refusal);
+  }
+  client.roster_version = std::max(client.roster_version, request.roster_version());
+  if (request.kind() == Request::POLL || request.kind() == Request::ACKNOWLEDGE) {
+    ++context_.counters.poll_count;
+    watches_.handle_poll(client, request);
+  } else {
+    submit_request(client, request);
+  }
+}
+
+std::optional<ClientService::Refusal> ClientService::authorize_session(ClientSession& client,
+                                                                       const Request& request) {
+  if (request.protocol_version() != membership::kProtocolVersion) {
+    return Refusal{RefusalReason::kInvalidRequest,
+                   fmt::format("the client speaks directory protocol {}; this node speaks {}",
+                               request.protocol_version(), membership::kProtocolVersion)};
+  }
+  if (client.shard != nullptr) {
+    if (request.call_name() == client.call_name && request.incarnation() == client.incarnation) {
+      return std::nullopt;
+    }
+    return Refusal{RefusalReason::kInvalidRequest, "a session serves one member of one call"};
+  }
+  if (!auth::is_valid_name(request.call_name()) || request.incarnation() == 0) {
+    return Refusal{RefusalReason::kInvalidRequest, "the call name or the incarnation is invalid"};
+  }
+  Shard* shard = context_.find_call_shard(request.call_name());
+  if (shard == nullptr) {
+    return Refusal{RefusalReason::kInvalidRequest,
+                   "this node does not hold the call: the client has another cluster file"};
+  }
+  // A member's token may have expired, or its key may have been retired, since it joined.
+  const Register* entry = shard->find_register(request.call_name());
+  const bool is_known = entry != nullptr && entry->value != nullptr &&
+                        (find_member(*entry->value, request.incarnation()) != nullptr ||
+                         find_departure(*entry->value, request.incarnation()) != nullptr);
+  if (!is_known) {
+    Operation unused;
+    std::optional<Refusal> refusal = read_token(request, unused);
+    if (refusal && refusal->reason != RefusalReason::kExpiredToken) return refusal;
+  }
+  client.shard = shard;
+  client.call_name = request.call_name();
+  client.incarnation = request.incarnation();
+  return std::nullopt;
+}
+
+std::optional<ClientService::Refusal> ClientService::read_token(const Request& request,
+                                                                Operation& operation) const {
+  auth::TokenResult token =
+      auth::verify_token(context_.options.keys.token, request.token(), context_.get_wall_time());
+  if (!token.claims && !token.is_expired) return Refusal{RefusalReason::kInvalidToken, token.error};
+  const auto claims = token.is_expired ? auth::parse_token(request.token()).claims : token.claims;
+  if (!claims || claims->call != request.call_name()) {
+    return Refusal{RefusalReason::kInvalidToken, "token names another call"};
+  }
+  if (token.is_expired) return Refusal{RefusalReason::kExpiredToken, token.error};
+  operation.member.identity = claims->identity;
+  operation.member.grants = claims->grants;
+  return std::nullopt;
+}
+
+std::optional<ClientService::Refusal> ClientService::build_operation(const Request& request,
+                                                                     Operation& operation) const {
+  const Request::Kind kind = request.kind();
+  const bool is_join = kind == Request::JOIN;
+  const auto make_invalid = [](const char* field) {
+    return Refusal{RefusalReason::kInvalidRequest, fmt::format("the request has invalid {}", field)};
+  };
+  if (is_join || kind == Request::SET_LOCATORS) {
+    const auto locators = membership::decode_locators(request.locators());
+    if (!locators) return make_invalid("locators");
+    operation.kind = Kind::kSetLocators;
+    operation.member.locators = *locators;
+  }
+  if (is_join || kind == Request::SET_FILTER) {
+    auto filter = membership::decode_filter(request.filter());
+    if (!filter) return make_invalid("filter identities");
+    operation.kind = Kind::kSetFilter;
+    operation.member.filter = std::move(*filter);
+    operation.member.filter_version = is_join ? 0 : request.sequence();
+  }
+  switch (kind) {
+    case Request::JOIN: {
+      const std::optional<Key> public_key = membership::decode_key(request.public_key());
+      if (!public_key) return make_invalid("public key bytes");
+      if (context_.now < join_refusal_end_) {
+        return Refusal{RefusalReason::kNoMajority, "the directory replica was paused"};
+      }
+      operation.member.public_key = *public_key;
+      operation.has_open_attempt = request.has_open_attempt();
+      std::optional<Refusal> refusal = read_token(request, operation);
+      // An earlier attempt may have been saved while the token was still acceptable.
+      operation.kind = refusal ? Kind::kResolveJoin : Kind::kJoin;
+      return operation.has_open_attempt ? std::nullopt : refusal;
+    }
+    case Request::REFRESH_TOKEN:
+      operation.kind = Kind::kSetGrants;
+      operation.token_sequence = request.sequence();
+      return read_token(request, operation);
+    case Request::LEAVE:
+      operation.kind = Kind::kLeave;
+      return std::nullopt;
+    case Request::SET_LOCATORS:
+    case Request::SET_FILTER:
+    case Request::READ:
+    case Request::RENEW:
+      return std::nullopt;
+    default:
+      return make_invalid("kind");
+  }
+}
+
+void ClientService::submit_request(ClientSession& client, const Request& request) {
+  const uint64_t request_id = request.request_id();
+  const Request::Kind kind = request.kind();
+  const auto pending = client.pending_attempts.find(request_id);
+  const bool is_retransmission = pending != client.pending_attempts.end();
+  if (is_retransmission) {
+    pending->second = std::max(pending->second, request.attempt());
+  } else {
+    Operation operation{.requester = client.incarnation,
+                        .source_address = client.link->get_peer_address()};
+    std::optional<Refusal> refusal = build_operation(request, operation);
+    if (!refusal && client.pending_attempts.size() >= kMaxPendingRequestCount) {
+      refusal = {RefusalReason::kOverloaded, "the client has too many requests in progress"};
+    }
+    if (refusal) {
+      return send_refusal(client, request_id, request.attempt(), Response::ATTEMPT_REFUSED, *refusal);
+    }
+    client.pending_attempts[request_id] = request.attempt();
+    proposer_.submit_operation(*client.shard, client.call_name, std::move(operation),
+                               [this, id = client.id, request_id, kind](const auto& result) {
+                                 handle_result(id, request_id, kind, result);
+                               });
+  }
+  const bool is_read = kind == Request::READ || kind == Request::RENEW;
+  if ((is_retransmission || !is_read) && client.pending_attempts.contains(request_id)) {
+    Response response;
+    response.set_request_id(request_id);
+    response.set_status(Response::PENDING);
+    send_response(context_.now, client, response);
+  }
+}
+
+void ClientService::handle_result(uint64_t client_id, uint64_t request_id, Request::Kind kind,
+                                  const OperationResult& result) {
+  const auto entry = clients_.find(client_id);
+  if (entry == clients_.end()) return;
+  ClientSession& client = entry->second;
+  const uint32_t attempt = client.pending_attempts.extract(request_id).mapped();
+  using Status = OperationResult::Status;
+  if (kind == Request::JOIN && (result.status == Status::kSaved || result.status == Status::kUnknown)) {
+    client.open_join_id = request_id;
+  }
+  if (result.status != Status::kSaved) {
+    const Response::Status status = result.status == Status::kUnknown   ? Response::UNKNOWN
+                                    : result.status == Status::kRefused ? Response::ATTEMPT_REFUSED
+                                                                        : Response::REFUSED;
+    return send_refusal(client, request_id, attempt, status,
+                        {result.reason, describe_refusal(result.reason)});
+  }
+
+  const cluster::SecretKey& ticket_key = context_.options.keys.ticket.front();
+  Response response = describe_commit(client, *result.commit);
+  response.set_request_id(request_id);
+  response.set_ticket_key_id(ticket_key.id);
+  if (response.member_id() != 0 &&
+      (kind == Request::JOIN || kind == Request::RENEW || kind == Request::REFRESH_TOKEN)) {
+    const auth::Ticket ticket = auth::issue_ticket(
+        ticket_key, {CallId{result.commit->value->call_id()}, MemberId{response.member_id()},
+                     context_.get_wall_time() + membership::kTicketLifetime});
+    response.set_ticket_credential(ticket.credential.data(), ticket.credential.size());
+    response.set_ticket_secret(ticket.secret.data(), ticket.secret.size());
+  }
+  send_response(context_.now, client, response);
+}
+
+void ClientService::send_refusal(ClientSession& client, uint64_t request_id, uint32_t attempt,
+                                 Response::Status status, const Refusal& refusal) {
+  ++(refusal.reason == RefusalReason::kOverloaded ? context_.counters.overloaded_request_count
+                                                  : context_.counters.refused_request_count);
+  const bool is_open = status == Response::ATTEMPT_REFUSED && client.open_join_id == request_id;
+  Response response;
+  response.set_request_id(request_id);
+  response.set_attempt(attempt);
+  response.set_status(is_open && request_id != 0 ? Response::UNKNOWN : status);
+  response.set_reason(to_integer(refusal.reason));
+  response.set_message(refusal.message);
+  response.set_retry_after_ms(kRetryAfterMilliseconds);
+  send_response(context_.now, client, response);
+}
+
+}  // namespace listcast::directory

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "directory/client_session.h"
+#include "directory/proposer.h"
+#include "directory/watch_service.h"
+#include "link/endpoint.h"
+
+namespace listcast::directory {
+
+// Accepts client sessions, authorizes their requests, and turns these into operations.
+class ClientService final : private link::EndpointHandler {
+ public:
+  ClientService(NodeContext& context, Proposer& proposer, WatchService& watches, DatagramSink& sink);
+
+  // Joins may have waited in the socket buffer while this process was paused.
+  void handle_pause();
+  size_t get_session_count() const { return clients_.size(); }
+
+  void handle_datagram(const SocketAddress& source, MutableBytes datagram);
+  void handle_timeout() { endpoint_.handle_timeout(context_.now); }
+  TimePoint get_next_deadline() const { return endpoint_.get_next_deadline(); }
+
+ private:
+  using Request = membership::proto::Request;
+
+  struct Refusal {
+    membership::RefusalReason reason{};
+    std::string message;
+  };
+
+  std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;
+  void handle_established(TimePoint now, link::Session& session) override;
+  void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
+  void handle_closed(TimePoint now, link::Session& session) override;
+
+  // Each of the next three returns a refusal if the request cannot proceed.
+  std::optional<Refusal> authorize_session(ClientSession& client, const Request& request);
+  std::optional<Refusal> read_token(const Request& request, Operation& operation) const;
+  std::optional<Refusal> build_operation(const Request& request, Operation& operation) const;
+
+  void submit_request(ClientSession& client, const Request& request);
+  void handle_result(uint64_t client_id, uint64_t request_id, Request::Kind kind,
+                     const OperationResult& result);
+  void send_refusal(ClientSession& client, uint64_t request_id, uint32_t attempt,
+                    membership::proto::Response::Status status, const Refusal& refusal);
+
+  NodeContext& context_;
+  Proposer& proposer_;
+  WatchService& watches_;
+  link::Endpoint endpoint_;
+  absl::node_hash_map<uint64_t, ClientSession> clients_;
+  uint64_t last_client_id_ = 0;
+  TimePoint join_refusal_end_;
+};
+
+}  // namespace listcast::directory

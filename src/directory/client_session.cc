@@ -1,0 +1,38 @@
+#include "directory/client_session.h"
+
+#include "directory/call_record.h"
+#include "membership/protocol.h"
+
+namespace listcast::directory {
+
+membership::proto::Response describe_commit(const ClientSession& client, const Commit& commit) {
+  const proto::CallValue& value = *commit.value;
+  membership::proto::Response response;
+  response.set_roster_version(value.version());
+  if (const proto::MemberSecret* member = find_member(value, client.incarnation)) {
+    response.set_member_id(member->member_id());
+    if (value.version() > client.roster_version) {
+      response.set_signed_roster(commit.get_signed_roster());
+    }
+    return response;
+  }
+  membership::proto::Removal& removal = *response.mutable_removal();
+  removal.set_reason(to_integer(membership::RemovalReason::kUnknown));
+  if (const proto::Departure* departure = find_departure(value, client.incarnation)) {
+    removal.set_member_id(departure->member_id());
+    removal.set_reason(departure->reason());
+    // A former member may see the roster that removed it, and no later one.
+    if (departure->member_id() != 0 && departure->version() == value.version()) {
+      response.set_signed_roster(commit.get_signed_roster());
+    }
+  }
+  return response;
+}
+
+void send_response(TimePoint now, ClientSession& client,
+                   const membership::proto::Response& response) {
+  client.link->send_record(now, membership::kMessageRecordType,
+                           as_bytes(response.SerializeAsString()));
+}
+
+}  // namespace listcast::directory

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "directory/shard.h"
+#include "link/session.h"
+#include "membership/messages.pb.h"
+
+namespace listcast::directory {
+
+// A replica's state for one client session. It serves one incarnation in one call.
+struct ClientSession {
+  // Unique within the process.
+  uint64_t id = 0;
+  link::Session* link = nullptr;
+  // Null until a request has been authorized.
+  Shard* shard = nullptr;
+  std::string call_name;
+  uint64_t incarnation = 0;
+  // The latest roster version that the client is known to have.
+  uint64_t roster_version = 0;
+
+  // The latest attempt of each request that is in progress.
+  std::map<uint64_t, uint32_t> pending_attempts;
+  // Join attempts up to this one are ignored, so that a delayed one cannot undo a refusal.
+  uint32_t last_join_attempt = 0;
+  // The request id of a join that may have taken effect. No later attempt of it can be refused.
+  uint64_t open_join_id = 0;
+
+  bool is_watching = false;
+  uint8_t push_count = 0;
+  // Since when the client has polled without a gap, and its latest poll.
+  TimePoint connected_time;
+  TimePoint poll_time;
+  TimePoint push_time = kNever;
+};
+
+// Returns a SAVED response that brings the client from its roster version to `commit`, or tells it
+// that it is not a member.
+membership::proto::Response describe_commit(const ClientSession& client, const Commit& commit);
+
+void send_response(TimePoint now, ClientSession& client, const membership::proto::Response& response);
+
+}  // namespace listcast::directory

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/random.h"
+#include "directory/replica.h"
+#include "directory/shard.h"
+
+namespace listcast::directory {
+
+// Which nodes hold which shards. It cannot change while a directory holds data.
+struct Placement {
+  // Throws std::runtime_error if `options` lacks the node or has too many replicas per shard.
+  static Placement compute(const ReplicaOptions& options);
+
+  // Indexed by NodeIndex.
+  std::vector<std::string> node_names;
+  NodeIndex own_node = 0;
+  std::vector<std::vector<NodeIndex>> shard_nodes;
+  // Equal on all nodes that agree on the placement and on the replication protocol's version.
+  uint64_t hash = 0;
+};
+
+// The state that all parts of a Replica share.
+struct NodeContext {
+  NodeContext(TimePoint time, ReplicaOptions replica_options, Random& random_source);
+
+  WallTime get_wall_time() const { return wall_epoch + now.time_since_epoch(); }
+  // Returns null unless this node holds a replica of the shard.
+  Shard* find_shard(uint32_t index) { return index < shard_table.size() ? shard_table[index] : nullptr; }
+  Shard* find_call_shard(std::string_view call_name);
+
+  ReplicaOptions options;
+  const Placement placement;
+  Random& random;
+  const BootId boot_id;
+  const TimePoint start_time;
+  // The time of the Replica call that is running.
+  TimePoint now;
+  WallTime wall_epoch;
+  std::vector<Shard> shards;
+  // Indexed by shard index.
+  std::vector<Shard*> shard_table;
+  ReplicaCounters counters;
+};
+
+}  // namespace listcast::directory

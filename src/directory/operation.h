@@ -1,0 +1,67 @@
+// A request to read or change one call, and its result.
+#pragma once
+
+#include <functional>
+
+#include "directory/shard.h"
+#include "membership/request_result.h"
+#include "membership/roster.h"
+
+namespace listcast::directory {
+
+// Every kind is idempotent, because a proposer may apply it to a value that already reflects it.
+struct Operation {
+  enum class Kind : uint8_t {
+    kRead,
+    // A read that always commits under a new ballot.
+    kRewrite,
+    kJoin,
+    // Finds out whether a join has taken effect, and if not, makes sure that it never does.
+    kResolveJoin,
+    kLeave,
+    kSetFilter,
+    kSetLocators,
+    kSetGrants,
+    kKick,
+    kEnd,
+    kExpire,
+  };
+
+  Kind kind{};
+  // The requesting member's incarnation, or for kKick and kEnd a random nonce.
+  uint64_t requester = 0;
+  // The fields that the kind sets or, for kKick, the identity.
+  membership::Member member;
+  SocketAddress source_address;
+  // kSetGrants.
+  uint32_t token_sequence = 0;
+  // kJoin: a refusal must also bind the attempts that other replicas may hold.
+  bool has_open_attempt = false;
+  // kExpire removes those of `silent_members` in instance `call_id` that no voter has heard of for
+  // `silence`.
+  uint64_t call_id = 0;
+  std::vector<uint32_t> silent_members;
+  Duration silence{};
+};
+
+struct OperationResult {
+  enum class Status : uint8_t {
+    kSaved,
+    // This operation has not taken effect and never will.
+    kRefused,
+    // The same holds for every other attempt of the join.
+    kRefusedForAllAttempts,
+    kUnknown,
+  };
+
+  Status status{};
+  membership::RefusalReason reason = membership::RefusalReason::kNone;
+  // Whether the operation changed the call.
+  bool is_change = false;
+  // The state after the operation. Set unless the operation timed out or was not admitted.
+  CommitPointer commit;
+};
+
+using ResultCallback = std::function<void(const OperationResult&)>;
+
+}  // namespace listcast::directory

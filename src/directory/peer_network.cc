@@ -1,0 +1,285 @@
+#include "directory/peer_network.h"
+
+#include <algorithm>
+
+#include "cluster/find_node.h"
+#include "topology/topology.h"
+
+namespace listcast::directory {
+namespace {
+
+constexpr Duration kChallengeInterval = 200ms;
+// Limits the extra challenges that messages from an unknown boot trigger.
+constexpr Duration kMinChallengeInterval = 20ms;
+// Several challenges at a 340 ms round trip. Safety does not depend on it: it only lets a replica
+// without a majority refuse requests at once.
+constexpr Duration kReachabilityTimeout = 1500ms;
+// Covers an fsync and a busy event loop.
+constexpr Duration kRetransmissionMargin = 80ms;
+constexpr Duration kMaxRetransmissionTimeout = 1s;
+
+// Precedes each protobuf message.
+struct MessageHeader {
+  BootId boot_id = 0;
+  // Spreading the counter keeps a proposer's first ballot above the others' promises.
+  uint64_t counter = 0;
+};
+
+struct [[gnu::packed]] Credential {
+  uint8_t key_id = 0;
+  uint64_t initiator_name_hash = 0;
+  uint64_t responder_name_hash = 0;
+};
+
+link::EndpointOptions make_endpoint_options() {
+  return {.channel = link::Channel::kDirectory,
+          .pattern = link::HandshakePattern::kPreSharedKey,
+          .idle_interval = 1s,
+          .max_record_size = link::kMaxRecordSize,
+          .max_queue_size = 8 * 1024 * 1024};
+}
+
+Key derive_link_key(const cluster::SecretKey& key, ByteView credential) {
+  return crypto::derive_key(key.secret, "listcast directory link 1", credential);
+}
+
+}  // namespace
+
+PeerNetwork::PeerNetwork(NodeContext& context, RegisterStore& store, Listener& listener,
+                         DatagramSink& sink)
+    : context_(context),
+      store_(store),
+      listener_(listener),
+      endpoint_(make_endpoint_options(), *this, sink, context.random),
+      peers_(context.placement.node_names.size()),
+      challenge_time_(context.now) {
+  for (NodeIndex node = 0; node < peers_.size(); ++node) {
+    peers_[node].name_hash = topology::hash_call_name(context.placement.node_names[node]);
+    peers_[node].nonce = context.random();
+  }
+  for (const Shard& shard : context.shards) {
+    for (const NodeIndex node : shard.nodes) {
+      peers_[node].shares_shard = node != context.placement.own_node;
+    }
+  }
+  peers_[context.placement.own_node].boot_id = context.boot_id;
+  connect_peers();
+}
+
+void PeerNetwork::connect_peers() {
+  const cluster::SecretKey& key = context_.options.keys.directory_link.front();
+  for (NodeIndex node = 0; node < peers_.size(); ++node) {
+    Peer& peer = peers_[node];
+    if (!peer.shares_shard) continue;
+    std::array<uint8_t, sizeof(Credential)> credential;
+    ByteWriter(credential)
+        .write(Credential{key.id, peers_[context_.placement.own_node].name_hash, peer.name_hash});
+    const SocketAddress address =
+        cluster::find_node(context_.options.cluster->directories, context_.placement.node_names[node])
+            ->peer_address.advertised;
+    if (peer.session != nullptr && address == peer.address) {
+      peer.session->set_credential(credential, derive_link_key(key, credential));
+      continue;
+    }
+    if (peer.session != nullptr) endpoint_.close(context_.now, *peer.session);
+    peer.address = address;
+    peer.session =
+        &endpoint_.connect(context_.now, address, credential, derive_link_key(key, credential));
+    peer.session->set_tag(node);
+  }
+}
+
+void PeerNetwork::send_message(NodeIndex destination, MessageType type,
+                               const google::protobuf::MessageLite& message) {
+  send_payload(destination, type, encode_message(message));
+}
+
+void PeerNetwork::send_to_slots(const Shard& shard, unsigned slot_mask, MessageType type,
+                                const google::protobuf::MessageLite& message) {
+  const link::Payload payload = encode_message(message);
+  for (size_t slot = 0; slot < shard.nodes.size(); ++slot) {
+    if ((slot_mask >> slot & 1) != 0) send_payload(shard.nodes[slot], type, payload);
+  }
+}
+
+link::Payload PeerNetwork::encode_message(const google::protobuf::MessageLite& message) const {
+  std::array<uint8_t, sizeof(MessageHeader)> header;
+  ByteWriter(header).write(MessageHeader{context_.boot_id, store_.get_counter()});
+  return link::Payload(header, as_bytes(message.SerializeAsString()));
+}
+
+void PeerNetwork::send_payload(NodeIndex destination, MessageType type,
+                               const link::Payload& payload) {
+  if (destination == context_.placement.own_node) {
+    local_messages_.emplace_back(type, payload);
+  } else if (link::Session* session = peers_[destination].session) {
+    session->send_record(context_.now, to_integer(type), {}, payload, {});
+  }
+}
+
+void PeerNetwork::announce_status() {
+  challenge_time_ = std::min(challenge_time_, context_.now + kMinChallengeInterval);
+}
+
+bool PeerNetwork::is_reachable(NodeIndex node) const {
+  return context_.now < peers_[node].reachable_until;
+}
+
+bool PeerNetwork::is_voting(NodeIndex node, const Shard& shard) const {
+  const std::string& bits = peers_[node].recovered_shards;
+  return is_reachable(node) && shard.index / 8 < bits.size() &&
+         (bits[shard.index / 8] >> shard.index % 8 & 1) != 0;
+}
+
+size_t PeerNetwork::count_voting_peers(const Shard& shard) const {
+  return std::ranges::count_if(shard.nodes, [&](NodeIndex node) { return is_voting(node, shard); });
+}
+
+bool PeerNetwork::has_majority(const Shard& shard) const {
+  return shard.is_recovered && count_voting_peers(shard) + 1 >= shard.get_quorum_size();
+}
+
+Duration PeerNetwork::get_retransmission_timeout(NodeIndex node) const {
+  return std::min(peers_[node].rtt * 5 / 4 + kRetransmissionMargin, kMaxRetransmissionTimeout);
+}
+
+Duration PeerNetwork::get_retransmission_timeout(const Shard& shard) const {
+  Duration timeout = kRetransmissionMargin;
+  for (const NodeIndex node : shard.nodes) {
+    if (is_reachable(node)) timeout = std::max(timeout, get_retransmission_timeout(node));
+  }
+  return timeout;
+}
+
+std::vector<PeerStatus> PeerNetwork::list_peers() const {
+  std::vector<PeerStatus> statuses;
+  for (NodeIndex node = 0; node < peers_.size(); ++node) {
+    if (!peers_[node].shares_shard) continue;
+    statuses.push_back({context_.placement.node_names[node], is_reachable(node),
+                        peers_[node].has_placement_mismatch});
+  }
+  return statuses;
+}
+
+void PeerNetwork::handle_datagram(const SocketAddress& source, MutableBytes datagram) {
+  endpoint_.handle_datagram(context_.now, source, datagram);
+}
+
+void PeerNetwork::deliver_local_messages() {
+  while (!local_messages_.empty()) {
+    const auto [type, payload] = std::move(local_messages_.front());
+    local_messages_.pop_front();
+    listener_.handle_message(context_.placement.own_node, type,
+                             payload.get_bytes().subspan(sizeof(MessageHeader)));
+  }
+}
+
+void PeerNetwork::handle_timeout() {
+  if (challenge_time_ <= context_.now) {
+    challenge_time_ = context_.now + kChallengeInterval;
+    for (NodeIndex node = 0; node < peers_.size(); ++node) {
+      if (peers_[node].shares_shard) send_challenge(node);
+    }
+  }
+  endpoint_.handle_timeout(context_.now);
+}
+
+TimePoint PeerNetwork::get_next_deadline() const {
+  return std::min(challenge_time_, endpoint_.get_next_deadline());
+}
+
+std::optional<NodeIndex> PeerNetwork::find_initiator(ByteView credential) const {
+  const auto fields = ByteReader(credential).read<Credential>();
+  const auto peer = std::ranges::find(peers_, uint64_t{fields.initiator_name_hash}, &Peer::name_hash);
+  if (credential.size() != sizeof(Credential) || peer == peers_.end() || !peer->shares_shard ||
+      fields.responder_name_hash != peers_[context_.placement.own_node].name_hash) {
+    return std::nullopt;
+  }
+  return peer - peers_.begin();
+}
+
+std::optional<Key> PeerNetwork::find_handshake_key(TimePoint /*now*/, ByteView credential) {
+  if (!find_initiator(credential)) return std::nullopt;
+  const auto* key = cluster::find_key(context_.options.keys.directory_link, credential[0]);
+  if (key == nullptr) return std::nullopt;
+  return derive_link_key(*key, credential);
+}
+
+void PeerNetwork::handle_established(TimePoint /*now*/, link::Session& session) {
+  if (const std::optional<NodeIndex> node = find_initiator(session.get_credential())) {
+    session.set_tag(*node);
+  }
+  send_challenge(session.get_tag());
+}
+
+void PeerNetwork::handle_record(TimePoint now, link::Session& session, uint8_t type,
+                                ByteView record) {
+  const NodeIndex sender = session.get_tag();
+  Peer& peer = peers_[sender];
+  ByteReader reader(record);
+  const auto header = reader.read<MessageHeader>();
+  const ByteView message = reader.read_remainder();
+  if (!reader.is_valid() || header.boot_id == 0) {
+    ++context_.counters.malformed_message_count;
+    return;
+  }
+  if (type == to_integer(MessageType::kChallenge)) {
+    proto::Challenge challenge;
+    if (!challenge.ParseFromArray(message.data(), message.size())) return;
+    handle_challenge(sender, header.boot_id, std::move(challenge));
+  }
+  if (header.boot_id != peer.boot_id) {
+    if (now >= peer.challenge_time + kMinChallengeInterval && !peer.has_placement_mismatch) {
+      send_challenge(sender);
+    }
+    return;
+  }
+  store_.observe_counter(header.counter);
+  if (type != to_integer(MessageType::kChallenge)) {
+    listener_.handle_message(sender, static_cast<MessageType>(type), message);
+  }
+}
+
+void PeerNetwork::send_challenge(NodeIndex node) {
+  Peer& peer = peers_[node];
+  peer.challenge_time = context_.now;
+  // Keeps the handshake from backing off, so that a peer that returns is found at once.
+  if (!peer.session->is_established()) return peer.session->probe(context_.now);
+  proto::Challenge challenge;
+  challenge.set_nonce(peer.nonce);
+  challenge.set_send_time_ns(Duration(context_.now - context_.start_time).count());
+  complete_challenge(challenge);
+  send_message(node, MessageType::kChallenge, challenge);
+}
+
+void PeerNetwork::complete_challenge(proto::Challenge& challenge) const {
+  std::string bits((context_.shard_table.size() + 7) / 8, '\0');
+  for (const Shard& shard : context_.shards) {
+    if (shard.is_recovered) bits[shard.index / 8] |= static_cast<char>(1 << shard.index % 8);
+  }
+  challenge.set_recovered_shards(std::move(bits));
+  challenge.set_placement_hash(context_.placement.hash);
+}
+
+void PeerNetwork::handle_challenge(NodeIndex sender, BootId boot_id, proto::Challenge challenge) {
+  Peer& peer = peers_[sender];
+  peer.has_placement_mismatch = challenge.placement_hash() != context_.placement.hash;
+  if (peer.has_placement_mismatch) return;
+  if (challenge.is_answer() && challenge.nonce() == peer.nonce) {
+    peer.nonce = context_.random();
+    peer.reachable_until = context_.now + kReachabilityTimeout;
+    const Duration rtt = std::clamp<Duration>(
+        context_.now - context_.start_time - Duration(challenge.send_time_ns()), 0s,
+        kMaxRetransmissionTimeout);
+    // Rises at once and falls slowly, so that a queue causes no retransmissions.
+    peer.rtt = std::max(rtt, (3 * peer.rtt + rtt) / 4);
+    if (std::exchange(peer.boot_id, boot_id) != boot_id) listener_.handle_boot_change(sender);
+  }
+  if (boot_id == peer.boot_id) peer.recovered_shards = challenge.recovered_shards();
+  if (challenge.is_answer()) return;
+  challenge.set_is_answer(true);
+  complete_challenge(challenge);
+  send_message(sender, MessageType::kChallenge, challenge);
+}
+
+}  // namespace listcast::directory

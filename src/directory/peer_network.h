@@ -1,0 +1,108 @@
+#pragma once
+
+#include <deque>
+
+#include "directory/node_context.h"
+#include "directory/register_store.h"
+#include "link/endpoint.h"
+
+namespace listcast::directory {
+
+// Link record types between replicas. Each carries the protobuf message of the same name.
+enum class MessageType : uint8_t {
+  kChallenge = link::kFirstRecordType,
+  kVoteRequest,
+  kVote,
+  kCommit,
+  kCommitReceipt,
+  kPurgeFloor,
+  kCopyRequest,
+  kCopyChunk,
+};
+
+// Carries messages between the nodes that share a shard, and tracks each peer's boot id. A boot id
+// changes only on the answer to a fresh challenge, so a delayed message cannot restore an old one.
+class PeerNetwork final : private link::EndpointHandler {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // The message comes from the sender's known boot, or from this node.
+    virtual void handle_message(NodeIndex sender, MessageType type, ByteView message) = 0;
+    // Called before any message of the new boot.
+    virtual void handle_boot_change(NodeIndex node) = 0;
+  };
+
+  PeerNetwork(NodeContext& context, RegisterStore& store, Listener& listener, DatagramSink& sink);
+
+  // Applies the context's current addresses and keys.
+  void connect_peers();
+
+  // `destination` may be this node. Delivery is unreliable.
+  void send_message(NodeIndex destination, MessageType type,
+                    const google::protobuf::MessageLite& message);
+  // Sends to each replica of `shard` whose bit is set in `slot_mask`.
+  void send_to_slots(const Shard& shard, unsigned slot_mask, MessageType type,
+                     const google::protobuf::MessageLite& message);
+  // Tells the peers soon that a shard has been recovered.
+  void announce_status();
+
+  // Returns 0 if unknown.
+  BootId get_boot_id(NodeIndex node) const { return peers_[node].boot_id; }
+  bool is_reachable(NodeIndex node) const;
+  // Whether `node` is reachable and says that it has recovered the shard.
+  bool is_voting(NodeIndex node, const Shard& shard) const;
+  size_t count_voting_peers(const Shard& shard) const;
+  bool has_majority(const Shard& shard) const;
+  Duration get_retransmission_timeout(NodeIndex node) const;
+  // Returns the largest timeout of the shard's reachable replicas.
+  Duration get_retransmission_timeout(const Shard& shard) const;
+  std::vector<PeerStatus> list_peers() const;
+
+  void handle_datagram(const SocketAddress& source, MutableBytes datagram);
+  // Delivers the messages that this node sent to itself.
+  void deliver_local_messages();
+  bool has_local_messages() const { return !local_messages_.empty(); }
+  void handle_timeout();
+  TimePoint get_next_deadline() const;
+
+ private:
+  struct Peer {
+    bool shares_shard = false;
+    uint64_t name_hash = 0;
+    // Each node sends on the session that it opened, and receives on those that it accepted.
+    link::Session* session = nullptr;
+    SocketAddress address;
+    BootId boot_id = 0;
+    uint64_t nonce = 0;
+    TimePoint challenge_time;
+    TimePoint reachable_until;
+    Duration rtt{};
+    bool has_placement_mismatch = false;
+    std::string recovered_shards;
+  };
+
+  std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;
+  void handle_established(TimePoint now, link::Session& session) override;
+  void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
+
+  std::optional<NodeIndex> find_initiator(ByteView credential) const;
+  link::Payload encode_message(const google::protobuf::MessageLite& message) const;
+  void send_payload(NodeIndex destination, MessageType type, const link::Payload& payload);
+  void send_challenge(NodeIndex node);
+  void complete_challenge(proto::Challenge& challenge) const;
+  void handle_challenge(NodeIndex sender, BootId boot_id, proto::Challenge challenge);
+
+  NodeContext& context_;
+  RegisterStore& store_;
+  Listener& listener_;
+  link::Endpoint endpoint_;
+  std::vector<Peer> peers_;
+  std::deque<std::pair<MessageType, link::Payload>> local_messages_;
+  TimePoint challenge_time_;
+};
+
+// The mask of all slots for PeerNetwork::send_to_slots.
+inline constexpr unsigned kAllSlots = ~0U;
+
+}  // namespace listcast::directory

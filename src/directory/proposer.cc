@@ -1,0 +1,304 @@
+#include "directory/proposer.h"
+
+#include <algorithm>
+
+#include "directory/call_record.h"
+
+namespace listcast::directory {
+namespace {
+
+using membership::RefusalReason;
+using Kind = Operation::Kind;
+using Status = OperationResult::Status;
+
+// A request that no accept has carried by then is refused, in time for the client to report the
+// refusal within its own 3 s.
+constexpr Duration kRefusalTimeout = 2s;
+// A carried request has time for several conflicts at a 340 ms round trip. Then it is unknown.
+constexpr Duration kUnknownTimeout = 4500ms;
+// Limits on waiting operations by priority, for the node and for one call. An operation takes about
+// 400 bytes.
+constexpr std::array<size_t, 3> kMaxOperationCounts = {150'000, 125'000, 100'000};
+constexpr std::array<size_t, 3> kMaxCallOperationCounts = {320, 288, 256};
+// Limits the messages in flight between replicas. At 340 ms it allows 12,000 changes per second.
+constexpr size_t kMaxRoundCount = 8192;
+// A proposer waits for another one's rounds for at most this many retransmission timeouts.
+constexpr int kMaxDeferralFactor = 4;
+
+}  // namespace
+
+TimePoint Proposer::Request::get_expiry_time() const {
+  return arrival_time + (was_carried || stage == Stage::kCommitted ? kUnknownTimeout : kRefusalTimeout);
+}
+
+Proposer::Priority Proposer::get_priority(Kind kind) {
+  switch (kind) {
+    case Kind::kLeave:
+    case Kind::kSetFilter:
+    case Kind::kKick:
+    case Kind::kEnd:
+      return kLeavePriority;
+    case Kind::kJoin:
+    case Kind::kResolveJoin:
+      return kJoinPriority;
+    default:
+      return kRefreshPriority;
+  }
+}
+
+void Proposer::submit_operation(Shard& shard, const std::string& call_name, Operation operation,
+                                ResultCallback handle_result) {
+  const Priority priority = get_priority(operation.kind);
+  const auto existing = calls_.find(call_name);
+  const bool is_overloaded =
+      operation_count_ >= kMaxOperationCounts[priority] ||
+      (existing != calls_.end() &&
+       existing->second.requests.size() >= kMaxCallOperationCounts[priority]);
+  if (is_overloaded || !network_.has_majority(shard)) {
+    if (!handle_result) return;
+    return handle_result(
+        {Status::kRefused, is_overloaded ? RefusalReason::kOverloaded : RefusalReason::kNoMajority});
+  }
+  Call& call = existing != calls_.end()
+                   ? existing->second
+                   : calls_.emplace(call_name, Call{call_name, &shard}).first->second;
+  call.requests.push_back({std::move(operation), std::move(handle_result), context_.now});
+  ++operation_count_;
+  // A more urgent operation queues the call again, at its own priority.
+  if (priority != kRefreshPriority) call.is_waiting_for_slot = false;
+  if (!call.round) schedule_call(call, context_.now);
+}
+
+void Proposer::handle_commit_change(const std::string& call_name) {
+  if (const auto call = calls_.find(call_name); call != calls_.end()) {
+    schedule_call(call->second, context_.now);
+  }
+}
+
+void Proposer::schedule_call(Call& call, TimePoint time) {
+  if (time >= call.timer_time) return;
+  call.timer_time = time;
+  timers_.schedule(time, call.name);
+}
+
+void Proposer::handle_timeout() {
+  for (std::deque<std::string>& queue : slot_queues_) {
+    for (; !queue.empty() && round_count_ < kMaxRoundCount; queue.pop_front()) {
+      const auto call = calls_.find(queue.front());
+      if (call != calls_.end() && std::exchange(call->second.is_waiting_for_slot, false)) {
+        advance_call(call->second);
+      }
+    }
+  }
+  while (const std::optional<std::string> call_name = timers_.pop_due(context_.now)) {
+    const auto call = calls_.find(*call_name);
+    if (call == calls_.end() || call->second.timer_time > context_.now) continue;
+    call->second.timer_time = kNever;
+    advance_call(call->second);
+  }
+}
+
+void Proposer::advance_call(Call& call) {
+  complete_requests(call);
+  const bool has_open_request = std::ranges::any_of(
+      call.requests, [](const Request& request) { return request.stage != Request::Stage::kCommitted; });
+  if (call.round && !has_open_request) end_round(call, nullptr);
+  if (call.requests.empty()) {
+    calls_.erase(calls_.find(call.name));
+    return;
+  }
+  if (call.action_time <= context_.now) {
+    if (call.round) {
+      ++call.round->retransmission_count;
+      send_vote_request(call, call.round->tally.get_missing_slots(*call.shard));
+    } else if (has_open_request) {
+      try_start_round(call);
+    }
+  }
+  TimePoint next_time = call.action_time > context_.now ? call.action_time : kNever;
+  for (const Request& request : call.requests) {
+    next_time = std::min(next_time, request.get_expiry_time());
+  }
+  schedule_call(call, next_time);
+}
+
+void Proposer::complete_requests(Call& call) {
+  operation_count_ -= std::erase_if(call.requests, [&](Request& request) {
+    const bool is_committed = request.stage == Request::Stage::kCommitted;
+    if (!is_committed ||
+        !learner_.ensure_held(*call.shard, call.name, request.result.commit->value->version())) {
+      if (context_.now < request.get_expiry_time()) return false;
+      request.result = {request.was_carried || is_committed ? Status::kUnknown : Status::kRefused,
+                        call.is_waiting_for_slot ? RefusalReason::kOverloaded
+                                                 : RefusalReason::kNoMajority};
+    } else if (request.result.status == Status::kSaved && request.was_carried) {
+      request.result.is_change = true;
+      if (request.operation.kind != Kind::kExpire) ++context_.counters.acknowledged_change_count;
+    }
+    if (request.handle_result) request.handle_result(request.result);
+    return true;
+  });
+}
+
+void Proposer::try_start_round(Call& call) {
+  if (round_count_ >= kMaxRoundCount) {
+    if (std::exchange(call.is_waiting_for_slot, true)) return;
+    Priority priority = kRefreshPriority;
+    for (const Request& request : call.requests) {
+      priority = std::min(priority, get_priority(request.operation.kind));
+    }
+    slot_queues_[priority].push_back(call.name);
+    return;
+  }
+  call.is_waiting_for_slot = false;
+  const Register* entry = call.shard->find_register(call.name);
+  const bool is_read = can_answer_from_commit(call, entry);
+  if (!is_read && defers_to_other_proposer(call, entry)) return;
+
+  call.deferral_start = kNever;
+  ++round_count_;
+  Round& round = call.round.emplace(Round{is_read ? proto::READ : proto::PREPARE, store_.make_ballot()});
+  if (!is_read && entry != nullptr) {
+    round.accepted = entry->accepted;
+    round.value = entry->value;
+  }
+  for (Request& request : call.requests) {
+    if (request.stage != Request::Stage::kWaiting) continue;
+    request.stage = Request::Stage::kInRound;
+    round.silence = std::max(round.silence, request.operation.silence);
+  }
+  send_vote_request(call, kAllSlots);
+}
+
+// A round that changes nothing needs one round trip and no write, if it confirms the known commit.
+bool Proposer::can_answer_from_commit(const Call& call, const Register* entry) {
+  if (entry == nullptr || !entry->commit || entry->commit->ballot != entry->accepted ||
+      entry->commit->ballot == call.outdated_commit) {
+    return false;
+  }
+  return std::ranges::all_of(call.requests, [](const Request& request) {
+    return request.stage != Request::Stage::kWaiting || request.operation.kind == Kind::kRead;
+  });
+}
+
+// Competing proposers abort each other's rounds, so one that sees a round under way lets it finish.
+bool Proposer::defers_to_other_proposer(Call& call, const Register* entry) {
+  if (entry == nullptr || entry->promised.counter == 0 ||
+      entry->promised.boot_id == context_.boot_id ||
+      (entry->commit && entry->commit->ballot >= entry->promised)) {
+    return false;
+  }
+  const Duration timeout = network_.get_retransmission_timeout(*call.shard);
+  call.deferral_start = std::min(call.deferral_start, context_.now);
+  const TimePoint end_time =
+      std::min(entry->vote_time + timeout, call.deferral_start + kMaxDeferralFactor * timeout);
+  if (end_time <= context_.now) return false;
+  schedule_call(call, end_time);
+  return true;
+}
+
+void Proposer::send_vote_request(Call& call, unsigned slot_mask) {
+  if (!call.round) return;
+  const Round& round = *call.round;
+  proto::VoteRequest request;
+  request.set_phase(round.phase);
+  request.set_shard(call.shard->index);
+  request.set_call_name(call.name);
+  round.ballot.encode(*request.mutable_ballot());
+  if (round.phase == proto::PREPARE) {
+    round.accepted.encode(*request.mutable_known_ballot());
+    request.set_silence_seconds(round.silence / 1s);
+  } else if (round.phase == proto::ACCEPT) {
+    *request.mutable_value() = *round.value;
+  }
+  network_.send_to_slots(*call.shard, slot_mask, MessageType::kVoteRequest, request);
+  call.action_time = context_.now + network_.get_retransmission_timeout(*call.shard) *
+                                        (2 + std::min(round.retransmission_count, 4)) / 2;
+  schedule_call(call, call.action_time);
+}
+
+void Proposer::handle_vote(size_t sender_slot, proto::Vote& vote) {
+  const auto entry = calls_.find(vote.call_name());
+  if (entry == calls_.end()) return;
+  Call& call = entry->second;
+  if (!call.round || call.shard->index != vote.shard()) return;
+  Round& round = *call.round;
+  if (vote.phase() != round.phase || Ballot::decode(vote.ballot()) != round.ballot) return;
+  if (vote.is_rejection()) return abort_round(call);
+
+  round.tally.add_vote(*call.shard, sender_slot, vote);
+  if (round.phase != proto::ACCEPT) {
+    round.purge_floor = std::max(round.purge_floor, vote.purge_floor());
+    round.is_presence_unknown |= vote.is_presence_unknown();
+    round.heard_members.insert(round.heard_members.end(), vote.heard_members().begin(),
+                               vote.heard_members().end());
+    if (const Ballot accepted = Ballot::decode(vote.accepted()); accepted > round.accepted) {
+      round.accepted = accepted;
+      round.value = ValuePointer(vote.release_value());
+    }
+  }
+  if (!round.tally.has_quorum(*call.shard)) return;
+  if (round.phase == proto::READ) return finish_read(call, round);
+  if (round.phase == proto::PREPARE) return begin_accept(call, round);
+  end_round(call, learner_.publish_value(*call.shard, call.name, round.ballot, round.value));
+}
+
+void Proposer::finish_read(Call& call, Round& round) {
+  const Register* entry = call.shard->find_register(call.name);
+  const CommitPointer commit = entry != nullptr ? entry->commit : nullptr;
+  // Any later commit would have left its ballot, or a later one, at one of the voters.
+  if (commit && round.accepted <= commit->ballot && round.purge_floor < commit->ballot.counter) {
+    return end_round(call, commit);
+  }
+  if (commit) call.outdated_commit = commit->ballot;
+  end_round(call, nullptr);
+}
+
+void Proposer::begin_accept(Call& call, Round& round) {
+  // Versions are ballot counters, and have to increase.
+  if (std::max(round.accepted.counter, round.purge_floor) >= round.ballot.counter) {
+    return abort_round(call);
+  }
+  CallRecord record(call.name, round.accepted.counter > round.purge_floor ? round.value : nullptr,
+                    round.ballot.counter, context_.get_wall_time(), context_.random);
+  for (Request& request : call.requests) {
+    if (request.stage == Request::Stage::kCommitted) continue;
+    // The timers may not have run yet after a pause of this process.
+    if (context_.now >= request.get_expiry_time()) {
+      request.stage = Request::Stage::kWaiting;
+      continue;
+    }
+    request.stage = Request::Stage::kInRound;
+    if (Operation& operation = request.operation; operation.kind == Kind::kExpire) {
+      std::erase_if(operation.silent_members, [&](uint32_t member_id) {
+        return round.is_presence_unknown || round.silence < operation.silence ||
+               std::ranges::count(round.heard_members, member_id) > 0;
+      });
+    }
+    request.result = record.apply_operation(request.operation);
+    request.was_carried |= request.result.is_change;
+  }
+  round = {.phase = proto::ACCEPT, .ballot = round.ballot, .value = record.build_value()};
+  send_vote_request(call, kAllSlots);
+}
+
+void Proposer::end_round(Call& call, const CommitPointer& commit) {
+  for (Request& request : call.requests) {
+    if (request.stage != Request::Stage::kInRound) continue;
+    request.stage = commit ? Request::Stage::kCommitted : Request::Stage::kWaiting;
+    request.result.commit = commit;
+  }
+  call.round.reset();
+  --round_count_;
+  call.action_time = context_.now;
+  schedule_call(call, context_.now);
+}
+
+void Proposer::abort_round(Call& call) {
+  ++context_.counters.ballot_conflict_count;
+  end_round(call, nullptr);
+  call.action_time +=
+      context_.random.draw_duration(0s, network_.get_retransmission_timeout(*call.shard) / 4);
+}
+
+}  // namespace listcast::directory

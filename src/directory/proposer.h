@@ -1,0 +1,109 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+
+#include "directory/learner.h"
+#include "directory/operation.h"
+#include "directory/timer_queue.h"
+#include "directory/vote_tally.h"
+
+namespace listcast::directory {
+
+// Runs operations through CASPaxos, one round at a time per call, with all of the call's waiting
+// operations in each round. It also does admission control.
+class Proposer {
+ public:
+  Proposer(NodeContext& context, RegisterStore& store, PeerNetwork& network, Learner& learner)
+      : context_(context), store_(store), network_(network), learner_(learner) {}
+
+  // Calls `handle_result`, if set, once and within 5 s; a refusal may come before returning. The
+  // callback must not call the proposer. A result is saved only once a majority holds its commit.
+  void submit_operation(Shard& shard, const std::string& call_name, Operation operation,
+                        ResultCallback handle_result);
+  bool has_operations(const std::string& call_name) const { return calls_.contains(call_name); }
+  size_t get_operation_count() const { return operation_count_; }
+
+  void handle_vote(size_t sender_slot, proto::Vote& vote);
+  // The call's commit or its holders have changed.
+  void handle_commit_change(const std::string& call_name);
+  void handle_timeout();
+  TimePoint get_next_deadline() const { return timers_.get_next_deadline(); }
+
+ private:
+  // Leaves go first: they protect privacy and free resources.
+  enum Priority : uint8_t { kLeavePriority, kJoinPriority, kRefreshPriority, kPriorityCount };
+
+  struct Request {
+    enum class Stage : uint8_t { kWaiting, kInRound, kCommitted };
+
+    Operation operation;
+    ResultCallback handle_result;
+    TimePoint arrival_time;
+    Stage stage = Stage::kWaiting;
+    // Whether an accept has carried a change by this request. It can then no longer be refused
+    // without a commit.
+    bool was_carried = false;
+    OperationResult result;
+
+    TimePoint get_expiry_time() const;
+  };
+
+  struct Round {
+    proto::Phase phase{};
+    Ballot ballot;
+    VoteTally tally;
+    // The latest accepted value that the votes have shown; while accepting, the proposed value.
+    Ballot accepted;
+    ValuePointer value;
+    uint64_t purge_floor = 0;
+    // What the prepare asks about presence, and the answers.
+    Duration silence{};
+    bool is_presence_unknown = false;
+    std::vector<uint32_t> heard_members;
+    int retransmission_count = 0;
+  };
+
+  struct Call {
+    std::string name;
+    Shard* shard = nullptr;
+    std::vector<Request> requests;
+    std::optional<Round> round;
+    // With a round, its next retransmission. Without, the end of a backoff.
+    TimePoint action_time;
+    // The earliest entry in timers_ that is still to be honored.
+    TimePoint timer_time = kNever;
+    // Since when the call has let another proposer go first.
+    TimePoint deferral_start = kNever;
+    // A read round has shown that this commit is outdated.
+    Ballot outdated_commit;
+    bool is_waiting_for_slot = false;
+  };
+
+  static Priority get_priority(Operation::Kind kind);
+  void schedule_call(Call& call, TimePoint time);
+  void advance_call(Call& call);
+  void complete_requests(Call& call);
+  void try_start_round(Call& call);
+  bool can_answer_from_commit(const Call& call, const Register* entry);
+  bool defers_to_other_proposer(Call& call, const Register* entry);
+  void send_vote_request(Call& call, unsigned slot_mask);
+  void finish_read(Call& call, Round& round);
+  void begin_accept(Call& call, Round& round);
+  // Ends the round. Its requests succeed with `commit`, or wait for the next round if it is null.
+  void end_round(Call& call, const CommitPointer& commit);
+  void abort_round(Call& call);
+
+  NodeContext& context_;
+  RegisterStore& store_;
+  PeerNetwork& network_;
+  Learner& learner_;
+  absl::node_hash_map<std::string, Call> calls_;
+  TimerQueue<std::string> timers_;
+  std::array<std::deque<std::string>, kPriorityCount> slot_queues_;
+  size_t operation_count_ = 0;
+  size_t round_count_ = 0;
+};
+
+}  // namespace listcast::directory

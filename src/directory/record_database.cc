@@ -1,0 +1,179 @@
+#include "directory/record_database.h"
+
+#include <SQLiteCpp/SQLiteCpp.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sqlite3.h>
+#include <zlib.h>
+
+namespace listcast::directory {
+namespace {
+
+constexpr int kFormatVersion = 1;
+
+uint32_t compute_checksum(std::string_view key, std::string_view value) {
+  const uLong key_checksum = crc32_z(key.size(), as_bytes(key).data(), key.size());
+  return value.empty() ? key_checksum : crc32_z(key_checksum, as_bytes(value).data(), value.size());
+}
+
+bool is_corruption(const SQLite::Exception& error) {
+  const int code = error.getErrorCode() & 0xff;
+  // SQLITE_ERROR is what a query returns when the schema is damaged.
+  return code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR;
+}
+
+void sync_directory(const std::filesystem::path& path) {
+  const io::FileDescriptor directory(io::check_system_call(
+      ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "cannot open " + path.string()));
+  io::check_system_call(::fsync(directory.get()), "cannot sync " + path.string());
+}
+
+}  // namespace
+
+RecordDatabase::RecordDatabase(const std::filesystem::path& data_directory,
+                               const std::filesystem::path& marker_path, StoredState& state)
+    : path_(data_directory / "directory.sqlite"), marker_(marker_path) {
+  if (std::filesystem::create_directories(data_directory)) {
+    // The records hold the members' incarnations, which are credentials.
+    std::filesystem::permissions(data_directory, std::filesystem::perms::owner_all);
+    sync_directory(data_directory / "..");
+  }
+  state = {};
+  try {
+    open_file();
+    state.is_current = load_records(state);
+  } catch (const SQLite::Exception& error) {
+    if (error.getErrorCode() == SQLITE_BUSY) {
+      throw UnusableDatabaseError(fmt::format("another process is using {}", path_.string()));
+    }
+    if (!is_corruption(error)) throw;
+    damage_ = error.what();
+  }
+  if (state.is_current) return;
+  marker_.clear();
+  if (!damage_.empty()) {
+    recreate_file(state);
+  } else if (!state.entries.empty()) {
+    // After a failed fsync, pages may be readable from the cache and yet missing on the disk.
+    database_->exec("VACUUM; PRAGMA wal_checkpoint(TRUNCATE)");
+  }
+}
+
+RecordDatabase::~RecordDatabase() = default;
+
+void RecordDatabase::open_file() {
+  database_ = std::make_unique<SQLite::Database>(path_.string(),
+                                                 SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE);
+  // The exclusive lock keeps a second process out, and lets the log work without shared memory.
+  database_->exec(
+      "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
+      "PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 4000; PRAGMA temp_store = MEMORY;"
+      "PRAGMA journal_size_limit = 33554432");
+  const int version = database_->execAndGet("PRAGMA user_version").getInt();
+  if (version == kFormatVersion) return;
+  if (version != 0) {
+    throw UnusableDatabaseError(fmt::format("{} has format version {}; this program reads version {}",
+                                            path_.string(), version, kFormatVersion));
+  }
+  database_->exec(fmt::format(
+      "BEGIN;"
+      "CREATE TABLE records (id INTEGER PRIMARY KEY, key BLOB, value BLOB, checksum INTEGER);"
+      "CREATE TABLE head (transaction_id INTEGER, previous_id INTEGER, checksum_sum INTEGER);"
+      "INSERT INTO head VALUES (0, 0, 0); PRAGMA user_version = {}; COMMIT",
+      kFormatVersion));
+}
+
+bool RecordDatabase::load_records(StoredState& state) {
+  SQLite::Statement records(*database_, "SELECT id, key, value, checksum FROM records");
+  while (records.executeStep()) {
+    const Row row{records.getColumn(0).getInt64(), records.getColumn(3).getUInt()};
+    std::string key = records.getColumn(1).getString();
+    std::string value = records.getColumn(2).getString();
+    if (compute_checksum(key, value) != row.checksum || !rows_.emplace(key, row).second) {
+      damage_ = fmt::format("record {} has a wrong checksum or a duplicate key", row.id);
+      continue;
+    }
+    last_row_id_ = std::max(last_row_id_, row.id);
+    checksum_sum_ += row.checksum;
+    state.entries.emplace(std::move(key), std::move(value));
+  }
+  SQLite::Statement head(*database_, "SELECT transaction_id, previous_id, checksum_sum FROM head");
+  if (damage_.empty() &&
+      (!head.executeStep() || static_cast<uint64_t>(head.getColumn(2).getInt64()) != checksum_sum_)) {
+    damage_ = "records are missing or outdated";
+  }
+  if (damage_.empty()) {
+    // Damage that a scan does not meet, such as to the free list, would fail later writes.
+    const std::string verdict = database_->execAndGet("PRAGMA quick_check(1)").getString();
+    if (verdict != "ok") damage_ = verdict;
+  }
+  if (!damage_.empty()) return false;
+
+  // A process that died between a commit and its marker left the disk one transaction ahead.
+  transaction_id_ = head.getColumn(0).getInt64();
+  const uint64_t previous_id = head.getColumn(1).getInt64();
+  const std::optional<uint64_t> marked_id = marker_.read_transaction_id();
+  if (!marked_id || (*marked_id != transaction_id_ && *marked_id != previous_id)) return false;
+  // The next transaction descends from the marker, which it has yet to replace.
+  transaction_id_ = *marked_id;
+  return true;
+}
+
+void RecordDatabase::recreate_file(const StoredState& state) {
+  database_.reset();
+  std::filesystem::remove(path_.string() + "-wal");
+  std::filesystem::remove(path_);
+  rows_.clear();
+  last_row_id_ = 0;
+  checksum_sum_ = 0;
+  open_file();
+  std::vector<StorageWrite> writes;
+  writes.reserve(state.entries.size());
+  for (const auto& [key, value] : state.entries) writes.push_back({key, value});
+  write_rows(writes);
+}
+
+void RecordDatabase::write_transaction(const std::vector<StorageWrite>& writes) {
+  try {
+    write_rows(writes);
+    marker_.write_transaction_id(transaction_id_);
+  } catch (const std::exception&) {
+    marker_.clear();
+    throw;
+  }
+}
+
+void RecordDatabase::write_rows(const std::vector<StorageWrite>& writes) {
+  SQLite::Transaction transaction(*database_);
+  SQLite::Statement replace(*database_, "INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?)");
+  SQLite::Statement erase(*database_, "DELETE FROM records WHERE id = ?");
+  for (const auto& [key, value] : writes) {
+    Row& row = rows_[key];
+    checksum_sum_ -= row.checksum;
+    if (!value) {
+      erase.bind(1, row.id);
+      erase.exec();
+      erase.reset();
+      rows_.erase(key);
+      continue;
+    }
+    row = {row.id != 0 ? row.id : ++last_row_id_, compute_checksum(key, *value)};
+    checksum_sum_ += row.checksum;
+    replace.bind(1, row.id);
+    replace.bindNoCopy(2, key.data(), key.size());
+    replace.bindNoCopy(3, value->data(), value->size());
+    replace.bind(4, row.checksum);
+    replace.exec();
+    replace.reset();
+  }
+  const uint64_t previous_id = std::exchange(transaction_id_, random_() | 1);
+  SQLite::Statement head(*database_,
+                         "UPDATE head SET transaction_id = ?, previous_id = ?, checksum_sum = ?");
+  head.bind(1, static_cast<int64_t>(transaction_id_));
+  head.bind(2, static_cast<int64_t>(previous_id));
+  head.bind(3, static_cast<int64_t>(checksum_sum_));
+  head.exec();
+  transaction.commit();
+}
+
+}  // namespace listcast::directory

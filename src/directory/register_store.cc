@@ -1,0 +1,207 @@
+#include "directory/register_store.h"
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+
+namespace listcast::directory {
+namespace {
+
+constexpr std::string_view kNodeKey = "node";
+constexpr std::string_view kCallKeyPrefix = "call/";
+// At 10,000 ballots per second the ceiling is written about once a minute.
+constexpr uint64_t kCeilingStep = 1 << 20;
+constexpr size_t kMaxWaitingCallbackCount = 100'000;
+
+std::string make_shard_key(uint32_t index) {
+  return fmt::format("shard/{}", index);
+}
+
+void replace_value(Shard& shard, Register& entry, ValuePointer value) {
+  shard.call_count -= entry.has_members();
+  entry.value = std::move(value);
+  shard.call_count += entry.has_members();
+}
+
+}  // namespace
+
+RegisterStore::RegisterStore(NodeContext& context, const StoredState& state, Storage& storage)
+    : context_(context), storage_(storage), is_stored_as_recovered_(context.shard_table.size()) {
+  load_state(state);
+  for (Shard& shard : context_.shards) {
+    shard.promised_counter = counter_;
+    // The first batch clears the flags of a disk that is not current, before the storage can vouch
+    // for that disk again.
+    dirty_shards_.insert(shard.index);
+  }
+  observe_counter(counter_);
+}
+
+void RegisterStore::load_state(const StoredState& state) {
+  bool is_current = state.is_current;
+  const auto parse_entry = [&](const std::string& key, auto& message) {
+    const auto entry = state.entries.find(key);
+    const bool is_valid = entry != state.entries.end() && message.ParseFromString(entry->second);
+    is_current &= is_valid;
+    return is_valid;
+  };
+
+  if (proto::StoredNode node; parse_entry(std::string(kNodeKey), node)) {
+    if (node.name() != context_.options.node_name) {
+      throw std::runtime_error(fmt::format("the data directory belongs to node '{}', not to '{}'",
+                                           node.name(), context_.options.node_name));
+    }
+    if (node.placement_hash() != context_.placement.hash) {
+      throw std::runtime_error(
+          "the data directory was written under another shard placement: the directory nodes, "
+          "their sites, shard_count or replica_count in the cluster file have changed");
+    }
+    counter_ = node.counter_ceiling();
+  }
+  for (Shard& shard : context_.shards) {
+    if (proto::StoredShard stored; parse_entry(make_shard_key(shard.index), stored)) {
+      shard.purge_floor = stored.purge_floor();
+      shard.is_recovered = stored.is_recovered();
+      counter_ = std::max(counter_, shard.purge_floor);
+    }
+  }
+  for (const auto& [key, bytes] : state.entries) {
+    if (!key.starts_with(kCallKeyPrefix)) continue;
+    const std::string call_name = key.substr(kCallKeyPrefix.size());
+    Shard* shard = context_.find_call_shard(call_name);
+    proto::StoredRegister stored;
+    if (shard == nullptr || !stored.ParseFromString(bytes) || !stored.has_value()) {
+      is_current = false;
+      continue;
+    }
+    Register& entry = get_or_create_register(*shard, call_name);
+    entry.promised = entry.accepted = Ballot::decode(stored.accepted());
+    replace_value(*shard, entry, ValuePointer(stored.release_value()));
+    counter_ = std::max(counter_, entry.accepted.counter);
+  }
+  for (Shard& shard : context_.shards) {
+    shard.is_recovered &= is_current;
+    is_stored_as_recovered_[shard.index] = shard.is_recovered;
+  }
+}
+
+void RegisterStore::observe_counter(uint64_t counter) {
+  counter_ = std::max(counter_, counter);
+  if (counter_ + kCeilingStep / 2 <= ceiling_) return;
+  ceiling_ = counter_ + kCeilingStep;
+  is_node_dirty_ = true;
+  run_when_durable([this, ceiling = ceiling_] { durable_ceiling_ = ceiling; });
+}
+
+Ballot RegisterStore::make_ballot() {
+  observe_counter(counter_ + 1);
+  return {counter_, context_.boot_id};
+}
+
+Register& RegisterStore::get_or_create_register(Shard& shard, const std::string& call_name) {
+  const auto [entry, is_new] = shard.registers.try_emplace(call_name);
+  if (is_new) entry->second.vote_time = context_.now;
+  return entry->second;
+}
+
+void RegisterStore::adopt_value(Shard& shard, const std::string& call_name, Ballot ballot,
+                                ValuePointer value) {
+  if (ballot.counter <= shard.purge_floor) return;
+  Register& entry = get_or_create_register(shard, call_name);
+  if (ballot <= entry.accepted) return;
+  observe_counter(ballot.counter);
+  entry.promised = std::max(entry.promised, ballot);
+  entry.accepted = ballot;
+  replace_value(shard, entry, std::move(value));
+  mark_dirty(shard, call_name);
+}
+
+void RegisterStore::raise_purge_floor(Shard& shard, uint64_t purge_floor) {
+  if (purge_floor <= shard.purge_floor) return;
+  observe_counter(purge_floor);
+  shard.purge_floor = purge_floor;
+  shard.promised_counter = std::max(shard.promised_counter, purge_floor);
+  dirty_shards_.insert(shard.index);
+  for (auto iterator = shard.registers.begin(); iterator != shard.registers.end();) {
+    auto& [call_name, entry] = *iterator;
+    if (entry.commit && entry.commit->ballot.counter <= purge_floor) entry.commit = nullptr;
+    if (entry.value && entry.accepted.counter <= purge_floor) {
+      entry.accepted = {};
+      replace_value(shard, entry, nullptr);
+      mark_dirty(shard, call_name);
+      ++context_.counters.purged_record_count;
+    }
+    const bool is_needed = entry.value || entry.promised.counter > shard.promised_counter;
+    iterator = is_needed ? std::next(iterator) : shard.registers.erase(iterator);
+  }
+}
+
+void RegisterStore::mark_recovered(Shard& shard, std::function<void()> handle_recovered) {
+  is_stored_as_recovered_[shard.index] = true;
+  dirty_shards_.insert(shard.index);
+  run_when_durable([&shard, callback = std::move(handle_recovered)] {
+    shard.is_recovered = true;
+    callback();
+  });
+}
+
+void RegisterStore::run_when_durable(std::function<void()> callback) {
+  const uint64_t sequence = started_sequence_ + (has_changes() ? 1 : 0);
+  if (sequence <= completed_sequence_) return callback();
+  waiting_callbacks_.emplace_back(sequence, std::move(callback));
+}
+
+bool RegisterStore::is_stalled() const {
+  return waiting_callbacks_.size() >= kMaxWaitingCallbackCount;
+}
+
+bool RegisterStore::has_startable_batch() const {
+  return started_sequence_ == completed_sequence_ && has_changes();
+}
+
+void RegisterStore::start_batch() {
+  if (!has_startable_batch()) return;
+  std::vector<StorageWrite> writes;
+  if (std::exchange(is_node_dirty_, false)) {
+    proto::StoredNode node;
+    node.set_name(context_.options.node_name);
+    node.set_placement_hash(context_.placement.hash);
+    node.set_counter_ceiling(ceiling_);
+    writes.push_back({std::string(kNodeKey), node.SerializeAsString()});
+  }
+  for (const uint32_t index : std::exchange(dirty_shards_, {})) {
+    proto::StoredShard stored;
+    stored.set_purge_floor(context_.find_shard(index)->purge_floor);
+    stored.set_is_recovered(is_stored_as_recovered_[index]);
+    writes.push_back({make_shard_key(index), stored.SerializeAsString()});
+  }
+  for (const auto& [index, call_name] : std::exchange(dirty_registers_, {})) {
+    StorageWrite& write = writes.emplace_back(StorageWrite{std::string(kCallKeyPrefix) + call_name});
+    const Register* entry = context_.find_shard(index)->find_register(call_name);
+    if (entry == nullptr || entry->value == nullptr) continue;
+    proto::StoredRegister stored;
+    entry->accepted.encode(*stored.mutable_accepted());
+    *stored.mutable_value() = *entry->value;
+    write.value = stored.SerializeAsString();
+  }
+  storage_.write_batch(++started_sequence_, std::move(writes));
+}
+
+void RegisterStore::handle_write_completion(uint64_t sequence) {
+  completed_sequence_ = std::clamp(sequence, completed_sequence_, started_sequence_);
+  while (!waiting_callbacks_.empty() && waiting_callbacks_.front().first <= completed_sequence_) {
+    const std::function<void()> callback = std::move(waiting_callbacks_.front().second);
+    waiting_callbacks_.pop_front();
+    callback();
+  }
+}
+
+void RegisterStore::mark_dirty(const Shard& shard, const std::string& call_name) {
+  dirty_registers_.emplace(shard.index, call_name);
+}
+
+bool RegisterStore::has_changes() const {
+  return is_node_dirty_ || !dirty_shards_.empty() || !dirty_registers_.empty();
+}
+
+}  // namespace listcast::directory

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <set>
+
+#include "directory/node_context.h"
+#include "directory/storage.h"
+
+namespace listcast::directory {
+
+// Changes the durable part of the shards, and writes the changes in batches (group commit). It also
+// holds the node's ballot counter, which is at least every counter that the node has seen.
+class RegisterStore {
+ public:
+  // Loads `state` into the context's shards. Throws std::runtime_error if it belongs to another
+  // node or placement.
+  RegisterStore(NodeContext& context, const StoredState& state, Storage& storage);
+
+  uint64_t get_counter() const { return counter_; }
+  void observe_counter(uint64_t counter);
+  Ballot make_ballot();
+  // Whether a restart would keep a promise of `counter`, with no further write.
+  bool is_promise_durable(uint64_t counter) const { return counter <= durable_ceiling_; }
+
+  Register& get_or_create_register(Shard& shard, const std::string& call_name);
+  // Stores `value` unless the register has a later one or `ballot` is void.
+  void adopt_value(Shard& shard, const std::string& call_name, Ballot ballot, ValuePointer value);
+  // Erases the values that `purge_floor` makes void.
+  void raise_purge_floor(Shard& shard, uint64_t purge_floor);
+  // Sets shard.is_recovered, then calls `handle_recovered`, once all adopted state is durable.
+  void mark_recovered(Shard& shard, std::function<void()> handle_recovered);
+
+  // Calls `callback`, possibly at once, when every change made so far is durable.
+  void run_when_durable(std::function<void()> callback);
+  // Whether so many callbacks wait for the disk that the node should stop voting.
+  bool is_stalled() const;
+  bool has_startable_batch() const;
+  void start_batch();
+  void handle_write_completion(uint64_t sequence);
+
+ private:
+  void load_state(const StoredState& state);
+  void mark_dirty(const Shard& shard, const std::string& call_name);
+  bool has_changes() const;
+
+  NodeContext& context_;
+  Storage& storage_;
+  uint64_t counter_ = 0;
+  // Promises stay below the ceiling, so that a prepare rarely waits for the disk.
+  uint64_t ceiling_ = 0;
+  uint64_t durable_ceiling_ = 0;
+  // The value of is_recovered to store, by shard index.
+  std::vector<bool> is_stored_as_recovered_;
+
+  bool is_node_dirty_ = true;
+  std::set<uint32_t> dirty_shards_;
+  std::set<std::pair<uint32_t, std::string>> dirty_registers_;
+  uint64_t started_sequence_ = 0;
+  uint64_t completed_sequence_ = 0;
+  std::deque<std::pair<uint64_t, std::function<void()>>> waiting_callbacks_;
+};
+
+}  // namespace listcast::directory

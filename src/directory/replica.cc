@@ -1,0 +1,299 @@
+#include "directory/replica.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "directory/acceptor.h"
+#include "directory/client_service.h"
+#include "directory/purger.h"
+#include "directory/recovery.h"
+#include "membership/roster_codec.h"
+
+namespace listcast::directory {
+namespace {
+
+// Timers run several times a second, so a longer gap between two calls means that the process was
+// paused. Requests that are no older than this are covered by the retention of departures.
+constexpr Duration kPauseThreshold = 4s;
+
+ReplicaOptions check_keys(ReplicaOptions options) {
+  const cluster::ClusterKeys& keys = options.keys;
+  if (keys.token.empty() || keys.ticket.empty() || keys.directory_link.empty() ||
+      keys.directory.empty()) {
+    throw std::runtime_error("a directory node needs token, ticket, directory_link and directory keys");
+  }
+  return options;
+}
+
+membership::Roster decode_value(const proto::CallValue& value) {
+  return membership::decode_roster(value.roster()).value_or(membership::Roster{});
+}
+
+AdminResult make_admin_result(Operation::Kind kind, const OperationResult& result) {
+  using Status = AdminResult::Status;
+  if (result.status == OperationResult::Status::kUnknown) return {Status::kUnknown};
+  if (!result.commit) return {Status::kUnavailable};
+  const proto::CallValue& value = *result.commit->value;
+  const bool is_found = kind == Operation::Kind::kRead
+                            ? value.members_size() > 0
+                            : result.status == OperationResult::Status::kSaved;
+  return {is_found ? Status::kSaved : Status::kNotFound, decode_value(value)};
+}
+
+}  // namespace
+
+class Replica::Implementation final : PeerNetwork::Listener {
+ public:
+  Implementation(TimePoint now, ReplicaOptions options, const StoredState& state,
+                 const ReplicaEnvironment& environment)
+      : context_(now, check_keys(std::move(options)), environment.random),
+        store_(context_, state, environment.storage),
+        network_(context_, store_, *this, environment.peer_sink),
+        presence_(context_),
+        acceptor_(context_, store_, network_, presence_),
+        recovery_(context_, store_, network_),
+        learner_(context_, store_, network_,
+                 [this](Shard& shard, const std::string& call_name, bool is_new) {
+                   if (is_new) watches_.handle_new_commit(shard, call_name);
+                   proposer_.handle_commit_change(call_name);
+                 }),
+        proposer_(context_, store_, network_, learner_),
+        purger_(context_, store_, network_, acceptor_, proposer_, presence_),
+        watches_(context_, proposer_, presence_, environment.client_sink),
+        clients_(context_, proposer_, watches_, environment.client_sink) {}
+
+  Implementation& advance_time(TimePoint now) {
+    const Duration gap = now - context_.now;
+    context_.now = std::max(context_.now, now);
+    if (gap > kPauseThreshold) clients_.handle_pause();
+    return *this;
+  }
+
+  void handle_timeout() {
+    purger_.handle_timeout();
+    recovery_.handle_timeout();
+    learner_.handle_timeout();
+    watches_.handle_timeout();
+    do {
+      network_.deliver_local_messages();
+      proposer_.handle_timeout();
+    } while (network_.has_local_messages());
+    store_.start_batch();
+    network_.handle_timeout();
+    clients_.handle_timeout();
+  }
+
+  TimePoint get_next_deadline() const {
+    if (network_.has_local_messages() || store_.has_startable_batch()) return context_.now;
+    return std::min({purger_.get_next_deadline(), recovery_.get_next_deadline(),
+                     learner_.get_next_deadline(), watches_.get_next_deadline(),
+                     proposer_.get_next_deadline(), network_.get_next_deadline(),
+                     clients_.get_next_deadline()});
+  }
+
+  void reload(ReplicaOptions options) {
+    options = check_keys(std::move(options));
+    const Placement placement = Placement::compute(options);
+    if (placement.hash != context_.placement.hash ||
+        placement.node_names != context_.placement.node_names ||
+        placement.own_node != context_.placement.own_node) {
+      throw std::runtime_error("the new cluster file places the directory's shards differently");
+    }
+    context_.options = std::move(options);
+    network_.connect_peers();
+    learner_.reload_key();
+  }
+
+  void submit_admin_request(AdminRequest request,
+                            std::function<void(const AdminResult&)> handle_result) {
+    if (!auth::is_valid_name(request.call_name)) {
+      return handle_result({AdminResult::Status::kNotFound});
+    }
+    Shard* shard = context_.find_call_shard(request.call_name);
+    if (shard == nullptr) return handle_result({AdminResult::Status::kWrongNode});
+    const Operation::Kind kind = request.action == AdminRequest::Action::kKick ? Operation::Kind::kKick
+                                 : request.action == AdminRequest::Action::kEnd
+                                     ? Operation::Kind::kEnd
+                                     : Operation::Kind::kRead;
+    proposer_.submit_operation(*shard, request.call_name,
+                               {.kind = kind,
+                                .requester = context_.random() | 1,
+                                .member = {.identity = std::move(request.identity)}},
+                               [kind, callback = std::move(handle_result)](const auto& result) {
+                                 callback(make_admin_result(kind, result));
+                               });
+  }
+
+  ReplicaStatus get_status() const {
+    ReplicaStatus status{.shard_count = context_.shards.size(),
+                         .is_safe_to_restart = true,
+                         .client_session_count = clients_.get_session_count(),
+                         .queued_request_count = proposer_.get_operation_count(),
+                         .peers = network_.list_peers(),
+                         .counters = context_.counters};
+    for (const Shard& shard : context_.shards) {
+      status.recovered_shard_count += shard.is_recovered;
+      status.available_shard_count += network_.has_majority(shard);
+      status.is_safe_to_restart &= network_.count_voting_peers(shard) >= shard.get_quorum_size();
+      status.record_count += shard.registers.size();
+      status.call_count += shard.call_count;
+    }
+    return status;
+  }
+
+ private:
+  friend class Replica;
+
+  // Calls `handler(shard, sender_slot, message)` if both nodes hold the message's shard.
+  template <typename Message, typename Handler>
+  void dispatch_message(NodeIndex sender, ByteView bytes, Handler handler) {
+    Message message;
+    if (message.ParseFromArray(bytes.data(), bytes.size())) {
+      if (Shard* shard = context_.find_shard(message.shard())) {
+        const size_t slot = std::ranges::find(shard->nodes, sender) - shard->nodes.begin();
+        if (slot < shard->nodes.size()) return handler(*shard, slot, message);
+      }
+    }
+    ++context_.counters.malformed_message_count;
+  }
+
+  void handle_message(NodeIndex sender, MessageType type, ByteView bytes) override {
+    switch (type) {
+      case MessageType::kVoteRequest:
+        return dispatch_message<proto::VoteRequest>(sender, bytes, [&](Shard& shard, size_t, auto& request) {
+          if (request.phase() == proto::SWEEP) return purger_.handle_sweep_request(sender, shard, request);
+          acceptor_.handle_vote_request(sender, shard, request);
+          if (request.phase() == proto::ACCEPT) watches_.handle_accept(request.call_name());
+        });
+      case MessageType::kVote:
+        return dispatch_message<proto::Vote>(sender, bytes, [&](Shard& shard, size_t slot, auto& vote) {
+          if (vote.phase() == proto::SWEEP) return purger_.handle_sweep_vote(slot, shard, vote);
+          proposer_.handle_vote(slot, vote);
+        });
+      case MessageType::kCommit:
+        return dispatch_message<proto::Commit>(sender, bytes, [&](Shard& shard, size_t slot, auto& commit) {
+          learner_.handle_commit(slot, shard, commit);
+        });
+      case MessageType::kCommitReceipt:
+        return dispatch_message<proto::CommitReceipt>(sender, bytes, [&](Shard& shard, size_t slot, auto& receipt) {
+          learner_.handle_receipt(slot, shard, receipt);
+        });
+      case MessageType::kPurgeFloor:
+        return dispatch_message<proto::PurgeFloor>(sender, bytes, [&](Shard& shard, size_t, auto& message) {
+          store_.raise_purge_floor(shard, message.purge_floor());
+        });
+      case MessageType::kCopyRequest:
+        return dispatch_message<proto::CopyRequest>(sender, bytes, [&](Shard& shard, size_t, auto& request) {
+          recovery_.handle_copy_request(sender, shard, request);
+        });
+      case MessageType::kCopyChunk:
+        return dispatch_message<proto::CopyChunk>(sender, bytes, [&](Shard& shard, size_t, auto& chunk) {
+          recovery_.handle_copy_chunk(sender, shard, chunk);
+          for (const auto& entry : chunk.entries()) watches_.handle_accept(entry.call_name());
+        });
+      default:
+        ++context_.counters.malformed_message_count;
+    }
+  }
+
+  void handle_boot_change(NodeIndex node) override { recovery_.handle_boot_change(node); }
+
+  NodeContext context_;
+  RegisterStore store_;
+  PeerNetwork network_;
+  Presence presence_;
+  Acceptor acceptor_;
+  Recovery recovery_;
+  Learner learner_;
+  Proposer proposer_;
+  Purger purger_;
+  WatchService watches_;
+  ClientService clients_;
+};
+
+Replica::Replica(TimePoint now, WallTime wall_time, ReplicaOptions options, const StoredState& state,
+                 const ReplicaEnvironment& environment)
+    : implementation_(std::make_unique<Implementation>(now, std::move(options), state, environment)) {
+  set_wall_time(now, wall_time);
+}
+
+Replica::~Replica() = default;
+
+void Replica::handle_client_datagram(TimePoint now, const SocketAddress& source,
+                                     MutableBytes datagram) {
+  implementation_->advance_time(now).clients_.handle_datagram(source, datagram);
+}
+
+void Replica::handle_peer_datagram(TimePoint now, const SocketAddress& source,
+                                   MutableBytes datagram) {
+  implementation_->advance_time(now).network_.handle_datagram(source, datagram);
+}
+
+void Replica::handle_write_completion(TimePoint now, uint64_t sequence) {
+  implementation_->advance_time(now).store_.handle_write_completion(sequence);
+}
+
+void Replica::handle_timeout(TimePoint now) {
+  implementation_->advance_time(now).handle_timeout();
+}
+
+TimePoint Replica::get_next_deadline() const {
+  return implementation_->get_next_deadline();
+}
+
+void Replica::set_wall_time(TimePoint now, WallTime wall_time) {
+  implementation_->context_.wall_epoch = wall_time - now.time_since_epoch();
+}
+
+void Replica::reload(TimePoint now, ReplicaOptions options) {
+  implementation_->advance_time(now).reload(std::move(options));
+}
+
+void Replica::submit_admin_request(TimePoint now, AdminRequest request,
+                                   std::function<void(const AdminResult&)> handle_result) {
+  implementation_->advance_time(now).submit_admin_request(std::move(request),
+                                                          std::move(handle_result));
+}
+
+std::vector<CallSummary> Replica::list_calls(const std::string& after_name, size_t limit) const {
+  std::map<std::string_view, const proto::CallValue*> selected;
+  for (const Shard& shard : implementation_->context_.shards) {
+    for (auto entry = shard.registers.upper_bound(after_name); entry != shard.registers.end();
+         ++entry) {
+      if (!entry->second.has_members()) continue;
+      const auto inserted = selected.emplace(entry->first, entry->second.value.get()).first;
+      if (selected.size() <= limit) continue;
+      const bool is_beyond_limit = inserted == std::prev(selected.end());
+      selected.erase(std::prev(selected.end()));
+      if (is_beyond_limit) break;
+    }
+  }
+  std::vector<CallSummary> calls;
+  calls.reserve(selected.size());
+  for (const auto& [name, value] : selected) {
+    calls.push_back({std::string(name), CallId{value->call_id()}, value->version(),
+                     static_cast<size_t>(value->members_size())});
+  }
+  return calls;
+}
+
+std::vector<membership::Roster> Replica::find_rosters(const std::vector<CallId>& call_ids) const {
+  const absl::flat_hash_set<CallId> selected(call_ids.begin(), call_ids.end());
+  std::vector<membership::Roster> rosters;
+  for (const Shard& shard : implementation_->context_.shards) {
+    for (const auto& [name, entry] : shard.registers) {
+      if (entry.value && selected.contains(CallId{entry.value->call_id()})) {
+        rosters.push_back(decode_value(*entry.value));
+      }
+    }
+  }
+  return rosters;
+}
+
+ReplicaStatus Replica::get_status() const {
+  return implementation_->get_status();
+}
+
+}  // namespace listcast::directory

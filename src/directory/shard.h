@@ -1,0 +1,93 @@
+// A node's replica of one shard: a Paxos register per call name.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "directory/replication.pb.h"
+
+namespace listcast::directory {
+
+inline constexpr size_t kMaxReplicaCount = 5;
+
+// Random for each start of a node. Never 0.
+using BootId = uint64_t;
+// Index of a directory node, in order of name.
+using NodeIndex = size_t;
+using ValuePointer = std::shared_ptr<const proto::CallValue>;
+
+// The boot id makes a ballot unique, so a proposer's counter needs no persistence.
+struct Ballot {
+  uint64_t counter = 0;
+  BootId boot_id = 0;
+
+  static Ballot decode(const proto::Ballot& message) {
+    return {message.counter(), message.boot_id()};
+  }
+  void encode(proto::Ballot& message) const {
+    message.set_counter(counter);
+    message.set_boot_id(boot_id);
+  }
+  friend auto operator<=>(const Ballot&, const Ballot&) = default;
+};
+
+// A value that a majority has accepted. Only these reach clients.
+struct Commit {
+  Ballot ballot;
+  ValuePointer value;
+  std::string signature_header;
+
+  std::string get_signed_roster() const { return signature_header + value->roster(); }
+};
+
+using CommitPointer = std::shared_ptr<const Commit>;
+
+struct Register {
+  // In memory only: the node's counter ceiling stands in for it after a restart.
+  Ballot promised;
+  // Durable. `value` is null until the first accept.
+  Ballot accepted;
+  ValuePointer value;
+  // The latest promise or accept, or the start of the process.
+  TimePoint vote_time;
+
+  // In memory only: the latest commit known here, and the version that each replica holds.
+  CommitPointer commit;
+  std::array<uint64_t, kMaxReplicaCount> held_versions{};
+  uint8_t remaining_resend_count = 0;
+  bool is_resend_scheduled = false;
+
+  bool has_members() const { return value != nullptr && value->members_size() > 0; }
+  uint64_t get_committed_version() const { return commit ? commit->value->version() : 0; }
+};
+
+struct Shard {
+  uint32_t index = 0;
+  // The shard's replicas, in the same order on every node. An index into it is a slot.
+  std::vector<NodeIndex> nodes;
+  size_t own_slot = 0;
+  // Only a recovered replica votes.
+  bool is_recovered = false;
+  // Every register has promised every ballot up to this counter.
+  uint64_t promised_counter = 0;
+  // Values accepted at this counter or below are void.
+  uint64_t purge_floor = 0;
+  // Ordered, so that a copy can resume after a name.
+  std::map<std::string, Register, std::less<>> registers;
+  // The number of registers whose value has members.
+  size_t call_count = 0;
+
+  size_t get_quorum_size() const { return nodes.size() / 2 + 1; }
+
+  Register* find_register(std::string_view call_name) {
+    const auto entry = registers.find(call_name);
+    return entry == registers.end() ? nullptr : &entry->second;
+  }
+};
+
+}  // namespace listcast::directory

@@ -1,0 +1,40 @@
+#include "directory/vote_tally.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace listcast::directory {
+
+void VoteTally::add_vote(const Shard& shard, size_t slot, const proto::Vote& vote) {
+  if (vote.boot_ids_size() != std::ssize(shard.nodes)) return;
+  voter_mask_ |= 1U << slot;
+  std::ranges::copy(vote.boot_ids(), boot_ids_[slot].begin());
+}
+
+bool VoteTally::has_quorum(const Shard& shard) const {
+  const auto is_consistent = [&](unsigned mask) {
+    for (size_t voter = 0; voter < shard.nodes.size(); ++voter) {
+      for (size_t other = 0; other < shard.nodes.size(); ++other) {
+        if ((mask >> voter & mask >> other & 1) != 0 &&
+            boot_ids_[voter][other] != boot_ids_[other][other]) {
+          return false;
+        }
+      }
+    }
+    return true;
+  };
+  for (unsigned mask = voter_mask_; mask != 0; mask = (mask - 1) & voter_mask_) {
+    if (static_cast<size_t>(std::popcount(mask)) == shard.get_quorum_size() && is_consistent(mask)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+unsigned VoteTally::get_missing_slots(const Shard& shard) const {
+  // A majority that is no quorum holds outdated votes, which all voters have to renew.
+  const bool has_majority = static_cast<size_t>(std::popcount(voter_mask_)) >= shard.get_quorum_size();
+  return has_majority ? ~0U : ~voter_mask_;
+}
+
+}  // namespace listcast::directory

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "directory/shard.h"
+
+namespace listcast::directory {
+
+// Counts the votes of one phase. A quorum is a majority whose votes all name each other's boot ids:
+// a vote does not count beside that of a replica which knows that the voter has restarted since,
+// and may have lost the vote with its disk.
+class VoteTally {
+ public:
+  // Replaces an earlier vote of `slot`.
+  void add_vote(const Shard& shard, size_t slot, const proto::Vote& vote);
+  bool has_quorum(const Shard& shard) const;
+  // Returns the slots that a retransmission has to reach.
+  unsigned get_missing_slots(const Shard& shard) const;
+
+ private:
+  unsigned voter_mask_ = 0;
+  // boot_ids_[voter][replica]
+  std::array<std::array<BootId, kMaxReplicaCount>, kMaxReplicaCount> boot_ids_{};
+};
+
+}  // namespace listcast::directory

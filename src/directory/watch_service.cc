@@ -1,0 +1,204 @@
+#include "directory/watch_service.h"
+
+#include <algorithm>
+
+#include "directory/call_record.h"
+#include "membership/protocol.h"
+#include "membership/roster_codec.h"
+
+namespace listcast::directory {
+namespace {
+
+// Added to the round-trip time before a push is repeated. The interval stays below the second
+// limit, so that a client gets the roster within 2 s of becoming reachable again.
+constexpr Duration kPushMargin = 100ms;
+constexpr Duration kMaxPushInterval = 800ms;
+// A commit follows its accept within one round trip, and a resend within another. After that the
+// proposer is presumed dead.
+constexpr Duration kRepairDelay = 900ms;
+// A member expires when neither the directory nor any peer has heard it for this long: four polls.
+constexpr Duration kExpiryTimeout = 60s;
+// By then every client has noticed by polling that this replica restarted.
+constexpr Duration kReconnectPeriod = membership::kMaxPollGap;
+constexpr Duration kReconnectInterval = 300ms;
+constexpr int kReconnectRequestCount = 3;
+
+}  // namespace
+
+void WatchService::handle_poll(ClientSession& client, const membership::proto::Request& request) {
+  const TimePoint now = context_.now;
+  const bool is_poll = request.kind() == membership::proto::Request::POLL;
+  const Register* entry = client.shard->find_register(client.call_name);
+  const CommitPointer commit = entry != nullptr ? entry->commit : nullptr;
+  // A client without a roster is still joining, and only checks that this replica answers.
+  const bool is_member = client.roster_version != 0;
+  if (is_member && commit && commit->value->version() > client.roster_version) {
+    if (is_poll || client.push_time == kNever) push_commit(client, *commit, is_poll);
+  } else if (is_poll) {
+    membership::proto::Response response;
+    response.set_ticket_key_id(context_.options.keys.ticket.front().id);
+    send_response(now, client, response);
+  }
+  if (!is_member) return;
+
+  Call& call = calls_[client.call_name];
+  if (!client.is_watching || now > client.poll_time + membership::kMaxPollGap) {
+    client.connected_time = now;
+  }
+  client.poll_time = now;
+  if (!std::exchange(client.is_watching, true)) {
+    call.watchers.push_back(&client);
+    watchers_[client.id] = &client;
+  }
+  if (entry == nullptr || entry->value == nullptr) {
+    if (client.roster_version <= client.shard->purge_floor) schedule_repair(client.call_name, call, now);
+    return;
+  }
+  if (entry->value->version() > std::max(client.roster_version, entry->get_committed_version())) {
+    schedule_repair(client.call_name, call, now);
+  }
+  if (const proto::MemberSecret* member = find_member(*entry->value, client.incarnation)) {
+    presence_.record_poll(client.call_name, *entry->value, [&](uint32_t member_id) {
+      return member_id == member->member_id() ||
+             std::ranges::count(request.heard_members(), member_id) > 0;
+    });
+    expire_silent_members(call, client, *entry->value);
+  }
+}
+
+void WatchService::remove_watcher(ClientSession& client) {
+  if (!client.is_watching) return;
+  watchers_.erase(client.id);
+  const auto call = calls_.find(client.call_name);
+  std::erase(call->second.watchers, &client);
+  if (call->second.watchers.empty()) calls_.erase(call);
+}
+
+void WatchService::handle_new_commit(Shard& shard, const std::string& call_name) {
+  if (context_.now < context_.start_time + kReconnectPeriod) {
+    request_reconnection({&shard, call_name, kReconnectRequestCount});
+  }
+  const auto call = calls_.find(call_name);
+  if (call == calls_.end()) return;
+  const Commit& commit = *shard.find_register(call_name)->commit;
+  for (ClientSession* client : call->second.watchers) {
+    client->push_count = 0;
+    if (commit.value->version() > client->roster_version) push_commit(*client, commit, false);
+  }
+}
+
+void WatchService::handle_accept(const std::string& call_name) {
+  if (const auto call = calls_.find(call_name); call != calls_.end()) {
+    schedule_repair(call_name, call->second, context_.now + kRepairDelay);
+  }
+}
+
+void WatchService::handle_timeout() {
+  while (const std::optional<uint64_t> id = push_timers_.pop_due(context_.now)) {
+    const auto watcher = watchers_.find(*id);
+    if (watcher == watchers_.end() || watcher->second->push_time > context_.now) continue;
+    ClientSession& client = *watcher->second;
+    client.push_time = kNever;
+    const Register* entry = client.shard->find_register(client.call_name);
+    // A client that has been cut off for longer has noticed, and polls by itself.
+    if (entry != nullptr && entry->get_committed_version() > client.roster_version &&
+        context_.now < client.poll_time + membership::kMaxPollGap) {
+      push_commit(client, *entry->commit, false);
+    }
+  }
+  while (const auto call_name = repair_timers_.pop_due(context_.now)) repair_commit(*call_name);
+  while (auto request = reconnect_timers_.pop_due(context_.now)) {
+    request_reconnection(std::move(*request));
+  }
+}
+
+TimePoint WatchService::get_next_deadline() const {
+  return std::min({push_timers_.get_next_deadline(), repair_timers_.get_next_deadline(),
+                   reconnect_timers_.get_next_deadline()});
+}
+
+void WatchService::push_commit(ClientSession& client, const Commit& commit, bool is_poll_answer) {
+  membership::proto::Response response = describe_commit(client, commit);
+  response.set_is_push(true);
+  response.set_ticket_key_id(context_.options.keys.ticket.front().id);
+  send_response(context_.now, client, response);
+  ++context_.counters.pushed_roster_count;
+
+  const Duration rtt = client.link->get_statistics().smoothed_rtt;
+  client.push_count = is_poll_answer ? 1 : std::min(client.push_count + 1, 8);
+  client.push_time = context_.now + std::min(rtt + kPushMargin * client.push_count, kMaxPushInterval);
+  push_timers_.schedule(client.push_time, client.id);
+}
+
+void WatchService::schedule_repair(const std::string& call_name, Call& call, TimePoint time) {
+  if (!std::exchange(call.is_repair_scheduled, true)) repair_timers_.schedule(time, call_name);
+}
+
+// A watcher lacks a value that this replica has accepted but has no commit for. The value may be
+// saved, and this may be the only replica of its majority that the client watches.
+void WatchService::repair_commit(const std::string& call_name) {
+  const auto iterator = calls_.find(call_name);
+  if (iterator == calls_.end()) return;
+  Call& call = iterator->second;
+  call.is_repair_scheduled = false;
+  Shard& shard = *call.watchers.front()->shard;
+  const Register* entry = shard.find_register(call_name);
+  const bool has_value = entry != nullptr && entry->value != nullptr;
+  if (has_value && entry->value->version() <= entry->get_committed_version()) return;
+  const bool is_needed = std::ranges::any_of(call.watchers, [&](const ClientSession* client) {
+    // Without a value, the client's roster may belong to a call that has been purged.
+    return has_value ? client->roster_version < entry->value->version()
+                     : client->roster_version <= shard.purge_floor;
+  });
+  if (!is_needed) return;
+  // The vote time of a register that was loaded from disk is the start of the process.
+  const bool is_recent = has_value && entry->vote_time > context_.start_time &&
+                         context_.now < entry->vote_time + kRepairDelay;
+  if (is_recent) return schedule_repair(call_name, call, entry->vote_time + kRepairDelay);
+  if (!proposer_.has_operations(call_name)) {
+    proposer_.submit_operation(shard, call_name, {.kind = Operation::Kind::kRewrite}, nullptr);
+  }
+  schedule_repair(call_name, call, context_.now + kRepairDelay / 2);
+}
+
+// Members that watched this replica before it restarted do not know that their watch is gone.
+void WatchService::request_reconnection(ReconnectRequest request) {
+  const Register* entry = request.shard->find_register(request.call_name);
+  if (entry == nullptr || !entry->commit) return;
+  const auto call = calls_.find(request.call_name);
+  bool has_sent = false;
+  for (const proto::MemberSecret& member : entry->commit->value->members()) {
+    const std::optional<SocketAddress> address = membership::decode_address(member.address());
+    const bool is_watching =
+        call != calls_.end() && std::ranges::count(call->second.watchers, member.incarnation(),
+                                                   &ClientSession::incarnation) > 0;
+    if (is_watching || !address || member.join_version() == entry->get_committed_version()) continue;
+    sink_.send_datagram(*address, membership::make_reconnect_datagram(member.incarnation()));
+    has_sent = true;
+  }
+  if (has_sent && --request.remaining_count > 0) {
+    reconnect_timers_.schedule(context_.now + kReconnectInterval, std::move(request));
+  }
+}
+
+// Only a member that reached the directory throughout can testify that another one was silent. If
+// the directory is unreachable there is no such witness, and nobody expires.
+void WatchService::expire_silent_members(Call& call, const ClientSession& witness,
+                                         const proto::CallValue& value) {
+  if (context_.now < witness.connected_time + kExpiryTimeout || context_.now < call.next_expiry_time) {
+    return;
+  }
+  std::vector<uint32_t> silent_members = presence_.list_silent_members(witness.call_name, kExpiryTimeout);
+  if (silent_members.empty()) return;
+  call.next_expiry_time = context_.now + membership::kPollInterval;
+  proposer_.submit_operation(*witness.shard, witness.call_name,
+                             {.kind = Operation::Kind::kExpire,
+                              .call_id = value.call_id(),
+                              .silent_members = std::move(silent_members),
+                              .silence = kExpiryTimeout},
+                             [this](const OperationResult& result) {
+                               if (result.is_change) ++context_.counters.expiry_count;
+                             });
+}
+
+}  // namespace listcast::directory

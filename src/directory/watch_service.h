@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "directory/client_session.h"
+#include "directory/presence.h"
+#include "directory/proposer.h"
+
+namespace listcast::directory {
+
+// Pushes each commit to the call's watchers until they acknowledge it, and expires the members that
+// the watchers' polls show to be silent.
+class WatchService {
+ public:
+  WatchService(NodeContext& context, Proposer& proposer, Presence& presence, DatagramSink& sink)
+      : context_(context), proposer_(proposer), presence_(presence), sink_(sink) {}
+
+  // Handles a POLL or an ACKNOWLEDGE of an authorized client.
+  void handle_poll(ClientSession& client, const membership::proto::Request& request);
+  void remove_watcher(ClientSession& client);
+
+  // The register has a commit of a new version.
+  void handle_new_commit(Shard& shard, const std::string& call_name);
+  // The register has a new accepted value, whose commit may never arrive.
+  void handle_accept(const std::string& call_name);
+  void handle_timeout();
+  TimePoint get_next_deadline() const;
+
+ private:
+  struct Call {
+    std::vector<ClientSession*> watchers;
+    bool is_repair_scheduled = false;
+    TimePoint next_expiry_time;
+  };
+
+  struct ReconnectRequest {
+    Shard* shard = nullptr;
+    std::string call_name;
+    int remaining_count = 0;
+  };
+
+  void push_commit(ClientSession& client, const Commit& commit, bool is_poll_answer);
+  void schedule_repair(const std::string& call_name, Call& call, TimePoint time);
+  void repair_commit(const std::string& call_name);
+  void request_reconnection(ReconnectRequest request);
+  void expire_silent_members(Call& call, const ClientSession& witness, const proto::CallValue& value);
+
+  NodeContext& context_;
+  Proposer& proposer_;
+  Presence& presence_;
+  DatagramSink& sink_;
+  absl::flat_hash_map<std::string, Call> calls_;
+  absl::flat_hash_map<uint64_t, ClientSession*> watchers_;
+  TimerQueue<uint64_t> push_timers_;
+  TimerQueue<std::string> repair_timers_;
+  TimerQueue<ReconnectRequest> reconnect_timers_;
+};
+
+}  // namespace listcast::directory
