@@ -32,12 +32,14 @@ void restrict_address(Member& member, const SocketAddress& source_address) {
 }  // namespace
 
 const proto::MemberSecret* find_member(const proto::CallValue& value, uint64_t incarnation) {
-  const auto entry = std::ranges::find(value.members(), incarnation, &proto::MemberSecret::incarnation);
+  const auto entry =
+      std::ranges::find(value.members(), incarnation, &proto::MemberSecret::incarnation);
   return entry == value.members().end() ? nullptr : &*entry;
 }
 
 const proto::Departure* find_departure(const proto::CallValue& value, uint64_t incarnation) {
-  const auto entry = std::ranges::find(value.departures(), incarnation, &proto::Departure::incarnation);
+  const auto entry =
+      std::ranges::find(value.departures(), incarnation, &proto::Departure::incarnation);
   return entry == value.departures().end() ? nullptr : &*entry;
 }
 
@@ -172,7 +174,8 @@ OperationResult CallRecord::apply_member_update(const Operation& operation) {
     if (update.locators.version <= member->locators.version) return {Status::kSaved};
     member->locators = update.locators;
   } else {
-    if (update.identity != member->identity) return {Status::kRefused, RefusalReason::kInvalidToken};
+    if (update.identity != member->identity)
+      return {Status::kRefused, RefusalReason::kInvalidToken};
     if (operation.token_sequence <= secret->token_sequence()) return {Status::kSaved};
     member->grants = update.grants;
   }

@@ -153,7 +153,8 @@ std::optional<ClientService::Refusal> ClientService::build_operation(const Reque
   const Request::Kind kind = request.kind();
   const bool is_join = kind == Request::JOIN;
   const auto make_invalid = [](const char* field) {
-    return Refusal{RefusalReason::kInvalidRequest, fmt::format("the request has invalid {}", field)};
+    return Refusal{RefusalReason::kInvalidRequest,
+                   fmt::format("the request has invalid {}", field)};
   };
   if (is_join || kind == Request::SET_LOCATORS) {
     const auto locators = membership::decode_locators(request.locators());
@@ -214,7 +215,8 @@ void ClientService::submit_request(ClientSession& client, const Request& request
       refusal = {RefusalReason::kOverloaded, "the client has too many requests in progress"};
     }
     if (refusal) {
-      return send_refusal(client, request_id, request.attempt(), Response::ATTEMPT_REFUSED, *refusal);
+      return send_refusal(client, request_id, request.attempt(), Response::ATTEMPT_REFUSED,
+                          *refusal);
     }
     client.pending_attempts[request_id] = request.attempt();
     proposer_.submit_operation(*client.shard, client.call_name, std::move(operation),
@@ -238,7 +240,8 @@ void ClientService::handle_result(uint64_t client_id, uint64_t request_id, Reque
   ClientSession& client = entry->second;
   const uint32_t attempt = client.pending_attempts.extract(request_id).mapped();
   using Status = OperationResult::Status;
-  if (kind == Request::JOIN && (result.status == Status::kSaved || result.status == Status::kUnknown)) {
+  if (kind == Request::JOIN &&
+      (result.status == Status::kSaved || result.status == Status::kUnknown)) {
     client.open_join_id = request_id;
   }
   if (result.status != Status::kSaved) {

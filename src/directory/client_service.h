@@ -12,7 +12,8 @@ namespace listcast::directory {
 // Accepts client sessions, authorizes their requests, and turns these into operations.
 class ClientService final : private link::EndpointHandler {
  public:
-  ClientService(NodeContext& context, Proposer& proposer, WatchService& watches, DatagramSink& sink);
+  ClientService(NodeContext& context, Proposer& proposer, WatchService& watches,
+                DatagramSink& sink);
 
   // Joins may have waited in the socket buffer while this process was paused.
   void handle_pause();

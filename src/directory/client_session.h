@@ -39,6 +39,7 @@ struct ClientSession {
 // that it is not a member.
 membership::proto::Response describe_commit(const ClientSession& client, const Commit& commit);
 
-void send_response(TimePoint now, ClientSession& client, const membership::proto::Response& response);
+void send_response(TimePoint now, ClientSession& client,
+                   const membership::proto::Response& response);
 
 }  // namespace listcast::directory

@@ -30,8 +30,8 @@ void Learner::reload_key() {
 CommitPointer Learner::publish_value(Shard& shard, const std::string& call_name, Ballot ballot,
                                      ValuePointer value) {
   std::string signature_header = signer_.make_signature_header(value->roster());
-  auto commit = std::make_shared<const Commit>(
-      Commit{ballot, std::move(value), std::move(signature_header)});
+  auto commit =
+      std::make_shared<const Commit>(Commit{ballot, std::move(value), std::move(signature_header)});
   send_commit(shard, call_name, *commit, get_peer_slots(shard));
   const bool is_new = learn_commit(shard, call_name, commit);
   handle_change_(shard, call_name, is_new);
@@ -53,7 +53,8 @@ void Learner::handle_commit(size_t sender_slot, Shard& shard, proto::Commit& mes
   const Ballot ballot = Ballot::decode(message.ballot());
   if (!message.has_value() || ballot.counter <= shard.purge_floor) return;
   Register& entry = store_.get_or_create_register(shard, call_name);
-  ValuePointer value = entry.accepted == ballot ? entry.value : ValuePointer(message.release_value());
+  ValuePointer value =
+      entry.accepted == ballot ? entry.value : ValuePointer(message.release_value());
   entry.held_versions[sender_slot] = std::max(entry.held_versions[sender_slot], value->version());
   const bool is_new = learn_commit(
       shard, call_name,
@@ -68,7 +69,8 @@ void Learner::handle_commit(size_t sender_slot, Shard& shard, proto::Commit& mes
   handle_change_(shard, call_name, is_new);
 }
 
-void Learner::handle_receipt(size_t sender_slot, Shard& shard, const proto::CommitReceipt& receipt) {
+void Learner::handle_receipt(size_t sender_slot, Shard& shard,
+                             const proto::CommitReceipt& receipt) {
   Register* entry = shard.find_register(receipt.call_name());
   if (entry == nullptr || receipt.version() <= entry->held_versions[sender_slot]) return;
   entry->held_versions[sender_slot] = receipt.version();

@@ -25,7 +25,9 @@ struct NodeContext {
 
   WallTime get_wall_time() const { return wall_epoch + now.time_since_epoch(); }
   // Returns null unless this node holds a replica of the shard.
-  Shard* find_shard(uint32_t index) { return index < shard_table.size() ? shard_table[index] : nullptr; }
+  Shard* find_shard(uint32_t index) {
+    return index < shard_table.size() ? shard_table[index] : nullptr;
+  }
   Shard* find_call_shard(std::string_view call_name);
 
   ReplicaOptions options;

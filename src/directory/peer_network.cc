@@ -74,9 +74,9 @@ void PeerNetwork::connect_peers() {
     std::array<uint8_t, sizeof(Credential)> credential;
     ByteWriter(credential)
         .write(Credential{key.id, peers_[context_.placement.own_node].name_hash, peer.name_hash});
-    const SocketAddress address =
-        cluster::find_node(context_.options.cluster->directories, context_.placement.node_names[node])
-            ->peer_address.advertised;
+    const SocketAddress address = cluster::find_node(context_.options.cluster->directories,
+                                                     context_.placement.node_names[node])
+                                      ->peer_address.advertised;
     if (peer.session != nullptr && address == peer.address) {
       peer.session->set_credential(credential, derive_link_key(key, credential));
       continue;
@@ -190,7 +190,8 @@ TimePoint PeerNetwork::get_next_deadline() const {
 
 std::optional<NodeIndex> PeerNetwork::find_initiator(ByteView credential) const {
   const auto fields = ByteReader(credential).read<Credential>();
-  const auto peer = std::ranges::find(peers_, uint64_t{fields.initiator_name_hash}, &Peer::name_hash);
+  const auto peer =
+      std::ranges::find(peers_, uint64_t{fields.initiator_name_hash}, &Peer::name_hash);
   if (credential.size() != sizeof(Credential) || peer == peers_.end() || !peer->shares_shard ||
       fields.responder_name_hash != peers_[context_.placement.own_node].name_hash) {
     return std::nullopt;

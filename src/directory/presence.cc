@@ -9,7 +9,8 @@ void Presence::record_poll(const std::string& call_name, const proto::CallValue&
   CallPresence& call = calls_[call_name];
   if (std::exchange(call.call_id, value.call_id()) != value.call_id()) call.members.clear();
   std::erase_if(call.members, [&](const MemberPresence& member) {
-    return std::ranges::count(value.members(), member.member_id, &proto::MemberSecret::member_id) == 0;
+    return std::ranges::count(value.members(), member.member_id, &proto::MemberSecret::member_id) ==
+           0;
   });
   for (const proto::MemberSecret& secret : value.members()) {
     const auto member =

@@ -22,13 +22,15 @@ constexpr std::array<size_t, 3> kMaxOperationCounts = {150'000, 125'000, 100'000
 constexpr std::array<size_t, 3> kMaxCallOperationCounts = {320, 288, 256};
 // Limits the messages in flight between replicas. At 340 ms it allows 12,000 changes per second.
 constexpr size_t kMaxRoundCount = 8192;
+constexpr Duration kHolderCheckInterval = 400ms;
 // A proposer waits for another one's rounds for at most this many retransmission timeouts.
 constexpr int kMaxDeferralFactor = 4;
 
 }  // namespace
 
 TimePoint Proposer::Request::get_expiry_time() const {
-  return arrival_time + (was_carried || stage == Stage::kCommitted ? kUnknownTimeout : kRefusalTimeout);
+  return arrival_time +
+         (was_carried || stage == Stage::kCommitted ? kUnknownTimeout : kRefusalTimeout);
 }
 
 Proposer::Priority Proposer::get_priority(Kind kind) {
@@ -50,14 +52,13 @@ void Proposer::submit_operation(Shard& shard, const std::string& call_name, Oper
                                 ResultCallback handle_result) {
   const Priority priority = get_priority(operation.kind);
   const auto existing = calls_.find(call_name);
-  const bool is_overloaded =
-      operation_count_ >= kMaxOperationCounts[priority] ||
-      (existing != calls_.end() &&
-       existing->second.requests.size() >= kMaxCallOperationCounts[priority]);
+  const bool is_overloaded = operation_count_ >= kMaxOperationCounts[priority] ||
+                             (existing != calls_.end() && existing->second.requests.size() >=
+                                                              kMaxCallOperationCounts[priority]);
   if (is_overloaded || !network_.has_majority(shard)) {
     if (!handle_result) return;
-    return handle_result(
-        {Status::kRefused, is_overloaded ? RefusalReason::kOverloaded : RefusalReason::kNoMajority});
+    return handle_result({Status::kRefused,
+                          is_overloaded ? RefusalReason::kOverloaded : RefusalReason::kNoMajority});
   }
   Call& call = existing != calls_.end()
                    ? existing->second
@@ -100,8 +101,9 @@ void Proposer::handle_timeout() {
 
 void Proposer::advance_call(Call& call) {
   complete_requests(call);
-  const bool has_open_request = std::ranges::any_of(
-      call.requests, [](const Request& request) { return request.stage != Request::Stage::kCommitted; });
+  const bool has_open_request = std::ranges::any_of(call.requests, [](const Request& request) {
+    return request.stage != Request::Stage::kCommitted;
+  });
   if (call.round && !has_open_request) end_round(call, nullptr);
   if (call.requests.empty()) {
     calls_.erase(calls_.find(call.name));
@@ -118,6 +120,9 @@ void Proposer::advance_call(Call& call) {
   TimePoint next_time = call.action_time > context_.now ? call.action_time : kNever;
   for (const Request& request : call.requests) {
     next_time = std::min(next_time, request.get_expiry_time());
+    if (request.stage != Request::Stage::kCommitted) continue;
+    // Keeps the learner resending for as long as the request waits.
+    next_time = std::min(next_time, context_.now + kHolderCheckInterval);
   }
   schedule_call(call, next_time);
 }
@@ -128,9 +133,9 @@ void Proposer::complete_requests(Call& call) {
     if (!is_committed ||
         !learner_.ensure_held(*call.shard, call.name, request.result.commit->value->version())) {
       if (context_.now < request.get_expiry_time()) return false;
-      request.result = {request.was_carried || is_committed ? Status::kUnknown : Status::kRefused,
-                        call.is_waiting_for_slot ? RefusalReason::kOverloaded
-                                                 : RefusalReason::kNoMajority};
+      request.result = {
+          request.was_carried || is_committed ? Status::kUnknown : Status::kRefused,
+          call.is_waiting_for_slot ? RefusalReason::kOverloaded : RefusalReason::kNoMajority};
     } else if (request.result.status == Status::kSaved && request.was_carried) {
       request.result.is_change = true;
       if (request.operation.kind != Kind::kExpire) ++context_.counters.acknowledged_change_count;
@@ -157,7 +162,8 @@ void Proposer::try_start_round(Call& call) {
 
   call.deferral_start = kNever;
   ++round_count_;
-  Round& round = call.round.emplace(Round{is_read ? proto::READ : proto::PREPARE, store_.make_ballot()});
+  Round& round =
+      call.round.emplace(Round{is_read ? proto::READ : proto::PREPARE, store_.make_ballot()});
   if (!is_read && entry != nullptr) {
     round.accepted = entry->accepted;
     round.value = entry->value;

@@ -46,11 +46,15 @@ void Purger::handle_sweep_vote(size_t sender_slot, Shard& shard, const proto::Vo
   Sweep& sweep = entry->second;
   sweep.tally.add_vote(shard, sender_slot, vote);
   if (!sweep.tally.has_quorum(shard)) return;
+  announce_purge_floor(shard, sweep.ballot.counter);
+  sweeps_.erase(entry);
+}
+
+void Purger::announce_purge_floor(const Shard& shard, uint64_t purge_floor) {
   proto::PurgeFloor message;
   message.set_shard(shard.index);
-  message.set_purge_floor(sweep.ballot.counter);
+  message.set_purge_floor(purge_floor);
   network_.send_to_slots(shard, kAllSlots, MessageType::kPurgeFloor, message);
-  sweeps_.erase(entry);
 }
 
 void Purger::handle_timeout() {
@@ -71,6 +75,8 @@ void Purger::check_shard(Shard& shard) {
   const Duration interval = context_.options.purge_interval;
   auto sweep = sweeps_.find(shard.index);
   if (sweep == sweeps_.end() && network_.has_majority(shard)) {
+    // For the replicas that missed it.
+    if (shard.purge_floor != 0) announce_purge_floor(shard, shard.purge_floor);
     expire_abandoned_calls(shard);
     if (const uint64_t purge_floor = select_purge_floor(shard); purge_floor != 0) {
       const Sweep started{.ballot = {purge_floor, context_.boot_id},
@@ -99,23 +105,24 @@ void Purger::expire_abandoned_calls(Shard& shard) {
     if (!entry.has_members()) continue;
     // Starts the silence of members that have never polled this replica.
     presence_.record_poll(call_name, *entry.value, [](uint32_t) { return false; });
-    std::vector<uint32_t> silent_members = presence_.list_silent_members(call_name, kAbandonmentTimeout);
+    std::vector<uint32_t> silent_members =
+        presence_.list_silent_members(call_name, kAbandonmentTimeout);
     if (std::ssize(silent_members) < entry.value->members_size()) continue;
     const ValuePointer value = entry.value;
-    proposer_.submit_operation(
-        shard, call_name,
-        {.kind = Operation::Kind::kExpire,
-         .call_id = value->call_id(),
-         .silent_members = std::move(silent_members),
-         .silence = kAbandonmentTimeout},
-        [this, name = call_name, value](const OperationResult& result) {
-          if (result.is_change) {
-            ++context_.counters.expiry_count;
-          } else if (result.commit) {
-            // Another replica hears the call.
-            presence_.record_poll(name, *value, [](uint32_t) { return true; });
-          }
-        });
+    proposer_.submit_operation(shard, call_name,
+                               {.kind = Operation::Kind::kExpire,
+                                .call_id = value->call_id(),
+                                .silent_members = std::move(silent_members),
+                                .silence = kAbandonmentTimeout},
+                               [this, name = call_name, value](const OperationResult& result) {
+                                 if (result.is_change) {
+                                   ++context_.counters.expiry_count;
+                                 } else if (result.commit) {
+                                   // Another replica hears the call.
+                                   presence_.record_poll(name, *value,
+                                                         [](uint32_t) { return true; });
+                                 }
+                               });
   }
 }
 

@@ -29,9 +29,11 @@ class Purger {
   };
 
   void check_shard(Shard& shard);
+  void announce_purge_floor(const Shard& shard, uint64_t purge_floor);
   void expire_abandoned_calls(Shard& shard);
   uint64_t select_purge_floor(const Shard& shard) const;
-  // Starts to rewrite some of the calls that `purge_floor` would lose. Returns whether none is left.
+  // Starts to rewrite some of the calls that `purge_floor` would lose. Returns whether none is
+  // left.
   bool rewrite_live_calls(Shard& shard, uint64_t purge_floor);
 
   NodeContext& context_;

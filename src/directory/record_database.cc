@@ -72,8 +72,9 @@ void RecordDatabase::open_file() {
   const int version = database_->execAndGet("PRAGMA user_version").getInt();
   if (version == kFormatVersion) return;
   if (version != 0) {
-    throw UnusableDatabaseError(fmt::format("{} has format version {}; this program reads version {}",
-                                            path_.string(), version, kFormatVersion));
+    throw UnusableDatabaseError(
+        fmt::format("{} has format version {}; this program reads version {}", path_.string(),
+                    version, kFormatVersion));
   }
   database_->exec(fmt::format(
       "BEGIN;"
@@ -98,8 +99,8 @@ bool RecordDatabase::load_records(StoredState& state) {
     state.entries.emplace(std::move(key), std::move(value));
   }
   SQLite::Statement head(*database_, "SELECT transaction_id, previous_id, checksum_sum FROM head");
-  if (damage_.empty() &&
-      (!head.executeStep() || static_cast<uint64_t>(head.getColumn(2).getInt64()) != checksum_sum_)) {
+  if (damage_.empty() && (!head.executeStep() ||
+                          static_cast<uint64_t>(head.getColumn(2).getInt64()) != checksum_sum_)) {
     damage_ = "records are missing or outdated";
   }
   if (damage_.empty()) {

@@ -142,9 +142,9 @@ void Recovery::request_chunk(const Shard& shard, Transfer& transfer) {
 }
 
 bool Recovery::is_finished(const ShardCopy& copy) {
-  const size_t recovered_count = std::ranges::count_if(copy.transfers, [](const Transfer& transfer) {
-    return transfer.is_complete && transfer.is_donor_recovered;
-  });
+  const size_t recovered_count = std::ranges::count_if(
+      copy.transfers,
+      [](const Transfer& transfer) { return transfer.is_complete && transfer.is_donor_recovered; });
   return recovered_count >= copy.shard->get_quorum_size() ||
          std::ranges::all_of(copy.transfers, &Transfer::is_complete);
 }

@@ -176,7 +176,8 @@ void RegisterStore::start_batch() {
     writes.push_back({make_shard_key(index), stored.SerializeAsString()});
   }
   for (const auto& [index, call_name] : std::exchange(dirty_registers_, {})) {
-    StorageWrite& write = writes.emplace_back(StorageWrite{std::string(kCallKeyPrefix) + call_name});
+    StorageWrite& write =
+        writes.emplace_back(StorageWrite{std::string(kCallKeyPrefix) + call_name});
     const Register* entry = context_.find_shard(index)->find_register(call_name);
     if (entry == nullptr || entry->value == nullptr) continue;
     proto::StoredRegister stored;

@@ -22,7 +22,8 @@ ReplicaOptions check_keys(ReplicaOptions options) {
   const cluster::ClusterKeys& keys = options.keys;
   if (keys.token.empty() || keys.ticket.empty() || keys.directory_link.empty() ||
       keys.directory.empty()) {
-    throw std::runtime_error("a directory node needs token, ticket, directory_link and directory keys");
+    throw std::runtime_error(
+        "a directory node needs token, ticket, directory_link and directory keys");
   }
   return options;
 }
@@ -113,10 +114,10 @@ class Replica::Implementation final : PeerNetwork::Listener {
     }
     Shard* shard = context_.find_call_shard(request.call_name);
     if (shard == nullptr) return handle_result({AdminResult::Status::kWrongNode});
-    const Operation::Kind kind = request.action == AdminRequest::Action::kKick ? Operation::Kind::kKick
-                                 : request.action == AdminRequest::Action::kEnd
-                                     ? Operation::Kind::kEnd
-                                     : Operation::Kind::kRead;
+    const Operation::Kind kind =
+        request.action == AdminRequest::Action::kKick  ? Operation::Kind::kKick
+        : request.action == AdminRequest::Action::kEnd ? Operation::Kind::kEnd
+                                                       : Operation::Kind::kRead;
     proposer_.submit_operation(*shard, request.call_name,
                                {.kind = kind,
                                 .requester = context_.random() | 1,
@@ -162,37 +163,45 @@ class Replica::Implementation final : PeerNetwork::Listener {
   void handle_message(NodeIndex sender, MessageType type, ByteView bytes) override {
     switch (type) {
       case MessageType::kVoteRequest:
-        return dispatch_message<proto::VoteRequest>(sender, bytes, [&](Shard& shard, size_t, auto& request) {
-          if (request.phase() == proto::SWEEP) return purger_.handle_sweep_request(sender, shard, request);
-          acceptor_.handle_vote_request(sender, shard, request);
-          if (request.phase() == proto::ACCEPT) watches_.handle_accept(request.call_name());
-        });
+        return dispatch_message<proto::VoteRequest>(
+            sender, bytes, [&](Shard& shard, size_t, auto& request) {
+              if (request.phase() == proto::SWEEP)
+                return purger_.handle_sweep_request(sender, shard, request);
+              acceptor_.handle_vote_request(sender, shard, request);
+              if (request.phase() == proto::ACCEPT) watches_.handle_accept(request.call_name());
+            });
       case MessageType::kVote:
-        return dispatch_message<proto::Vote>(sender, bytes, [&](Shard& shard, size_t slot, auto& vote) {
-          if (vote.phase() == proto::SWEEP) return purger_.handle_sweep_vote(slot, shard, vote);
-          proposer_.handle_vote(slot, vote);
-        });
+        return dispatch_message<proto::Vote>(
+            sender, bytes, [&](Shard& shard, size_t slot, auto& vote) {
+              if (vote.phase() == proto::SWEEP) return purger_.handle_sweep_vote(slot, shard, vote);
+              proposer_.handle_vote(slot, vote);
+            });
       case MessageType::kCommit:
-        return dispatch_message<proto::Commit>(sender, bytes, [&](Shard& shard, size_t slot, auto& commit) {
-          learner_.handle_commit(slot, shard, commit);
-        });
+        return dispatch_message<proto::Commit>(sender, bytes,
+                                               [&](Shard& shard, size_t slot, auto& commit) {
+                                                 learner_.handle_commit(slot, shard, commit);
+                                               });
       case MessageType::kCommitReceipt:
-        return dispatch_message<proto::CommitReceipt>(sender, bytes, [&](Shard& shard, size_t slot, auto& receipt) {
-          learner_.handle_receipt(slot, shard, receipt);
-        });
+        return dispatch_message<proto::CommitReceipt>(
+            sender, bytes, [&](Shard& shard, size_t slot, auto& receipt) {
+              learner_.handle_receipt(slot, shard, receipt);
+            });
       case MessageType::kPurgeFloor:
-        return dispatch_message<proto::PurgeFloor>(sender, bytes, [&](Shard& shard, size_t, auto& message) {
-          store_.raise_purge_floor(shard, message.purge_floor());
-        });
+        return dispatch_message<proto::PurgeFloor>(
+            sender, bytes, [&](Shard& shard, size_t, auto& message) {
+              store_.raise_purge_floor(shard, message.purge_floor());
+            });
       case MessageType::kCopyRequest:
-        return dispatch_message<proto::CopyRequest>(sender, bytes, [&](Shard& shard, size_t, auto& request) {
-          recovery_.handle_copy_request(sender, shard, request);
-        });
+        return dispatch_message<proto::CopyRequest>(
+            sender, bytes, [&](Shard& shard, size_t, auto& request) {
+              recovery_.handle_copy_request(sender, shard, request);
+            });
       case MessageType::kCopyChunk:
-        return dispatch_message<proto::CopyChunk>(sender, bytes, [&](Shard& shard, size_t, auto& chunk) {
-          recovery_.handle_copy_chunk(sender, shard, chunk);
-          for (const auto& entry : chunk.entries()) watches_.handle_accept(entry.call_name());
-        });
+        return dispatch_message<proto::CopyChunk>(
+            sender, bytes, [&](Shard& shard, size_t, auto& chunk) {
+              recovery_.handle_copy_chunk(sender, shard, chunk);
+              for (const auto& entry : chunk.entries()) watches_.handle_accept(entry.call_name());
+            });
       default:
         ++context_.counters.malformed_message_count;
     }
@@ -213,9 +222,10 @@ class Replica::Implementation final : PeerNetwork::Listener {
   ClientService clients_;
 };
 
-Replica::Replica(TimePoint now, WallTime wall_time, ReplicaOptions options, const StoredState& state,
-                 const ReplicaEnvironment& environment)
-    : implementation_(std::make_unique<Implementation>(now, std::move(options), state, environment)) {
+Replica::Replica(TimePoint now, WallTime wall_time, ReplicaOptions options,
+                 const StoredState& state, const ReplicaEnvironment& environment)
+    : implementation_(
+          std::make_unique<Implementation>(now, std::move(options), state, environment)) {
   set_wall_time(now, wall_time);
 }
 

@@ -10,8 +10,9 @@
 namespace listcast::directory {
 
 RestartMarker::RestartMarker(const std::filesystem::path& path)
-    : file_(io::check_system_call(::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600),
-                                  "cannot open the restart marker " + path.string())) {
+    : file_(io::check_system_call(
+          ::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600),
+          "cannot open the restart marker " + path.string())) {
   struct stat status {};
   io::check_system_call(::fstat(file_.get(), &status), "fstat " + path.string());
   if (status.st_uid != ::geteuid() || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0) {

@@ -24,7 +24,9 @@ class TimerQueue {
     return key;
   }
 
-  TimePoint get_next_deadline() const { return entries_.empty() ? kNever : entries_.top().deadline; }
+  TimePoint get_next_deadline() const {
+    return entries_.empty() ? kNever : entries_.top().deadline;
+  }
 
  private:
   struct Entry {

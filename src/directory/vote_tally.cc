@@ -24,7 +24,8 @@ bool VoteTally::has_quorum(const Shard& shard) const {
     return true;
   };
   for (unsigned mask = voter_mask_; mask != 0; mask = (mask - 1) & voter_mask_) {
-    if (static_cast<size_t>(std::popcount(mask)) == shard.get_quorum_size() && is_consistent(mask)) {
+    if (static_cast<size_t>(std::popcount(mask)) == shard.get_quorum_size() &&
+        is_consistent(mask)) {
       return true;
     }
   }
@@ -33,7 +34,8 @@ bool VoteTally::has_quorum(const Shard& shard) const {
 
 unsigned VoteTally::get_missing_slots(const Shard& shard) const {
   // A majority that is no quorum holds outdated votes, which all voters have to renew.
-  const bool has_majority = static_cast<size_t>(std::popcount(voter_mask_)) >= shard.get_quorum_size();
+  const bool has_majority =
+      static_cast<size_t>(std::popcount(voter_mask_)) >= shard.get_quorum_size();
   return has_majority ? ~0U : ~voter_mask_;
 }
 

@@ -51,7 +51,8 @@ void WatchService::handle_poll(ClientSession& client, const membership::proto::R
     watchers_[client.id] = &client;
   }
   if (entry == nullptr || entry->value == nullptr) {
-    if (client.roster_version <= client.shard->purge_floor) schedule_repair(client.call_name, call, now);
+    if (client.roster_version <= client.shard->purge_floor)
+      schedule_repair(client.call_name, call, now);
     return;
   }
   if (entry->value->version() > std::max(client.roster_version, entry->get_committed_version())) {
@@ -126,7 +127,8 @@ void WatchService::push_commit(ClientSession& client, const Commit& commit, bool
 
   const Duration rtt = client.link->get_statistics().smoothed_rtt;
   client.push_count = is_poll_answer ? 1 : std::min(client.push_count + 1, 8);
-  client.push_time = context_.now + std::min(rtt + kPushMargin * client.push_count, kMaxPushInterval);
+  client.push_time =
+      context_.now + std::min(rtt + kPushMargin * client.push_count, kMaxPushInterval);
   push_timers_.schedule(client.push_time, client.id);
 }
 
@@ -172,7 +174,10 @@ void WatchService::request_reconnection(ReconnectRequest request) {
     const bool is_watching =
         call != calls_.end() && std::ranges::count(call->second.watchers, member.incarnation(),
                                                    &ClientSession::incarnation) > 0;
-    if (is_watching || !address || member.join_version() == entry->get_committed_version()) continue;
+    // A recovered shard has promised every counter from before the restart.
+    const bool is_new =
+        request.shard->is_recovered && member.join_version() > request.shard->promised_counter;
+    if (is_watching || is_new || !address) continue;
     sink_.send_datagram(*address, membership::make_reconnect_datagram(member.incarnation()));
     has_sent = true;
   }
@@ -185,10 +190,12 @@ void WatchService::request_reconnection(ReconnectRequest request) {
 // the directory is unreachable there is no such witness, and nobody expires.
 void WatchService::expire_silent_members(Call& call, const ClientSession& witness,
                                          const proto::CallValue& value) {
-  if (context_.now < witness.connected_time + kExpiryTimeout || context_.now < call.next_expiry_time) {
+  if (context_.now < witness.connected_time + kExpiryTimeout ||
+      context_.now < call.next_expiry_time) {
     return;
   }
-  std::vector<uint32_t> silent_members = presence_.list_silent_members(witness.call_name, kExpiryTimeout);
+  std::vector<uint32_t> silent_members =
+      presence_.list_silent_members(witness.call_name, kExpiryTimeout);
   if (silent_members.empty()) return;
   call.next_expiry_time = context_.now + membership::kPollInterval;
   proposer_.submit_operation(*witness.shard, witness.call_name,

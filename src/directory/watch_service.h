@@ -43,7 +43,8 @@ class WatchService {
   void schedule_repair(const std::string& call_name, Call& call, TimePoint time);
   void repair_commit(const std::string& call_name);
   void request_reconnection(ReconnectRequest request);
-  void expire_silent_members(Call& call, const ClientSession& witness, const proto::CallValue& value);
+  void expire_silent_members(Call& call, const ClientSession& witness,
+                             const proto::CallValue& value);
 
   NodeContext& context_;
   Proposer& proposer_;

@@ -146,7 +146,7 @@ class DirectoryClient::Implementation final : ReplicaConnections::Listener,
 
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram) {
     if (state_ == State::kMember && std::ranges::equal(datagram, reconnect_datagram_)) {
-      connections_.reconnect(now, source);
+      connections_.handle_reconnect_request(now, source);
     } else {
       connections_.handle_datagram(now, source, datagram);
     }

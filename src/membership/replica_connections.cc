@@ -24,7 +24,7 @@ constexpr Duration kMinReturnDelay = 30s;
 constexpr Duration kMaxReturnDelay = 120s;
 constexpr uint8_t kMaxUnansweredPollCount = 3;
 // Limits the effect of replayed reconnect datagrams.
-constexpr Duration kMinReconnectInterval = 1500ms;
+constexpr Duration kMinReconnectInterval = 500ms;
 
 }  // namespace
 
@@ -133,15 +133,14 @@ void ReplicaConnections::poll_all(TimePoint now) {
   }
 }
 
-void ReplicaConnections::reconnect(TimePoint now, const SocketAddress& address) {
-  for (size_t rank = 0; rank < connections_.size(); ++rank) {
-    const Connection& connection = connections_[rank];
-    if (connection.session == nullptr || connection.address != address ||
-        now < connection.open_time + kMinReconnectInterval) {
+void ReplicaConnections::handle_reconnect_request(TimePoint now, const SocketAddress& source) {
+  for (Connection& connection : connections_) {
+    if (connection.state == State::kClosed || connection.state == State::kConnecting ||
+        connection.address != source || now < connection.reconnect_time + kMinReconnectInterval) {
       continue;
     }
-    close_connection(now, rank);
-    open_connection(now, rank);
+    // The replica answers the poll with a reset, upon which the link reconnects.
+    connection.reconnect_time = connection.deadline = now;
   }
 }
 
@@ -267,7 +266,8 @@ void ReplicaConnections::open_needed_connections(TimePoint now) {
         review_time_ = std::min(review_time_, connection.deadline);
       }
     }
-    preferred_count += connection.state == State::kHealthy || connection.state == State::kConnecting;
+    preferred_count +=
+        connection.state == State::kHealthy || connection.state == State::kConnecting;
   }
 }
 

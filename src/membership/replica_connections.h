@@ -52,8 +52,8 @@ class ReplicaConnections final : private link::EndpointHandler {
   uint64_t get_sent_request_count() const { return sent_request_count_; }
 
   void poll_all(TimePoint now);
-  // Replaces the session with the replica at `address`, which has restarted.
-  void reconnect(TimePoint now, const SocketAddress& address);
+  // The replica at `source` says that it has restarted.
+  void handle_reconnect_request(TimePoint now, const SocketAddress& source);
 
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
   void handle_timeout(TimePoint now);
@@ -71,6 +71,7 @@ class ReplicaConnections final : private link::EndpointHandler {
     bool is_authorized = false;
     uint8_t unanswered_poll_count = 0;
     TimePoint open_time;
+    TimePoint reconnect_time;
     // kClosed: when to try again. kConnecting: when it fails. Otherwise: the next poll or retry.
     TimePoint deadline;
     TimePoint avoidance_end;

@@ -3,8 +3,8 @@
 namespace listcast::membership {
 
 const char* to_string(Operation operation) {
-  constexpr std::array kNames = {"join",        "leave",        "set_source_filter", "read_membership",
-                                 "repeat_join", "refresh_token"};
+  constexpr std::array kNames = {
+      "join", "leave", "set_source_filter", "read_membership", "repeat_join", "refresh_token"};
   return kNames.at(to_integer(operation));
 }
 

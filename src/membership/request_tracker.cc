@@ -98,7 +98,8 @@ void RequestTracker::handle_attempt_refusal(TimePoint now, size_t rank, PendingR
     request.reason = decode_refusal_reason(response.reason());
     request.refusal_message = response.message();
     const bool is_join = request.message.kind() == proto::Request::JOIN;
-    const bool is_settled = !is_transient(request.reason) || (is_join && request.is_reported_unknown);
+    const bool is_settled =
+        !is_transient(request.reason) || (is_join && request.is_reported_unknown);
     // Only a join or a token refresh can be refused for good: a replica that lags behind may not
     // know the member yet.
     const bool is_refusable = is_join || request.message.kind() == proto::Request::REFRESH_TOKEN;
@@ -134,7 +135,8 @@ void RequestTracker::handle_connection_change(TimePoint now) {
 void RequestTracker::handle_timeout(TimePoint now) {
   // The listener may remove any request, so the loop holds an id instead of an iterator.
   RequestId id = 0;
-  for (auto entry = requests_.begin(); entry != requests_.end(); entry = requests_.upper_bound(id)) {
+  for (auto entry = requests_.begin(); entry != requests_.end();
+       entry = requests_.upper_bound(id)) {
     id = entry->first;
     if (entry->second.get_deadline() <= now) run_timer(now, entry->second);
   }

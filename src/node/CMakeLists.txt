@@ -1,3 +1,2 @@
 listcast_add_library(node
-  listcast_admin listcast_cluster listcast_io listcast_relay spdlog::spdlog
-  $<TARGET_NAME_IF_EXISTS:listcast_directory>)
+  listcast_admin listcast_cluster listcast_directory listcast_io listcast_relay spdlog::spdlog)

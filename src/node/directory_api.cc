@@ -1,0 +1,263 @@
+#include "node/directory_api.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "io/clock.h"
+
+namespace listcast::node {
+namespace {
+
+using admin::HttpError;
+using admin::HttpRequest;
+using admin::HttpResponse;
+using directory::AdminRequest;
+using directory::AdminResult;
+using directory::ReplicaCounters;
+using nlohmann::json;
+
+constexpr uint64_t kDefaultPageSize = 1000;
+constexpr uint64_t kMaxPageSize = 10'000;
+constexpr size_t kMaxInstanceIdCount = 256;
+// A request that changes a call occupies a thread for three round trips between sites.
+constexpr size_t kThreadCount = 32;
+
+struct CounterField {
+  const char* name;
+  const char* help;
+  uint64_t ReplicaCounters::*value;
+};
+
+// /v1/status names each NAME_count, and /metrics listcast_directory_NAME_total.
+constexpr std::array<CounterField, 10> kCounterFields = {{
+    {"request", "Client requests, polls included.", &ReplicaCounters::request_count},
+    {"poll", "Polls and roster acknowledgements.", &ReplicaCounters::poll_count},
+    {"acknowledged_change", "Changes acknowledged.", &ReplicaCounters::acknowledged_change_count},
+    {"refused_request", "Attempts refused.", &ReplicaCounters::refused_request_count},
+    {"overloaded_request", "Attempts not admitted.", &ReplicaCounters::overloaded_request_count},
+    {"malformed_message", "Messages dropped.", &ReplicaCounters::malformed_message_count},
+    {"ballot_conflict", "Rounds aborted.", &ReplicaCounters::ballot_conflict_count},
+    {"pushed_roster", "Rosters pushed to clients.", &ReplicaCounters::pushed_roster_count},
+    {"expiry", "Removals of silent members.", &ReplicaCounters::expiry_count},
+    {"purged_record", "Records erased.", &ReplicaCounters::purged_record_count},
+}};
+
+std::string format_call_id(CallId id) {
+  return fmt::format("{:016x}", to_integer(id));
+}
+
+json format_roster(const membership::Roster& roster) {
+  json members = json::array();
+  for (const membership::Member& member : roster.members) {
+    json relays = json::array();
+    for (const RelayId relay : member.locators.relays) {
+      if (relay != kNoRelay) relays.push_back(to_integer(relay));
+    }
+    const bool is_include = member.filter.mode == membership::SourceFilter::Mode::kInclude;
+    members.push_back({{"id", to_integer(member.id)},
+                       {"identity", member.identity},
+                       {"relays", relays},
+                       {"grants",
+                        {{"publish", member.grants.can_publish},
+                         {"subscribe", member.grants.can_subscribe},
+                         {"share_address", member.grants.can_share_address}}},
+                       {"filter",
+                        {{"mode", is_include ? "include" : "exclude"},
+                         {"identities", member.filter.identities}}}});
+  }
+  return {{"name", roster.call_name},
+          {"call_id", format_call_id(roster.call_id)},
+          {"version", roster.version},
+          {"members", members}};
+}
+
+std::optional<std::string> check_readiness(const DirectoryNodeStatus& status) {
+  const directory::ReplicaStatus& replica = status.replica;
+  if (!status.storage_error.empty()) return "storage failed: " + status.storage_error;
+  if (replica.recovered_shard_count < replica.shard_count) {
+    return fmt::format("recovering: {} of {} shards are recovered", replica.recovered_shard_count,
+                       replica.shard_count);
+  }
+  if (replica.available_shard_count < replica.shard_count) {
+    return fmt::format("{} of {} shards have a majority", replica.available_shard_count,
+                       replica.shard_count);
+  }
+  return std::nullopt;
+}
+
+json format_status(const DirectoryNodeStatus& status) {
+  const directory::ReplicaStatus& replica = status.replica;
+  json peers = json::array();
+  for (const directory::PeerStatus& peer : replica.peers) {
+    peers.push_back({{"name", peer.name},
+                     {"reachable", peer.is_reachable},
+                     {"placement_mismatch", peer.has_placement_mismatch}});
+  }
+  json counters = {{"storage_failure_count", status.storage_failure_count},
+                   {"client_overflow_count", status.client_overflow_count},
+                   {"peer_overflow_count", status.peer_overflow_count}};
+  for (const CounterField& field : kCounterFields) {
+    counters[fmt::format("{}_count", field.name)] = replica.counters.*field.value;
+  }
+  const std::optional<std::string> problem = check_readiness(status);
+  return {{"name", status.name},
+          {"site", status.site},
+          {"ready", !problem},
+          {"problem", problem ? json(*problem) : json()},
+          {"safe_to_restart", replica.is_safe_to_restart},
+          {"cluster_fingerprint", status.cluster_fingerprint},
+          {"keys_fingerprint", status.keys_fingerprint},
+          {"shard_count", replica.shard_count},
+          {"recovered_shard_count", replica.recovered_shard_count},
+          {"available_shard_count", replica.available_shard_count},
+          {"call_count", replica.call_count},
+          {"record_count", replica.record_count},
+          {"client_session_count", replica.client_session_count},
+          {"queued_request_count", replica.queued_request_count},
+          {"peers", peers},
+          {"counters", counters}};
+}
+
+void write_metrics(const DirectoryNodeStatus& status, admin::MetricsWriter& writer) {
+  const directory::ReplicaStatus& replica = status.replica;
+  const auto add_gauge = [&](const char* name, const char* help, size_t value) {
+    writer.add_gauge(fmt::format("listcast_directory_{}", name), help, value);
+  };
+  add_gauge("shards", "Shards with a replica on this node.", replica.shard_count);
+  add_gauge("recovered_shards", "Shards that vote.", replica.recovered_shard_count);
+  add_gauge("available_shards", "Shards with a majority.", replica.available_shard_count);
+  add_gauge("safe_to_restart", "1 if no shard needs this node.", replica.is_safe_to_restart);
+  add_gauge("calls", "Calls stored on this node.", replica.call_count);
+  add_gauge("records", "Calls and tombstones.", replica.record_count);
+  add_gauge("client_sessions", "Connected clients.", replica.client_session_count);
+  add_gauge("queued_requests", "Requests in progress.", replica.queued_request_count);
+  for (const directory::PeerStatus& peer : replica.peers) {
+    writer.add_gauge("listcast_directory_peer_reachable", "1 if the peer answers.",
+                     peer.is_reachable, {{"peer", peer.name}});
+  }
+  for (const CounterField& field : kCounterFields) {
+    writer.add_counter(fmt::format("listcast_directory_{}_total", field.name), field.help,
+                       replica.counters.*field.value);
+  }
+  writer.add_counter("listcast_directory_storage_failure_total", "Failed writes.",
+                     status.storage_failure_count);
+  for (const auto& [port, count] : {std::pair("client", status.client_overflow_count),
+                                    std::pair("peer", status.peer_overflow_count)}) {
+    writer.add_counter("listcast_directory_socket_overflow_total",
+                       "Datagrams dropped for lack of receive buffer.", count, {{"port", port}});
+  }
+}
+
+void visit_replica(const DirectoryAccess& access,
+                   const std::function<void(directory::Replica&)>& visitor) {
+  if (!access.visit_replica(visitor)) throw HttpError(503, "this node's storage has failed");
+}
+
+HttpResponse list_calls(const DirectoryAccess& access, const HttpRequest& request) {
+  const size_t limit = request.get_integer_parameter("limit", kMaxPageSize, kDefaultPageSize);
+  if (limit == 0) throw HttpError(400, "parameter 'limit' must be at least 1");
+  const std::string after_name = request.query.contains("after") ? request.query.at("after") : "";
+  std::vector<directory::CallSummary> summaries;
+  visit_replica(access,
+                [&](auto& replica) { summaries = replica.list_calls(after_name, limit + 1); });
+  const json next_after = summaries.size() > limit ? json(summaries[limit - 1].name) : json();
+  summaries.resize(std::min(summaries.size(), limit));
+  json calls = json::array();
+  for (const directory::CallSummary& call : summaries) {
+    calls.push_back({{"name", call.name},
+                     {"call_id", format_call_id(call.call_id)},
+                     {"version", call.version},
+                     {"member_count", call.member_count}});
+  }
+  return admin::make_json_response({{"calls", calls}, {"next_after", next_after}});
+}
+
+HttpResponse list_call_instances(const DirectoryAccess& access, const HttpRequest& request) {
+  std::vector<CallId> call_ids;
+  for (const auto text : absl::StrSplit(request.get_parameter("ids"), ',', absl::SkipEmpty())) {
+    uint64_t id = 0;
+    if (!absl::SimpleHexAtoi(text, &id) || call_ids.size() == kMaxInstanceIdCount) {
+      throw HttpError(400, fmt::format("parameter 'ids' must list at most {} hexadecimal call ids",
+                                       kMaxInstanceIdCount));
+    }
+    call_ids.push_back(CallId{id});
+  }
+  std::vector<membership::Roster> rosters;
+  visit_replica(access, [&](auto& replica) { rosters = replica.find_rosters(call_ids); });
+  json calls = json::array();
+  for (const membership::Roster& roster : rosters) calls.push_back(format_roster(roster));
+  return admin::make_json_response({{"calls", calls}});
+}
+
+HttpResponse run_admin_request(const DirectoryAccess& access, const AdminRequest& request) {
+  auto promise = std::make_shared<std::promise<AdminResult>>();
+  std::future<AdminResult> future = promise->get_future();
+  visit_replica(access, [&](directory::Replica& replica) {
+    replica.submit_admin_request(
+        io::read_clock(), request,
+        [owner = std::move(promise)](const AdminResult& result) { owner->set_value(result); });
+  });
+  AdminResult result{AdminResult::Status::kUnknown};
+  try {
+    result = future.get();
+  } catch (const std::future_error&) {
+    // The replica was replaced after a storage failure, so the outcome stays unknown.
+  }
+  switch (result.status) {
+    case AdminResult::Status::kSaved:
+      return admin::make_json_response(format_roster(result.roster));
+    case AdminResult::Status::kNotFound:
+      throw HttpError(404, result.roster.members.empty()
+                               ? fmt::format("no call is named '{}'", request.call_name)
+                               : fmt::format("call '{}' has no member '{}'", request.call_name,
+                                             request.identity));
+    case AdminResult::Status::kWrongNode:
+      throw HttpError(421,
+                      fmt::format("this node holds no replica of call '{}'", request.call_name));
+    case AdminResult::Status::kUnavailable:
+      throw HttpError(503, "not applied: this node reaches no majority, or is overloaded");
+    case AdminResult::Status::kUnknown:
+      break;
+  }
+  throw HttpError(504, "no majority answered in time; the request may still take effect");
+}
+
+}  // namespace
+
+std::unique_ptr<admin::AdminServer> start_directory_api(const SocketAddress& address,
+                                                        std::vector<std::string> tokens,
+                                                        const DirectoryAccess& access) {
+  using admin::Method;
+  using Action = AdminRequest::Action;
+  auto server = std::make_unique<admin::AdminServer>(admin::AdminServerOptions{
+      .host = address.get_host(),
+      .port = address.port,
+      .tokens = std::move(tokens),
+      .thread_count = kThreadCount,
+      .check_readiness = [access] { return check_readiness(access.get_status()); },
+      .collect_metrics = [access](auto& writer) { write_metrics(access.get_status(), writer); }});
+  server->add_route(Method::kGet, "/v1/status", [access](const HttpRequest&) {
+    return admin::make_json_response(format_status(access.get_status()));
+  });
+  server->add_route(Method::kGet, "/v1/calls", std::bind_front(list_calls, access));
+  server->add_route(Method::kGet, "/v1/call-instances",
+                    std::bind_front(list_call_instances, access));
+  server->add_route(Method::kGet, "/v1/calls/(.+)", [access](const HttpRequest& request) {
+    return run_admin_request(access, {Action::kShow, request.path_parameters[0]});
+  });
+  server->add_route(Method::kDelete, "/v1/calls/(.+)", [access](const HttpRequest& request) {
+    return run_admin_request(access, {Action::kEnd, request.path_parameters[0]});
+  });
+  server->add_route(Method::kPost, "/v1/kick", [access](const HttpRequest& request) {
+    return run_admin_request(
+        access, {Action::kKick, request.get_parameter("call"), request.get_parameter("identity")});
+  });
+  server->start();
+  return server;
+}
+
+}  // namespace listcast::node

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "admin/admin_server.h"
+#include "directory/replica.h"
+
+namespace listcast::node {
+
+// What a directory process knows beyond its replica.
+struct DirectoryNodeStatus {
+  std::string name;
+  std::string site;
+  std::string cluster_fingerprint;
+  std::string keys_fingerprint;
+  // Not empty while the node is out of service because a write failed.
+  std::string storage_error;
+  uint64_t storage_failure_count = 0;
+  // Datagrams that the kernel dropped because the socket's buffer was full.
+  uint64_t client_overflow_count = 0;
+  uint64_t peer_overflow_count = 0;
+  directory::ReplicaStatus replica;
+};
+
+// How the HTTP threads reach the running node. Both functions are thread-safe.
+struct DirectoryAccess {
+  std::function<DirectoryNodeStatus()> get_status;
+  // Calls the visitor on the replica's thread and waits. Returns false if there is no replica.
+  std::function<bool(const std::function<void(directory::Replica&)>&)> visit_replica;
+};
+
+// Starts a directory node's HTTP API (docs/directory.md).
+std::unique_ptr<admin::AdminServer> start_directory_api(const SocketAddress& address,
+                                                        std::vector<std::string> tokens,
+                                                        const DirectoryAccess& access);
+
+}  // namespace listcast::node

@@ -1,0 +1,275 @@
+#include "node/directory_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "cluster/cluster_file.h"
+#include "cluster/find_node.h"
+#include "cluster/keys_file.h"
+#include "cluster/reload.h"
+#include "directory/disk_storage.h"
+#include "io/clock.h"
+#include "io/event_loop.h"
+#include "io/signal_reader.h"
+#include "io/udp_socket.h"
+#include "node/directory_api.h"
+
+namespace listcast::node {
+namespace {
+
+// Holds a second of a 100,000-request burst spread over five nodes, and a recovery's chunks.
+constexpr io::UdpSocketOptions kSocketOptions{.buffer_size = 32 * 1024 * 1024,
+                                              .receives_trains = true};
+// Batches read per loop iteration. Replica traffic finishes work that is under way, and client
+// traffic starts more, so a flood on the client port cannot starve the peer port.
+constexpr int kClientBatchLimit = 4;
+constexpr int kPeerBatchLimit = 16;
+constexpr Duration kStorageRetryInterval = 2s;
+constexpr Duration kStatusLogInterval = 250ms;
+constexpr Duration kShutdownPollInterval = 10ms;
+
+const cluster::DirectoryNode& get_own_node(const directory::ReplicaOptions& config) {
+  const auto* node = cluster::find_node(config.cluster->directories, config.node_name);
+  if (node == nullptr) {
+    throw cluster::ConfigError(
+        fmt::format("the cluster file has no directory node named \"{}\"", config.node_name));
+  }
+  return *node;
+}
+
+directory::ReplicaOptions load_config(const NodeOptions& options) {
+  directory::ReplicaOptions config{
+      std::make_shared<cluster::ClusterConfig>(cluster::load_cluster_config(options.cluster_file)),
+      cluster::load_cluster_keys(options.keys_file), options.name};
+  cluster::require_keys(config.keys, cluster::KeyRole::kDirectory);
+  cluster::check_directory_keys(*config.cluster, config.keys);
+  return config;
+}
+
+auto get_listen_addresses(const cluster::DirectoryNode& node) {
+  return std::tuple(node.client_address.get_listen_address(),
+                    node.peer_address.get_listen_address(),
+                    node.admin_address.get_listen_address());
+}
+
+// The replica, sockets, storage thread, HTTP API and signals of one directory process.
+class DirectoryNode {
+ public:
+  DirectoryNode(const NodeOptions& options, const std::filesystem::path& marker_directory)
+      : options_(options),
+        config_(load_config(options)),
+        // The name does not depend on the data directory, so that switching back to an earlier
+        // data directory counts as an old disk.
+        marker_path_(marker_directory / fmt::format("listcast-{}-{}-{}.marker", ::geteuid(),
+                                                    config_.cluster->name, options.name)),
+        client_socket_(get_own_node(config_).client_address.get_listen_address(), kSocketOptions),
+        peer_socket_(get_own_node(config_).peer_address.get_listen_address(), kSocketOptions) {
+    std::filesystem::create_directories(marker_directory);
+    describe_config();
+    start_replica();
+    loop_.add_reader(signals_.get_descriptor(), [this] { handle_signal(); });
+    loop_.add_reader(peer_socket_.get_descriptor(), [this] {
+      read_socket(peer_socket_, kPeerBatchLimit, &directory::Replica::handle_peer_datagram);
+    });
+    loop_.add_reader(client_socket_.get_descriptor(), [this] {
+      read_socket(client_socket_, kClientBatchLimit, &directory::Replica::handle_client_datagram);
+    });
+    api_ = start_directory_api(get_own_node(config_).admin_address.get_listen_address(),
+                               config_.keys.admin,
+                               {[this] { return loop_.call([this] { return get_status(); }); },
+                                [this](const auto& visitor) {
+                                  return loop_.call([&] {
+                                    if (replica_) visitor(*replica_);
+                                    return replica_ != nullptr;
+                                  });
+                                }});
+    spdlog::info("directory {} serves clients on {}", options.name,
+                 client_socket_.get_local_address().to_string());
+  }
+
+  // The HTTP threads wait for the loop, so it runs until they have stopped.
+  ~DirectoryNode() {
+    replica_.reset();
+    storage_.reset();
+    const std::future<void> stopped = std::async(std::launch::async, [this] { api_->stop(); });
+    while (stopped.wait_for(0s) != std::future_status::ready) {
+      loop_.run_once(io::read_clock() + kShutdownPollInterval);
+    }
+  }
+
+  void run() {
+    while (is_running_) {
+      loop_.run_once(replica_ ? replica_->get_next_deadline() : retry_time_);
+      const TimePoint now = io::read_clock();
+      if (replica_) {
+        replica_->set_wall_time(now, io::read_wall_clock());
+        replica_->handle_timeout(now);
+        log_availability(now);
+      } else if (now >= retry_time_) {
+        retry_storage();
+      }
+    }
+    spdlog::info("directory {} stops", options_.name);
+  }
+
+ private:
+  using DatagramHandler = void (directory::Replica::*)(TimePoint, const SocketAddress&,
+                                                       MutableBytes);
+
+  void start_replica() {
+    directory::StoredState state;
+    auto database =
+        std::make_unique<directory::RecordDatabase>(options_.data_directory, marker_path_, state);
+    if (!database->get_damage().empty()) {
+      spdlog::error("the database was damaged and has been rebuilt: {}", database->get_damage());
+    }
+    spdlog::info("loaded {} records; {}", state.entries.size(),
+                 state.is_current ? "the disk matches the restart marker"
+                                  : "the disk is not known to be current, so recovery follows");
+    // Tasks of an earlier storage may still be queued.
+    const auto post = [this, generation = status_.storage_failure_count](auto task) {
+      loop_.post([this, generation, task] {
+        if (replica_ && generation == status_.storage_failure_count) task();
+      });
+    };
+    storage_ = std::make_unique<directory::DiskStorage>(
+        std::move(database), directory::DiskStorage::Callbacks{
+                                 [this, post](uint64_t sequence) {
+                                   post([this, sequence] {
+                                     status_.storage_error.clear();
+                                     replica_->handle_write_completion(io::read_clock(), sequence);
+                                   });
+                                 },
+                                 [this, post](const std::string& error) {
+                                   post([this, error] { handle_storage_failure(error); });
+                                 }});
+    replica_ = std::make_unique<directory::Replica>(
+        io::read_clock(), io::read_wall_clock(), config_, state,
+        directory::ReplicaEnvironment{client_socket_, peer_socket_, *storage_, random_});
+  }
+
+  // What a failed write left on the disk is unknown, so the node starts over as after a crash.
+  void handle_storage_failure(const std::string& error) {
+    if (error != status_.storage_error) {
+      spdlog::error("storage failed, so the node is out of service until it works again: {}",
+                    error);
+    }
+    replica_.reset();
+    storage_.reset();
+    status_.storage_error = error;
+    ++status_.storage_failure_count;
+    retry_time_ = io::read_clock() + kStorageRetryInterval;
+  }
+
+  void retry_storage() {
+    try {
+      start_replica();
+    } catch (const std::runtime_error& error) {
+      handle_storage_failure(error.what());
+    }
+  }
+
+  void read_socket(io::UdpSocket& socket, int batch_limit, DatagramHandler handle_datagram) {
+    for (int batch_index = 0; batch_index < batch_limit; ++batch_index) {
+      const std::span<const io::ReceivedTrain> batch = socket.receive_batch();
+      const TimePoint now = io::read_clock();
+      for (const io::ReceivedTrain& train : batch) {
+        split_train(train.bytes, train.datagram_size, [&](MutableBytes datagram) {
+          if (replica_) ((*replica_).*handle_datagram)(now, train.source, datagram);
+        });
+      }
+      if (batch.size() < io::UdpSocket::kReceiveBatchSize) return;
+    }
+  }
+
+  void handle_signal() {
+    const std::optional<int> signal = signals_.read_signal();
+    if (signal == SIGHUP) {
+      reload_config();
+    } else if (signal) {
+      is_running_ = false;
+    }
+  }
+
+  void reload_config() {
+    try {
+      directory::ReplicaOptions config = load_config(options_);
+      cluster::check_reload(*config_.cluster, *config.cluster);
+      if (get_listen_addresses(get_own_node(config)) !=
+          get_listen_addresses(get_own_node(config_))) {
+        throw cluster::ConfigError("a change of this node's listen addresses needs a restart");
+      }
+      if (replica_) replica_->reload(io::read_clock(), config);
+      api_->set_tokens(config.keys.admin);
+      config_ = std::move(config);
+      describe_config();
+      spdlog::info("directory {} reloaded its configuration", options_.name);
+    } catch (const std::runtime_error& error) {
+      spdlog::error("reload refused, the previous configuration stays in effect: {}", error.what());
+    }
+  }
+
+  void describe_config() {
+    status_.name = options_.name;
+    status_.site = get_own_node(config_).site;
+    status_.cluster_fingerprint = cluster::compute_fingerprint(*config_.cluster);
+    status_.keys_fingerprint =
+        cluster::compute_fingerprint(config_.keys, cluster::KeyRole::kDirectory);
+  }
+
+  DirectoryNodeStatus get_status() const {
+    DirectoryNodeStatus status = status_;
+    status.client_overflow_count = client_socket_.read_receive_buffer().overflow_count;
+    status.peer_overflow_count = peer_socket_.read_receive_buffer().overflow_count;
+    if (replica_) {
+      status.replica = replica_->get_status();
+    } else {
+      // A node that does not vote cannot cost a shard its majority.
+      status.replica.is_safe_to_restart = true;
+    }
+    return status;
+  }
+
+  void log_availability(TimePoint now) {
+    if (now < status_log_time_) return;
+    status_log_time_ = now + kStatusLogInterval;
+    const directory::ReplicaStatus status = replica_->get_status();
+    std::string summary =
+        fmt::format("{} of {} shards are recovered and {} have a majority",
+                    status.recovered_shard_count, status.shard_count, status.available_shard_count);
+    for (const directory::PeerStatus& peer : status.peers) {
+      if (peer.is_reachable) continue;
+      summary += fmt::format(
+          "; {} {}", peer.name,
+          peer.has_placement_mismatch ? "has another shard placement" : "is unreachable");
+    }
+    if (std::exchange(logged_summary_, summary) != summary) spdlog::info("{}", summary);
+  }
+
+  const NodeOptions options_;
+  io::SignalReader signals_{SIGHUP, SIGINT, SIGTERM};
+  io::EventLoop loop_;
+  directory::ReplicaOptions config_;
+  const std::filesystem::path marker_path_;
+  SystemRandom random_;
+  io::UdpSocket client_socket_;
+  io::UdpSocket peer_socket_;
+  DirectoryNodeStatus status_;
+  bool is_running_ = true;
+  TimePoint retry_time_;
+  TimePoint status_log_time_;
+  std::string logged_summary_;
+  // Both are null after a storage failure, until the retry.
+  std::unique_ptr<directory::DiskStorage> storage_;
+  std::unique_ptr<directory::Replica> replica_;
+  std::unique_ptr<admin::AdminServer> api_;
+};
+
+}  // namespace
+
+void run_directory(const NodeOptions& options, const std::filesystem::path& marker_directory) {
+  DirectoryNode(options, marker_directory).run();
+}
+
+}  // namespace listcast::node

@@ -1,0 +1,142 @@
+// Expiry of members and purging of ended calls.
+#include <gmock/gmock.h>
+
+#include "tests/unit/directory/test_directory.h"
+
+namespace listcast::directory {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using CleanupTest = DirectoryTest;
+
+TEST_F(CleanupTest, SilentMemberExpiresAndLearnsWhy) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  TestClient& bob = join("bob");
+  isolate(bob.port);
+  run_for(59s);
+  EXPECT_THAT(alice.list_identities(), ElementsAre("alice", "bob"));
+  run_for(45s);
+  EXPECT_THAT(alice.list_identities(), ElementsAre("alice"));
+  heal();
+  EXPECT_TRUE(wait_until([&] { return bob.removal == RemovalReason::kExpired; }, 2s));
+}
+
+TEST_F(CleanupTest, MemberThatAPeerHearsDoesNotExpire) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  TestClient& bob = join("bob");
+  join("carol");
+  alice.core->set_heard_members({bob.core->get_member_id()});
+  isolate(bob.port);
+  run_for(10min);
+  EXPECT_THAT(read_identities(0), ElementsAre("alice", "bob", "carol"));
+}
+
+TEST_F(CleanupTest, MemberThatWatchesOtherReplicasDoesNotExpire) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  join("bob");
+  should_drop = [&](const MemoryNetwork::Datagram& datagram) {
+    return datagram.source == alice.port->address &&
+           datagram.destination == nodes[get_node(0)].client_port->address;
+  };
+  run_for(10min);
+  EXPECT_THAT(read_identities(0), ElementsAre("alice", "bob"));
+}
+
+TEST_F(CleanupTest, NobodyExpiresBecauseTheDirectoryWasUnreachable) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  TestClient& bob = join("bob");
+  isolate(alice.port);
+  isolate(bob.port);
+  run_for(10min);
+  heal();
+  isolate(bob.port);
+  run_for(30s);
+  heal();
+  run_for(2min);
+  EXPECT_THAT(read_identities(0), ElementsAre("alice", "bob"));
+}
+
+TEST_F(CleanupTest, AbandonedCallEndsAfterItsTicketsExpired) {
+  start_cluster(1);
+  join("alice").port->is_stopped = true;
+  TestClient& bob = join("bob", "other");
+  run_for(23h);
+  EXPECT_EQ(get_status(0).call_count, 2);
+  run_for(2h);
+  EXPECT_EQ(get_status(0).record_count, 1);
+  EXPECT_TRUE(bob.core->is_member());
+  EXPECT_GT(auth::open_ticket(keys.ticket, bob.core->get_ticket().credential)
+                .value_or(auth::OpenedTicket{})
+                .claims.expiry,
+            get_wall_time() + 21h);
+}
+
+TEST_F(CleanupTest, EndedCallsArePurgedAndOldDiskResurrectsNothing) {
+  purge_interval = 20s;
+  start_cluster();
+  TestClient& alice = join("alice", "live");
+  for (int index = 0; index < 20; ++index) join("bob", "call" + std::to_string(index));
+  const membership::RosterVersion old_version = clients.back().core->get_roster().version;
+  const StoredState old_disk{nodes[0].disk.entries};
+  kill_node(0);
+  for (size_t index = 1; index < clients.size(); ++index) leave(clients[index]);
+  run_for(3min);
+  EXPECT_EQ(get_status(1).record_count, 1);
+  // The node, its four shards and the live call.
+  EXPECT_EQ(nodes[2].disk.entries.size(), 6);
+
+  nodes[0].disk = old_disk;
+  start_node(0);
+  ASSERT_TRUE(wait_until([&] { return is_available(0); }, 2s));
+  kill_node(1);
+  EXPECT_THAT(read_identities(0, "call7"), IsEmpty());
+  EXPECT_THAT(read_identities(0, "live"), ElementsAre("alice"));
+  EXPECT_TRUE(alice.core->is_member());
+  EXPECT_GT(join("carol", "call19").core->get_roster().version, old_version);
+}
+
+TEST_F(CleanupTest, ReplicaThatMissedAPurgeResurrectsNothing) {
+  purge_interval = 20s;
+  start_cluster();
+  TestClient& alice = join("alice");
+  kill_node(0);
+  leave(alice);
+  run_for(3min);
+  EXPECT_EQ(get_status(1).record_count, 0);
+  // Its disk matches the marker, so it votes without copying anything.
+  start_node(0);
+  kill_node(2);
+  EXPECT_THAT(read_identities(0), IsEmpty());
+}
+
+TEST_F(CleanupTest, ReplicaThatMissedALeaveDropsTheCallInTheEnd) {
+  purge_interval = 20s;
+  start_cluster();
+  TestClient& alice = join("alice");
+  kill_node(0);
+  leave(alice);
+  run_for(3min);
+  start_node(0);
+  run_for(3min);
+  EXPECT_EQ(get_status(0).record_count, 0);
+}
+
+TEST_F(CleanupTest, MemberOfAPurgedCallLearnsOfItsRemoval) {
+  purge_interval = 20s;
+  start_cluster();
+  TestClient& alice = join("alice");
+  isolate(alice.port);
+  run_admin_request(0, {AdminRequest::Action::kEnd, "call"});
+  run_for(5min);
+  EXPECT_EQ(get_status(0).record_count, 0);
+  heal();
+  EXPECT_TRUE(wait_until([&] { return alice.removal.has_value(); }, 2s));
+}
+
+}  // namespace
+}  // namespace listcast::directory

@@ -1,0 +1,284 @@
+// The directory's promises while replicas crash, lose their disks and are partitioned.
+#include <gmock/gmock.h>
+
+#include "tests/unit/directory/test_directory.h"
+
+namespace listcast::directory {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using Datagram = MemoryNetwork::Datagram;
+using FaultTest = DirectoryTest;
+
+TEST_F(FaultTest, JoinsAndLeavesContinueWithoutAMinority) {
+  start_cluster(5);
+  TestClient& alice = join("alice");
+  TestClient& bob = join("bob");
+  kill_node(get_node(0));
+  kill_node(get_node(1));
+  const TimePoint start = network.now;
+  join("carol");
+  EXPECT_LT(network.now - start, 700ms);
+  leave(bob);
+  EXPECT_THAT(alice.list_identities(), ElementsAre("alice", "carol"));
+}
+
+TEST_F(FaultTest, JoinWithoutMajorityIsRefusedAndNeverApplies) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  isolate(nodes[get_node(1)].peer_port);
+  isolate(nodes[get_node(2)].peer_port);
+  // The first join reaches a replica that still believes in its majority.
+  for (const char* identity : {"bob", "carol"}) {
+    TestClient& client = start_join(make_token(identity));
+    const RequestResult result = wait_for_result(client, client.join_id);
+    EXPECT_EQ(result.outcome, Outcome::kRefused);
+    EXPECT_EQ(result.reason, RefusalReason::kNoMajority);
+  }
+  run_for(10min);
+  EXPECT_TRUE(alice.core->is_member());
+  heal();
+  run_for(2min);
+  EXPECT_THAT(read_identities(0), ElementsAre("alice"));
+  join("bob");
+}
+
+TEST_F(FaultTest, JoinThatReachesNoReplicaIsRefused) {
+  start_cluster();
+  for (size_t index = 0; index < nodes.size(); ++index) kill_node(index);
+  TestClient& alice = start_join(make_token("alice"));
+  EXPECT_EQ(wait_for_result(alice, alice.join_id).reason, RefusalReason::kNoMajority);
+}
+
+TEST_F(FaultTest, NothingIsAcknowledgedBeforeAMajorityHasSynced) {
+  start_cluster();
+  nodes[get_node(1)].write_delay = nodes[get_node(2)].write_delay = 6s;
+  TestClient& alice = start_join(make_token("alice"));
+  EXPECT_EQ(wait_for_result(alice, alice.join_id).outcome, Outcome::kUnknown);
+  nodes[get_node(1)].write_delay = 2ms;
+  EXPECT_EQ(wait_for_result(alice, alice.join_id, true).outcome, Outcome::kSaved);
+}
+
+TEST_F(FaultTest, LeaveCancelsAJoinOfUnknownOutcome) {
+  start_cluster();
+  TestClient& alice = start_join(make_token("alice"));
+  run_for(25ms);
+  isolate(alice.port);
+  EXPECT_EQ(wait_for_result(alice, alice.join_id).outcome, Outcome::kUnknown);
+  const RequestId leave_id = alice.core->leave(network.now);
+  heal();
+  EXPECT_EQ(wait_for_result(alice, leave_id, true).outcome, Outcome::kSaved);
+  EXPECT_EQ(wait_for_result(alice, alice.join_id, true).outcome, Outcome::kSaved);
+  EXPECT_THAT(read_identities(0), IsEmpty());
+}
+
+TEST_F(FaultTest, UnknownJoinIsResolvedAfterItsTokenExpired) {
+  start_cluster();
+  TestClient& alice = start_join(make_token("alice", "call", 2s));
+  run_for(25ms);
+  isolate(alice.port);
+  run_for(5s);
+  heal();
+  EXPECT_EQ(wait_for_result(alice, alice.join_id, true).outcome, Outcome::kSaved);
+  EXPECT_TRUE(alice.core->is_member());
+}
+
+TEST_F(FaultTest, DelayedJoinDoesNotUndoALeave) {
+  start_cluster();
+  join("alice");
+  std::vector<Datagram> delayed;
+  should_drop = [&](const Datagram& datagram) {
+    // Only the join is this large.
+    const bool is_held = datagram.destination == nodes[get_node(0)].client_port->address &&
+                         datagram.bytes.size() > 250;
+    if (is_held) delayed.push_back(datagram);
+    return is_held;
+  };
+  TestClient& bob = join("bob");
+  isolate(nodes[get_node(0)].client_port);
+  leave(bob);
+  heal();
+  run_for(2s);
+  should_drop = nullptr;
+  ASSERT_FALSE(delayed.empty());
+  const uint64_t request_count = get_status(get_node(0)).counters.request_count;
+  for (const Datagram& datagram : delayed) network.deliver_after(0s, datagram);
+  run_for(1s);
+  EXPECT_GT(get_status(get_node(0)).counters.request_count, request_count);
+  EXPECT_THAT(read_identities(0), ElementsAre("alice"));
+}
+
+TEST_F(FaultTest, RestartMarkerResumesJoinsAfterTwoOfThreeWereKilled) {
+  start_cluster();
+  join("alice");
+  kill_node(0);
+  kill_node(1);
+  run_for(5s);
+  start_node(0);
+  EXPECT_THAT(join("bob").list_identities(), ElementsAre("alice", "bob"));
+}
+
+TEST_F(FaultTest, OldDiskDoesNotVoteUntilItHasCaughtUp) {
+  start_cluster();
+  join("alice");
+  StoredState old_disk = nodes[0].disk;
+  old_disk.is_current = false;
+  isolate(nodes[2].peer_port);
+  join("bob");
+  // Only nodes 0 and 1 have bob. Node 0 forgets him, and node 1 is unreachable.
+  kill_node(0);
+  nodes[0].disk = old_disk;
+  heal();
+  isolate(nodes[1].peer_port);
+  start_node(0);
+  run_for(5s);
+  // A second restart finds the marker of the first, which must not count as recovered.
+  kill_node(0);
+  start_node(0);
+  run_for(5s);
+  EXPECT_EQ(get_status(0).recovered_shard_count, 0);
+  EXPECT_EQ(run_admin_request(2, {AdminRequest::Action::kShow, "call"}).status,
+            AdminResult::Status::kUnavailable);
+  heal();
+  ASSERT_TRUE(wait_until([&] { return is_available(0); }, 3s));
+  kill_node(1);
+  EXPECT_THAT(read_identities(2), ElementsAre("alice", "bob"));
+}
+
+TEST_F(FaultTest, EveryDiskCanBeReplacedInTurn) {
+  start_cluster(5);
+  for (int index = 0; index < 10; ++index) join("alice", "call" + std::to_string(index));
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    ASSERT_TRUE(wait_until([&] { return get_status(index).is_safe_to_restart; }, 1s));
+    erase_disk(index);
+    start_node(index);
+    ASSERT_TRUE(wait_until([&] { return is_available(index); }, 2s));
+  }
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_THAT(read_identities(0, "call" + std::to_string(index)), ElementsAre("alice"));
+  }
+}
+
+TEST_F(FaultTest, NodeIsUnsafeToRestartWhileAnotherIsDown) {
+  start_cluster();
+  EXPECT_TRUE(get_status(0).is_safe_to_restart);
+  kill_node(1);
+  run_for(2s);
+  EXPECT_FALSE(get_status(0).is_safe_to_restart);
+}
+
+TEST_F(FaultTest, ReplicaMovesToANewAddress) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  const size_t moved = get_node(0);
+  erase_disk(moved);
+  auto next_config = std::make_shared<cluster::ClusterConfig>(*config);
+  cluster::DirectoryNode& node = next_config->directories[moved];
+  node.client_address.advertised = nodes[moved].client_port->address =
+      SocketAddress::from_ipv4(0x0a020001, 1);
+  node.peer_address.advertised = nodes[moved].peer_port->address =
+      SocketAddress::from_ipv4(0x0a020001, 2);
+  config = next_config;
+  reload_nodes();
+  start_node(moved);
+  alice.core->set_cluster(network.now, config);
+  ASSERT_TRUE(wait_until([&] { return is_available(moved); }, 2s));
+  kill_node(get_node(1));
+  join("bob");
+  EXPECT_THAT(alice.list_identities(), ElementsAre("alice", "bob"));
+}
+
+TEST_F(FaultTest, ChangedPlacementIsRefused) {
+  start_cluster();
+  auto next_config = std::make_shared<cluster::ClusterConfig>(*config);
+  ++next_config->directory.shard_count;
+  config = next_config;
+  EXPECT_THROW(reload_nodes(), std::runtime_error);
+  kill_node(0);
+  EXPECT_THROW(start_node(0), std::runtime_error);
+  erase_disk(0);
+  start_node(0);
+  run_for(2s);
+  EXPECT_EQ(get_status(0).recovered_shard_count, 0);
+  EXPECT_TRUE(get_status(1).peers.at(0).has_placement_mismatch);
+}
+
+TEST_F(FaultTest, MembersLearnOfAChangeRightAfterPowerLossOnAllReplicas) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  TestClient& bob = join("bob");
+  for (size_t index = 0; index < nodes.size(); ++index) cut_power(index);
+  for (size_t index = 0; index < nodes.size(); ++index) start_node(index);
+  leave(bob);
+  EXPECT_TRUE(wait_until([&] { return alice.list_identities().size() == 1; }, 500ms));
+}
+
+// The proposer dies at every point of a leave, at the largest supported round trip.
+class ProposerDeathTest : public DirectoryTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(ProposerDeathTest, MembersApplyTheLeaveWithinTwoSecondsOfItsAcknowledgement) {
+  network.delay = 170ms;
+  start_cluster();
+  TestClient& alice = join("alice");
+  TestClient& bob = join("bob");
+  const size_t proposer = get_node(0);
+  // Alice hears nothing from the proposer, and neither does the other replica that she watches.
+  should_drop = [&](const Datagram& datagram) {
+    return datagram.source.ip == nodes[proposer].peer_port->address.ip &&
+           (datagram.destination == alice.port->address ||
+            datagram.destination == nodes[get_node(1)].peer_port->address);
+  };
+  const RequestId id = bob.core->leave(network.now);
+  run_for(GetParam() * 1ms);
+  kill_node(proposer);
+  EXPECT_EQ(wait_for_result(bob, id, true).outcome, Outcome::kSaved);
+  EXPECT_TRUE(wait_until([&] { return alice.list_identities().size() == 1; }, 1s));
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryPhase, ProposerDeathTest, ::testing::Range(100, 1400, 170));
+
+TEST_F(FaultTest, PartitionedMemberCatchesUpWithinTwoSeconds) {
+  network.delay = 170ms;
+  start_cluster();
+  TestClient& alice = join("alice");
+  for (const Duration outage : {3s, 30s, 50s}) {
+    isolate(alice.port);
+    TestClient& bob = join("bob");
+    bob.core->set_heard_members({alice.core->get_member_id()});
+    run_for(outage);
+    heal();
+    EXPECT_TRUE(wait_until([&] { return alice.core->get_roster() == bob.core->get_roster(); }, 2s));
+  }
+}
+
+TEST_F(FaultTest, ClientReturnsToThePreferredReplica) {
+  start_cluster();
+  join("alice");
+  kill_node(get_node(0));
+  run_for(30s);
+  EXPECT_EQ(get_status(get_node(2)).client_session_count, 1);
+  start_node(get_node(0));
+  run_for(130s);
+  EXPECT_EQ(get_status(get_node(0)).client_session_count, 1);
+  EXPECT_EQ(get_status(get_node(2)).client_session_count, 0);
+}
+
+TEST_F(FaultTest, CompetingProposersBothFinish) {
+  network.delay = 170ms;
+  start_cluster();
+  // Every second client cannot reach the preferred proposer.
+  should_drop = [&](const Datagram& datagram) {
+    return datagram.destination == nodes[get_node(0)].client_port->address &&
+           datagram.source.get_ipv4() % 2 == 0;
+  };
+  for (int index = 0; index < 12; ++index) {
+    start_join(make_token("member" + std::to_string(index)));
+    run_for(100ms);
+  }
+  run_for(3s);
+  for (const TestClient& client : clients) EXPECT_TRUE(client.core->is_member());
+}
+
+}  // namespace
+}  // namespace listcast::directory

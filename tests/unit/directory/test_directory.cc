@@ -1,0 +1,209 @@
+#include "tests/unit/directory/test_directory.h"
+
+#include "membership/placement.h"
+
+namespace listcast::directory {
+
+std::optional<RequestResult> TestClient::find_result(RequestId id) const {
+  for (auto result = results.rbegin(); result != results.rend(); ++result) {
+    if (result->request_id == id) return *result;
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> TestClient::list_identities() const {
+  std::vector<std::string> identities;
+  for (const auto& member : core->get_roster().members) identities.push_back(member.identity);
+  return identities;
+}
+
+void TestClient::drain_events() {
+  while (const std::optional<membership::DirectoryEvent> event = core->poll_event()) {
+    if (const auto* result = std::get_if<RequestResult>(&*event)) results.push_back(*result);
+    if (const auto* removed = std::get_if<membership::MemberRemoved>(&*event))
+      removal = removed->reason;
+    ticket_change_count += std::holds_alternative<membership::TicketChanged>(*event);
+  }
+}
+
+void DirectoryTest::start_cluster(uint32_t node_count, uint32_t replica_count,
+                                  uint32_t shard_count) {
+  cluster::ClusterSpec spec{
+      .directory = {shard_count, replica_count != 0 ? replica_count : node_count}};
+  for (uint32_t index = 0; index < node_count; ++index) {
+    spec.sites.push_back({"site" + std::to_string(index), "", 1, 1});
+  }
+  cluster::GeneratedCluster generated =
+      cluster::generate_cluster(spec, cluster::make_host_per_node_allocator(0x0a010001), random);
+  config = std::make_shared<cluster::ClusterConfig>(std::move(generated.config));
+  keys = std::move(generated.keys);
+  network.filter = [this](const MemoryNetwork::Datagram& datagram) {
+    return !isolated_hosts.contains(datagram.source.get_ipv4()) &&
+           !isolated_hosts.contains(datagram.destination.get_ipv4()) &&
+           !(should_drop && should_drop(datagram));
+  };
+
+  for (const cluster::DirectoryNode& description : config->directories) {
+    TestNode& node = nodes.emplace_back();
+    node.now = &network.now;
+    node.client_port = &network.bind(description.client_address.advertised);
+    node.peer_port = &network.bind(description.peer_address.advertised);
+    node.client_port->handle_datagram = [&](const SocketAddress& source, MutableBytes bytes) {
+      node.replica->handle_client_datagram(network.now, source, bytes);
+    };
+    node.peer_port->handle_datagram = [&](const SocketAddress& source, MutableBytes bytes) {
+      node.replica->handle_peer_datagram(network.now, source, bytes);
+    };
+    node.peer_port->get_next_deadline = [&] {
+      return std::min(node.replica->get_next_deadline(),
+                      node.batches.empty() ? kNever : node.batches.front().completion_time);
+    };
+    node.peer_port->handle_timeout = [&] {
+      while (!node.batches.empty() && node.batches.front().completion_time <= network.now) {
+        const TestNode::Batch batch = std::move(node.batches.front());
+        node.batches.pop_front();
+        for (const auto& [key, value] : batch.writes) {
+          node.disk.entries.erase(key);
+          if (value) node.disk.entries[key] = *value;
+        }
+        node.disk.is_current = true;
+        node.replica->handle_write_completion(network.now, batch.sequence);
+      }
+      node.replica->handle_timeout(network.now);
+    };
+    start_node(nodes.size() - 1);
+  }
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    ASSERT_TRUE(wait_until([&] { return is_available(index); }, 10s));
+  }
+  run_for(500ms);
+}
+
+ReplicaOptions DirectoryTest::make_options(size_t index) const {
+  return {config, keys, config->directories[index].name, purge_interval};
+}
+
+void DirectoryTest::start_node(size_t index) {
+  TestNode& node = nodes[index];
+  node.replica = std::make_unique<Replica>(
+      network.now, get_wall_time(), make_options(index), node.disk,
+      ReplicaEnvironment{*node.client_port, *node.peer_port, node, random});
+  node.client_port->is_stopped = node.peer_port->is_stopped = false;
+}
+
+void DirectoryTest::kill_node(size_t index) {
+  TestNode& node = nodes[index];
+  node.client_port->is_stopped = node.peer_port->is_stopped = true;
+  node.replica.reset();
+  node.batches.clear();
+}
+
+void DirectoryTest::cut_power(size_t index) {
+  kill_node(index);
+  nodes[index].disk.is_current = false;
+}
+
+void DirectoryTest::erase_disk(size_t index) {
+  kill_node(index);
+  nodes[index].disk = {};
+}
+
+void DirectoryTest::reload_nodes() {
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (nodes[index].replica) nodes[index].replica->reload(network.now, make_options(index));
+  }
+}
+
+size_t DirectoryTest::get_node(size_t rank, const std::string& call_name) const {
+  return membership::get_call_nodes(*config, call_name).at(rank);
+}
+
+bool DirectoryTest::is_available(size_t index) const {
+  const ReplicaStatus status = get_status(index);
+  return status.available_shard_count == status.shard_count;
+}
+
+uint64_t DirectoryTest::sum_counter(uint64_t ReplicaCounters::*counter) const {
+  uint64_t sum = 0;
+  for (const TestNode& node : nodes) {
+    if (node.replica) sum += node.replica->get_status().counters.*counter;
+  }
+  return sum;
+}
+
+WallTime DirectoryTest::get_wall_time() const {
+  return WallTime(1'800'000'000s) + network.now.time_since_epoch();
+}
+
+std::string DirectoryTest::make_token(const std::string& identity, const std::string& call_name,
+                                      Duration lifetime, auth::Grants grants) const {
+  return auth::create_token(keys.token.front(),
+                            {call_name, identity, grants, get_wall_time() + lifetime});
+}
+
+TestClient& DirectoryTest::start_join(const std::string& token) {
+  TestClient& client = clients.emplace_back();
+  client.port = &network.bind(clients.size());
+  client.core = std::make_unique<membership::DirectoryClient>(config, *client.port, random);
+  network.connect(*client.port, *client.core);
+  client.join_id = client.core->join(
+      network.now, {token, random.draw_key(), {.version = 1, .relays = {RelayId{1}, RelayId{2}}}});
+  return client;
+}
+
+TestClient& DirectoryTest::join(const std::string& identity, const std::string& call_name) {
+  TestClient& client = start_join(make_token(identity, call_name));
+  const RequestResult result = wait_for_result(client, client.join_id);
+  EXPECT_EQ(result.outcome, Outcome::kSaved) << identity << ": " << result.message;
+  run_for(4 * network.delay);
+  return client;
+}
+
+void DirectoryTest::leave(TestClient& client) {
+  EXPECT_EQ(wait_for_result(client, client.core->leave(network.now)).outcome, Outcome::kSaved);
+}
+
+RequestResult DirectoryTest::wait_for_result(TestClient& client, RequestId id, bool is_final) {
+  RequestResult result{.outcome = Outcome::kUnknown};
+  const auto has_result = [&] {
+    const std::optional<RequestResult> latest = client.find_result(id);
+    if (latest) result = *latest;
+    return latest && !(is_final && latest->outcome == Outcome::kUnknown);
+  };
+  EXPECT_TRUE(wait_until(has_result, is_final ? 20s : 3010ms)) << "request " << id;
+  return result;
+}
+
+AdminResult DirectoryTest::run_admin_request(size_t node_index, const AdminRequest& request) {
+  std::optional<AdminResult> result;
+  nodes[node_index].replica->submit_admin_request(
+      network.now, request, [&](const AdminResult& answer) { result = answer; });
+  EXPECT_TRUE(wait_until([&] { return result.has_value(); }, 5s));
+  return result.value_or(AdminResult{AdminResult::Status::kUnknown});
+}
+
+std::vector<std::string> DirectoryTest::read_identities(size_t node_index,
+                                                        const std::string& call_name) {
+  EXPECT_TRUE(wait_until([&] { return is_available(node_index); }, 10s));
+  const AdminResult result =
+      run_admin_request(node_index, {AdminRequest::Action::kShow, call_name});
+  EXPECT_NE(result.roster.version, 0) << "status " << int{to_integer(result.status)};
+  std::vector<std::string> identities;
+  for (const auto& member : result.roster.members) identities.push_back(member.identity);
+  return identities;
+}
+
+void DirectoryTest::run_for(Duration duration) {
+  network.run_for(duration);
+  for (TestClient& client : clients) client.drain_events();
+}
+
+bool DirectoryTest::wait_until(const std::function<bool()>& condition, Duration timeout) {
+  const TimePoint end = network.now + timeout;
+  for (run_for(0s); !condition(); run_for(1ms)) {
+    if (network.now >= end) return false;
+  }
+  return true;
+}
+
+}  // namespace listcast::directory

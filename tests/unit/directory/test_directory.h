@@ -1,0 +1,105 @@
+// Real replicas and directory clients on an in-memory network, clock and disk.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <set>
+
+#include "cluster/generate.h"
+#include "directory/replica.h"
+#include "membership/directory_client.h"
+#include "tests/support/memory_network.h"
+
+namespace listcast::directory {
+
+using membership::Outcome;
+using membership::RefusalReason;
+using membership::RemovalReason;
+using membership::RequestId;
+using membership::RequestResult;
+using testing::MemoryNetwork;
+
+struct TestNode final : Storage {
+  struct Batch {
+    TimePoint completion_time;
+    uint64_t sequence = 0;
+    std::vector<StorageWrite> writes;
+  };
+
+  void write_batch(uint64_t sequence, std::vector<StorageWrite> writes) override {
+    batches.push_back({*now + write_delay, sequence, std::move(writes)});
+  }
+
+  const TimePoint* now = nullptr;
+  Duration write_delay = 2ms;
+  StoredState disk;
+  std::deque<Batch> batches;
+  MemoryNetwork::Port* client_port = nullptr;
+  MemoryNetwork::Port* peer_port = nullptr;
+  std::unique_ptr<Replica> replica;
+};
+
+struct TestClient {
+  // Returns the latest result of `id`.
+  std::optional<RequestResult> find_result(RequestId id) const;
+  std::vector<std::string> list_identities() const;
+  void drain_events();
+
+  MemoryNetwork::Port* port = nullptr;
+  std::unique_ptr<membership::DirectoryClient> core;
+  RequestId join_id = 0;
+  std::vector<RequestResult> results;
+  std::optional<RemovalReason> removal;
+  size_t ticket_change_count = 0;
+};
+
+class DirectoryTest : public ::testing::Test {
+ protected:
+  // Starts `node_count` nodes, each in its own site, and waits until all are available.
+  void start_cluster(uint32_t node_count = 3, uint32_t replica_count = 0, uint32_t shard_count = 4);
+  void start_node(size_t index);
+  // Loses the batches that are not durable yet. The restart marker stays.
+  void kill_node(size_t index);
+  void cut_power(size_t index);
+  void erase_disk(size_t index);
+  void reload_nodes();
+  ReplicaOptions make_options(size_t index) const;
+  // Returns the node that the clients of `call_name` prefer in `rank`-th position.
+  size_t get_node(size_t rank, const std::string& call_name = "call") const;
+  ReplicaStatus get_status(size_t index) const { return nodes[index].replica->get_status(); }
+  bool is_available(size_t index) const;
+  uint64_t sum_counter(uint64_t ReplicaCounters::*counter) const;
+
+  WallTime get_wall_time() const;
+  std::string make_token(const std::string& identity, const std::string& call_name = "call",
+                         Duration lifetime = 1h, auth::Grants grants = {}) const;
+  TestClient& start_join(const std::string& token);
+  // Expects the join to be saved, and waits until the client watches.
+  TestClient& join(const std::string& identity, const std::string& call_name = "call");
+  void leave(TestClient& client);
+  // Waits for the first outcome of `id` or, with `is_final`, for one that is not unknown.
+  RequestResult wait_for_result(TestClient& client, RequestId id, bool is_final = false);
+  AdminResult run_admin_request(size_t node_index, const AdminRequest& request);
+  std::vector<std::string> read_identities(size_t node_index,
+                                           const std::string& call_name = "call");
+
+  void run_for(Duration duration);
+  bool wait_until(const std::function<bool()>& condition, Duration timeout);
+  // Drops all datagrams to and from the host of `port`.
+  void isolate(const MemoryNetwork::Port* port) { isolated_hosts.insert(port->address.get_ipv4()); }
+  void heal() { isolated_hosts.clear(); }
+
+  MemoryNetwork network;
+  SeededRandom random{1};
+  std::shared_ptr<const cluster::ClusterConfig> config;
+  cluster::ClusterKeys keys;
+  Duration purge_interval = 5min;
+  std::deque<TestNode> nodes;
+  std::deque<TestClient> clients;
+  std::set<uint32_t> isolated_hosts;
+  // Returns true to drop a datagram.
+  std::function<bool(const MemoryNetwork::Datagram&)> should_drop;
+};
+
+}  // namespace listcast::directory
