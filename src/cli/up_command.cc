@@ -57,13 +57,14 @@ void remove_previous_state(const fs::path& directory) {
   const std::ofstream marker(directory / kMarkerFileName);
 }
 
-std::optional<int> wait_for_signal(io::SignalReader& signals, int timeout_ms) {
+// Returns 0 after the timeout.
+int wait_for_signal(io::SignalReader& signals, int timeout_ms) {
   pollfd request{signals.get_descriptor(), POLLIN, 0};
   ::poll(&request, 1, timeout_ms);
-  return signals.read_signal();
+  return signals.read_signal().value_or(0);
 }
 
-bool is_stop_signal(std::optional<int> signal_number) {
+bool is_stop_signal(int signal_number) {
   return signal_number == SIGINT || signal_number == SIGTERM;
 }
 
@@ -88,7 +89,7 @@ bool wait_until_ready(LocalCluster& cluster, io::SignalReader& signals) {
 void supervise_cluster(LocalCluster& cluster, io::SignalReader& signals) {
   const bool has_terminal = ::isatty(STDIN_FILENO) != 0;
   while (true) {
-    const std::optional<int> signal_number = wait_for_signal(signals, -1);
+    const int signal_number = wait_for_signal(signals, -1);
     if (is_stop_signal(signal_number)) return;
     // A closed terminal also sends SIGHUP.
     if (signal_number == SIGHUP && has_terminal && ::isatty(STDIN_FILENO) == 0) return;
