@@ -276,10 +276,11 @@ ListcastStatus listcast_publish_track(ListcastClient* client, const ListcastTrac
                                 .layer = copy.layer};
     const PublishResult result = get_client(client).publish_track(converted);
     *track_id = result.track_id;
-    return convert_error(
-        result.error, "codec of {} bytes, label of {} bytes (limits: {} bytes each, {} bytes "
+    return convert_error(result.error,
+                         "codec of {} bytes, label of {} bytes (limits: {} bytes each, {} bytes "
                          "over all tracks, {} tracks)",
-        converted.codec.size(), converted.label.size(), kMaxTrackLabelBytes, kMaxTracksPerMember);
+                         converted.codec.size(), converted.label.size(), kMaxTrackLabelBytes,
+                         kMaxTotalTrackLabelBytes, kMaxTracksPerMember);
   });
 }
 

@@ -80,7 +80,7 @@ class BridgedCall(contextlib.ExitStack):
         members = self._cluster.run_json("call", "show", self.name)["members"]
         relay_id = next(member for member in members if member["identity"] == identity)["relays"][0]
         relays = self._cluster.read_nodes("relay")
-        return next(name for name, relay in relays.items() if relay_id in (relay["id"], name))
+        return next(name for name, relay in relays.items() if relay["id"] == relay_id)
 
     def start_tool(self, command: media.Command) -> subprocess.Popen[Any]:
         """Starts a process that does not outlive the call."""
