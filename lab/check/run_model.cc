@@ -23,9 +23,10 @@ void check_index(size_t index, size_t count, std::string_view kind) {
 }
 
 Operation* find_operation(Member& member, uint64_t request, int64_t time_ns) {
-  const auto match = std::find_if(member.operations.rbegin(), member.operations.rend(), [&](const Operation& operation) {
-    return operation.request.request == request && operation.request.time_ns <= time_ns;
-  });
+  const auto match = std::find_if(
+      member.operations.rbegin(), member.operations.rend(), [&](const Operation& operation) {
+        return operation.request.request == request && operation.request.time_ns <= time_ns;
+      });
   return match == member.operations.rend() ? nullptr : &*match;
 }
 
@@ -123,6 +124,11 @@ void RunModel::add_rosters() {
   for (const auto& removal : history_.get_events<history::Removal>()) {
     Member& member = get_member(removal.incarnation);
     member.removal_ns = std::min(member.removal_ns, removal.time_ns);
+  }
+  // A member that was gone before its join was answered never sees a roster, and the answer may
+  // name a later instance of the call.
+  for (Member& member : members_) {
+    if (member.rosters.empty()) member.call_id = 0;
   }
 }
 

@@ -40,7 +40,7 @@ struct Member {
   std::vector<Operation> operations;  // In order of request.
   std::vector<const history::Roster*> rosters;
 
-  uint64_t call_id = 0;
+  uint64_t call_id = 0;  // 0 if it never saw a roster.
   std::optional<uint32_t> member_id;
   uint64_t join_version = 0;
   int64_t join_request_ns = kNever;

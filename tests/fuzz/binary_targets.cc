@@ -1,0 +1,217 @@
+// The parsers of binary network input.
+#include <algorithm>
+
+#include "auth/ticket.h"
+#include "bridge/frame_marker.h"
+#include "bridge/rtp.h"
+#include "client/reorder_buffer.h"
+#include "link/handshake.h"
+#include "link/reassembler.h"
+#include "membership/roster_codec.h"
+#include "membership/signed_roster.h"
+#include "telemetry/probe.h"
+#include "tests/fuzz/fuzz_target.h"
+#include "wire/records.h"
+
+namespace listcast::fuzz {
+namespace {
+
+constexpr uint8_t kMediaRecordTypes[] = {wire::kUplinkMediaRecord, wire::kTransitMediaRecord,
+                                         wire::kDownlinkMediaRecord};
+
+// Calls `handle_part` with each part of `input`. A part is a length byte and that many bytes.
+template <typename Handler>
+void split_parts(ByteView input, Handler handle_part) {
+  for (ByteReader reader(input); reader.get_remaining_size() > 0;) {
+    handle_part(reader.read_bytes(reader.read<uint8_t>()));
+  }
+}
+
+void append_part(Bytes& input, ByteView header, std::string_view payload) {
+  input.push_back(header.size() + payload.size());
+  input.insert(input.end(), header.begin(), header.end());
+  input.insert(input.end(), payload.begin(), payload.end());
+}
+
+std::vector<Bytes> make_records() {
+  wire::MediaHeader header{.sender = MemberId{1}, .hop_limit = 3};
+  header.receivers.push_back({MemberId{2}, RelayId{1}, RelayId{2}});
+  header.receivers.push_back({MemberId{70000}, RelayId{4095}, kNoRelay});
+  std::vector<Bytes> records = {
+      wire::encode_attachment_status({.reflexive_address = SocketAddress::from_ipv4(1, 2)}),
+      wire::encode_downlink_control({1000, 1200}),
+      wire::encode_route_advertisement({1, {RelayId{1}, RelayId{9}}})};
+  for (const uint8_t type : kMediaRecordTypes) {
+    wire::MediaHeaderBuffer buffer;
+    records.push_back(copy_bytes(wire::encode_media_header(type, header, buffer)));
+    records.back().push_back(1);
+  }
+  return records;
+}
+
+void parse_records(ByteView input) {
+  wire::parse_attachment_status(input);
+  wire::parse_downlink_control(input);
+  wire::parse_route_advertisement(input);
+  for (const uint8_t type : kMediaRecordTypes) {
+    const auto record = wire::parse_media_record(type, input);
+    if (!record) continue;
+    const wire::ReceiverList& receivers = record->header.receivers;
+    for (const wire::Receiver& receiver : receivers) {
+      check_property(std::ranges::count(receivers, receiver.member, &wire::Receiver::member) == 1,
+                     "a list names each member once");
+    }
+    wire::MediaHeaderBuffer buffer;
+    Bytes encoded = copy_bytes(wire::encode_media_header(type, record->header, buffer));
+    encoded.insert(encoded.end(), record->payload.begin(), record->payload.end());
+    const auto reparsed = wire::parse_media_record(type, encoded);
+    check_property(reparsed && std::ranges::equal(reparsed->header.receivers, receivers),
+                   "a parsed media record can be forwarded");
+  }
+}
+
+class CoverageChecker final : public client::ReorderBuffer::Output {
+ public:
+  void deliver_packet(uint64_t sequence, PacketFlags /*flags*/, ByteView /*payload*/) override {
+    report_gap({sequence, sequence + 1}, GapReason::kLost);
+  }
+  void report_gap(client::SequenceRange range, GapReason /*reason*/) override {
+    check_property(range.begin == next_sequence_ && !range.is_empty(),
+                   "packets and gaps cover each sequence number once, in order");
+    next_sequence_ = range.end;
+  }
+
+ private:
+  uint64_t next_sequence_ = 0;
+};
+
+std::vector<Bytes> make_packets() {
+  Bytes input;
+  for (const uint64_t sequence : {0ULL, 2ULL, 1ULL, 9ULL, 1ULL << 33}) {
+    const client::SkipNotice notice{MemberId{1}, {4, 9}};
+    client::PacketHeaderBuffer buffer;
+    append_part(
+        input, client::encode_packet_header({sequence}, {&notice, sequence == 9 ? 1U : 0U}, buffer),
+        "x");
+  }
+  return {input};
+}
+
+void receive_packets(ByteView input) {
+  client::ReorderBuffer buffer;
+  CoverageChecker checker;
+  TimePoint now;
+  split_parts(input, [&](ByteView part) {
+    now += 10ms;
+    buffer.handle_timeout(now, checker);
+    const auto packet = client::parse_packet(part, MemberId{1});
+    if (!packet) return;
+    buffer.add_skipped_range(packet->skipped);
+    buffer.insert_packet(packet->header, packet->payload, now + 25ms + packet->header.reorder_hint,
+                         checker);
+  });
+}
+
+std::vector<Bytes> make_fragments() {
+  Bytes input;
+  for (const uint16_t offset : {4, 0}) {
+    append_part(input, link::as_frame_bytes(link::FragmentHeader{1, 8, offset, 4}), "abcd");
+  }
+  return {input};
+}
+
+void reassemble_fragments(ByteView input) {
+  constexpr size_t kMaxRecordSize = 600;
+  link::Reassembler reassembler;
+  split_parts(input, [&](ByteView part) {
+    const auto record = reassembler.add_fragment(part, kMaxRecordSize);
+    check_property(!record || record->bytes.size() <= kMaxRecordSize, "records obey the limit");
+  });
+}
+
+const cluster::SecretKey kTicketKey{1, {7}};
+
+std::vector<Bytes> make_handshakes() {
+  SeededRandom random(1);
+  const auth::Ticket ticket = auth::issue_ticket(kTicketKey, {CallId{1}, MemberId{2}});
+  const link::HandshakeInitiator initiator(link::Channel::kMedia,
+                                           link::HandshakePattern::kPreSharedKey, ticket.credential,
+                                           ticket.secret, 1, random);
+  return {copy_bytes(initiator.get_request())};
+}
+
+void answer_handshake(ByteView input) {
+  link::parse_response_session_id(input);
+  const auto request = link::parse_handshake_request(input);
+  if (!request) return;
+  const auto ticket = auth::open_ticket({kTicketKey}, request->credential);
+  auto responder = link::HandshakeResponder::authenticate(
+      ticket ? link::HandshakePattern::kPreSharedKey : link::HandshakePattern::kServerKey, *request,
+      ticket ? ticket->secret : kTicketKey.secret);
+  SeededRandom random(1);
+  Bytes response;
+  if (responder && responder->write_response(link::Channel::kMedia, 1, random, response)) {
+    check_property(response.size() <= input.size(), "a response is no larger than its request");
+  }
+}
+
+std::vector<Bytes> make_probes() {
+  const telemetry::ProbeBlock blocks[] = {{RelayId{1}}, {RelayId{2}}};
+  telemetry::ProbeBuffer buffer;
+  return {copy_bytes(telemetry::encode_probe({5, 1, true}, blocks, buffer))};
+}
+
+void parse_probe(ByteView input) {
+  const auto probe = telemetry::parse_probe(input);
+  check_property(!probe || probe->block_count <= probe->blocks.size(), "blocks fit their array");
+}
+
+std::vector<Bytes> make_rosters() {
+  const membership::Member member{.id = MemberId{1},
+                                  .identity = "a",
+                                  .locators = {1, {RelayId{1}}, SocketAddress::from_ipv4(1, 2)},
+                                  .filter = {.identities = {"b"}}};
+  const std::string encoded =
+      membership::encode_roster({"call", CallId{1}, 2, {member}, {{MemberId{2}}}});
+  return {copy_bytes(membership::RosterSigner({}).make_signature_header(encoded) + encoded)};
+}
+
+void parse_roster(ByteView input) {
+  const auto roster = membership::parse_signed_roster(input);
+  if (!roster) return;
+  check_property(roster->members.size() <= kMaxCallSize, "a roster has at most 12 members");
+  check_property(membership::decode_roster(membership::encode_roster(*roster)) == roster,
+                 "a roster survives encoding");
+}
+
+std::vector<Bytes> make_rtp_packets() {
+  const uint8_t header[] = {0x80, 96, 0, 1, 0, 0, 0, 1, 0, 0, 0, 2};
+  Bytes input;
+  for (const char* payload : {"\x18\x01\x01\x67", "\x7c\x85.", "\x90\x80\x81\x01\x10"}) {
+    append_part(input, header, payload);
+  }
+  append_part(input, bridge::encode_goodbye(2), "");
+  return {input};
+}
+
+void mark_rtp_frames(ByteView input) {
+  for (const bridge::Codec& codec : bridge::kCodecs) {
+    bridge::FrameMarker marker(codec, [](ByteView datagram, PacketFlags /*flags*/) {
+      check_property(bridge::parse_rtp_packet(datagram) || bridge::find_sender_report(datagram),
+                     "only RTP and sender reports pass");
+    });
+    split_parts(input, [&](ByteView part) { marker.add_datagram(part); });
+  }
+}
+
+[[maybe_unused]] const bool kAreRegistered[] = {
+    register_target("rtp", {make_rtp_packets, mark_rtp_frames}),
+    register_target("wire_records", {make_records, parse_records}),
+    register_target("media_packets", {make_packets, receive_packets}),
+    register_target("link_fragments", {make_fragments, reassemble_fragments}),
+    register_target("handshake", {make_handshakes, answer_handshake}),
+    register_target("probe", {make_probes, parse_probe}),
+    register_target("roster", {make_rosters, parse_roster})};
+
+}  // namespace
+}  // namespace listcast::fuzz

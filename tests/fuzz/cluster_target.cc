@@ -1,0 +1,73 @@
+// Mutates the plaintext traffic of a simulated cluster: link frames, relay records, directory
+// messages and in-band control, each in the state that real traffic has built up.
+#include "crypto/aead.h"
+#include "tests/fuzz/fuzz_target.h"
+#include "tests/sim/cluster.h"
+
+namespace listcast::fuzz {
+namespace {
+
+constexpr sim::SimTime kEndTime = 1500ms;
+
+struct Mutation {
+  uint8_t skip_count;  // Datagrams that pass unchanged before this mutation.
+  uint8_t kind;
+  uint8_t offset;
+  uint8_t value;
+};
+
+void apply_mutation(const Mutation& mutation, Bytes& datagram) {
+  if (datagram.size() <= crypto::kTagSize) return;
+  const size_t size = datagram.size() - crypto::kTagSize;
+  const size_t offset = (mutation.kind / 32 == 7 ? mutation.offset * 5 : mutation.offset) % size;
+  switch (mutation.kind % 4) {
+    case 0:
+      datagram[offset] = mutation.value;
+      break;
+    case 1:
+      datagram[offset] += mutation.value % 2 == 0 ? 1 : -1;
+      break;
+    case 2:
+      std::fill_n(datagram.begin() + offset, std::min<size_t>(mutation.value % 9, size - offset),
+                  0xff);
+      break;
+    default:
+      datagram.resize(offset + (mutation.value % 2 == 0 ? crypto::kTagSize : 0));
+  }
+}
+
+// The input is a seed byte and a list of mutations, which repeats until the run ends.
+void run_cluster(ByteView input) {
+  ByteReader reader(input);
+  sim::World world(reader.read<uint8_t>(), false);
+  std::vector<Mutation> mutations;
+  while (reader.get_remaining_size() >= sizeof(Mutation)) {
+    mutations.push_back(reader.read<Mutation>());
+  }
+  if (mutations.empty()) return;
+  sim::Plan plan = sim::draw_plan(world);
+  plan.clients.resize(std::min<size_t>(plan.clients.size(), 4));
+  plan.mean_request_interval = 300ms;
+  sim::Cluster cluster(world, plan, sim::DiskDefect::kNone);
+  size_t index = 0;
+  size_t skipped_count = 0;
+  cluster.network.set_rewrite([&](Bytes& datagram) {
+    if (skipped_count++ < 4U + mutations[index].skip_count % 64) return;
+    apply_mutation(mutations[index], datagram);
+    index = (index + 1) % mutations.size();
+    skipped_count = 0;
+  });
+  world.run_until(kEndTime);
+}
+
+std::vector<Bytes> make_scripts() {
+  SeededRandom random(1);
+  std::vector<Bytes> scripts(16, Bytes(1 + 64 * sizeof(Mutation)));
+  for (Bytes& script : scripts) random.fill(script);
+  return scripts;
+}
+
+[[maybe_unused]] const bool kIsRegistered = register_target("cluster", {make_scripts, run_cluster});
+
+}  // namespace
+}  // namespace listcast::fuzz

@@ -1,0 +1,24 @@
+// Replaces the cipher in the fuzz programs only, so that mutated datagrams reach the parsers and
+// state machines behind authentication, as those of a member with a valid ticket would.
+#include <algorithm>
+
+#include "crypto/aead.h"
+
+namespace listcast::crypto {
+
+struct Aead::State {};
+
+Aead::Aead(const Key& /*key*/) {}
+Aead::Aead(Aead&&) noexcept = default;
+Aead& Aead::operator=(Aead&&) noexcept = default;
+Aead::~Aead() = default;
+
+void Aead::seal(uint64_t /*nonce*/, ByteView /*associated_data*/, MutableBytes message) const {
+  std::ranges::fill(message.last(kTagSize), 0);
+}
+
+bool Aead::open(uint64_t /*nonce*/, ByteView /*associated_data*/, MutableBytes message) const {
+  return message.size() >= kTagSize;
+}
+
+}  // namespace listcast::crypto

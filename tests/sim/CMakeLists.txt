@@ -1,0 +1,51 @@
+listcast_add_library(sim
+  listcast_client listcast_cluster listcast_directory listcast_relay listcast_lab_check
+  listcast_lab_load)
+add_library(sim_main OBJECT main.cc)
+target_link_libraries(sim_main PUBLIC listcast_sim CLI11::CLI11)
+
+function(listcast_add_simulator name)
+  add_executable(${name} ${ARGN})
+  target_link_libraries(${name} PRIVATE sim_main)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+endfunction()
+
+listcast_add_simulator(listcast-sim)
+add_test(NAME sim.batch COMMAND listcast-sim --count 200)
+add_test(NAME sim.replay COMMAND listcast-sim --seed 1000 --count 12 --check-replay)
+
+# Each planted bug must make some seed fail with the promise that it breaks.
+function(listcast_add_planted_bug_test name expected_failure)
+  add_test(NAME sim.planted.${name}
+    COMMAND ${ARGN} --count 3000 --expect-failure ${expected_failure})
+endfunction()
+
+# Builds a simulator in which one text of the client's `source` is replaced. The patched object
+# takes the place of the library's.
+function(listcast_add_patched_simulator name source old_text new_text)
+  set(path ${PROJECT_SOURCE_DIR}/src/client/${source})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
+  file(READ ${path} text)
+  string(REPLACE "${old_text}" "${new_text}" patched_text "${text}")
+  if(patched_text STREQUAL text)
+    message(WARNING "The test of ${name} will fail: ${source} no longer contains ${old_text}")
+  endif()
+  file(CONFIGURE OUTPUT ${name}.cc CONTENT "@patched_text@" @ONLY)
+  listcast_add_simulator(${name} ${CMAKE_CURRENT_BINARY_DIR}/${name}.cc)
+endfunction()
+
+listcast_add_patched_simulator(sim_no_duplicate_filter reorder_buffer.cc
+  "if (header.sequence < next_sequence_) return false"
+  "if (header.sequence < next_sequence_) return output.deliver_packet(header.sequence, header.flags, payload), true")
+listcast_add_patched_simulator(sim_no_leave_filter stream_receiver.cc
+  "return is_accepted_" "return true")
+listcast_add_planted_bug_test(no_duplicate_filter P4 sim_no_duplicate_filter)
+listcast_add_planted_bug_test(no_leave_filter "P3 delivery_after_leave" sim_no_leave_filter)
+listcast_add_planted_bug_test(ack_before_fsync P1 listcast-sim --disk-defect early_completion)
+listcast_add_planted_bug_test(vote_before_recovery P1 listcast-sim --disk-defect always_current)
+
+# They use every core, which would disturb the tests on real processes.
+get_property(tests DIRECTORY PROPERTY TESTS)
+set_tests_properties(${tests} PROPERTIES LABELS sim RUN_SERIAL ON)
+
+add_subdirectory(scripted)

@@ -1,0 +1,264 @@
+#include "tests/sim/client_process.h"
+
+#include <utility>
+
+#include "base/ids.h"
+#include "lab/load/identity.h"
+#include "lab/load/payload.h"
+
+namespace listcast::sim {
+namespace {
+
+using history::RequestKind;
+
+constexpr SimTime kMediaStart = -2s;
+constexpr Duration kAudioInterval = 40ms;
+constexpr Duration kVideoInterval = 66ms;
+constexpr Duration kNatMappingTimeout = 30s;
+constexpr std::string_view kRequestNames[] = {"join",        "leave",       "source leave",
+                                              "source join", "repeat join", "read"};
+constexpr std::string_view kOutcomeNames[] = {"saved", "refused", "unknown"};
+constexpr history::Result kResults[] = {history::Result::kSaved, history::Result::kRefused,
+                                        history::Result::kUnknown};
+
+}  // namespace
+
+std::string format_call_name(uint32_t call) {
+  return fmt::format("c{}", call);
+}
+
+ClientProcess::ClientProcess(World& world, Network& network, const Plan& plan, uint32_t participant,
+                             client::ClientOptions options)
+    : Process(
+          world, network, lab::format_identity(participant), plan.clients[participant].site,
+          from_seconds(
+              plan.scenario.home_links.classes[plan.clients[participant].home_link_class].delay_ms /
+              1000)),
+      plan_(plan),
+      participant_(participant),
+      options_(std::move(options)),
+      socket_(*this, 0),
+      nat_(world.draw_chance(0.7) ? lab::NatFiltering::kAddressAndPortDependent
+                                  : lab::NatFiltering::kEndpointIndependent,
+           kNatMappingTimeout) {
+  world.get_history().add_event(
+      history::Participant{participant, get_site(), 0, plan.clients[participant].home_link_class});
+}
+
+void ClientProcess::create_core() {
+  rebind_nat();
+  core_ = std::make_unique<client::ClientCore>(options_, socket_, get_world().get_random(),
+                                               static_cast<Listener&>(*this));
+  if (plan_.clients[participant_].sends_audio) {
+    send_frames(core_->publish_track(read_clock(), {TrackKind::kAudio, "opus"}).track_id, false);
+  }
+  if (plan_.clients[participant_].sends_video) {
+    send_frames(core_->publish_track(read_clock(), {TrackKind::kVideo, "vp8"}).track_id, true);
+  }
+  join_call();
+  make_random_request();
+}
+
+void ClientProcess::destroy_core() {
+  core_.reset();
+  pending_requests_.clear();
+  has_left_ = true;
+}
+
+void ClientProcess::rebind_nat() {
+  nat_.remove_mapping();
+  ++public_port_;
+  get_world().print_trace("{} has public port {}", get_name(), public_port_);
+}
+
+void ClientProcess::send_datagram(uint16_t /*port*/, const SocketAddress& destination,
+                                  ByteView bytes) {
+  if (nat_.has_expired(read_clock())) rebind_nat();
+  nat_.record_outbound(read_clock(), destination);
+  Process::send_datagram(public_port_, destination, bytes);
+}
+
+void ClientProcess::receive_datagram(Datagram datagram) {
+  if (datagram.destination_port == public_port_ &&
+      nat_.admits_inbound(read_clock(), datagram.source)) {
+    Process::receive_datagram(std::move(datagram));
+  }
+}
+
+void ClientProcess::handle_datagram(Datagram& datagram) {
+  core_->handle_datagram(read_clock(), datagram.source, datagram.bytes);
+}
+
+void ClientProcess::join_call() {
+  if (std::exchange(has_left_, false)) {
+    incarnation_ = participant_ * kIncarnationsPerParticipant + incarnation_count_++;
+    get_world().get_history().add_event(
+        history::Incarnation{incarnation_, participant_, plan_.clients[participant_].call});
+  }
+  record_request(core_->join(read_clock()), RequestKind::kJoin);
+}
+
+void ClientProcess::schedule_join(Duration delay) {
+  post_input(delay, [this] {
+    if (has_left_ || core_->get_state() == MembershipState::kIdle) join_call();
+  });
+}
+
+void ClientProcess::make_random_request() {
+  World& world = get_world();
+  post_input(world.draw_duration(0s, 2 * plan_.mean_request_interval), [this, &world] {
+    if (world.get_time() >= plan_.fault_end) return;
+    make_random_request();
+    if (world.get_time() < 0s || has_left_ || core_->get_state() == MembershipState::kIdle) return;
+    const TimePoint now = read_clock();
+    const auto kind = static_cast<RequestKind>(world.draw_integer(1, 5));
+    const auto source = static_cast<uint32_t>(world.draw_integer(0, plan_.clients.size() - 1));
+    if (kind == RequestKind::kLeave) {
+      has_left_ = true;
+      record_request(core_->leave(now), kind);
+      const Duration absence = world.draw_item<Duration>({0s, 50ms, 1s, 4s * plan_.time_scale});
+      schedule_join(std::min(absence, plan_.fault_end - world.get_time()));
+    } else if (kind == RequestKind::kRead) {
+      record_request(core_->read_membership(now), kind);
+    } else if (kind == RequestKind::kRepeatJoin) {
+      record_request(core_->join(now), kind);
+    } else if (kind == RequestKind::kSourceLeave && source != participant_) {
+      record_request(core_->leave_source(now, lab::format_identity(source)), kind, source);
+    } else if (!core_->get_source_filter().identities.empty()) {
+      const std::string identity = world.draw_item(core_->get_source_filter().identities);
+      record_request(core_->join_source(now, identity), RequestKind::kSourceJoin,
+                     lab::parse_identity(identity));
+    }
+  });
+}
+
+void ClientProcess::record_request(RequestId request, RequestKind kind, uint32_t source) {
+  get_world().print_trace("{} incarnation {} request {}: {} (source {})", get_name(), incarnation_,
+                          request, kRequestNames[to_integer(kind)], source);
+  pending_requests_[request] = {incarnation_, kind};
+  get_world().get_history().add_event(
+      history::Request{get_time_ns(), request, incarnation_, kind, source});
+}
+
+void ClientProcess::on_request_completed(const RequestResult& result) {
+  World& world = get_world();
+  world.print_trace("{} request {} is {}: version {}, member {} {}", get_name(), result.request_id,
+                    kOutcomeNames[to_integer(result.outcome)], result.roster_version,
+                    result.member_id, result.message);
+  const auto entry = pending_requests_.find(result.request_id);
+  if (entry == pending_requests_.end()) {
+    return world.add_failure(fmt::format("{} completed request {}, which is not pending",
+                                         get_name(), result.request_id));
+  }
+  const PendingRequest request = entry->second;
+  if (result.outcome != RequestOutcome::kUnknown) pending_requests_.erase(entry);
+  world.get_history().add_event(history::Outcome{
+      get_time_ns(), result.request_id, request.incarnation, kResults[to_integer(result.outcome)],
+      result.call_id, result.roster_version, result.member_id});
+  if (result.outcome == RequestOutcome::kRefused && request.kind == RequestKind::kJoin &&
+      request.incarnation == incarnation_ && !has_left_) {
+    // The core has discarded the source filter, so the retry is a new incarnation.
+    has_left_ = true;
+    schedule_join(world.draw_duration(100ms, 500ms));
+  }
+}
+
+void ClientProcess::on_roster_changed(const RosterInfo& roster) {
+  history::Roster event{get_time_ns(), incarnation_, roster.call_id, roster.version};
+  std::string text;
+  for (const MemberInfo& member : roster.members) {
+    event.members.push_back({lab::parse_identity(member.identity), member.member_id});
+    for (const std::string& identity : member.source_filter.identities) {
+      event.members.back().excluded_sources.push_back(lab::parse_identity(identity));
+    }
+    text += fmt::format(" {}#{}[{}]", member.identity, member.member_id,
+                        fmt::join(member.source_filter.identities, ","));
+  }
+  get_world().print_trace("{} uses version {}:{}", get_name(), roster.version, text);
+  get_world().get_history().add_event(std::move(event));
+}
+
+void ClientProcess::on_removed(RemovalReason reason) {
+  get_world().print_trace("{} was removed, reason {}", get_name(), to_integer(reason));
+  get_world().get_history().add_event(history::Removal{get_time_ns(), incarnation_});
+  has_left_ = true;
+  schedule_join(get_world().draw_duration(0s, 300ms));
+}
+
+void ClientProcess::on_packet(const PacketView& packet) {
+  if (has_left_) {
+    get_world().add_failure(fmt::format("P3: {} got a packet outside its membership", get_name()));
+  }
+  const bool is_valid = lab::verify_payload(
+      {plan_.clients[participant_].call, lab::parse_identity(packet.sender_identity),
+       packet.sender_id, packet.track_id, packet.sequence},
+      packet.payload);
+  get_world().get_history().add_record(
+      {get_time_ns(), incarnation_, packet.sender_id, static_cast<uint32_t>(packet.sequence),
+       static_cast<uint16_t>(packet.payload.size()), packet.track_id,
+       is_valid ? history::RecordKind::kDelivery : history::RecordKind::kInvalidDelivery});
+}
+
+void ClientProcess::on_gap(const Gap& gap) {
+  get_world().print_trace("{} {} {} packets from {} of {} track {}", get_name(),
+                          gap.reason == GapReason::kLost ? "lost" : "skipped", gap.count,
+                          gap.first_sequence, gap.sender_identity, gap.track_id);
+  get_world().get_history().add_record(
+      {get_time_ns(), incarnation_, gap.sender_id, static_cast<uint32_t>(gap.first_sequence),
+       static_cast<uint16_t>(gap.count), gap.track_id, history::RecordKind::kGap});
+}
+
+void ClientProcess::on_transport_changed(const TransportStatus& status) {
+  get_world().print_trace("{} has transport mode {} and withholds {} tracks", get_name(),
+                          to_integer(status.mode), status.withheld_tracks.size());
+}
+
+void ClientProcess::send_frames(uint8_t track, bool is_video) {
+  World& world = get_world();
+  const Duration interval = is_video ? kVideoInterval : kAudioInterval;
+  post_input(std::max(interval, kMediaStart - world.get_time()), [=, this, &world] {
+    if (world.get_time() > plan_.media_end) return;
+    send_frames(track, is_video);
+    if (const RelaySelection relays = get_relays(); relays != traced_relays_) {
+      traced_relays_ = relays;
+      world.print_trace("{} uses relays {} {} {}", get_name(), relays.primary.value_or(0),
+                        relays.backup.value_or(0), relays.remote.value_or(0));
+    }
+    if (core_->get_state() != MembershipState::kJoined) return;
+    if (!is_video) return send_packet(track, false, world.draw_integer(1, 160), {});
+    const bool is_keyframe = std::exchange(needs_keyframe_, false) || world.draw_chance(0.02);
+    for (size_t count = is_keyframe ? 4 : 1; count > 0; --count) {
+      const size_t size = count > 1 ? kMaxPayloadBytes : world.draw_integer(1, kMaxPayloadBytes);
+      send_packet(track, true, size, {is_keyframe, count == 1});
+    }
+  });
+}
+
+void ClientProcess::send_packet(uint8_t track, bool is_video, size_t size, PacketFlags flags) {
+  const uint64_t sequence = next_sequences_[{incarnation_, track}]++;
+  Bytes payload(size);
+  lab::fill_payload({plan_.clients[participant_].call, participant_,
+                     core_->get_member_id().value_or(0), track, sequence},
+                    payload);
+  const SendResult result = core_->send(read_clock(), track, payload, flags);
+  if (result.error != ErrorCode::kOk || result.sequence != sequence) {
+    throw std::runtime_error(fmt::format("{} sent sequence {}, expected {}, with error {}",
+                                         get_name(), result.sequence, sequence,
+                                         to_string(result.error)));
+  }
+  get_world().get_history().add_record(
+      {get_time_ns(), incarnation_, is_video ? history::kSendIsVideo : 0,
+       static_cast<uint32_t>(sequence), static_cast<uint16_t>(size), track,
+       history::RecordKind::kSend});
+}
+
+void ClientProcess::check_settled() {
+  if (core_->get_state() != MembershipState::kJoined) {
+    get_world().add_failure(fmt::format("recovery: {} is not joined", get_name()));
+  } else if (!pending_requests_.empty()) {
+    get_world().add_failure(fmt::format("recovery: request {} of {} has no final outcome",
+                                        pending_requests_.begin()->first, get_name()));
+  }
+}
+
+}  // namespace listcast::sim

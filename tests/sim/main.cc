@@ -1,0 +1,111 @@
+// listcast-sim: runs a range of simulator seeds and prints each failure with its seed.
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <csignal>
+#include <mutex>
+#include <thread>
+
+#include "lab/check/measurement.h"
+#include "lab/history/parallel.h"
+#include "tests/sim/simulation.h"
+
+namespace listcast::sim {
+namespace {
+
+struct Options {
+  SimulationOptions first;
+  size_t seed_count = 1;
+  size_t job_count = std::max(1U, std::thread::hardware_concurrency());
+  bool checks_replay = false;
+  std::string expected_failure;
+};
+
+// Formatted in advance, because a signal handler may only write it.
+thread_local std::array<char, 64> crash_message;
+
+void report_crash(int signal_number) {
+  [[maybe_unused]] const ssize_t size =
+      write(STDERR_FILENO, crash_message.data(), strlen(crash_message.data()));
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+}
+
+SimulationResult run_seed(const Options& options, uint64_t seed) {
+  *fmt::format_to(crash_message.data(), "seed {} crashed\n", seed) = '\0';
+  SimulationOptions simulation = options.first;
+  simulation.seed = seed;
+  SimulationResult result = run_simulation(simulation);
+  if (options.checks_replay && run_simulation(simulation).traffic_hash != result.traffic_hash) {
+    result.failures.emplace_back("replay: a second run of the seed sent different datagrams");
+  }
+  return result;
+}
+
+int run_batch(const Options& options) {
+  std::mutex mutex;
+  std::atomic<bool> has_expected_failure = false;
+  size_t run_count = 0;
+  size_t failure_count = 0;
+  size_t fault_count = 0;
+  size_t request_count = 0;
+  std::vector<double> gaps_ms;
+  history::run_in_parallel(options.job_count, options.seed_count, [&](size_t index) {
+    if (has_expected_failure) return;
+    const uint64_t seed = options.first.seed + index;
+    const SimulationResult result = run_seed(options, seed);
+    const std::lock_guard lock(mutex);
+    ++run_count;
+    failure_count += result.failures.empty() ? 0 : 1;
+    fault_count += result.fault_count;
+    request_count += result.request_count;
+    if (result.max_gap_ms > 0) gaps_ms.push_back(result.max_gap_ms);
+    for (const std::string& failure : result.failures) {
+      fmt::print("seed {} ({}): {}\n", seed, get_name(result.profile), failure);
+      if (!options.expected_failure.empty() && failure.starts_with(options.expected_failure)) {
+        has_expected_failure = true;
+      }
+    }
+    std::fflush(stdout);
+  });
+  const auto get_gap_ms = [&](size_t percent) {
+    return lab::check::get_percentile(gaps_ms, percent).value_or(0);
+  };
+  fmt::print("worst gap per relay_faults seed: p50 {:.0f} ms, p99 {:.0f} ms, maximum {:.0f} ms\n",
+             get_gap_ms(50), get_gap_ms(99), get_gap_ms(100));
+  fmt::print("{} of {} seeds from {} failed, with {} faults and {} requests\n", failure_count,
+             run_count, options.first.seed, fault_count, request_count);
+  if (!options.expected_failure.empty()) return has_expected_failure ? 0 : 1;
+  if (failure_count > 0) fmt::print("replay one with: listcast-sim --seed N --trace\n");
+  return failure_count > 0 ? 1 : 0;
+}
+
+}  // namespace
+}  // namespace listcast::sim
+
+int main(int argc, char** argv) {
+  using listcast::sim::DiskDefect;
+  listcast::sim::Options options;
+  CLI::App app("Runs the relay, directory and client cores under simulated faults.");
+  app.add_option("--seed", options.first.seed, "The first seed")->capture_default_str();
+  auto* count = app.add_option("--count", options.seed_count, "The number of consecutive seeds");
+  app.add_option("--jobs", options.job_count, "The number of threads")->check(CLI::PositiveNumber);
+  app.add_flag("--trace", options.first.is_traced, "Print every fault, request, roster and gap")
+      ->excludes(count);
+  app.add_flag("--check-replay", options.checks_replay,
+               "Run each seed twice and compare all datagrams");
+  const std::map<std::string, DiskDefect> defects = {
+      {"early_completion", DiskDefect::kEarlyCompletion},
+      {"always_current", DiskDefect::kAlwaysCurrent}};
+  app.add_option("--disk-defect", options.first.disk_defect, "Use faulty disks, to test the checks")
+      ->transform(CLI::CheckedTransformer(defects));
+  app.add_option("--expect-failure", options.expected_failure,
+                 "Succeed, and stop, only once a failure starts with this text");
+  CLI11_PARSE(app, argc, argv);
+  for (const int signal_number : {SIGSEGV, SIGABRT, SIGFPE}) {
+    std::signal(signal_number, listcast::sim::report_crash);
+  }
+  return listcast::sim::run_batch(options);
+}

@@ -1,0 +1,54 @@
+// The cluster and the calls of one seed.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "lab/scenario/scenario.h"
+#include "tests/sim/world.h"
+
+namespace listcast::sim {
+
+// Safety is checked in every profile. Each time limit holds only under the faults of its promise.
+enum class Profile : uint8_t {
+  kMixedFaults,      // Overlapping faults of every kind.
+  kRelayFaults,      // One relay fault at a time, sometimes without a directory: P5 and P8.
+  kDirectoryFaults,  // Any directory faults, with healthy relays: P2 and P8.
+};
+
+std::string_view get_name(Profile profile);
+
+struct ClientPlan {
+  uint32_t call = 0;
+  size_t site = 0;
+  size_t home_link_class = 0;
+  bool sends_audio = true;
+  bool sends_video = false;
+  bool knows_site = true;
+};
+
+struct Plan {
+  Profile profile = Profile::kMixedFaults;
+  // What the lab's checker reads: sites, delays and link classes, and the faults as they happen.
+  lab::Scenario scenario;
+  bool uses_ipv6 = false;
+  size_t mtu_bytes = 1500;
+  uint32_t shard_count = 1;
+  uint32_t call_count = 0;
+  std::vector<ClientPlan> clients;
+  // Stretches faults and pauses between requests, so that some runs reach the timeouts of minutes.
+  int time_scale = 1;
+  Duration mean_request_interval{};
+  // Faults and requests start from 0 until fault_end, and every fault is over by then.
+  SimTime fault_end{};
+  // From here until media_end everything has to work again.
+  SimTime settle_end{};
+  SimTime media_end{};
+
+  // Also moves the later times.
+  void set_fault_end(SimTime time);
+};
+
+Plan draw_plan(World& world);
+
+}  // namespace listcast::sim

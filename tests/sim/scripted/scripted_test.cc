@@ -1,0 +1,117 @@
+// Simulations with a fixed fault script. The seed still draws the cluster and the requests, and
+// every promise of the profile is checked.
+#include <gmock/gmock.h>
+
+#include "tests/sim/faults.h"
+#include "tests/sim/simulation.h"
+
+namespace listcast::sim {
+namespace {
+
+// Profile::kRelayFaults limits every gap to 1 s; Profile::kDirectoryFaults allows no loss at all.
+void run_script(Profile profile, uint64_t seed_count, const std::function<void(Plan&)>& edit_plan,
+                const std::function<void(Cluster&, Faults&)>& schedule_faults) {
+  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
+    const auto prepare_plan = [&](Plan& plan) {
+      plan.profile = profile;
+      plan.time_scale = 1;
+      plan.call_count = 1;
+      plan.mean_request_interval = 1000h;
+      plan.clients.assign(3, {});
+      for (size_t index = 0; index < plan.clients.size(); ++index) {
+        plan.clients[index].site = index % plan.scenario.sites.size();
+      }
+      plan.set_fault_end(10s);
+      edit_plan(plan);
+    };
+    const SimulationResult result = run_simulation(
+        {.seed = seed, .edit_plan = prepare_plan, .schedule_faults = schedule_faults});
+    EXPECT_THAT(result.failures, testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
+void kill_majority(Cluster& cluster, Faults& faults, Duration duration) {
+  for (size_t index = 0; index <= cluster.replicas.size() / 2; ++index) {
+    faults.kill_replica(cluster.replicas[index], duration, DiskDamage::kNone);
+  }
+}
+
+TEST(ScriptedTest, CallOutlastsTenMinutesWithoutDirectoryMajority) {
+  const auto edit_plan = [](Plan& plan) {
+    plan.clients.emplace_back();
+    plan.set_fault_end(10min);
+    plan.scenario.expect.push_back({"P8", lab::Metric::kJoinAckWithoutMajorityCount,
+                                    lab::Comparison::kEqual, 0, lab::Window{0, 600}});
+  };
+  run_script(Profile::kDirectoryFaults, 1, edit_plan, [](Cluster& cluster, Faults& faults) {
+    cluster.world.schedule_at(0s, [&] { kill_majority(cluster, faults, 10min); });
+    // It restarts, and keeps trying to join.
+    cluster.world.schedule_at(5s, [&] { faults.kill_process(cluster.clients.back(), 1s); });
+  });
+}
+
+TEST(ScriptedTest, SavedChangesSurvivePowerLossOnOneThenAllReplicas) {
+  const auto edit_plan = [](Plan& plan) { plan.mean_request_interval = 300ms; };
+  run_script(Profile::kDirectoryFaults, 5, edit_plan, [](Cluster& cluster, Faults& faults) {
+    cluster.world.schedule_at(
+        2s, [&] { faults.kill_replica(cluster.replicas[0], 1s, DiskDamage::kPowerLoss); });
+    cluster.world.schedule_at(8s, [&] {
+      for (ReplicaProcess& replica : cluster.replicas) {
+        faults.kill_replica(replica, 1s, DiskDamage::kPowerLoss);
+      }
+    });
+  });
+}
+
+TEST(ScriptedTest, LargestPayloadReachesElevenReceiversAtMtu1280) {
+  for (const bool uses_ipv6 : {false, true}) {
+    const auto edit_plan = [&](Plan& plan) {
+      plan.uses_ipv6 = uses_ipv6;
+      plan.mtu_bytes = 1280;
+      plan.clients.resize(lab::kMaxCallSize, {.sends_audio = false});
+      plan.clients[1].sends_video = true;
+      plan.set_fault_end(0s);
+    };
+    run_script(Profile::kDirectoryFaults, 2, edit_plan, [](Cluster&, Faults&) {});
+  }
+}
+
+TEST(ScriptedTest, DeliveryResumesAfterNatRebindingAlsoForReceiveOnlyClient) {
+  const auto edit_plan = [](Plan& plan) { plan.clients[0].sends_audio = false; };
+  run_script(Profile::kRelayFaults, 5, edit_plan, [](Cluster& cluster, Faults&) {
+    cluster.world.schedule_at(2s, [&] { cluster.clients[0].rebind_nat(); });
+    cluster.world.schedule_at(6s, [&] { cluster.clients[1].rebind_nat(); });
+  });
+}
+
+TEST(ScriptedTest, RemovedMemberNeitherSendsNorReceivesAfterTwoSeconds) {
+  run_script(
+      Profile::kMixedFaults, 5, [](Plan&) {},
+      [](Cluster& cluster, Faults& faults) {
+        World& world = cluster.world;
+        // It never hears of its removal from the directory, so the other members have to enforce
+        // it.
+        world.schedule_at(0s, [&] {
+          faults.partition_network({&cluster.clients[0]}, list_processes(cluster.replicas), false,
+                                   10s);
+          cluster.submit_admin_request(cluster.replicas[0], directory::AdminRequest::Action::kKick,
+                                       0, 0);
+        });
+        world.schedule_at(9s, [&] {
+          const auto& answer = cluster.admin_operations[0].roster;
+          if (!answer) return world.add_failure("the kick has no answer");
+          for (const auto& [incarnation, records] : world.get_history().get_media_records()) {
+            for (const history::MediaRecord& record : records) {
+              if (record.kind != history::RecordKind::kDelivery) continue;
+              const bool is_between_members = incarnation >= kIncarnationsPerParticipant &&
+                                              std::ranges::count(answer->members, record.argument,
+                                                                 &history::RosterMember::member);
+              ASSERT_TRUE(is_between_members || SimTime(record.time_ns - answer->time_ns) <= 2s);
+            }
+          }
+        });
+      });
+}
+
+}  // namespace
+}  // namespace listcast::sim

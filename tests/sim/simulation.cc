@@ -1,0 +1,141 @@
+#include "tests/sim/simulation.h"
+
+#include "lab/check/checker.h"
+#include "tests/sim/fault_schedule.h"
+
+namespace listcast::sim {
+namespace {
+
+using enum lab::Metric;
+using lab::Comparison;
+
+void add_expectations(Plan& plan) {
+  std::vector<lab::Expectation>& expect = plan.scenario.expect;
+  for (const lab::Metric metric :
+       {kDuplicateCount, kOutOfOrderCount, kUnreportedGapCount, kInvalidDeliveryCount}) {
+    expect.push_back({"P4", metric, Comparison::kEqual, 0});
+  }
+  expect.push_back({"P3", kDeliveryAfterLeaveRequestCount, Comparison::kEqual, 0});
+  expect.push_back({"P2", kMembershipRegressionCount, Comparison::kEqual, 0});
+  expect.push_back({"P8", kRefusedJoinAppliedCount, Comparison::kEqual, 0});
+  const lab::Window settled{to_seconds(plan.settle_end), to_seconds(plan.media_end)};
+  expect.push_back({"recovery", kDeliveryRatio, Comparison::kAtLeast, 1, settled});
+  if (plan.profile == Profile::kMixedFaults) return;
+
+  const lab::Window run{0, settled.to_s};
+  expect.push_back({"P1", kAcknowledgedChangeLossCount, Comparison::kEqual, 0});
+  expect.push_back({"P1", kUnrequestedRemovalCount, Comparison::kEqual, 0});
+  expect.push_back({"P2", kMembershipApplyMaxMs, Comparison::kAtMost, 2000, run});
+  if (plan.profile == Profile::kRelayFaults) {
+    expect.push_back({"P5", kDeliveryGapMaxMs, Comparison::kAtMost, 1000, run});
+  } else {
+    expect.push_back({"P8", kDeliveryRatio, Comparison::kAtLeast, 1, run});
+  }
+}
+
+// Reads every call from a majority. Each running client must use that roster by now.
+void read_final_state(Cluster& cluster, const Plan& plan) {
+  World& world = cluster.world;
+  for (ReplicaProcess& replica : cluster.replicas) {
+    if (!replica.is_recovered()) {
+      world.add_failure(fmt::format("recovery: {} has not recovered", replica.get_name()));
+    }
+  }
+  for (ClientProcess& client : cluster.clients) client.check_settled();
+  const size_t first_read = cluster.admin_operations.size();
+  for (uint32_t call = 0; call < plan.call_count; ++call) {
+    cluster.submit_admin_request(cluster.replicas[call], directory::AdminRequest::Action::kShow,
+                                 call);
+  }
+  world.run_until(plan.media_end + from_seconds(lab::kDrainDurationS));
+  for (uint32_t call = 0; call < plan.call_count; ++call) {
+    const auto& roster = cluster.admin_operations[first_read + call].roster;
+    if (!roster) return world.add_failure(fmt::format("recovery: call {} cannot be read", call));
+    world.get_history().add_event(
+        history::FinalCall{call, roster->call_id, roster->version, roster->members});
+  }
+}
+
+// Stricter than the 2 s of P3: nothing from a sender arrives once the receiver has left it.
+void check_source_leaves(const lab::check::RunModel& model, World& world) {
+  for (const lab::check::Member& receiver : model.get_members()) {
+    const auto records = model.get_history().get_media_records().find(receiver.incarnation);
+    if (records == model.get_history().get_media_records().end()) continue;
+    std::set<uint32_t> excluded_sources;
+    auto operation = receiver.operations.begin();
+    for (const history::MediaRecord& record : records->second) {
+      if (record.kind != history::RecordKind::kDelivery) continue;
+      for (; operation != receiver.operations.end(); ++operation) {
+        const history::Request& request = operation->request;
+        const bool is_leave = request.kind == history::RequestKind::kSourceLeave;
+        if (request.time_ns >= record.time_ns + (is_leave ? 0 : 1)) break;
+        if (is_leave) excluded_sources.insert(request.source);
+        if (request.kind == history::RequestKind::kSourceJoin)
+          excluded_sources.erase(request.source);
+      }
+      if (excluded_sources.empty()) continue;
+      const auto* sender =
+          model.find_member(receiver.call->call, receiver.call_id, record.argument);
+      if (sender != nullptr && excluded_sources.contains(sender->get_participant())) {
+        return world.add_failure(
+            fmt::format("P3: {} got a packet at {:.3f} s from a sender it left",
+                        format_member(receiver), lab::check::to_seconds(record.time_ns)));
+      }
+    }
+  }
+}
+
+void check_promises(Cluster& cluster, const Plan& plan, SimulationResult& result) {
+  World& world = cluster.world;
+  const lab::check::RunModel model(plan.scenario, world.get_history());
+  for (const std::string& error : check_linearizability(model, cluster.admin_operations)) {
+    world.add_failure(error);
+  }
+  check_source_leaves(model, world);
+  for (const auto& check :
+       lab::check::check_history(plan.scenario, world.get_history(), 1).checks) {
+    if (check.metric == kDeliveryGapMaxMs) result.max_gap_ms = check.value.value_or(0);
+    if (check.status != lab::check::Status::kFail) continue;
+    world.add_failure(fmt::format("{} {}: {:g}; {}", check.promise, get_name(check.metric),
+                                  check.value.value_or(0), check.evidence));
+  }
+}
+
+}  // namespace
+
+SimulationResult run_simulation(const SimulationOptions& options) {
+  World world(options.seed, options.is_traced);
+  Plan plan = draw_plan(world);
+  if (options.edit_plan) options.edit_plan(plan);
+  world.print_trace("profile {}, time scale {}", get_name(plan.profile), plan.time_scale);
+  for (const std::vector<double>& delays_ms : plan.scenario.inter_site_one_way_delay_ms) {
+    world.print_trace("one-way delays in ms: {:.1f}", fmt::join(delays_ms, " "));
+  }
+  SimulationResult result{plan.profile};
+  try {
+    Cluster cluster(world, plan, options.disk_defect);
+    Faults faults(cluster, plan.scenario);
+    std::optional<FaultSchedule> schedule;
+    if (options.schedule_faults) {
+      options.schedule_faults(cluster, faults);
+    } else {
+      schedule.emplace(cluster, faults, plan);
+    }
+    add_expectations(plan);
+    world.run_until(plan.media_end);
+    read_final_state(cluster, plan);
+    check_promises(cluster, plan, result);
+    result.traffic_hash = cluster.network.get_traffic_hash();
+  } catch (const std::exception& error) {
+    world.add_failure(fmt::format("exception: {}", error.what()));
+  }
+  result.failures = world.get_failures();
+  result.fault_count = std::ranges::count_if(plan.scenario.faults, [](const lab::Fault& fault) {
+    return fault.action == lab::FaultAction::kKill || fault.action == lab::FaultAction::kPause ||
+           fault.action == lab::FaultAction::kPartition;
+  });
+  result.request_count = world.get_history().get_events<history::Request>().size();
+  return result;
+}
+
+}  // namespace listcast::sim
