@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 BUILD_DIRECTORY := build/release
 
-.PHONY: build configure demo package test test-clone lint clean
+.PHONY: bench-peer build configure demo package test test-clone lint clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-lab
@@ -38,6 +38,11 @@ lint: configure
 	tools/install-packages lint
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
 	tools/lint
+
+bench-peer: configure
+	tools/install-packages bench
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-bench
+	$(BUILD_DIRECTORY)/bin/listcast-bench compare
 
 clean:
 	rm -rf build

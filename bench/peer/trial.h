@@ -1,0 +1,67 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+
+namespace listcast::bench {
+
+// One run of a forwarder under constant load.
+struct TrialOptions {
+  std::string forwarder = "listcast";
+  size_t call_count = 1;
+  // Calls take their sizes from this cycle: mean size 5, mean fan-out 5.12.
+  std::vector<size_t> call_sizes{5, 3, 7, 4, 3, 8, 4, 3, 5, 3, 12, 3, 4, 3, 6, 4, 9, 3, 5, 6};
+  bool is_audio_only = false;
+  // Every 4 s, all senders send a frame of 8 times the usual size at the same instant.
+  bool has_simultaneous_keyframes = false;
+  double duration_s = 10;
+  uint64_t seed = 1;
+  // Listcast runs one worker per forwarder CPU.
+  std::vector<int> forwarder_cpus;
+  std::vector<int> generator_cpus;
+  // Receivers use UDP GRO.
+  bool receives_trains = false;
+  // A sender's trains reach the forwarder whole. By default they arrive datagram by datagram, as
+  // they do after crossing a home link.
+  bool sends_trains = false;
+  std::optional<double> max_hold_time_ms;
+  bool has_telemetry = true;
+  std::filesystem::path scratch_directory;
+
+  size_t get_call_size(size_t call_index) const {
+    return call_sizes[call_index % call_sizes.size()];
+  }
+};
+
+struct TrialResult {
+  size_t participant_count = 0;
+  double delivered_pps = 0;
+  double loss_percent = 0;
+  double audio_loss_percent = 0;
+  // Loss among the packets sent in the last second.
+  double final_loss_percent = 0;
+  double p50_ms = 0;
+  double p99_ms = 0;
+  double audio_p99_ms = 0;
+  double cpu_cores = 0;
+  double resident_mib = 0;
+  double datagrams_per_packet = 0;
+  // Received bytes over payload bytes, each with IP and UDP headers.
+  double downlink_byte_ratio = 0;
+  uint64_t invalid_count = 0;
+  uint64_t generator_drop_count = 0;
+  double send_lag_p99_ms = 0;
+
+  // Whether the generator kept up, and every payload was right and delivered at most once.
+  bool is_valid() const {
+    return send_lag_p99_ms <= 5 && generator_drop_count + invalid_count == 0;
+  }
+  bool has_passed() const { return is_valid() && loss_percent <= 0.1 && p99_ms <= 10; }
+};
+
+TrialResult run_trial(const TrialOptions& options);
+
+}  // namespace listcast::bench
