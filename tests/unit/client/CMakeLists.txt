@@ -1,0 +1,1 @@
+listcast_add_unit_test(client listcast_client listcast_cluster listcast_directory listcast_relay)

@@ -1,0 +1,138 @@
+#include "tests/unit/client/call_fixture.h"
+
+namespace listcast::client {
+namespace {
+
+class FailoverTest : public CallFixture {
+ protected:
+  // Starts four participants, two of them in the first site, and takes the directory away.
+  void start_without_directory() {
+    add_participants(4, 3);
+    start_call({300e3});
+    directory_port_->is_stopped = true;
+  }
+
+  Relay& get_primary() { return get_relay(participants_[0].core.get_relays().primary); }
+
+  void expect_gaps_below(Duration limit) {
+    measure_for(2s);
+    EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap), to_milliseconds(limit));
+    EXPECT_LT(to_milliseconds(summarize_worst(kVideo).longest_gap), to_milliseconds(limit));
+  }
+
+  void expect_no_loss(Duration duration) {
+    measure_for(duration);
+    EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+    EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FailoverTest, ::testing::Range(1, 4));
+
+TEST_P(FailoverTest, RelayFailureCostsAtMost300MillisecondsAndReturnLosesNothing) {
+  start_without_directory();
+  Relay& primary = get_primary();
+  kill_relay(primary);
+  expect_gaps_below(300ms + 2 * site_delay_);
+  start_relay(primary);
+  expect_no_loss(16s);
+  EXPECT_EQ(&get_primary(), &primary);
+}
+
+TEST_P(FailoverTest, SiteFailureAt340MillisecondRoundTrips) {
+  site_delay_ = 170ms;
+  start_without_directory();
+  kill_site(0);
+  expect_gaps_below(1s);
+  expect_no_loss(1s);
+  start_relay(relays_[0]);
+  start_relay(relays_[1]);
+  expect_no_loss(10s);
+  EXPECT_LE(participants_[0].core.get_relays().primary, 2);
+}
+
+TEST_P(FailoverTest, SurvivesConsecutiveFailuresDownToOneRelay) {
+  start_without_directory();
+  for (size_t failure = 1; failure < relays_.size(); ++failure) {
+    kill_relay(get_primary());
+    expect_gaps_below(1s);
+  }
+  expect_no_loss(1s);
+}
+
+TEST_P(FailoverTest, QuickRestart) {
+  start_without_directory();
+  start_relay(get_primary());
+  expect_gaps_below(300ms + 2 * site_delay_);
+}
+
+TEST_P(FailoverTest, LeavesRelayThatIsCutOffFromTheOverlay) {
+  start_without_directory();
+  get_primary().is_isolated = true;
+  expect_gaps_below(1s);
+  expect_no_loss(1s);
+}
+
+TEST_P(FailoverTest, DrainLosesNothing) {
+  start_without_directory();
+  for (const RelayId id : topology_->get_site_relays(0)) {
+    Relay& relay = get_relay(to_integer(id));
+    relay.core->start_drain(now());
+    expect_no_loss(1s);
+  }
+  kill_site(0);
+  expect_no_loss(1s);
+}
+
+TEST_P(FailoverTest, NewClusterFileMovesClientsWithoutLoss) {
+  start_without_directory();
+  Relay& removed = get_primary();
+  std::erase_if(cluster_.config.relays, [&](const auto& node) { return node.id == removed.id; });
+  const auto topology = std::make_shared<topology::Topology>(cluster_.config);
+  for (Participant& participant : participants_) participant.core.set_topology(now(), topology);
+  expect_no_loss(1s);
+  kill_relay(removed);
+  expect_no_loss(1s);
+}
+
+TEST_P(FailoverTest, ReceiveOnlyClientSurvivesNatRebindingAndThenRelayFailure) {
+  add_participants(2, 2);
+  join_all();
+  participants_[1].start_media({300e3});
+  run_for(1s);
+  rebind_nat(participants_[0]);
+  expect_gaps_below(300ms);
+  kill_relay(get_primary());
+  expect_gaps_below(300ms + 2 * site_delay_);
+}
+
+TEST_P(FailoverTest, IdleClientReceivesAfterItsSiteFailedUnnoticed) {
+  add_participants(2, 2);
+  join_all();
+  run_for(3s);
+  kill_site(0);
+  participants_[1].start_media({300e3});
+  run_for(2s);
+  expect_no_loss(1s);
+}
+
+TEST_P(FailoverTest, PausedClientResumes) {
+  start_without_directory();
+  participants_[0].port.is_stopped = true;
+  run_for(5s);
+  participants_[0].port.is_stopped = false;
+  run_for(1s);
+  expect_no_loss(1s);
+}
+
+TEST_P(FailoverTest, ClientWithoutHintFindsNearestSite) {
+  for (size_t site = 0; site < 3; ++site) add_participant(site, {}, /*has_site_hint=*/false);
+  start_call({300e3});
+  for (const Participant& participant : participants_) {
+    EXPECT_EQ(topology_->find_site(get_relay(participant.core.get_relays().primary).id),
+              participant.site);
+  }
+  expect_no_loss(4s);
+}
+
+}  // namespace
+}  // namespace listcast::client

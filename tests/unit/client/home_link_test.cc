@@ -1,0 +1,249 @@
+#include <gmock/gmock.h>
+
+#include "tests/unit/client/call_fixture.h"
+
+namespace listcast::client {
+namespace {
+
+class HomeLinkTest : public CallFixture {
+ protected:
+  // Every second participant paces its own frames.
+  void add_participants_with_uplink(size_t count, double bits_per_second) {
+    add_participants(count, 3);
+    for (size_t index = 0; index < count; ++index) {
+      Participant& participant = participants_[index];
+      participant.uplink = {.bits_per_second = bits_per_second, .max_jitter = 2ms};
+      participant.downlink = {.bits_per_second = 150e6, .max_jitter = 2ms};
+      participant.is_paced = index % 2 == 1;
+    }
+  }
+
+  void expect_usable_audio() {
+    const FlowSummary audio = summarize_worst(kAudio);
+    EXPECT_GE(audio.delivery_ratio, 0.99);
+    EXPECT_LT(to_milliseconds(audio.delay_p99), 100);
+  }
+
+  // Kills every relay, and measures from the time by which the fallback has to have settled.
+  void run_fallback(Duration duration) {
+    const TimePoint failure_time = now();
+    kill_all_relays();
+    measure_for(1500ms);
+    EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap), 1000);
+    measure_for(duration);
+    expect_usable_audio();
+    for (const Participant& participant : participants_) {
+      EXPECT_LE(participant.uplink.find_peak_load(failure_time), 1);
+      EXPECT_EQ(participant.transport.mode, TransportMode::kDirect);
+    }
+  }
+
+  // Checks that the flow consists of whole frames, and resumes only with keyframes.
+  static void expect_decodable(const Flow& flow, TimePoint start) {
+    for (size_t index = 1; index < flow.deliveries.size(); ++index) {
+      const Flow::Delivery& previous = flow.deliveries[index - 1];
+      const Flow::Delivery& next = flow.deliveries[index];
+      if (previous.send_time < start || next.sequence == previous.sequence + 1) continue;
+      EXPECT_TRUE(previous.flags.is_end_of_frame && next.flags.is_keyframe) << next.sequence;
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, HomeLinkTest, ::testing::Range(1, 3));
+
+TEST_P(HomeLinkTest, TwentyMegabitUplinkIsNeverLimited) {
+  add_participants_with_uplink(4, 20e6);
+  start_call();
+  measure_for(10s);
+  EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+  for (const Participant& participant : participants_) {
+    EXPECT_EQ(participant.core.get_statistics().uplink_estimate_bps, std::nullopt);
+  }
+}
+
+TEST_P(HomeLinkTest, ThreeMegabitUplinkCarriesFullVideoToElevenReceivers) {
+  add_participants_with_uplink(12, 3e6);
+  start_call();
+  measure_for(8s);
+  expect_usable_audio();
+  EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+}
+
+TEST_P(HomeLinkTest, OverloadedUplinkDropsWholeFramesAndReportsTarget) {
+  add_participants_with_uplink(2, 1e6);
+  start_call();
+  measure_for(8s);
+  expect_usable_audio();
+  for (size_t index : {0, 1}) {
+    expect_decodable(participants_[1 - index].get_flow(participants_[index], kVideo),
+                     window_start_);
+    EXPECT_NEAR(participants_[index].target_bit_rate, 750e3, 150e3);
+    EXPECT_GT(participants_[index].core.get_statistics().withheld_packet_count, 0);
+  }
+  EXPECT_GT(summarize_worst(kVideo).delivery_ratio, 0.25);
+
+  for (Participant& participant : participants_) participant.uplink.bits_per_second = 50e6;
+  run_for(3s);
+  measure_for(3s);
+  EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+  EXPECT_EQ(participants_[0].target_bit_rate, kUnlimitedBitRate);
+}
+
+TEST_P(HomeLinkTest, RandomLossAndSmallMtuKeepTheFullRate) {
+  add_participants_with_uplink(3, 5e6);
+  Participant& lossy = participants_[0];
+  lossy.uplink.loss_ratio = lossy.downlink.loss_ratio = 0.03;
+  participants_[1].uplink.mtu = participants_[1].downlink.mtu = 1280;
+  start_call();
+  measure_for(10s);
+  EXPECT_GT(summarize_worst(kVideo).delivery_ratio, 0.93);
+  EXPECT_EQ(summarize_flow(participants_[1], participants_[2], kVideo).delivery_ratio, 1);
+  EXPECT_EQ(lossy.core.get_statistics().withheld_packet_count, 0);
+  EXPECT_EQ(lossy.core.get_statistics().skipped_packet_count, 0);
+}
+
+TEST_P(HomeLinkTest, AddedDelayIsNotCongestion) {
+  add_participants_with_uplink(4, 20e6);
+  start_call();
+  for (Participant& participant : participants_) {
+    participant.uplink.added_delay = participant.downlink.added_delay = 100ms;
+  }
+  measure_for(6s);
+  EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+}
+
+TEST_P(HomeLinkTest, SmallDownlinkGetsAsManyVideosAsFitAndFollowsRateChanges) {
+  add_participants_with_uplink(11, 20e6);
+  start_call();
+  Participant& receiver = add_participant(0);
+  receiver.downlink = {.bits_per_second = 10e6, .max_jitter = 2ms};
+  receiver.core.join(now());
+  for (const auto& [rate, video_count] : {std::pair(10e6, 5), {4.5e6, 2}, {8e6, 4}}) {
+    SCOPED_TRACE(rate);
+    receiver.downlink.bits_per_second = rate;
+    run_for(3s);
+    measure_for(4s);
+    expect_usable_audio();
+    EXPECT_EQ(count_complete_flows(nullptr, &receiver, kVideo), video_count);
+    EXPECT_EQ(count_complete_flows(nullptr, nullptr, kVideo), 11 * 10 + video_count);
+  }
+}
+
+TEST_P(HomeLinkTest, EachReceiverGetsOneSimulcastLayer) {
+  add_participants_with_uplink(4, 20e6);
+  Participant& sender = participants_[0];
+  Participant& slow = participants_[1];
+  Participant& selective = participants_[2];
+  for (Participant& participant : participants_) participant.is_paced = false;
+  slow.downlink.bits_per_second = 2.5e6;
+  start_call({150e3, 500e3, 1.5e6});
+  selective.core.set_video_preference(now(), sender.core.get_identity(), {.max_layer = 0});
+  const TimePoint switch_time = now();
+  run_for(1500ms);
+  measure_for(3s);
+  EXPECT_EQ(count_complete_flows(nullptr, &slow, kVideo + 1), 3);
+  EXPECT_EQ(count_complete_flows(&sender, &selective, kVideo), 1);
+  EXPECT_EQ(summarize_flow(sender, selective, kVideo + 2).delivery_ratio, 0);
+  EXPECT_EQ(count_complete_flows(nullptr, &participants_[3], kVideo + 2), 3);
+  EXPECT_EQ(summarize_flow(sender, participants_[3], kVideo + 1).delivery_ratio, 0);
+
+  // The old layer continues until the new one starts with a keyframe.
+  const auto& low = selective.get_flow(sender, kVideo).deliveries;
+  const auto first_low = std::ranges::lower_bound(low, switch_time, {}, &Flow::Delivery::send_time);
+  const Flow::Delivery& last_high = selective.get_flow(sender, kVideo + 2).deliveries.back();
+  EXPECT_TRUE(first_low->flags.is_keyframe && last_high.flags.is_end_of_frame);
+  EXPECT_LT(first_low->send_time - last_high.send_time, 40ms);
+}
+
+TEST_P(HomeLinkTest, PriorityDecidesWhoseVideoFits) {
+  add_participants_with_uplink(4, 20e6);
+  Participant& receiver = participants_[0];
+  receiver.downlink.bits_per_second = 2.6e6;
+  start_call();
+  for (const size_t index : {3, 2}) {
+    const VideoPreference preference{.priority = static_cast<uint8_t>(4 - index)};
+    receiver.core.set_video_preference(now(), participants_[index].core.get_identity(), preference);
+    run_for(1500ms);
+    measure_for(2s);
+    EXPECT_EQ(count_complete_flows(&participants_[index], &receiver, kVideo), 1);
+    EXPECT_THAT(participants_[1].transport.withheld_tracks,
+                ::testing::ElementsAre(
+                    WithheldTrack{receiver.member_id, kVideo, WithholdReason::kReceiverRequest}));
+  }
+}
+
+TEST_P(HomeLinkTest, TwelveMembersFallBackOnFiveMegabitsAndReturn) {
+  add_participants_with_uplink(12, 5e6);
+  start_call();
+  run_fallback(6s);
+  for (const Participant& participant : participants_) {
+    EXPECT_EQ(count_complete_flows(&participant, nullptr, kVideo), 2);
+    EXPECT_EQ(count_complete_flows(nullptr, &participant, kVideo), 2);
+    EXPECT_THAT(participant.transport.withheld_tracks, ::testing::SizeIs(9));
+  }
+  for (Relay& relay : relays_) start_relay(relay);
+  run_for(2s);
+  measure_for(2s);
+  EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+  EXPECT_EQ(participants_[0].transport, TransportStatus{TransportMode::kRelay});
+}
+
+TEST_P(HomeLinkTest, TwelveMembersKeepAudioOnTwoMegabits) {
+  add_participants_with_uplink(12, 2e6);
+  start_call();
+  run_fallback(4s);
+}
+
+TEST_P(HomeLinkTest, ThreeMembersKeepFullVideoOnFiveMegabits) {
+  add_participants_with_uplink(3, 5e6);
+  start_call();
+  run_fallback(8s);
+  EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+}
+
+TEST_P(HomeLinkTest, MemberWithRelayForwardsForMemberWithout) {
+  add_participants_with_uplink(6, 5e6);
+  start_call();
+  Participant& stranded = participants_[0];
+  stranded.is_cut_off_from_relays = true;
+  measure_for(2s);
+  EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap), 1000);
+  EXPECT_EQ(summarize_flow(participants_[1], participants_[2], kVideo).delivery_ratio, 1);
+  measure_for(5s);
+  expect_usable_audio();
+  EXPECT_EQ(count_complete_flows(&stranded, nullptr, kVideo), 5);
+  EXPECT_GE(count_complete_flows(nullptr, &stranded, kVideo), 4);
+  EXPECT_GE(count_complete_flows(nullptr, nullptr, kVideo), 29);
+  EXPECT_EQ(participants_[1].transport.mode, TransportMode::kMixed);
+}
+
+TEST_P(HomeLinkTest, JoinsAndLeavesWorkWithoutRelays) {
+  add_participants_with_uplink(2, 20e6);
+  start_call({});
+  kill_all_relays();
+  Participant& joiner = add_participant(1);
+  joiner.core.join(now());
+  joiner.start_media({});
+  run_for(2s + 4 * site_delay_);
+  measure_for(1s);
+  expect_usable_audio();
+  remove_member(joiner);
+  run_for(300ms);
+  measure_for(1s);
+  EXPECT_EQ(count_complete_flows(nullptr, nullptr, kAudio), 2);
+}
+
+TEST_P(HomeLinkTest, MemberWithoutGrantNeverExchangesDatagramsWithPeers) {
+  add_participants_with_uplink(2, 20e6);
+  Participant& hidden = add_participant(0, {.can_share_address = false});
+  start_call({});
+  kill_all_relays();
+  run_for(2s);
+  EXPECT_FALSE(hidden.nat_permissions.contains(participants_[0].port.address));
+  EXPECT_FALSE(participants_[0].nat_permissions.contains(hidden.port.address));
+  EXPECT_THAT(participants_[0].transport.withheld_tracks,
+              ::testing::ElementsAre(
+                  WithheldTrack{hidden.member_id, kAudio, WithholdReason::kUnreachable}));
+}
+
+}  // namespace
+}  // namespace listcast::client

@@ -1,0 +1,217 @@
+#include <gmock/gmock.h>
+
+#include "tests/unit/client/call_fixture.h"
+
+namespace listcast::client {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::Field;
+using ::testing::IsEmpty;
+using ::testing::Key;
+using ::testing::SizeIs;
+
+class MembershipTest : public CallFixture {};
+INSTANTIATE_TEST_SUITE_P(Seeds, MembershipTest, ::testing::Values(1));
+
+TEST_P(MembershipTest, DeliversEveryPacketWithoutAddedDelay) {
+  add_participants(4, 3);
+  start_call();
+  measure_for(3s);
+  for (const uint8_t track_id : {kAudio, kVideo}) {
+    EXPECT_EQ(summarize_worst(track_id).delivery_ratio, 1);
+    EXPECT_LT(summarize_worst(track_id).delay_p99, 4ms);
+  }
+  EXPECT_THAT(participants_[0].get_flow(participants_[1], kVideo).gaps, IsEmpty());
+  EXPECT_EQ(participants_[0].transport, TransportStatus{TransportMode::kRelay});
+  EXPECT_EQ(participants_[0].target_bit_rate, kUnlimitedBitRate);
+}
+
+TEST_P(MembershipTest, RepeatedJoinAndReadChangeNothing) {
+  add_participants(2, 1);
+  join_all();
+  Participant& participant = participants_[0];
+  const uint64_t version = participant.roster_version;
+  const RequestId join_id = participant.core.join(now());
+  const RequestId read_id = participant.core.read_membership(now());
+  run_for(1s);
+  ASSERT_THAT(participant.results, SizeIs(3));
+  EXPECT_THAT(participant.results,
+              Each(AllOf(Field(&RequestResult::outcome, RequestOutcome::kSaved),
+                         Field(&RequestResult::member_id, participant.member_id))));
+  EXPECT_THAT(participant.results, ::testing::Contains(Field(&RequestResult::request_id, join_id)));
+  EXPECT_THAT(participant.results, ::testing::Contains(Field(&RequestResult::request_id, read_id)));
+  EXPECT_EQ(participant.roster_version, version);
+}
+
+TEST_P(MembershipTest, RefusesJoinWithoutDirectory) {
+  Participant& participant = add_participant(0);
+  participant.is_cut_off_from_directory = true;
+  participant.core.join(now());
+  EXPECT_EQ(participant.core.get_state(), MembershipState::kJoining);
+  run_for(4s);
+  ASSERT_THAT(participant.results, SizeIs(1));
+  EXPECT_EQ(participant.results[0].outcome, RequestOutcome::kRefused);
+  EXPECT_EQ(participant.results[0].error, ErrorCode::kDirectoryUnavailable);
+  EXPECT_EQ(participant.core.get_state(), MembershipState::kIdle);
+  EXPECT_EQ(participant.core.get_next_deadline(), kNever);
+}
+
+TEST_P(MembershipTest, ReportsPacketsBeforeTheJoinAsSkipped) {
+  add_participants(2, 1);
+  start_call({});
+  Participant& joiner = add_participant(2);
+  joiner.core.join(now());
+  run_for(2s);
+  const Flow& flow = joiner.get_flow(participants_[0], kAudio);
+  ASSERT_THAT(flow.gaps, SizeIs(1));
+  EXPECT_EQ(flow.gaps[0].reason, GapReason::kSkipped);
+  EXPECT_GT(flow.gaps[0].count, 100);
+}
+
+TEST_P(MembershipTest, LeaveFromCallbackStopsDeliveryAndRejoinStartsNewIncarnation) {
+  add_participants(3, 2);
+  start_call();
+  Participant& leaver = participants_[0];
+  const uint32_t first_id = leaver.member_id;
+  size_t packet_count = 0;
+  leaver.handle_packet = [&](const PacketView&) {
+    if (++packet_count == 1) leaver.core.leave(now());
+  };
+  run_for(1s);
+  EXPECT_EQ(packet_count, 1);
+  EXPECT_EQ(leaver.core.get_state(), MembershipState::kIdle);
+  EXPECT_THAT(participants_[1].core.get_roster().members, SizeIs(2));
+
+  leaver.core.join(now());
+  leaver.core.leave(now());
+  leaver.core.join(now());
+  run_for(2s);
+  EXPECT_NE(leaver.member_id, first_id);
+  measure_for(1s);
+  EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+}
+
+TEST_P(MembershipTest, SourceLeaveAppliesAtOnceWithoutDirectory) {
+  add_participants(3, 2);
+  start_call();
+  Participant& receiver = participants_[0];
+  Participant& sender = participants_[1];
+  receiver.is_cut_off_from_directory = true;
+  receiver.core.leave_source(now(), sender.core.get_identity());
+  const Flow& flow = receiver.get_flow(sender, kAudio);
+  const size_t delivery_count = flow.deliveries.size();
+  run_for(1s);
+  receiver.is_cut_off_from_directory = false;
+  run_for(3s);
+  EXPECT_THAT(flow.deliveries, SizeIs(delivery_count));
+  const uint64_t filtered_count = receiver.core.get_statistics().filtered_packet_count;
+  run_for(1s);
+  // The sender has stopped listing the receiver.
+  EXPECT_EQ(receiver.core.get_statistics().filtered_packet_count, filtered_count);
+
+  receiver.core.join_source(now(), sender.core.get_identity());
+  run_for(500ms);
+  measure_for(1s);
+  EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+  EXPECT_THAT(flow.gaps, Each(Field(&Gap::reason, GapReason::kSkipped)));
+}
+
+TEST_P(MembershipTest, IncludeFilterAdmitsOnlyListedSenders) {
+  add_participants(3, 1);
+  start_call({});
+  participants_[0].core.set_source_filter(
+      now(), {SourceFilter::Mode::kInclude, {participants_[2].core.get_identity()}});
+  measure_for(1s);
+  EXPECT_EQ(summarize_flow(participants_[1], participants_[0], kAudio).delivery_ratio, 0);
+  EXPECT_EQ(summarize_flow(participants_[2], participants_[0], kAudio).delivery_ratio, 1);
+}
+
+TEST_P(MembershipTest, GossipCarriesLargeRosterToMemberWithoutDirectory) {
+  add_participants(3, 3);
+  start_call({});
+  participants_[0].is_cut_off_from_directory = true;
+  SourceFilter filter;
+  for (char letter = 'a'; letter < 'm'; ++letter) filter.identities.emplace_back(120, letter);
+  participants_[1].core.set_source_filter(now(), filter);
+  participants_[2].core.set_source_filter(now(), filter);
+  add_participant(1).core.join(now());
+  run_for(2s);
+  EXPECT_THAT(participants_[0].core.get_roster().members, SizeIs(4));
+  EXPECT_EQ(participants_[0].roster_version, participants_[3].roster_version);
+}
+
+TEST_P(MembershipTest, RemovedMemberWithoutDirectoryLearnsFromPeers) {
+  add_participants(3, 2);
+  start_call({});
+  participants_[0].is_cut_off_from_directory = true;
+  remove_member(participants_[0]);
+  run_for(200ms);
+  measure_for(500ms);
+  EXPECT_EQ(count_complete_flows(nullptr, nullptr, kAudio), 2);
+  EXPECT_EQ(participants_[0].removal, RemovalReason::kRemoved);
+}
+
+TEST_P(MembershipTest, ReportsTrackEventsAndMergesKeyframeRequests) {
+  add_participants(3, 2);
+  join_all();
+  Participant& sender = participants_[0];
+  const TrackConfig config{TrackKind::kVideo, "h264", "screen"};
+  const uint8_t track_id = sender.core.publish_track(now(), config).track_id;
+  sender.send_packet(track_id, kMaxPayloadBytes);
+  run_for(200ms);
+  for (size_t index : {1, 2, 1, 2}) {
+    participants_[index].core.request_keyframe(now(), sender.member_id, track_id);
+    run_for(10ms);
+  }
+  run_for(200ms);
+  EXPECT_EQ(sender.keyframe_request_count, 1);
+
+  sender.core.set_track_muted(now(), track_id, true);
+  EXPECT_EQ(sender.send_packet(track_id, 100).error, ErrorCode::kTrackMuted);
+  run_for(200ms);
+  sender.core.unpublish_track(now(), track_id);
+  run_for(200ms);
+  EXPECT_THAT(participants_[1].track_events,
+              ElementsAre(Key(TrackEvent::kPublished), Key(TrackEvent::kMuteChanged),
+                          Key(TrackEvent::kUnpublished)));
+  EXPECT_EQ(participants_[1].track_events[0].second,
+            (TrackInfo{sender.member_id, track_id, config}));
+  EXPECT_THAT(participants_[1].get_flow(sender, track_id).deliveries, SizeIs(1));
+}
+
+TEST_P(MembershipTest, RejectsInvalidCalls) {
+  Participant& participant = add_participant(0, {.can_publish = false});
+  ClientCore& core = participant.core;
+  EXPECT_EQ(participant.send_packet(0, 100).error, ErrorCode::kUnknownTrack);
+  const uint8_t track_id = core.publish_track(now(), {}).track_id;
+  EXPECT_EQ(participant.send_packet(track_id, 100).error, ErrorCode::kNotJoined);
+  EXPECT_EQ(participant.send_packet(track_id, kMaxPayloadBytes + 1).error,
+            ErrorCode::kPayloadTooLarge);
+  EXPECT_EQ(core.refresh_token(now(), create_token("another identity")), ErrorCode::kInvalidToken);
+  EXPECT_THROW(ClientCore({topology_, "not a token"}, participant.port, random_, participant),
+               std::invalid_argument);
+  EXPECT_THROW(
+      ClientCore({topology_, create_token("x"), "z"}, participant.port, random_, participant),
+      std::invalid_argument);
+  join_all();
+  EXPECT_EQ(participant.send_packet(track_id, 100).error, ErrorCode::kPermissionDenied);
+  EXPECT_EQ(core.refresh_token(now(), create_token(core.get_identity())), ErrorCode::kOk);
+  run_for(1s);
+  EXPECT_EQ(participant.send_packet(track_id, 100).error, ErrorCode::kOk);
+}
+
+TEST_P(MembershipTest, IdleClientSendsLessThanOneDatagramPerSecond) {
+  add_participants(5, 3);
+  join_all();
+  run_for(10s);
+  const size_t datagram_count = participants_[0].port.datagram_count;
+  run_for(100s);
+  EXPECT_LT(participants_[0].port.datagram_count - datagram_count, 100);
+  EXPECT_THAT(participants_[0].core.get_roster().members, SizeIs(5));
+}
+
+}  // namespace
+}  // namespace listcast::client
