@@ -62,7 +62,7 @@ class MonitorCommand final : public Command {
     loop.add_reader(signals.get_descriptor(), [&] {
       const std::optional<int> signal = signals.read_signal();
       if (signal == SIGHUP) reload_files(options, monitor);
-      is_running = signal != SIGINT && signal != SIGTERM;
+      is_running = signal.value_or(SIGHUP) == SIGHUP;
     });
     while (is_running) loop.run_once(kNever);
     return ExitCode::kSuccess;
