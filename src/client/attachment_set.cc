@@ -13,10 +13,13 @@ constexpr size_t kAttachmentCount = 3;
 constexpr Duration kHandshakeTimeout = 1s;
 // Once one relay has answered a handshake, the others of its site are due within this time.
 constexpr Duration kSameSiteHandshakeTimeout = 300ms;
-// Added to the round-trip time of a probe. It covers the relay's feedback interval and one loss.
-constexpr Duration kProbeMargin = 70ms;
+// Added to the round-trip time of a probe. A relay answers at once, and a wrong verdict only moves
+// the client to the next standby until the answer arrives.
+constexpr Duration kProbeMargin = 50ms;
 // A working primary is replaced only by a relay that has answered this recently.
 constexpr Duration kMaxAnswerAge = 250ms;
+// A relay sends its status one round trip after the handshake, unless the record is lost.
+constexpr Duration kStatusTimeout = 700ms;
 // A surplus attachment stays open until every sender has the locators without it.
 constexpr Duration kCloseDelay = 5s;
 // How long a recovered relay has to stay up before its clients return. A client in another site
@@ -95,7 +98,8 @@ void AttachmentSet::handle_established(TimePoint now, link::Session& session) {
   }
   Attachment& attachment = get_attachment(session);
   attachment.is_avoided = false;
-  mark_up(now, attachment);
+ attachment.status_deadline = now + kStatusTimeout;
+ mark_up(now, attachment);
   for (Attachment& other : attachments_) {
     if (other.site == site && other.answer_deadline != kNever && !other.is_established()) {
       other.answer_deadline = std::min(other.answer_deadline, now + kSameSiteHandshakeTimeout);
@@ -116,8 +120,8 @@ void AttachmentSet::handle_acknowledgement(TimePoint now, link::Session& session
 void AttachmentSet::handle_status(TimePoint now, link::Session& session,
                                   const wire::AttachmentStatus& status) {
   Attachment& attachment = get_attachment(session);
-  const bool is_avoided =
-      status.is_draining || status.is_isolated || !topology_->find_relay(attachment.relay);
+  if (now < std::exchange(attachment.status_deadline, TimePoint::min())) schedule(now);
+ const bool is_avoided = status.is_draining || status.is_isolated || !topology_->find_relay(attachment.relay);
   if (std::exchange(attachment.is_avoided, is_avoided) != is_avoided) {
     attachment.recovery_time = now;
     attachment.failure_count = std::max<uint8_t>(attachment.failure_count, 1);
@@ -272,8 +276,7 @@ bool AttachmentSet::is_eligible(const Attachment& attachment) const {
 TimePoint AttachmentSet::get_return_time(const Attachment& attachment) const {
   const Attachment& primary = attachments_[primary_index_];
   if (attachment.failure_count == 0 || primary.is_avoided || primary.answer_deadline != kNever) {
-    return TimePoint::min();
-  }
+    return attachment.status_deadline; }
   const Duration delay =
       attachment.site == primary.site ? kSameSiteReturnDelay : kOtherSiteReturnDelay;
   return attachment.recovery_time + from_seconds(to_seconds(delay) * return_delay_factor_ *

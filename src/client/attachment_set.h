@@ -66,7 +66,9 @@ class AttachmentSet {
     // Set while a handshake or a probe is unanswered.
     TimePoint answer_deadline = kNever;
     TimePoint answer_time = TimePoint::min();
-    // When it last recovered from a failure.
+    // A relay that has just started may be isolated. Set until it has reported its status.
+ TimePoint status_deadline = TimePoint::min();
+ // When it last recovered from a failure.
     TimePoint recovery_time;
     // Set while the attachment is surplus.
     TimePoint close_time = kNever;

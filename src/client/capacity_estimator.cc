@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kLogDuration = 700ms;
 // Margins that keep a measured rate below the true one despite jitter and a datagram in transit.
 constexpr Duration kTimingMargin = 3ms;
-constexpr double kSizeMargin = 1500;
+constexpr double kSizeMargin = 1000;
 // Wire timestamps are truncated to microseconds.
 constexpr Duration kTimestampResolution = 2us;
 constexpr double kMinBitsPerSecond = 200e3;
@@ -18,13 +18,13 @@ constexpr double kFastLinkBitsPerSecond = 15e6;
 constexpr double kFastLinkDemandRatio = 3;
 
 // A probe fills the queue for this long if the estimate is right, and delays audio by as much.
-constexpr Duration kProbeDuration = 40ms;
+constexpr Duration kProbeDuration = 30ms;
 constexpr size_t kMinProbeSize = 4000;
 constexpr size_t kMaxProbeSize = 60000;
 // Probes follow each other closely while they raise the estimate.
 constexpr double kProbeSuccessRatio = 1.08;
 constexpr Duration kRisingProbeInterval = 200ms;
-constexpr Duration kUrgentProbeInterval = 1200ms;
+constexpr Duration kUrgentProbeInterval = 900ms;
 constexpr Duration kRoutineProbeInterval = 5s;
 
 }  // namespace
@@ -43,6 +43,16 @@ std::optional<uint64_t> CapacityEstimator::find_total_before(TimePoint time,
       std::ranges::lower_bound(arrivals_, time - kTimestampResolution, {}, &Arrival::time);
   if (later == arrivals_.begin()) return std::nullopt;
   return later == arrivals_.end() ? current_total : later->byte_total;
+}
+
+Duration CapacityEstimator::compute_max_queue_delay(TimePoint time, uint64_t byte_total) const {
+  Duration queue_delay{};
+  for (const Arrival& arrival : arrivals_) {
+    if (arrival.byte_total >= byte_total) break;
+    const Duration duration = from_seconds((byte_total - arrival.byte_total) * 8 / bits_per_second_);
+    queue_delay = std::max(queue_delay, arrival.time + duration - time);
+  }
+  return queue_delay;
 }
 
 void CapacityEstimator::add_departure(TimePoint time, uint64_t byte_total, double delivery_ratio) {

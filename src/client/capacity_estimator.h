@@ -15,6 +15,8 @@ class CapacityEstimator {
   void add_arrival(TimePoint time, uint64_t byte_total);
   // Returns the bytes that had entered the queue before `time`, if the log reaches back that far.
   std::optional<uint64_t> find_total_before(TimePoint time, uint64_t current_total) const;
+  // Returns the longest that the first `byte_total` bytes can still have to wait at `time`.
+  Duration compute_max_queue_delay(TimePoint time, uint64_t byte_total) const;
   // The first `byte_total` bytes had left the queue by `time`, and `delivery_ratio` of them
   // arrived.
   void add_departure(TimePoint time, uint64_t byte_total, double delivery_ratio);

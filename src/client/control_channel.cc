@@ -15,6 +15,10 @@ constexpr Duration kRosterComparisonDelay = 300ms;
 // A peer that has not confirmed the roster by now gets a copy.
 constexpr Duration kRosterGossipDelay = 550ms;
 
+// A peer that has been silent for this long may be idle behind a failed relay. A message through
+// its standbys makes it check.
+constexpr Duration kAllLocatorsDelay = 300ms;
+
 }  // namespace
 
 void ControlChannel::set_state(TimePoint now, std::string state, bool has_new_locators) {
@@ -44,7 +48,8 @@ bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& 
   acknowledged_version_ =
       std::clamp(message.acknowledged_version(), acknowledged_version_, state_version_);
   peer_roster_version_ = std::max(peer_roster_version_, message.roster_version());
-  if (message.needs_reply()) reply_time_ = now;
+  unanswered_time_ = kNever;
+ if (message.needs_reply()) reply_time_ = now;
   if (!message.has_state() || message.state_version() <= peer_state_version_) return false;
   peer_state_version_ = message.state_version();
   return true;
@@ -60,12 +65,13 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(Ti
   if (is_synchronized() || now < send_time_) return transmission;
 
   message.set_needs_reply(true);
+ unanswered_time_ = std::min(unanswered_time_, now);
   if (acknowledged_version_ < state_version_) {
     message.set_state_version(state_version_);
     message.set_state(state_);
   }
   transmission.is_for_all_locators =
-      attempt_count_ >= kMaxDoublingCount || acknowledged_version_ < locator_state_version_;
+      now - unanswered_time_ >= kAllLocatorsDelay || acknowledged_version_ < locator_state_version_;
   transmission.needs_roster =
       peer_roster_version_ < roster_version_ && now >= roster_lag_time_ + kRosterGossipDelay;
   send_time_ =

@@ -48,7 +48,9 @@ class ControlChannel {
   uint64_t peer_roster_version_ = 0;
   // Since when the peer's roster is not known to be as new as this member's.
   TimePoint roster_lag_time_;
-  TimePoint send_time_ = kNever;
+  // When the oldest message that the peer has not answered was sent.
+  TimePoint unanswered_time_ = kNever;
+ TimePoint send_time_ = kNever;
   TimePoint reply_time_ = kNever;
   uint32_t attempt_count_ = 0;
 };

@@ -120,7 +120,7 @@ void Incarnation::close_sessions(TimePoint now) {
 void Incarnation::handle_datagram(TimePoint now, const SocketAddress& source,
                                   MutableBytes datagram) {
   if (!member_) return;
-  rate_controller_.count_received_datagram(source, datagram.size());
+  rate_controller_.count_received_datagram(now, source, datagram.size());
   endpoint_.handle_datagram(now, source, datagram);
 }
 

@@ -8,31 +8,32 @@ namespace listcast::client {
 // propagation delay, into queueing delays.
 class QueueDelayFilter {
  public:
-  void add_sample(TimePoint now, Duration one_way_delay) {
+  // `may_be_queued`: the sample is known to be a poor one for the base delay.
+ void add_sample(TimePoint now, Duration one_way_delay, bool may_be_queued = false) {
     if (now >= window_end_) {
       previous_minimum_ = std::exchange(minimum_, one_way_delay);
       window_end_ = now + kWindow;
     }
     minimum_ = std::min(minimum_, one_way_delay);
     queue_delay_ = one_way_delay - std::min(minimum_, previous_minimum_);
-    ++sample_count_;
+    calibration_ += may_be_queued ? 1 : kUnqueuedSampleWeight;
   }
 
   Duration get_queue_delay() const { return queue_delay_; }
   // The first samples may all have been queued, which would overstate the link's rate.
-  bool is_calibrated() const { return sample_count_ >= kCalibrationSampleCount; }
+  bool is_calibrated() const { return calibration_ >= 5 * kUnqueuedSampleWeight; }
 
  private:
   // The base delay is the minimum of one to two windows. That is longer than any queue that the
   // controller tolerates, and follows a changed route and clock drift.
   static constexpr Duration kWindow = 2s;
-  static constexpr uint64_t kCalibrationSampleCount = 5;
+  static constexpr uint64_t kUnqueuedSampleWeight = 15;
 
   Duration minimum_ = Duration::max();
   Duration previous_minimum_ = Duration::max();
   Duration queue_delay_{};
   TimePoint window_end_ = TimePoint::min();
-  uint64_t sample_count_ = 0;
+  uint64_t calibration_ = 0;
 };
 
 // What the feedback of one session says about the home link.

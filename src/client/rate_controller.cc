@@ -23,6 +23,7 @@ constexpr double kReallocationThreshold = 0.03;
 // Bytes sent prove a rate only if the queue has not overflowed.
 constexpr double kMinDeliveryRatio = 0.88;
 constexpr Duration kMaxProvingQueueDelay = 120ms;
+constexpr Duration kMaxCalibrationQueueDelay = 2ms;
 constexpr Duration kDeliveryRatioTime = 300ms;
 // With several paths no single receiver sees the delivery rate, so a queue that stays above
 // kCongestedQueueDelay for kCongestionDuration lowers the estimate by a factor.
@@ -61,8 +62,9 @@ void RateController::commit_sent_bytes(TimePoint now) {
   committed_sent_bytes_ = sent_bytes_;
 }
 
-void RateController::count_received_datagram(const SocketAddress& source, size_t size) {
+void RateController::count_received_datagram(TimePoint now, const SocketAddress& source, size_t size) {
   downlink_totals_.received_bytes += size + link::get_header_overhead(source);
+  if (downlink_.is_limited()) downlink_.add_departure(now, downlink_totals_.received_bytes, 1);
 }
 
 void RateController::handle_established(const link::Session& session) {
@@ -77,7 +79,16 @@ bool RateController::handle_feedback(TimePoint now, link::Session& session,
   PathMonitor& path = get_path(now, session);
   path.feedback_time = now;
   path.downlink.add_sample(now, sample.inbound_delay);
-  if (sample.outbound_delay) path.uplink.add_sample(now, *sample.outbound_delay);
+  if (sample.outbound_delay) {
+    // Direct sessions start in the burst of a fallback, when the queue is rarely empty.
+    const bool may_be_queued =
+        !is_primary && !path.uplink.is_calibrated() &&
+        uplink_.compute_max_queue_delay(
+            sample.outbound_send_time,
+            uplink_.find_total_before(sample.outbound_send_time, sent_bytes_).value_or(0)) >
+            kMaxCalibrationQueueDelay;
+    path.uplink.add_sample(now, *sample.outbound_delay, may_be_queued);
+  }
   if (!session.is_active(now)) return false;
 
   estimate_uplink(now, path, sample);
@@ -220,7 +231,6 @@ void RateController::estimate_downlink(TimePoint now, PathMonitor& path,
       drain_timer_ = drain_end_time_ = now + kDrainDuration;
     }
   } else if (downlink_.is_limited() && path.downlink.is_calibrated()) {
-    downlink_.add_departure(now, downlink_totals_.received_bytes, 1);
     downlink_.add_arrival(now - path.downlink.get_queue_delay(), downlink_totals_.received_bytes);
   }
 }

@@ -26,7 +26,7 @@ class RateController final : public DatagramSink {
   void send_train(const SocketAddress& destination, ByteView train, size_t datagram_size) override;
   // Dates what has been sent since the previous call.
   void commit_sent_bytes(TimePoint now);
-  void count_received_datagram(const SocketAddress& source, size_t size);
+  void count_received_datagram(TimePoint now, const SocketAddress& source, size_t size);
 
   void handle_established(const link::Session& session);
   // Returns whether a budget has changed enough to repeat the allocation.

@@ -14,6 +14,11 @@ constexpr Duration kMaxReorderWait = 100ms;
 constexpr Duration kReorderWaitMargin = 5ms;
 constexpr Duration kRaisedWaitDuration = 10s;
 
+// Many packets missing after a long silence were lost with a relay, and waiting for them would only
+// prolong the delivery gap.
+constexpr Duration kMinOutageDuration = 140ms;
+constexpr uint64_t kMinOutagePacketCount = 6;
+
 }  // namespace
 
 StreamReceiver::StreamReceiver(MemberId sender, std::string identity, Listener& listener,
@@ -32,7 +37,11 @@ void StreamReceiver::handle_packet(TimePoint now, uint8_t track_id, TrackKind ki
   Track& track = select_track(now, track_id);
   track.kind = kind;
   if (!packet.skipped.is_empty()) track.buffer.add_skipped_range(packet.skipped);
-  const TimePoint release_time = now + get_reorder_wait() + extra_wait + packet.header.reorder_hint;
+  const bool ends_outage =
+      now - std::exchange(track.last_arrival_time, now) >= kMinOutageDuration &&
+      packet.header.sequence >= track.buffer.get_next_sequence() + kMinOutagePacketCount &&
+      track.buffer.get_next_sequence() > 0 && packet.skipped.is_empty();
+  const TimePoint release_time = now + (ends_outage ? 0ns : get_reorder_wait()) + extra_wait + packet.header.reorder_hint;
   if (!track.buffer.insert_packet(packet.header, packet.payload, release_time, *this)) {
     ++statistics_.late_or_duplicate_packet_count;
     adapt_to_late_packet(track, packet.header.sequence);

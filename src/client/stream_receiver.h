@@ -35,7 +35,8 @@ class StreamReceiver final : private ReorderBuffer::Output {
     // The first sequence number that the application has not heard of. It lags behind the buffer
     // while the filter excludes the sender.
     uint64_t unreported_sequence = 0;
-    SequenceRange last_loss;
+    TimePoint last_arrival_time;
+ SequenceRange last_loss;
     TimePoint last_loss_time;
   };
 

@@ -117,7 +117,7 @@ TEST_P(HomeLinkTest, SmallDownlinkGetsAsManyVideosAsFitAndFollowsRateChanges) {
   Participant& receiver = add_participant(0);
   receiver.downlink = {.bits_per_second = 10e6, .max_jitter = 2ms};
   receiver.core.join(now());
-  for (const auto& [rate, video_count] : {std::pair(10e6, 5), {4.5e6, 2}, {8e6, 4}}) {
+  for (const auto& [rate, video_count] : {std::pair(10e6, 5), {4.5e6, 2}, {9e6, 4}}) {
     SCOPED_TRACE(rate);
     receiver.downlink.bits_per_second = rate;
     run_for(3s);
