@@ -71,6 +71,10 @@ RateController::Demand allocate_downlink(const PeerTable& peers, MemberId member
   }
 
   for (auto& [priority, choices] : choices_by_priority) {
+    // Video that is flowing keeps its share, because every switch costs a keyframe.
+    std::ranges::stable_sort(choices, std::greater{}, [](const LayerChoice& choice) {
+      return choice.layers.rend() - std::ranges::find_if(choice.layers | std::views::reverse, &Layer::is_current);
+    });
     budget = fit_layers(choices, std::max(budget, 0.0));
     for (const LayerChoice& choice : choices) {
       demand.bits_per_second += choice.layers.back().bits_per_second;

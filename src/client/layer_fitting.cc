@@ -7,12 +7,6 @@ namespace {
 
 constexpr double kCurrentLayerDiscount = 0.95;
 
-// Whether the next higher layer of `choice`, or one above it, is flowing.
-bool is_next_layer_established(const LayerChoice& choice) {
-  return std::ranges::any_of(std::span(choice.layers).subspan(choice.chosen_count),
-                             &Layer::is_current);
-}
-
 }  // namespace
 
 double get_layer_cost(const Layer& layer) {
@@ -21,18 +15,13 @@ double get_layer_cost(const Layer& layer) {
 
 double fit_layers(std::span<LayerChoice> choices, double budget) {
   for (size_t level = 0; level < kMaxTracksPerMember; ++level) {
-    for (const bool is_established : {true, false}) {
-      for (LayerChoice& choice : choices) {
-        if (choice.chosen_count != level || level == choice.layers.size() ||
-            is_next_layer_established(choice) != is_established) {
-          continue;
-        }
-        const double extra_cost = get_layer_cost(choice.layers[level]) -
-                                  (level > 0 ? get_layer_cost(choice.layers[level - 1]) : 0);
-        if (extra_cost > budget) continue;
-        budget -= extra_cost;
-        ++choice.chosen_count;
-      }
+    for (LayerChoice& choice : choices) {
+      if (choice.chosen_count != level || level == choice.layers.size()) continue;
+      const double extra_cost = get_layer_cost(choice.layers[level]) -
+                                (level > 0 ? get_layer_cost(choice.layers[level - 1]) : 0);
+      if (extra_cost > budget) continue;
+      budget -= extra_cost;
+      ++choice.chosen_count;
     }
   }
   return budget;

@@ -33,7 +33,7 @@ inline constexpr double kFillRatio = 0.9;
 double get_layer_cost(const Layer& layer);
 
 // Gives as many choices as possible their lowest layer, then raises them one layer at a time.
-// Flowing layers go first, then earlier choices. Returns what is left of `budget`.
+// Earlier choices go first. Returns what is left of `budget`.
 double fit_layers(std::span<LayerChoice> choices, double budget);
 
 // Groups video tracks into sources, and orders each source's tracks from the lowest layer up.

@@ -80,9 +80,9 @@ bool RateController::handle_feedback(TimePoint now, link::Session& session,
   path.feedback_time = now;
   path.downlink.add_sample(now, sample.inbound_delay);
   if (sample.outbound_delay) {
-    // Direct sessions start in the burst of a fallback, when the queue is rarely empty.
+    // After a failure, paths start in a burst of control traffic, when the queue is rarely empty.
     const bool may_be_queued =
-        !is_primary && !path.uplink.is_calibrated() &&
+        !path.uplink.is_calibrated() &&
         uplink_.compute_max_queue_delay(
             sample.outbound_send_time,
             uplink_.find_total_before(sample.outbound_send_time, sent_bytes_).value_or(0)) >
