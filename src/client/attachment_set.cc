@@ -98,8 +98,8 @@ void AttachmentSet::handle_established(TimePoint now, link::Session& session) {
   }
   Attachment& attachment = get_attachment(session);
   attachment.is_avoided = false;
- attachment.status_deadline = now + kStatusTimeout;
- mark_up(now, attachment);
+  attachment.status_deadline = now + kStatusTimeout;
+  mark_up(now, attachment);
   for (Attachment& other : attachments_) {
     if (other.site == site && other.answer_deadline != kNever && !other.is_established()) {
       other.answer_deadline = std::min(other.answer_deadline, now + kSameSiteHandshakeTimeout);
@@ -121,7 +121,8 @@ void AttachmentSet::handle_status(TimePoint now, link::Session& session,
                                   const wire::AttachmentStatus& status) {
   Attachment& attachment = get_attachment(session);
   if (now < std::exchange(attachment.status_deadline, TimePoint::min())) schedule(now);
- const bool is_avoided = status.is_draining || status.is_isolated || !topology_->find_relay(attachment.relay);
+  const bool is_avoided =
+      status.is_draining || status.is_isolated || !topology_->find_relay(attachment.relay);
   if (std::exchange(attachment.is_avoided, is_avoided) != is_avoided) {
     attachment.recovery_time = now;
     attachment.failure_count = std::max<uint8_t>(attachment.failure_count, 1);
@@ -276,7 +277,8 @@ bool AttachmentSet::is_eligible(const Attachment& attachment) const {
 TimePoint AttachmentSet::get_return_time(const Attachment& attachment) const {
   const Attachment& primary = attachments_[primary_index_];
   if (attachment.failure_count == 0 || primary.is_avoided || primary.answer_deadline != kNever) {
-    return attachment.status_deadline; }
+    return attachment.status_deadline;
+  }
   const Duration delay =
       attachment.site == primary.site ? kSameSiteReturnDelay : kOtherSiteReturnDelay;
   return attachment.recovery_time + from_seconds(to_seconds(delay) * return_delay_factor_ *

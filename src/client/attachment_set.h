@@ -67,8 +67,8 @@ class AttachmentSet {
     TimePoint answer_deadline = kNever;
     TimePoint answer_time = TimePoint::min();
     // A relay that has just started may be isolated. Set until it has reported its status.
- TimePoint status_deadline = TimePoint::min();
- // When it last recovered from a failure.
+    TimePoint status_deadline = TimePoint::min();
+    // When it last recovered from a failure.
     TimePoint recovery_time;
     // Set while the attachment is surplus.
     TimePoint close_time = kNever;

@@ -21,8 +21,10 @@ constexpr double kFastLinkDemandRatio = 3;
 constexpr Duration kProbeDuration = 30ms;
 constexpr size_t kMinProbeSize = 4000;
 constexpr size_t kMaxProbeSize = 60000;
-// Probes follow each other closely while they raise the estimate.
-constexpr double kProbeSuccessRatio = 1.08;
+// While probes raise the estimate, they follow each other closely and are longer, because the
+// margins above keep a short probe from proving more than 87% of the capacity.
+constexpr Duration kRisingProbeDuration = 60ms;
+constexpr double kProbeSuccessRatio = 1.03;
 constexpr Duration kRisingProbeInterval = 200ms;
 constexpr Duration kUrgentProbeInterval = 900ms;
 constexpr Duration kRoutineProbeInterval = 5s;
@@ -49,7 +51,8 @@ Duration CapacityEstimator::compute_max_queue_delay(TimePoint time, uint64_t byt
   Duration queue_delay{};
   for (const Arrival& arrival : arrivals_) {
     if (arrival.byte_total >= byte_total) break;
-    const Duration duration = from_seconds((byte_total - arrival.byte_total) * 8 / bits_per_second_);
+    const Duration duration =
+        from_seconds((byte_total - arrival.byte_total) * 8 / bits_per_second_);
     queue_delay = std::max(queue_delay, arrival.time + duration - time);
   }
   return queue_delay;
@@ -88,7 +91,8 @@ size_t CapacityEstimator::poll_probe(TimePoint now, bool is_urgent) {
   if (now < probe_time_ + (is_rising ? kRisingProbeInterval : slow_interval)) return 0;
   probe_time_ = now;
   probed_bits_per_second_ = bits_per_second_;
-  const auto size = static_cast<size_t>(bits_per_second_ / 8 * to_seconds(kProbeDuration));
+  const Duration duration = is_rising ? kRisingProbeDuration : kProbeDuration;
+  const auto size = static_cast<size_t>(bits_per_second_ / 8 * to_seconds(duration));
   return std::clamp(size, kMinProbeSize, kMaxProbeSize);
 }
 

@@ -49,7 +49,7 @@ bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& 
       std::clamp(message.acknowledged_version(), acknowledged_version_, state_version_);
   peer_roster_version_ = std::max(peer_roster_version_, message.roster_version());
   unanswered_time_ = kNever;
- if (message.needs_reply()) reply_time_ = now;
+  if (message.needs_reply()) reply_time_ = now;
   if (!message.has_state() || message.state_version() <= peer_state_version_) return false;
   peer_state_version_ = message.state_version();
   return true;
@@ -65,7 +65,7 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(Ti
   if (is_synchronized() || now < send_time_) return transmission;
 
   message.set_needs_reply(true);
- unanswered_time_ = std::min(unanswered_time_, now);
+  unanswered_time_ = std::min(unanswered_time_, now);
   if (acknowledged_version_ < state_version_) {
     message.set_state_version(state_version_);
     message.set_state(state_);

@@ -50,7 +50,7 @@ class ControlChannel {
   TimePoint roster_lag_time_;
   // When the oldest message that the peer has not answered was sent.
   TimePoint unanswered_time_ = kNever;
- TimePoint send_time_ = kNever;
+  TimePoint send_time_ = kNever;
   TimePoint reply_time_ = kNever;
   uint32_t attempt_count_ = 0;
 };

@@ -30,14 +30,14 @@ double append_choices(const Peer& peer, VideoPreference preference, bool is_limi
       const bool is_withheld = (peer.remote_state.withheld_tracks() & to_bit(track->id())) != 0;
       choice.layers.push_back(
           {static_cast<uint8_t>(track->id()), is_withheld ? 0 : track->rate_kbps() * 1000.0});
+      if ((peer.declined_tracks & to_bit(track->id())) == 0) {
+        choice.current_count = choice.layers.size();
+      }
     }
     if (source.back()->rate_kbps() == 0 && !is_limited) {
       unmeasured_rate += kAssumedVideoBitsPerSecond;
     }
-    for (Layer& layer : choice.layers | std::views::reverse) {
-      layer.is_current = (peer.declined_tracks & to_bit(layer.track_id)) == 0;
-      if (layer.is_current) break;
-    }
+    if (choice.current_count > 0) choice.layers[choice.current_count - 1].is_current = true;
     if (!choice.layers.empty()) choices.push_back(std::move(choice));
   }
   return unmeasured_rate;
@@ -72,9 +72,7 @@ RateController::Demand allocate_downlink(const PeerTable& peers, MemberId member
 
   for (auto& [priority, choices] : choices_by_priority) {
     // Video that is flowing keeps its share, because every switch costs a keyframe.
-    std::ranges::stable_sort(choices, std::greater{}, [](const LayerChoice& choice) {
-      return choice.layers.rend() - std::ranges::find_if(choice.layers | std::views::reverse, &Layer::is_current);
-    });
+    std::ranges::stable_sort(choices, std::greater{}, &LayerChoice::current_count);
     budget = fit_layers(choices, std::max(budget, 0.0));
     for (const LayerChoice& choice : choices) {
       demand.bits_per_second += choice.layers.back().bits_per_second;

@@ -22,6 +22,8 @@ struct LayerChoice {
   std::vector<Layer> layers;  // Lowest first
   // The number of layers up to and including the chosen one; 0 if none is chosen.
   size_t chosen_count = 0;
+  // The same for the layer that is flowing.
+  size_t current_count = 0;
 };
 
 // The share of a link's capacity that new media may fill. The rest lets the queue behind a

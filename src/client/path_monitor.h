@@ -9,7 +9,7 @@ namespace listcast::client {
 class QueueDelayFilter {
  public:
   // `may_be_queued`: the sample is known to be a poor one for the base delay.
- void add_sample(TimePoint now, Duration one_way_delay, bool may_be_queued = false) {
+  void add_sample(TimePoint now, Duration one_way_delay, bool may_be_queued = false) {
     if (now >= window_end_) {
       previous_minimum_ = std::exchange(minimum_, one_way_delay);
       window_end_ = now + kWindow;

@@ -1,9 +1,11 @@
 // What a client knows about the other members of its call.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
+#include <functional>
 #include <memory>
-#include <ranges>
 
 #include "client/control_channel.h"
 #include "client/stream_receiver.h"
@@ -73,10 +75,13 @@ struct Peer {
 // Holds each peer in a slot that does not change while it is a member.
 class PeerTable {
  public:
-  // Returns a range of Peer& in slot order.
-  auto list() const {
-    return slots_ | std::views::filter([](const auto& peer) { return peer != nullptr; }) |
-           std::views::transform([](const auto& peer) -> Peer& { return *peer; });
+  // Returns the peers in slot order. The result stays valid while other peers are removed.
+  absl::InlinedVector<std::reference_wrapper<Peer>, kMaxPeerCount> list() const {
+    absl::InlinedVector<std::reference_wrapper<Peer>, kMaxPeerCount> peers;
+    for (const auto& peer : slots_) {
+      if (peer) peers.emplace_back(*peer);
+    }
+    return peers;
   }
 
   Peer* find(MemberId id) const {

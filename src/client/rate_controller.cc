@@ -62,7 +62,8 @@ void RateController::commit_sent_bytes(TimePoint now) {
   committed_sent_bytes_ = sent_bytes_;
 }
 
-void RateController::count_received_datagram(TimePoint now, const SocketAddress& source, size_t size) {
+void RateController::count_received_datagram(TimePoint now, const SocketAddress& source,
+                                             size_t size) {
   downlink_totals_.received_bytes += size + link::get_header_overhead(source);
   if (downlink_.is_limited()) downlink_.add_departure(now, downlink_totals_.received_bytes, 1);
 }

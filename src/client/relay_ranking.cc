@@ -25,14 +25,15 @@ std::vector<RelayId> rank_candidate_relays(const topology::Topology& topology,
   for (size_t site = 0; site < sites.size(); ++site) {
     if (site != home_site && !topology.get_site_relays(site).empty()) other_sites.push_back(site);
   }
-  const auto distant_sites = std::ranges::stable_partition(
-      other_sites, [&](auto site) { return sites[site].region == sites[home_site].region; });
+  const auto distant_sites = std::stable_partition(
+      other_sites.begin(), other_sites.end(),
+      [&](auto site) { return sites[site].region == sites[home_site].region; });
   // The modulus is prime so that the rotation is independent of the worker and shard choice.
   const auto rotate_by_call = [&](auto begin, auto end) {
     if (begin != end) std::rotate(begin, begin + call_hash % 65521 % (end - begin), end);
   };
-  rotate_by_call(other_sites.begin(), distant_sites.begin());
-  rotate_by_call(distant_sites.begin(), distant_sites.end());
+  rotate_by_call(other_sites.begin(), distant_sites);
+  rotate_by_call(distant_sites, other_sites.end());
   other_sites.resize(std::min(other_sites.size(), kOtherSiteCount));
 
   std::vector<RelayId> relays;

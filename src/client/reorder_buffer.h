@@ -33,7 +33,7 @@ class ReorderBuffer {
   // Delivers every packet whose release time has passed, and all held packets before it.
   void handle_timeout(TimePoint now, Output& output);
   uint64_t get_next_sequence() const { return next_sequence_; }
- TimePoint get_next_deadline() const { return next_deadline_; }
+  TimePoint get_next_deadline() const { return next_deadline_; }
 
  private:
   struct HeldPacket {

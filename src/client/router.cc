@@ -101,7 +101,7 @@ void Router::send_control(TimePoint now, const membership::Member& receiver,
   wire::MediaHeader header{.media_class = wire::MediaClass::kControl, .track = kControlTrack};
   send_media_record(now, direct_session, kDirectMediaRecord, wire::kDownlinkMediaRecord, header,
                     payload);
-  if (direct_session && !attachments_.has_relay()) return;
+  if (!attachments_.has_relay()) return;
 
   // A list cannot name a member twice, so each locator needs a record of its own.
   const auto& relays = receiver.locators.relays;

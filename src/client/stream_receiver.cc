@@ -41,7 +41,8 @@ void StreamReceiver::handle_packet(TimePoint now, uint8_t track_id, TrackKind ki
       now - std::exchange(track.last_arrival_time, now) >= kMinOutageDuration &&
       packet.header.sequence >= track.buffer.get_next_sequence() + kMinOutagePacketCount &&
       track.buffer.get_next_sequence() > 0 && packet.skipped.is_empty();
-  const TimePoint release_time = now + (ends_outage ? 0ns : get_reorder_wait()) + extra_wait + packet.header.reorder_hint;
+  const TimePoint release_time =
+      now + (ends_outage ? 0ns : get_reorder_wait()) + extra_wait + packet.header.reorder_hint;
   if (!track.buffer.insert_packet(packet.header, packet.payload, release_time, *this)) {
     ++statistics_.late_or_duplicate_packet_count;
     adapt_to_late_packet(track, packet.header.sequence);

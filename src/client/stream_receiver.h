@@ -36,7 +36,7 @@ class StreamReceiver final : private ReorderBuffer::Output {
     // while the filter excludes the sender.
     uint64_t unreported_sequence = 0;
     TimePoint last_arrival_time;
- SequenceRange last_loss;
+    SequenceRange last_loss;
     TimePoint last_loss_time;
   };
 

@@ -58,7 +58,9 @@ double allocate_listed_video(const UplinkRequest& request, double budget,
       choice.chosen_count = 1;
     }
     PeerMask unserved = request.listed_receivers;
-    for (const UplinkTrack& track : request.video_sources[index] | std::views::reverse) {
+    const std::vector<UplinkTrack>& source = request.video_sources[index];
+    for (size_t count = source.size(); count > 0; --count) {
+      const UplinkTrack& track = source[count - 1];
       const PeerMask receivers = unserved & ~track.declining_receivers;
       const Layer layer = make_listed_layer(track, receivers);
       if (unserved == request.listed_receivers) {
