@@ -1,0 +1,186 @@
+#include "bench/directory/client_pool.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "io/clock.h"
+#include "lab/network/train_sender.h"
+
+namespace listcast::bench {
+namespace {
+
+using membership::Operation;
+using membership::Outcome;
+
+// Pools differ by port, so they share these addresses.
+constexpr uint32_t kFirstClientAddress = 0x7f020000;
+
+}  // namespace
+
+ClientPool::ClientPool(const cluster::GeneratedCluster& cluster, size_t pool_index, size_t call_count)
+    : config_(std::make_shared<cluster::ClusterConfig>(cluster.config)),
+      token_key_(cluster.keys.token.front()),
+      pool_index_(pool_index),
+      random_(pool_index),
+      socket_(sockets_.open_socket(SocketAddress::from_ipv4(0, 0), 0)),
+      clients_(call_count * kCallSize) {
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    clients_[index].pool = this;
+    clients_[index].index = index;
+  }
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_loop(stop_token); });
+}
+
+std::future<Measurements> ClientPool::start_workload(const Workload& workload) {
+  const std::lock_guard lock(mutex_);
+  return next_run_.emplace(Run{workload, io::read_clock()}).result.get_future();
+}
+
+void ClientPool::Client::send_train(const SocketAddress& destination, ByteView train,
+                                    size_t datagram_size) {
+  split_train(train, datagram_size, [&](ByteView bytes) {
+    if (bytes.size() > lab::kMaxDatagramSize) return;
+    lab::Datagram& datagram = pool->outbox_.add_datagram({}, bytes);
+    datagram.source = SocketAddress::from_ipv4(kFirstClientAddress + index, pool->socket_.port);
+    datagram.destination = destination;
+    datagram.descriptor = pool->socket_.descriptor;
+  });
+}
+
+void ClientPool::run_loop(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    if (const std::lock_guard lock(mutex_); next_run_) {
+      run_ = std::move(*next_run_);
+      next_run_.reset();
+      is_running_ = true;
+    }
+    const bool is_drained = sockets_.poll_sockets([&](const lab::ReceivedDatagram& received) {
+      const size_t index = received.destination.get_ipv4() - kFirstClientAddress;
+      if (index >= joined_count_) return;
+      const TimePoint now = io::read_clock();
+      Bytes bytes(received.bytes.begin(), received.bytes.end());
+      clients_[index].core->handle_datagram(now, received.source, bytes);
+      update_client(now, clients_[index]);
+    });
+    const TimePoint now = io::read_clock();
+    if (is_running_) issue_requests(now);
+    while (const std::optional<size_t> index = timers_.pop_due(now)) {
+      Client& client = clients_[*index];
+      if (client.deadline > now) continue;
+      client.deadline = kNever;
+      client.core->handle_timeout(now);
+      update_client(now, client);
+    }
+    std::vector<lab::Datagram*> datagrams;
+    while (outbox_.get_next_due_time() != kNever) datagrams.push_back(&outbox_.take_datagram());
+    lab::send_as_trains(datagrams);
+    for (lab::Datagram* datagram : datagrams) outbox_.release_datagram(*datagram);
+    if (is_drained) std::this_thread::sleep_for(200us);
+  }
+}
+
+void ClientPool::issue_requests(TimePoint now) {
+  const Workload& workload = run_.workload;
+  const double seconds = to_seconds(std::min(now - run_.start_time, workload.duration));
+  // Latency counts from when a request was due, so that a late generator hides no queueing.
+  const auto get_due_time = [&](size_t count, double rate) {
+    return run_.start_time + from_seconds(count / rate);
+  };
+  while (run_.join_count < seconds * workload.join_rate && joined_count_ < clients_.size()) {
+    Client& client = clients_[joined_count_++];
+    client.join_time = get_due_time(run_.join_count++, workload.join_rate);
+    ++run_.open_count;
+    start_join(now, client);
+    update_client(now, client);
+  }
+  for (; run_.read_count < seconds * workload.read_rate; ++run_.read_count, ++run_.open_count) {
+    Client& client = draw_client();
+    const membership::RequestId id = run_.read_count % 2 == 0 ? client.core->read_membership(now)
+                                                              : client.core->repeat_join(now);
+    client.request_times[id] = get_due_time(run_.read_count, workload.read_rate);
+    update_client(now, client);
+  }
+  for (; run_.change_count < seconds * workload.change_rate; ++run_.change_count, ++run_.open_count) {
+    Client& client = draw_client();
+    const std::string identity = fmt::format("participant-{}", ++client.filter_count);
+    client.request_times[client.core->set_source_filter(now, {.identities = {identity}})] =
+        get_due_time(run_.change_count, workload.change_rate);
+    update_client(now, client);
+  }
+  if (now - run_.start_time >= workload.duration && run_.open_count == 0 && unapplied_changes_.empty()) {
+    is_running_ = false;
+    run_.result.set_value(std::move(run_.measurements));
+  }
+}
+
+ClientPool::Client& ClientPool::draw_client() {
+  // The first 1% of the calls get 10% of the requests.
+  const double uniform = std::generate_canonical<double, 53>(random_);
+  return clients_[static_cast<size_t>(uniform * uniform * joined_count_)];
+}
+
+void ClientPool::start_join(TimePoint now, Client& client) {
+  const std::string token = auth::create_token(
+      token_key_, {.call = fmt::format("meeting-{}-{}", pool_index_, client.index / kCallSize),
+                   .identity = fmt::format("participant-{}@example.com", client.index),
+                   .expiry = io::read_wall_clock() + 1h});
+  client.core = std::make_unique<membership::DirectoryClient>(config_, client, random_);
+  client.core->join(now, {token, random_.draw_key(), {1, {RelayId{1}, RelayId{2}, RelayId{3}}}});
+}
+
+void ClientPool::update_client(TimePoint now, Client& client) {
+  while (const std::optional<membership::DirectoryEvent> event = client.core->poll_event()) {
+    if (const auto* result = std::get_if<membership::RequestResult>(&*event)) {
+      handle_result(now, client, *result);
+    }
+    if (std::holds_alternative<membership::RosterChanged>(*event)) check_applied(now, client.index / kCallSize);
+    run_.measurements.error_count += std::holds_alternative<membership::MemberRemoved>(*event);
+  }
+  if (const TimePoint deadline = client.core->get_next_deadline(); deadline < client.deadline) {
+    client.deadline = deadline;
+    timers_.schedule(deadline, client.index);
+  }
+}
+
+void ClientPool::handle_result(TimePoint now, Client& client, const membership::RequestResult& result) {
+  Measurements& measurements = run_.measurements;
+  if (result.outcome == Outcome::kUnknown) return;
+  if (result.operation == Operation::kJoin && result.outcome == Outcome::kRefused) {
+    ++measurements.refused_join_count;
+    return start_join(now, client);
+  }
+  --run_.open_count;
+  if (result.operation == Operation::kJoin) {
+    return measurements.join_latencies.push_back(to_milliseconds(now - client.join_time));
+  }
+  const double latency = to_milliseconds(now - client.request_times.extract(result.request_id).mapped());
+  const membership::Member* member = client.core->get_roster().find_member(client.core->get_member_id());
+  // The roster must hold every change of this member that is no longer pending.
+  if (result.outcome == Outcome::kRefused || member == nullptr ||
+      member->filter_version + client.request_times.size() < client.filter_count) {
+    ++measurements.error_count;
+  } else if (result.operation != Operation::kSetSourceFilter) {
+    measurements.read_latencies.push_back(latency);
+  } else {
+    measurements.change_latencies.push_back(latency);
+    unapplied_changes_.emplace(client.index / kCallSize, std::pair(result.version, now));
+    check_applied(now, client.index / kCallSize);
+  }
+}
+
+void ClientPool::check_applied(TimePoint now, size_t call_index) {
+  auto [change, end] = unapplied_changes_.equal_range(call_index);
+  if (change == end) return;
+  membership::RosterVersion version = UINT64_MAX;
+  for (size_t index = call_index * kCallSize; index < (call_index + 1) * kCallSize; ++index) {
+    version = std::min(version, clients_[index].core->get_roster().version);
+  }
+  while (change != end) {
+    const auto [changed_version, time] = change->second;
+    if (changed_version <= version) run_.measurements.apply_delays.push_back(to_milliseconds(now - time));
+    change = changed_version <= version ? unapplied_changes_.erase(change) : std::next(change);
+  }
+}
+
+}  // namespace listcast::bench

@@ -1,0 +1,151 @@
+// Measures a directory of real processes under the loads that docs/directory.md reports.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "bench/directory/client_pool.h"
+#include "bench/directory/node_group.h"
+#include "io/clock.h"
+
+namespace listcast::bench {
+namespace {
+
+struct Options {
+  uint32_t node_count = 5;
+  uint32_t replica_count = 5;
+  double round_trip_ms = 0;
+  size_t call_count = 40'000;
+  size_t thread_count = 6;
+  double join_rate = 4000;
+  double burst_size = 100'000;
+  double change_rate = 10'000;
+};
+
+void print_distribution(const char* name, std::vector<double> values) {
+  if (values.empty()) return;
+  std::ranges::sort(values);
+  fmt::print("  {:<7} {:>7}   p50 {:7.1f} ms   p99 {:7.1f} ms   max {:7.1f} ms\n", name, values.size(),
+             values[values.size() / 2], values[values.size() * 99 / 100], values.back());
+}
+
+class Benchmark {
+ public:
+  explicit Benchmark(const Options& options)
+      : options_(options),
+        nodes_(options.node_count, options.replica_count, from_seconds(options.round_trip_ms / 1000)) {
+    for (size_t index = 0; index < options.thread_count; ++index) {
+      pools_.emplace_back(nodes_.get_cluster(), index,
+                          (options.call_count + index) / options.thread_count);
+    }
+  }
+
+  // Returns the number of wrong results.
+  size_t run_phases() {
+    const double member_count = options_.call_count * ClientPool::kCallSize;
+    run_phase("populate", {.duration = from_seconds(member_count / options_.join_rate) + 100ms,
+                           .join_rate = options_.join_rate});
+    run_phase("idle", {.duration = 10s});
+    run_phase("burst", {.duration = 1s, .read_rate = options_.burst_size, .change_rate = 200});
+    run_phase("changes", {.duration = 5s, .change_rate = options_.change_rate});
+    run_phase("before node loss", {.duration = 15s, .change_rate = 200});
+    nodes_.kill_node(0);
+    run_phase("after node loss", {.duration = 20s, .change_rate = 200});
+    nodes_.erase_disk(0);
+    time_restart("recovery from an empty disk");
+    nodes_.kill_node(0);
+    time_restart("restart with the marker");
+    return error_count_;
+  }
+
+ private:
+  void run_phase(const char* name, Workload workload) {
+    const uint64_t start_overflow_count = count_overflows();
+    const Duration start_cpu_time = nodes_.sum_cpu_time();
+    const TimePoint start_time = io::read_clock();
+    for (double* rate : {&workload.join_rate, &workload.read_rate, &workload.change_rate}) {
+      *rate /= pools_.size();
+    }
+    std::vector<std::future<Measurements>> results;
+    results.reserve(pools_.size());
+    for (ClientPool& pool : pools_) results.push_back(pool.start_workload(workload));
+    const double peak_request_rate = sample_peak_request_rate(workload.duration);
+
+    Measurements total;
+    for (std::future<Measurements>& result : results) {
+      const Measurements part = result.get();
+      for (auto field : {&Measurements::join_latencies, &Measurements::read_latencies,
+                         &Measurements::change_latencies, &Measurements::apply_delays}) {
+        (total.*field).insert((total.*field).end(), (part.*field).begin(), (part.*field).end());
+      }
+      total.refused_join_count += part.refused_join_count;
+      total.error_count += part.error_count;
+    }
+    const double seconds = to_seconds(io::read_clock() - start_time);
+    fmt::print(
+        "{}: {:.2f} s, {:.2f} cores over all nodes, largest node {} MiB, peak {:.0f} requests/s, "
+        "{} socket overflows, {} refused joins, {} errors\n",
+        name, seconds, to_seconds(nodes_.sum_cpu_time() - start_cpu_time) / seconds,
+        nodes_.get_max_resident_bytes() >> 20, peak_request_rate,
+        count_overflows() - start_overflow_count, total.refused_join_count, total.error_count);
+    print_distribution("joins", total.join_latencies);
+    print_distribution("reads", total.read_latencies);
+    print_distribution("changes", total.change_latencies);
+    print_distribution("applied", total.apply_delays);
+    std::fflush(stdout);
+    error_count_ += total.error_count;
+  }
+
+  // Returns the largest rate over one second, as the nodes count it.
+  double sample_peak_request_rate(Duration duration) const {
+    double peak_rate = 0;
+    TimePoint time = io::read_clock();
+    uint64_t count = nodes_.sum_counter("request_count");
+    for (int64_t second = 0; second < duration / 1s; ++second) {
+      std::this_thread::sleep_until(time + 1s);
+      const TimePoint previous_time = std::exchange(time, io::read_clock());
+      const uint64_t previous_count = std::exchange(count, nodes_.sum_counter("request_count"));
+      peak_rate = std::max(peak_rate, (count - previous_count) / to_seconds(time - previous_time));
+    }
+    return peak_rate;
+  }
+
+  uint64_t count_overflows() const {
+    return nodes_.sum_counter("client_overflow_count") + nodes_.sum_counter("peer_overflow_count");
+  }
+
+  void time_restart(const char* name) {
+    const TimePoint start_time = io::read_clock();
+    nodes_.start_node(0);
+    nodes_.wait_until_ready(0);
+    fmt::print("{}: {:.2f} s\n", name, to_seconds(io::read_clock() - start_time));
+  }
+
+  const Options options_;
+  NodeGroup nodes_;
+  std::deque<ClientPool> pools_;
+  size_t error_count_ = 0;
+};
+
+}  // namespace
+}  // namespace listcast::bench
+
+int main(int argument_count, char** arguments) {
+  listcast::bench::Options options;
+  CLI::App app("Measures a directory of real processes with real clients, in calls of five");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--nodes", options.node_count, "Directory nodes")->check(CLI::Range(3, 32));
+  app.add_option("--replicas", options.replica_count, "Replicas per shard")->check(CLI::IsMember({3, 5}));
+  app.add_option("--round-trip-ms", options.round_trip_ms, "Between nodes")->check(CLI::Range(0, 340));
+  app.add_option("--calls", options.call_count, "Calls to store")->check(CLI::Range(100, 200'000));
+  app.add_option("--threads", options.thread_count, "Client threads")->check(CLI::Range(1, 64));
+  app.add_option("--join-rate", options.join_rate, "Joins per second")->check(CLI::PositiveNumber);
+  app.add_option("--burst", options.burst_size, "Reads in one second")->check(CLI::PositiveNumber);
+  app.add_option("--change-rate", options.change_rate, "Changes per second")->check(CLI::PositiveNumber);
+  CLI11_PARSE(app, argument_count, arguments);
+  try {
+    return listcast::bench::Benchmark(options).run_phases() == 0 ? 0 : 1;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "{}\n", error.what());
+    return 1;
+  }
+}

@@ -1,0 +1,137 @@
+#include "bench/directory/node_group.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "admin/admin_client.h"
+#include "cluster/cluster_file.h"
+#include "cluster/keys_file.h"
+#include "io/clock.h"
+#include "lab/network/socket_group.h"
+#include "lab/network/train_sender.h"
+#include "lab/nodes/process_cpu.h"
+
+namespace listcast::bench {
+namespace {
+
+constexpr Duration kReadinessTimeout = 60s;
+constexpr uint16_t kListenPortOffset = 1000;
+
+admin::AdminClient make_admin_client(const cluster::GeneratedCluster& cluster, size_t index) {
+  const SocketAddress& address = cluster.config.directories[index].admin_address.advertised;
+  return {address.get_host(), address.port, cluster.keys.admin.front(), 10s};
+}
+
+}  // namespace
+
+NodeGroup::NodeGroup(uint32_t node_count, uint32_t replica_count, Duration round_trip_time)
+    : processes_(node_count) {
+  cluster::ClusterSpec spec{.directory = {.replica_count = replica_count}};
+  for (uint32_t index = 0; index < node_count; ++index) {
+    spec.sites.push_back({fmt::format("site-{}", index), "", 1, 1});
+  }
+  SystemRandom random;
+  cluster_ = cluster::generate_cluster(
+      spec, cluster::make_host_per_node_allocator(addresses_.get_first_address() + 256), random);
+  if (round_trip_time > 0s) {
+    for (cluster::DirectoryNode& node : cluster_.config.directories) {
+      const SocketAddress& address = node.peer_address.advertised;
+      node.peer_address.listen = address.with_port(address.port + kListenPortOffset);
+    }
+    proxy_ = std::jthread([this, round_trip_time](const std::stop_token& stop_token) {
+      forward_peer_traffic(stop_token, round_trip_time / 2);
+    });
+  }
+  cluster::save_cluster_config(directory_.get_path() / "cluster.toml", cluster_.config);
+  cluster::save_cluster_keys(directory_.get_path() / "keys.toml", cluster_.keys);
+  for (size_t index = 0; index < node_count; ++index) start_node(index);
+  for (size_t index = 0; index < node_count; ++index) wait_until_ready(index);
+}
+
+void NodeGroup::start_node(size_t index) {
+  const std::filesystem::path& path = directory_.get_path();
+  processes_[index].emplace(io::SpawnOptions{
+      .arguments = {io::get_executable_path().replace_filename("listcast"), "directory", "--cluster",
+                    path / "cluster.toml", "--keys", path / "keys.toml", "--name",
+                    cluster_.config.directories[index].name, "--data-directory",
+                    get_data_directory(index), "--marker-directory", path},
+      .log_file = path / "nodes.log"});
+}
+
+void NodeGroup::erase_disk(size_t index) {
+  std::filesystem::remove_all(get_data_directory(index));
+}
+
+void NodeGroup::wait_until_ready(size_t index) const {
+  const TimePoint end = io::read_clock() + kReadinessTimeout;
+  while (!make_admin_client(cluster_, index).is_ready()) {
+    if (io::read_clock() > end) throw std::runtime_error(fmt::format("node {} is not ready", index));
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+uint64_t NodeGroup::sum_counter(const char* name) const {
+  uint64_t sum = 0;
+  for (size_t index = 0; index < get_size(); ++index) {
+    if (!processes_[index]) continue;
+    sum += make_admin_client(cluster_, index).get_json("/v1/status")["counters"].at(name).get<uint64_t>();
+  }
+  return sum;
+}
+
+Duration NodeGroup::sum_cpu_time() const {
+  Duration sum{};
+  for (const auto& process : processes_) {
+    if (process) sum += lab::read_process_cpu_time(process->get_pid());
+  }
+  return sum;
+}
+
+size_t NodeGroup::get_max_resident_bytes() const {
+  size_t max_page_count = 0;
+  for (const auto& process : processes_) {
+    size_t total_page_count = 0;
+    size_t resident_page_count = 0;
+    if (!process) continue;
+    std::ifstream(fmt::format("/proc/{}/statm", process->get_pid())) >> total_page_count >> resident_page_count;
+    max_page_count = std::max(max_page_count, resident_page_count);
+  }
+  return max_page_count * ::sysconf(_SC_PAGESIZE);
+}
+
+std::filesystem::path NodeGroup::get_data_directory(size_t index) const {
+  return directory_.get_path() / cluster_.config.directories[index].name;
+}
+
+// Forwards from the sender's advertised address to the receiver's listen address.
+void NodeGroup::forward_peer_traffic(const std::stop_token& stop_token, Duration delay) const {
+  const std::vector<cluster::DirectoryNode>& nodes = cluster_.config.directories;
+  lab::SocketGroup sockets(/*uses_gro=*/true);
+  std::map<SocketAddress, std::pair<SocketAddress, int>> senders;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const cluster::NodeAddress& address = nodes[index].peer_address;
+    senders[address.get_listen_address()] = {address.advertised,
+                                             sockets.open_socket(address.advertised, index).descriptor};
+  }
+  lab::DelayLine delay_line;
+  while (!stop_token.stop_requested()) {
+    const bool is_drained = sockets.poll_sockets([&](const lab::ReceivedDatagram& received) {
+      const auto sender = senders.find(received.source);
+      if (sender == senders.end() || received.bytes.size() > lab::kMaxDatagramSize) return;
+      lab::Datagram& datagram = delay_line.add_datagram(received.arrival_time + delay, received.bytes);
+      std::tie(datagram.source, datagram.descriptor) = sender->second;
+      datagram.destination = nodes[received.socket_tag].peer_address.get_listen_address();
+    });
+    std::vector<lab::Datagram*> due;
+    for (const TimePoint now = io::read_clock(); delay_line.get_next_due_time() <= now;) {
+      due.push_back(&delay_line.take_datagram());
+    }
+    lab::send_as_trains(due);
+    for (lab::Datagram* datagram : due) delay_line.release_datagram(*datagram);
+    if (is_drained) std::this_thread::sleep_for(100us);
+  }
+}
+
+}  // namespace listcast::bench
