@@ -1,1 +1,2 @@
-listcast_add_unit_test(directory listcast_cluster listcast_directory)
+find_package(SQLiteCpp REQUIRED)
+listcast_add_unit_test(directory listcast_cluster listcast_directory SQLiteCpp)

@@ -1,0 +1,1 @@
+listcast_add_unit_test(auth listcast_auth absl::strings)

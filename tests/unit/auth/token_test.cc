@@ -1,0 +1,86 @@
+#include "auth/token.h"
+
+#include <absl/strings/escaping.h>
+#include <gmock/gmock.h>
+
+#include "crypto/keys.h"
+
+namespace listcast::auth {
+namespace {
+
+using ::testing::HasSubstr;
+
+const WallTime kNow(1'800'000'000s);
+const cluster::TokenKey kKey{"1", "0123456789abcdef0123456789abcdef"};
+// Minted by PyJWT 2.6 with kKey's secret, and no key id.
+constexpr std::string_view kStockToken = "eyJhbGciOiJIUzI1NiIsInR5cCI6IkpXVCJ9.eyJjYWxsIjoiXHU0ZjFhXHU4YmFlIFx1MjYwZSIsInN1YiI6ImFubkBleGFtcGxlLmNvbSIsImV4cCI6MTgwMDAwMDYwMCwicHVibGlzaCI6ZmFsc2UsImlzcyI6ImJhY2tlbmQifQ.jXW-UwYfHZRFz5a5isdEZfVenyRnkrA28HLLmNTZRDc";
+
+std::string sign_json(const std::string& payload, const std::string& header = R"({"alg":"HS256"})") {
+  const std::string content = absl::WebSafeBase64Escape(header) + "." + absl::WebSafeBase64Escape(payload);
+  const Key secret = ByteReader(as_bytes(kKey.secret)).read<Key>();
+  return content + "." + absl::WebSafeBase64Escape(std::string(as_text(crypto::compute_hmac(secret, as_bytes(content)))));
+}
+
+std::string get_error(std::string_view token) {
+  const TokenResult result = verify_token({kKey}, token, kNow);
+  EXPECT_EQ(result.claims.has_value(), result.error.empty());
+  return result.error;
+}
+
+TEST(TokenTest, ClaimsSurviveARoundTripWithAnyConfiguredKey) {
+  const TokenClaims claims{"call", "ann", {false, true, false}, kNow + 1min};
+  const std::string token = create_token(kKey, claims);
+  for (const TokenResult& result : {verify_token({{"2", "other"}, kKey}, token, kNow), parse_token(token)}) {
+    const TokenClaims actual = result.claims.value_or(TokenClaims{});
+    EXPECT_EQ(std::tie(actual.call, actual.identity, actual.grants, actual.expiry),
+              std::tie(claims.call, claims.identity, claims.grants, claims.expiry));
+  }
+  EXPECT_TRUE(verify_token({kKey}, token, kNow + 1min).is_expired);
+  EXPECT_FALSE(verify_token({{"1", "other"}}, token, kNow + 1min).is_expired);
+}
+
+TEST(TokenTest, StockLibraryTokenGetsDefaultGrants) {
+  const TokenClaims claims = verify_token({kKey}, kStockToken, kNow).claims.value_or(TokenClaims{});
+  EXPECT_EQ(claims.call, "会议 ☎");
+  EXPECT_EQ(claims.identity, "ann@example.com");
+  EXPECT_EQ(claims.grants, Grants{.can_publish = false});
+}
+
+TEST(TokenTest, EachDefectIsNamed) {
+  const auto sign_claims = [](const std::string& claims) { return sign_json(R"({"call":"c","sub":"a",)" + claims + "}"); };
+  EXPECT_EQ(get_error(sign_claims(R"("exp":1800000000.5e1)")), "");
+  EXPECT_THAT(get_error(sign_claims(R"("exp":1799999990)")), HasSubstr("expired 10 s ago"));
+  EXPECT_THAT(get_error(sign_claims(R"("exp":"never")")), HasSubstr("'exp'"));
+  EXPECT_THAT(get_error(sign_claims(R"("iat":1)")), HasSubstr("'exp'"));
+  EXPECT_THAT(get_error(sign_claims(R"("exp":2e9,"nbf":1800000100)")), HasSubstr("another 100 s"));
+  EXPECT_THAT(get_error(sign_claims(R"("exp":2e9,"publish":"no")")), HasSubstr("'publish'"));
+  EXPECT_THAT(get_error(sign_json(R"({"call":"c","sub":7,"exp":2e9})")), HasSubstr("'sub'"));
+  EXPECT_THAT(get_error(sign_json(R"({"call":"a\nb","sub":"a","exp":2e9})")), HasSubstr("'call'"));
+  EXPECT_THAT(get_error(sign_json("[1]")), HasSubstr("malformed"));
+  EXPECT_THAT(get_error(sign_json("{}", R"({"alg":"none"})")), HasSubstr("HS256"));
+  EXPECT_THAT(get_error(std::string(kMaxTokenSize + 1, 'a')), HasSubstr("limit is 4096"));
+}
+
+TEST(TokenTest, NoAlteredOrTruncatedTokenVerifies) {
+  for (size_t index = 0; index < kStockToken.size(); ++index) {
+    EXPECT_NE(get_error(kStockToken.substr(0, index)), "");
+    for (const char replacement : {'.', 'A', '_', '\0', '\xff'}) {
+      std::string altered(kStockToken);
+      if (std::exchange(altered[index], replacement) == replacement) continue;
+      EXPECT_NE(get_error(altered), "") << altered;
+      const TokenResult parsed = parse_token(altered);
+      EXPECT_NE(parsed.claims.has_value(), !parsed.error.empty());
+    }
+  }
+}
+
+TEST(TokenTest, NamesAreShortUtf8WithoutControlCharacters) {
+  EXPECT_TRUE(is_valid_name(std::string(kMaxNameSize, 'a')));
+  for (const std::string& name : {std::string(), std::string(kMaxNameSize + 1, 'a'), std::string("a\x1b"), std::string("\xc3")}) {
+    EXPECT_FALSE(is_valid_name(name));
+    EXPECT_THROW(create_token(kKey, {name, "ann", {}, kNow}), std::invalid_argument);
+  }
+}
+
+}  // namespace
+}  // namespace listcast::auth

@@ -1,0 +1,176 @@
+#include "directory/record_database.h"
+
+#include <SQLiteCpp/Database.h>
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+#include <future>
+
+#include "directory/disk_storage.h"
+
+namespace listcast::directory {
+namespace {
+
+namespace filesystem = std::filesystem;
+using Entries = std::map<std::string, std::string>;
+
+class RecordDatabaseTest : public ::testing::Test {
+ protected:
+  RecordDatabaseTest() {
+    filesystem::create_directory(root);
+    reopen();
+  }
+  ~RecordDatabaseTest() override {
+    database.reset();
+    filesystem::remove_all(root);
+  }
+
+  void reopen() {
+    database.reset();
+    database = std::make_unique<RecordDatabase>(data, marker, state);
+  }
+
+  static void copy_path(const filesystem::path& source, const filesystem::path& destination) {
+    filesystem::remove_all(destination);
+    filesystem::copy(source, destination, filesystem::copy_options::recursive);
+  }
+
+  void run_sql(const char* statement) {
+    database.reset();
+    SQLite::Database(file.string(), SQLite::OPEN_READWRITE).exec(statement);
+  }
+
+  const filesystem::path root =
+      filesystem::temp_directory_path() / ("listcast-test-" + std::to_string(SystemRandom()()));
+  const filesystem::path data = root / "data";
+  const filesystem::path file = data / "directory.sqlite";
+  const filesystem::path marker = root / "marker";
+  StoredState state;
+  std::unique_ptr<RecordDatabase> database;
+};
+
+TEST_F(RecordDatabaseTest, MatchesAMapAcrossRestarts) {
+  EXPECT_FALSE(state.is_current);
+  SeededRandom random(1);
+  Entries expected;
+  for (int restart = 0; restart < 5; ++restart) {
+    std::vector<StorageWrite> writes(40);
+    for (auto& [key, value] : writes) {
+      key = std::to_string(random.draw_below(30));
+      expected.erase(key);
+      if (random() % 3 != 0) value = expected[key] = std::string(random() % 2 * 9000, key[0]);
+    }
+    database->write_transaction(writes);
+    reopen();
+    EXPECT_EQ(state.entries, expected);
+    EXPECT_TRUE(state.is_current);
+  }
+}
+
+TEST_F(RecordDatabaseTest, OldEmptyOrRebootedDiskIsNotCurrent) {
+  database->write_transaction({{"a", "1"}});
+  copy_path(data, root / "old");
+  database->write_transaction({{"a", "2"}});
+  database.reset();
+  copy_path(root / "old", data);
+  for (int restart = 0; restart < 2; ++restart) {
+    reopen();
+    EXPECT_EQ(state.entries, (Entries{{"a", "1"}}));
+    EXPECT_FALSE(state.is_current);
+  }
+  for (const filesystem::path& lost : {marker, data}) {
+    database->write_transaction({{"a", "3"}});
+    database.reset();
+    filesystem::remove_all(lost);
+    reopen();
+    EXPECT_FALSE(state.is_current);
+  }
+}
+
+TEST_F(RecordDatabaseTest, CrashBetweenCommitAndMarkerLeavesTheDiskCurrent) {
+  database->write_transaction({{"a", "1"}});
+  copy_path(marker, root / "saved");
+  for (const char* value : {"2", "3"}) {
+    database->write_transaction({{"a", value}});
+    database.reset();
+    copy_path(root / "saved", marker);
+    reopen();
+    EXPECT_TRUE(state.is_current);
+  }
+}
+
+TEST_F(RecordDatabaseTest, AlteredOrMissingRecordIsDetected) {
+  for (const char* statement : {"UPDATE records SET value = 'x' WHERE value = CAST('1' AS BLOB)",
+                                "DELETE FROM records WHERE value = CAST('1' AS BLOB)"}) {
+    database->write_transaction({{"a", "1"}, {"b", "2"}});
+    run_sql(statement);
+    reopen();
+    EXPECT_FALSE(state.is_current);
+    EXPECT_NE(database->get_damage(), "");
+    EXPECT_EQ(state.entries, (Entries{{"b", "2"}}));
+  }
+}
+
+TEST_F(RecordDatabaseTest, RandomFileDamageNeverYieldsAWrongCurrentState) {
+  Entries expected;
+  std::vector<StorageWrite> writes;
+  for (char key = 'a'; key <= 'z'; ++key) {
+    writes.push_back({{key}, expected[{key}] = std::string(700, key)});
+  }
+  database->write_transaction(writes);
+  database.reset();
+  copy_path(file, root / "intact");
+  copy_path(marker, root / "saved");
+  SeededRandom random(1);
+  const size_t size = filesystem::file_size(file);
+  for (int iteration = 0; iteration < 40; ++iteration) {
+    database.reset();
+    copy_path(root / "intact", file);
+    copy_path(root / "saved", marker);
+    // Page headers are the most fragile part. Bytes 60 to 63 hold the format version.
+    const size_t offset = iteration % 2 == 0 ? random() % size : random() % size / 4096 * 4096 + random() % 24;
+    Bytes noise(1 + random() % 30);
+    random.fill(noise);
+    std::fstream(file, std::ios::in | std::ios::out).seekp(offset) << as_text(noise);
+    if (iteration % 10 == 9) filesystem::resize_file(file, offset);
+    reopen();
+    EXPECT_TRUE(!state.is_current || state.entries == expected) << "offset " << offset;
+    EXPECT_THAT(state.entries, ::testing::IsSubsetOf(expected));
+    database->write_transaction(writes);
+  }
+}
+
+TEST_F(RecordDatabaseTest, UnknownVersionAndSecondProcessAreRefused) {
+  database->write_transaction({{"a", "1"}});
+  EXPECT_THROW(RecordDatabase(data, marker, state), UnusableDatabaseError);
+  run_sql("PRAGMA user_version = 2");
+  EXPECT_THAT([&] { reopen(); }, ::testing::ThrowsMessage<UnusableDatabaseError>(::testing::HasSubstr("version 2")));
+}
+
+TEST_F(RecordDatabaseTest, FailedWriteIsReportedAndForcesRecovery) {
+  database->write_transaction({{"a", "1"}});
+  rlimit original{};
+  ::getrlimit(RLIMIT_FSIZE, &original);
+  const rlimit limited{1 << 20, original.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  ::setrlimit(RLIMIT_FSIZE, &limited);
+  std::promise<uint64_t> completion;
+  std::promise<std::string> failure;
+  {
+    DiskStorage storage(std::move(database), {[&](uint64_t sequence) { completion.set_value(sequence); },
+                                              [&](const std::string& error) { failure.set_value(error); }});
+    storage.write_batch(1, {{"b", "2"}});
+    EXPECT_EQ(completion.get_future().get(), 1);
+    storage.write_batch(2, {{"a", "3"}, {"c", std::string(2 << 20, 'x')}});
+    EXPECT_NE(failure.get_future().get(), "");
+  }
+  ::setrlimit(RLIMIT_FSIZE, &original);
+  reopen();
+  EXPECT_FALSE(state.is_current);
+  EXPECT_EQ(state.entries, (Entries{{"a", "1"}, {"b", "2"}}));
+}
+
+}  // namespace
+}  // namespace listcast::directory
