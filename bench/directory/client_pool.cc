@@ -18,7 +18,8 @@ constexpr uint32_t kFirstClientAddress = 0x7f020000;
 
 }  // namespace
 
-ClientPool::ClientPool(const cluster::GeneratedCluster& cluster, size_t pool_index, size_t call_count)
+ClientPool::ClientPool(const cluster::GeneratedCluster& cluster, size_t pool_index,
+                       size_t call_count)
     : config_(std::make_shared<cluster::ClusterConfig>(cluster.config)),
       token_key_(cluster.keys.token.front()),
       pool_index_(pool_index),
@@ -101,14 +102,16 @@ void ClientPool::issue_requests(TimePoint now) {
     client.request_times[id] = get_due_time(run_.read_count, workload.read_rate);
     update_client(now, client);
   }
-  for (; run_.change_count < seconds * workload.change_rate; ++run_.change_count, ++run_.open_count) {
+  for (; run_.change_count < seconds * workload.change_rate;
+       ++run_.change_count, ++run_.open_count) {
     Client& client = draw_client();
     const std::string identity = fmt::format("participant-{}", ++client.filter_count);
     client.request_times[client.core->set_source_filter(now, {.identities = {identity}})] =
         get_due_time(run_.change_count, workload.change_rate);
     update_client(now, client);
   }
-  if (now - run_.start_time >= workload.duration && run_.open_count == 0 && unapplied_changes_.empty()) {
+  if (now - run_.start_time >= workload.duration && run_.open_count == 0 &&
+      unapplied_changes_.empty()) {
     is_running_ = false;
     run_.result.set_value(std::move(run_.measurements));
   }
@@ -134,7 +137,8 @@ void ClientPool::update_client(TimePoint now, Client& client) {
     if (const auto* result = std::get_if<membership::RequestResult>(&*event)) {
       handle_result(now, client, *result);
     }
-    if (std::holds_alternative<membership::RosterChanged>(*event)) check_applied(now, client.index / kCallSize);
+    if (std::holds_alternative<membership::RosterChanged>(*event))
+      check_applied(now, client.index / kCallSize);
     run_.measurements.error_count += std::holds_alternative<membership::MemberRemoved>(*event);
   }
   if (const TimePoint deadline = client.core->get_next_deadline(); deadline < client.deadline) {
@@ -143,7 +147,8 @@ void ClientPool::update_client(TimePoint now, Client& client) {
   }
 }
 
-void ClientPool::handle_result(TimePoint now, Client& client, const membership::RequestResult& result) {
+void ClientPool::handle_result(TimePoint now, Client& client,
+                               const membership::RequestResult& result) {
   Measurements& measurements = run_.measurements;
   if (result.outcome == Outcome::kUnknown) return;
   if (result.operation == Operation::kJoin && result.outcome == Outcome::kRefused) {
@@ -154,8 +159,10 @@ void ClientPool::handle_result(TimePoint now, Client& client, const membership::
   if (result.operation == Operation::kJoin) {
     return measurements.join_latencies.push_back(to_milliseconds(now - client.join_time));
   }
-  const double latency = to_milliseconds(now - client.request_times.extract(result.request_id).mapped());
-  const membership::Member* member = client.core->get_roster().find_member(client.core->get_member_id());
+  const double latency =
+      to_milliseconds(now - client.request_times.extract(result.request_id).mapped());
+  const membership::Member* member =
+      client.core->get_roster().find_member(client.core->get_member_id());
   // The roster must hold every change of this member that is no longer pending.
   if (result.outcome == Outcome::kRefused || member == nullptr ||
       member->filter_version + client.request_times.size() < client.filter_count) {
@@ -178,7 +185,8 @@ void ClientPool::check_applied(TimePoint now, size_t call_index) {
   }
   while (change != end) {
     const auto [changed_version, time] = change->second;
-    if (changed_version <= version) run_.measurements.apply_delays.push_back(to_milliseconds(now - time));
+    if (changed_version <= version)
+      run_.measurements.apply_delays.push_back(to_milliseconds(now - time));
     change = changed_version <= version ? unapplied_changes_.erase(change) : std::next(change);
   }
 }

@@ -50,7 +50,8 @@ class ClientPool {
 
  private:
   struct Client final : DatagramSink {
-    void send_train(const SocketAddress& destination, ByteView train, size_t datagram_size) override;
+    void send_train(const SocketAddress& destination, ByteView train,
+                    size_t datagram_size) override;
 
     ClientPool* pool = nullptr;
     size_t index = 0;

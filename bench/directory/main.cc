@@ -24,15 +24,17 @@ struct Options {
 void print_distribution(const char* name, std::vector<double> values) {
   if (values.empty()) return;
   std::ranges::sort(values);
-  fmt::print("  {:<7} {:>7}   p50 {:7.1f} ms   p99 {:7.1f} ms   max {:7.1f} ms\n", name, values.size(),
-             values[values.size() / 2], values[values.size() * 99 / 100], values.back());
+  fmt::print("  {:<7} {:>7}   p50 {:7.1f} ms   p99 {:7.1f} ms   max {:7.1f} ms\n", name,
+             values.size(), values[values.size() / 2], values[values.size() * 99 / 100],
+             values.back());
 }
 
 class Benchmark {
  public:
   explicit Benchmark(const Options& options)
       : options_(options),
-        nodes_(options.node_count, options.replica_count, from_seconds(options.round_trip_ms / 1000)) {
+        nodes_(options.node_count, options.replica_count,
+               from_seconds(options.round_trip_ms / 1000)) {
     for (size_t index = 0; index < options.thread_count; ++index) {
       pools_.emplace_back(nodes_.get_cluster(), index,
                           (options.call_count + index) / options.thread_count);
@@ -134,13 +136,16 @@ int main(int argument_count, char** arguments) {
   CLI::App app("Measures a directory of real processes with real clients, in calls of five");
   app.option_defaults()->always_capture_default();
   app.add_option("--nodes", options.node_count, "Directory nodes")->check(CLI::Range(3, 32));
-  app.add_option("--replicas", options.replica_count, "Replicas per shard")->check(CLI::IsMember({3, 5}));
-  app.add_option("--round-trip-ms", options.round_trip_ms, "Between nodes")->check(CLI::Range(0, 340));
+  app.add_option("--replicas", options.replica_count, "Replicas per shard")
+      ->check(CLI::IsMember({3, 5}));
+  app.add_option("--round-trip-ms", options.round_trip_ms, "Between nodes")
+      ->check(CLI::Range(0, 340));
   app.add_option("--calls", options.call_count, "Calls to store")->check(CLI::Range(100, 200'000));
   app.add_option("--threads", options.thread_count, "Client threads")->check(CLI::Range(1, 64));
   app.add_option("--join-rate", options.join_rate, "Joins per second")->check(CLI::PositiveNumber);
   app.add_option("--burst", options.burst_size, "Reads in one second")->check(CLI::PositiveNumber);
-  app.add_option("--change-rate", options.change_rate, "Changes per second")->check(CLI::PositiveNumber);
+  app.add_option("--change-rate", options.change_rate, "Changes per second")
+      ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argument_count, arguments);
   try {
     return listcast::bench::Benchmark(options).run_phases() == 0 ? 0 : 1;

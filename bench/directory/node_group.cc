@@ -53,8 +53,8 @@ NodeGroup::NodeGroup(uint32_t node_count, uint32_t replica_count, Duration round
 void NodeGroup::start_node(size_t index) {
   const std::filesystem::path& path = directory_.get_path();
   processes_[index].emplace(io::SpawnOptions{
-      .arguments = {io::get_executable_path().replace_filename("listcast"), "directory", "--cluster",
-                    path / "cluster.toml", "--keys", path / "keys.toml", "--name",
+      .arguments = {io::get_executable_path().replace_filename("listcast"), "directory",
+                    "--cluster", path / "cluster.toml", "--keys", path / "keys.toml", "--name",
                     cluster_.config.directories[index].name, "--data-directory",
                     get_data_directory(index), "--marker-directory", path},
       .log_file = path / "nodes.log"});
@@ -67,7 +67,8 @@ void NodeGroup::erase_disk(size_t index) {
 void NodeGroup::wait_until_ready(size_t index) const {
   const TimePoint end = io::read_clock() + kReadinessTimeout;
   while (!make_admin_client(cluster_, index).is_ready()) {
-    if (io::read_clock() > end) throw std::runtime_error(fmt::format("node {} is not ready", index));
+    if (io::read_clock() > end)
+      throw std::runtime_error(fmt::format("node {} is not ready", index));
     std::this_thread::sleep_for(20ms);
   }
 }
@@ -76,7 +77,10 @@ uint64_t NodeGroup::sum_counter(const char* name) const {
   uint64_t sum = 0;
   for (size_t index = 0; index < get_size(); ++index) {
     if (!processes_[index]) continue;
-    sum += make_admin_client(cluster_, index).get_json("/v1/status")["counters"].at(name).get<uint64_t>();
+    sum += make_admin_client(cluster_, index)
+               .get_json("/v1/status")["counters"]
+               .at(name)
+               .get<uint64_t>();
   }
   return sum;
 }
@@ -95,7 +99,8 @@ size_t NodeGroup::get_max_resident_bytes() const {
     size_t total_page_count = 0;
     size_t resident_page_count = 0;
     if (!process) continue;
-    std::ifstream(fmt::format("/proc/{}/statm", process->get_pid())) >> total_page_count >> resident_page_count;
+    std::ifstream(fmt::format("/proc/{}/statm", process->get_pid())) >> total_page_count >>
+        resident_page_count;
     max_page_count = std::max(max_page_count, resident_page_count);
   }
   return max_page_count * ::sysconf(_SC_PAGESIZE);
@@ -112,15 +117,16 @@ void NodeGroup::forward_peer_traffic(const std::stop_token& stop_token, Duration
   std::map<SocketAddress, std::pair<SocketAddress, int>> senders;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const cluster::NodeAddress& address = nodes[index].peer_address;
-    senders[address.get_listen_address()] = {address.advertised,
-                                             sockets.open_socket(address.advertised, index).descriptor};
+    senders[address.get_listen_address()] = {
+        address.advertised, sockets.open_socket(address.advertised, index).descriptor};
   }
   lab::DelayLine delay_line;
   while (!stop_token.stop_requested()) {
     const bool is_drained = sockets.poll_sockets([&](const lab::ReceivedDatagram& received) {
       const auto sender = senders.find(received.source);
       if (sender == senders.end() || received.bytes.size() > lab::kMaxDatagramSize) return;
-      lab::Datagram& datagram = delay_line.add_datagram(received.arrival_time + delay, received.bytes);
+      lab::Datagram& datagram =
+          delay_line.add_datagram(received.arrival_time + delay, received.bytes);
       std::tie(datagram.source, datagram.descriptor) = sender->second;
       datagram.destination = nodes[received.socket_tag].peer_address.get_listen_address();
     });

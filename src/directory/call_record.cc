@@ -21,6 +21,17 @@ constexpr int kRetainedDepartureCount = 4;
 // With 12 more for the members, the value still fits one link record.
 constexpr int kMaxDepartureCount = 180;
 
+// A join can be overtaken by the rejoin that followed it, and must not replace that one. Both come
+// from one host, so their clocks are comparable. Two hosts' monotonic clocks are hardly ever this
+// close, and then a retry succeeds within the retention time.
+bool has_joined_later(const proto::CallValue& value, MemberId id, int64_t join_time_us) {
+  const auto member =
+      std::ranges::find(value.members(), to_integer(id), &proto::MemberSecret::member_id);
+  if (member == value.members().end() || member->join_time_us() <= join_time_us) return false;
+  const uint64_t lead_us = static_cast<uint64_t>(member->join_time_us()) - join_time_us;
+  return lead_us < kDepartureRetentionSeconds * 1'000'000;
+}
+
 void restrict_address(Member& member, const SocketAddress& source_address) {
   if (!member.grants.can_share_address) {
     member.locators.reflexive_address.reset();
@@ -105,22 +116,28 @@ void CallRecord::begin_change() {
 
 OperationResult CallRecord::apply_join(const Operation& operation) {
   if (find_member(get_value(), operation.requester) != nullptr) return {Status::kSaved};
-  const bool is_resolution = operation.kind == Kind::kResolveJoin;
   if (const proto::Departure* departure = find_departure(get_value(), operation.requester)) {
     if (departure->member_id() != 0) return {Status::kSaved};
     return {Status::kRefusedForAllAttempts,
-            is_resolution ? RefusalReason::kExpiredToken : RefusalReason::kCallFull};
+            static_cast<RefusalReason>(departure->refusal_reason())};
   }
   if (!can_add_departure()) return {Status::kRefused, RefusalReason::kOverloaded};
-  if (is_resolution) return refuse_join(operation, RefusalReason::kExpiredToken);
+  if (operation.kind == Kind::kResolveJoin)
+    return refuse_join(operation, RefusalReason::kExpiredToken);
 
   membership::Roster& roster = get_roster();
   const Member* predecessor = roster.find_identity(operation.member.identity);
   if (predecessor == nullptr && roster.members.size() >= kMaxCallSize) {
     return refuse_join(operation, RefusalReason::kCallFull);
   }
+  if (predecessor != nullptr &&
+      has_joined_later(get_value(), predecessor->id, operation.join_time_us)) {
+    return refuse_join(operation, RefusalReason::kNotMember);
+  }
   begin_change();
   if (roster.members.empty()) {
+    // Former members may not see the new instance's roster.
+    for (proto::Departure& departure : *value_.mutable_departures()) departure.clear_version();
     value_.set_call_id(random_());
     value_.set_last_member_id(0);
     roster.removals.clear();
@@ -136,12 +153,13 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
   secret.set_incarnation(operation.requester);
   secret.set_address(membership::encode_address(operation.source_address));
   secret.set_join_version(version_);
+  secret.set_join_time_us(operation.join_time_us);
   return {.status = Status::kSaved, .is_change = true};
 }
 
 OperationResult CallRecord::refuse_join(const Operation& operation, RefusalReason reason) {
   if (!operation.has_open_attempt) return {Status::kRefused, reason};
-  add_departure(operation.requester);
+  add_departure(operation.requester).set_refusal_reason(to_integer(reason));
   return {Status::kRefusedForAllAttempts, reason};
 }
 
@@ -152,7 +170,7 @@ OperationResult CallRecord::apply_leave(const Operation& operation) {
   }
   if (find_departure(get_value(), operation.requester) == nullptr) {
     if (!can_add_departure()) return {Status::kRefused, RefusalReason::kOverloaded};
-    add_departure(operation.requester);
+    add_departure(operation.requester).set_refusal_reason(to_integer(RefusalReason::kNotMember));
   }
   return {Status::kSaved};
 }

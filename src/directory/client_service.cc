@@ -27,6 +27,8 @@ std::string describe_refusal(RefusalReason reason) {
       return "token expired before the join was saved";
     case RefusalReason::kInvalidToken:
       return "token names another identity";
+    case RefusalReason::kNotMember:
+      return "a later join of the same identity, or a leave, came first";
     case RefusalReason::kOverloaded:
       return "the directory is overloaded";
     default:
@@ -178,6 +180,7 @@ std::optional<ClientService::Refusal> ClientService::build_operation(const Reque
       }
       operation.member.public_key = *public_key;
       operation.has_open_attempt = request.has_open_attempt();
+      operation.join_time_us = request.join_time_us();
       std::optional<Refusal> refusal = read_token(request, operation);
       // An earlier attempt may have been saved while the token was still acceptable.
       operation.kind = refusal ? Kind::kResolveJoin : Kind::kJoin;

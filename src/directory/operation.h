@@ -37,6 +37,7 @@ struct Operation {
   uint32_t token_sequence = 0;
   // kJoin: a refusal must also bind the attempts that other replicas may hold.
   bool has_open_attempt = false;
+  int64_t join_time_us = 0;
   // kExpire removes those of `silent_members` in instance `call_id` that no voter has heard of for
   // `silence`.
   uint64_t call_id = 0;

@@ -68,6 +68,7 @@ class DirectoryClient::Implementation final : ReplicaConnections::Listener,
 
     proto::Request request = make_request(proto::Request::JOIN);
     request.set_token(token_);
+    request.set_join_time_us(to_microseconds(now.time_since_epoch()));
     request.set_public_key(parameters.public_key.data(), parameters.public_key.size());
     encode_locators(locators_, *request.mutable_locators());
     encode_filter(parameters.filter, *request.mutable_filter());
@@ -84,7 +85,11 @@ class DirectoryClient::Implementation final : ReplicaConnections::Listener,
     }
     // The answer to the leave tells whether an open join took effect.
     tracker_.remove_request(now, join_id_);
-    if (state_ == State::kJoining) state_ = State::kCancelling;
+    if (state_ == State::kJoining) {
+      state_ = State::kCancelling;
+      if (!is_join_reported_)
+        handle_outcome(now, {.request_id = join_id_, .outcome = Outcome::kUnknown});
+    }
     is_leaving_ = true;
     return add_request(now, make_request(proto::Request::LEAVE), Operation::kLeave);
   }
@@ -355,6 +360,7 @@ class DirectoryClient::Implementation final : ReplicaConnections::Listener,
     result.operation = entry->second.operation;
     const bool is_final = result.outcome != Outcome::kUnknown;
     const bool ends_join = is_final && result.request_id == join_id_;
+    is_join_reported_ |= result.request_id == join_id_;
     if (is_final) requests_.erase(entry);
     events_.emplace_back(std::move(result));
     if (ends_join) finish(now);
@@ -365,6 +371,7 @@ class DirectoryClient::Implementation final : ReplicaConnections::Listener,
   RequestTracker tracker_;
   State state_ = State::kIdle;
   bool is_leaving_ = false;
+  bool is_join_reported_ = false;
   auth::TokenClaims claims_;
   std::string token_;
   uint64_t incarnation_ = 0;

@@ -13,12 +13,19 @@ using ::testing::HasSubstr;
 const WallTime kNow(1'800'000'000s);
 const cluster::TokenKey kKey{"1", "0123456789abcdef0123456789abcdef"};
 // Minted by PyJWT 2.6 with kKey's secret, and no key id.
-constexpr std::string_view kStockToken = "eyJhbGciOiJIUzI1NiIsInR5cCI6IkpXVCJ9.eyJjYWxsIjoiXHU0ZjFhXHU4YmFlIFx1MjYwZSIsInN1YiI6ImFubkBleGFtcGxlLmNvbSIsImV4cCI6MTgwMDAwMDYwMCwicHVibGlzaCI6ZmFsc2UsImlzcyI6ImJhY2tlbmQifQ.jXW-UwYfHZRFz5a5isdEZfVenyRnkrA28HLLmNTZRDc";
+constexpr std::string_view kStockToken =
+    "eyJhbGciOiJIUzI1NiIsInR5cCI6IkpXVCJ9."
+    "eyJjYWxsIjoiXHU0ZjFhXHU4YmFlIFx1MjYwZSIsInN1YiI6ImFubkBleGFtcGxlLmNvbSIsImV4cCI6MTgwMDAwMDYwMC"
+    "wicHVibGlzaCI6ZmFsc2UsImlzcyI6ImJhY2tlbmQifQ.jXW-UwYfHZRFz5a5isdEZfVenyRnkrA28HLLmNTZRDc";
 
-std::string sign_json(const std::string& payload, const std::string& header = R"({"alg":"HS256"})") {
-  const std::string content = absl::WebSafeBase64Escape(header) + "." + absl::WebSafeBase64Escape(payload);
+std::string sign_json(const std::string& payload,
+                      const std::string& header = R"({"alg":"HS256"})") {
+  const std::string content =
+      absl::WebSafeBase64Escape(header) + "." + absl::WebSafeBase64Escape(payload);
   const Key secret = ByteReader(as_bytes(kKey.secret)).read<Key>();
-  return content + "." + absl::WebSafeBase64Escape(std::string(as_text(crypto::compute_hmac(secret, as_bytes(content)))));
+  return content + "." +
+         absl::WebSafeBase64Escape(
+             std::string(as_text(crypto::compute_hmac(secret, as_bytes(content)))));
 }
 
 std::string get_error(std::string_view token) {
@@ -30,7 +37,8 @@ std::string get_error(std::string_view token) {
 TEST(TokenTest, ClaimsSurviveARoundTripWithAnyConfiguredKey) {
   const TokenClaims claims{"call", "ann", {false, true, false}, kNow + 1min};
   const std::string token = create_token(kKey, claims);
-  for (const TokenResult& result : {verify_token({{"2", "other"}, kKey}, token, kNow), parse_token(token)}) {
+  for (const TokenResult& result :
+       {verify_token({{"2", "other"}, kKey}, token, kNow), parse_token(token)}) {
     const TokenClaims actual = result.claims.value_or(TokenClaims{});
     EXPECT_EQ(std::tie(actual.call, actual.identity, actual.grants, actual.expiry),
               std::tie(claims.call, claims.identity, claims.grants, claims.expiry));
@@ -47,7 +55,9 @@ TEST(TokenTest, StockLibraryTokenGetsDefaultGrants) {
 }
 
 TEST(TokenTest, EachDefectIsNamed) {
-  const auto sign_claims = [](const std::string& claims) { return sign_json(R"({"call":"c","sub":"a",)" + claims + "}"); };
+  const auto sign_claims = [](const std::string& claims) {
+    return sign_json(R"({"call":"c","sub":"a",)" + claims + "}");
+  };
   EXPECT_EQ(get_error(sign_claims(R"("exp":1800000000.5e1)")), "");
   EXPECT_THAT(get_error(sign_claims(R"("exp":1799999990)")), HasSubstr("expired 10 s ago"));
   EXPECT_THAT(get_error(sign_claims(R"("exp":"never")")), HasSubstr("'exp'"));
@@ -76,7 +86,8 @@ TEST(TokenTest, NoAlteredOrTruncatedTokenVerifies) {
 
 TEST(TokenTest, NamesAreShortUtf8WithoutControlCharacters) {
   EXPECT_TRUE(is_valid_name(std::string(kMaxNameSize, 'a')));
-  for (const std::string& name : {std::string(), std::string(kMaxNameSize + 1, 'a'), std::string("a\x1b"), std::string("\xc3")}) {
+  for (const std::string& name : {std::string(), std::string(kMaxNameSize + 1, 'a'),
+                                  std::string("a\x1b"), std::string("\xc3")}) {
     EXPECT_FALSE(is_valid_name(name));
     EXPECT_THROW(create_token(kKey, {name, "ann", {}, kNow}), std::invalid_argument);
   }

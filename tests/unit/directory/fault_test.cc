@@ -109,6 +109,21 @@ TEST_F(FaultTest, DelayedJoinDoesNotUndoALeave) {
   EXPECT_THAT(read_identities(0), ElementsAre("alice"));
 }
 
+TEST_F(FaultTest, DelayedJoinOfACrashedClientDoesNotReplaceItsRejoin) {
+  start_cluster();
+  TestClient& crashed = start_join(make_token("alice"));
+  run_for(15ms);
+  network.delay = 2s;
+  run_for(10ms);
+  network.delay = 10ms;
+  crashed.port->is_stopped = true;
+  TestClient& restarted = join("alice");
+  const uint64_t refusal_count = sum_counter(&ReplicaCounters::refused_request_count);
+  run_for(3s);
+  EXPECT_EQ(sum_counter(&ReplicaCounters::refused_request_count), refusal_count + 1);
+  EXPECT_TRUE(restarted.core->is_member());
+}
+
 TEST_F(FaultTest, RestartMarkerResumesJoinsAfterTwoOfThreeWereKilled) {
   start_cluster();
   join("alice");

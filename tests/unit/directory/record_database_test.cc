@@ -130,7 +130,8 @@ TEST_F(RecordDatabaseTest, RandomFileDamageNeverYieldsAWrongCurrentState) {
     copy_path(root / "intact", file);
     copy_path(root / "saved", marker);
     // Page headers are the most fragile part. Bytes 60 to 63 hold the format version.
-    const size_t offset = iteration % 2 == 0 ? random() % size : random() % size / 4096 * 4096 + random() % 24;
+    const size_t offset =
+        iteration % 2 == 0 ? random() % size : random() % size / 4096 * 4096 + random() % 24;
     Bytes noise(1 + random() % 30);
     random.fill(noise);
     std::fstream(file, std::ios::in | std::ios::out).seekp(offset) << as_text(noise);
@@ -146,7 +147,8 @@ TEST_F(RecordDatabaseTest, UnknownVersionAndSecondProcessAreRefused) {
   database->write_transaction({{"a", "1"}});
   EXPECT_THROW(RecordDatabase(data, marker, state), UnusableDatabaseError);
   run_sql("PRAGMA user_version = 2");
-  EXPECT_THAT([&] { reopen(); }, ::testing::ThrowsMessage<UnusableDatabaseError>(::testing::HasSubstr("version 2")));
+  EXPECT_THAT([&] { reopen(); },
+              ::testing::ThrowsMessage<UnusableDatabaseError>(::testing::HasSubstr("version 2")));
 }
 
 TEST_F(RecordDatabaseTest, FailedWriteIsReportedAndForcesRecovery) {
@@ -159,8 +161,9 @@ TEST_F(RecordDatabaseTest, FailedWriteIsReportedAndForcesRecovery) {
   std::promise<uint64_t> completion;
   std::promise<std::string> failure;
   {
-    DiskStorage storage(std::move(database), {[&](uint64_t sequence) { completion.set_value(sequence); },
-                                              [&](const std::string& error) { failure.set_value(error); }});
+    DiskStorage storage(std::move(database),
+                        {[&](uint64_t sequence) { completion.set_value(sequence); },
+                         [&](const std::string& error) { failure.set_value(error); }});
     storage.write_batch(1, {{"b", "2"}});
     EXPECT_EQ(completion.get_future().get(), 1);
     storage.write_batch(2, {{"a", "3"}, {"c", std::string(2 << 20, 'x')}});

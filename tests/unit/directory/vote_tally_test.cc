@@ -5,7 +5,8 @@
 namespace listcast::directory {
 namespace {
 
-void add_vote(VoteTally& tally, const Shard& shard, size_t slot, const std::vector<BootId>& boot_ids) {
+void add_vote(VoteTally& tally, const Shard& shard, size_t slot,
+              const std::vector<BootId>& boot_ids) {
   proto::Vote vote;
   vote.mutable_boot_ids()->Add(boot_ids.begin(), boot_ids.end());
   tally.add_vote(shard, slot, vote);

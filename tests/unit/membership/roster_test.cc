@@ -12,8 +12,10 @@ namespace {
 Roster draw_roster(Random& random) {
   Roster roster{"call", CallId{random()}, random()};
   for (uint32_t index = random.draw_below(kMaxCallSize + 1); index < kMaxCallSize; ++index) {
-    Member& member = roster.members.emplace_back(Member{MemberId{index + 1}, std::to_string(random())});
-    member.locators = {static_cast<uint32_t>(random()), {RelayId(random.draw_below(kMaxRelayId + 1))}};
+    Member& member =
+        roster.members.emplace_back(Member{MemberId{index + 1}, std::to_string(random())});
+    member.locators = {static_cast<uint32_t>(random()),
+                       {RelayId(random.draw_below(kMaxRelayId + 1))}};
     member.locators.reflexive_address = SocketAddress::parse(
         std::array{"192.0.2.1:9", "[2001:db8::1]:9", "none"}[random.draw_below(3)]);
     member.public_key = random.draw_key();
