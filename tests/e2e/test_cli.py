@@ -72,7 +72,7 @@ def test_documented_hosts_file_generates_a_valid_cluster(tmp_path):
         (["relay", "--name=site-0-relay-0"], 1, "Address already in use"),
         (["relay", "drain", "monitor-0"], 4, 'no relay "monitor-0"'),
         (["directory", "--name=site-0-directory-0"], 2, "--data-directory is required"),
-        (["token", "create", "--call=", "--identity=a"], 2, "--call"),
+        (["token", "create", "--call", "", "--identity=a"], 2, "--call"),
         (["token", "create", "--call=a", "--identity=a\nb"], 2, '"a\\nb"'),
         (["token", "create", "--call=a", "--identity=a", "--lifetime=0"], 2, "--lifetime"),
         (["call", "show", "absent"], 4, "absent"),
