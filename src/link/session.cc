@@ -32,7 +32,7 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
   queue_.push(now, type, header.empty() ? payload : Payload(header, payload.get_bytes()), options);
   if (options.is_media) {
     last_media_time_ = now;
-    path_mtu_.handle_media(now);
+    if (discovers_mtu_) path_mtu_.handle_media(now);
     if (liveness_.mark_active(now)) {
       liveness_.request_feedback();
       advance_timer(now);
@@ -49,6 +49,7 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView record) {
 void Session::send_padding(TimePoint now, size_t size) {
   if (!is_established()) return;
   pending_padding_size_ = std::min(pending_padding_size_ + size, kMaxPaddingSize);
+  liveness_.request_feedback();
   advance_timer(now);
 }
 

@@ -30,7 +30,8 @@ class Session {
   // Queues a copy of `record` with the default SendOptions.
   bool send_record(TimePoint now, uint8_t type, ByteView record);
 
-  // Sends about `size` bytes of padding at the next handle_timeout, unpaced.
+  // Sends about `size` bytes of padding at the next handle_timeout, unpaced, after a feedback
+  // frame.
   void send_padding(TimePoint now, size_t size);
 
   // Holds back records without priority to keep the session, IP and UDP headers included, below
@@ -41,6 +42,9 @@ class Session {
   // Makes the session active for the next second and sends feedback, or retries the handshake,
   // at the next handle_timeout. Use it to learn quickly whether an idle peer is alive.
   void probe(TimePoint now);
+
+  // Keeps the session at the base MTU. Probes of many sessions at once can fill a slow uplink.
+  void disable_mtu_discovery() { discovers_mtu_ = false; }
 
   // Replaces the credential and key for later reconnections of a session from connect().
   void set_credential(ByteView credential, const Key& key);
@@ -142,6 +146,7 @@ class Session {
   uint32_t timer_index_ = kNotScheduled;
   State state_;
   bool is_initiator_;
+  bool discovers_mtu_ = true;
   uint64_t tag_ = 0;
   TimePoint last_media_time_ = TimePoint::min();
   SendQueue queue_;
