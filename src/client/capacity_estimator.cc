@@ -13,6 +13,8 @@ constexpr double kSizeMargin = 1000;
 // Wire timestamps are truncated to microseconds.
 constexpr Duration kTimestampResolution = 2us;
 constexpr double kMinBitsPerSecond = 200e3;
+// On such a link an unpaced keyframe delays audio by 40 ms or more.
+constexpr double kSlowLinkBitsPerSecond = 10e6;
 // On such a link a keyframe queues for less than the pacer would delay it.
 constexpr double kFastLinkBitsPerSecond = 15e6;
 constexpr double kFastLinkDemandRatio = 3;
@@ -77,6 +79,12 @@ void CapacityEstimator::handle_saturation(TimePoint now, double bits_per_second)
   // The first probe checks the measurement soon, in case a transient caused it.
   probe_time_ = now;
   probed_bits_per_second_ = 0;
+}
+
+void CapacityEstimator::handle_burst_delay(TimePoint now) {
+  if (is_limited_ || bits_per_second_ > kSlowLinkBitsPerSecond) return;
+  is_limited_ = true;
+  probe_time_ = now;
 }
 
 void CapacityEstimator::release_limit(double demand) {

@@ -21,6 +21,8 @@ class CapacityEstimator {
   // arrived.
   void add_departure(TimePoint time, uint64_t byte_total, double delivery_ratio);
   void handle_saturation(TimePoint now, double bits_per_second);
+  // Treats the lower bound as the capacity if the link is slow, because a burst has queued.
+  void handle_burst_delay(TimePoint now);
   // Forgets the limit if the link is now known to be much faster than `demand`.
   void release_limit(double demand);
 

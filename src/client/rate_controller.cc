@@ -25,6 +25,10 @@ constexpr double kMinDeliveryRatio = 0.88;
 constexpr Duration kMaxProvingQueueDelay = 120ms;
 constexpr Duration kMaxCalibrationQueueDelay = 2ms;
 constexpr Duration kDeliveryRatioTime = 300ms;
+// A burst that queues this long starts the pacer before a larger one saturates the link. A stalled
+// process looks the same, so this applies only if the proven rate carries the media with headroom.
+constexpr Duration kBurstQueueDelay = 30ms;
+constexpr double kBurstHeadroomRatio = 1.4;
 // With several paths no single receiver sees the delivery rate, so a queue that stays above
 // kCongestedQueueDelay for kCongestionDuration lowers the estimate by a factor.
 constexpr Duration kCongestedQueueDelay = 70ms;
@@ -181,6 +185,10 @@ void RateController::estimate_uplink(TimePoint now, PathMonitor& path,
       queue_delay <= kMaxProvingQueueDelay) {
     if (const auto total = uplink_.find_total_before(sample.outbound_send_time, sent_bytes_)) {
       uplink_.add_departure(sample.outbound_send_time + queue_delay, *total, delivery_ratio);
+    }
+    if (queue_delay >= kBurstQueueDelay && !has_direct_receivers_ &&
+        uplink_.get_bits_per_second() >= uplink_demand_.bits_per_second * kBurstHeadroomRatio) {
+      uplink_.handle_burst_delay(now);
     }
   }
 

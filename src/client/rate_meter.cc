@@ -7,8 +7,8 @@ namespace listcast::client {
 namespace {
 
 constexpr Duration kMinInterval = 400ms;
-// Spans a usual keyframe interval.
-constexpr Duration kAveragingTime = 5s;
+// Spans several keyframe intervals.
+constexpr Duration kAveragingTime = 12s;
 // A keyframe inflates one interval. An encoder that changed its rate shifts several in a row.
 constexpr double kOutlierRatio = 1.35;
 constexpr int kRateChangeOutlierCount = 3;
