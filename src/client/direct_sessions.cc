@@ -28,6 +28,8 @@ std::optional<Key> DirectSessions::find_handshake_key(ByteView credential) {
 }
 
 Peer* DirectSessions::handle_established(TimePoint now, link::Session& session) {
+  // The probes of eleven sessions would fill a small uplink, and the base size fits most packets.
+  session.disable_mtu_discovery();
   if (session.get_tag() >= kFirstDirectSessionTag) return &get_peer(session);
   Peer* peer = find_initiator(session.get_credential());
   if (peer == nullptr) {
