@@ -32,7 +32,7 @@ def run_scenario(lab: Path, scenario: Path, seed: int, output_root: Path) -> Run
     process = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     (directory / "output.txt").write_text(process.stdout)
     is_success = process.returncode == 0
-    gaps_path = directory / "gaps.json"
+    gaps_path = directory / "history/gaps.json"
     faults = json.loads(gaps_path.read_text()) if gaps_path.exists() else []
     report = [f"{'pass' if is_success else 'FAIL'} {scenario.stem} seed {seed}"]
     if is_success:

@@ -63,7 +63,7 @@ class DropIndex {
 
 class AttributionTimer {
  public:
-  explicit AttributionTimer(const RunModel& model) : drops_(model) {
+  explicit AttributionTimer(const RunModel& model) : faults_(model.get_faults()), drops_(model) {
     for (const Verdict& verdict : model.get_history().get_events<Verdict>()) {
       if (verdict.is_loss) verdict_times_[verdict.hop].push_back(verdict.time_ns);
     }
@@ -71,11 +71,21 @@ class AttributionTimer {
 
   // Requires a verdict on `hop` if it lost media for long enough, and returns whether it did.
   bool require_if_lossy(const Hop& hop, const Interval& interval) {
-    if (drops_.get_sustained_loss(hop, interval, kMinMediaPacketCount) <= kSustainedLossRatio) {
-      return false;
+    // No path uses a link while one of its ends is down.
+    IntervalSet usable(interval);
+    if (hop.kind == HopKind::kRelayLink) {
+      usable.subtract(faults_.get_downtime(hop.from));
+      usable.subtract(faults_.get_downtime(hop.to));
+    } else if (hop.kind != HopKind::kRelay) {
+      usable.subtract(faults_.get_downtime(hop.participant));
     }
-    require_any({hop}, interval.from);
-    return true;
+    for (const Interval& part : usable) {
+      if (drops_.get_sustained_loss(hop, part, kMinMediaPacketCount) > kSustainedLossRatio) {
+        require_any({hop}, part.from);
+        return true;
+      }
+    }
+    return false;
   }
 
   // Requires a verdict on any hop of `spans` if they lost enough together. Little traffic counts
@@ -123,6 +133,7 @@ class AttributionTimer {
     });
   }
 
+  const FaultModel& faults_;
   DropIndex drops_;
   std::map<Hop, std::vector<int64_t>> verdict_times_;
   Measurement result_;

@@ -57,6 +57,17 @@ TEST_F(AttributionMetricsTest, IsNotExercisedByShortLoss) {
   EXPECT_TRUE(std::isnan(measure_metric(kAttributionDelayMaxS)));
 }
 
+TEST_F(AttributionMetricsTest, NeedsEachLinkOfSiteFaultUnlessItsRelayIsDead) {
+  const Hop other_link{HopKind::kRelayLink, 0, "r0", "r2"};
+  add_drops(link, 5, 30, 20);
+  add_drops(other_link, 5, 30, 20);
+  add_fault(5, {.action = FaultAction::kLinkLoss}, {.hops = {link, other_link}});
+  add_verdict(9, link);
+  EXPECT_TRUE(std::isinf(measure_metric(kAttributionDelayMaxS)));
+  add_fault(6, {.action = FaultAction::kKill}, {.target = {.nodes = {"r2"}}});
+  EXPECT_EQ(measure_metric(kAttributionDelayMaxS), 4);
+}
+
 TEST_F(AttributionMetricsTest, NeedsEveryLossyHomeLink) {
   const Filter filter{.lossy_home_link_class = 1};
   add_drops({HopKind::kUplink, 2}, 0, 30, 30);
