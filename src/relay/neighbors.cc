@@ -18,6 +18,9 @@ constexpr Duration kMinAdvertisementInterval = 20ms;
 // Advertisements are not acknowledged. A changed one is repeated at doubling intervals.
 constexpr Duration kFirstRepetitionInterval = 100ms;
 constexpr int kMaxRepetitionExponent = 7;
+// Lets the nearest neighbors answer a probe. Waiting for the farthest would add up to 500 ms to
+// the outage of an isolated relay's clients, and a false alarm only moves them for a while.
+constexpr Duration kIsolationDelay = 50ms;
 // A neighbor that withdraws more links than this at once is itself failing or draining.
 constexpr size_t kMaxProbedWithdrawalCount = 8;
 
@@ -152,7 +155,29 @@ void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& sessi
   set_responsive(now, get_neighbor(session), session.is_responsive());
   if (session.is_responsive() || !session.has_recent_media(now)) return;
   // The failure may be wider. Test the idle links now rather than one by one as detours fail.
-  for (const LinkState& link : routes_.get_links()) probe_link(now, link.neighbor);
+  for (const LinkState& link : routes_.get_links()) {
+    if (link.is_responsive && !get_session(link.neighbor).is_active(now)) {
+      routes_.modify_link(link.neighbor).is_unverified = true;
+      peers_[to_integer(link.neighbor)].probe_time = now;
+    }
+    probe_link(now, link.neighbor);
+  }
+  update_isolation(now);
+}
+
+void Neighbors::handle_feedback(TimePoint now, link::Session& session,
+                                const link::FeedbackSample& sample) {
+  const RelayId neighbor = get_neighbor(session);
+  if (routes_.find_link(neighbor)->is_unverified && sample.rtt &&
+      sample.outbound_send_time >= peers_[to_integer(neighbor)].probe_time) {
+    routes_.modify_link(neighbor).is_unverified = false;
+    update_isolation(now);
+  }
+}
+
+void Neighbors::update_isolation(TimePoint now) {
+  isolation_time_ =
+      routes_.is_isolated() ? std::min(isolation_time_, now + kIsolationDelay) : kNever;
 }
 
 void Neighbors::handle_closed(TimePoint now, link::Session& session) {
@@ -180,7 +205,7 @@ void Neighbors::handle_advertisement(TimePoint now, RelayId neighbor,
   std::vector<RelayId> withdrawn;
   std::ranges::set_difference(advertised, advertisement.neighbors, std::back_inserter(withdrawn));
   advertised = std::move(advertisement.neighbors);
-  is_isolated_ = routes_.is_isolated();
+  update_isolation(now);
 
   // The neighbor may detour through this relay now, so find out whether our own links work.
   if (withdrawn.size() > kMaxProbedWithdrawalCount) return;
@@ -208,7 +233,7 @@ void Neighbors::start_drain(TimePoint now) {
 }
 
 void Neighbors::schedule_advertisement(TimePoint now) {
-  is_isolated_ = routes_.is_isolated();
+  update_isolation(now);
   ++advertisement_version_;
   advertisement_repetition_count_ = 0;
   advertisement_time_ = std::max(now, last_advertisement_time_ + kMinAdvertisementInterval);
@@ -235,10 +260,12 @@ void Neighbors::send_advertisements(TimePoint now) {
 void Neighbors::handle_timeout(TimePoint now) {
   if (now >= advertisement_time_) send_advertisements(now);
   endpoint_.handle_timeout(now);
+  last_timeout_time_ = now;
 }
 
 TimePoint Neighbors::get_next_deadline() const {
-  return std::min(advertisement_time_, endpoint_.get_next_deadline());
+  return std::min({advertisement_time_, endpoint_.get_next_deadline(),
+                   isolation_time_ > last_timeout_time_ ? isolation_time_ : kNever});
 }
 
 void Neighbors::sample_links(TimePoint now) {

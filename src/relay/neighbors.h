@@ -30,7 +30,7 @@ class Neighbors final : private link::EndpointHandler {
   Route find_route(RelayId destination) { return routes_.find_route(destination); }
   // `neighbor` is the next hop of a current route.
   link::Session& get_session(RelayId neighbor) { return *peers_[to_integer(neighbor)].session; }
-  bool is_isolated() const { return is_isolated_; }
+  bool is_isolated(TimePoint now) const { return now >= isolation_time_; }
   link::Endpoint& get_endpoint() { return endpoint_; }
 
  private:
@@ -38,6 +38,7 @@ class Neighbors final : private link::EndpointHandler {
     link::Session* session = nullptr;
     uint32_t advertisement_version = 0;
     TimePoint failure_time;
+    TimePoint probe_time;
   };
 
   std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;
@@ -45,7 +46,10 @@ class Neighbors final : private link::EndpointHandler {
   void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
   void handle_responsiveness_change(TimePoint now, link::Session& session) override;
   void handle_closed(TimePoint now, link::Session& session) override;
+  void handle_feedback(TimePoint now, link::Session& session,
+                       const link::FeedbackSample& sample) override;
 
+  void update_isolation(TimePoint now);
   void connect(TimePoint now, RelayId neighbor);
   void close_link(TimePoint now, RelayId neighbor);
   SocketAddress get_peer_address(RelayId neighbor) const;
@@ -70,7 +74,9 @@ class Neighbors final : private link::EndpointHandler {
   TimePoint advertisement_time_ = kNever;
   TimePoint last_advertisement_time_ = TimePoint::min();
   bool is_draining_ = false;
-  bool is_isolated_ = false;
+  // From when on the relay counts as isolated. It starts that way.
+  TimePoint isolation_time_ = TimePoint::min();
+  TimePoint last_timeout_time_;
 };
 
 }  // namespace listcast::relay

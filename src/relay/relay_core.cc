@@ -6,6 +6,8 @@ namespace {
 
 // Senders stop listing a drained relay within one inter-site round trip.
 constexpr Duration kDrainQuietTime = 500ms;
+// Lets clients that carry no media hear of the drain, despite some loss, and attach elsewhere.
+constexpr Duration kMinDrainDuration = 1500ms;
 
 }  // namespace
 
@@ -31,7 +33,7 @@ void RelayCore::reconfigure(TimePoint now, const RelayConfig& config) {
 void RelayCore::handle_timeout(TimePoint now) {
   hold_policy_.update(now);
   neighbors_.handle_timeout(now);
-  attachments_.set_status(now, drain_deadline_ != kNever, neighbors_.is_isolated());
+  attachments_.set_status(now, drain_deadline_ != kNever, neighbors_.is_isolated(now));
   attachments_.handle_timeout(now);
   if (now >= sample_time_) sample_counters(now);
 }
@@ -67,12 +69,13 @@ void RelayCore::sample_counters(TimePoint now) {
 void RelayCore::start_drain(TimePoint now) {
   if (drain_deadline_ != kNever) return;
   drain_deadline_ = now + settings_.drain_timeout;
+  earliest_drain_end_ = now + (attachments_.get_count() > 0 ? kMinDrainDuration : 0ms);
   neighbors_.start_drain(now);
 }
 
 bool RelayCore::is_drained(TimePoint now) const {
-  return now >= drain_deadline_ || (drain_deadline_ != kNever && attachments_.get_count() == 0 &&
-                                    now >= last_media_time_ + kDrainQuietTime);
+  return now >= std::min(drain_deadline_,
+                         std::max(earliest_drain_end_, last_media_time_ + kDrainQuietTime));
 }
 
 void RelayCore::close_sessions(TimePoint now) {

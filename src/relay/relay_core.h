@@ -42,7 +42,7 @@ class RelayCore final : private MediaHandler {
 
   // Asks the clients to move. Forwarding continues.
   void start_drain(TimePoint now);
-  // Whether a drain has moved all clients and traffic away, or has reached its deadline.
+  // Whether a drain has moved all traffic away, or has reached its deadline.
   bool is_drained(TimePoint now) const;
   // Tells clients and neighbors that the relay stops, which spares them the silence timeout.
   void close_sessions(TimePoint now);
@@ -73,6 +73,7 @@ class RelayCore final : private MediaHandler {
   LoadShedder shedder_;
   TimePoint sample_time_;
   TimePoint last_media_time_ = TimePoint::min();
+  TimePoint earliest_drain_end_ = kNever;
   TimePoint drain_deadline_ = kNever;
   // The endpoints' drop counts that telemetry already has.
   std::array<uint64_t, 3> reported_drop_counts_{};

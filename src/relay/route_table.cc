@@ -96,7 +96,7 @@ bool RouteTable::is_isolated() const {
     return !has_other_sites || get_site(relay) != get_site(self_);
   };
   return !links_.empty() && std::ranges::none_of(links_, [&](const LinkState& link) {
-    return link.is_responsive &&
+    return link.is_responsive && !link.is_unverified &&
            (is_remote(link.neighbor) || std::ranges::any_of(link.advertised_relays, is_remote));
   });
 }

@@ -21,6 +21,8 @@ struct LinkState {
   bool is_lossy = false;
   // The link failed so recently that other relays may still advertise a dead neighbor.
   bool has_just_failed = false;
+  // The link was idle when another one failed, and has not answered the probe since.
+  bool is_unverified = false;
   Duration rtt{};
   // The neighbor's own usable links, ascending.
   std::vector<RelayId> advertised_relays;
@@ -46,6 +48,7 @@ class RouteTable {
   }
 
   // Whether this relay reaches no other site, or in a cluster of one site no other relay.
+  // Unverified links do not count.
   bool is_isolated() const;
 
  private:

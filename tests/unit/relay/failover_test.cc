@@ -68,6 +68,24 @@ TEST_F(FailoverTest, IsolatedRelayTellsItsClients) {
   EXPECT_FALSE(sender->primary_status.is_isolated);
 }
 
+TEST_F(OverlayTest, IsolationIsReportedWithoutWaitingForDistantIdleLinks) {
+  network.delay = 170ms;
+  start_overlay(3, 1);
+  TestClient& sender = add_client(1);
+  TestClient& receiver = add_client(2);
+  stream(sender, receiver, 3s);
+  cut_links([](int source, int /*destination*/) { return source == 1; });
+  stream(sender, receiver, 3 * network.delay + 220ms);
+  EXPECT_TRUE(sender.primary_status.is_isolated);
+}
+
+TEST_F(FailoverTest, DrainEndsSoonAfterTheLastMedia) {
+  get_relay(3).core->start_drain(network.now);
+  run_stream(2s);
+  network.run_for(600ms);
+  EXPECT_TRUE(get_relay(3).core->is_drained(network.now));
+}
+
 TEST_F(FailoverTest, DrainTellsClientsForwardsMeanwhileAndMeetsItsDeadline) {
   get_relay(3).core->start_drain(network.now);
   EXPECT_LE(run_stream(9s), 20ms);
