@@ -59,12 +59,20 @@ class DelayLine {
   Datagram& take_datagram() {
     Datagram& datagram = *std::get<Datagram*>(queue_.top());
     queue_.pop();
+    // A datagram has usually left the cache while it waited.
+    if (!queue_.empty()) {
+      const auto* next = reinterpret_cast<const char*>(std::get<Datagram*>(queue_.top()));
+      for (size_t offset = 0; offset < sizeof(Datagram); offset += kCacheLineSize) {
+        __builtin_prefetch(next + offset);
+      }
+    }
     return datagram;
   }
 
   void release_datagram(Datagram& datagram) { free_list_.push_back(&datagram); }
 
  private:
+  static constexpr size_t kCacheLineSize = 64;
   using Entry = std::tuple<TimePoint, uint64_t, Datagram*>;
 
   std::deque<Datagram> pool_;
