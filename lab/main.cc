@@ -66,6 +66,7 @@ void add_run_options(CLI::App& run, Arguments& arguments) {
       ->check(CLI::Range(1, 1024));
   run.add_option("--proxy-threads", options.proxy_thread_count, "Default: from the load")
       ->check(CLI::Range(1, 1024));
+  run.add_flag("!--no-pinning", options.pins_threads, "Never give emulator threads their own CPUs");
   run.add_option("--relay-workers", options.relay.worker_count, "Workers per relay")
       ->capture_default_str()
       ->check(CLI::Range(1, 64));

@@ -5,35 +5,23 @@
 #include "lab/history/event_codec.h"
 
 namespace listcast::lab::history {
-namespace {
-
-void flush_file(std::ofstream& file, const std::filesystem::path& path) {
-  if (!file.flush()) throw std::runtime_error("cannot write history file " + path.string());
-}
-
-}  // namespace
 
 EventWriter::EventWriter(const std::filesystem::path& directory, const std::string& name)
-    : path_(directory / (name + ".events.jsonl")), file_(path_) {
-  flush_file(file_, path_);
-}
+    : file_(directory / (name + ".events.jsonl")) {}
 
 void EventWriter::write_event(const Event& event) {
-  const std::string line = encode_event(event);
-  const std::lock_guard lock(mutex_);
-  file_ << line << '\n';
+  file_.append(encode_event(event) + '\n');
 }
 
 void EventWriter::flush() {
-  const std::lock_guard lock(mutex_);
-  flush_file(file_, path_);
+  file_.flush();
 }
 
 MediaWriter::MediaWriter(const std::filesystem::path& directory, const std::string& name)
-    : path_(directory / (name + ".media")), file_(path_, std::ios::binary) {
+    : file_(directory / (name + ".media")) {
   buffer_.reserve(kBufferRecordCount);
-  file_ << kMediaFileMagic;
-  flush_file(file_, path_);
+  file_.append(kMediaFileMagic);
+  file_.flush();
 }
 
 MediaWriter::~MediaWriter() {
@@ -53,12 +41,11 @@ void MediaWriter::record_gap(int64_t time_ns, uint32_t incarnation, uint32_t sen
 
 void MediaWriter::flush() {
   write_buffer();
-  flush_file(file_, path_);
+  file_.flush();
 }
 
 void MediaWriter::write_buffer() {
-  file_.write(reinterpret_cast<const char*>(buffer_.data()),
-              static_cast<std::streamsize>(buffer_.size() * sizeof(MediaRecord)));
+  file_.append({reinterpret_cast<const char*>(buffer_.data()), buffer_.size() * sizeof(MediaRecord)});
   buffer_.clear();
 }
 

@@ -4,11 +4,10 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <fstream>
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "lab/history/background_file.h"
 #include "lab/history/events.h"
 #include "lab/history/media_record.h"
 
@@ -24,9 +23,7 @@ class EventWriter {
   void flush();
 
  private:
-  std::filesystem::path path_;
-  std::mutex mutex_;
-  std::ofstream file_;
+  BackgroundFile file_;
 };
 
 // One per generator thread; not thread-safe. All records of an incarnation go to one writer, in
@@ -71,8 +68,8 @@ class MediaWriter {
   void flush();
 
  private:
-  // 48 KiB: a write to the page cache then takes tens of microseconds and delays no packet.
-  static constexpr size_t kBufferRecordCount = 2048;
+  // Amortizes the lock in BackgroundFile::append.
+  static constexpr size_t kBufferRecordCount = 256;
 
   void append_record(const MediaRecord& record) {
     buffer_.push_back(record);
@@ -80,8 +77,7 @@ class MediaWriter {
   }
   void write_buffer();
 
-  std::filesystem::path path_;
-  std::ofstream file_;
+  BackgroundFile file_;
   std::vector<MediaRecord> buffer_;
 };
 

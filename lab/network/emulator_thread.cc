@@ -42,6 +42,13 @@ void EmulatorThread::start_thread(const std::string& name) {
   });
 }
 
+void EmulatorThread::pin_thread(int cpu) {
+  cpu_set_t mask;
+  CPU_ZERO(&mask);
+  CPU_SET(cpu, &mask);
+  pthread_setaffinity_np(thread_.native_handle(), sizeof(mask), &mask);
+}
+
 void EmulatorThread::stop_thread() {
   thread_ = {};
 }

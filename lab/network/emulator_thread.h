@@ -24,6 +24,7 @@ class EmulatorThread {
   virtual ~EmulatorThread() = default;
 
   void start_thread(const std::string& name);
+  void pin_thread(int cpu);
   // The owner calls this before destruction.
   void stop_thread();
   // Rethrows the exception that ended the thread, if any.

@@ -8,7 +8,7 @@ namespace listcast::lab {
 LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::GeneratedCluster& cluster,
                            const std::filesystem::path& program,
                            const std::filesystem::path& output_directory,
-                           bool tracks_unsynced_writes)
+                           bool tracks_unsynced_writes, const std::vector<int>& cpus)
     : layout_(layout),
       admin_token_(cluster.keys.admin.front()),
       processes_(layout.nodes.size() + 1) {
@@ -19,7 +19,7 @@ LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::Generated
                               output_directory / "logs",
                               node_directory,
                               marker_directory_.get_path(),
-                              tracks_unsynced_writes};
+                              tracks_unsynced_writes, cpus};
   cluster::save_cluster_config(settings.cluster_file, cluster.config);
   cluster::save_cluster_keys(settings.keys_file, cluster.keys);
   for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {

@@ -13,10 +13,11 @@ namespace listcast::lab {
 // constructing thread ends.
 class LocalCluster {
  public:
-  // Uses the subdirectories `nodes` and `logs` of `output_directory`.
+  // Uses the subdirectories `nodes` and `logs` of `output_directory`. With no `cpus`, nodes
+  // inherit the affinity.
   LocalCluster(const ClusterLayout& layout, const cluster::GeneratedCluster& cluster,
                const std::filesystem::path& program, const std::filesystem::path& output_directory,
-               bool tracks_unsynced_writes);
+               bool tracks_unsynced_writes, const std::vector<int>& cpus);
   ~LocalCluster();
 
   // Returns null for a node of another machine.

@@ -20,6 +20,7 @@ struct NodeSettings {
   // On tmpfs. It stands for the memory of the directory nodes' machines.
   std::filesystem::path marker_directory;
   bool tracks_unsynced_writes = false;
+  std::vector<int> cpus;
 };
 
 // One `listcast` process across its restarts, and the faults that act on it.

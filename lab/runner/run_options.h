@@ -19,6 +19,7 @@ struct RunOptions {
   // Absent: sized from the workload and the CPUs that this process may use.
   std::optional<size_t> generator_thread_count;
   std::optional<size_t> proxy_thread_count;
+  bool pins_threads = true;
   bool uses_gro = false;
   // Scenarios are defined on the defaults. Other values are for comparisons.
   cluster::RelayConfig relay;

@@ -6,9 +6,9 @@
 #include "io/clock.h"
 #include "lab/layout/loopback_block.h"
 #include "lab/nodes/cluster_generation.h"
+#include "lab/runner/cpu_plan.h"
 #include "lab/runner/final_calls.h"
 #include "lab/runner/resource_report.h"
-#include "lab/runner/thread_counts.h"
 #include "lab/runner/verdict_poller.h"
 #include "lab/timeline/churn_events.h"
 #include "lab/timeline/churn_phases.h"
@@ -79,7 +79,7 @@ class ScenarioRun {
   const cluster::GeneratedCluster cluster_ = generate_cluster(scenario_, layout_, options_);
   const std::shared_ptr<const topology::Topology> topology_ =
       std::make_shared<topology::Topology>(cluster_.config);
-  const ThreadCounts thread_counts_;
+  const CpuPlan cpu_plan_;
 
   EventRecorder events_{history_directory_, get_machine_name()};
   NodeProxy proxy_;
@@ -107,18 +107,22 @@ ScenarioRun::ScenarioRun(const Scenario& scenario, const RunOptions& options,
       signals_(signals),
       layout_(create_cluster_layout(scenario, options.machines, loopback_block_.get_first_address(),
                                     initial_count_, options.relay.worker_count)),
-      thread_counts_(choose_thread_counts(
-          scenario, layout_, population_.get_workload(),
+      cpu_plan_(create_cpu_plan(scenario, options, layout_, population_.get_workload(),
           static_cast<double>(participant_capacity_) / std::max<size_t>(initial_count_, 1))),
-      proxy_(layout_, options.proxy_thread_count.value_or(thread_counts_.proxy), scenario.seed),
+      proxy_(layout_, cpu_plan_.proxy_thread_count, scenario.seed),
       nodes_(layout_, cluster_, options.program, options.output_directory,
-             std::ranges::any_of(scenario.faults, &Fault::drop_unsynced_writes)),
+             std::ranges::any_of(scenario.faults, &Fault::drop_unsynced_writes), cpu_plan_.node_cpus),
       generator_(scenario, layout_, topology_, cluster_.keys.token.front(), participant_capacity_,
-                 {options.generator_thread_count.value_or(thread_counts_.generator),
+                 {cpu_plan_.generator_thread_count,
                   options.uses_gro, history_directory_}),
       resolver_(scenario, layout_, population_,
                 options.machines.is_distributed() ? static_cast<TrafficView&>(prediction_)
-                                                  : static_cast<TrafficView&>(sampler_)) {}
+                                                  : static_cast<TrafficView&>(sampler_)) {
+  const std::vector<EmulatorThread*> threads = list_emulator_threads();
+  for (size_t i = 0; i < cpu_plan_.emulator_cpus.size(); ++i) {
+    threads[i]->pin_thread(cpu_plan_.emulator_cpus[i]);
+  }
+}
 
 void ScenarioRun::execute_run() {
   for (const NodeLayout& node : layout_.nodes) {

@@ -1,4 +1,4 @@
-#include "lab/runner/thread_counts.h"
+#include "lab/runner/cpu_plan.h"
 
 #include <sched.h>
 
@@ -6,6 +6,7 @@
 #include <cmath>
 #include <set>
 
+#include "io/file_descriptor.h"
 #include "lab/load/media_source.h"
 
 namespace listcast::lab {
@@ -17,9 +18,17 @@ constexpr double kGeneratorParticipantCount = 12'000;
 constexpr double kProxyPacketsPerSecond = 100'000;
 constexpr double kProxyNodeCount = 150;
 
-size_t count_usable_cpus() {
-  cpu_set_t cpus;
-  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
+// From this many emulator threads, a run counts as heavy and has the machine to itself.
+constexpr size_t kMinPinnedThreadCount = 6;
+
+std::vector<int> list_usable_cpus() {
+  cpu_set_t mask;
+  io::check_system_call(sched_getaffinity(0, sizeof(mask), &mask), "sched_getaffinity");
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
+  }
+  return cpus;
 }
 
 size_t round_thread_count(double needed_count, size_t limit) {
@@ -28,8 +37,8 @@ size_t round_thread_count(double needed_count, size_t limit) {
 
 }  // namespace
 
-ThreadCounts choose_thread_counts(const Scenario& scenario, const ClusterLayout& layout,
-                                  const Workload& workload, double growth_factor) {
+CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
+  const ClusterLayout& layout, const Workload& workload, double growth_factor) {
   double home_link_packet_rate = 0;
   double relay_link_packet_rate = 0;
   for (const PlannedCall& call : workload.get_calls()) {
@@ -52,16 +61,25 @@ ThreadCounts choose_thread_counts(const Scenario& scenario, const ClusterLayout&
   const double local_node_count = std::ranges::count_if(
       layout.nodes, [&](const NodeLayout& node) { return layout.is_local(node); });
   const double node_share = growth_factor * local_node_count / layout.nodes.size();
-  const size_t cpu_count = count_usable_cpus();
+  const std::vector<int> cpus = list_usable_cpus();
+  const size_t cpu_count = cpus.size();
   // A dedicated participant machine runs no nodes.
   const size_t generator_limit = machines.is_distributed() ? cpu_count - 1 : cpu_count * 9 / 16;
-  return {round_thread_count(
+  CpuPlan plan;
+  plan.generator_thread_count = options.generator_thread_count.value_or(round_thread_count(
               participant_share * (home_link_packet_rate / kGeneratorPacketsPerSecond +
                                    workload.get_participants().size() / kGeneratorParticipantCount),
-              generator_limit),
+              generator_limit));
+  plan.proxy_thread_count = options.proxy_thread_count.value_or(
           round_thread_count(node_share * relay_link_packet_rate / kProxyPacketsPerSecond +
                                  local_node_count / kProxyNodeCount,
-                             cpu_count / 6)};
+                             cpu_count / 6));
+  const size_t thread_count = plan.generator_thread_count + plan.proxy_thread_count;
+  if (options.pins_threads && thread_count >= kMinPinnedThreadCount && thread_count <= cpu_count * 3 / 4) {
+    plan.node_cpus.assign(cpus.begin(), cpus.end() - thread_count);
+    plan.emulator_cpus.assign(cpus.end() - thread_count, cpus.end());
+  }
+  return plan;
 }
 
 }  // namespace listcast::lab

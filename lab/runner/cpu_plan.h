@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "lab/runner/run_options.h"
+#include "lab/scenario/workload.h"
+
+namespace listcast::lab {
+
+struct CpuPlan {
+  size_t generator_thread_count = 1;
+  size_t proxy_thread_count = 1;
+  // Under heavy load, one CPU per emulator thread and the remaining ones for the nodes, so that
+  // neither preempts the other. Otherwise both are empty, and concurrent runs share all CPUs.
+  std::vector<int> emulator_cpus;
+  std::vector<int> node_cpus;
+};
+
+// Sizes the emulators for this machine's share of `workload` after it has grown by
+// `growth_factor`, within the CPUs that the process may use.
+CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
+                        const ClusterLayout& layout, const Workload& workload, double growth_factor);
+
+}  // namespace listcast::lab
