@@ -60,6 +60,7 @@ Monitor::Monitor(const MonitorOptions& options, cluster::ClusterConfig config,
 Monitor::~Monitor() = default;
 
 void Monitor::reload_cluster(cluster::ClusterConfig config, const cluster::ClusterKeys& keys) {
+  cluster::check_reload(get_fleet()->get_access().config, config);
   auto fleet =
       std::make_shared<Fleet>(ClusterAccess{std::move(config), keys.admin.at(0)}, poll_interval_);
   server_.set_tokens(keys.admin);

@@ -32,6 +32,7 @@ class Monitor {
           const cluster::ClusterKeys& keys);
   ~Monitor();
 
+  // Throws cluster::ConfigError, and changes nothing, if a running cluster cannot make this change.
   void reload_cluster(cluster::ClusterConfig config, const cluster::ClusterKeys& keys);
   uint16_t get_port() const { return server_.get_port(); }
 
