@@ -73,16 +73,13 @@ Driver::Driver(cluster::ClusterConfig config, Threading threading)
     : threading_(threading),
       topology_(std::make_shared<topology::Topology>(std::move(config))),
       wildcard_address_(select_wildcard_address(topology_->get_config())),
+      epoll_(io::check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       timer_(io::check_system_call(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC),
                                    "timerfd_create")) {
-  // Rearming resets the descriptor, which saves reading it. TimePoint::min() forces that.
-  loop_.add_reader(timer_.get(), [this] { armed_deadline_ = TimePoint::min(); });
+  watch_descriptor(timer_.get(), nullptr);
   if (threading_ == Threading::kOwnThread) {
     const ScopedSignalBlock signal_block;
-    thread_ = std::thread([this] {
-      pthread_setname_np(pthread_self(), "listcast");
-      while (!is_stopping_) run_once(kNever);
-    });
+    thread_ = std::thread(&Driver::run_thread, this);
   }
 }
 
@@ -102,11 +99,12 @@ void Driver::process_events(std::chrono::milliseconds timeout) {
 
 void Driver::shut_down() {
   check_outside_callback("The destructor of Context");
-  is_stopping_ = true;
-  if (thread_.joinable()) {
-    loop_.post([] {});
-    thread_.join();
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+    set_timer(TimePoint{});  // Wakes the thread.
   }
+  if (thread_.joinable()) thread_.join();
   {
     const std::lock_guard lock(mutex_);
     for (const auto& [key, hosted] : clients_) {
@@ -147,8 +145,7 @@ HostedClient& Driver::create_client(const ClientOptions& options, Listener& list
   auto owner = std::make_unique<HostedClient>(std::move(core_options), *local_address, random_,
                                               listener, request_completed_);
   HostedClient& hosted = *owner;
-  loop_.add_reader(hosted.get_socket().get_descriptor(),
-                   [this, &hosted] { receive_datagrams(hosted); });
+  watch_descriptor(hosted.get_socket().get_descriptor(), &hosted);
   clients_.emplace(&hosted, std::move(owner));
   return hosted;
 }
@@ -183,22 +180,50 @@ RequestResult Driver::wait_for_request(HostedClient& hosted, RequestId request_i
   }
 }
 
-void Driver::run_once(TimePoint deadline) {
-  // Waiting without the lock lets other threads call into the clients.
-  if (deadline != TimePoint{} && !wait_for_work(deadline)) return;
-  const std::lock_guard lock(mutex_);
-  is_dispatching_ = is_thread_dispatching = true;
-  const absl::Cleanup end_dispatch = [this] { is_dispatching_ = is_thread_dispatching = false; };
-  loop_.run_once(TimePoint{});
-  run_due_timers();
-  arm_timer();
+void Driver::watch_descriptor(int descriptor, HostedClient* hosted) {
+  epoll_event event{.events = EPOLLIN, .data = {.ptr = hosted}};
+  io::check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
 }
 
-bool Driver::wait_for_work(TimePoint deadline) const {
-  pollfd entry{.fd = loop_.get_descriptor(), .events = POLLIN};
-  if (deadline == kNever) return ppoll(&entry, 1, nullptr, nullptr) > 0;
-  const timespec timeout = to_timespec(std::max(Duration{}, deadline - io::read_clock()));
-  return ppoll(&entry, 1, &timeout, nullptr) > 0;
+std::span<const epoll_event> Driver::read_events(EventBuffer& buffer, int timeout_ms) const {
+  const int count = epoll_wait(epoll_.get(), buffer.data(), buffer.size(), timeout_ms);
+  return std::span(buffer).first(std::max(count, 0));
+}
+
+void Driver::run_thread() {
+  pthread_setname_np(pthread_self(), "listcast");
+  EventBuffer buffer;
+  while (!is_stopping_) {
+    // Only this thread destroys clients, so the events stay valid without the lock.
+    const std::span<const epoll_event> events = read_events(buffer, -1);
+    const std::lock_guard lock(mutex_);
+    dispatch_events(events);
+  }
+}
+
+void Driver::run_once(TimePoint deadline) {
+  if (deadline != TimePoint{}) {
+    // Another thread may dispatch meanwhile and destroy a client, so this wait reads no event.
+    pollfd entry{.fd = epoll_.get(), .events = POLLIN};
+    const timespec timeout = to_timespec(std::max(Duration{}, deadline - io::read_clock()));
+    if (ppoll(&entry, 1, &timeout, nullptr) <= 0) return;
+  }
+  const std::lock_guard lock(mutex_);
+  EventBuffer buffer;
+  dispatch_events(read_events(buffer, 0));
+}
+
+void Driver::dispatch_events(std::span<const epoll_event> events) {
+  is_dispatching_ = is_thread_dispatching = true;
+  const absl::Cleanup end_dispatch = [this] { is_dispatching_ = is_thread_dispatching = false; };
+  bool has_timer_expired = false;
+  for (const epoll_event& event : events) {
+    has_timer_expired |= event.data.ptr == nullptr;
+    if (event.data.ptr != nullptr) receive_datagrams(*static_cast<HostedClient*>(event.data.ptr));
+  }
+  run_due_timers();
+  // Setting the timer also resets its descriptor, which saves reading it.
+  has_timer_expired ? set_timer(deadlines_.get_earliest_deadline()) : arm_timer();
 }
 
 bool Driver::has_leaving_client() {
@@ -231,7 +256,8 @@ void Driver::run_due_timers() {
     hosted->get_core().handle_timeout(now_);
     if (hosted->is_finished(now_)) {
       deadlines_.cancel(*hosted);
-      loop_.remove_reader(hosted->get_socket().get_descriptor());
+      // Closing is not enough while a forked process still holds the socket.
+      epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, hosted->get_socket().get_descriptor(), nullptr);
       clients_.erase(hosted);
     } else {
       deadlines_.schedule(*hosted, hosted->get_next_deadline());
@@ -242,7 +268,10 @@ void Driver::run_due_timers() {
 void Driver::arm_timer() {
   // A timer that fires early only costs a wakeup, so a deadline that moved later is left alone.
   const TimePoint deadline = deadlines_.get_earliest_deadline();
-  if (armed_deadline_ != TimePoint::min() && deadline >= armed_deadline_) return;
+  if (deadline < armed_deadline_) set_timer(deadline);
+}
+
+void Driver::set_timer(TimePoint deadline) {
   armed_deadline_ = deadline;
   itimerspec setting{};  // Zero disarms.
   if (deadline != kNever) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <memory>
@@ -7,7 +9,7 @@
 #include <thread>
 #include <unordered_map>
 
-#include "io/event_loop.h"
+#include "io/file_descriptor.h"
 #include "listcast/client.h"
 #include "sdk/hosted_client.h"
 #include "topology/topology.h"
@@ -42,7 +44,7 @@ class Driver {
   // Throws std::logic_error if the calling thread is inside a callback of any driver.
   static void check_outside_callback(std::string_view function_name);
 
-  int get_descriptor() const { return loop_.get_descriptor(); }
+  int get_descriptor() const { return epoll_.get(); }
   void process_events(std::chrono::milliseconds timeout);
   // Stops the thread, makes every client leave and waits briefly for that. Call it once.
   void shut_down();
@@ -56,13 +58,20 @@ class Driver {
                                  std::chrono::milliseconds timeout);
 
  private:
+  using EventBuffer = std::array<epoll_event, 256>;
+
+  // A null `hosted` stands for the timer.
+  void watch_descriptor(int descriptor, HostedClient* hosted);
+  std::span<const epoll_event> read_events(EventBuffer& buffer, int timeout_ms) const;
+  void run_thread();
+  // Waits until `deadline` for events, and dispatches them on the calling thread.
   void run_once(TimePoint deadline);
-  // Returns false if `deadline` passed or a signal arrived first.
-  bool wait_for_work(TimePoint deadline) const;
+  void dispatch_events(std::span<const epoll_event> events);
   bool has_leaving_client();
   void receive_datagrams(HostedClient& hosted);
   void run_due_timers();
   void arm_timer();
+  void set_timer(TimePoint deadline);
 
   const Threading threading_;
   SystemRandom random_;
@@ -72,8 +81,9 @@ class Driver {
   std::condition_variable_any request_completed_;
   std::shared_ptr<const topology::Topology> topology_;
   SocketAddress wildcard_address_;
-  io::EventLoop loop_;
-  // Makes the loop's descriptor readable at the earliest deadline of all clients.
+  // Not an io::EventLoop, because other threads add sockets while the driver's thread waits.
+  io::FileDescriptor epoll_;
+  // Makes epoll_ readable at the earliest deadline of all clients.
   io::FileDescriptor timer_;
   TimePoint armed_deadline_ = kNever;
   link::TimerHeap<HostedClient> deadlines_;
