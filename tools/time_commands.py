@@ -50,7 +50,7 @@ def time_running_cluster(cluster: Cluster, call_count: int) -> None:
             "directory safe-to-restart site-0-directory-0",
             "call end call-{index}",
         ):
-            time_commands(cluster, command.partition(" call-")[0], command)
+            time_commands(cluster, " ".join(command.split()[:2]), command)
     for process in cluster.processes.values():
         process.send_signal(signal.SIGSTOP)
     time_commands(cluster, "status, no node answers", "status", exit_code=3)
