@@ -49,19 +49,12 @@ class LossListCommand final : public Command {
 
  private:
   json fetch_verdicts() const {
-    if (relay_name_.empty()) {
-      return query_monitor(options_, monitor_name_, "/v1/verdicts",
-                           {{"limit", std::to_string(limit_)}});
-    }
+    const admin::QueryParameters query = {{"limit", std::to_string(limit_)}};
+    if (relay_name_.empty()) return query_monitor(options_, monitor_name_, "/v1/verdicts", query);
     const cluster::ClusterConfig config = options_.load_config();
-    json response =
-        make_admin_client(get_node(config.relays, "relay", relay_name_).admin_address.advertised,
-                          options_.load_admin_token())
-            .get_json("/v1/verdicts");
-    auto& verdicts = response.at("verdicts").get_ref<json::array_t&>();
-    response["total_count"] = verdicts.size();
-    verdicts.resize(std::min(verdicts.size(), limit_));
-    return response;
+    return make_admin_client(get_node(config.relays, "relay", relay_name_).admin_address.advertised,
+                             options_.load_admin_token())
+        .get_json("/v1/verdicts", query);
   }
 
   static std::set<std::string> list_keys(const json& response) {
@@ -78,8 +71,7 @@ class LossListCommand final : public Command {
     std::string text =
         verdicts.empty() ? "No hop is losing packets\n" : format_event_table(verdicts);
     const size_t omitted_count = response.at("total_count").get<size_t>() - verdicts.size();
-    if (omitted_count > 0)
-      text += fmt::format("{} more; raise --limit to see them\n", omitted_count);
+    if (omitted_count > 0) text += fmt::format("{} more; see --limit and --relay\n", omitted_count);
     options_.print_result(response, text);
     std::fflush(stdout);
     return list_keys(response);

@@ -11,6 +11,10 @@ using nlohmann::json;
 // Status and events are large, so a big fleet reads them less often: 100 relays per second.
 constexpr Duration kDetailTimePerRelay = 10ms;
 
+// When every home link is lossy, a monitor reads about this many verdicts per poll of the fleet.
+constexpr int64_t kFleetVerdictBudget = 20'000;
+constexpr int64_t kMaxRelayVerdictLimit = 2500;
+
 std::pair<bool, double> get_rank(const json& verdict) {
   return {verdict.at("hop").contains("member"), -verdict.value("loss_percent", 100.0)};
 }
@@ -23,7 +27,9 @@ Fleet::Fleet(ClusterAccess access, Duration poll_interval) : access_(std::move(a
       std::max(poll_interval * 3 / 2, relay_count * kDetailTimePerRelay);
   for (const cluster::RelayNode& relay : access_.config.relays) {
     RelayPoller& poller =
-        pollers_.try_emplace(relay.name, access_.make_client(relay.admin_address), detail_interval)
+        pollers_
+            .try_emplace(relay.name, access_.make_client(relay.admin_address), detail_interval,
+                         std::min(kFleetVerdictBudget / relay_count + 1, kMaxRelayVerdictLimit))
             .first->second;
     const Duration phase = poll_interval * static_cast<int64_t>(tasks_.size()) / relay_count;
     tasks_.emplace_back(phase, poll_interval, [&poller] { poller.poll_relay(); });
@@ -62,8 +68,17 @@ void Fleet::append_events(const std::string& relay_name, json relay_events, json
 json Fleet::list_verdicts() const {
   json verdicts = json::array();
   for (const auto& [name, poller] : pollers_) append_events(name, poller.list_verdicts(), verdicts);
-  std::ranges::stable_sort(verdicts.get_ref<json::array_t&>(), {}, get_rank);
-  return verdicts;
+  std::multimap<std::pair<bool, double>, json*> ranking;
+  for (json& verdict : verdicts) ranking.emplace(get_rank(verdict), &verdict);
+  json sorted_verdicts = json::array();
+  for (const auto& [rank, verdict] : ranking) sorted_verdicts.push_back(std::move(*verdict));
+  return sorted_verdicts;
+}
+
+size_t Fleet::count_omitted_verdicts() const {
+  size_t count = 0;
+  for (const auto& [name, poller] : pollers_) count += poller.get_report().omitted_verdict_count;
+  return count;
 }
 
 json Fleet::take_events() {

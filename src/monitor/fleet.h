@@ -23,6 +23,8 @@ class Fleet {
 
   // Returns the active verdicts: relays and relay links before home links, then by falling loss.
   nlohmann::json list_verdicts() const;
+  // Returns how many home-link verdicts list_verdicts leaves out, the mildest of each relay.
+  size_t count_omitted_verdicts() const;
   // Returns the events to store since the previous call.
   nlohmann::json take_events();
 

@@ -108,9 +108,10 @@ json Monitor::get_status(const HttpRequest&) const {
 
 json Monitor::list_verdicts(const HttpRequest& request) const {
   const uint64_t limit = request.get_integer_parameter("limit", kMaxResultCount, kMaxResultCount);
-  json verdicts = get_fleet()->list_verdicts();
-  const size_t total_count = verdicts.size();
-  verdicts.get_ref<json::array_t&>().resize(std::min(total_count, limit));
+  const std::shared_ptr<Fleet> fleet = get_fleet();
+  json verdicts = fleet->list_verdicts();
+  const size_t total_count = verdicts.size() + fleet->count_omitted_verdicts();
+  verdicts.get_ref<json::array_t&>().resize(std::min(verdicts.size(), limit));
   try {
     history_.add_names(verdicts);
   } catch (const std::exception& error) {

@@ -11,6 +11,8 @@ using nlohmann::json;
 // Spans one failed poll of an overloaded relay.
 constexpr Duration kVerdictLifetime = 4s;
 constexpr Duration kMaxEventAge = 24h;
+// Events are read less often than verdicts, so each read may be larger.
+constexpr size_t kEventLimitFactor = 4;
 // Bounds memory while the history cannot keep up.
 constexpr size_t kMaxPendingEventCount = 20'000;
 
@@ -27,20 +29,21 @@ json RelayPoller::fetch_events(const std::string& key, const admin::QueryParamet
   const double relay_time = response.at("time");
   const double clock_offset =
       std::max(request_at, std::min(relay_time, read_unix_seconds())) - relay_time;
-  json& events = response.at(key);
-  for (json& event : events) {
+  for (json& event : response.at(key)) {
     for (const char* field : {"started_at", "last_seen_at"}) {
       event[field] = event.at(field).get<double>() + clock_offset;
     }
   }
-  return std::move(events);
+  return response;
 }
 
 void RelayPoller::poll_verdicts() {
   const TimePoint request_time = io::read_clock();
-  json verdicts = fetch_events("verdicts");
+  json response = fetch_events("verdicts", {{"limit", std::to_string(verdict_limit_)}});
   const std::lock_guard lock(mutex_);
-  verdicts_ = std::move(verdicts);
+  report_.omitted_verdict_count =
+      response.at("total_count").get<size_t>() - response["verdicts"].size();
+  verdicts_.swap(response["verdicts"]);
   verdict_time_ = request_time;
   report_.last_answer_at = read_unix_seconds();
   if (report_.first_answer_at == 0 || first_failure_at_) {
@@ -54,7 +57,9 @@ void RelayPoller::poll_verdicts() {
 void RelayPoller::poll_details(TimePoint now) {
   const Duration max_age =
       detail_time_ ? std::min(now - *detail_time_ + 2s, kMaxEventAge) : kMaxEventAge;
-  json events = fetch_events("events", {{"max_age_s", std::to_string(max_age / 1s)}});
+  json response =
+      fetch_events("events", {{"max_age_s", std::to_string(max_age / 1s)},
+                              {"limit", std::to_string(kEventLimitFactor * verdict_limit_)}});
   const json status = client_.get_json("/v1/status");
   std::vector<InboundLink> links;
   for (const json& link : status.at("links")) {
@@ -76,7 +81,7 @@ void RelayPoller::poll_details(TimePoint now) {
           : 0;
   received_record_count_ = received_count;
   if (events_.size() >= kMaxPendingEventCount) return;
-  events_.insert(events_.end(), events.begin(), events.end());
+  for (json& event : response["events"]) events_.push_back(std::move(event));
   detail_time_ = now;
 }
 
@@ -89,6 +94,7 @@ void RelayPoller::poll_relay() {
   } catch (const std::exception& error) {
     const std::lock_guard lock(mutex_);
     report_.error = error.what();
+    report_.omitted_verdict_count = 0;
     // One failure may be this monitor's own pause, so it takes two in a row.
     report_.unreachable_since = first_failure_at_;
     if (!first_failure_at_) first_failure_at_ = request_at;

@@ -30,14 +30,19 @@ struct RelayReport {
   bool is_draining = false;
   uint64_t attachment_count = 0;
   double packets_per_second = 0;
+  // Home-link verdicts beyond the poller's limit.
+  size_t omitted_verdict_count = 0;
 };
 
 // Polls one relay. One thread calls poll_relay; the other methods are thread-safe.
 class RelayPoller {
  public:
   // Every poll reads the verdicts. Polls `detail_interval` apart also read status and events.
-  RelayPoller(admin::AdminClient client, Duration detail_interval)
-      : client_(std::move(client)), detail_interval_(detail_interval) {}
+  // `verdict_limit` is the most home-link verdicts to read.
+  RelayPoller(admin::AdminClient client, Duration detail_interval, size_t verdict_limit)
+      : client_(std::move(client)),
+        detail_interval_(detail_interval),
+        verdict_limit_(verdict_limit) {}
 
   void poll_relay();
 
@@ -49,12 +54,14 @@ class RelayPoller {
   nlohmann::json take_events();
 
  private:
-  nlohmann::json fetch_events(const std::string& key, const admin::QueryParameters& query = {});
+  // Returns the response, with the times in its array `key` converted to this clock.
+  nlohmann::json fetch_events(const std::string& key, const admin::QueryParameters& query);
   void poll_verdicts();
   void poll_details(TimePoint now);
 
   admin::AdminClient client_;
   Duration detail_interval_;
+  size_t verdict_limit_;
   std::optional<TimePoint> detail_time_;
   uint64_t received_record_count_ = 0;
   std::optional<double> first_failure_at_;

@@ -8,6 +8,7 @@
 #include "io/clock.h"
 #include "node/relay_metrics.h"
 #include "telemetry/published_verdict.h"
+#include "telemetry/snapshot_limit.h"
 #include "telemetry/snapshot_merge.h"
 
 namespace listcast::node {
@@ -19,6 +20,7 @@ using nlohmann::json;
 // A trace scans a worker's stream paths on the forwarding thread.
 constexpr double kTracesPerSecond = 10;
 constexpr double kTraceBurstCount = 20;
+constexpr uint64_t kMaxEpisodeCount = 10'000;
 constexpr uint64_t kMaxEventAgeSeconds = 24 * 3600;
 
 class RelayApi {
@@ -61,19 +63,20 @@ class RelayApi {
     return status;
   }
 
-  json list_verdicts(const HttpRequest&) {
-    const auto topology = access_.get_topology();
-    const telemetry::Snapshot snapshot = collect_state().snapshot;
-    return format_events(*topology, "verdicts", snapshot.verdicts);
+  json list_verdicts(const HttpRequest& request) {
+    telemetry::Snapshot snapshot = collect_state().snapshot;
+    const size_t omitted_count = telemetry::limit_episodes(get_limit(request), snapshot);
+    json response = format_events("verdicts", snapshot.verdicts);
+    response["total_count"] = snapshot.verdicts.size() + omitted_count;
+    return response;
   }
 
   json list_events(const HttpRequest& request) {
     const std::chrono::seconds max_age(
         request.get_integer_parameter("max_age_s", kMaxEventAgeSeconds, kMaxEventAgeSeconds));
-    const auto topology = access_.get_topology();
-    const telemetry::Snapshot snapshot = collect_state(io::read_clock() - max_age).snapshot;
-    return format_events(*topology, "events", snapshot.verdicts, snapshot.degradations,
-                         snapshot.failovers);
+    telemetry::Snapshot snapshot = collect_state(io::read_clock() - max_age).snapshot;
+    telemetry::limit_episodes(get_limit(request), snapshot);
+    return format_events("events", snapshot.verdicts, snapshot.degradations, snapshot.failovers);
   }
 
   json list_traces(const HttpRequest& request) {
@@ -128,9 +131,13 @@ class RelayApi {
     return {topology, io::read_clock(), io::read_wall_clock()};
   }
 
-  static json format_events(const topology::Topology& topology, const char* key,
-                            const auto&... episode_lists) {
-    const telemetry::ApiFormat format = make_format(topology);
+  static size_t get_limit(const HttpRequest& request) {
+    return request.get_integer_parameter("limit", kMaxEpisodeCount, kMaxEpisodeCount);
+  }
+
+  json format_events(const char* key, const auto&... episode_lists) const {
+    const auto topology = access_.get_topology();
+    const telemetry::ApiFormat format = make_format(*topology);
     json events = json::array();
     const auto append = [&](const auto& episodes) {
       for (const auto& episode : episodes) events.push_back(format.format_event(episode));

@@ -93,7 +93,7 @@ json ApiFormat::format_event(const Verdict& verdict) const {
   const PathHop& hop = verdict.key.hop;
   json event = format_episode(kVerdictKindNames[to_integer(verdict.key.kind)], verdict, hop,
                               verdict.detail.calls);
-  if (hop.type == HopType::kUplink || hop.type == HopType::kDownlink) {
+  if (is_home_link(hop.type)) {
     event["hop"]["address"] = verdict.detail.client_address.to_string();
   }
   if (verdict.key.kind != VerdictKind::kUnreachable) {

@@ -47,7 +47,7 @@ void merge_evidence(const Evidence& evidence, Evidence& total) {
 }
 
 void merge_verdict(const Verdict& verdict, std::vector<Verdict>& verdicts) {
-  if (!verdict.is_active || verdict.key.hop.peer.call != CallId{}) {
+  if (!verdict.is_active || is_home_link(verdict.key.hop.type)) {
     return verdicts.push_back(verdict);
   }
   const auto total = std::ranges::find_if(

@@ -98,6 +98,10 @@ enum class HopType : uint8_t { kUplink, kRelay, kRelayLink, kDownlink };
 inline constexpr std::array<std::string_view, 4> kHopTypeNames = {"uplink", "relay", "relay_link",
                                                                   "downlink"};
 
+constexpr bool is_home_link(HopType type) {
+  return type == HopType::kUplink || type == HopType::kDownlink;
+}
+
 // One directed hop of a path. `relay` receives from `peer` on an uplink or a relay link, and sends
 // to it on a downlink. For kRelay, `peer` is empty.
 struct PathHop {

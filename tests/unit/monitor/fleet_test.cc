@@ -33,7 +33,8 @@ class FakeRelay {
                               {"started_at", time - 5},
                               {"last_seen_at", time},
                               {"calls", json::array()}};
-        return admin::make_json_response({{"time", time}, {key, json::array({verdict})}});
+        return admin::make_json_response(
+            {{"time", time}, {"total_count", 1}, {key, json::array({verdict})}});
       });
     }
     server_.add_route(admin::Method::kGet, "/v1/status", [=](const admin::HttpRequest&) {

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "telemetry/snapshot_limit.h"
 #include "telemetry/snapshot_merge.h"
 
 namespace listcast::telemetry {
@@ -145,6 +146,21 @@ TEST_F(RelayTelemetryTest, MergesTheWorkersVerdictsOnOneLink) {
   ASSERT_EQ(total.links.size(), 1);
   EXPECT_EQ(total.links[0].inbound_total, (LossCount{800, 40}));
   EXPECT_EQ(total.counters.received_record_count, 1000);
+}
+
+TEST(SnapshotLimitTest, KeepsTheWorstHomeLinksAndEveryOverlayVerdict) {
+  Snapshot snapshot;
+  for (uint64_t lost_count = 1; lost_count <= 10; ++lost_count) {
+    const HopType type = lost_count <= 3 ? HopType::kRelayLink : HopType::kUplink;
+    snapshot.verdicts.push_back(
+        {.key = {.hop = {type}}, .detail = {.current = {{100, lost_count}}}});
+  }
+  EXPECT_EQ(limit_episodes(2, snapshot), 5);
+  std::vector<uint64_t> lost_counts;
+  lost_counts.reserve(snapshot.verdicts.size());
+  for (const Verdict& verdict : snapshot.verdicts)
+    lost_counts.push_back(verdict.detail.current.count.lost);
+  EXPECT_THAT(lost_counts, testing::UnorderedElementsAre(1, 2, 3, 9, 10));
 }
 
 TEST(DisabledTelemetryTest, KeepsTotalsOnly) {
