@@ -35,12 +35,14 @@ def time_running_cluster(cluster: Cluster, call_count: int) -> None:
 
     secret = cluster.read_keys()["token"][0]["secret"]
     with listcast.Context(cluster.cluster_file) as context:
-        clients = []
+        requests = []
         for index in range(call_count + REPEAT_COUNT):
             claims = {"call": f"call-{index}", "sub": "ann", "exp": int(time.time()) + 3600}
             token = jwt.encode(claims, secret)
-            clients.append(listcast.Client(context, token, site=cluster.sites[0]))
-            clients[-1].join().wait()
+            site = cluster.sites[index % len(cluster.sites)]
+            requests.append(listcast.Client(context, token, site=site).join())
+        for request in requests:
+            request.wait(60)
         for command in (
             "status",
             "call list",

@@ -86,15 +86,13 @@ std::vector<std::string> LocalCluster::reap_nodes() {
   return messages;
 }
 
-std::vector<std::string> LocalCluster::list_unready_nodes() const {
+std::optional<std::string> LocalCluster::find_unready_node() {
   const std::vector<NodeSummary> nodes = list_nodes(config_);
-  std::vector<std::string> names(nodes.size());
-  visit_concurrently(nodes.size(), [&](size_t index) {
-    const NodeSummary& node = nodes[index];
-    if (!make_admin_client(node.admin_address, "").is_ready()) names[index] = node.name;
-  });
-  std::erase(names, "");
-  return names;
+  for (; ready_count_ < nodes.size(); ++ready_count_) {
+    const NodeSummary& node = nodes[ready_count_];
+    if (!make_admin_client(node.admin_address, "").is_ready()) return node.name;
+  }
+  return std::nullopt;
 }
 
 std::filesystem::path LocalCluster::get_log_file(const std::string& node_name) const {

@@ -24,8 +24,8 @@ class LocalCluster {
 
   // Returns one message for each node that has exited since the last call.
   std::vector<std::string> reap_nodes();
-  // Returns the names of the nodes whose /readyz fails.
-  std::vector<std::string> list_unready_nodes() const;
+  // Returns the name of the first node whose /readyz has not yet succeeded.
+  std::optional<std::string> find_unready_node();
 
   const cluster::ClusterConfig& get_config() const { return config_; }
   pid_t get_pid(const std::string& node_name) const { return processes_.at(node_name).get_pid(); }
@@ -37,6 +37,7 @@ class LocalCluster {
   std::filesystem::path state_directory_;
   cluster::ClusterConfig config_;
   std::map<std::string, io::ChildProcess> processes_;
+  size_t ready_count_ = 0;
 };
 
 }  // namespace listcast::cli

@@ -42,11 +42,8 @@ bool has_keys(const cluster::ClusterKeys& keys, cluster::KeyRole role) {
 std::string describe_load(const NodeSummary& node, const json& status) {
   const auto get_count = [&](const char* key) { return status.at(key).get<uint64_t>(); };
   if (node.kind == "relay") {
-    const json& links = status.at("links");
-    const auto responsive_count = std::count_if(
-        links.begin(), links.end(), [](const json& link) { return link.at("responsive") == true; });
     return fmt::format("{} attachments, {}/{} links", get_count("attachment_count"),
-                       responsive_count, links.size());
+                       get_count("live_neighbor_count"), get_count("neighbor_count"));
   }
   if (node.kind == "directory") {
     return fmt::format("{} calls, {}/{} shards", get_count("call_count"),
@@ -59,7 +56,9 @@ std::string describe_load(const NodeSummary& node, const json& status) {
 json fetch_status(const NodeSummary& node, const std::vector<std::string>& tokens) {
   for (size_t index = 0;; ++index) {
     try {
-      return make_admin_client(node.admin_address, tokens[index]).get_json("/v1/status");
+      // The per-link rows of 600 relays would be 97% of the bytes.
+      return make_admin_client(node.admin_address, tokens[index])
+          .get_json("/v1/status", {{"links", "0"}});
     } catch (const admin::HttpError& error) {
       if (get_exit_code(error) != ExitCode::kUnauthorized || index + 1 == tokens.size()) throw;
     }

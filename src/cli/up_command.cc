@@ -72,16 +72,16 @@ bool is_stop_signal(int signal_number) {
 bool wait_until_ready(LocalCluster& cluster, io::SignalReader& signals) {
   const TimePoint deadline = io::read_clock() + kStartTimeout;
   while (!is_stop_signal(wait_for_signal(signals, kReadyPollIntervalMs))) {
-    const std::vector<std::string> unready_names = cluster.list_unready_nodes();
+    const std::optional<std::string> unready_name = cluster.find_unready_node();
     if (const std::vector<std::string> messages = cluster.reap_nodes(); !messages.empty()) {
       throw CommandError(ExitCode::kFailure, messages.front());
     }
-    if (unready_names.empty()) return true;
+    if (!unready_name) return true;
     if (io::read_clock() < deadline) continue;
-    throw CommandError(ExitCode::kFailure,
-                       fmt::format("not ready after {} s: {}; see {}", to_seconds(kStartTimeout),
-                                   fmt::join(unready_names, ", "),
-                                   cluster.get_log_file(unready_names.front()).string()));
+    throw CommandError(
+        ExitCode::kFailure,
+        fmt::format("{} is not ready after {} s; see {}", *unready_name, to_seconds(kStartTimeout),
+                    cluster.get_log_file(*unready_name).string()));
   }
   return false;
 }
