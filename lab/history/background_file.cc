@@ -29,7 +29,8 @@ void BackgroundFile::append(std::string_view bytes) {
 }
 
 void BackgroundFile::flush() {
-  if (!write_pending_bytes()) throw std::runtime_error("cannot write history file " + path_.string());
+  if (!write_pending_bytes())
+    throw std::runtime_error("cannot write history file " + path_.string());
 }
 
 bool BackgroundFile::write_pending_bytes() {

@@ -45,7 +45,8 @@ void MediaWriter::flush() {
 }
 
 void MediaWriter::write_buffer() {
-  file_.append({reinterpret_cast<const char*>(buffer_.data()), buffer_.size() * sizeof(MediaRecord)});
+  file_.append(
+      {reinterpret_cast<const char*>(buffer_.data()), buffer_.size() * sizeof(MediaRecord)});
   buffer_.clear();
 }
 

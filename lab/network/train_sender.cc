@@ -13,19 +13,29 @@ namespace {
 
 constexpr size_t kMaxTrainLength = kMaxTrainSize / kMaxDatagramSize;
 
-auto get_path(const Datagram* datagram) {
-  return std::tuple(datagram->descriptor, datagram->source.get_ipv4(),
-                    datagram->destination.get_ipv4(), datagram->destination.port);
+struct OutgoingDatagram {
+  // Sorting by these two groups the datagrams of a path and keeps their order.
+  std::pair<uint64_t, uint64_t> path;
+  size_t position = 0;
+  Datagram* datagram = nullptr;
+
+  auto operator<=>(const OutgoingDatagram&) const = default;
+};
+using Train = std::span<const OutgoingDatagram>;
+
+std::pair<uint64_t, uint64_t> get_path(const Datagram& datagram) {
+  return {static_cast<uint64_t>(datagram.descriptor) << 32 | datagram.source.get_ipv4(),
+          uint64_t{datagram.destination.port} << 32 | datagram.destination.get_ipv4()};
 }
 
 // Returns how many leading datagrams can form one train: all but the last have the same size.
-size_t get_train_length(std::span<Datagram*> datagrams) {
+size_t get_train_length(Train datagrams) {
   const size_t limit = std::min(datagrams.size(), kMaxTrainLength);
-  const size_t segment_size = datagrams[0]->size;
+  const size_t segment_size = datagrams[0].datagram->size;
   size_t length = 1;
-  while (length < limit && datagrams[length - 1]->size == segment_size &&
-         datagrams[length]->size <= segment_size &&
-         get_path(datagrams[length]) == get_path(datagrams[0])) {
+  while (length < limit && datagrams[length - 1].datagram->size == segment_size &&
+         datagrams[length].datagram->size <= segment_size &&
+         datagrams[length].path == datagrams[0].path) {
     ++length;
   }
   return length;
@@ -42,10 +52,12 @@ void append_control(msghdr& header, int level, int type, const Value& value) {
   header.msg_controllen += CMSG_SPACE(sizeof(value));
 }
 
-bool send_train(std::span<Datagram*> train) {
-  const Datagram& first = *train[0];
+bool send_train(Train train) {
+  const Datagram& first = *train[0].datagram;
   iovec vectors[kMaxTrainLength];
-  for (size_t i = 0; i < train.size(); ++i) vectors[i] = {train[i]->storage.data(), train[i]->size};
+  for (size_t i = 0; i < train.size(); ++i) {
+    vectors[i] = {train[i].datagram->storage.data(), train[i].datagram->size};
+  }
   sockaddr_in destination{
       AF_INET, htons(first.destination.port), {htonl(first.destination.get_ipv4())}};
   alignas(cmsghdr) uint8_t controls[64] = {};
@@ -58,12 +70,16 @@ bool send_train(std::span<Datagram*> train) {
 
 }  // namespace
 
-size_t send_as_trains(std::span<Datagram*> datagrams) {
-  std::ranges::stable_sort(datagrams, {}, get_path);
+size_t send_as_trains(std::span<Datagram* const> datagrams) {
+  thread_local std::vector<OutgoingDatagram> sorted;
+  sorted.clear();
+  for (Datagram* datagram : datagrams)
+    sorted.push_back({get_path(*datagram), sorted.size(), datagram});
+  std::sort(sorted.begin(), sorted.end());
   size_t failure_count = 0;
-  while (!datagrams.empty()) {
-    const std::span<Datagram*> train = datagrams.first(get_train_length(datagrams));
-    datagrams = datagrams.subspan(train.size());
+  for (Train remaining = sorted; !remaining.empty();) {
+    const Train train = remaining.first(get_train_length(remaining));
+    remaining = remaining.subspan(train.size());
     if (send_train(train)) continue;
     // An interface without checksum offload refuses segmentation.
     for (size_t i = 0; i < train.size(); ++i) failure_count += !send_train(train.subspan(i, 1));

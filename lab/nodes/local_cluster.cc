@@ -19,7 +19,8 @@ LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::Generated
                               output_directory / "logs",
                               node_directory,
                               marker_directory_.get_path(),
-                              tracks_unsynced_writes, cpus};
+                              tracks_unsynced_writes,
+                              cpus};
   cluster::save_cluster_config(settings.cluster_file, cluster.config);
   cluster::save_cluster_keys(settings.keys_file, cluster.keys);
   for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {

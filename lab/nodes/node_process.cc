@@ -38,7 +38,9 @@ NodeProcess::NodeProcess(const NodeSettings& settings, const std::string& role,
     : name_(name),
       spawn_options_{{settings.program, role, "--cluster", settings.cluster_file, "--keys",
                       settings.keys_file, "--name", name},
-                     settings.log_directory / (name + ".log"), {}, settings.cpus} {
+                     settings.log_directory / (name + ".log"),
+                     {},
+                     settings.cpus} {
   if (role == "relay") return;
   std::vector<std::string>& arguments = spawn_options_.arguments;
   const NodeDisk& disk = disk_.emplace(settings.disk_directory / name);

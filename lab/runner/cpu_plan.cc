@@ -38,7 +38,8 @@ size_t round_thread_count(double needed_count, size_t limit) {
 }  // namespace
 
 CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
-  const ClusterLayout& layout, const Workload& workload, double growth_factor) {
+                        const ClusterLayout& layout, const Workload& workload,
+                        double growth_factor) {
   double home_link_packet_rate = 0;
   double relay_link_packet_rate = 0;
   for (const PlannedCall& call : workload.get_calls()) {
@@ -67,15 +68,16 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   const size_t generator_limit = machines.is_distributed() ? cpu_count - 1 : cpu_count * 9 / 16;
   CpuPlan plan;
   plan.generator_thread_count = options.generator_thread_count.value_or(round_thread_count(
-              participant_share * (home_link_packet_rate / kGeneratorPacketsPerSecond +
-                                   workload.get_participants().size() / kGeneratorParticipantCount),
-              generator_limit));
+      participant_share * (home_link_packet_rate / kGeneratorPacketsPerSecond +
+                           workload.get_participants().size() / kGeneratorParticipantCount),
+      generator_limit));
   plan.proxy_thread_count = options.proxy_thread_count.value_or(
-          round_thread_count(node_share * relay_link_packet_rate / kProxyPacketsPerSecond +
-                                 local_node_count / kProxyNodeCount,
-                             cpu_count / 6));
+      round_thread_count(node_share * relay_link_packet_rate / kProxyPacketsPerSecond +
+                             local_node_count / kProxyNodeCount,
+                         cpu_count / 6));
   const size_t thread_count = plan.generator_thread_count + plan.proxy_thread_count;
-  if (options.pins_threads && thread_count >= kMinPinnedThreadCount && thread_count <= cpu_count * 3 / 4) {
+  if (options.pins_threads && thread_count >= kMinPinnedThreadCount &&
+      thread_count <= cpu_count * 3 / 4) {
     plan.node_cpus.assign(cpus.begin(), cpus.end() - thread_count);
     plan.emulator_cpus.assign(cpus.end() - thread_count, cpus.end());
   }

@@ -20,6 +20,7 @@ struct CpuPlan {
 // Sizes the emulators for this machine's share of `workload` after it has grown by
 // `growth_factor`, within the CPUs that the process may use.
 CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
-                        const ClusterLayout& layout, const Workload& workload, double growth_factor);
+                        const ClusterLayout& layout, const Workload& workload,
+                        double growth_factor);
 
 }  // namespace listcast::lab

@@ -23,7 +23,7 @@ history::Hop to_hop(const telemetry::PublishedVerdict& verdict,
   const std::optional<SocketAddress> address = SocketAddress::parse(verdict.client_address);
   const auto location = address ? addresses.find_participant(*address) : std::nullopt;
   return {verdict.hop_type == telemetry::HopType::kUplink ? history::HopKind::kUplink
-                                                                : history::HopKind::kDownlink,
+                                                          : history::HopKind::kDownlink,
           location ? location->participant : kUnknownParticipant};
 }
 
