@@ -5,8 +5,8 @@ namespace {
 
 using Action = directory::AdminRequest::Action;
 
-// After one relay fault has ended, the next one is a single failure again from this time on.
-constexpr Duration kMinRelayFaultSpacing = 2500ms;
+// After one fault has ended, the next one is a single failure again from this time on.
+constexpr Duration kMinFaultSpacing = 2500ms;
 
 Processes remove_processes(Processes processes, const Processes& removed) {
   std::erase_if(processes, [&](Process* process) { return std::ranges::count(removed, process); });
@@ -33,6 +33,12 @@ FaultSchedule::FaultSchedule(Cluster& cluster, Faults& faults, Plan& plan)
     faults_.disturb_network(all_processes_, all_processes_,
                             {.duplication_chance = 0.05, .max_delay = 500ms}, 1h);
   }
+  if (plan.home_link_loss_chance > 0) {
+    world_.schedule_at(0s, [this] {
+      faults_.disturb_network(clients_, remove_processes(all_processes_, clients_),
+                              {.loss_chance = plan_.home_link_loss_chance}, plan_.fault_end);
+    });
+  }
   std::vector<Injector> injectors = {
       &FaultSchedule::inject_replica_fault,   &FaultSchedule::inject_replica_partition,
       &FaultSchedule::inject_majority_outage, &FaultSchedule::inject_power_loss,
@@ -42,7 +48,11 @@ FaultSchedule::FaultSchedule(Cluster& cluster, Faults& faults, Plan& plan)
       world_.schedule_at(0s, [this] { inject_majority_outage(plan_.fault_end); });
     }
     schedule_overlapping_faults({&FaultSchedule::inject_clock_step});
-    schedule_single_relay_faults(world_.draw_duration(0s, 2s));
+    schedule_single_faults(world_.draw_duration(0s, 2s), &FaultSchedule::inject_single_relay_fault);
+    return;
+  }
+  if (plan.profile == Profile::kSiteFaults) {
+    schedule_single_faults(world_.draw_duration(0s, 2s), &FaultSchedule::inject_site_fault);
     return;
   }
   if (plan.profile == Profile::kMixedFaults) {
@@ -69,17 +79,14 @@ void FaultSchedule::schedule_overlapping_faults(std::vector<Injector> injectors)
   }
 }
 
-void FaultSchedule::schedule_single_relay_faults(SimTime time) {
+void FaultSchedule::schedule_single_faults(SimTime time, Injector injector) {
   if (time >= plan_.fault_end) return;
-  world_.schedule_at(time, [this] {
+  world_.schedule_at(time, [this, injector] {
     const Duration duration = draw_fault_duration();
-    // A relay that is still draining is the single failure.
-    if (std::ranges::all_of(relays_,
-                            [&](Process* relay) { return faults_.is_available(*relay); })) {
-      inject_relay_fault(duration);
-    }
-    schedule_single_relay_faults(world_.get_time() + duration + kMinRelayFaultSpacing +
-                                 world_.draw_duration(0s, 1s * plan_.time_scale));
+    (this->*injector)(duration);
+    schedule_single_faults(world_.get_time() + duration + kMinFaultSpacing +
+                               world_.draw_duration(0s, 1s * plan_.time_scale),
+                           injector);
   });
 }
 
@@ -144,6 +151,17 @@ void FaultSchedule::inject_relay_fault(Duration duration) {
   const size_t direction = world_.draw_integer(0, 2);
   if (direction == 0) return faults_.partition_network(others, {&relay}, true, duration);
   faults_.partition_network({&relay}, others, direction == 1, duration);
+}
+
+// Some relays stay dead, so that failures follow each other without a repair.
+void FaultSchedule::inject_single_relay_fault(Duration duration) {
+  if (faults_.has_draining_relay()) return;
+  RelayProcess& relay = draw_relay();
+  if (world_.draw_chance(0.15) && relay.is_running() &&
+      std::ranges::count_if(relays_, &Process::is_running) > 2) {
+    return faults_.kill_process(relay, plan_.fault_end - world_.get_time());
+  }
+  inject_relay_fault(duration);
 }
 
 // Clients fall back to sending directly.

@@ -15,7 +15,7 @@ class FaultSchedule {
   using Injector = void (FaultSchedule::*)(Duration duration);
 
   void schedule_overlapping_faults(std::vector<Injector> injectors);
-  void schedule_single_relay_faults(SimTime time);
+  void schedule_single_faults(SimTime time, Injector injector);
   Duration draw_fault_duration();
 
   Processes select_processes(const std::function<bool(const Process&)>& is_selected) const;
@@ -25,6 +25,7 @@ class FaultSchedule {
   void stop_process(Process& process, Duration duration);
 
   void inject_relay_fault(Duration duration);
+  void inject_single_relay_fault(Duration duration);
   void inject_relay_outage(Duration duration);
   void inject_replica_fault(Duration duration);
   void inject_replica_partition(Duration duration);

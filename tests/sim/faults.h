@@ -31,6 +31,8 @@ class Faults {
     return process.is_running() && !draining_relays_.contains(&process);
   }
 
+  bool has_draining_relay() const { return !draining_relays_.empty(); }
+
   void kill_process(Process& process, Duration duration);
   // An empty or old disk becomes a power loss if it would exceed the f lost disks that the
   // directory tolerates.

@@ -51,7 +51,7 @@ int run_batch(const Options& options) {
   size_t failure_count = 0;
   size_t fault_count = 0;
   size_t request_count = 0;
-  std::vector<double> gaps_ms;
+  std::map<Profile, std::vector<double>> gaps_ms;
   history::run_in_parallel(options.job_count, options.seed_count, [&](size_t index) {
     if (has_expected_failure) return;
     const uint64_t seed = options.first.seed + index;
@@ -61,7 +61,7 @@ int run_batch(const Options& options) {
     failure_count += result.failures.empty() ? 0 : 1;
     fault_count += result.fault_count;
     request_count += result.request_count;
-    if (result.max_gap_ms > 0) gaps_ms.push_back(result.max_gap_ms);
+    if (result.max_gap_ms > 0) gaps_ms[result.profile].push_back(result.max_gap_ms);
     for (const std::string& failure : result.failures) {
       fmt::print("seed {} ({}): {}\n", seed, get_name(result.profile), failure);
       if (!options.expected_failure.empty() && failure.starts_with(options.expected_failure)) {
@@ -70,11 +70,15 @@ int run_batch(const Options& options) {
     }
     std::fflush(stdout);
   });
-  const auto get_gap_ms = [&](size_t percent) {
-    return lab::check::get_percentile(gaps_ms, percent).value_or(0);
-  };
-  fmt::print("worst gap per relay_faults seed: p50 {:.0f} ms, p99 {:.0f} ms, maximum {:.0f} ms\n",
-             get_gap_ms(50), get_gap_ms(99), get_gap_ms(100));
+  for (const auto& entry : gaps_ms) {
+    const auto get_gap_ms = [&](size_t percent) {
+      return lab::check::get_percentile(entry.second, percent).value_or(0);
+    };
+    fmt::print(
+        "worst gap of each of {} {} seeds: p50 {:.0f} ms, p99 {:.0f} ms, maximum {:.0f} ms\n",
+        entry.second.size(), get_name(entry.first), get_gap_ms(50), get_gap_ms(99),
+        get_gap_ms(100));
+  }
   fmt::print("{} of {} seeds from {} failed, with {} faults and {} requests\n", failure_count,
              run_count, options.first.seed, fault_count, request_count);
   if (!options.expected_failure.empty()) return has_expected_failure ? 0 : 1;

@@ -35,7 +35,8 @@ void draw_sites(World& world, lab::Scenario& scenario) {
 }  // namespace
 
 std::string_view get_name(Profile profile) {
-  constexpr std::string_view kNames[] = {"mixed_faults", "relay_faults", "directory_faults"};
+  constexpr std::string_view kNames[] = {"mixed_faults", "relay_faults", "site_faults",
+                                         "directory_faults"};
   return kNames[static_cast<size_t>(profile)];
 }
 
@@ -48,13 +49,24 @@ void Plan::set_fault_end(SimTime time) {
 
 Plan draw_plan(World& world) {
   Plan plan;
-  plan.profile = world.draw_item<Profile>({Profile::kMixedFaults, Profile::kMixedFaults,
-                                           Profile::kRelayFaults, Profile::kDirectoryFaults});
+  plan.profile =
+      world.draw_item<Profile>({Profile::kMixedFaults, Profile::kMixedFaults, Profile::kMixedFaults,
+                                Profile::kRelayFaults, Profile::kRelayFaults, Profile::kSiteFaults,
+                                Profile::kDirectoryFaults, Profile::kDirectoryFaults});
   lab::Scenario& scenario = plan.scenario;
   draw_sites(world, scenario);
+  if (plan.profile == Profile::kSiteFaults && scenario.sites.size() < 3) {
+    plan.profile = Profile::kRelayFaults;
+  }
+  if (plan.profile == Profile::kRelayFaults && world.draw_chance(0.2)) {
+    plan.home_link_loss_chance = 0.05;
+  }
   scenario.media.push_back({.name = "sim", .video = lab::VideoProfile{.fps = 15}});
   for (const double delay_ms : {1, 12, 30}) {
-    scenario.home_links.classes.push_back({.up_mbps = 1e3, .down_mbps = 1e3, .delay_ms = delay_ms});
+    scenario.home_links.classes.push_back({.up_mbps = 1e3,
+                                           .down_mbps = 1e3,
+                                           .delay_ms = delay_ms,
+                                           .loss_percent = 100 * plan.home_link_loss_chance});
   }
   plan.uses_ipv6 = world.draw_chance(0.2);
   plan.mtu_bytes = world.draw_item<size_t>({1280, 1400, 1500});

@@ -13,6 +13,7 @@ namespace listcast::sim {
 enum class Profile : uint8_t {
   kMixedFaults,      // Overlapping faults of every kind.
   kRelayFaults,      // One relay fault at a time, sometimes without a directory: P5 and P8.
+  kSiteFaults,       // One site fails, or two sites are cut off from each other.
   kDirectoryFaults,  // Any directory faults, with healthy relays: P2 and P8.
 };
 
@@ -31,6 +32,7 @@ struct Plan {
   Profile profile = Profile::kMixedFaults;
   // What the lab's checker reads: sites, delays and link classes, and the faults as they happen.
   lab::Scenario scenario;
+  double home_link_loss_chance = 0;  // In each direction, until fault_end.
   bool uses_ipv6 = false;
   size_t mtu_bytes = 1500;
   uint32_t shard_count = 1;

@@ -28,7 +28,7 @@ struct SimulationResult {
   uint64_t traffic_hash = 0;          // Equal for equal options.
   size_t fault_count = 0;
   size_t request_count = 0;
-  double max_gap_ms = 0;  // With Profile::kRelayFaults.
+  double max_gap_ms = 0;  // With Profile::kRelayFaults and Profile::kSiteFaults.
 };
 
 SimulationResult run_simulation(const SimulationOptions& options);
