@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 BUILD_DIRECTORY := build/release
 
-.PHONY: bench-peer build configure demo package test test-clone lint clean
+.PHONY: bench-peer build configure demo package test test-clone sanitize fuzz lint clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-lab
@@ -33,6 +33,23 @@ test: configure
 	tools/install-packages demo package test
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --no-tests=error
+
+# The unit tests under ASan with UBSan and under TSan, and simulator seeds under the former.
+sanitize:
+	tools/install-packages build
+	cmake --preset asan --log-level=WARNING
+	cmake --build build/asan -j $(JOBS) --target unit_tests listcast-sim
+	ctest --test-dir build/asan -j $(JOBS) --output-on-failure --no-tests=error -R '^unit\.|^sim\.batch'
+	cmake --preset tsan --log-level=WARNING
+	cmake --build build/tsan -j $(JOBS) --target unit_tests
+	ctest --test-dir build/tsan -j $(JOBS) --output-on-failure --no-tests=error -R '^unit\.'
+
+FUZZ_SECONDS ?= 20
+fuzz:
+	tools/install-packages build lint
+	cmake --preset fuzz --log-level=WARNING
+	cmake --build build/fuzz -j $(JOBS) --target listcast-fuzz
+	tools/run-fuzzers $(FUZZ_SECONDS)
 
 lint: configure
 	tools/install-packages lint

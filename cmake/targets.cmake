@@ -33,6 +33,8 @@ function(listcast_add_library name)
   endforeach()
 endfunction()
 
+add_custom_target(unit_tests)
+
 # Defines the GoogleTest program <name>_test from the .cc files of the current directory. The
 # remaining arguments are the libraries it links.
 function(listcast_add_unit_test name)
@@ -41,6 +43,7 @@ function(listcast_add_unit_test name)
   target_compile_options(${name}_test PRIVATE -O1)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main ${RAPIDCHECK_LIBRARY})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+  add_dependencies(unit_tests ${name}_test)
   add_test(NAME unit.${name} COMMAND ${name}_test)
   set_tests_properties(unit.${name} PROPERTIES LABELS unit ENVIRONMENT RC_PARAMS=seed=1)
 endfunction()

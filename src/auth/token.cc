@@ -55,6 +55,9 @@ bool has_valid_signature(const cluster::TokenKey& key, std::string_view token) {
 }
 
 nlohmann::json decode_payload(std::string_view token) {
+  // cpp-jwt indexes one past the end of such a token.
+  if (token.ends_with('.'))
+    throw TokenError("token is not a JWT signed with HS256: its signature is empty");
   try {
     const jwt::jwt_object object =
         jwt::decode(token, jwt::params::algorithms({"HS256"}), jwt::params::verify(false));
