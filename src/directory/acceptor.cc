@@ -2,7 +2,8 @@
 
 namespace listcast::directory {
 
-void Acceptor::handle_vote_request(NodeIndex sender, Shard& shard, proto::VoteRequest& request) {
+void Acceptor::handle_vote_request(NodeIndex sender, Shard& shard,
+                                   const proto::VoteRequest& request) {
   if (!shard.is_recovered || store_.is_stalled()) return;
   const std::string& call_name = request.call_name();
   const Ballot ballot = Ballot::decode(request.ballot());
@@ -25,14 +26,17 @@ void Acceptor::handle_vote_request(NodeIndex sender, Shard& shard, proto::VoteRe
   entry->promised = ballot;
   entry->vote_time = context_.now;
   if (request.phase() == proto::ACCEPT) {
-    if (!request.has_value()) return;
-    store_.adopt_value(shard, call_name, ballot, ValuePointer(request.release_value()));
+    if (entry->accepted != ballot) {
+      ValuePointer value = parse_value(request.value());
+      if (value == nullptr) return;
+      store_.adopt_value(shard, call_name, ballot, std::move(value));
+    }
     return send_vote(sender, std::move(vote), true);
   }
 
   entry->accepted.encode(*vote.mutable_accepted());
   if (entry->accepted > Ballot::decode(request.known_ballot())) {
-    *vote.mutable_value() = *entry->value;
+    vote.set_value(entry->value->SerializeAsString());
   }
   if (request.silence_seconds() != 0) {
     presence_.report_heard_members(call_name, 1s * request.silence_seconds(), vote);

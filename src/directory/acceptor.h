@@ -16,7 +16,7 @@ class Acceptor {
       : context_(context), store_(store), network_(network), presence_(presence) {}
 
   // Votes on a READ, PREPARE or ACCEPT, unless the shard is still recovering.
-  void handle_vote_request(NodeIndex sender, Shard& shard, proto::VoteRequest& request);
+  void handle_vote_request(NodeIndex sender, Shard& shard, const proto::VoteRequest& request);
   // Promises a SWEEP's ballot for the whole shard, and votes if `is_ready`.
   void handle_sweep_request(NodeIndex sender, Shard& shard, const proto::VoteRequest& request,
                             bool is_ready);

@@ -100,7 +100,7 @@ ValuePointer CallRecord::build_value() {
   roster.version = version_;
   value_.set_roster(encode_roster(roster));
   value_.set_version(version_);
-  return std::make_shared<const proto::CallValue>(std::move(value_));
+  return parse_value(value_.SerializeAsString());
 }
 
 membership::Roster& CallRecord::get_roster() {

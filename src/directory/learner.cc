@@ -9,18 +9,24 @@ namespace {
 // replica that does, and then repairs the commit itself.
 constexpr uint8_t kResendCount = 5;
 
-unsigned get_peer_slots(const Shard& shard) {
-  return ~(1U << shard.own_slot);
+proto::Commit encode_commit(const Shard& shard, const std::string& call_name,
+                            const Commit& commit) {
+  proto::Commit message;
+  message.set_shard(shard.index);
+  message.set_call_name(call_name);
+  commit.ballot.encode(*message.mutable_ballot());
+  message.set_signature_header(commit.signature_header);
+  return message;
 }
 
 }  // namespace
 
 Learner::Learner(NodeContext& context, RegisterStore& store, PeerNetwork& network,
-                 Callback handle_change)
+                 Listener& listener)
     : context_(context),
       store_(store),
       network_(network),
-      handle_change_(std::move(handle_change)),
+      listener_(listener),
       signer_(context.options.keys.directory.front()) {}
 
 void Learner::reload_key() {
@@ -32,9 +38,12 @@ CommitPointer Learner::publish_value(Shard& shard, const std::string& call_name,
   std::string signature_header = signer_.make_signature_header(value->roster());
   auto commit =
       std::make_shared<const Commit>(Commit{ballot, std::move(value), std::move(signature_header)});
-  send_commit(shard, call_name, *commit, get_peer_slots(shard));
-  const bool is_new = learn_commit(shard, call_name, commit);
-  handle_change_(shard, call_name, is_new);
+  proto::Commit message = encode_commit(shard, call_name, *commit);
+  for (const uint64_t incarnation : listener_.list_watchers(call_name))
+    message.add_served_incarnations(incarnation);
+  network_.send_to_slots(shard, shard.get_peer_slots(), MessageType::kCommit, message);
+  if (learn_commit(shard, call_name, commit)) listener_.handle_new_commit(shard, call_name, {});
+  listener_.handle_commit_change(call_name);
   return commit;
 }
 
@@ -48,13 +57,14 @@ bool Learner::ensure_held(Shard& shard, const std::string& call_name, uint64_t v
   return false;
 }
 
-void Learner::handle_commit(size_t sender_slot, Shard& shard, proto::Commit& message) {
+void Learner::handle_commit(size_t sender_slot, Shard& shard, const proto::Commit& message) {
   const std::string& call_name = message.call_name();
   const Ballot ballot = Ballot::decode(message.ballot());
-  if (!message.has_value() || ballot.counter <= shard.purge_floor) return;
+  if (ballot.counter <= shard.purge_floor) return;
   Register& entry = store_.get_or_create_register(shard, call_name);
-  ValuePointer value =
-      entry.accepted == ballot ? entry.value : ValuePointer(message.release_value());
+  ValuePointer value = entry.accepted == ballot ? entry.value : parse_value(message.value());
+  // The sender resends the commit with its value.
+  if (value == nullptr) return;
   entry.held_versions[sender_slot] = std::max(entry.held_versions[sender_slot], value->version());
   const bool is_new = learn_commit(
       shard, call_name,
@@ -64,9 +74,13 @@ void Learner::handle_commit(size_t sender_slot, Shard& shard, proto::Commit& mes
   receipt.set_shard(shard.index);
   receipt.set_call_name(call_name);
   receipt.set_version(entry.get_committed_version());
-  network_.send_to_slots(shard, is_new ? get_peer_slots(shard) : 1U << sender_slot,
+  network_.send_to_slots(shard, is_new ? shard.get_peer_slots() : 1U << sender_slot,
                          MessageType::kCommitReceipt, receipt);
-  handle_change_(shard, call_name, is_new);
+  if (is_new) {
+    const auto& served = message.served_incarnations();
+    listener_.handle_new_commit(shard, call_name, {served.data(), served.data() + served.size()});
+  }
+  listener_.handle_commit_change(call_name);
 }
 
 void Learner::handle_receipt(size_t sender_slot, Shard& shard,
@@ -74,7 +88,7 @@ void Learner::handle_receipt(size_t sender_slot, Shard& shard,
   Register* entry = shard.find_register(receipt.call_name());
   if (entry == nullptr || receipt.version() <= entry->held_versions[sender_slot]) return;
   entry->held_versions[sender_slot] = receipt.version();
-  handle_change_(shard, receipt.call_name(), false);
+  listener_.handle_commit_change(receipt.call_name());
 }
 
 void Learner::handle_timeout() {
@@ -90,7 +104,9 @@ void Learner::handle_timeout() {
       }
     }
     if (slot_mask == 0) continue;
-    send_commit(*shard, call_name, *entry->commit, slot_mask);
+    proto::Commit message = encode_commit(*shard, call_name, *entry->commit);
+    message.set_value(entry->commit->value->SerializeAsString());
+    network_.send_to_slots(*shard, slot_mask, MessageType::kCommit, message);
     const uint8_t remaining_count = entry->remaining_resend_count - 1;
     if (remaining_count == 0) continue;
     schedule_resend(*shard, call_name, *entry);
@@ -109,17 +125,6 @@ bool Learner::learn_commit(Shard& shard, const std::string& call_name, CommitPoi
   entry.held_versions[shard.own_slot] = entry.get_committed_version();
   if (is_new) schedule_resend(shard, call_name, entry);
   return is_new;
-}
-
-void Learner::send_commit(const Shard& shard, const std::string& call_name, const Commit& commit,
-                          unsigned slot_mask) {
-  proto::Commit message;
-  message.set_shard(shard.index);
-  message.set_call_name(call_name);
-  commit.ballot.encode(*message.mutable_ballot());
-  *message.mutable_value() = *commit.value;
-  message.set_signature_header(commit.signature_header);
-  network_.send_to_slots(shard, slot_mask, MessageType::kCommit, message);
 }
 
 void Learner::schedule_resend(Shard& shard, const std::string& call_name, Register& entry) {

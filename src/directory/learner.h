@@ -1,6 +1,6 @@
 #pragma once
 
-#include <functional>
+#include <span>
 
 #include "directory/peer_network.h"
 #include "directory/register_store.h"
@@ -13,10 +13,20 @@ namespace listcast::directory {
 // replicas that lack it, so watchers get it even if the proposer dies or cannot reach them all.
 class Learner {
  public:
-  // Called when a register's commit, or the set of its holders, has changed.
-  using Callback = std::function<void(Shard& shard, const std::string& call_name, bool is_new)>;
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // Returns the incarnations to which this replica pushes the call's commits.
+    virtual std::vector<uint64_t> list_watchers(const std::string& call_name) const = 0;
+    // The register has a commit of a new version, which its proposer pushes to
+    // `served_incarnations` unless that is this replica.
+    virtual void handle_new_commit(Shard& shard, const std::string& call_name,
+                                   std::span<const uint64_t> served_incarnations) = 0;
+    // The register's commit, or the set of its holders, has changed.
+    virtual void handle_commit_change(const std::string& call_name) = 0;
+  };
 
-  Learner(NodeContext& context, RegisterStore& store, PeerNetwork& network, Callback handle_change);
+  Learner(NodeContext& context, RegisterStore& store, PeerNetwork& network, Listener& listener);
 
   // Applies the context's current signing key.
   void reload_key();
@@ -26,7 +36,7 @@ class Learner {
   // Whether a majority holds a commit of `version` or later. If not, the resending starts again.
   bool ensure_held(Shard& shard, const std::string& call_name, uint64_t version);
 
-  void handle_commit(size_t sender_slot, Shard& shard, proto::Commit& message);
+  void handle_commit(size_t sender_slot, Shard& shard, const proto::Commit& message);
   void handle_receipt(size_t sender_slot, Shard& shard, const proto::CommitReceipt& receipt);
   void handle_timeout();
   TimePoint get_next_deadline() const { return resend_timers_.get_next_deadline(); }
@@ -34,14 +44,12 @@ class Learner {
  private:
   // Returns whether the commit has a new version.
   bool learn_commit(Shard& shard, const std::string& call_name, CommitPointer commit);
-  void send_commit(const Shard& shard, const std::string& call_name, const Commit& commit,
-                   unsigned slot_mask);
   void schedule_resend(Shard& shard, const std::string& call_name, Register& entry);
 
   NodeContext& context_;
   RegisterStore& store_;
   PeerNetwork& network_;
-  Callback handle_change_;
+  Listener& listener_;
   membership::RosterSigner signer_;
   TimerQueue<std::pair<Shard*, std::string>> resend_timers_;
 };

@@ -17,6 +17,8 @@ constexpr Duration kReachabilityTimeout = 1500ms;
 // Covers an fsync and a busy event loop.
 constexpr Duration kRetransmissionMargin = 80ms;
 constexpr Duration kMaxRetransmissionTimeout = 1s;
+// After two of these, a longer route no longer counts as queueing.
+constexpr Duration kRttPeriod = 5s;
 
 // Precedes each protobuf message.
 struct MessageHeader {
@@ -151,6 +153,14 @@ Duration PeerNetwork::get_retransmission_timeout(const Shard& shard) const {
   return timeout;
 }
 
+Duration PeerNetwork::get_base_rtt(const Shard& shard) const {
+  Duration rtt{};
+  for (const NodeIndex node : shard.nodes) {
+    if (is_reachable(node)) rtt = std::max(rtt, std::ranges::min(peers_[node].min_rtts));
+  }
+  return rtt;
+}
+
 std::vector<PeerStatus> PeerNetwork::list_peers() const {
   std::vector<PeerStatus> statuses;
   for (NodeIndex node = 0; node < peers_.size(); ++node) {
@@ -274,6 +284,11 @@ void PeerNetwork::handle_challenge(NodeIndex sender, BootId boot_id, proto::Chal
         kMaxRetransmissionTimeout);
     // Rises at once and falls slowly, so that a queue causes no retransmissions.
     peer.rtt = std::max(rtt, (3 * peer.rtt + rtt) / 4);
+    if (context_.now >= peer.rtt_period_end) {
+      peer.rtt_period_end = context_.now + kRttPeriod;
+      peer.min_rtts = {rtt, peer.min_rtts[0]};
+    }
+    peer.min_rtts[0] = std::min(peer.min_rtts[0], rtt);
     if (std::exchange(peer.boot_id, boot_id) != boot_id) listener_.handle_boot_change(sender);
   }
   if (boot_id == peer.boot_id) peer.recovered_shards = challenge.recovered_shards();

@@ -18,6 +18,7 @@ enum class MessageType : uint8_t {
   kPurgeFloor,
   kCopyRequest,
   kCopyChunk,
+  kDelivery,
 };
 
 // Carries messages between the nodes that share a shard, and tracks each peer's boot id. A boot id
@@ -57,6 +58,8 @@ class PeerNetwork final : private link::EndpointHandler {
   Duration get_retransmission_timeout(NodeIndex node) const;
   // Returns the largest timeout of the shard's reachable replicas.
   Duration get_retransmission_timeout(const Shard& shard) const;
+  // Returns the largest round-trip time of the shard's reachable replicas, without queueing.
+  Duration get_base_rtt(const Shard& shard) const;
   std::vector<PeerStatus> list_peers() const;
 
   void handle_datagram(const SocketAddress& source, MutableBytes datagram);
@@ -78,6 +81,9 @@ class PeerNetwork final : private link::EndpointHandler {
     TimePoint challenge_time;
     TimePoint reachable_until;
     Duration rtt{};
+    // The least round-trip time in the current and in the previous period.
+    std::array<Duration, 2> min_rtts{Duration::max(), Duration::max()};
+    TimePoint rtt_period_end;
     bool has_placement_mismatch = false;
     std::string recovered_shards;
   };

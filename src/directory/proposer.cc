@@ -20,8 +20,7 @@ constexpr Duration kUnknownTimeout = 4500ms;
 // 400 bytes.
 constexpr std::array<size_t, 3> kMaxOperationCounts = {150'000, 125'000, 100'000};
 constexpr std::array<size_t, 3> kMaxCallOperationCounts = {320, 288, 256};
-// Limits the messages in flight between replicas. At 340 ms it allows 12,000 changes per second.
-constexpr size_t kMaxRoundCount = 8192;
+
 constexpr Duration kHolderCheckInterval = 400ms;
 // A proposer waits for another one's rounds for at most this many retransmission timeouts.
 constexpr int kMaxDeferralFactor = 4;
@@ -84,7 +83,7 @@ void Proposer::schedule_call(Call& call, TimePoint time) {
 
 void Proposer::handle_timeout() {
   for (std::deque<std::string>& queue : slot_queues_) {
-    for (; !queue.empty() && round_count_ < kMaxRoundCount; queue.pop_front()) {
+    for (; !queue.empty() && !window_.is_full(); queue.pop_front()) {
       const auto call = calls_.find(queue.front());
       if (call != calls_.end() && std::exchange(call->second.is_waiting_for_slot, false)) {
         advance_call(call->second);
@@ -146,7 +145,7 @@ void Proposer::complete_requests(Call& call) {
 }
 
 void Proposer::try_start_round(Call& call) {
-  if (round_count_ >= kMaxRoundCount) {
+  if (window_.is_full()) {
     if (std::exchange(call.is_waiting_for_slot, true)) return;
     Priority priority = kRefreshPriority;
     for (const Request& request : call.requests) {
@@ -161,9 +160,9 @@ void Proposer::try_start_round(Call& call) {
   if (!is_read && defers_to_other_proposer(call, entry)) return;
 
   call.deferral_start = kNever;
-  ++round_count_;
-  Round& round =
-      call.round.emplace(Round{is_read ? proto::READ : proto::PREPARE, store_.make_ballot()});
+  window_.add_round();
+  Round& round = call.round.emplace(
+      Round{is_read ? proto::READ : proto::PREPARE, store_.make_ballot(), context_.now});
   if (!is_read && entry != nullptr) {
     round.accepted = entry->accepted;
     round.value = entry->value;
@@ -215,7 +214,7 @@ void Proposer::send_vote_request(Call& call, unsigned slot_mask) {
     round.accepted.encode(*request.mutable_known_ballot());
     request.set_silence_seconds(round.silence / 1s);
   } else if (round.phase == proto::ACCEPT) {
-    *request.mutable_value() = *round.value;
+    request.set_value(round.value->SerializeAsString());
   }
   network_.send_to_slots(*call.shard, slot_mask, MessageType::kVoteRequest, request);
   call.action_time = context_.now + network_.get_retransmission_timeout(*call.shard) *
@@ -223,7 +222,7 @@ void Proposer::send_vote_request(Call& call, unsigned slot_mask) {
   schedule_call(call, call.action_time);
 }
 
-void Proposer::handle_vote(size_t sender_slot, proto::Vote& vote) {
+void Proposer::handle_vote(size_t sender_slot, const proto::Vote& vote) {
   const auto entry = calls_.find(vote.call_name());
   if (entry == calls_.end()) return;
   Call& call = entry->second;
@@ -240,10 +239,13 @@ void Proposer::handle_vote(size_t sender_slot, proto::Vote& vote) {
                                vote.heard_members().end());
     if (const Ballot accepted = Ballot::decode(vote.accepted()); accepted > round.accepted) {
       round.accepted = accepted;
-      round.value = ValuePointer(vote.release_value());
+      round.value = parse_value(vote.value());
     }
   }
   if (!round.tally.has_quorum(*call.shard)) return;
+  if (round.phase != proto::ACCEPT)
+    window_.record_phase(context_.now, context_.now - round.start_time,
+                         network_.get_base_rtt(*call.shard));
   if (round.phase == proto::READ) return finish_read(call, round);
   if (round.phase == proto::PREPARE) return begin_accept(call, round);
   end_round(call, learner_.publish_value(*call.shard, call.name, round.ballot, round.value));
@@ -295,7 +297,7 @@ void Proposer::end_round(Call& call, const CommitPointer& commit) {
     request.result.commit = commit;
   }
   call.round.reset();
-  --round_count_;
+  window_.remove_round();
   call.action_time = context_.now;
   schedule_call(call, context_.now);
 }

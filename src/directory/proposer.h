@@ -6,6 +6,7 @@
 
 #include "directory/learner.h"
 #include "directory/operation.h"
+#include "directory/round_window.h"
 #include "directory/timer_queue.h"
 #include "directory/vote_tally.h"
 
@@ -25,7 +26,7 @@ class Proposer {
   bool has_operations(const std::string& call_name) const { return calls_.contains(call_name); }
   size_t get_operation_count() const { return operation_count_; }
 
-  void handle_vote(size_t sender_slot, proto::Vote& vote);
+  void handle_vote(size_t sender_slot, const proto::Vote& vote);
   // The call's commit or its holders have changed.
   void handle_commit_change(const std::string& call_name);
   void handle_timeout();
@@ -53,6 +54,7 @@ class Proposer {
   struct Round {
     proto::Phase phase{};
     Ballot ballot;
+    TimePoint start_time;
     VoteTally tally;
     // The latest accepted value that the votes have shown; while accepting, the proposed value.
     Ballot accepted;
@@ -103,7 +105,7 @@ class Proposer {
   TimerQueue<std::string> timers_;
   std::array<std::deque<std::string>, kPriorityCount> slot_queues_;
   size_t operation_count_ = 0;
-  size_t round_count_ = 0;
+  RoundWindow window_;
 };
 
 }  // namespace listcast::directory

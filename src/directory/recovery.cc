@@ -43,18 +43,19 @@ void Recovery::handle_copy_request(NodeIndex sender, const Shard& shard,
   for (; iterator != shard.registers.end(); ++iterator) {
     const auto& [call_name, entry] = *iterator;
     if (entry.value == nullptr) continue;
-    size += call_name.size() + entry.value->ByteSizeLong() + kEntryOverhead;
+    std::string value = entry.value->SerializeAsString();
+    size += call_name.size() + value.size() + kEntryOverhead;
     if (size > kChunkSize && chunk.entries_size() > 0) break;
     proto::CopyChunk::Entry& copy = *chunk.add_entries();
     copy.set_call_name(call_name);
     entry.accepted.encode(*copy.mutable_accepted());
-    *copy.mutable_value() = *entry.value;
+    copy.set_value(std::move(value));
   }
   chunk.set_is_last(iterator == shard.registers.end());
   network_.send_message(sender, MessageType::kCopyChunk, chunk);
 }
 
-void Recovery::handle_copy_chunk(NodeIndex sender, Shard& shard, proto::CopyChunk& chunk) {
+void Recovery::handle_copy_chunk(NodeIndex sender, Shard& shard, const proto::CopyChunk& chunk) {
   const auto copy = std::ranges::find(copies_, &shard, &ShardCopy::shard);
   if (copy == copies_.end()) return;
   const auto transfer = std::ranges::find(copy->transfers, sender, &Transfer::donor);
@@ -67,11 +68,13 @@ void Recovery::handle_copy_chunk(NodeIndex sender, Shard& shard, proto::CopyChun
   store_.observe_counter(chunk.counter());
   shard.promised_counter = std::max(shard.promised_counter, chunk.counter());
   store_.raise_purge_floor(shard, chunk.purge_floor());
-  for (proto::CopyChunk::Entry& entry : *chunk.mutable_entries()) {
+  for (const proto::CopyChunk::Entry& entry : chunk.entries()) {
     transfer->after_name = entry.call_name();
-    if (!entry.has_value()) continue;
-    store_.adopt_value(shard, entry.call_name(), Ballot::decode(entry.accepted()),
-                       ValuePointer(entry.release_value()));
+    const Ballot ballot = Ballot::decode(entry.accepted());
+    const Register* known = shard.find_register(entry.call_name());
+    if (known != nullptr && known->accepted >= ballot) continue;
+    if (ValuePointer value = parse_value(entry.value()))
+      store_.adopt_value(shard, entry.call_name(), ballot, std::move(value));
   }
   transfer->timeout = kNever;
   transfer->is_complete = chunk.is_last();

@@ -15,7 +15,7 @@ class Recovery {
   Recovery(NodeContext& context, RegisterStore& store, PeerNetwork& network);
 
   void handle_copy_request(NodeIndex sender, const Shard& shard, const proto::CopyRequest& request);
-  void handle_copy_chunk(NodeIndex sender, Shard& shard, proto::CopyChunk& chunk);
+  void handle_copy_chunk(NodeIndex sender, Shard& shard, const proto::CopyChunk& chunk);
   void handle_boot_change(NodeIndex node);
   void handle_timeout();
   TimePoint get_next_deadline() const { return deadline_; }

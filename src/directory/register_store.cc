@@ -70,13 +70,14 @@ void RegisterStore::load_state(const StoredState& state) {
     const std::string call_name = key.substr(kCallKeyPrefix.size());
     Shard* shard = context_.find_call_shard(call_name);
     proto::StoredRegister stored;
-    if (shard == nullptr || !stored.ParseFromString(bytes) || !stored.has_value()) {
+    ValuePointer value = stored.ParseFromString(bytes) ? parse_value(stored.value()) : nullptr;
+    if (shard == nullptr || value == nullptr) {
       is_current = false;
       continue;
     }
     Register& entry = get_or_create_register(*shard, call_name);
     entry.promised = entry.accepted = Ballot::decode(stored.accepted());
-    replace_value(*shard, entry, ValuePointer(stored.release_value()));
+    replace_value(*shard, entry, std::move(value));
     counter_ = std::max(counter_, entry.accepted.counter);
   }
   for (Shard& shard : context_.shards) {
@@ -99,9 +100,11 @@ Ballot RegisterStore::make_ballot() {
 }
 
 Register& RegisterStore::get_or_create_register(Shard& shard, const std::string& call_name) {
-  const auto [entry, is_new] = shard.registers.try_emplace(call_name);
-  if (is_new) entry->second.vote_time = context_.now;
-  return entry->second;
+  if (Register* entry = shard.find_register(call_name)) return *entry;
+  auto& [stored_name, entry] =
+      *shard.registers.emplace(call_name, Register{.vote_time = context_.now}).first;
+  shard.register_index.emplace(stored_name, &entry);
+  return entry;
 }
 
 void RegisterStore::adopt_value(Shard& shard, const std::string& call_name, Ballot ballot,
@@ -132,6 +135,7 @@ void RegisterStore::raise_purge_floor(Shard& shard, uint64_t purge_floor) {
       ++context_.counters.purged_record_count;
     }
     const bool is_needed = entry.value || entry.promised.counter > shard.promised_counter;
+    if (!is_needed) shard.register_index.erase(call_name);
     iterator = is_needed ? std::next(iterator) : shard.registers.erase(iterator);
   }
 }
@@ -182,7 +186,7 @@ void RegisterStore::start_batch() {
     if (entry == nullptr || entry->value == nullptr) continue;
     proto::StoredRegister stored;
     entry->accepted.encode(*stored.mutable_accepted());
-    *stored.mutable_value() = *entry->value;
+    stored.set_value(entry->value->SerializeAsString());
     write.value = stored.SerializeAsString();
   }
   storage_.write_batch(++started_sequence_, std::move(writes));

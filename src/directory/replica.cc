@@ -45,7 +45,7 @@ AdminResult make_admin_result(Operation::Kind kind, const OperationResult& resul
 
 }  // namespace
 
-class Replica::Implementation final : PeerNetwork::Listener {
+class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
  public:
   Implementation(TimePoint now, ReplicaOptions options, const StoredState& state,
                  const ReplicaEnvironment& environment)
@@ -55,14 +55,10 @@ class Replica::Implementation final : PeerNetwork::Listener {
         presence_(context_),
         acceptor_(context_, store_, network_, presence_),
         recovery_(context_, store_, network_),
-        learner_(context_, store_, network_,
-                 [this](Shard& shard, const std::string& call_name, bool is_new) {
-                   if (is_new) watches_.handle_new_commit(shard, call_name);
-                   proposer_.handle_commit_change(call_name);
-                 }),
+        learner_(context_, store_, network_, *this),
         proposer_(context_, store_, network_, learner_),
         purger_(context_, store_, network_, acceptor_, proposer_, presence_),
-        watches_(context_, proposer_, presence_, environment.client_sink),
+        watches_(context_, network_, proposer_, presence_, environment.client_sink),
         clients_(context_, proposer_, watches_, environment.client_sink) {}
 
   Implementation& advance_time(TimePoint now) {
@@ -202,12 +198,29 @@ class Replica::Implementation final : PeerNetwork::Listener {
               recovery_.handle_copy_chunk(sender, shard, chunk);
               for (const auto& entry : chunk.entries()) watches_.handle_accept(entry.call_name());
             });
+      case MessageType::kDelivery:
+        return dispatch_message<proto::Delivery>(
+            sender, bytes,
+            [&](Shard&, size_t, auto& delivery) { watches_.handle_delivery(delivery); });
       default:
         ++context_.counters.malformed_message_count;
     }
   }
 
   void handle_boot_change(NodeIndex node) override { recovery_.handle_boot_change(node); }
+
+  std::vector<uint64_t> list_watchers(const std::string& call_name) const override {
+    return watches_.list_watchers(call_name);
+  }
+
+  void handle_new_commit(Shard& shard, const std::string& call_name,
+                         std::span<const uint64_t> served_incarnations) override {
+    watches_.handle_new_commit(shard, call_name, served_incarnations);
+  }
+
+  void handle_commit_change(const std::string& call_name) override {
+    proposer_.handle_commit_change(call_name);
+  }
 
   NodeContext context_;
   RegisterStore store_;

@@ -1,6 +1,8 @@
 // A node's replica of one shard: a Paxos register per call name.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <compare>
 #include <map>
@@ -9,7 +11,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "directory/replication.pb.h"
+#include "directory/call_value.h"
 
 namespace listcast::directory {
 
@@ -19,7 +21,6 @@ inline constexpr size_t kMaxReplicaCount = 5;
 using BootId = uint64_t;
 // Index of a directory node, in order of name.
 using NodeIndex = size_t;
-using ValuePointer = std::shared_ptr<const proto::CallValue>;
 
 // The boot id makes a ballot unique, so a proposer's counter needs no persistence.
 struct Ballot {
@@ -78,15 +79,19 @@ struct Shard {
   // Values accepted at this counter or below are void.
   uint64_t purge_floor = 0;
   // Ordered, so that a copy can resume after a name.
-  std::map<std::string, Register, std::less<>> registers;
+  std::map<std::string, Register> registers;
+  // Finds a register in two cache misses instead of twenty. The keys point into `registers`.
+  absl::flat_hash_map<std::string_view, Register*> register_index;
   // The number of registers whose value has members.
   size_t call_count = 0;
 
   size_t get_quorum_size() const { return nodes.size() / 2 + 1; }
 
+  unsigned get_peer_slots() const { return ~(1U << own_slot); }
+
   Register* find_register(std::string_view call_name) {
-    const auto entry = registers.find(call_name);
-    return entry == registers.end() ? nullptr : &entry->second;
+    const auto entry = register_index.find(call_name);
+    return entry == register_index.end() ? nullptr : entry->second;
   }
 };
 

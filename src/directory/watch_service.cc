@@ -11,8 +11,15 @@ namespace {
 
 // Added to the round-trip time before a push is repeated. The interval stays below the second
 // limit, so that a client gets the roster within 2 s of becoming reachable again.
-constexpr Duration kPushMargin = 100ms;
+constexpr Duration kPushMargin = 200ms;
 constexpr Duration kMaxPushInterval = 800ms;
+// Time for the proposer's push, its acknowledgement and the report, at a 340 ms round trip.
+constexpr Duration kStandbyPushDelay = 550ms;
+constexpr uint8_t kEarlyPushCount = 2;
+// Limits the pushes that timers cause to about a tenth of a core. Without a limit, late
+// acknowledgements cause repetitions, which delay the acknowledgements further.
+constexpr double kMaxTimedPushesPerSecond = 8000;
+constexpr double kMaxTimedPushBurst = 256;
 // A commit follows its accept within one round trip, and a resend within another. After that the
 // proposer is presumed dead.
 constexpr Duration kRepairDelay = 900ms;
@@ -24,6 +31,15 @@ constexpr Duration kReconnectInterval = 300ms;
 constexpr int kReconnectRequestCount = 3;
 
 }  // namespace
+
+WatchService::WatchService(NodeContext& context, PeerNetwork& network, Proposer& proposer,
+                           Presence& presence, DatagramSink& sink)
+    : context_(context),
+      network_(network),
+      proposer_(proposer),
+      presence_(presence),
+      sink_(sink),
+      push_limiter_(kMaxTimedPushesPerSecond, kMaxTimedPushBurst) {}
 
 void WatchService::handle_poll(ClientSession& client, const membership::proto::Request& request) {
   const TimePoint now = context_.now;
@@ -50,6 +66,7 @@ void WatchService::handle_poll(ClientSession& client, const membership::proto::R
     call.watchers.push_back(&client);
     watchers_[client.id] = &client;
   }
+  report_delivery(*client.shard, client.call_name, call);
   if (entry == nullptr || entry->value == nullptr) {
     if (client.roster_version <= client.shard->purge_floor)
       schedule_repair(client.call_name, call, now);
@@ -72,19 +89,54 @@ void WatchService::remove_watcher(ClientSession& client) {
   watchers_.erase(client.id);
   const auto call = calls_.find(client.call_name);
   std::erase(call->second.watchers, &client);
+  report_delivery(*client.shard, client.call_name, call->second);
   if (call->second.watchers.empty()) calls_.erase(call);
 }
 
-void WatchService::handle_new_commit(Shard& shard, const std::string& call_name) {
+std::vector<uint64_t> WatchService::list_watchers(const std::string& call_name) const {
+  std::vector<uint64_t> incarnations;
+  if (const auto call = calls_.find(call_name); call != calls_.end()) {
+    for (const ClientSession* client : call->second.watchers)
+      incarnations.push_back(client->incarnation);
+  }
+  return incarnations;
+}
+
+void WatchService::handle_new_commit(Shard& shard, const std::string& call_name,
+                                     std::span<const uint64_t> served_incarnations) {
   if (context_.now < context_.start_time + kReconnectPeriod) {
     request_reconnection({&shard, call_name, kReconnectRequestCount});
   }
   const auto call = calls_.find(call_name);
   if (call == calls_.end()) return;
   const Commit& commit = *shard.find_register(call_name)->commit;
+  const uint64_t version = commit.value->version();
   for (ClientSession* client : call->second.watchers) {
+    if (version <= client->roster_version) continue;
     client->push_count = 0;
-    if (commit.value->version() > client->roster_version) push_commit(*client, commit, false);
+    if (std::ranges::count(served_incarnations, client->incarnation) == 0) {
+      push_commit(*client, commit, false);
+    } else if (client->push_time > context_.now + kStandbyPushDelay) {
+      schedule_push(*client, context_.now + kStandbyPushDelay);
+    }
+  }
+  if (commit.ballot.boot_id != context_.boot_id) return;
+  call->second.unreported_version = version;
+  report_delivery(shard, call_name, call->second);
+}
+
+void WatchService::handle_delivery(const proto::Delivery& delivery) {
+  const auto call = calls_.find(delivery.call_name());
+  if (call == calls_.end()) return;
+  for (ClientSession* client : call->second.watchers) {
+    if (std::ranges::count(delivery.incarnations(), client->incarnation) == 0) continue;
+    client->roster_version = std::max(client->roster_version, delivery.version());
+    // Should a later version be waiting, its own delay starts now.
+    client->push_time = kNever;
+    const Register* entry = client->shard->find_register(delivery.call_name());
+    if (entry != nullptr && entry->get_committed_version() > client->roster_version) {
+      schedule_push(*client, context_.now + kStandbyPushDelay);
+    }
   }
 }
 
@@ -95,16 +147,11 @@ void WatchService::handle_accept(const std::string& call_name) {
 }
 
 void WatchService::handle_timeout() {
-  while (const std::optional<uint64_t> id = push_timers_.pop_due(context_.now)) {
-    const auto watcher = watchers_.find(*id);
-    if (watcher == watchers_.end() || watcher->second->push_time > context_.now) continue;
-    ClientSession& client = *watcher->second;
-    client.push_time = kNever;
-    const Register* entry = client.shard->find_register(client.call_name);
-    // A client that has been cut off for longer has noticed, and polls by itself.
-    if (entry != nullptr && entry->get_committed_version() > client.roster_version &&
-        context_.now < client.poll_time + membership::kMaxPollGap) {
-      push_commit(client, *entry->commit, false);
+  for (TimerQueue<uint64_t>& timers : push_timers_) {
+    while (push_limiter_.get_tokens(context_.now) >= 1) {
+      const std::optional<uint64_t> client_id = timers.pop_due(context_.now);
+      if (!client_id) break;
+      repeat_push(*client_id);
     }
   }
   while (const auto call_name = repair_timers_.pop_due(context_.now)) repair_commit(*call_name);
@@ -114,8 +161,10 @@ void WatchService::handle_timeout() {
 }
 
 TimePoint WatchService::get_next_deadline() const {
-  return std::min({push_timers_.get_next_deadline(), repair_timers_.get_next_deadline(),
-                   reconnect_timers_.get_next_deadline()});
+  const TimePoint push_time =
+      std::min(push_timers_[0].get_next_deadline(), push_timers_[1].get_next_deadline());
+  return std::min({std::max(push_time, push_limiter_.get_available_time(1)),
+                   repair_timers_.get_next_deadline(), reconnect_timers_.get_next_deadline()});
 }
 
 void WatchService::push_commit(ClientSession& client, const Commit& commit, bool is_poll_answer) {
@@ -127,9 +176,40 @@ void WatchService::push_commit(ClientSession& client, const Commit& commit, bool
 
   const Duration rtt = client.link->get_statistics().smoothed_rtt;
   client.push_count = is_poll_answer ? 1 : std::min(client.push_count + 1, 8);
-  client.push_time =
-      context_.now + std::min(rtt + kPushMargin * client.push_count, kMaxPushInterval);
-  push_timers_.schedule(client.push_time, client.id);
+  schedule_push(client,
+                context_.now + std::min(rtt + kPushMargin * client.push_count, kMaxPushInterval));
+}
+
+void WatchService::schedule_push(ClientSession& client, TimePoint time) {
+  client.push_time = time;
+  push_timers_[client.push_count <= kEarlyPushCount ? 0 : 1].schedule(time, client.id);
+}
+
+void WatchService::repeat_push(uint64_t client_id) {
+  const auto watcher = watchers_.find(client_id);
+  if (watcher == watchers_.end() || watcher->second->push_time > context_.now) return;
+  ClientSession& client = *watcher->second;
+  client.push_time = kNever;
+  const Register* entry = client.shard->find_register(client.call_name);
+  // A client that has been cut off for longer has noticed, and polls by itself.
+  if (entry != nullptr && entry->get_committed_version() > client.roster_version &&
+      context_.now < client.poll_time + membership::kMaxPollGap) {
+    push_limiter_.consume(context_.now, 1);
+    push_commit(client, *entry->commit, false);
+  }
+}
+
+void WatchService::report_delivery(const Shard& shard, const std::string& call_name, Call& call) {
+  const auto is_behind = [&](const ClientSession* client) {
+    return client->roster_version < call.unreported_version;
+  };
+  if (call.unreported_version == 0 || std::ranges::any_of(call.watchers, is_behind)) return;
+  proto::Delivery delivery;
+  delivery.set_shard(shard.index);
+  delivery.set_call_name(call_name);
+  delivery.set_version(std::exchange(call.unreported_version, 0));
+  for (const ClientSession* client : call.watchers) delivery.add_incarnations(client->incarnation);
+  network_.send_to_slots(shard, shard.get_peer_slots(), MessageType::kDelivery, delivery);
 }
 
 void WatchService::schedule_repair(const std::string& call_name, Call& call, TimePoint time) {

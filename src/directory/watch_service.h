@@ -9,18 +9,22 @@
 namespace listcast::directory {
 
 // Pushes each commit to the call's watchers until they acknowledge it, and expires the members that
-// the watchers' polls show to be silent.
+// the watchers' polls show to be silent. The proposer pushes first, and the other replicas only if
+// it does not report success in time.
 class WatchService {
  public:
-  WatchService(NodeContext& context, Proposer& proposer, Presence& presence, DatagramSink& sink)
-      : context_(context), proposer_(proposer), presence_(presence), sink_(sink) {}
+  WatchService(NodeContext& context, PeerNetwork& network, Proposer& proposer, Presence& presence,
+               DatagramSink& sink);
 
   // Handles a POLL or an ACKNOWLEDGE of an authorized client.
   void handle_poll(ClientSession& client, const membership::proto::Request& request);
   void remove_watcher(ClientSession& client);
 
-  // The register has a commit of a new version.
-  void handle_new_commit(Shard& shard, const std::string& call_name);
+  // See Learner::Listener for both.
+  std::vector<uint64_t> list_watchers(const std::string& call_name) const;
+  void handle_new_commit(Shard& shard, const std::string& call_name,
+                         std::span<const uint64_t> served_incarnations);
+  void handle_delivery(const proto::Delivery& delivery);
   // The register has a new accepted value, whose commit may never arrive.
   void handle_accept(const std::string& call_name);
   void handle_timeout();
@@ -29,6 +33,8 @@ class WatchService {
  private:
   struct Call {
     std::vector<ClientSession*> watchers;
+    // The version whose delivery this replica has yet to report, or 0.
+    uint64_t unreported_version = 0;
     bool is_repair_scheduled = false;
     TimePoint next_expiry_time;
   };
@@ -40,6 +46,9 @@ class WatchService {
   };
 
   void push_commit(ClientSession& client, const Commit& commit, bool is_poll_answer);
+  void schedule_push(ClientSession& client, TimePoint time);
+  void repeat_push(uint64_t client_id);
+  void report_delivery(const Shard& shard, const std::string& call_name, Call& call);
   void schedule_repair(const std::string& call_name, Call& call, TimePoint time);
   void repair_commit(const std::string& call_name);
   void request_reconnection(ReconnectRequest request);
@@ -47,12 +56,15 @@ class WatchService {
                              const proto::CallValue& value);
 
   NodeContext& context_;
+  PeerNetwork& network_;
   Proposer& proposer_;
   Presence& presence_;
   DatagramSink& sink_;
   absl::flat_hash_map<std::string, Call> calls_;
   absl::flat_hash_map<uint64_t, ClientSession*> watchers_;
-  TimerQueue<uint64_t> push_timers_;
+  // Early attempts come first, because late ones mostly go to clients that are unreachable.
+  std::array<TimerQueue<uint64_t>, 2> push_timers_;
+  TokenBucket push_limiter_;
   TimerQueue<std::string> repair_timers_;
   TimerQueue<ReconnectRequest> reconnect_timers_;
 };

@@ -11,10 +11,13 @@ constexpr Duration kOutcomeTimeout = 3s;
 // known by kOutcomeTimeout.
 constexpr Duration kJoinRetryTimeout = 2400ms;
 // How often a replica that is working on a request is asked again, which detects its failure.
-constexpr Duration kProgressInterval = 400ms;
+constexpr Duration kMinProgressInterval = 400ms;
+constexpr Duration kMaxProgressInterval = 1s;
 // Reads get no PENDING answer, and under a burst they queue behind changes.
 constexpr Duration kReadProcessingTime = 1200ms;
 constexpr Duration kSelectionRetryInterval = 200ms;
+constexpr Duration kBackoffStep = 150ms;
+constexpr Duration kMaxBackoff = 600ms;
 constexpr Duration kMaxRetryAfter = 5s;
 constexpr uint8_t kMaxUnansweredCount = 2;
 
@@ -72,7 +75,8 @@ void RequestTracker::handle_response(TimePoint now, size_t rank, const proto::Re
     case proto::Response::PENDING:
       if (request.rank != rank) return;
       request.unanswered_count = 0;
-      request.send_time = now + kProgressInterval;
+      request.send_time = now + std::clamp<Duration>((now - request.start_time) / 2,
+                                                     kMinProgressInterval, kMaxProgressInterval);
       return;
     case proto::Response::REFUSED:
       request.reason = decode_refusal_reason(response.reason());
@@ -164,6 +168,7 @@ void RequestTracker::run_timer(TimePoint now, PendingRequest& request) {
 void RequestTracker::send_attempt(TimePoint now, PendingRequest& request) {
   if (request.rank && request.unanswered_count >= kMaxUnansweredCount) {
     connections_.report_timeout(now, *request.rank);
+    ++request.failover_count;
     request.rank.reset();
   }
   if (!request.rank) {
@@ -181,8 +186,10 @@ void RequestTracker::send_attempt(TimePoint now, PendingRequest& request) {
   request.message.set_has_open_attempt(request.has_open_attempt());
   request.open_attempts[rank] = request.message.attempt();
   ++request.unanswered_count;
-  request.send_time =
-      now + connections_.get_response_timeout(rank) + (awaits_result ? kReadProcessingTime : 0ms);
+  // The first failover is quick. Further silence more likely means overload, which retries worsen.
+  const Duration backoff = std::min<Duration>(request.failover_count * kBackoffStep, kMaxBackoff);
+  request.send_time = now + connections_.get_response_timeout(rank) + backoff +
+                      (awaits_result ? kReadProcessingTime : 0ms);
   connections_.send_request(now, rank, request.message);
 }
 

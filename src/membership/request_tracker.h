@@ -44,6 +44,7 @@ class RequestTracker {
     // The replica that has the latest attempt and has not given a final answer to it.
     std::optional<size_t> rank;
     uint8_t unanswered_count = 0;
+    uint32_t failover_count = 0;
     bool is_held = false;
     bool is_reported_unknown = false;
     // For each rank, the latest attempt on its session unless it was refused.

@@ -21,10 +21,12 @@ namespace {
 // Holds a second of a 100,000-request burst spread over five nodes, and a recovery's chunks.
 constexpr io::UdpSocketOptions kSocketOptions{.buffer_size = 32 * 1024 * 1024,
                                               .receives_trains = true};
-// Batches read per loop iteration. Replica traffic finishes work that is under way, and client
-// traffic starts more, so a flood on the client port cannot starve the peer port.
-constexpr int kClientBatchLimit = 4;
-constexpr int kPeerBatchLimit = 16;
+// Each socket is read for at most this long per iteration, so a flood on the client port leaves
+// half of the time to replica traffic, and the reverse.
+constexpr Duration kReadTimeLimit = 4ms;
+// A busy node handles what arrives in this time together, which saves wake-ups and fills the
+// datagrams between replicas. An idle node does not wait.
+constexpr Duration kMinIterationTime = 500us;
 constexpr Duration kStorageRetryInterval = 2s;
 constexpr Duration kStatusLogInterval = 250ms;
 constexpr Duration kShutdownPollInterval = 10ms;
@@ -70,10 +72,10 @@ class DirectoryNode {
     start_replica();
     loop_.add_reader(signals_.get_descriptor(), [this] { handle_signal(); });
     loop_.add_reader(peer_socket_.get_descriptor(), [this] {
-      read_socket(peer_socket_, kPeerBatchLimit, &directory::Replica::handle_peer_datagram);
+      read_socket(peer_socket_, &directory::Replica::handle_peer_datagram);
     });
     loop_.add_reader(client_socket_.get_descriptor(), [this] {
-      read_socket(client_socket_, kClientBatchLimit, &directory::Replica::handle_client_datagram);
+      read_socket(client_socket_, &directory::Replica::handle_client_datagram);
     });
     api_ = start_directory_api(get_own_node(config_).admin_address.get_listen_address(),
                                config_.keys.admin,
@@ -109,6 +111,8 @@ class DirectoryNode {
       } else if (now >= retry_time_) {
         retry_storage();
       }
+      if (first_read_time_ != kNever)
+        std::this_thread::sleep_until(std::exchange(first_read_time_, kNever) + kMinIterationTime);
     }
     spdlog::info("directory {} stops", options_.name);
   }
@@ -170,10 +174,12 @@ class DirectoryNode {
     }
   }
 
-  void read_socket(io::UdpSocket& socket, int batch_limit, DatagramHandler handle_datagram) {
-    for (int batch_index = 0; batch_index < batch_limit; ++batch_index) {
+  void read_socket(io::UdpSocket& socket, DatagramHandler handle_datagram) {
+    const TimePoint start_time = io::read_clock();
+    first_read_time_ = std::min(first_read_time_, start_time);
+    for (TimePoint now = start_time; now < start_time + kReadTimeLimit; now = io::read_clock()) {
       const std::span<const io::ReceivedTrain> batch = socket.receive_batch();
-      const TimePoint now = io::read_clock();
+
       for (const io::ReceivedTrain& train : batch) {
         split_train(train.bytes, train.datagram_size, [&](MutableBytes datagram) {
           if (replica_) ((*replica_).*handle_datagram)(now, train.source, datagram);
@@ -257,6 +263,8 @@ class DirectoryNode {
   io::UdpSocket peer_socket_;
   DirectoryNodeStatus status_;
   bool is_running_ = true;
+  // When this iteration began to read datagrams.
+  TimePoint first_read_time_ = kNever;
   TimePoint retry_time_;
   TimePoint status_log_time_;
   std::string logged_summary_;
