@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "membership/protocol.h"
 #include "membership/roster_codec.h"
 
 namespace listcast::directory {
@@ -13,10 +14,7 @@ using membership::RemovalReason;
 using Kind = Operation::Kind;
 using Status = OperationResult::Status;
 
-// A departure outlives every copy of its join: a replica holds a request for at most 5 s, refuses
-// joins after a pause of its own, and a datagram is assumed to live for less than 10 s.
-constexpr int64_t kDepartureRetentionSeconds = 20;
-// The latest ones stay regardless, so that a member that was offline learns why it was removed.
+// These outlast the retention time, so that a member that was offline learns why it was removed.
 constexpr int kRetainedDepartureCount = 4;
 // With 12 more for the members, the value still fits one link record.
 constexpr int kMaxDepartureCount = 180;
@@ -29,7 +27,7 @@ bool has_joined_later(const proto::CallValue& value, MemberId id, int64_t join_t
       std::ranges::find(value.members(), to_integer(id), &proto::MemberSecret::member_id);
   if (member == value.members().end() || member->join_time_us() <= join_time_us) return false;
   const uint64_t lead_us = static_cast<uint64_t>(member->join_time_us()) - join_time_us;
-  return lead_us < kDepartureRetentionSeconds * 1'000'000;
+  return std::cmp_less(lead_us, to_microseconds(membership::kDepartureRetention));
 }
 
 void restrict_address(Member& member, const SocketAddress& source_address) {
@@ -55,11 +53,11 @@ const proto::Departure* find_departure(const proto::CallValue& value, uint64_t i
 }
 
 CallRecord::CallRecord(const std::string& call_name, ValuePointer base, uint64_t version,
-                       WallTime wall_time, Random& random)
+                       uint64_t obsolete_version, Random& random)
     : call_name_(call_name),
       base_(base ? std::move(base) : std::make_shared<proto::CallValue>()),
       version_(version),
-      unix_time_(std::chrono::system_clock::to_time_t(wall_time)),
+      obsolete_version_(obsolete_version),
       random_(random) {
   // Even a read of an unused name commits a versioned tombstone.
   if (base_->version() == 0) begin_change();
@@ -137,7 +135,8 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
   begin_change();
   if (roster.members.empty()) {
     // Former members may not see the new instance's roster.
-    for (proto::Departure& departure : *value_.mutable_departures()) departure.clear_version();
+    for (proto::Departure& departure : *value_.mutable_departures())
+      departure.set_is_of_ended_call(true);
     value_.set_call_id(random_());
     value_.set_last_member_id(0);
     roster.removals.clear();
@@ -250,13 +249,12 @@ proto::Departure& CallRecord::add_departure(uint64_t incarnation) {
   proto::Departure& departure = *value_.add_departures();
   departure.set_incarnation(incarnation);
   departure.set_version(version_);
-  departure.set_unix_time(unix_time_);
+
   return departure;
 }
 
 bool CallRecord::is_obsolete(const proto::Departure& departure) const {
-  // After a backward clock step, entries from the future would otherwise fill the list.
-  return std::abs(unix_time_ - departure.unix_time()) > kDepartureRetentionSeconds;
+  return departure.version() <= obsolete_version_;
 }
 
 bool CallRecord::can_add_departure() const {

@@ -13,8 +13,9 @@ const proto::Departure* find_departure(const proto::CallValue& value, uint64_t i
 class CallRecord {
  public:
   // `base` is null for an unused name. A change gets `version`, which is above the base's.
-  CallRecord(const std::string& call_name, ValuePointer base, uint64_t version, WallTime wall_time,
-             Random& random);
+  // Departures up to `obsolete_version` are older than their retention time.
+  CallRecord(const std::string& call_name, ValuePointer base, uint64_t version,
+             uint64_t obsolete_version, Random& random);
 
   // Leaves OperationResult::commit unset.
   OperationResult apply_operation(const Operation& operation);
@@ -42,7 +43,7 @@ class CallRecord {
   const std::string& call_name_;
   const ValuePointer base_;
   const uint64_t version_;
-  const int64_t unix_time_;
+  const uint64_t obsolete_version_;
   Random& random_;
   bool is_changed_ = false;
   proto::CallValue value_;

@@ -2,6 +2,8 @@
 
 #include <google/protobuf/arena.h>
 
+#include <array>
+
 namespace listcast::directory {
 namespace {
 

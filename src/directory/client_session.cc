@@ -22,7 +22,8 @@ membership::proto::Response describe_commit(const ClientSession& client, const C
     removal.set_member_id(departure->member_id());
     removal.set_reason(departure->reason());
     // A former member may see the roster that removed it, and no later one.
-    if (departure->member_id() != 0 && departure->version() == value.version()) {
+    if (departure->member_id() != 0 && !departure->is_of_ended_call() &&
+        departure->version() == value.version()) {
       response.set_signed_roster(commit.get_signed_roster());
     }
   }

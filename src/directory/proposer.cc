@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "directory/call_record.h"
+#include "membership/protocol.h"
 
 namespace listcast::directory {
 namespace {
@@ -268,7 +269,8 @@ void Proposer::begin_accept(Call& call, Round& round) {
     return abort_round(call);
   }
   CallRecord record(call.name, round.accepted.counter > round.purge_floor ? round.value : nullptr,
-                    round.ballot.counter, context_.get_wall_time(), context_.random);
+                    round.ballot.counter, store_.get_past_counter(membership::kDepartureRetention),
+                    context_.random);
   for (Request& request : call.requests) {
     if (request.stage == Request::Stage::kCommitted) continue;
     // The timers may not have run yet after a pause of this process.

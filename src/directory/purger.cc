@@ -7,10 +7,6 @@
 namespace listcast::directory {
 namespace {
 
-// One replica sweeps a shard, up to the counter of this many intervals ago. The others step in only
-// if tombstones get older than the second age.
-constexpr size_t kCoordinatorSampleAge = 1;
-constexpr size_t kFallbackSampleAge = 3;
 // Together these pace the rewrites of one shard to about 130 per second.
 constexpr Duration kSweepStepInterval = 500ms;
 constexpr size_t kMaxRewritesPerStep = 64;
@@ -27,7 +23,7 @@ Purger::Purger(NodeContext& context, RegisterStore& store, PeerNetwork& network,
       acceptor_(acceptor),
       proposer_(proposer),
       presence_(presence),
-      sample_time_(context.now) {
+      presence_cleanup_time_(context.now) {
   const Duration interval = context.options.purge_interval;
   for (Shard& shard : context.shards) {
     timers_.schedule(context.now + context.random.draw_duration(interval, 2 * interval), &shard);
@@ -58,17 +54,16 @@ void Purger::announce_purge_floor(const Shard& shard, uint64_t purge_floor) {
 }
 
 void Purger::handle_timeout() {
-  if (sample_time_ <= context_.now) {
-    sample_time_ = context_.now + context_.options.purge_interval;
-    counter_samples_.push_front(store_.get_counter());
-    if (counter_samples_.size() > kFallbackSampleAge + 1) counter_samples_.pop_back();
+  if (presence_cleanup_time_ <= context_.now) {
+    presence_cleanup_time_ = context_.now + context_.options.purge_interval;
+
     presence_.erase_ended_calls();
   }
   while (const std::optional<Shard*> shard = timers_.pop_due(context_.now)) check_shard(**shard);
 }
 
 TimePoint Purger::get_next_deadline() const {
-  return std::min(sample_time_, timers_.get_next_deadline());
+  return std::min(presence_cleanup_time_, timers_.get_next_deadline());
 }
 
 void Purger::check_shard(Shard& shard) {
@@ -128,9 +123,9 @@ void Purger::expire_abandoned_calls(Shard& shard) {
 
 uint64_t Purger::select_purge_floor(const Shard& shard) const {
   const bool is_coordinator = shard.index % shard.nodes.size() == shard.own_slot;
-  const size_t age = is_coordinator ? kCoordinatorSampleAge : kFallbackSampleAge;
-  if (age >= counter_samples_.size()) return 0;
-  const uint64_t purge_floor = counter_samples_[age];
+  // The others step in only if the coordinator leaves tombstones behind.
+  const uint64_t purge_floor = store_.get_past_counter((is_coordinator ? 1 : kMaxPurgeAgeFactor) *
+                                                       context_.options.purge_interval);
   const bool has_garbage = std::ranges::any_of(shard.registers, [&](const auto& entry) {
     return !entry.second.has_members() && entry.second.promised.counter <= purge_floor;
   });

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "directory/acceptor.h"
 #include "directory/proposer.h"
@@ -42,9 +42,8 @@ class Purger {
   Acceptor& acceptor_;
   Proposer& proposer_;
   Presence& presence_;
-  // The ballot counter at the latest multiples of the purge interval, newest first.
-  std::deque<uint64_t> counter_samples_;
-  TimePoint sample_time_;
+
+  TimePoint presence_cleanup_time_;
   std::map<uint32_t, Sweep> sweeps_;
   TimerQueue<Shard*> timers_;
 };

@@ -99,6 +99,20 @@ Ballot RegisterStore::make_ballot() {
   return {counter_, context_.boot_id};
 }
 
+uint64_t RegisterStore::get_past_counter(Duration age) const {
+  const auto later =
+      std::ranges::upper_bound(counter_samples_, std::pair(context_.now - age, UINT64_MAX));
+  return later == counter_samples_.begin() ? 0 : std::prev(later)->second;
+}
+
+void RegisterStore::sample_counter() {
+  if (!counter_samples_.empty() && context_.now < counter_samples_.back().first + 1s) return;
+  counter_samples_.emplace_back(context_.now, counter_);
+  const TimePoint oldest_time = context_.now - kMaxPurgeAgeFactor * context_.options.purge_interval;
+  while (counter_samples_.size() > 1 && counter_samples_[1].first <= oldest_time)
+    counter_samples_.pop_front();
+}
+
 Register& RegisterStore::get_or_create_register(Shard& shard, const std::string& call_name) {
   if (Register* entry = shard.find_register(call_name)) return *entry;
   auto& [stored_name, entry] =

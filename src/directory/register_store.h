@@ -9,6 +9,9 @@
 
 namespace listcast::directory {
 
+// Every replica purges the tombstones that are older than this many purge intervals.
+inline constexpr int kMaxPurgeAgeFactor = 3;
+
 // Changes the durable part of the shards, and writes the changes in batches (group commit). It also
 // holds the node's ballot counter, which is at least every counter that the node has seen.
 class RegisterStore {
@@ -20,6 +23,11 @@ class RegisterStore {
   uint64_t get_counter() const { return counter_; }
   void observe_counter(uint64_t counter);
   Ballot make_ballot();
+  // Returns a counter that this process had reached `age` ago, or 0. It tells the age of a version
+  // without a wall clock. `age` is at most three purge intervals.
+  uint64_t get_past_counter(Duration age) const;
+  // Call it a few times per second.
+  void sample_counter();
   // Whether a restart would keep a promise of `counter`, with no further write.
   bool is_promise_durable(uint64_t counter) const { return counter <= durable_ceiling_; }
 
@@ -47,6 +55,7 @@ class RegisterStore {
   NodeContext& context_;
   Storage& storage_;
   uint64_t counter_ = 0;
+  std::deque<std::pair<TimePoint, uint64_t>> counter_samples_;
   // Promises stay below the ceiling, so that a prepare rarely waits for the disk.
   uint64_t ceiling_ = 0;
   uint64_t durable_ceiling_ = 0;

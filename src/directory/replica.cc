@@ -69,6 +69,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   }
 
   void handle_timeout() {
+    store_.sample_counter();
     purger_.handle_timeout();
     recovery_.handle_timeout();
     learner_.handle_timeout();

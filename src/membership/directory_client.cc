@@ -59,6 +59,7 @@ class DirectoryClient::Implementation final : ReplicaConnections::Listener,
       return refuse(Operation::kJoin, RefusalReason::kInvalidRequest, describe_filter_limits());
     }
     state_ = State::kJoining;
+    join_time_ = now;
     claims_ = std::move(*token.claims);
     token_ = std::move(parameters.token);
     locators_ = parameters.locators;
@@ -338,6 +339,9 @@ class DirectoryClient::Implementation final : ReplicaConnections::Listener,
     if (state_ != State::kMember && response.removal().member_id() != 0) {
       member_id_ = MemberId{response.removal().member_id()};
       report_saved(now, join_id_, response.roster_version());
+    } else if (state_ == State::kCancelling && now > join_time_ + kDepartureRetention / 2) {
+      // The join may have been saved and undone so long ago that the directory has forgotten it.
+      requests_.erase(join_id_);
     }
     const ByteView signed_roster = as_bytes(response.signed_roster());
     if (std::optional<Roster> roster = parse_newer_roster(signed_roster)) {
@@ -372,6 +376,7 @@ class DirectoryClient::Implementation final : ReplicaConnections::Listener,
   State state_ = State::kIdle;
   bool is_leaving_ = false;
   bool is_join_reported_ = false;
+  TimePoint join_time_;
   auth::TokenClaims claims_;
   std::string token_;
   uint64_t incarnation_ = 0;

@@ -48,7 +48,8 @@ class DirectoryClient {
 
   // Reports an outcome within 3 s. Only the first call can succeed.
   RequestId join(TimePoint now, JoinParameters parameters);
-  // Also cancels a join whose outcome is still open. Retries until it is saved.
+  // Retries until it is saved. It also cancels a join whose outcome is still open. If that takes
+  // over 10 s from the join, the join may stay kUnknown for good.
   RequestId leave(TimePoint now);
   // Replaces the whole filter, and retries until it or a later one is saved. Like the three
   // requests below, it waits for a pending join.

@@ -14,6 +14,11 @@ inline constexpr Duration kPollInterval = 15s;
 // A client that is connected polls at least this often, even if two polls in a row are lost.
 inline constexpr Duration kMaxPollGap = 25s;
 
+// How long the directory remembers that an incarnation has left, or was refused. That outlasts
+// every copy of its join: a replica holds a request for at most 5 s and refuses joins after a pause
+// of its own, and a datagram is assumed to live for less than 10 s.
+inline constexpr Duration kDepartureRetention = 20s;
+
 // A ticket outlasts a long directory outage. Clients renew it far earlier.
 inline constexpr Duration kTicketLifetime = 24h;
 
