@@ -89,6 +89,11 @@ ExitCode parse_and_run(int argc, char** argv) {
     fmt::print(stderr, "{}", root.help());
     return ExitCode::kInvalidInput;
   }
+  // `relay --cluster FILE drain NAME` would give FILE to `relay`, and drain in the default cluster.
+  if (selected->get_parent() != &root && selected->get_name() != argv[2]) {
+    throw CommandError(ExitCode::kInvalidInput,
+                       fmt::format("put options after `{} {}`", argv[1], selected->get_name()));
+  }
   return commands.at(selected)->run_command();
 }
 

@@ -67,12 +67,14 @@ class MediaLoad:
         sites: list[str],
         call_count: int,
         prefix: str = "load",
+        first_member_context: Optional[listcast.Context] = None,
     ) -> None:
         self.context = listcast.Context(cluster_file)
+        contexts = [first_member_context or self.context] + [self.context] * (len(sites) - 1)
         self.calls = [
             [
-                Member(self.context, create_token(token_key, f"{prefix}-{call}", f"m{index}"), site)
-                for index, site in enumerate(sites)
+                Member(context, create_token(token_key, f"{prefix}-{call}", f"m{index}"), site)
+                for index, (context, site) in enumerate(zip(contexts, sites))
             ]
             for call in range(call_count)
         ]
@@ -174,10 +176,21 @@ def create_token(key: dict[str, str], call: str, identity: str) -> str:
 
 
 def start_load(
-    cluster: Cluster, call_count: int = 4, prefix: str = "load", sites: Optional[list[str]] = None
+    cluster: Cluster,
+    call_count: int = 4,
+    prefix: str = "load",
+    sites: Optional[list[str]] = None,
+    first_member_context: Optional[listcast.Context] = None,
 ) -> MediaLoad:
-    token_key = cluster.read_keys()["token"][0]
-    return MediaLoad(cluster.cluster_file, token_key, sites or cluster.sites, call_count, prefix)
+    key = cluster.read_keys()["token"][0]
+    sites = sites or cluster.sites
+    return MediaLoad(cluster.cluster_file, key, sites, call_count, prefix, first_member_context)
+
+
+def distribute_files(cluster: Cluster, load: MediaLoad) -> None:
+    """Makes the nodes, and then the clients, load the current files."""
+    cluster.reload_nodes()
+    load.context.update_cluster(cluster.cluster_file.read_text())
 
 
 def find_busiest_relay(cluster: Cluster, load: MediaLoad) -> str:

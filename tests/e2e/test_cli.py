@@ -71,6 +71,7 @@ def test_documented_hosts_file_generates_a_valid_cluster(tmp_path):
         (["relay", "--name=nobody"], 2, "nobody"),
         (["relay", "--name=site-0-relay-0"], 1, "Address already in use"),
         (["relay", "drain", "monitor-0"], 4, 'no relay "monitor-0"'),
+        (["relay", "--keys=other.toml", "drain", "site-0-relay-0"], 2, "after `relay drain`"),
         (["directory", "--name=site-0-directory-0"], 2, "--data-directory is required"),
         (["token", "create", "--call", "", "--identity=a"], 2, "--call"),
         (["token", "create", "--call=a", "--identity=a\nb"], 2, '"a\\nb"'),
@@ -178,6 +179,11 @@ def test_call_commands_need_only_a_majority(own_cluster):
             cluster.run_command("call", "end", call)
         assert list_call_names(cluster) == calls[:1]
 
+        # The replica returns with its old copies of the ended calls.
+        cluster.start_all()
+        assert list_call_names(cluster) == calls[:1]
+
+        cluster.stop_node("site-0-directory-0", signal.SIGKILL)
         cluster.stop_node("site-1-directory-0", signal.SIGKILL)
         assert cluster.run_json("call", "list", exit_code=3)["complete"] is False
         cluster.run_command("call", "end", calls[0], exit_code=3)

@@ -40,6 +40,9 @@ class SteppedClock:
         with self._file.open("r+b") as file:
             file.write(struct.pack("q", seconds))
 
+    def measure_offset(self):
+        return int(subprocess.check_output(["date", "+%s"], env=self.environment)) - time.time()
+
 
 def start_nodes(cluster, names, environment):
     for name in names:
@@ -199,6 +202,7 @@ def test_wall_clock_steps_delay_nothing(make_cluster, tmp_path, stepped_kind):
         name = read_primary_relay(cluster, participants)
         for offset in (3600, 0, -3600):
             clock.set_offset(offset)
+            assert clock.measure_offset() == pytest.approx(offset, abs=60)
             check_participants(participants)
             check_new_call(cluster, f"offset{offset}")
         cluster.stop_node(name, signal.SIGKILL)

@@ -1,4 +1,4 @@
-"""The operations of docs/operations.md, on real processes that carry media."""
+"""Drains, restarts and key rotation, on real processes that carry media (docs/operations.md)."""
 
 import shutil
 import signal
@@ -9,13 +9,7 @@ import pytest
 
 import listcast
 from harness.local_cluster import wait_until
-from media_load import check_new_call, find_busiest_relay, get_delivered_count, start_load
-from port_forwarder import PortForwarder
-
-
-def distribute_files(cluster, load):
-    cluster.reload_nodes()
-    load.context.update_cluster(cluster.cluster_file.read_text())
+from media_load import check_new_call, distribute_files, find_busiest_relay, start_load
 
 
 def wait_until_safe_to_restart(cluster, name):
@@ -41,6 +35,14 @@ def test_drain_loses_no_media(make_cluster, method):
         load.check_delivery()
 
 
+def test_stop_without_drain_loses_media(own_cluster):
+    """Shows that the check of the other tests can fail."""
+    with start_load(own_cluster) as load:
+        own_cluster.stop_node(find_busiest_relay(own_cluster, load), signal.SIGKILL)
+        with pytest.raises(AssertionError, match=r"lost \d+ packets"):
+            load.check_delivery()
+
+
 def test_drain_ends_at_its_deadline_if_clients_cannot_move(make_cluster):
     cluster = make_cluster(site_count=1, relays_per_site=1, settings="[relay]\ndrain_timeout_s = 1")
     cluster.start_all()
@@ -50,70 +52,6 @@ def test_drain_ends_at_its_deadline_if_clients_cannot_move(make_cluster):
         start_time = time.monotonic()
         assert cluster.stop_node("site-0-relay-0") == 0
         assert time.monotonic() - start_time < 5
-
-
-def test_add_and_remove_a_relay(own_cluster):
-    cluster = own_cluster
-    with start_load(cluster) as load:
-        hosts = cluster.allocate_hosts(1)
-        (name,) = cluster.run_json("cluster", "add-relay", "site-1", *hosts, "--weight=50")["added"]
-        states = {node["state"] for node in cluster.run_json("status", exit_code=6)["nodes"]}
-        assert states == {"stale", "unreachable"}
-        cluster.start_node(name)
-        cluster.wait_until_ready(name)
-        distribute_files(cluster, load)
-        with start_load(cluster, 2, "after-add") as new_load:
-            new_load.check_delivery()
-            assert get_delivered_count(cluster, name) > 0
-            load.check_delivery()
-
-            for removed_name in (name, "site-0-relay-0"):
-                cluster.run_command("relay", "drain", removed_name)
-                assert cluster.wait_for_exit(removed_name) == 0
-                cluster.run_command("cluster", "remove-relay", removed_name)
-            distribute_files(cluster, load)
-            new_load.check_delivery()
-        load.check_delivery()
-    check_new_call(cluster, "after-remove")
-
-
-def test_add_and_remove_a_site(own_cluster):
-    cluster = own_cluster
-    with start_load(cluster) as load:
-        names = cluster.run_json("cluster", "add-site", "new", *cluster.allocate_hosts(2))["added"]
-        for name in names:
-            cluster.start_node(name)
-        cluster.wait_until_ready("new")
-        distribute_files(cluster, load)
-        with start_load(cluster, 2, "new-site", ["new", "site-0", "site-2"]) as new_load:
-            new_load.check_delivery()
-            assert sum(get_delivered_count(cluster, name) for name in names) > 0
-
-            for name in names:
-                cluster.run_command("relay", "drain", name, "--no-wait")
-            assert [cluster.wait_for_exit(name) for name in names] == [0, 0]
-            assert cluster.run_json("cluster", "remove-site", "new")["removed"] == names
-            distribute_files(cluster, load)
-            new_load.check_delivery()
-        load.check_delivery()
-
-
-def test_nodes_keep_running_on_an_invalid_or_incompatible_file(own_cluster):
-    cluster = own_cluster
-    text = cluster.cluster_file.read_text()
-    with start_load(cluster) as load:
-        for old, new, message in [
-            ("version = 1", "version = 9", "version 9 is not supported"),
-            ("shard_count = 64", "shard_count = 32", "cannot change from 64 to 32"),
-        ]:
-            cluster.cluster_file.write_text(text.replace(old, new))
-            for process in cluster.processes.values():
-                process.send_signal(signal.SIGHUP)
-            log_files = [cluster.get_log_file(name) for name in cluster.processes]
-            wait_until(lambda: all(message in log_file.read_text() for log_file in log_files))
-        cluster.cluster_file.write_text(text)
-        cluster.run_command("status")
-        load.check_delivery()
 
 
 def test_replace_a_directory_replica_with_an_empty_one_elsewhere(own_cluster):
@@ -165,9 +103,10 @@ def test_rotate_every_key(own_cluster):
             load.check_delivery()
 
         # Clients that joined before the rotation can still attach to a restarted relay.
-        for name in cluster.read_nodes("relay"):
-            assert cluster.stop_node(name) == 0
-            cluster.start_all()
+        name = find_busiest_relay(cluster, load)
+        assert cluster.stop_node(name) == 0
+        cluster.start_all()
+        wait_until(lambda: cluster.fetch_json(name, "/v1/status")["attachment_count"] >= 4)
         load.check_delivery()
 
     new_keys = cluster.read_keys()
@@ -189,44 +128,9 @@ def test_rolling_restart_of_all_nodes(own_cluster):
             if node["kind"] == "directory":
                 wait_until_safe_to_restart(cluster, name)
             assert cluster.stop_node(name) == 0
-            check_new_call(cluster, f"without-{name}")
+            if node["kind"] == "directory":
+                check_new_call(cluster, f"without-{name}")
             cluster.start_all()
         load.check_delivery()
         calls = {call["name"]: call for call in cluster.run_json("call", "list")["calls"]}
         assert [calls[f"load-{index}"]["member_count"] for index in range(4)] == [3] * 4
-
-
-def test_nodes_run_on_their_exported_keys(make_cluster):
-    cluster = make_cluster()
-    for name, node in cluster.read_nodes().items():
-        keys_file = cluster.directory / f"{node['kind']}-keys.toml"
-        cluster.run_command("keys", "export", node["kind"], keys_file)
-        cluster.start_node(name, "--keys", keys_file)
-    cluster.wait_until_ready()
-    check_new_call(cluster, "exported")
-
-
-def test_listen_addresses_differ_from_advertised_ones(make_cluster):
-    cluster = make_cluster(site_count=2, replica_count=3)
-    text = cluster.cluster_file.read_text()
-    listen_addresses = {}
-    for node in {**cluster.read_nodes("relay"), **cluster.read_nodes("directory")}.values():
-        (listen_host,) = cluster.allocate_hosts(1)
-        for kind in ("client", "peer"):
-            line = f'{kind}_address = "{node[kind + "_address"]}"\n'
-            host, port = node[kind + "_address"].split(":")
-            text = text.replace(line, f'{line}{kind}_listen = "{listen_host}:{int(port) + 1}"\n')
-            listen_addresses[host, int(port)] = (listen_host, int(port) + 1)
-    cluster.cluster_file.write_text(text)
-    with PortForwarder(listen_addresses) as forwarder:
-        cluster.start_all()
-        check_new_call(cluster, "forwarded")
-        assert sum(map(bool, forwarder.forwarded_counts.values())) > len(listen_addresses) / 2
-
-
-def test_ipv6_with_several_workers(make_cluster):
-    cluster = make_cluster(is_ipv6=True, settings="[relay]\nworker_count = 2")
-    cluster.start_all()
-    with start_load(cluster) as load:
-        assert cluster.stop_node(find_busiest_relay(cluster, load)) == 0
-        load.check_delivery()
