@@ -34,7 +34,12 @@ std::string describe_calls(const json& calls) {
 }
 
 std::string describe_evidence(const json& event) {
-  if (event.contains("backup_relay")) return "moved to " + get_text(event, "backup_relay");
+  if (event.contains("backup_relay")) {
+    return fmt::format("{} packets {}", event.at("packet_count").dump(),
+                       event["backup_relay"].is_null()
+                           ? "had no route"
+                           : "went to " + get_text(event, "backup_relay"));
+  }
   if (!event.contains("evidence")) return "no answer";
   const json& evidence = event["evidence"];
   std::string text = fmt::format("{} of {} lost in {} s", evidence.at("lost").dump(),

@@ -27,7 +27,7 @@ class RelayApi {
  public:
   explicit RelayApi(RelayAccess access) : access_(std::move(access)) {}
 
-  json get_status(const HttpRequest&) {
+  json get_status(const HttpRequest& request) {
     const auto topology = access_.get_topology();
     const telemetry::ApiFormat format = make_format(*topology);
     const RelayState state = collect_state();
@@ -52,14 +52,15 @@ class RelayApi {
           {"probe_count", counters.probe_count},
           {"received_datagram_count", state.workers.received_datagram_count},
           {"sent_datagram_count", state.workers.sent_datagram_count},
-          {"send_call_count", state.workers.send_call_count}}},
-        {"links", json::array()}};
+          {"send_call_count", state.workers.send_call_count}}}};
     for (size_t index = 0; index < telemetry::kDropReasonCount; ++index) {
       status["drops"][std::string(telemetry::kDropReasonNames[index])] =
           counters.drop_counts[index];
     }
-    for (const auto& link : state.snapshot.links)
-      status["links"].push_back(format.format_link(link));
+    if (request.get_integer_parameter("links", 1, 1) == 1) {
+      json& links = status["links"] = json::array();
+      for (const auto& link : state.snapshot.links) links.push_back(format.format_link(link));
+    }
     return status;
   }
 

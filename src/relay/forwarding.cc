@@ -94,6 +94,7 @@ void RelayCore::forward_media(TimePoint now, const Hop& from, const wire::MediaR
   for (const wire::Receiver& receiver : split.get_undeliverable()) {
     telemetry_.count_dropped(
         stream, receiver.primary == self_ ? DropReason::kNoAttachment : DropReason::kNoRoute);
+    if (receiver.primary != self_) network.handle_failover(receiver.primary, kNoRelay);
   }
 }
 

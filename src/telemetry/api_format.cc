@@ -118,7 +118,8 @@ json ApiFormat::format_event(const Degradation& degradation) const {
 json ApiFormat::format_event(const Failover& failover) const {
   json event = format_episode("failover", failover, {HopType::kRelay, failover.key.primary},
                               {failover.key.call});
-  event["backup_relay"] = get_relay_name(failover.key.backup);
+  const RelayId backup = failover.key.backup;
+  event["backup_relay"] = backup == kNoRelay ? json() : json(get_relay_name(backup));
   event["packet_count"] = failover.detail.packet_count;
   return event;
 }

@@ -37,6 +37,7 @@ class Attribution {
   // Whether the socket that receives from `hop` overflowed recently.
   bool is_overflowing(TimePoint now, const Hop& hop) const;
   uint64_t count_recent_send_failures(TimePoint now) const;
+  bool is_neighbor(RelayId relay) const { return neighbors_.contains(relay); }
   bool is_link_avoided(RelayId neighbor) const;
 
   std::vector<LinkSnapshot> list_links(TimePoint now) const;

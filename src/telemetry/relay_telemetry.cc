@@ -147,8 +147,10 @@ void RelayTelemetry::sample_link(TimePoint now, const Hop& hop,
 }
 
 void RelayTelemetry::record_failover(TimePoint now, CallId call, RelayId primary, RelayId backup) {
-  ++counters_.failover_record_count;
+  if (backup != kNoRelay) ++counters_.failover_record_count;
   if (!options_.is_enabled) return;
+  // A client may list any relay id, so only neighbors start an episode.
+  if (primary != options_.relay && !attribution_.is_neighbor(primary)) return;
   if (FailoverDetail* detail = failovers_.observe(now, {call, primary, backup})) {
     ++detail->packet_count;
   }

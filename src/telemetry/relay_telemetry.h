@@ -90,7 +90,8 @@ class RelayTelemetry {
                    bool is_responsive, const SocketAddress& peer_address);
   void remove_link(const Hop& hop) { attribution_.remove_link(hop); }
 
-  // Records that a list entry of `call` was rewritten to its backup. Call it for every such entry.
+  // Records a list entry of `call` whose primary is unusable. `backup` is the relay that it was
+  // rewritten to, or kNoRelay if it was dropped. Call it for every such entry.
   void record_failover(TimePoint now, CallId call, RelayId primary, RelayId backup);
 
   // Ends a sampling round.

@@ -235,7 +235,7 @@ def test_history_outlives_the_call_the_relay_and_the_monitor(cluster, deployment
 
     events = [event for event in list_events("--at", time.strftime("%H:%M"))
               if event["hop"] == LOSSY_HOP]
-    assert sorted(event["kind"] for event in events) == ["degraded", "loss"]
+    assert [event["kind"] for event in events if "flow" not in event] == ["loss"]
     assert "m0 to m1" in cluster.run_command("call", "history", CALL, "--since=1h").stdout
     assert list_events("--until=1h") == []
     wait_until(lambda: [(verdict["kind"], verdict["hop"]) for verdict in

@@ -17,8 +17,9 @@ function describeHop(hop) {
                                  ['downlink ', relay, ' → ', client];
 }
 
-function describeEvidence({evidence, flow, backup_relay: backupRelay}) {
-  if (backupRelay) return ['moved to ', createRelayLink(backupRelay)];
+function describeEvidence({evidence, flow, backup_relay: backupRelay, packet_count: packetCount}) {
+  if (backupRelay === null) return `${formatCount(packetCount)} packets had no route`;
+  if (backupRelay) return [`${formatCount(packetCount)} packets went to `, createRelayLink(backupRelay)];
   if (!evidence) return 'no answer';
   const parts = [`${formatLoss(evidence)} in ${evidence.window_s} s`];
   for (const [reason, count] of Object.entries(evidence.drops ?? {})) {

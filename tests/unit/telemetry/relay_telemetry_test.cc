@@ -184,7 +184,7 @@ TEST_F(RelayTelemetryTest, MemoryStaysFlatUnderChurnWhileEveryFlowIsLossy) {
       const Hop client = Hop::for_client(CallId{call}, MemberId{2});
       telemetry.sample_link(now, client, statistics, true, {});
       telemetry.count_sent(telemetry.count_received({CallId{call}}, client), client);
-      telemetry.record_failover(now, CallId{call}, kNeighbor, kRelay);
+      telemetry.record_failover(now, CallId{call}, kRelay, kNeighbor);
       const auto probe = telemetry.receive_probe(now, {CallId{call}}, client, {});
       if (probe) telemetry.consume_probe(*probe, client.member);
       if (call < first_call + kReplacedCount) telemetry.remove_link(client);
