@@ -66,7 +66,7 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   const size_t cpu_count = cpus.size();
   // A dedicated participant machine runs no nodes.
   const size_t generator_limit = machines.is_distributed() ? cpu_count - 1 : cpu_count * 9 / 16;
-  CpuPlan plan;
+  CpuPlan plan{cpu_count};
   plan.generator_thread_count = options.generator_thread_count.value_or(round_thread_count(
       participant_share * (home_link_packet_rate / kGeneratorPacketsPerSecond +
                            workload.get_participants().size() / kGeneratorParticipantCount),

@@ -9,6 +9,7 @@
 namespace listcast::lab {
 
 struct CpuPlan {
+  size_t cpu_count = 1;
   size_t generator_thread_count = 1;
   size_t proxy_thread_count = 1;
   // Under heavy load, one CPU per emulator thread and the remaining ones for the nodes, so that

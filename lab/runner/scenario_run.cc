@@ -23,8 +23,11 @@ constexpr Duration kSetupPollInterval = 20ms;
 // For all nodes to become ready, and for a pause in the progress of the initial joins.
 constexpr Duration kSetupTimeout = 60s;
 // The initial joins are paced, because they are setup and not a burst that the scenario asks for.
-constexpr double kInitialJoinsPerSecond = 5000;
-constexpr size_t kMaxPendingJoinCount = 5000;
+// A join's handshakes cost the client and the nodes a few milliseconds of CPU time together.
+constexpr double kInitialJoinsPerCpuSecond = 80;
+constexpr double kMaxInitialJoinsPerSecond = 4000;
+// Pending joins are limited to what is requested in this time.
+constexpr double kJoinWindowS = 0.8;
 // For reading the final directory state. Other machines keep their nodes running for as long.
 constexpr Duration kFinalReadTimeout = 15s;
 constexpr Duration kFinalReadTimePerCall = 2ms;
@@ -206,15 +209,16 @@ void ScenarioRun::establish_calls() {
     if (generator_.is_local(participant)) participants.push_back(participant);
   }
   const double machine_share = static_cast<double>(participants.size()) / (initial_count_ + 1);
-  const size_t batch_size =
-      1 + machine_share * kInitialJoinsPerSecond * to_seconds(kSetupPollInterval);
+  const double join_rate = std::min(machine_share * kMaxInitialJoinsPerSecond,
+                                    cpu_plan_.cpu_count * kInitialJoinsPerCpuSecond);
+  const size_t batch_size = 1 + join_rate * to_seconds(kSetupPollInterval);
+  const size_t window_size = batch_size * kJoinWindowS / to_seconds(kSetupPollInterval);
   const TimePoint start_time = io::read_clock();
   TimePoint progress_time = start_time;
   size_t requested_count = 0;
   for (size_t saved_count = 0; saved_count < participants.size();) {
-    const size_t limit = std::min<size_t>(
-        {participants.size(), requested_count + batch_size,
-         saved_count + 1 + static_cast<size_t>(machine_share * kMaxPendingJoinCount)});
+    const size_t limit =
+        std::min({participants.size(), requested_count + batch_size, saved_count + window_size});
     while (requested_count < limit) driver_.request_join(participants[requested_count++]);
     wait_until(io::read_clock() + kSetupPollInterval);
     if (generator_.get_saved_join_count() > saved_count) progress_time = io::read_clock();

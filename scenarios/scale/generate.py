@@ -5,7 +5,7 @@ import argparse
 import json
 import math
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable
 
 JsonObject = dict[str, Any]
 
@@ -149,6 +149,8 @@ def create_throughput(machine_count: int, call_count: int) -> JsonObject:
         "directory_machine_count": machine_count // 10,
         "participant_machine_count": machine_count - relay_machine_count - machine_count // 10}
     scenario["calls"] = [create_group("background", call_count, {"paced": 0.6, "bursty": 0.4})]
+    # The history does not know what a real network drops, so it cannot judge blame.
+    scenario["expect"] = [check for check in scenario["expect"] if check["promise"] != "P7"]
     scenario["expect"] += [
         create_check("main", "delivery_ratio", ">=", 0.999),
         create_check("main", "flow_delivery_ratio_p1", ">=", 0.995),
@@ -164,9 +166,7 @@ def create_machine_faults(machine_count: int, call_count: int) -> JsonObject:
     scenario["name"] = f"machine-faults-{machine_count}"
     scenario["duration_s"] = 60
     scenario["churn"]["phases"] = [create_churn(0, 60, 5, 5, whole_calls=False)]
-    scenario["expect"] = [
-        check for check in scenario["expect"]
-        if check["promise"] != "main" and check["metric"] != "false_blame_count"]
+    scenario["expect"] = [check for check in scenario["expect"] if check["promise"] != "main"]
     scenario["expect"] += [create_check("main", "delivery_ratio"),
                            create_check("P1", "join_ack_p99_ms", "<=", 2000)]
     return scenario
@@ -176,7 +176,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--machines", type=int, default=10, choices=(10, 30, 100))
     parser.add_argument("--calls", type=int, default=10, help="for the last two scenarios")
-    generators = {
+    generators: dict[str, Callable[[], JsonObject]] = {
         "full-scale": create_full_scale,
         "directory-load": create_directory_load,
         "throughput": lambda: create_throughput(arguments.machines, arguments.calls),
