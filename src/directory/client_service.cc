@@ -16,6 +16,10 @@ using Kind = Operation::Kind;
 
 // Long enough to drain the socket buffer.
 constexpr Duration kJoinRefusalAfterPause = 1s;
+// Anyone can open a session, so one that presents no token soon is closed.
+constexpr Duration kAuthorizationTimeout = 10s;
+// A client that returns after this time has to reconnect, which takes two more round trips.
+constexpr Duration kSilenceTimeout = 3min;
 constexpr uint32_t kRetryAfterMilliseconds = 250;
 constexpr size_t kMaxPendingRequestCount = 128;
 
@@ -53,6 +57,26 @@ void ClientService::handle_datagram(const SocketAddress& source, MutableBytes da
   endpoint_.handle_datagram(context_.now, source, datagram);
 }
 
+void ClientService::handle_timeout() {
+  while (const std::optional<uint64_t> client_id = silence_timers_.pop_due(context_.now)) {
+    const auto client = clients_.find(*client_id);
+    if (client == clients_.end()) continue;
+    link::Session& session = *client->second.link;
+    const TimePoint end_time = session.get_last_receive_time() + kSilenceTimeout;
+    if (client->second.shard != nullptr && context_.now < end_time) {
+      silence_timers_.schedule(end_time, *client_id);
+      continue;
+    }
+    handle_closed(context_.now, session);
+    endpoint_.close(context_.now, session);
+  }
+  endpoint_.handle_timeout(context_.now);
+}
+
+TimePoint ClientService::get_next_deadline() const {
+  return std::min(silence_timers_.get_next_deadline(), endpoint_.get_next_deadline());
+}
+
 std::optional<Key> ClientService::find_handshake_key(TimePoint /*now*/, ByteView credential) {
   if (credential.size() != 1) return std::nullopt;
   const auto* key = cluster::find_key(context_.options.keys.directory, credential[0]);
@@ -60,8 +84,9 @@ std::optional<Key> ClientService::find_handshake_key(TimePoint /*now*/, ByteView
   return key->exchange_secret;
 }
 
-void ClientService::handle_established(TimePoint /*now*/, link::Session& session) {
+void ClientService::handle_established(TimePoint now, link::Session& session) {
   session.set_tag(++last_client_id_);
+  silence_timers_.schedule(now + kAuthorizationTimeout, last_client_id_);
   clients_[last_client_id_] = {.id = last_client_id_, .link = &session};
 }
 

@@ -20,8 +20,8 @@ class ClientService final : private link::EndpointHandler {
   size_t get_session_count() const { return clients_.size(); }
 
   void handle_datagram(const SocketAddress& source, MutableBytes datagram);
-  void handle_timeout() { endpoint_.handle_timeout(context_.now); }
-  TimePoint get_next_deadline() const { return endpoint_.get_next_deadline(); }
+  void handle_timeout();
+  TimePoint get_next_deadline() const;
 
  private:
   using Request = membership::proto::Request;
@@ -52,6 +52,7 @@ class ClientService final : private link::EndpointHandler {
   WatchService& watches_;
   link::Endpoint endpoint_;
   absl::node_hash_map<uint64_t, ClientSession> clients_;
+  TimerQueue<uint64_t> silence_timers_;
   uint64_t last_client_id_ = 0;
   TimePoint join_refusal_end_;
 };

@@ -7,8 +7,8 @@ namespace listcast::membership {
 link::EndpointOptions make_endpoint_options() {
   return {.channel = link::Channel::kDirectory,
           .pattern = link::HandshakePattern::kServerKey,
-          // Polls keep the session alive, so the link's own keepalive can be rare.
-          .idle_interval = 60s,
+          // Polls are the keepalive, and the replica closes silent sessions itself.
+          .idle_interval = 24h,
           .max_record_size = link::kMaxRecordSize,
           .max_queue_size = 128 * 1024,
           .max_session_count = 500'000,

@@ -11,8 +11,8 @@ inline constexpr uint8_t kMessageRecordType = link::kFirstRecordType;
 // The mean time between polls of one watched replica. With jitter it stays below 20 s, inside the
 // usual 30 s NAT mapping timeout.
 inline constexpr Duration kPollInterval = 15s;
-// A client that is connected polls at least this often, even if two polls in a row are lost.
-inline constexpr Duration kMaxPollGap = 25s;
+// A client that is connected polls at least this often, even if one poll is lost.
+inline constexpr Duration kMaxPollGap = 40s;
 
 // How long the directory remembers that an incarnation has left, or was refused. That outlasts
 // every copy of its join: a replica holds a request for at most 5 s and refuses joins after a pause

@@ -17,12 +17,15 @@ constexpr Duration kConnectTimeout = 450ms;
 constexpr Duration kMinRetryInterval = 600ms;
 constexpr Duration kMaxRetryInterval = 900ms;
 // How long a handshake keeps retrying in the background once a majority is healthy without it.
-constexpr Duration kSurplusGracePeriod = 2s;
+constexpr Duration kSurplusGracePeriod = 1s;
 // How long until a client returns to a preferred replica that failed. The spread keeps a replica
 // that comes back from meeting all its clients at once.
-constexpr Duration kMinReturnDelay = 30s;
-constexpr Duration kMaxReturnDelay = 120s;
+constexpr Duration kMinReturnDelay = 60s;
+constexpr Duration kMaxReturnDelay = 300s;
+// Polls that register a watch are repeated this often.
 constexpr uint8_t kMaxUnansweredPollCount = 3;
+// A suspect is replaced at each poll with a probability of one in this.
+constexpr uint64_t kSuspectReplacementOdds = 3;
 // Limits the effect of replayed reconnect datagrams.
 constexpr Duration kMinReconnectInterval = 500ms;
 
@@ -77,7 +80,6 @@ void ReplicaConnections::set_cluster(TimePoint now,
 }
 
 std::optional<size_t> ReplicaConnections::select_replica(TimePoint now) {
-  bool has_opened = false;
   for (size_t rank = 0; rank < connections_.size(); ++rank) {
     const Connection& connection = connections_[rank];
     // Waiting for a preferred replica keeps a call's requests on one proposer. A member that is
@@ -85,10 +87,14 @@ std::optional<size_t> ReplicaConnections::select_replica(TimePoint now) {
     if (connection.state == State::kConnecting && !is_watching_) return std::nullopt;
     if (connection.state == State::kHealthy && now >= connection.avoidance_end) return rank;
   }
-  for (size_t rank = 0; rank < connections_.size() && !has_opened; ++rank) {
-    has_opened = connections_[rank].state == State::kClosed;
-    if (has_opened) open_connection(now, rank);
+  // No open replica is usable, so the suspects get another chance and one more is opened.
+  for (Connection& connection : connections_) {
+    if (connection.state != State::kSuspect) continue;
+    connection.state = State::kFailed;
+    connection.deadline = now;
   }
+  const auto closed = std::ranges::find(connections_, State::kClosed, &Connection::state);
+  if (closed != connections_.end()) open_connection(now, closed - connections_.begin());
   return std::nullopt;
 }
 
@@ -97,11 +103,7 @@ void ReplicaConnections::avoid_replica(TimePoint now, size_t rank, Duration dura
 }
 
 void ReplicaConnections::report_timeout(TimePoint now, size_t rank) {
-  Connection& connection = connections_[rank];
-  if (connection.state != State::kHealthy) return;
-  connection.state = State::kFailed;
-  connection.deadline = now;
-  review_time_ = now;
+  if (connections_[rank].state == State::kHealthy) handle_silence(now, rank);
 }
 
 void ReplicaConnections::set_has_requests(TimePoint now, bool has_requests) {
@@ -129,7 +131,9 @@ Duration ReplicaConnections::get_response_timeout(size_t rank) const {
 
 void ReplicaConnections::poll_all(TimePoint now) {
   for (Connection& connection : connections_) {
-    if (connection.state == State::kHealthy) connection.deadline = now;
+    if (connection.state == State::kClosed || connection.state == State::kConnecting) continue;
+    connection.has_watch = false;
+    connection.deadline = now;
   }
 }
 
@@ -140,6 +144,7 @@ void ReplicaConnections::handle_reconnect_request(TimePoint now, const SocketAdd
       continue;
     }
     // The replica answers the poll with a reset, upon which the link reconnects.
+    connection.has_watch = false;
     connection.reconnect_time = connection.deadline = now;
   }
 }
@@ -175,7 +180,7 @@ void ReplicaConnections::handle_established(TimePoint now, link::Session& sessio
   const size_t rank = session.get_tag();
   Connection& connection = connections_[rank];
   connection.state = State::kHealthy;
-  connection.is_authorized = false;
+  connection.is_authorized = connection.has_watch = false;
   connection.unanswered_poll_count = 0;
   connection.deadline = is_watching_ ? now : kNever;
   review_time_ = now;
@@ -192,12 +197,12 @@ void ReplicaConnections::handle_record(TimePoint now, link::Session& session, ui
   const bool is_saved = response.status() == proto::Response::SAVED;
   const bool confirms_watch = is_saved && response.request_id() == 0;
   if (is_saved) connection.is_authorized = true;
+  if (confirms_watch && !connection.has_watch) review_time_ = now;
   // A replica that refuses the watch does not count towards the majority.
   if (confirms_watch || !is_watching_) {
     connection.unanswered_poll_count = 0;
-    connection.deadline =
-        is_watching_ ? now + random_.draw_duration(kPollInterval * 3 / 4, kPollInterval * 5 / 4)
-                     : kNever;
+    connection.has_watch = is_watching_;
+    connection.deadline = is_watching_ ? draw_poll_time(now) : kNever;
     if (std::exchange(connection.state, State::kHealthy) != State::kHealthy) {
       review_time_ = now;
       listener_.handle_connection_change(now);
@@ -226,23 +231,52 @@ void ReplicaConnections::close_connection(TimePoint now, size_t rank) {
 
 void ReplicaConnections::run_timer(TimePoint now, size_t rank) {
   Connection& connection = connections_[rank];
-  if (connection.state == State::kHealthy &&
-      connection.unanswered_poll_count < kMaxUnansweredPollCount) {
+  if (connection.state == State::kHealthy) {
+    if (connection.unanswered_poll_count >= (connection.has_watch ? 1 : kMaxUnansweredPollCount)) {
+      return handle_silence(now, rank);
+    }
     ++connection.unanswered_poll_count;
     connection.deadline = now + std::max(kMinRetryInterval, get_response_timeout(rank));
-    send_poll(now, rank);
-    return;
+    return send_poll(now, rank);
+  }
+  if (connection.state == State::kSuspect && connection.has_watch &&
+      random_.draw_below(kSuspectReplacementOdds) != 0) {
+    connection.deadline = draw_poll_time(now);
+    return send_poll(now, rank);
   }
   connection.deadline = now + random_.draw_duration(kMinRetryInterval, kMaxRetryInterval);
+  review_time_ = now;
+  if (std::exchange(connection.state, State::kFailed) == State::kConnecting) {
+    return listener_.handle_connection_change(now);
+  }
+  if (count_connections(State::kHealthy) >= get_quorum_size(connections_.size()) && !has_requests_)
+    return;
   if (connection.session->is_established()) {
     send_poll(now, rank);
   } else {
     connection.session->probe(now);
   }
-  if (std::exchange(connection.state, State::kFailed) != State::kFailed) {
-    listener_.handle_connection_change(now);
+}
+
+void ReplicaConnections::handle_silence(TimePoint now, size_t rank) {
+  Connection& connection = connections_[rank];
+  const bool are_others_healthy =
+      connections_.size() > 1 &&
+      count_connections(State::kHealthy) >= get_quorum_size(connections_.size());
+  if (connection.has_watch && are_others_healthy) {
+    connection.state = State::kSuspect;
+    connection.deadline = draw_poll_time(now);
+    return;
   }
-  review_time_ = now;
+  for (Connection& other : connections_) {
+    if (&other != &connection && other.state != State::kSuspect) continue;
+    other.state = State::kFailed;
+    other.deadline = now;
+  }
+}
+
+TimePoint ReplicaConnections::draw_poll_time(TimePoint now) {
+  return now + random_.draw_duration(kPollInterval * 3 / 4, kPollInterval * 5 / 4);
 }
 
 void ReplicaConnections::send_poll(TimePoint now, size_t rank) {
@@ -253,7 +287,10 @@ void ReplicaConnections::send_poll(TimePoint now, size_t rank) {
 
 void ReplicaConnections::open_needed_connections(TimePoint now) {
   const size_t quorum_size = get_quorum_size(connections_.size());
-  size_t live_count = count_connections(State::kHealthy) + count_connections(State::kConnecting);
+  const auto is_live = [](const Connection& connection) {
+    return connection.state != State::kClosed && connection.state != State::kFailed;
+  };
+  size_t live_count = std::ranges::count_if(connections_, is_live);
   size_t preferred_count = 0;
   for (size_t rank = 0; rank < connections_.size(); ++rank) {
     const Connection& connection = connections_[rank];
@@ -266,8 +303,7 @@ void ReplicaConnections::open_needed_connections(TimePoint now) {
         review_time_ = std::min(review_time_, connection.deadline);
       }
     }
-    preferred_count +=
-        connection.state == State::kHealthy || connection.state == State::kConnecting;
+    preferred_count += is_live(connection);
   }
 }
 
@@ -275,7 +311,7 @@ void ReplicaConnections::close_surplus_connections(TimePoint now) {
   const size_t quorum_size = get_quorum_size(connections_.size());
   // Only a replica that has confirmed the watch can take another's place.
   const auto is_confirmed = [](const Connection& connection) {
-    return connection.state == State::kHealthy && connection.is_authorized;
+    return connection.state == State::kHealthy && connection.has_watch;
   };
   if (has_requests_ || count_connections(State::kHealthy) < quorum_size ||
       count_connections(State::kClosed) + quorum_size == connections_.size()) {

@@ -60,7 +60,9 @@ class ReplicaConnections final : private link::EndpointHandler {
   TimePoint get_next_deadline() const;
 
  private:
-  enum class State : uint8_t { kClosed, kConnecting, kHealthy, kFailed };
+  // kSuspect: the one watched replica that does not answer while all others do. They get every
+  // commit too, so there is no hurry, and the loss of a replica causes no burst at the survivors.
+  enum class State : uint8_t { kClosed, kConnecting, kHealthy, kSuspect, kFailed };
 
   struct Connection {
     std::string node_name;
@@ -69,6 +71,8 @@ class ReplicaConnections final : private link::EndpointHandler {
     State state = State::kClosed;
     // Whether the replica has accepted this session's token or incarnation.
     bool is_authorized = false;
+    // Whether it has confirmed the watch, at this client's current address.
+    bool has_watch = false;
     uint8_t unanswered_poll_count = 0;
     TimePoint open_time;
     TimePoint reconnect_time;
@@ -83,9 +87,11 @@ class ReplicaConnections final : private link::EndpointHandler {
   void open_connection(TimePoint now, size_t rank);
   void close_connection(TimePoint now, size_t rank);
   void run_timer(TimePoint now, size_t rank);
+  void handle_silence(TimePoint now, size_t rank);
   void send_poll(TimePoint now, size_t rank);
   void open_needed_connections(TimePoint now);
   void close_surplus_connections(TimePoint now);
+  TimePoint draw_poll_time(TimePoint now);
   size_t count_connections(State state) const;
 
   std::shared_ptr<const cluster::ClusterConfig> cluster_;

@@ -257,7 +257,7 @@ TEST_F(FaultTest, PartitionedMemberCatchesUpWithinTwoSeconds) {
   network.delay = 170ms;
   start_cluster();
   TestClient& alice = join("alice");
-  for (const Duration outage : {3s, 30s, 50s}) {
+  for (const Duration outage : {3s, 17s, 30s, 50s}) {
     isolate(alice.port);
     TestClient& bob = join("bob");
     bob.core->set_heard_members({alice.core->get_member_id()});
@@ -267,14 +267,31 @@ TEST_F(FaultTest, PartitionedMemberCatchesUpWithinTwoSeconds) {
   }
 }
 
+TEST_F(FaultTest, LossOfAReplicaCausesNoBurstOfDatagrams) {
+  start_cluster(5);
+  for (int index = 0; index < 200; ++index) join("alice", "call" + std::to_string(index));
+  run_for(1min);
+  // Includes the datagrams to the dead replica.
+  const auto count_datagrams = [&] {
+    size_t count = 0;
+    for (const TestClient& client : clients) count -= client.port->datagram_count;
+    run_for(15s);
+    for (const TestClient& client : clients) count += client.port->datagram_count;
+    return count;
+  };
+  const size_t normal_count = count_datagrams();
+  kill_node(0);
+  for (int period = 0; period < 10; ++period) EXPECT_LE(count_datagrams(), 1.2 * normal_count);
+}
+
 TEST_F(FaultTest, ClientReturnsToThePreferredReplica) {
   start_cluster();
   join("alice");
   kill_node(get_node(0));
-  run_for(30s);
+  run_for(5min);
   EXPECT_EQ(get_status(get_node(2)).client_session_count, 1);
   start_node(get_node(0));
-  run_for(130s);
+  run_for(310s);
   EXPECT_EQ(get_status(get_node(0)).client_session_count, 1);
   EXPECT_EQ(get_status(get_node(2)).client_session_count, 0);
 }

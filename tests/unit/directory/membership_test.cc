@@ -228,8 +228,8 @@ TEST_F(MembershipTest, IdleMemberOnlyPollsAMajority) {
   run_for(10s);
   const size_t datagram_count = alice.port->datagram_count;
   run_for(10min);
-  // 3 replicas, each polled 4 times and probed by the link once per minute.
-  EXPECT_LE(alice.port->datagram_count - datagram_count, 3 * 5.5 * 10);
+  // 3 replicas, each polled 4 times per minute.
+  EXPECT_LE(alice.port->datagram_count - datagram_count, 3 * 4.2 * 10);
   EXPECT_EQ(get_status(get_node(3)).client_session_count, 0);
 }
 
