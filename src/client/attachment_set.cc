@@ -97,7 +97,7 @@ void AttachmentSet::handle_established(TimePoint now, link::Session& session) {
     primary_index_ = &get_attachment(session) - attachments_.data();
   }
   Attachment& attachment = get_attachment(session);
-  attachment.is_avoided = false;
+  attachment.is_avoided = attachment.is_isolated = false;
   attachment.status_deadline = now + kStatusTimeout;
   mark_up(now, attachment);
   for (Attachment& other : attachments_) {
@@ -123,6 +123,7 @@ void AttachmentSet::handle_status(TimePoint now, link::Session& session,
   if (now < std::exchange(attachment.status_deadline, TimePoint::min())) schedule(now);
   const bool is_avoided =
       status.is_draining || status.is_isolated || !topology_->find_relay(attachment.relay);
+  attachment.is_isolated = status.is_isolated;
   if (std::exchange(attachment.is_avoided, is_avoided) != is_avoided) {
     attachment.recovery_time = now;
     attachment.failure_count = std::max<uint8_t>(attachment.failure_count, 1);
@@ -276,28 +277,32 @@ bool AttachmentSet::is_eligible(const Attachment& attachment) const {
 
 TimePoint AttachmentSet::get_return_time(const Attachment& attachment) const {
   const Attachment& primary = attachments_[primary_index_];
-  if (attachment.failure_count == 0 || primary.is_avoided || primary.answer_deadline != kNever) {
-    return attachment.status_deadline;
-  }
+  if (attachment.failure_count == 0 || primary.is_avoided) return attachment.status_deadline;
   const Duration delay =
       attachment.site == primary.site ? kSameSiteReturnDelay : kOtherSiteReturnDelay;
   return attachment.recovery_time + from_seconds(to_seconds(delay) * return_delay_factor_ *
                                                  (1 << (attachment.failure_count - 1)));
 }
 
+// The switch does not wait for a probe's answer: sending to a failed relay loses no more than
+// waiting would.
+bool AttachmentSet::fail_over(TimePoint now, bool is_avoided) {
+  const auto found = std::ranges::find_if(attachments_, [&](const Attachment& attachment) {
+    return is_eligible(attachment) && attachment.is_avoided == is_avoided;
+  });
+  if (found == attachments_.end()) return false;
+  ++failover_count_;
+  switch_primary(now, found - attachments_.begin());
+  return true;
+}
+
 void AttachmentSet::select_primary(TimePoint now) {
   if (!has_relay()) {
-    // The switch does not wait for the probe's answer: sending to a failed relay loses no more
-    // than waiting would.
-    for (const bool is_avoided : {false, true}) {
-      const auto found = std::ranges::find_if(attachments_, [&](const Attachment& attachment) {
-        return is_eligible(attachment) && attachment.is_avoided == is_avoided;
-      });
-      if (found == attachments_.end()) continue;
-      ++failover_count_;
-      return switch_primary(now, found - attachments_.begin());
-    }
+    if (!fail_over(now, /*is_avoided=*/false)) fail_over(now, /*is_avoided=*/true);
     return;
+  }
+  if (attachments_[primary_index_].is_isolated && fail_over(now, /*is_avoided=*/false)) {
+    return probe_all(now);
   }
   const size_t end = attachments_[primary_index_].is_avoided ? attachments_.size() : primary_index_;
   for (size_t index = 0; index < end; ++index) {
@@ -317,7 +322,8 @@ void AttachmentSet::switch_primary(TimePoint now, size_t index) {
   const Attachment& previous = attachments_[std::exchange(primary_index_, index)];
   const Attachment& primary = attachments_[index];
   reorder_hint_ = {};
-  if (!previous.is_down && previous.session && previous.site != primary.site) {
+  if (!previous.is_down && !previous.is_isolated && previous.session &&
+      previous.site != primary.site) {
     // By the triangle inequality, the old path is at most this much longer than the new one.
     reorder_hint_ = previous.session->get_statistics().smoothed_rtt;
   }

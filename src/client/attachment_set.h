@@ -61,6 +61,7 @@ class AttachmentSet {
     bool is_down = false;
     // The relay forwards, but drains or is cut off from the other sites.
     bool is_avoided = false;
+    bool is_isolated = false;
     uint8_t failure_count = 0;
     link::Session* session = nullptr;
     // Set while a handshake or a probe is unanswered.
@@ -89,6 +90,8 @@ class AttachmentSet {
   bool is_eligible(const Attachment& attachment) const;
   TimePoint get_return_time(const Attachment& attachment) const;
   void select_primary(TimePoint now);
+  // Returns whether an eligible relay with the given is_avoided has become the primary.
+  bool fail_over(TimePoint now, bool is_avoided);
   void switch_primary(TimePoint now, size_t index);
   void update_locators();
   void schedule(TimePoint time) { next_deadline_ = std::min(next_deadline_, time); }

@@ -31,7 +31,7 @@ class HomeLinkTest : public CallFixture {
     measure_for(1500ms);
     EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap), 1000);
     measure_for(duration);
-    expect_usable_audio();
+ expect_usable_audio();
     for (const Participant& participant : participants_) {
       EXPECT_LE(participant.uplink.find_peak_load(failure_time), 1);
       EXPECT_EQ(participant.transport.mode, TransportMode::kDirect);
