@@ -99,6 +99,10 @@ SendResult ClientCore::send(TimePoint now, std::uint8_t track_id,
   return {ErrorCode::kOk, incarnation->send_packet(now, track_id, payload, flags)};
 }
 
+void ClientCore::flush(TimePoint now) {
+  if (Incarnation* incarnation = implementation_->find_incarnation()) incarnation->flush(now);
+}
+
 ErrorCode ClientCore::request_keyframe(TimePoint now, std::uint32_t sender_id,
                                        std::uint8_t track_id) {
   Incarnation* incarnation = implementation_->find_incarnation();

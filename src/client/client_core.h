@@ -82,6 +82,10 @@ class ClientCore {
   SendResult send(TimePoint now, std::uint8_t track_id, std::span<const std::uint8_t> payload,
                   PacketFlags flags = {});
 
+  // Sends what send() has queued without waiting for handle_timeout, and calls no listener. Must
+  // not be called from a listener callback.
+  void flush(TimePoint now);
+
   // Receiving. Every track of every sender that the source filter admits is delivered by default.
 
   ErrorCode request_keyframe(TimePoint now, std::uint32_t sender_id, std::uint8_t track_id);

@@ -135,6 +135,10 @@ void Incarnation::handle_timeout(TimePoint now) {
   }
   if (std::exchange(has_unreported_update_, false)) report_events();
   control_.handle_timeout(now);
+  flush(now);
+}
+
+void Incarnation::flush(TimePoint now) {
   pacer_.handle_timeout(now);
   endpoint_.handle_timeout(now);
   rate_controller_.commit_sent_bytes(now);

@@ -56,6 +56,8 @@ class Incarnation final : private link::EndpointHandler {
 
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
   void handle_timeout(TimePoint now);
+  // The part of handle_timeout that sends. It calls no listener.
+  void flush(TimePoint now);
   TimePoint get_next_deadline() const;
 
   // Sets the fields that describe the current state and are not counted in place.
