@@ -1,0 +1,2 @@
+add_library(disk_faults MODULE disk_faults.cc)
+set_target_properties(disk_faults PROPERTIES CXX_VISIBILITY_PRESET default)
