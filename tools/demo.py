@@ -32,6 +32,8 @@ MAX_COPY_COUNT = 1.15
 MAX_GAP_SECONDS = 1
 LINK_LOSS_RATIO = 0.05
 MAX_ATTRIBUTION_SECONDS = 15
+# Lets a probe of each track cross the lossy link before the trace, and before routes avoid it.
+PROBE_SECONDS = 2
 
 
 def check_result(is_expected: bool, message: str) -> None:
@@ -142,6 +144,7 @@ def degrade_link(cluster: Cluster, call: BridgedCall, proxy: UdpProxy) -> None:
 
     hops = wait_until(list_blamed_hops, MAX_ATTRIBUTION_SECONDS)
     print(f"   After {time.monotonic() - start_time:.1f} s the monitor has a verdict.")
+    time.sleep(PROBE_SECONDS)
     print_command(cluster, "loss", "list")
     print_command(cluster, "trace", call.name, "ann", "eve")
     blamed_links = [(hop.get("from"), hop.get("to")) for hop in hops]

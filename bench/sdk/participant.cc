@@ -1,6 +1,6 @@
 // A participant that sends 50 audio packets per second and 1.5 Mbps of video, through the C++ or
 // the C interface, and prints what that cost as JSON. participant.py is its counterpart.
-// Usage: sdk_participant cpp|c CLUSTER_FILE TOKEN SITE SECONDS
+// Usage: sdk_participant cpp|c CLUSTER_FILE TOKEN SITE SECONDS BATCH_INTERVAL_US
 #include <fmt/format.h>
 #include <listcast/client.h>
 #include <listcast/listcast.h>
@@ -32,8 +32,11 @@ void count_packet() {
 
 class CppParticipant : listcast::Listener {
  public:
-  CppParticipant(const char* cluster_file, const char* token, const char* site)
-      : context_({.cluster_file = cluster_file}), client_(context_, {token, site}, *this) {}
+  CppParticipant(const char* cluster_file, const char* token, const char* site,
+                 uint32_t batch_interval_us)
+      : context_({.cluster_file = cluster_file,
+                  .batch_interval = std::chrono::microseconds(batch_interval_us)}),
+        client_(context_, {token, site}, *this) {}
 
   uint8_t publish_track(listcast::TrackKind kind) {
     return client_.publish_track({.kind = kind}).track_id;
@@ -57,8 +60,11 @@ class CppParticipant : listcast::Listener {
 
 class CParticipant {
  public:
-  CParticipant(const char* cluster_file, const char* token, const char* site) {
-    const ListcastContextOptions context_options{sizeof(context_options), cluster_file};
+  CParticipant(const char* cluster_file, const char* token, const char* site,
+               uint32_t batch_interval_us) {
+    const ListcastContextOptions context_options{.struct_size = sizeof(context_options),
+                                                 .cluster_file = cluster_file,
+                                                 .batch_interval_us = batch_interval_us};
     const ListcastClientOptions options{sizeof(options), token, site};
     const ListcastCallbacks callbacks{
         .struct_size = sizeof(callbacks),
@@ -125,7 +131,7 @@ template <typename Participant>
 void run_participant(char** arguments) {
   const std::chrono::seconds duration(std::stoi(arguments[3]));
   const Clock::time_point start_time = Clock::now();
-  Participant participant(arguments[0], arguments[1], arguments[2]);
+  Participant participant(arguments[0], arguments[1], arguments[2], std::stoi(arguments[4]));
   const uint8_t audio_track = participant.publish_track(listcast::TrackKind::kAudio);
   const uint8_t video_track = participant.publish_track(listcast::TrackKind::kVideo);
   if (!participant.join()) throw std::runtime_error("the join is not saved");
@@ -153,8 +159,9 @@ void run_participant(char** arguments) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc != 6) {
-    fmt::print(stderr, "usage: sdk_participant cpp|c CLUSTER_FILE TOKEN SITE SECONDS\n");
+  if (argc != 7) {
+    fmt::print(stderr,
+               "usage: sdk_participant cpp|c CLUSTER_FILE TOKEN SITE SECONDS BATCH_INTERVAL_US\n");
     return 2;
   }
   const bool is_c = std::string_view(argv[1]) == "c";

@@ -1,4 +1,4 @@
-"""The counterpart of participant.cc. Usage: participant.py CLUSTER_FILE TOKEN SITE SECONDS"""
+"""The counterpart of participant.cc, with the same arguments after the first."""
 
 import json
 import sys
@@ -39,9 +39,11 @@ def send_media(client: listcast.Client, audio_track: int, video_track: int, seco
         video_time += VIDEO_INTERVAL_SECONDS
 
 
-def run_participant(cluster_file: str, token: str, site: str, seconds: int) -> None:
+def run_participant(
+    cluster_file: str, token: str, site: str, seconds: int, batch_interval_us: int
+) -> None:
     start_time = time.monotonic()
-    with listcast.Context(cluster_file) as context:
+    with listcast.Context(cluster_file, batch_interval=batch_interval_us / 1e6) as context:
         client = listcast.Client(context, token, site=site, on_event=count_packet)
         audio_track = client.publish_track(listcast.TrackKind.AUDIO)
         video_track = client.publish_track(listcast.TrackKind.VIDEO)
@@ -63,4 +65,4 @@ def run_participant(cluster_file: str, token: str, site: str, seconds: int) -> N
 
 
 if __name__ == "__main__":
-    run_participant(sys.argv[1], sys.argv[2], sys.argv[3], int(sys.argv[4]))
+    run_participant(sys.argv[1], sys.argv[2], sys.argv[3], int(sys.argv[4]), int(sys.argv[5]))

@@ -1,8 +1,9 @@
 """Measures one participant of a 12-person call through each SDK language, in turn.
 
-Usage: PYTHONPATH=tools python3 bench/sdk/run.py [SECONDS [RUN_COUNT]]
+Usage: PYTHONPATH=tools python3 bench/sdk/run.py
 """
 
+import argparse
 import contextlib
 import json
 import os
@@ -26,6 +27,7 @@ ENVIRONMENT = {
     "PYTHONPATH": str(SOURCE_DIRECTORY / "python"),
     "LISTCAST_LIBRARY": str(BUILD_DIRECTORY / "lib" / "liblistcast.so"),
 }
+BATCH_INTERVALS_US = (0, 4000)
 PEER_COUNT = 11
 PEER_SECONDS = 3600
 # Not a multiple of the frame or audio interval, so that the peers' packets arrive apart.
@@ -33,11 +35,13 @@ PEER_START_INTERVAL_SECONDS = 0.047
 
 
 def measure_languages(cluster: Cluster, seconds: int, run_count: int) -> None:
-    def build_arguments(identity: str, site: str, duration: int) -> list[str]:
+    def build_arguments(identity: str, site: str, duration: int, interval: int = 0) -> list[str]:
         token = cluster.create_token("bench", identity)
-        return [str(cluster.cluster_file), token, site, str(duration)]
+        return [str(cluster.cluster_file), token, site, str(duration), str(interval)]
 
-    results: dict[str, list[dict[str, float]]] = {language: [] for language in COMMANDS}
+    results: dict[tuple[str, int], list[dict[str, float]]] = {
+        (language, interval): [] for interval in BATCH_INTERVALS_US for language in COMMANDS
+    }
     with contextlib.ExitStack() as stack:
         for index in range(PEER_COUNT):
             arguments = build_arguments(f"peer{index}", cluster.sites[index % 3], PEER_SECONDS)
@@ -45,13 +49,13 @@ def measure_languages(cluster: Cluster, seconds: int, run_count: int) -> None:
             stack.callback(peer.kill)
             time.sleep(PEER_START_INTERVAL_SECONDS)
         for _ in range(run_count):
-            for language, command in COMMANDS.items():
-                arguments = build_arguments("measured", cluster.sites[2], seconds)
-                output = subprocess.check_output(command + arguments, env=ENVIRONMENT)
-                results[language].append(json.loads(output))
+            for (language, interval), runs in results.items():
+                arguments = build_arguments("measured", cluster.sites[2], seconds, interval)
+                output = subprocess.check_output(COMMANDS[language] + arguments, env=ENVIRONMENT)
+                runs.append(json.loads(output))
 
-    for language, runs in results.items():
-        print(f"{language}: median (least to greatest) of {run_count} runs")
+    for (language, interval), runs in results.items():
+        print(f"{language}, batch interval {interval} us: median (range) of {run_count} runs")
         for metric in runs[0]:
             values = [run[metric] for run in runs]
             print(f"  {metric:<20}{statistics.median(values):9.2f}", end=" ")
@@ -59,7 +63,10 @@ def measure_languages(cluster: Cluster, seconds: int, run_count: int) -> None:
 
 
 if __name__ == "__main__":
-    seconds, run_count = [*map(int, sys.argv[1:]), *[5, 5][len(sys.argv) - 1:]]
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seconds", type=int, default=3, help="measured time of each run")
+    parser.add_argument("--run-count", type=int, default=5, help="runs of each variant")
+    options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory)) as local_cluster:
         local_cluster.start_all()
-        measure_languages(local_cluster, seconds, run_count)
+        measure_languages(local_cluster, options.seconds, options.run_count)

@@ -79,6 +79,7 @@ typedef struct ListcastContextOptions {
   const char* cluster_file;
   const char* cluster_text;
   uint32_t threading;  // LISTCAST_THREADING_*
+  uint32_t batch_interval_us;
 } ListcastContextOptions;
 
 typedef struct ListcastClientOptions {

@@ -1,5 +1,6 @@
 """Converts the arguments of C callbacks to events."""
 
+import ctypes
 import threading
 from typing import Any, Callable
 
@@ -109,6 +110,11 @@ handlers: dict[int, Callable[[types.Event], None]] = {}
 
 class _DispatchState(threading.local):
     is_in_handler = False
+
+    def __init__(self) -> None:
+        # Runs once per thread. Without this reference, ctypes would create and destroy the SDK
+        # thread's interpreter state around every callback. One state per context is never freed.
+        ctypes.pythonapi.PyGILState_Ensure()
 
 
 dispatch_state = _DispatchState()

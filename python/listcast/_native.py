@@ -39,7 +39,12 @@ class SizedStructure(Structure):
 
 
 class ContextOptions(SizedStructure):
-    _fields_ = [("cluster_file", c_char_p), ("cluster_text", c_char_p), ("threading", c_uint32)]
+    _fields_ = [
+        ("cluster_file", c_char_p),
+        ("cluster_text", c_char_p),
+        ("threading", c_uint32),
+        ("batch_interval_us", c_uint32),
+    ]
 
 
 class ClientOptions(SizedStructure):

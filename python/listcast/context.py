@@ -16,6 +16,7 @@ class Context:
 
     Pass the path of the public cluster file, or its content as `cluster_text`. With `own_thread`
     false, call process_events whenever fileno is readable, for example from asyncio's add_reader.
+    `batch_interval`, in seconds, trades delay for CPU time; see listcast/client.h.
     """
 
     def __init__(
@@ -24,12 +25,16 @@ class Context:
         *,
         cluster_text: str = "",
         own_thread: bool = True,
+        batch_interval: float = 0,
     ) -> None:
         options = _native.ContextOptions(
             cluster_file=os.fsencode(cluster_file),
             cluster_text=encode_text("cluster_text", cluster_text),
             threading=(
                 _native.THREADING_OWN_THREAD if own_thread else _native.THREADING_APPLICATION_LOOP
+            ),
+            batch_interval_us=_native.check_range(
+                "batch_interval in microseconds", round(batch_interval * 1e6), 2**32 - 1
             ),
         )
         pointer = ctypes.c_void_p()

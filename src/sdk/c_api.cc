@@ -146,11 +146,11 @@ ListcastStatus listcast_create_context(const ListcastContextOptions* options,
   return convert_exceptions([&] {
     *require_pointer(context, "context") = nullptr;
     const auto copy = read_struct(options, "options");
-    *context = new ListcastContext{
-        Context({.cluster_file = read_optional_text(copy.cluster_file),
-                 .cluster_text = read_optional_text(copy.cluster_text),
-                 .threading = require_enumerator(copy.threading, Threading::kApplicationLoop,
-                                                 "threading")})};
+    *context = new ListcastContext{Context(
+        {.cluster_file = read_optional_text(copy.cluster_file),
+         .cluster_text = read_optional_text(copy.cluster_text),
+         .threading = require_enumerator(copy.threading, Threading::kApplicationLoop, "threading"),
+         .batch_interval = std::chrono::microseconds(copy.batch_interval_us)})};
   });
 }
 

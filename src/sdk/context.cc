@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <stdexcept>
 
 #include "cluster/cluster_file.h"
@@ -6,6 +8,9 @@
 
 namespace listcast {
 namespace {
+
+// Longer intervals would look like queueing delay to the bandwidth estimator.
+constexpr Duration kMaxBatchInterval = 10ms;
 
 // The internal exception types are not exported, so the application could not catch them.
 template <typename Function>
@@ -28,10 +33,21 @@ cluster::ClusterConfig load_config(const ContextOptions& options) {
   });
 }
 
+Duration validate_batch_interval(const ContextOptions& options) {
+  const Duration limit = options.threading == Threading::kOwnThread ? kMaxBatchInterval : 0ms;
+  if (options.batch_interval < 0ms || options.batch_interval > limit) {
+    throw std::invalid_argument(
+        fmt::format("batch_interval is {} us; with this threading its range is 0 to {} us",
+                    options.batch_interval.count(), to_microseconds(limit)));
+  }
+  return options.batch_interval;
+}
+
 }  // namespace
 
 Context::Context(const ContextOptions& options)
-    : driver_(std::make_shared<sdk::Driver>(load_config(options), options.threading)) {}
+    : driver_(std::make_shared<sdk::Driver>(load_config(options), options.threading,
+                                            validate_batch_interval(options))) {}
 
 Context::~Context() {
   driver_->shut_down();

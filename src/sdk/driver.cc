@@ -69,8 +69,9 @@ Driver::Access::~Access() {
   if (!driver_.is_dispatching_) driver_.arm_timer();
 }
 
-Driver::Driver(cluster::ClusterConfig config, Threading threading)
+Driver::Driver(cluster::ClusterConfig config, Threading threading, Duration batch_interval)
     : threading_(threading),
+      batch_interval_(batch_interval),
       topology_(std::make_shared<topology::Topology>(std::move(config))),
       wildcard_address_(select_wildcard_address(topology_->get_config())),
       epoll_(io::check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
@@ -196,8 +197,12 @@ void Driver::run_thread() {
   while (!is_stopping_) {
     // Only this thread destroys clients, so the events stay valid without the lock.
     const std::span<const epoll_event> events = read_events(buffer, -1);
-    const std::lock_guard lock(mutex_);
+    const TimePoint wakeup_time = io::read_clock();
+    std::unique_lock lock(mutex_);
     dispatch_events(events);
+    lock.unlock();
+    // A full buffer means that more events wait already.
+    if (events.size() < buffer.size()) std::this_thread::sleep_until(wakeup_time + batch_interval_);
   }
 }
 

@@ -39,7 +39,7 @@ class Driver {
     Duration allowed_delay_{};
   };
 
-  Driver(cluster::ClusterConfig config, Threading threading);
+  Driver(cluster::ClusterConfig config, Threading threading, Duration batch_interval);
 
   // Throws std::logic_error if the calling thread is inside a callback of any driver.
   static void check_outside_callback(std::string_view function_name);
@@ -74,6 +74,7 @@ class Driver {
   void set_timer(TimePoint deadline);
 
   const Threading threading_;
+  const Duration batch_interval_;
   SystemRandom random_;
 
   // Recursive, because callbacks run with it held and call back into clients.

@@ -13,7 +13,7 @@ using testing::HasSubstr;
 
 // The layout that compiled applications depend on. Only a structure's size may change, by growing.
 #if __SIZEOF_POINTER__ == 8
-static_assert(offsetof(ListcastContextOptions, threading) == 24);
+static_assert(offsetof(ListcastContextOptions, batch_interval_us) == 28);
 static_assert(offsetof(ListcastClientOptions, local_address) == 24);
 static_assert(offsetof(ListcastTrackConfig, layer) == 29);
 static_assert(offsetof(ListcastRequestResult, error) == 44);

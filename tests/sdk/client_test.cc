@@ -23,7 +23,10 @@ struct Member final : Listener {
   Member(Context& context, const std::string& identity, size_t call_index = 0,
          const TestCluster& cluster = get_shared_cluster())
       : client(std::make_unique<Client>(
-            context, ClientOptions{.token = cluster.create_token(identity, call_index)}, *this)),
+            context,
+            ClientOptions{.token = cluster.create_token(identity, call_index),
+                          .site = "site-" + std::to_string(call_index % 2)},
+            *this)),
         track_id(client->publish_track({}).track_id) {}
 
   void on_packet(const PacketView& packet) override {
@@ -64,6 +67,9 @@ TEST(Client, NamesEachInvalidOption) {
   EXPECT_THAT([] { Context context({}); }, throws_message("exactly one"));
   EXPECT_THAT([] { Context context({.cluster_file = "/missing"}); }, throws_message("/missing"));
   EXPECT_THAT([] { Context context({.cluster_text = "="}); }, throws_message("cluster_text"));
+  ContextOptions options = make_options();
+  options.batch_interval = 11ms;
+  EXPECT_THAT([&] { Context context(options); }, throws_message("batch_interval is 11000 us"));
 
   Context context(make_options());
   Listener listener;
@@ -101,7 +107,7 @@ TEST(Client, RunsOnlyInApplicationLoop) {
 
 TEST(Client, CarriesLargestPayloadOverIpv6) {
   const TestCluster cluster({"--ipv6", "--sites", "2", "--replicas", "1"});
-  Context context({.cluster_file = cluster.get_cluster_file()});
+  Context context({.cluster_file = cluster.get_cluster_file(), .batch_interval = 4ms});
   Member ann(context, "ann", 0, cluster);
   Member bob(context, "bob", 0, cluster);
   const std::string payload(kMaxPayloadBytes, 'x');
@@ -208,20 +214,21 @@ TEST(Client, SharesOneThreadWithThousandsOfOthers) {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
   const size_t client_count = std::min<size_t>(2000, limit.rlim_cur / 4 * 2);
-  constexpr size_t kJoinBatchSize = 50;
+  constexpr size_t kBatchSize = 50;
 
   Context context(make_options());
   std::deque<Member> members;
   for (size_t index = 0; index < client_count; ++index) {
-    members.emplace_back(context, "member" + std::to_string(index), index / 2).client->join();
-    if ((index + 1) % kJoinBatchSize != 0) continue;
-    ASSERT_EQ(members.back().client->wait_for_request(1, kTestTimeout).outcome,
-              RequestOutcome::kSaved);
+    const Member& member =
+        members.emplace_back(context, "member" + std::to_string(index), index / 2);
+    member.client->join();
+    if ((index + 1) % kBatchSize != 0) continue;
+    ASSERT_EQ(member.client->wait_for_request(1, kTestTimeout).outcome, RequestOutcome::kSaved);
   }
   for (size_t index = 0; index < client_count; index += 2) {
     ASSERT_TRUE(wait_until([&] {
       if (members[index + 1].packet_count > 0) return true;
-      for (size_t next = index; next < std::min(index + kJoinBatchSize, client_count); next += 2) {
+      for (size_t next = index; next < std::min(index + kBatchSize, client_count); next += 2) {
         members[next].send_text("hello");
       }
       return false;
