@@ -87,8 +87,9 @@ ErrorCode Client::unpublish_track(uint8_t track_id) {
 
 SendResult Client::send(uint8_t track_id, std::span<const uint8_t> payload, PacketFlags flags) {
   Access access(*driver_, *hosted_);
-  if (!flags.is_end_of_frame) access.allow_delay(kMaxFrameAssemblyDelay);
-  return access.get_core().send(access.get_time(), track_id, payload, flags);
+  const SendResult result = access.get_core().send(access.get_time(), track_id, payload, flags);
+  flags.is_end_of_frame ? access.flush_packets() : access.allow_delay(kMaxFrameAssemblyDelay);
+  return result;
 }
 
 ErrorCode Client::request_keyframe(uint32_t sender_id, uint8_t track_id) {

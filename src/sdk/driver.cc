@@ -69,6 +69,16 @@ Driver::Access::~Access() {
   if (!driver_.is_dispatching_) driver_.arm_timer();
 }
 
+void Driver::Access::flush_packets() {
+  // After a callback, the timers run anyway.
+  if (driver_.is_dispatching_ || driver_.is_stopping_) return;
+  hosted_.get_core().flush(driver_.now_);
+  // Cancels the wakeup that earlier packets of the frame have scheduled.
+  driver_.deadlines_.schedule(hosted_, hosted_.get_next_deadline());
+  const TimePoint deadline = driver_.deadlines_.get_earliest_deadline();
+  if (deadline != driver_.armed_deadline_) driver_.set_timer(deadline);
+}
+
 Driver::Driver(cluster::ClusterConfig config, Threading threading, Duration batch_interval)
     : threading_(threading),
       batch_interval_(batch_interval),

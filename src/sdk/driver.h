@@ -31,6 +31,8 @@ class Driver {
     TimePoint get_time() const { return driver_.now_; }
     // Lets the work that this call caused wait for up to `delay`.
     void allow_delay(Duration delay) { allowed_delay_ = delay; }
+    // Sends the queued packets from the calling thread, which saves waking the event loop.
+    void flush_packets();
 
    private:
     std::lock_guard<std::recursive_mutex> lock_;

@@ -213,27 +213,36 @@ TEST(Client, SharesOneThreadWithThousandsOfOthers) {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-  const size_t client_count = std::min<size_t>(2000, limit.rlim_cur / 4 * 2);
   constexpr size_t kBatchSize = 50;
+  const size_t batch_count = std::min<size_t>(40, limit.rlim_cur / 2 / kBatchSize);
 
+  // Each batch joins in pairs and exchanges packets while all earlier ones stay joined.
   Context context(make_options());
   std::deque<Member> members;
-  for (size_t index = 0; index < client_count; ++index) {
-    const Member& member =
-        members.emplace_back(context, "member" + std::to_string(index), index / 2);
-    member.client->join();
-    if ((index + 1) % kBatchSize != 0) continue;
-    ASSERT_EQ(member.client->wait_for_request(1, kTestTimeout).outcome, RequestOutcome::kSaved);
-  }
-  for (size_t index = 0; index < client_count; index += 2) {
+  for (size_t batch = 0; batch < batch_count; ++batch) {
+    const size_t first_index = members.size();
+    for (size_t index = first_index; index < first_index + kBatchSize; ++index) {
+      members.emplace_back(context, "member" + std::to_string(index), index / 2).client->join();
+    }
+    for (size_t index = first_index; index < members.size(); ++index) {
+      const RequestResult result = members[index].client->wait_for_request(1, kTestTimeout);
+      ASSERT_EQ(result.outcome, RequestOutcome::kSaved) << index << ": " << result.message;
+    }
     ASSERT_TRUE(wait_until([&] {
-      if (members[index + 1].packet_count > 0) return true;
-      for (size_t next = index; next < std::min(index + kBatchSize, client_count); next += 2) {
-        members[next].send_text("hello");
+      size_t waiting_count = 0;
+      for (size_t index = first_index; index < members.size(); index += 2) {
+        if (members[index + 1].packet_count > 0) continue;
+        members[index].send_text("hello");
+        ++waiting_count;
       }
-      return false;
-    })) << index;
+      return waiting_count == 0;
+    })) << "batch "
+        << batch;
   }
+  EXPECT_TRUE(send_until_received(members[1], members[0]));
+  EXPECT_TRUE(std::ranges::all_of(members, [](const Member& member) {
+    return member.client->get_state() == MembershipState::kJoined;
+  }));
 }
 
 }  // namespace
