@@ -1,5 +1,7 @@
 #include "relay/attachments.h"
 
+#include <utility>
+
 #include "auth/ticket.h"
 
 namespace listcast::relay {
@@ -10,9 +12,10 @@ constexpr double kMaxFanOutBytesPerSecond = 50e6;
 constexpr double kMaxFanOutBurstSize = 16e6;
 // A copy costs the relay about as much as this many bytes, however small it is.
 constexpr size_t kMinCopyCost = 500;
-// Status records are not acknowledged.
-constexpr Duration kStatusInterval = 250ms;
-constexpr int kStatusRepetitionCount = 4;
+// Status records are not acknowledged. They are repeated in answer to the client's feedback, while
+// a flag is set and a few times after it clears.
+constexpr Duration kStatusInterval = 200ms;
+constexpr uint8_t kStatusRepetitionCount = 3;
 
 }  // namespace
 
@@ -47,7 +50,7 @@ void Attachments::handle_established(TimePoint now, link::Session& session) {
                           {kMaxFanOutBytesPerSecond, kMaxFanOutBurstSize},
                           &session});
   sessions_[{call, member}] = &session;
-  send_status(now, session);
+  send_status(now, attachments_.back());
 }
 
 void Attachments::handle_record(TimePoint now, link::Session& session, uint8_t type,
@@ -95,7 +98,7 @@ void Attachments::handle_closed(TimePoint /*now*/, link::Session& session) {
 }
 
 void Attachments::handle_peer_migration(TimePoint now, link::Session& session) {
-  send_status(now, session);
+  send_status(now, attachments_[session.get_tag()]);
 }
 
 void Attachments::remove(const link::Session& session) {
@@ -115,31 +118,43 @@ void Attachments::close_all(TimePoint now) {
   }
 }
 
+// An idle attachment hears of isolation when it next sends, so that a flapping status costs nothing
+// per idle client.
 void Attachments::set_status(TimePoint now, bool is_draining, bool is_isolated) {
   if (is_draining == is_draining_ && is_isolated == is_isolated_) return;
-  is_draining_ = is_draining;
+  const bool is_drain_change = std::exchange(is_draining_, is_draining) != is_draining;
   is_isolated_ = is_isolated;
-  status_time_ = now;
-  remaining_status_count_ = kStatusRepetitionCount;
+  for (Attachment& attachment : attachments_) {
+    const bool needs_status =
+        is_isolated ? attachment.session->is_active(now) : attachment.was_told_isolated;
+    if (is_drain_change || needs_status) {
+      attachment.remaining_status_count = kStatusRepetitionCount;
+      send_status(now, attachment);
+    }
+  }
 }
 
-void Attachments::send_status(TimePoint now, link::Session& session) const {
+void Attachments::handle_feedback(TimePoint now, link::Session& session,
+                                  const link::FeedbackSample& /*sample*/) {
+  Attachment& attachment = attachments_[session.get_tag()];
+  if (attachment.was_told_isolated != is_isolated_) {
+    attachment.remaining_status_count = kStatusRepetitionCount;
+  } else if (now < attachment.status_time + kStatusInterval) {
+    return;
+  } else if (!is_draining_ && !is_isolated_) {
+    if (attachment.remaining_status_count == 0) return;
+    --attachment.remaining_status_count;
+  }
+  send_status(now, attachment);
+}
+
+void Attachments::send_status(TimePoint now, Attachment& attachment) const {
+  link::Session& session = *attachment.session;
   session.send_record(
       now, wire::kAttachmentStatusRecord,
       wire::encode_attachment_status({is_draining_, is_isolated_, session.get_peer_address()}));
-}
-
-void Attachments::handle_timeout(TimePoint now) {
-  if (now >= status_time_) {
-    for (const Attachment& attachment : attachments_) send_status(now, *attachment.session);
-    const bool repeats = is_draining_ || is_isolated_ || --remaining_status_count_ > 0;
-    status_time_ = repeats ? now + kStatusInterval : kNever;
-  }
-  endpoint_.handle_timeout(now);
-}
-
-TimePoint Attachments::get_next_deadline() const {
-  return std::min(status_time_, endpoint_.get_next_deadline());
+  attachment.status_time = now;
+  attachment.was_told_isolated = is_isolated_;
 }
 
 void Attachments::sample_links(TimePoint now) {

@@ -22,8 +22,8 @@ class Attachments final : private link::EndpointHandler {
   void set_status(TimePoint now, bool is_draining, bool is_isolated);
   void close_all(TimePoint now);
 
-  void handle_timeout(TimePoint now);
-  TimePoint get_next_deadline() const;
+  void handle_timeout(TimePoint now) { endpoint_.handle_timeout(now); }
+  TimePoint get_next_deadline() const { return endpoint_.get_next_deadline(); }
   // Reports the active attachments to telemetry.
   void sample_links(TimePoint now);
 
@@ -39,6 +39,10 @@ class Attachments final : private link::EndpointHandler {
     telemetry::Hop hop;
     TokenBucket rate_limiter;
     link::Session* session = nullptr;
+    // The last status record, and how often it is still to be repeated.
+    TimePoint status_time;
+    bool was_told_isolated = false;
+    uint8_t remaining_status_count = 0;
   };
 
   std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;
@@ -46,11 +50,13 @@ class Attachments final : private link::EndpointHandler {
   void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
   void handle_closed(TimePoint now, link::Session& session) override;
   void handle_peer_migration(TimePoint now, link::Session& session) override;
+  void handle_feedback(TimePoint now, link::Session& session,
+                       const link::FeedbackSample& sample) override;
 
   bool handle_uplink_media(TimePoint now, Attachment& attachment, ByteView record);
   bool handle_downlink_control(TimePoint now, Attachment& attachment, ByteView record);
   bool charge(TimePoint now, Attachment& attachment, size_t size);
-  void send_status(TimePoint now, link::Session& session) const;
+  void send_status(TimePoint now, Attachment& attachment) const;
   void remove(const link::Session& session);
 
   std::vector<cluster::SecretKey> ticket_keys_;
@@ -63,8 +69,6 @@ class Attachments final : private link::EndpointHandler {
   absl::flat_hash_map<std::pair<CallId, MemberId>, link::Session*> sessions_;
   bool is_draining_ = false;
   bool is_isolated_ = false;
-  TimePoint status_time_ = kNever;
-  int remaining_status_count_ = 0;
 };
 
 }  // namespace listcast::relay

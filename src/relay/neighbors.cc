@@ -13,16 +13,15 @@ constexpr link::EndpointOptions kEndpointOptions{.idle_interval = 1s,
 
 // By then every neighbor of a dead relay has noticed, even over an idle link, and said so.
 constexpr Duration kAdvertisementSettleTime = 3s;
-// Changes within this interval share one advertisement.
-constexpr Duration kMinAdvertisementInterval = 20ms;
-// Advertisements are not acknowledged. A changed one is repeated at doubling intervals.
-constexpr Duration kFirstRepetitionInterval = 100ms;
-constexpr int kMaxRepetitionExponent = 7;
+// A failed media link is advertised as a suspect for this long, which covers one repetition.
+constexpr Duration kSuspicionDuration = 500ms;
 // Lets the nearest neighbors answer a probe. Waiting for the farthest would add up to 500 ms to
 // the outage of an isolated relay's clients, and a false alarm only moves them for a while.
 constexpr Duration kIsolationDelay = 50ms;
-// A neighbor that withdraws more links than this at once is itself failing or draining.
-constexpr size_t kMaxProbedWithdrawalCount = 8;
+// An active link that works in both directions echoes a frame within this time.
+constexpr Duration kMaxEchoAge = 140ms;
+// A relay that loses more media links than this at once is itself failing.
+constexpr size_t kMaxSuspectCount = 8;
 
 struct [[gnu::packed]] Credential {
   uint8_t key_id;
@@ -134,6 +133,8 @@ void Neighbors::handle_established(TimePoint now, link::Session& session) {
   link.advertised_relays.clear();
   link.rtt = session.get_statistics().smoothed_rtt;
   set_responsive(now, neighbor, true);
+  // The neighbor knows nothing yet, so it does not wait for the schedule.
+  session.send_record(now, wire::kRouteAdvertisementRecord, encode_advertisement(now));
 }
 
 void Neighbors::handle_record(TimePoint now, link::Session& session, uint8_t type,
@@ -156,9 +157,12 @@ void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& sessi
   if (session.is_responsive() || !session.has_recent_media(now)) return;
   // The failure may be wider. Test the idle links now rather than one by one as detours fail.
   for (const LinkState& link : routes_.get_links()) {
-    if (link.is_responsive && !get_session(link.neighbor).is_active(now)) {
+    // A neighbor's own probe makes a link active without showing that our datagrams arrive.
+    Peer& peer = peers_[to_integer(link.neighbor)];
+    if (link.is_responsive && !link.is_unverified &&
+        (!peer.session->is_active(now) || now > peer.echo_time + kMaxEchoAge)) {
       routes_.modify_link(link.neighbor).is_unverified = true;
-      peers_[to_integer(link.neighbor)].probe_time = now;
+      peer.probe_time = now;
     }
     probe_link(now, link.neighbor);
   }
@@ -168,6 +172,7 @@ void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& sessi
 void Neighbors::handle_feedback(TimePoint now, link::Session& session,
                                 const link::FeedbackSample& sample) {
   const RelayId neighbor = get_neighbor(session);
+  if (sample.rtt) peers_[to_integer(neighbor)].echo_time = now;
   if (routes_.find_link(neighbor)->is_unverified && sample.rtt &&
       sample.outbound_send_time >= peers_[to_integer(neighbor)].probe_time) {
     routes_.modify_link(neighbor).is_unverified = false;
@@ -187,12 +192,15 @@ void Neighbors::handle_closed(TimePoint now, link::Session& session) {
 
 void Neighbors::set_responsive(TimePoint now, RelayId neighbor, bool is_responsive) {
   LinkState& link = routes_.modify_link(neighbor);
+  Peer& peer = peers_[to_integer(neighbor)];
+  const bool has_media = peer.session != nullptr && peer.session->has_recent_media(now);
   if (link.is_responsive && !is_responsive) {
     link.has_just_failed = true;
-    peers_[to_integer(neighbor)].failure_time = now;
+    peer.failure_time = now;
+    if (has_media) peer.suspicion_end = now + kSuspicionDuration;
   }
   link.is_responsive = is_responsive;
-  schedule_advertisement(now);
+  schedule_advertisement(now, has_media);
 }
 
 void Neighbors::handle_advertisement(TimePoint now, RelayId neighbor,
@@ -201,17 +209,14 @@ void Neighbors::handle_advertisement(TimePoint now, RelayId neighbor,
   if (advertisement.version <= version) return;
   version = advertisement.version;
   std::ranges::sort(advertisement.neighbors);
-  std::vector<RelayId>& advertised = routes_.modify_link(neighbor).advertised_relays;
-  std::vector<RelayId> withdrawn;
-  std::ranges::set_difference(advertised, advertisement.neighbors, std::back_inserter(withdrawn));
-  advertised = std::move(advertisement.neighbors);
+  routes_.modify_link(neighbor).advertised_relays = std::move(advertisement.neighbors);
   update_isolation(now);
 
   // The neighbor may detour through this relay now, so find out whether our own links work.
-  if (withdrawn.size() > kMaxProbedWithdrawalCount) return;
+  if (advertisement.suspects.size() > kMaxSuspectCount) return;
   const topology::Topology& topology = *config_.topology;
   const bool is_local = topology.find_site(neighbor) == topology.find_site(self_);
-  for (const RelayId relay : withdrawn) {
+  for (const RelayId relay : advertisement.suspects) {
     const bool probes_site = is_local && topology.find_site(relay) != topology.find_site(self_);
     for (const LinkState& link : routes_.get_links()) {
       if (link.neighbor == relay ||
@@ -229,42 +234,44 @@ void Neighbors::probe_link(TimePoint now, RelayId neighbor) {
 
 void Neighbors::start_drain(TimePoint now) {
   is_draining_ = true;
-  schedule_advertisement(now);
+  schedule_advertisement(now, /*is_urgent=*/true);
 }
 
-void Neighbors::schedule_advertisement(TimePoint now) {
+void Neighbors::schedule_advertisement(TimePoint now, bool is_urgent) {
   update_isolation(now);
   ++advertisement_version_;
-  advertisement_repetition_count_ = 0;
-  advertisement_time_ = std::max(now, last_advertisement_time_ + kMinAdvertisementInterval);
+  advertisement_schedule_.handle_change(now, is_urgent);
 }
 
-void Neighbors::send_advertisements(TimePoint now) {
+Bytes Neighbors::encode_advertisement(TimePoint now) const {
   wire::RouteAdvertisement advertisement{advertisement_version_};
   for (const LinkState& link : routes_.get_links()) {
     if (link.is_responsive && !link.is_lossy && !is_draining_) {
       advertisement.neighbors.push_back(link.neighbor);
+    } else if (!link.is_responsive && now < peers_[to_integer(link.neighbor)].suspicion_end) {
+      advertisement.suspects.push_back(link.neighbor);
     }
   }
-  const link::Payload record(wire::encode_route_advertisement(advertisement));
+  return wire::encode_route_advertisement(advertisement);
+}
+
+void Neighbors::send_advertisements(TimePoint now) {
+  const link::Payload record(encode_advertisement(now));
   for (const LinkState& link : routes_.get_links()) {
     if (!link.is_responsive) continue;
     get_session(link.neighbor).send_record(now, wire::kRouteAdvertisementRecord, {}, record, {});
   }
-  last_advertisement_time_ = now;
-  advertisement_time_ = now + kFirstRepetitionInterval * (1 << advertisement_repetition_count_);
-  advertisement_repetition_count_ =
-      std::min(advertisement_repetition_count_ + 1, kMaxRepetitionExponent);
+  advertisement_schedule_.record_send(now);
 }
 
 void Neighbors::handle_timeout(TimePoint now) {
-  if (now >= advertisement_time_) send_advertisements(now);
+  if (now >= advertisement_schedule_.get_deadline()) send_advertisements(now);
   endpoint_.handle_timeout(now);
   last_timeout_time_ = now;
 }
 
 TimePoint Neighbors::get_next_deadline() const {
-  return std::min({advertisement_time_, endpoint_.get_next_deadline(),
+  return std::min({advertisement_schedule_.get_deadline(), endpoint_.get_next_deadline(),
                    isolation_time_ > last_timeout_time_ ? isolation_time_ : kNever});
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "link/endpoint.h"
+#include "relay/advertisement_schedule.h"
 #include "relay/media_handler.h"
 #include "relay/relay_config.h"
 #include "relay/route_table.h"
@@ -39,6 +40,8 @@ class Neighbors final : private link::EndpointHandler {
     uint32_t advertisement_version = 0;
     TimePoint failure_time;
     TimePoint probe_time;
+    TimePoint echo_time;
+    TimePoint suspicion_end;
   };
 
   std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;
@@ -58,7 +61,8 @@ class Neighbors final : private link::EndpointHandler {
   void handle_advertisement(TimePoint now, RelayId neighbor,
                             wire::RouteAdvertisement advertisement);
   void probe_link(TimePoint now, RelayId neighbor);
-  void schedule_advertisement(TimePoint now);
+  void schedule_advertisement(TimePoint now, bool is_urgent = false);
+  Bytes encode_advertisement(TimePoint now) const;
   void send_advertisements(TimePoint now);
 
   RelayId self_;
@@ -70,9 +74,7 @@ class Neighbors final : private link::EndpointHandler {
   RouteTable routes_;
   std::vector<Peer> peers_;  // Indexed by RelayId
   uint32_t advertisement_version_ = 0;
-  int advertisement_repetition_count_ = 0;
-  TimePoint advertisement_time_ = kNever;
-  TimePoint last_advertisement_time_ = TimePoint::min();
+  AdvertisementSchedule advertisement_schedule_;
   bool is_draining_ = false;
   // From when on the relay counts as isolated. It starts that way.
   TimePoint isolation_time_ = TimePoint::min();

@@ -105,22 +105,26 @@ std::optional<DownlinkControl> parse_downlink_control(ByteView record) {
 }
 
 Bytes encode_route_advertisement(const RouteAdvertisement& advertisement) {
-  const size_t count = advertisement.neighbors.size();
-  Bytes bytes(sizeof(uint32_t) + sizeof(uint16_t) + count * sizeof(RelayId));
+  const size_t count = advertisement.neighbors.size() + advertisement.suspects.size();
+  Bytes bytes(sizeof(uint32_t) + 2 * sizeof(uint16_t) + count * sizeof(RelayId));
   ByteWriter writer(bytes);
   writer.write(advertisement.version);
-  writer.write<uint16_t>(count);
-  for (const RelayId neighbor : advertisement.neighbors) writer.write(neighbor);
+  for (const auto* relays : {&advertisement.neighbors, &advertisement.suspects}) {
+    writer.write<uint16_t>(relays->size());
+    for (const RelayId relay : *relays) writer.write(relay);
+  }
   return bytes;
 }
 
 std::optional<RouteAdvertisement> parse_route_advertisement(ByteView record) {
   ByteReader reader(record);
   RouteAdvertisement advertisement{.version = reader.read<uint32_t>()};
-  const size_t count = reader.read<uint16_t>();
-  if (!reader.is_valid() || count * sizeof(RelayId) > reader.get_remaining_size()) return {};
-  advertisement.neighbors.resize(count);
-  for (RelayId& neighbor : advertisement.neighbors) neighbor = reader.read<RelayId>();
+  for (auto* relays : {&advertisement.neighbors, &advertisement.suspects}) {
+    const size_t count = reader.read<uint16_t>();
+    if (!reader.is_valid() || count * sizeof(RelayId) > reader.get_remaining_size()) return {};
+    relays->resize(count);
+    for (RelayId& relay : *relays) relay = reader.read<RelayId>();
+  }
   return advertisement;
 }
 

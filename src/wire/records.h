@@ -109,6 +109,8 @@ struct RouteAdvertisement {
   // Increases with every change, so that a reordered advertisement is ignored.
   uint32_t version = 0;
   std::vector<RelayId> neighbors;
+  // Links that have just failed while they carried media. Others should test their own to these.
+  std::vector<RelayId> suspects;
 };
 
 Bytes encode_route_advertisement(const RouteAdvertisement& advertisement);

@@ -84,8 +84,9 @@ TEST(ControlRecordTest, RoundTrips) {
   EXPECT_EQ(std::pair(control.pacing_rate_kbps, control.padding_size),
             std::pair(4000U, uint16_t{9000}));
 
-  const RouteAdvertisement advertisement{7, {RelayId{1}, RelayId{600}}};
+  const RouteAdvertisement advertisement{7, {RelayId{1}, RelayId{600}}, {RelayId{2}}};
   Bytes record = encode_route_advertisement(advertisement);
+  EXPECT_EQ(parse_route_advertisement(record).value().suspects, advertisement.suspects);
   EXPECT_THAT(parse_route_advertisement(record).value().neighbors,
               ElementsAreArray(advertisement.neighbors));
   record.pop_back();
