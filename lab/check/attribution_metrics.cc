@@ -98,7 +98,7 @@ class AttributionTimer {
       double span_ratio = 0;
       for (const Hop& hop : get_hops(*span)) {
         span_ratio = std::max(span_ratio, drops_.get_sustained_loss(hop, span->interval, 1));
-        hops.insert(hop);
+        if (drops_.has_drop(hop, span->interval)) hops.insert(hop);
       }
       loss_ratio += span_ratio;
       start_ns = std::min(start_ns, span->interval.from);

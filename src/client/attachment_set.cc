@@ -127,6 +127,8 @@ void AttachmentSet::handle_status(TimePoint now, link::Session& session,
   if (std::exchange(attachment.is_avoided, is_avoided) != is_avoided) {
     attachment.recovery_time = now;
     attachment.failure_count = std::max<uint8_t>(attachment.failure_count, 1);
+    // Senders now reach this client through its standbys, which may have restarted unnoticed.
+    if (is_avoided && &session == get_primary_session()) probe_all(now);
     schedule(now);
   }
   // Behind a NAT that maps each destination separately, the relays report different addresses.

@@ -13,6 +13,9 @@ constexpr Duration kMinReorderWait = 25ms;
 constexpr Duration kMaxReorderWait = 100ms;
 constexpr Duration kReorderWaitMargin = 5ms;
 constexpr Duration kRaisedWaitDuration = 10s;
+// After a move to a faster path, the old one keeps delivering until it has emptied. If it delivers
+// nothing for this long, it has failed, and waiting for it would only prolong the gap.
+constexpr Duration kMaxPathChangeStall = 250ms;
 
 // Many packets missing after a long silence were lost with a relay, and waiting for them would only
 // prolong the delivery gap.
@@ -41,8 +44,9 @@ void StreamReceiver::handle_packet(TimePoint now, uint8_t track_id, TrackKind ki
       now - std::exchange(track.last_arrival_time, now) >= kMinOutageDuration &&
       packet.header.sequence >= track.buffer.get_next_sequence() + kMinOutagePacketCount &&
       track.buffer.get_next_sequence() > 0 && packet.skipped.is_empty();
-  const TimePoint release_time =
-      now + (ends_outage ? 0ns : get_reorder_wait()) + extra_wait + packet.header.reorder_hint;
+  const bool is_stalled = now - kMaxPathChangeStall > track.delivery_time;
+  const TimePoint release_time = now + (ends_outage ? 0ns : get_reorder_wait()) +
+                                 (is_stalled ? 0ns : extra_wait + packet.header.reorder_hint);
   if (!track.buffer.insert_packet(packet.header, packet.payload, release_time, *this)) {
     ++statistics_.late_or_duplicate_packet_count;
     adapt_to_late_packet(track, packet.header.sequence);
@@ -98,6 +102,7 @@ void StreamReceiver::emit_gap(SequenceRange range, GapReason reason) {
 }
 
 void StreamReceiver::deliver_packet(uint64_t sequence, PacketFlags flags, ByteView payload) {
+  tracks_[track_id_].delivery_time = now_;
   if (!admit_range({sequence, sequence + 1})) {
     ++statistics_.filtered_packet_count;
     return;

@@ -38,6 +38,7 @@ class StreamReceiver final : private ReorderBuffer::Output {
     TimePoint last_arrival_time;
     SequenceRange last_loss;
     TimePoint last_loss_time;
+    TimePoint delivery_time;
   };
 
   Track& select_track(TimePoint now, uint8_t track_id);

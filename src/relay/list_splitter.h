@@ -36,7 +36,11 @@ class ListSplit {
         if (backup_route.is_confirmed ||
             (route.next_hop == kNoRelay && backup_route.next_hop != kNoRelay)) {
           network.handle_failover(receiver.primary, receiver.backup);
-          receiver = {receiver.member, receiver.backup, kNoRelay};
+          // A primary behind a detour may be alive, and the backup may have restarted and lost
+          // its idle attachment. The two then swap, so the backup can hand the entry back.
+          const bool may_be_alive =
+              route.next_hop != kNoRelay && route.next_hop != self && backup_route.next_hop != self;
+          receiver = {receiver.member, receiver.backup, may_be_alive ? receiver.primary : kNoRelay};
           route = backup_route;
         }
       }

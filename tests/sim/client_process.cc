@@ -254,8 +254,13 @@ void ClientProcess::send_packet(uint8_t track, bool is_video, size_t size, Packe
 
 void ClientProcess::check_settled() {
   if (core_->get_state() != MembershipState::kJoined) {
-    get_world().add_failure(fmt::format("recovery: {} is not joined", get_name()));
-  } else if (!pending_requests_.empty()) {
+    return get_world().add_failure(fmt::format("recovery: {} is not joined", get_name()));
+  }
+  // A join that a leave has cancelled may stay unknown, once the directory has forgotten it.
+  std::erase_if(pending_requests_, [&](const auto& entry) {
+    return entry.second.kind == RequestKind::kJoin && entry.second.incarnation != incarnation_;
+  });
+  if (!pending_requests_.empty()) {
     get_world().add_failure(fmt::format("recovery: request {} of {} has no final outcome",
                                         pending_requests_.begin()->first, get_name()));
   }

@@ -19,6 +19,7 @@ struct Options {
   SimulationOptions first;
   size_t seed_count = 1;
   size_t job_count = std::max(1U, std::thread::hardware_concurrency());
+  std::optional<Profile> profile;
   bool checks_replay = false;
   std::string expected_failure;
 };
@@ -55,6 +56,8 @@ int run_batch(const Options& options) {
   history::run_in_parallel(options.job_count, options.seed_count, [&](size_t index) {
     if (has_expected_failure) return;
     const uint64_t seed = options.first.seed + index;
+    if (World world(seed, false); options.profile && draw_plan(world).profile != options.profile)
+      return;
     const SimulationResult result = run_seed(options, seed);
     const std::lock_guard lock(mutex);
     ++run_count;
@@ -91,6 +94,7 @@ int run_batch(const Options& options) {
 
 int main(int argc, char** argv) {
   using listcast::sim::DiskDefect;
+  using listcast::sim::Profile;
   listcast::sim::Options options;
   CLI::App app("Runs the relay, directory and client cores under simulated faults.");
   app.add_option("--seed", options.first.seed, "The first seed")->capture_default_str();
@@ -100,6 +104,13 @@ int main(int argc, char** argv) {
       ->excludes(count);
   app.add_flag("--check-replay", options.checks_replay,
                "Run each seed twice and compare all datagrams");
+  std::map<std::string, Profile> profiles;
+  for (const Profile profile : {Profile::kMixedFaults, Profile::kRelayFaults, Profile::kSiteFaults,
+                                Profile::kDirectoryFaults}) {
+    profiles.emplace(get_name(profile), profile);
+  }
+  app.add_option("--profile", options.profile, "Skip the seeds of other profiles")
+      ->transform(CLI::CheckedTransformer(profiles));
   const std::map<std::string, DiskDefect> defects = {
       {"early_completion", DiskDefect::kEarlyCompletion},
       {"always_current", DiskDefect::kAlwaysCurrent}};

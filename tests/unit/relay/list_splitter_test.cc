@@ -58,7 +58,8 @@ TEST(ListSplitTest, SublistsAreDisjointCompleteAndOnePerNextHop) {
         ASSERT_TRUE(unassigned.contains(entry.member));
         const wire::Receiver original = unassigned.extract(entry.member).mapped();
         ASSERT_TRUE(entry == original ||
-                    (entry.primary == original.backup && entry.backup == kNoRelay));
+                    (entry.primary == original.backup &&
+                     (entry.backup == kNoRelay || entry.backup == original.primary)));
         ASSERT_EQ(network.get_next_hop(entry.member, entry.primary), next_hop);
         if (next_hop == kNoRelay) {
           ASSERT_EQ(network.get_next_hop(entry.member, original.backup), kNoRelay);
