@@ -1,482 +1,85 @@
 #include "membership/directory_client.h"
 
-#include <fmt/format.h>
-
-#include <algorithm>
-#include <deque>
-#include <map>
-
-#include "membership/protocol.h"
-#include "membership/replica_connections.h"
-#include "membership/request_tracker.h"
-#include "membership/roster_codec.h"
-#include "membership/signed_roster.h"
+#include "membership/incarnation.h"
 
 namespace listcast::membership {
-namespace {
-
-// When a site fails, a third of all clients may change their locators within a second. Spread over
-// this window, their refreshes add a few percent to the directory's request rate.
-constexpr Duration kMinLocatorDelay = 15s;
-constexpr Duration kMaxLocatorDelay = 180s;
-// A ticket always has at least 22 of its 24 hours left when a directory outage starts.
-constexpr Duration kMinRenewalDelay = 1h;
-constexpr Duration kMaxRenewalDelay = 2h;
-// Spreads the renewals that follow a rotation of the ticket key.
-constexpr Duration kMaxRotationDelay = 60s;
-constexpr size_t kMaxPendingRequestCount = 1024;
-
-proto::Request make_request(proto::Request::Kind kind) {
-  proto::Request request;
-  request.set_kind(kind);
-  return request;
-}
-
-std::string describe_filter_limits() {
-  return fmt::format("a source filter holds at most {} valid identities of {} bytes in total",
-                     SourceFilter::kMaxIdentityCount, SourceFilter::kMaxTotalSize);
-}
-
-}  // namespace
-
-class DirectoryClient::Implementation final : ReplicaConnections::Listener,
-                                              RequestTracker::Listener {
- public:
-  Implementation(std::shared_ptr<const cluster::ClusterConfig> cluster, DatagramSink& sink,
-                 Random& random)
-      : random_(random),
-        connections_(std::move(cluster), *this, sink, random),
-        tracker_(connections_, *this, random) {}
-
-  RequestId join(TimePoint now, JoinParameters parameters) {
-    if (state_ != State::kIdle) {
-      return refuse(Operation::kJoin, RefusalReason::kInvalidRequest, "join was already called");
-    }
-    state_ = State::kFinished;
-    auth::TokenResult token = auth::parse_token(parameters.token);
-    if (!token.claims) return refuse(Operation::kJoin, RefusalReason::kInvalidToken, token.error);
-    if (!parameters.filter.is_valid()) {
-      return refuse(Operation::kJoin, RefusalReason::kInvalidRequest, describe_filter_limits());
-    }
-    state_ = State::kJoining;
-    join_time_ = now;
-    claims_ = std::move(*token.claims);
-    token_ = std::move(parameters.token);
-    locators_ = parameters.locators;
-    incarnation_ = random_() | 1;
-    reconnect_datagram_ = make_reconnect_datagram(incarnation_);
-    connections_.open(now, claims_.call);
-
-    proto::Request request = make_request(proto::Request::JOIN);
-    request.set_token(token_);
-    request.set_join_time_us(to_microseconds(now.time_since_epoch()));
-    request.set_public_key(parameters.public_key.data(), parameters.public_key.size());
-    encode_locators(locators_, *request.mutable_locators());
-    encode_filter(parameters.filter, *request.mutable_filter());
-    return join_id_ = add_request(now, std::move(request), Operation::kJoin);
-  }
-
-  RequestId leave(TimePoint now) {
-    if (state_ == State::kJoining && !tracker_.has_open_attempt(join_id_)) finish(now);
-    if (state_ == State::kIdle || state_ == State::kFinished) {
-      events_.emplace_back(RequestResult{.request_id = ++last_request_id_,
-                                         .operation = Operation::kLeave,
-                                         .version = roster_.version});
-      return last_request_id_;
-    }
-    // The answer to the leave tells whether an open join took effect.
-    tracker_.remove_request(now, join_id_);
-    if (state_ == State::kJoining) {
-      state_ = State::kCancelling;
-      if (!is_join_reported_)
-        handle_outcome(now, {.request_id = join_id_, .outcome = Outcome::kUnknown});
-    }
-    is_leaving_ = true;
-    return add_request(now, make_request(proto::Request::LEAVE), Operation::kLeave);
-  }
-
-  RequestId set_source_filter(TimePoint now, const SourceFilter& filter) {
-    if (!filter.is_valid()) {
-      return refuse(Operation::kSetSourceFilter, RefusalReason::kInvalidRequest,
-                    describe_filter_limits());
-    }
-    proto::Request request = make_request(proto::Request::SET_FILTER);
-    request.set_sequence(++filter_sequence_);
-    encode_filter(filter, *request.mutable_filter());
-    return add_member_request(now, std::move(request), Operation::kSetSourceFilter);
-  }
-
-  RequestId refresh_token(TimePoint now, const std::string& token) {
-    const auth::TokenResult parsed = auth::parse_token(token);
-    if (!parsed.claims) {
-      return refuse(Operation::kRefreshToken, RefusalReason::kInvalidToken, parsed.error);
-    }
-    if (is_active() &&
-        (parsed.claims->call != claims_.call || parsed.claims->identity != claims_.identity)) {
-      return refuse(Operation::kRefreshToken, RefusalReason::kInvalidToken,
-                    "the new token names another call or identity");
-    }
-    proto::Request request = make_request(proto::Request::REFRESH_TOKEN);
-    request.set_sequence(++token_sequence_);
-    request.set_token(token);
-    return add_member_request(now, std::move(request), Operation::kRefreshToken);
-  }
-
-  RequestId add_member_request(TimePoint now, proto::Request request, Operation operation) {
-    if (!is_active()) {
-      return refuse(operation, RefusalReason::kNotMember, "not a member of the call");
-    }
-    if (requests_.size() >= kMaxPendingRequestCount) {
-      return refuse(operation, RefusalReason::kOverloaded,
-                    fmt::format("{} requests are already pending", requests_.size()));
-    }
-    return add_request(now, std::move(request), operation);
-  }
-
-  void set_locators(TimePoint now, const Locators& locators) {
-    if (!is_active() || locators.version <= locators_.version) return;
-    locators_ = locators;
-    if (locator_refresh_time_ != kNever) return;
-    locator_refresh_time_ = now + random_.draw_duration(kMinLocatorDelay, kMaxLocatorDelay);
-  }
-
-  bool accept_signed_roster(TimePoint now, ByteView signed_roster) {
-    if (state_ != State::kMember || signed_roster.size() > kMaxSignedRosterSize) return false;
-    std::optional<Roster> roster = parse_newer_roster(signed_roster);
-    if (!roster || !has_valid_signature(connections_.get_cluster().directory_keys, signed_roster)) {
-      return false;
-    }
-    adopt_roster(now, std::move(*roster), signed_roster);
-    return true;
-  }
-
-  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram) {
-    if (state_ == State::kMember && std::ranges::equal(datagram, reconnect_datagram_)) {
-      connections_.handle_reconnect_request(now, source);
-    } else {
-      connections_.handle_datagram(now, source, datagram);
-    }
-  }
-
-  void handle_timeout(TimePoint now) {
-    if (locator_refresh_time_ <= now) {
-      locator_refresh_time_ = kNever;
-      proto::Request request = make_request(proto::Request::SET_LOCATORS);
-      encode_locators(locators_, *request.mutable_locators());
-      replace_internal_request(now, locator_request_id_, std::move(request));
-    }
-    if (renewal_time_ <= now) {
-      renewal_time_ = kNever;
-      replace_internal_request(now, renewal_request_id_, make_request(proto::Request::RENEW));
-    }
-    tracker_.handle_timeout(now);
-    connections_.handle_timeout(now);
-  }
-
-  TimePoint get_next_deadline() const {
-    return std::min({locator_refresh_time_, renewal_time_, tracker_.get_next_deadline(),
-                     connections_.get_next_deadline()});
-  }
-
- private:
-  friend class DirectoryClient;
-
-  // kCancelling: leave() was called while the join's outcome was open.
-  enum class State : uint8_t { kIdle, kJoining, kCancelling, kMember, kFinished };
-
-  // A request whose result the application awaits.
-  struct ReportedRequest {
-    Operation operation{};
-    // For kRefreshToken.
-    std::string token;
-  };
-
-  bool is_active() const { return state_ != State::kIdle && state_ != State::kFinished; }
-
-  RequestId refuse(Operation operation, RefusalReason reason, std::string message) {
-    events_.emplace_back(RequestResult{++last_request_id_, operation, Outcome::kRefused, reason,
-                                       std::move(message)});
-    return last_request_id_;
-  }
-
-  RequestId add_request(TimePoint now, proto::Request request, std::optional<Operation> operation) {
-    const RequestId id = ++last_request_id_;
-    const bool needs_membership = operation != Operation::kJoin && operation != Operation::kLeave;
-    if (operation) requests_[id] = {*operation, request.token()};
-    request.set_request_id(id);
-    tracker_.add_request(now, std::move(request), needs_membership && state_ != State::kMember);
-    return id;
-  }
-
-  void replace_internal_request(TimePoint now, RequestId& id, proto::Request request) {
-    tracker_.remove_request(now, id);
-    id = add_request(now, std::move(request), std::nullopt);
-  }
-
-  void report_saved(TimePoint now, RequestId id, RosterVersion version) {
-    tracker_.remove_request(now, id);
-    const auto entry = requests_.find(id);
-    if (entry == requests_.end()) return;
-    if (entry->second.operation == Operation::kRefreshToken) token_ = entry->second.token;
-    events_.emplace_back(
-        RequestResult{.request_id = id, .operation = entry->second.operation, .version = version});
-    requests_.erase(entry);
-  }
-
-  // Ends the incarnation and resolves its pending requests.
-  void finish(TimePoint now) {
-    state_ = State::kFinished;
-    for (const auto& [id, request] : std::exchange(requests_, {})) {
-      tracker_.remove_request(now, id);
-      if (request.operation == Operation::kLeave) {
-        events_.emplace_back(RequestResult{
-            .request_id = id, .operation = Operation::kLeave, .version = final_version_});
-      } else {
-        events_.emplace_back(RequestResult{id, request.operation, Outcome::kRefused,
-                                           RefusalReason::kNotMember, "not a member of the call"});
-      }
-    }
-    tracker_.remove_request(now, locator_request_id_);
-    tracker_.remove_request(now, renewal_request_id_);
-    locator_refresh_time_ = renewal_time_ = kNever;
-    connections_.close(now);
-  }
-
-  void handle_removal(TimePoint now, RemovalReason reason, RosterVersion version) {
-    final_version_ = version;
-    if (!is_leaving_) events_.emplace_back(MemberRemoved{reason});
-    finish(now);
-  }
-
-  std::optional<Roster> parse_newer_roster(ByteView signed_roster) const {
-    std::optional<Roster> roster = parse_signed_roster(signed_roster);
-    if (roster && roster->call_name == claims_.call && roster->version > roster_.version) {
-      return roster;
-    }
-    return std::nullopt;
-  }
-
-  void adopt_roster(TimePoint now, Roster roster, ByteView signed_roster) {
-    const bool is_same_call = roster_.version == 0 || roster.call_id == roster_.call_id;
-    roster_ = std::move(roster);
-    signed_roster_.assign(signed_roster.begin(), signed_roster.end());
-    if (is_same_call && roster_.find_member(member_id_) != nullptr) {
-      events_.emplace_back(RosterChanged{});
-      return;
-    }
-    // A pushed or gossiped roster can precede its arrival at a majority. The leave's answer cannot.
-    if (is_leaving_) return;
-    const auto removal = std::ranges::find(roster_.removals, member_id_, &Removal::member);
-    const bool is_listed = is_same_call && removal != roster_.removals.end();
-    handle_removal(now, is_listed ? removal->reason : RemovalReason::kUnknown, roster_.version);
-  }
-
-  bool adopt_ticket(TimePoint now, const proto::Response& response) {
-    const std::optional<Key> secret = decode_key(response.ticket_secret());
-    if (!secret) return false;
-    const ByteView credential = as_bytes(response.ticket_credential());
-    ticket_ = {{credential.begin(), credential.end()}, *secret};
-    ticket_key_id_ = response.ticket_key_id();
-    renewal_time_ = now + random_.draw_duration(kMinRenewalDelay, kMaxRenewalDelay);
-    return true;
-  }
-
-  void complete_request(proto::Request& request, bool needs_token) override {
-    request.set_call_name(claims_.call);
-    request.set_incarnation(incarnation_);
-    request.set_roster_version(roster_.version);
-    if (needs_token && request.token().empty()) request.set_token(token_);
-    if (request.kind() == proto::Request::POLL || request.kind() == proto::Request::ACKNOWLEDGE) {
-      for (const MemberId member : heard_members_) request.add_heard_members(to_integer(member));
-    }
-  }
-
-  void handle_response(TimePoint now, size_t rank, const proto::Response& response) override {
-    if (response.status() != proto::Response::SAVED) {
-      return tracker_.handle_response(now, rank, response);
-    }
-    if (response.has_removal()) return handle_removal_response(now, response);
-    if (state_ == State::kJoining && response.request_id() == join_id_) {
-      return handle_saved_join(now, response);
-    }
-    if (state_ != State::kMember) return;
-    const ByteView signed_roster = as_bytes(response.signed_roster());
-    if (std::optional<Roster> roster = parse_newer_roster(signed_roster)) {
-      adopt_roster(now, std::move(*roster), signed_roster);
-      if (state_ != State::kMember) return;
-    }
-    if (adopt_ticket(now, response)) {
-      events_.emplace_back(TicketChanged{});
-    } else if (response.ticket_key_id() != ticket_key_id_ &&
-               renewal_time_ > now + kMaxRotationDelay) {
-      renewal_time_ = now + random_.draw_duration(1s, kMaxRotationDelay);
-    }
-    report_saved(now, response.request_id(), response.roster_version());
-    if (response.is_push()) {
-      connections_.send_request(now, rank, make_request(proto::Request::ACKNOWLEDGE));
-    }
-  }
-
-  void handle_saved_join(TimePoint now, const proto::Response& response) {
-    const ByteView signed_roster = as_bytes(response.signed_roster());
-    std::optional<Roster> roster = parse_newer_roster(signed_roster);
-    if (!roster || !adopt_ticket(now, response)) return;
-    state_ = State::kMember;
-    member_id_ = MemberId{response.member_id()};
-    report_saved(now, join_id_, roster->version);
-    tracker_.release_held_requests(now);
-    connections_.start_watching(now);
-    adopt_roster(now, std::move(*roster), signed_roster);
-  }
-
-  void handle_removal_response(TimePoint now, const proto::Response& response) {
-    const auto request = requests_.find(response.request_id());
-    const bool answers_leave =
-        request != requests_.end() && request->second.operation == Operation::kLeave;
-    const bool answers_join = state_ == State::kJoining && response.request_id() == join_id_;
-    const bool is_news = state_ == State::kMember && response.roster_version() >= roster_.version;
-    if (is_leaving_ ? !answers_leave : !(answers_join || is_news)) return;
-    if (state_ != State::kMember && response.removal().member_id() != 0) {
-      member_id_ = MemberId{response.removal().member_id()};
-      report_saved(now, join_id_, response.roster_version());
-    } else if (state_ == State::kCancelling && now > join_time_ + kDepartureRetention / 2) {
-      // The join may have been saved and undone so long ago that the directory has forgotten it.
-      requests_.erase(join_id_);
-    }
-    const ByteView signed_roster = as_bytes(response.signed_roster());
-    if (std::optional<Roster> roster = parse_newer_roster(signed_roster)) {
-      roster_ = std::move(*roster);
-      signed_roster_.assign(signed_roster.begin(), signed_roster.end());
-    }
-    handle_removal(now, decode_removal_reason(response.removal().reason()),
-                   response.roster_version());
-  }
-
-  void handle_session_loss(TimePoint now, size_t rank) override {
-    tracker_.handle_session_loss(now, rank);
-  }
-
-  void handle_connection_change(TimePoint now) override { tracker_.handle_connection_change(now); }
-
-  void handle_outcome(TimePoint now, RequestResult result) override {
-    const auto entry = requests_.find(result.request_id);
-    if (entry == requests_.end()) return;
-    result.operation = entry->second.operation;
-    const bool is_final = result.outcome != Outcome::kUnknown;
-    const bool ends_join = is_final && result.request_id == join_id_;
-    is_join_reported_ |= result.request_id == join_id_;
-    if (is_final) requests_.erase(entry);
-    events_.emplace_back(std::move(result));
-    if (ends_join) finish(now);
-  }
-
-  Random& random_;
-  ReplicaConnections connections_;
-  RequestTracker tracker_;
-  State state_ = State::kIdle;
-  bool is_leaving_ = false;
-  bool is_join_reported_ = false;
-  TimePoint join_time_;
-  auth::TokenClaims claims_;
-  std::string token_;
-  uint64_t incarnation_ = 0;
-  Bytes reconnect_datagram_;
-
-  std::map<RequestId, ReportedRequest> requests_;
-  RequestId last_request_id_ = 0;
-  RequestId join_id_ = 0;
-  RequestId locator_request_id_ = 0;
-  RequestId renewal_request_id_ = 0;
-  uint32_t filter_sequence_ = 0;
-  uint32_t token_sequence_ = 0;
-  std::deque<DirectoryEvent> events_;
-
-  MemberId member_id_{};
-  Roster roster_;
-  Bytes signed_roster_;
-  // The version at which the directory confirmed that this incarnation is not a member.
-  RosterVersion final_version_ = 0;
-  auth::Ticket ticket_;
-  uint32_t ticket_key_id_ = 0;
-  TimePoint renewal_time_ = kNever;
-  Locators locators_;
-  TimePoint locator_refresh_time_ = kNever;
-  std::vector<MemberId> heard_members_;
-};
 
 DirectoryClient::DirectoryClient(std::shared_ptr<const cluster::ClusterConfig> cluster,
                                  DatagramSink& sink, Random& random)
-    : implementation_(std::make_unique<Implementation>(std::move(cluster), sink, random)) {}
+    : incarnation_(std::make_unique<Incarnation>(std::move(cluster), sink, random)) {}
 
 DirectoryClient::~DirectoryClient() = default;
 
 RequestId DirectoryClient::join(TimePoint now, JoinParameters parameters) {
-  return implementation_->join(now, std::move(parameters));
+  return incarnation_->join(now, std::move(parameters));
 }
 
 RequestId DirectoryClient::leave(TimePoint now) {
-  return implementation_->leave(now);
+  return incarnation_->leave(now);
 }
 
 RequestId DirectoryClient::set_source_filter(TimePoint now, const SourceFilter& filter) {
-  return implementation_->set_source_filter(now, filter);
+  return incarnation_->set_source_filter(now, filter);
 }
 
 RequestId DirectoryClient::read_membership(TimePoint now) {
-  return implementation_->add_member_request(now, make_request(proto::Request::READ),
-                                             Operation::kReadMembership);
+  return incarnation_->read_membership(now);
 }
 
 RequestId DirectoryClient::repeat_join(TimePoint now) {
-  return implementation_->add_member_request(now, make_request(proto::Request::RENEW),
-                                             Operation::kRepeatJoin);
+  return incarnation_->repeat_join(now);
 }
 
 RequestId DirectoryClient::refresh_token(TimePoint now, const std::string& token) {
-  return implementation_->refresh_token(now, token);
+  return incarnation_->refresh_token(now, token);
 }
 
 void DirectoryClient::set_locators(TimePoint now, const Locators& locators) {
-  implementation_->set_locators(now, locators);
+  incarnation_->set_locators(now, locators);
+}
+
+void DirectoryClient::expedite_locator_update(TimePoint now) {
+  TimePoint& refresh_time = incarnation_->locator_refresh_time_;
+  if (refresh_time != kNever) refresh_time = std::min(refresh_time, now);
 }
 
 void DirectoryClient::set_heard_members(std::vector<MemberId> members) {
   members.resize(std::min(members.size(), kMaxCallSize));
-  implementation_->heard_members_ = std::move(members);
+  incarnation_->heard_members_ = std::move(members);
 }
 
 void DirectoryClient::handle_address_change(TimePoint now) {
-  if (is_member()) implementation_->connections_.poll_all(now);
+  if (is_member()) incarnation_->connections_.poll_all(now);
 }
 
 void DirectoryClient::set_cluster(TimePoint now,
                                   std::shared_ptr<const cluster::ClusterConfig> cluster) {
-  implementation_->connections_.set_cluster(now, std::move(cluster));
+  incarnation_->connections_.set_cluster(now, std::move(cluster));
 }
 
 ByteView DirectoryClient::get_signed_roster() const {
-  return implementation_->signed_roster_;
+  return incarnation_->signed_roster_;
 }
 
 bool DirectoryClient::accept_signed_roster(TimePoint now, ByteView signed_roster) {
-  return implementation_->accept_signed_roster(now, signed_roster);
+  return incarnation_->accept_signed_roster(now, signed_roster);
 }
 
 void DirectoryClient::handle_datagram(TimePoint now, const SocketAddress& source,
                                       MutableBytes datagram) {
-  implementation_->handle_datagram(now, source, datagram);
+  incarnation_->handle_datagram(now, source, datagram);
 }
 
 void DirectoryClient::handle_timeout(TimePoint now) {
-  implementation_->handle_timeout(now);
+  incarnation_->handle_timeout(now);
 }
 
 TimePoint DirectoryClient::get_next_deadline() const {
-  return implementation_->get_next_deadline();
+  return incarnation_->get_next_deadline();
 }
 
 std::optional<DirectoryEvent> DirectoryClient::poll_event() {
-  std::deque<DirectoryEvent>& events = implementation_->events_;
+  std::deque<DirectoryEvent>& events = incarnation_->events_;
   if (events.empty()) return std::nullopt;
   std::optional<DirectoryEvent> event = std::move(events.front());
   events.pop_front();
@@ -484,23 +87,23 @@ std::optional<DirectoryEvent> DirectoryClient::poll_event() {
 }
 
 bool DirectoryClient::is_member() const {
-  return implementation_->state_ == Implementation::State::kMember;
+  return incarnation_->state_ == Incarnation::State::kMember;
 }
 
 const Roster& DirectoryClient::get_roster() const {
-  return implementation_->roster_;
+  return incarnation_->roster_;
 }
 
 MemberId DirectoryClient::get_member_id() const {
-  return implementation_->member_id_;
+  return incarnation_->member_id_;
 }
 
 const auth::Ticket& DirectoryClient::get_ticket() const {
-  return implementation_->ticket_;
+  return incarnation_->ticket_;
 }
 
 uint64_t DirectoryClient::get_sent_request_count() const {
-  return implementation_->connections_.get_sent_request_count();
+  return incarnation_->connections_.get_sent_request_count();
 }
 
 }  // namespace listcast::membership

@@ -36,6 +36,8 @@ struct JoinParameters {
   SourceFilter filter;
 };
 
+class Incarnation;
+
 // One member incarnation's connection to the directory: it joins once, watches the roster until it
 // leaves or is removed, and is then finished. A rejoin uses a new object. Sans-I/O and
 // single-threaded. Drain poll_event() and reread get_next_deadline() after any non-const call.
@@ -66,6 +68,8 @@ class DirectoryClient {
   // Updates the directory's copy later, coalesced and with jitter, so that a relay or site failure
   // causes no burst. Tell current members in-band. `locators.version` must increase.
   void set_locators(TimePoint now, const Locators& locators);
+  // Sends a pending set_locators update at once. Use it only when a member cannot be told in-band.
+  void expedite_locator_update(TimePoint now);
   // Names the members from which anything (media or control) arrived in the last 30 s. A member
   // that any peer still hears never expires. Cheap: the list travels with the next poll.
   void set_heard_members(std::vector<MemberId> members);
@@ -97,8 +101,7 @@ class DirectoryClient {
   uint64_t get_sent_request_count() const;
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  std::unique_ptr<Incarnation> incarnation_;
 };
 
 inline constexpr size_t kMaxSignedRosterSize = 25'000;

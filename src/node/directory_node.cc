@@ -277,6 +277,8 @@ class DirectoryNode {
 }  // namespace
 
 void run_directory(const NodeOptions& options, const std::filesystem::path& marker_directory) {
+  // A file size limit then fails the write, as a full disk does.
+  std::signal(SIGXFSZ, SIG_IGN);
   DirectoryNode(options, marker_directory).run();
 }
 

@@ -201,6 +201,10 @@ TEST_F(MembershipTest, LocatorRefreshIsLazyAndCoalesced) {
   run_for(3min);
   EXPECT_EQ(sum_counter(&ReplicaCounters::acknowledged_change_count), 2);
   EXPECT_EQ(alice.core->get_roster().members.at(0).locators.relays[0], RelayId{9});
+  alice.core->set_locators(network.now, {10, {RelayId{10}}});
+  alice.core->expedite_locator_update(network.now);
+  run_for(1s);
+  EXPECT_EQ(alice.core->get_roster().members.at(0).locators.version, 10);
 }
 
 TEST_F(MembershipTest, GossipIsAcceptedOnlyIfAuthenticAndNewer) {

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "membership/directory_client.h"
+#include "membership/replica_connections.h"
+#include "membership/request_tracker.h"
+
+namespace listcast::membership {
+
+// The state machine behind a DirectoryClient, whose header documents the public functions: one
+// member from its join until it has left or been removed.
+class Incarnation final : ReplicaConnections::Listener, RequestTracker::Listener {
+ public:
+  Incarnation(std::shared_ptr<const cluster::ClusterConfig> cluster, DatagramSink& sink,
+              Random& random);
+  RequestId join(TimePoint now, JoinParameters parameters);
+  RequestId leave(TimePoint now);
+  RequestId set_source_filter(TimePoint now, const SourceFilter& filter);
+  RequestId refresh_token(TimePoint now, const std::string& token);
+  RequestId read_membership(TimePoint now);
+  RequestId repeat_join(TimePoint now);
+  void set_locators(TimePoint now, const Locators& locators);
+  bool accept_signed_roster(TimePoint now, ByteView signed_roster);
+  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+ private:
+  friend class DirectoryClient;
+
+  // kCancelling: leave() was called while the join's outcome was open.
+  enum class State : uint8_t { kIdle, kJoining, kCancelling, kMember, kFinished };
+
+  // A request whose result the application awaits.
+  struct ReportedRequest {
+    Operation operation{};
+    // For kRefreshToken.
+    std::string token;
+  };
+
+  bool is_active() const { return state_ != State::kIdle && state_ != State::kFinished; }
+
+  RequestId refuse(Operation operation, RefusalReason reason, std::string message);
+  RequestId add_member_request(TimePoint now, proto::Request request, Operation operation);
+  RequestId add_request(TimePoint now, proto::Request request, std::optional<Operation> operation);
+  void replace_internal_request(TimePoint now, RequestId& id, proto::Request request);
+  void report_saved(TimePoint now, RequestId id, RosterVersion version);
+
+  // Ends the incarnation and resolves its pending requests.
+  void finish(TimePoint now);
+  void handle_removal(TimePoint now, RemovalReason reason, RosterVersion version);
+  std::optional<Roster> parse_newer_roster(ByteView signed_roster) const;
+  void adopt_roster(TimePoint now, Roster roster, ByteView signed_roster);
+  bool adopt_ticket(TimePoint now, const proto::Response& response);
+  void complete_request(proto::Request& request, bool needs_token) override;
+  void handle_response(TimePoint now, size_t rank, const proto::Response& response) override;
+  void handle_saved_join(TimePoint now, const proto::Response& response);
+  void handle_removal_response(TimePoint now, const proto::Response& response);
+  void handle_session_loss(TimePoint now, size_t rank) override;
+  void handle_connection_change(TimePoint now) override { tracker_.handle_connection_change(now); }
+
+  void handle_outcome(TimePoint now, RequestResult result) override;
+
+  Random& random_;
+  ReplicaConnections connections_;
+  RequestTracker tracker_;
+  State state_ = State::kIdle;
+  bool is_leaving_ = false;
+  bool is_join_reported_ = false;
+  TimePoint join_time_;
+  auth::TokenClaims claims_;
+  std::string token_;
+  uint64_t secret_id_ = 0;
+  Bytes reconnect_datagram_;
+
+  std::map<RequestId, ReportedRequest> requests_;
+  RequestId last_request_id_ = 0;
+  RequestId join_id_ = 0;
+  RequestId locator_request_id_ = 0;
+  RequestId renewal_request_id_ = 0;
+  uint32_t filter_sequence_ = 0;
+  uint32_t token_sequence_ = 0;
+  std::deque<DirectoryEvent> events_;
+
+  MemberId member_id_{};
+  Roster roster_;
+  Bytes signed_roster_;
+  // The version at which the directory confirmed that this incarnation is not a member.
+  RosterVersion final_version_ = 0;
+  auth::Ticket ticket_;
+  uint32_t ticket_key_id_ = 0;
+  TimePoint renewal_time_ = kNever;
+  Locators locators_;
+  TimePoint locator_refresh_time_ = kNever;
+  std::vector<MemberId> heard_members_;
+};
+
+}  // namespace listcast::membership
