@@ -26,6 +26,13 @@ inline std::string_view as_text(ByteView bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+// Starts loading `size` bytes into the cache, so that several misses overlap.
+inline void prefetch_memory(const void* address, size_t size) {
+  for (size_t offset = 0; offset < size; offset += 64) {
+    __builtin_prefetch(static_cast<const char*>(address) + offset);
+  }
+}
+
 // Reads little-endian values from untrusted input. A read past the end returns zero or an empty
 // view and makes is_valid() false, so a parser checks once, after its last read.
 class ByteReader {

@@ -24,6 +24,9 @@ class Aead {
   // leaves `message` unspecified.
   [[nodiscard]] bool open(uint64_t nonce, ByteView associated_data, MutableBytes message) const;
 
+  // Starts loading the key schedule, which is out of the cache when there are many keys.
+  void prefetch_key() const;
+
  private:
   struct State;
 

@@ -39,16 +39,20 @@ struct PoolCleanup {
 
 }  // namespace
 
-Payload::Payload(ByteView first, ByteView second) {
-  const size_t size = first.size() + second.size();
+Payload::Payload(ByteView first, ByteView second) : Payload(allocate(first.size() + second.size())) {
+  ByteWriter writer(get_mutable_bytes());
+  writer.write_bytes(first);
+  writer.write_bytes(second);
+}
+
+Payload Payload::allocate(size_t size) {
   const size_t size_class = (sizeof(Block) + size - 1) / kSizeStep;
   void* memory = size_class < kSizeClassCount && free_lists[size_class].count > 0
                      ? free_lists[size_class].pop()
                      : ::operator new((size_class + 1) * kSizeStep);
-  block_ = new (memory) Block{1, static_cast<uint32_t>(size)};
-  ByteWriter writer({reinterpret_cast<uint8_t*>(block_ + 1), size});
-  writer.write_bytes(first);
-  writer.write_bytes(second);
+  Payload payload;
+  payload.block_ = new (memory) Block{1, static_cast<uint32_t>(size)};
+  return payload;
 }
 
 void Payload::release_block(Block* block) {

@@ -15,6 +15,9 @@ class Payload {
   // Holds `first` followed by `second`.
   explicit Payload(ByteView first, ByteView second = {});
 
+  // Holds `size` uninitialized bytes, to be filled through get_mutable_bytes before it is shared.
+  static Payload allocate(size_t size);
+
   Payload(const Payload& other) : block_(other.block_) {
     if (block_ != nullptr) ++block_->reference_count;
   }
@@ -31,6 +34,11 @@ class Payload {
     if (block_ == nullptr) return {};
     return {reinterpret_cast<const uint8_t*>(block_ + 1), block_->size};
   }
+
+  // Returns the first `size` bytes without touching the buffer, which may be out of the cache.
+  ByteView get_prefix(size_t size) const { return {reinterpret_cast<const uint8_t*>(block_ + 1), size}; }
+
+  MutableBytes get_mutable_bytes() { return {reinterpret_cast<uint8_t*>(block_ + 1), block_->size}; }
 
  private:
   // The bytes follow the block in memory.

@@ -1,6 +1,6 @@
 #include "link/reassembler.h"
 
-#include <algorithm>
+#include <cstdlib>
 
 namespace listcast::link {
 namespace {
@@ -10,7 +10,7 @@ constexpr uint16_t kMaxRecordAge = 4096;
 
 }  // namespace
 
-std::optional<RecordView> Reassembler::add_fragment(ByteView body, size_t max_record_size) {
+std::optional<Record> Reassembler::add_fragment(ByteView body, size_t max_record_size) {
   ByteReader reader(body);
   const auto header = reader.read<FragmentHeader>();
   const ByteView data = reader.read_remainder();
@@ -20,15 +20,16 @@ std::optional<RecordView> Reassembler::add_fragment(ByteView body, size_t max_re
     return std::nullopt;
   }
   Slot& slot = select_slot(header);
-  if (slot.bytes.size() < header.record_size || data.size() > slot.missing_size) return {};
-  std::ranges::copy(data, &slot.bytes[header.offset]);
+  const MutableBytes record = slot.payload.get_mutable_bytes();
+  if (record.size() != header.record_size || data.size() > slot.missing_size) return std::nullopt;
+  std::memcpy(&record[header.offset], data.data(), data.size());
   slot.missing_size -= data.size();
   if (slot.missing_size > 0) return std::nullopt;
-  return RecordView{header.record_type, ByteView(slot.bytes).first(header.record_size)};
+  return Record{header.record_type, std::move(slot.payload)};
 }
 
 Reassembler::Slot& Reassembler::select_slot(const FragmentHeader& header) {
-  // Prefers the first free slot, whose buffer is in the cache, and then the oldest record.
+  // Prefers a free slot, and then the oldest record.
   Slot* selected = nullptr;
   int selected_age = INT16_MIN - 1;
   for (Slot& slot : slots_) {
@@ -43,7 +44,9 @@ Reassembler::Slot& Reassembler::select_slot(const FragmentHeader& header) {
   }
   selected->record_id = header.record_id;
   selected->missing_size = header.record_size;
-  if (selected->bytes.size() < header.record_size) selected->bytes.resize(header.record_size);
+  selected->payload = Payload::allocate(header.record_size);
+  // Overlapping fragments would leave holes, which must not show another session's data.
+  std::memset(selected->payload.get_mutable_bytes().data(), 0, header.record_size);
   return *selected;
 }
 

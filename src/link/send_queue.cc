@@ -7,13 +7,16 @@ namespace {
 constexpr Duration kMaxQueueDelay = 400ms;
 // The pacer's burst: long enough to form trains, short against a home router's queue.
 constexpr Duration kPacingBurstDuration = 10ms;
+// The hardware prefetcher follows from there.
+constexpr size_t kPrefetchSize = 256;
 
 }  // namespace
 
 void SendQueue::push(TimePoint now, uint8_t type, Payload record, const SendOptions& options) {
-  size_ += record.get_bytes().size();
+  const auto size = static_cast<uint32_t>(record.get_bytes().size());
+  size_ += size;
   (options.is_priority ? priority_entries_ : bulk_entries_)
-      .push_back({std::move(record), now, type});
+      .push_back({std::move(record), now, size, type});
   TimePoint& deadline = options.is_priority ? priority_deadline_ : bulk_deadline_;
   deadline = std::min(deadline, std::max(now, options.deadline));
 }
@@ -21,8 +24,10 @@ void SendQueue::push(TimePoint now, uint8_t type, Payload record, const SendOpti
 size_t SendQueue::select_records(TimePoint now, Packetizer& packetizer) {
   double allowance = pacer_ ? pacer_->get_tokens(now) : std::numeric_limits<double>::infinity();
   const auto select = [&](const Entry& entry) {
-    packetizer.add_frame(entry.type, entry.record.get_bytes());
-    allowance -= static_cast<double>(entry.record.get_bytes().size());
+    const ByteView record = entry.record.get_prefix(entry.size);
+    prefetch_memory(record.data(), std::min(record.size(), kPrefetchSize));
+    packetizer.add_frame(entry.type, record);
+    allowance -= entry.size;
   };
   for (const Entry& entry : priority_entries_) select(entry);
 
@@ -47,7 +52,7 @@ void SendQueue::remove_selected(TimePoint now, size_t wire_size) {
   selected_bulk_count_ = 0;
   if (bulk_entries_.empty()) bulk_deadline_ = kNever;
   size_ = 0;
-  for (const Entry& entry : bulk_entries_) size_ += entry.record.get_bytes().size();
+  for (const Entry& entry : bulk_entries_) size_ += entry.size;
   if (pacer_) pacer_->consume(now, static_cast<double>(wire_size));
 }
 

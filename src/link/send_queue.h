@@ -29,6 +29,7 @@ class SendQueue {
   struct Entry {
     Payload record;
     TimePoint enqueue_time;
+    uint32_t size;
     uint8_t type;
   };
 

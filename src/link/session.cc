@@ -92,6 +92,7 @@ void Session::flush(TimePoint now) {
       liveness_.wants_feedback(now, statistics_.smoothed_rtt, has_due_records);
   if (!has_due_records && !has_feedback) return;
 
+  epoch_->send.cipher.prefetch_key();
   Packetizer& packetizer = begin_batch(now >= lossy_until_);
   FeedbackFrame feedback{};
   if (has_feedback) {

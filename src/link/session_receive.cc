@@ -21,6 +21,7 @@ uint64_t count_lost(const DirectionCounters& counters) {
 }  // namespace
 
 void Session::handle_data(TimePoint now, const SocketAddress& source, MutableBytes datagram) {
+  epoch_->receive_cipher.prefetch_key();
   ReplayWindow& window = epoch_->replay_window;
   const uint64_t counter = window.expand_counter(ByteReader(datagram).read<DataHeader>().counter);
   if (!open_datagram(epoch_->receive_cipher, counter, datagram)) {
@@ -68,7 +69,7 @@ void Session::handle_frames(TimePoint now, uint64_t counter, ByteView frames) {
       endpoint_.handler_.handle_record(now, *this, type, body);
     } else if (type == kFragmentFrame) {
       if (const auto record = epoch_->reassembler.add_fragment(body, max_record_size)) {
-        endpoint_.handler_.handle_record(now, *this, record->type, record->bytes);
+        endpoint_.handler_.handle_record(now, *this, record->type, record->payload.get_bytes());
       }
     } else if (type == kFeedbackFrame && body.size() >= sizeof(FeedbackFrame)) {
       handle_feedback(now, counter, ByteReader(body).read<FeedbackFrame>());

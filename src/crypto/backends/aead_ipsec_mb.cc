@@ -39,6 +39,10 @@ Aead::Aead(Aead&&) noexcept = default;
 Aead& Aead::operator=(Aead&&) noexcept = default;
 Aead::~Aead() = default;
 
+void Aead::prefetch_key() const {
+  prefetch_memory(state_.get(), sizeof(State));
+}
+
 void Aead::seal(uint64_t nonce, ByteView associated_data, MutableBytes message) const {
   const size_t text_size = message.size() - kTagSize;
   gcm_context_data context;

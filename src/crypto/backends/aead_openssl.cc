@@ -42,6 +42,9 @@ Aead::Aead(Aead&&) noexcept = default;
 Aead& Aead::operator=(Aead&&) noexcept = default;
 Aead::~Aead() = default;
 
+// OpenSSL's context is opaque.
+void Aead::prefetch_key() const {}
+
 void Aead::seal(uint64_t nonce, ByteView associated_data, MutableBytes message) const {
   if (!state_->transform(true, encode_nonce(nonce), associated_data, message) ||
       !state_->finish() || !state_->exchange_tag(EVP_CTRL_GCM_GET_TAG, message)) {
