@@ -100,26 +100,26 @@ std::vector<size_t> search_capacities(TrialOptions options,
 }
 
 // Gives the forwarder the first CPUs of this process, and the generator the last ones.
-void assign_cpus(size_t worker_count, TrialOptions& options) {
+void assign_cpus(size_t core_count, TrialOptions& options) {
   cpu_set_t allowed;
   sched_getaffinity(0, sizeof(allowed), &allowed);
   std::vector<int> cpus;
   for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
     if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
   }
-  if (cpus.size() <= worker_count) {
-    throw std::runtime_error("--workers " + std::to_string(worker_count) +
+  if (cpus.size() <= core_count) {
+    throw std::runtime_error("--cores " + std::to_string(core_count) +
                              " leaves no CPU for the generator");
   }
   const size_t generator_count =
-      std::clamp<size_t>((cpus.size() - worker_count) * 7 / 8, 1, 12 * worker_count);
-  options.forwarder_cpus.assign(cpus.begin(), cpus.begin() + worker_count);
+      std::clamp<size_t>((cpus.size() - core_count) * 7 / 8, 1, 12 * core_count);
+  options.forwarder_cpus.assign(cpus.begin(), cpus.begin() + core_count);
   options.generator_cpus.assign(cpus.end() - generator_count, cpus.end());
 }
 
 int run_main(int argument_count, char** arguments) {
   TrialOptions options{.call_count = 32};
-  size_t worker_count = 1;
+  size_t core_count = 1;
   CLI::App app(
       "Measures how many participants one forwarder carries. Prints one JSON line per trial.");
   app.require_subcommand(1)->fallthrough();
@@ -130,19 +130,20 @@ int run_main(int argument_count, char** arguments) {
   app.add_option("--call-sizes", options.call_sizes)->delimiter(',')->check(CLI::Range(2, 12));
   app.add_option("--duration", options.duration_s, "Seconds")->check(CLI::Range(1, 600));
   app.add_option("--seed", options.seed);
-  app.add_option("--workers", worker_count, "Forwarder CPUs")->check(CLI::Range(1, 16));
+  app.add_option("--cores", core_count, "Forwarder CPUs")->check(CLI::Range(1, 16));
+  app.add_option("--workers", options.worker_count, "Listcast's worker_count")->check(CLI::Range(1, 16));
   app.add_option("--max-hold-time-ms", options.max_hold_time_ms);
   app.add_flag("--audio-only", options.is_audio_only);
   app.add_flag("--simultaneous-keyframes", options.has_simultaneous_keyframes);
   app.add_flag("--receiver-gro", options.receives_trains);
-  app.add_flag("--sender-gso", options.sends_trains);
+  app.add_flag("!--no-sender-gso", options.sends_trains);
   app.add_flag("!--no-telemetry", options.has_telemetry);
   const CLI::App* trial = app.add_subcommand("trial", "Run one trial");
   const CLI::App* search = app.add_subcommand("search", "Find one forwarder's capacity");
   app.add_subcommand("compare", "Find the capacities of Listcast and Janus, in alternating trials");
   CLI11_PARSE(app, argument_count, arguments);
 
-  assign_cpus(worker_count, options);
+  assign_cpus(core_count, options);
   options.scratch_directory =
       std::filesystem::temp_directory_path() / ("listcast-bench-" + std::to_string(getpid()));
   rlimit limit{};

@@ -19,14 +19,14 @@ struct TrialOptions {
   bool has_simultaneous_keyframes = false;
   double duration_s = 10;
   uint64_t seed = 1;
-  // Listcast runs one worker per forwarder CPU.
+  std::optional<uint32_t> worker_count;
   std::vector<int> forwarder_cpus;
   std::vector<int> generator_cpus;
   // Receivers use UDP GRO.
   bool receives_trains = false;
-  // A sender's trains reach the forwarder whole. By default they arrive datagram by datagram, as
-  // they do after crossing a home link.
-  bool sends_trains = false;
+  // The SDK's trains reach the relay whole, as they do on loopback. Otherwise they arrive datagram
+  // by datagram, as they do after crossing a slow home link.
+  bool sends_trains = true;
   std::optional<double> max_hold_time_ms;
   bool has_telemetry = true;
   std::filesystem::path scratch_directory;

@@ -55,7 +55,7 @@ struct Site {
 struct RelayConfig {
   uint32_t worker_count = 1;
   // The longest time that relays, all together, hold a packet in order to batch it.
-  Duration max_hold_time = 7ms;
+  Duration max_hold_time = 8ms;
   // How long a draining relay waits for its clients to move.
   Duration drain_timeout = 10s;
   bool telemetry = true;

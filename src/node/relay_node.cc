@@ -41,7 +41,10 @@ class RelayNode {
     const cluster::RelayNode& node = get_own_node(options_, config_);
     const uint32_t worker_count = config_.topology->get_config().relay.worker_count;
     for (uint32_t index = 0; index < worker_count; ++index) {
-      workers_.push_back(std::make_unique<RelayWorker>(node, index, config_, [this] {
+      auto exchange_copy_rate = [this, previous = 0.0](double rate) mutable {
+        return copy_rate_ += rate - std::exchange(previous, rate);
+      };
+      workers_.push_back(std::make_unique<RelayWorker>(node, index, config_, exchange_copy_rate, [this] {
         loop_.post([this] { is_running_ = is_running_ && ++drained_count_ < workers_.size(); });
       }));
     }
@@ -121,6 +124,8 @@ class RelayNode {
   std::mutex config_mutex_;
   relay::RelayConfig config_;
   std::atomic<bool> is_draining_ = false;
+  // The only value that the workers share.
+  std::atomic<double> copy_rate_ = 0;
   bool is_running_ = true;
   size_t drained_count_ = 0;
   std::vector<std::unique_ptr<RelayWorker>> workers_;

@@ -14,10 +14,6 @@ constexpr io::UdpSocketOptions kSocketOptions{.buffer_size = 16 * 1024 * 1024,
 constexpr int kMaxBatchCount = 8;
 // Media that waited through a longer pause has been replaced by failover, and is discarded.
 constexpr Duration kStalePauseDuration = 400ms;
-// While packets are held anyway, the worker wakes this many times per hold time instead of once
-// per datagram. A wakeup costs as much as forwarding several packets.
-constexpr int kWakeupsPerHoldTime = 14;
-constexpr Duration kMinSleepDuration = 100us;
 // How long a posted task waits while the worker does not sleep in the event loop.
 constexpr Duration kTaskInterval = 10ms;
 // Much shorter than telemetry's sampling interval, so that a sample sees the overflow that
@@ -32,10 +28,10 @@ SocketAddress get_worker_address(const cluster::NodeAddress& address, uint16_t w
 }  // namespace
 
 RelayWorker::RelayWorker(const cluster::RelayNode& node, uint16_t worker_index,
-                         const relay::RelayConfig& config, std::function<void()> handle_drained)
+                         const relay::RelayConfig& config, relay::CopyRateExchange exchange_copy_rate, std::function<void()> handle_drained)
     : client_socket_(get_worker_address(node.client_address, worker_index), kSocketOptions),
       peer_socket_(get_worker_address(node.peer_address, worker_index), kSocketOptions),
-      core_(io::read_clock(), {node.id, worker_index, io::read_wall_clock}, config, client_socket_,
+      core_(io::read_clock(), {node.id, worker_index, io::read_wall_clock, std::move(exchange_copy_rate)}, config, client_socket_,
             peer_socket_, random_),
       handle_drained_(std::move(handle_drained)) {
   // The loop only waits for the sockets. run() reads them.
@@ -96,8 +92,8 @@ void RelayWorker::run() {
 void RelayWorker::wait_for_work() {
   const TimePoint now = io::read_clock();
   const TimePoint last_read_time = planned_read_time_;
-  const Duration wakeup_interval = core_.get_hold_time() / kWakeupsPerHoldTime;
-  if (wakeup_interval < kMinSleepDuration) {
+  const Duration wakeup_interval = core_.get_tick();
+  if (wakeup_interval == 0ns) {
     planned_read_time_ = std::max(core_.get_next_deadline(), last_read_time);
     loop_.run_once(planned_read_time_);
     last_task_time_ = io::read_clock();

@@ -15,7 +15,7 @@ class RelayWorker {
  public:
   // Binds the sockets, or throws. `handle_drained` is called once, on the worker's thread.
   RelayWorker(const cluster::RelayNode& node, uint16_t worker_index,
-              const relay::RelayConfig& config, std::function<void()> handle_drained);
+              const relay::RelayConfig& config, relay::CopyRateExchange exchange_copy_rate, std::function<void()> handle_drained);
   // Closes all sessions and joins the thread.
   ~RelayWorker();
 

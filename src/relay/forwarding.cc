@@ -10,9 +10,6 @@ using telemetry::Hop;
 
 // Own site, third site, destination's site, primary, backup: the longest path that can help.
 constexpr uint8_t kInitialHopLimit = 5;
-// Relay links are busy enough to form trains with this share of the hold time. The rest of the
-// budget is worth more on the last hop.
-constexpr int kTransitHoldDivisor = 6;
 
 link::SendOptions get_send_options(const wire::MediaHeader& header, TimePoint deadline) {
   return {.is_priority = header.media_class != wire::MediaClass::kVideo,
@@ -76,7 +73,7 @@ void RelayCore::forward_media(TimePoint now, const Hop& from, const wire::MediaR
     const link::Payload shared_record(
         wire::encode_media_header(wire::kDownlinkMediaRecord, header, buffer), record.payload);
     const link::SendOptions options =
-        get_send_options(header, now + get_hold_time() - header.held_time);
+        get_send_options(header, hold_policy_.get_downlink_deadline(now, header.held_time));
     for (const wire::Receiver& receiver : split.get_local()) {
       if (attachments_.find_session(header.call, receiver.member)
               ->send_record(now, wire::kDownlinkMediaRecord, {}, shared_record, options)) {
@@ -119,16 +116,15 @@ void RelayCore::forward_probe(TimePoint now, const Hop& from, const wire::MediaR
 
 bool RelayCore::send_branch(TimePoint now, const Hop& from, wire::MediaHeader header,
                             const Branch& branch, ByteView payload) {
-  const Duration hold_time = get_hold_time() / kTransitHoldDivisor;
   header.receivers = branch.receivers;
   header.hop_limit = (from.is_client() ? kInitialHopLimit : header.hop_limit) - 1;
-  header.held_time += hold_time;
+  header.held_time += hold_policy_.get_transit_held_time();
   wire::MediaHeaderBuffer buffer;
   const link::Payload record(wire::encode_media_header(wire::kTransitMediaRecord, header, buffer),
                              payload);
   return neighbors_.get_session(branch.next_hop)
       .send_record(now, wire::kTransitMediaRecord, {}, record,
-                   get_send_options(header, now + hold_time));
+                   get_send_options(header, hold_policy_.get_transit_deadline(now)));
 }
 
 }  // namespace listcast::relay

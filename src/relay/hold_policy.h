@@ -1,41 +1,46 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 
 #include "base/time.h"
 
 namespace listcast::relay {
 
+// Takes one worker's copies per second and returns the sum over all workers of its relay.
+using CopyRateExchange = std::function<double(double)>;
+
 // Decides how long a worker holds packets in order to send them as trains. Delay is spent only
-// when the CPU needs it: none at low load, and the whole budget well before saturation.
+// when it saves much CPU: none at low load, and the whole budget well before saturation.
+//
+// The budget is divided into ticks. The driver reads its sockets and flushes once per tick, so a
+// packet has already waited up to one tick when it is read.
 class HoldPolicy {
  public:
+  explicit HoldPolicy(CopyRateExchange exchange) : exchange_(std::move(exchange)) {}
+
   void set_max_hold_time(Duration max_hold_time) { max_hold_time_ = max_hold_time; }
-
   void count_copies(size_t count) { copy_count_ += count; }
+  void update(TimePoint now);
 
-  void update(TimePoint now) {
-    if (now < window_start_ + kWindow) return;
-    const double rate = static_cast<double>(copy_count_) / to_seconds(now - window_start_);
-    // Follows a rise quickly, because a survivor's load doubles when its neighbor fails.
-    const double gain = now >= window_start_ + 10 * kWindow ? 1 : rate > 1.5 * rate_ ? 0.3 : 0.1;
-    rate_ += gain * (rate - rate_);
-    window_start_ = now;
-    copy_count_ = 0;
-    const double fraction = std::clamp((rate_ - kLowRate) / (kHighRate - kLowRate), 0.0, 1.0);
-    hold_time_ = from_seconds(fraction * to_seconds(max_hold_time_));
+  // Zero if packets are not held.
+  Duration get_tick() const { return tick_; }
+
+  // The deadlines lie half a tick early, so that a tick that is slightly early does not miss them.
+  TimePoint get_downlink_deadline(TimePoint now, Duration held_time) const {
+    return now + (kTickCount - 1) * tick_ - held_time - tick_ / 2;
   }
-
-  Duration get_hold_time() const { return hold_time_; }
+  // A relay link is busy enough to form trains in two ticks. The rest of the budget is worth more
+  // on the last hop.
+  TimePoint get_transit_deadline(TimePoint now) const { return now + tick_ / 2; }
+  Duration get_transit_held_time() const { return 2 * tick_; }
 
  private:
-  static constexpr Duration kWindow = 50ms;
-  // Copies per second. Unbatched, the lower rate takes about a quarter of a core.
-  static constexpr double kLowRate = 60'000;
-  static constexpr double kHighRate = 100'000;
+  static constexpr int kTickCount = 8;
 
+  CopyRateExchange exchange_;
   Duration max_hold_time_{};
-  Duration hold_time_{};
+  Duration tick_{};
   TimePoint window_start_;
   size_t copy_count_ = 0;
   double rate_ = 0;

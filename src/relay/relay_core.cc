@@ -19,6 +19,7 @@ RelayCore::RelayCore(TimePoint now, const RelayOptions& options, const RelayConf
       attachments_(config, options.read_wall_clock, *this, telemetry_, client_sink, random),
       neighbors_(now, options.relay, options.worker_index, config, *this, telemetry_, peer_sink,
                  random),
+      hold_policy_(options.exchange_copy_rate),
       sample_time_(now + telemetry::kSampleInterval) {
   hold_policy_.set_max_hold_time(settings_.max_hold_time);
 }

@@ -15,6 +15,8 @@ struct RelayOptions {
   uint16_t worker_index = 0;
   // For ticket expiry only.
   std::function<WallTime()> read_wall_clock;
+  // Needed only if the relay has several workers.
+  CopyRateExchange exchange_copy_rate;
 };
 
 // One worker of a relay. Sans-I/O and single-threaded. It forwards by the list in each packet and
@@ -47,8 +49,9 @@ class RelayCore final : private MediaHandler {
   // Tells clients and neighbors that the relay stops, which spares them the silence timeout.
   void close_sessions(TimePoint now);
 
-  // How long packets are currently held. A driver may delay reading by a fraction of it.
-  Duration get_hold_time() const { return hold_policy_.get_hold_time(); }
+  // If this is not zero, the driver may read and call handle_timeout just once per tick. A wakeup
+  // costs as much as forwarding several packets.
+  Duration get_tick() const { return hold_policy_.get_tick(); }
   size_t get_attachment_count() const { return attachments_.get_count(); }
   telemetry::RelayTelemetry& get_telemetry() { return telemetry_; }
 
