@@ -1,5 +1,4 @@
 // listcast-bench: the single-forwarder benchmark of docs/performance.md.
-#include <sched.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
@@ -7,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/peer/trial.h"
+#include "io/cpu_affinity.h"
 
 namespace listcast::bench {
 
@@ -101,12 +101,7 @@ std::vector<size_t> search_capacities(TrialOptions options,
 
 // Gives the forwarder the first CPUs of this process, and the generator the last ones.
 void assign_cpus(size_t core_count, TrialOptions& options) {
-  cpu_set_t allowed;
-  sched_getaffinity(0, sizeof(allowed), &allowed);
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
-  }
+  const std::vector<int> cpus = io::list_allowed_cpus();
   if (cpus.size() <= core_count) {
     throw std::runtime_error("--cores " + std::to_string(core_count) +
                              " leaves no CPU for the generator");
@@ -131,7 +126,8 @@ int run_main(int argument_count, char** arguments) {
   app.add_option("--duration", options.duration_s, "Seconds")->check(CLI::Range(1, 600));
   app.add_option("--seed", options.seed);
   app.add_option("--cores", core_count, "Forwarder CPUs")->check(CLI::Range(1, 16));
-  app.add_option("--workers", options.worker_count, "Listcast's worker_count")->check(CLI::Range(1, 16));
+  app.add_option("--workers", options.worker_count, "Listcast's worker_count")
+      ->check(CLI::Range(1, 16));
   app.add_option("--max-hold-time-ms", options.max_hold_time_ms);
   app.add_flag("--audio-only", options.is_audio_only);
   app.add_flag("--simultaneous-keyframes", options.has_simultaneous_keyframes);

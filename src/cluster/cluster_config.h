@@ -53,9 +53,9 @@ struct Site {
 
 // Settings that all relays share.
 struct RelayConfig {
-  uint32_t worker_count = 1;
+  uint32_t worker_count = 4;
   // The longest time that relays, all together, hold a packet in order to batch it.
-  Duration max_hold_time = 8ms;
+  Duration max_hold_time = 7500us;
   // How long a draining relay waits for its clients to move.
   Duration drain_timeout = 10s;
   bool telemetry = true;

@@ -25,7 +25,7 @@ using RelayWorkerVisitor =
 struct RelayAccess {
   RelayId relay{};
   std::function<std::shared_ptr<const topology::Topology>()> get_topology;
-  // Calls the visitor on each worker's own thread, one worker after the other, and waits.
+  // Calls the visitor for one worker after the other, each of which is stopped meanwhile.
   std::function<void(const RelayWorkerVisitor&)> visit_workers;
   std::function<bool()> is_draining;
   std::function<void()> start_drain;

@@ -9,8 +9,9 @@
 #include "cluster/key_roles.h"
 #include "cluster/keys_file.h"
 #include "cluster/reload.h"
+#include "io/event_loop.h"
 #include "io/signal_reader.h"
-#include "node/relay_worker.h"
+#include "node/worker_pool.h"
 
 namespace listcast::node {
 namespace {
@@ -44,10 +45,12 @@ class RelayNode {
       auto exchange_copy_rate = [this, previous = 0.0](double rate) mutable {
         return copy_rate_ += rate - std::exchange(previous, rate);
       };
-      workers_.push_back(std::make_unique<RelayWorker>(node, index, config_, exchange_copy_rate, [this] {
-        loop_.post([this] { is_running_ = is_running_ && ++drained_count_ < workers_.size(); });
-      }));
+      workers_.push_back(
+          std::make_unique<RelayWorker>(node, index, config_, exchange_copy_rate, [this] {
+            loop_.post([this] { is_running_ = is_running_ && ++drained_count_ < workers_.size(); });
+          }));
     }
+    pool_.emplace(workers_);
     api_ = start_relay_api(node.admin_address.get_listen_address(), config_.keys.admin,
                            {node.id,
                             [this] {
@@ -58,7 +61,11 @@ class RelayNode {
                               for (const auto& worker : workers_) worker->visit(visitor);
                             },
                             [this] { return is_draining_.load(); }, [this] { start_drain(); },
- [this] { const std::lock_guard lock(config_mutex_); return cluster::compute_fingerprint(config_.keys, cluster::KeyRole::kRelay); }});
+                            [this] {
+                              const std::lock_guard lock(config_mutex_);
+                              return cluster::compute_fingerprint(config_.keys,
+                                                                  cluster::KeyRole::kRelay);
+                            }});
     loop_.add_reader(signals_.get_descriptor(), [this] { handle_signal(); });
     spdlog::info("relay {} (id {}) serves clients on {} with {} worker(s)", node.name,
                  to_integer(node.id), node.client_address.get_listen_address().to_string(),
@@ -86,6 +93,7 @@ class RelayNode {
     if (is_draining_.exchange(true)) return;
     spdlog::info("relay {} drains", options_.name);
     for (const auto& worker : workers_) worker->start_drain();
+    pool_->wake_threads();
   }
 
   void reload_config() {
@@ -93,6 +101,7 @@ class RelayNode {
       relay::RelayConfig config = load_config(options_);
       check_reloadable(config);
       for (const auto& worker : workers_) worker->reconfigure(config);
+      pool_->wake_threads();
       api_->set_tokens(config.keys.admin);
       const std::lock_guard lock(config_mutex_);
       config_ = std::move(config);
@@ -107,9 +116,9 @@ class RelayNode {
     const auto get_fixed_settings = [this](const relay::RelayConfig& source) {
       const cluster::RelayNode& node = get_own_node(options_, source);
       const cluster::RelayConfig& settings = source.topology->get_config().relay;
-      return std::tuple(
-          node.id, node.client_address.get_listen_address(), node.peer_address.get_listen_address(),
-          node.admin_address.get_listen_address(), settings.telemetry);
+      return std::tuple(node.id, node.client_address.get_listen_address(),
+                        node.peer_address.get_listen_address(),
+                        node.admin_address.get_listen_address(), settings.telemetry);
     };
     if (get_fixed_settings(config) != get_fixed_settings(config_)) {
       throw cluster::ConfigError(
@@ -129,6 +138,7 @@ class RelayNode {
   bool is_running_ = true;
   size_t drained_count_ = 0;
   std::vector<std::unique_ptr<RelayWorker>> workers_;
+  std::optional<WorkerPool> pool_;
   std::unique_ptr<admin::AdminServer> api_;
 };
 

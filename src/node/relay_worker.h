@@ -1,57 +1,71 @@
 #pragma once
 
-#include <atomic>
-#include <thread>
+#include <mutex>
 
-#include "io/event_loop.h"
 #include "io/udp_socket.h"
 #include "node/relay_api.h"
 #include "relay/relay_core.h"
 
 namespace listcast::node {
 
-// Runs one RelayCore on its own thread and sockets. The public functions are thread-safe.
+// One RelayCore and its sockets. It has no thread of its own, and every function is thread-safe.
 class RelayWorker {
  public:
-  // Binds the sockets, or throws. `handle_drained` is called once, on the worker's thread.
+  // When the worker needs to run again.
+  struct Schedule {
+    // At this time, or when a socket becomes readable.
+    TimePoint deadline;
+    // If this is not zero, once per tick instead.
+    Duration tick{};
+    bool has_unread_input = false;
+  };
+
+  // Binds the sockets, or throws. `handle_drained` is called once, from run_once.
   RelayWorker(const cluster::RelayNode& node, uint16_t worker_index,
-              const relay::RelayConfig& config, relay::CopyRateExchange exchange_copy_rate, std::function<void()> handle_drained);
-  // Closes all sessions and joins the thread.
+              const relay::RelayConfig& config, relay::CopyRateExchange exchange_copy_rate,
+              std::function<void()> handle_drained);
+  // Closes all sessions.
   ~RelayWorker();
 
+  // Reads the sockets and sends what is due. `due_time` is when the caller meant to call it: any
+  // later start counts as backlog or as a pause.
+  Schedule run_once(TimePoint due_time);
+
+  // After these two, the last Schedule is out of date.
   void reconfigure(const relay::RelayConfig& config);
   void start_drain();
-  // Calls `visitor` on the worker's thread and waits for it.
+
   void visit(const RelayWorkerVisitor& visitor);
+  std::array<int, 2> get_descriptors() const {
+    return {client_socket_.get_descriptor(), peer_socket_.get_descriptor()};
+  }
 
  private:
-  void run();
-  void wait_for_work();
+  std::unique_lock<std::mutex> lock_core();
   // Returns false if datagrams remain.
   bool receive_datagrams();
   void update_backlog(TimePoint now, bool has_full_batch);
   void count_socket_drops();
 
+  std::mutex entry_mutex_;
+  std::mutex core_mutex_;
   SystemRandom random_;
-  io::EventLoop loop_;
   io::UdpSocket client_socket_;
   io::UdpSocket peer_socket_;
   relay::RelayCore core_;
   std::function<void()> handle_drained_;
-  bool is_running_ = true;
 
-  // The latest time by which the loop meant to read its sockets, and when it last emptied them.
-  TimePoint planned_read_time_;
+  // The later of the last read and the due time of the next.
+  TimePoint read_time_;
+  // The later of when the sockets were last empty and when the next read after that was due.
   TimePoint backlog_start_;
+  bool has_unread_input_ = false;
   bool is_backlog_stale_ = false;
-  TimePoint last_task_time_;
 
   TimePoint drop_count_time_;
   uint32_t client_overflow_count_ = 0;
   uint32_t peer_overflow_count_ = 0;
   uint64_t send_failure_count_ = 0;
-
-  std::thread thread_;
 };
 
 }  // namespace listcast::node

@@ -6,12 +6,13 @@ namespace listcast::relay {
 namespace {
 
 constexpr int kMaxLevel = 64;
-// As in CoDel, only a backlog that stands for a whole window is overload. A burst is not.
-constexpr Duration kWindow = 50ms;
-constexpr Duration kStandingAge = 5ms;
+// As in CoDel, only a backlog that stands for a whole window is overload. A wave of
+// keyframes or a scheduling stall is not.
+constexpr Duration kWindow = 100ms;
+constexpr Duration kStandingAge = 50ms;
 // Shedding ends at most 0.8 s after the overload.
-constexpr int kRaiseStep = 8;
-constexpr int kLowerStep = 4;
+constexpr int kRaiseStep = 12;
+constexpr int kLowerStep = 8;
 // Above this the kernel is about to drop datagrams of every class.
 constexpr double kCriticalBufferFill = 0.5;
 

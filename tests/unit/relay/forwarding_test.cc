@@ -122,8 +122,8 @@ TEST_F(OverlayTest, OverloadShedsVideoAndAPauseDiscardsEverything) {
   EXPECT_EQ(count_deliveries({.age = 100ms}), 2) << "one burst is no overload";
   EXPECT_EQ(count_deliveries({.buffer_fill = 0.9}), 1);
   EXPECT_EQ(count_deliveries({.is_stale = true}), 0);
-  for (int round = 0; round < 20; ++round) count_deliveries({.age = 20ms});
-  EXPECT_EQ(count_deliveries({.age = 20ms}), 1);
+  for (int round = 0; round < 30; ++round) count_deliveries({.age = 60ms});
+  EXPECT_EQ(count_deliveries({.age = 60ms}), 1);
   for (int round = 0; round < 33; ++round) count_deliveries({});
   EXPECT_EQ(count_deliveries({}), 2);
 }

@@ -1,0 +1,139 @@
+#include "node/worker_pool.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+
+#include "io/clock.h"
+#include "io/cpu_affinity.h"
+
+namespace listcast::node {
+
+// One thread's loop. It uses ppoll rather than epoll, so that a datagram that arrives between two
+// ticks finds no wait queue to notify.
+class WorkerPool::Thread {
+ public:
+  Thread(WorkerPool& pool, size_t index) : pool_(pool), index_(index) {}
+
+  void run() {
+    prctl(PR_SET_NAME, "relay-worker");
+    while (pool_.is_running_) {
+      if (const size_t count = pool_.thread_count_; count != thread_count_) assign_workers(count);
+      run_workers();
+      wait_for_work();
+    }
+  }
+
+ private:
+  struct Assignment {
+    RelayWorker* worker;
+    RelayWorker::Schedule schedule;
+    bool is_ready = true;
+  };
+
+  void assign_workers(size_t thread_count) {
+    thread_count_ = thread_count;
+    assignments_.clear();
+    descriptors_ = {{pool_.wakeups_[index_].get(), POLLIN}};
+    for (size_t index = index_; index_ < thread_count && index < pool_.workers_.size(); index += thread_count) {
+      assignments_.push_back({pool_.workers_[index].get()});
+      for (const int descriptor : pool_.workers_[index]->get_descriptors()) {
+        descriptors_.push_back({descriptor, POLLIN});
+      }
+    }
+    due_time_ = report_time_ = io::read_clock();
+    sleep_duration_ = 0ns;
+  }
+
+  void run_workers() {
+    round_start_ = io::read_clock();
+    for (Assignment& assignment : assignments_) {
+      RelayWorker::Schedule& schedule = assignment.schedule;
+      if (assignment.is_ready || schedule.has_unread_input || schedule.deadline <= round_start_) {
+        schedule = assignment.worker->run_once(due_time_);
+      }
+    }
+  }
+
+  void wait_for_work() {
+    TimePoint deadline = kNever;
+    Duration tick{};
+    bool has_unread_input = false;
+    for (Assignment& assignment : assignments_) {
+      deadline = std::min(deadline, assignment.schedule.deadline);
+      tick = std::max(tick, assignment.schedule.tick);
+      has_unread_input = has_unread_input || assignment.schedule.has_unread_input;
+      assignment.is_ready = true;
+    }
+    const TimePoint now = io::read_clock();
+    if (!assignments_.empty() && now >= report_time_ + ThreadScaler::kReportInterval) {
+      pool_.report_load(now, index_, 1 - to_seconds(std::exchange(sleep_duration_, 0ns)) / to_seconds(now - report_time_));
+      report_time_ = now;
+    }
+    if (tick > 0ns) deadline = round_start_ + tick;
+    if (has_unread_input || (tick > 0ns && deadline <= now)) return;
+
+    if (tick > 0ns) {
+      std::this_thread::sleep_for(deadline - now);
+    } else {
+      poll_descriptors(deadline == kNever ? std::nullopt : std::optional(std::max(deadline - now, 0ns)));
+    }
+    const TimePoint wake_time = io::read_clock();
+    sleep_duration_ += wake_time - now;
+    due_time_ = std::min(std::max(deadline, now), wake_time);
+  }
+
+  void poll_descriptors(std::optional<Duration> timeout) {
+    const timespec time{timeout.value_or(0ns) / 1s, (timeout.value_or(0ns) % 1s).count()};
+    if (ppoll(descriptors_.data(), descriptors_.size(), timeout ? &time : nullptr, nullptr) < 0) return;
+    if (eventfd_t value = 0; descriptors_[0].revents != 0) {
+      eventfd_read(descriptors_[0].fd, &value);
+      return;
+    }
+    for (size_t index = 0; index < assignments_.size(); ++index) {
+      assignments_[index].is_ready = (descriptors_[2 * index + 1].revents | descriptors_[2 * index + 2].revents) != 0;
+    }
+  }
+
+  WorkerPool& pool_;
+  size_t index_;
+  size_t thread_count_ = 0;
+  std::vector<Assignment> assignments_;
+  // The wakeup descriptor, then two per assignment.
+  std::vector<pollfd> descriptors_;
+  // When the last sleep should have ended.
+  TimePoint due_time_;
+  TimePoint round_start_;
+  TimePoint report_time_;
+  Duration sleep_duration_{};
+};
+
+WorkerPool::WorkerPool(std::span<const std::unique_ptr<RelayWorker>> workers)
+    : workers_(workers),
+      wakeups_(std::min(workers.size(), io::list_allowed_cpus().size())),
+      scaler_(wakeups_.size()) {
+  for (io::FileDescriptor& wakeup : wakeups_) {
+    wakeup = io::FileDescriptor(io::check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd"));
+  }
+  for (size_t index = 0; index < wakeups_.size(); ++index) {
+    threads_.emplace_back([this, index] { Thread(*this, index).run(); });
+  }
+}
+
+WorkerPool::~WorkerPool() {
+  is_running_ = false;
+  wake_threads();
+}
+
+void WorkerPool::wake_threads() const {
+  for (const io::FileDescriptor& wakeup : wakeups_) eventfd_write(wakeup.get(), 1);
+}
+
+// For a moment after a change two threads may run one worker, which its lock makes harmless.
+void WorkerPool::report_load(TimePoint now, size_t thread_index, double busy_fraction) {
+  const std::lock_guard lock(scaler_mutex_);
+  scaler_.report_load(now, thread_index, busy_fraction);
+  if (thread_count_.exchange(scaler_.get_thread_count()) != scaler_.get_thread_count()) wake_threads();
+}
+
+}  // namespace listcast::node
