@@ -17,10 +17,9 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
+from chromium import click_element, read_text, start_browser, submit_text
 from harness.local_cluster import LISTCAST, SOURCE_DIRECTORY, Cluster, start_process, wait_until
 from harness.udp_proxy import UdpProxy
 from media_load import start_load
@@ -50,17 +49,7 @@ def cluster(deployment):
 
 @pytest.fixture(scope="module")
 def browser(cluster):
-    options = webdriver.ChromeOptions()
-    for flag in (
-        "--headless",
-        "--no-sandbox",
-        "--no-proxy-server",
-        "--disable-dev-shm-usage",
-        "--disable-background-networking",
-        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
-    ):
-        options.add_argument(flag)
-    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:
+    with start_browser() as driver:
         driver.get(cluster.get_url(MONITOR, "/"))
         yield driver
 
@@ -106,17 +95,6 @@ def trace_flows(cluster, sender, receiver):
     return cluster.run_json("trace", CALL, sender, receiver, exit_code=None)["flows"]
 
 
-def read_text(browser, selector):
-    # One script call, because the page replaces its elements at every refresh.
-    script = "return [...document.querySelectorAll(arguments[0])].map(e => e.innerText).join('\\n')"
-    return browser.execute_script(script, selector)
-
-
-def click_element(browser, selector):
-    script = "const e = document.querySelector(arguments[0]); e?.click(); return e !== null"
-    wait_until(lambda: browser.execute_script(script, selector))
-
-
 def test_alert_rules_fire_and_have_runbooks():
     subprocess.run(["promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml")],
                    check=True)
@@ -147,9 +125,9 @@ def test_data_requires_the_admin_token(cluster, browser):
         for path in paths:
             with pytest.raises(urllib.error.HTTPError, match="401"):
                 cluster.fetch_text(name, f"/v1/{path}", token="wrong")
-    browser.find_element(By.ID, "token").send_keys("wrong\n")
+    submit_text(browser, "token", "wrong")
     wait_until(lambda: "refused" in read_text(browser, "#login-error"))
-    browser.find_element(By.ID, "token").send_keys(cluster.read_keys()["admin"][0]["secret"] + "\n")
+    submit_text(browser, "token", cluster.read_keys()["admin"][0]["secret"])
     wait_until(lambda: "3 / 3" in read_text(browser, ".tiles"))
     browser.get_log("browser")  # Discards the logged 401 responses.
 
@@ -194,7 +172,7 @@ def test_lossy_link_is_named_everywhere(cluster, deployment, browser, query_prom
     wait_until(lambda: "Links from site-0 to site-1" in read_text(browser, "h1"))
     click_element(browser, f".rows a[href$='{DESTINATION}']")
     wait_until(lambda: f"link {SOURCE} → {DESTINATION}" in read_text(browser, "main"))
-    browser.find_element(By.ID, "call-name").send_keys(CALL + "\n")
+    submit_text(browser, "call-name", CALL)
     wait_until(lambda: "m2" in read_text(browser, ".tree"))
     assert read_text(browser, "h1") == f"Call {CALL}"
     assert browser.find_elements(By.TAG_NAME, "img") == []

@@ -62,7 +62,7 @@ function createMatrixPanel({sites, site_links: siteLinks}, siteOfRelay, lossVerd
       createElement('tbody', {}, sites.map((from) => createElement('tr', {},
           createElement('th', {}, from.name),
           sites.map((to) => createElement('td', {}, createLinkCell(from.name, to.name)))))));
-  matrix.style.setProperty('--size', `${Math.max(16, Math.min(44, 420 / sites.length))}px`);
+  matrix.style.setProperty('--size', `${Math.max(16, Math.min(44, 360 / sites.length))}px`);
   return createPanel('Links between sites', 'from row to column', matrix,
       createLegend([['up', 'healthy'], ['loss', 'count of lossy links'],
         ['unreachable', 'count of links down']]));

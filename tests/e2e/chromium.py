@@ -1,0 +1,39 @@
+"""Drives headless Chromium."""
+
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+
+from harness.local_cluster import wait_until
+
+FLAGS = (
+    "--headless",
+    "--window-size=1440,1200",
+    "--no-sandbox",
+    "--no-proxy-server",
+    "--disable-dev-shm-usage",
+    "--disable-background-networking",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
+)
+
+
+def start_browser():
+    options = webdriver.ChromeOptions()
+    for flag in FLAGS:
+        options.add_argument(flag)
+    return webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options)
+
+
+def submit_text(browser, input_id, text):
+    browser.find_element(By.ID, input_id).send_keys(text + "\n")
+
+
+def read_text(browser, selector):
+    # One script call, because the page replaces its elements at every refresh.
+    script = "return [...document.querySelectorAll(arguments[0])].map(e => e.innerText).join('\\n')"
+    return browser.execute_script(script, selector)
+
+
+def click_element(browser, selector):
+    script = "const e = document.querySelector(arguments[0]); e?.click(); return e !== null"
+    wait_until(lambda: browser.execute_script(script, selector))

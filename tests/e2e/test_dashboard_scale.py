@@ -1,0 +1,142 @@
+"""The real monitor and its dashboard in front of 600 mock relays.
+
+Set LISTCAST_SCREENSHOT to a file name to save the overview page.
+"""
+
+import asyncio
+import contextlib
+import functools
+import json
+import os
+import random
+import threading
+import time
+
+from selenium.webdriver.common.by import By
+
+from chromium import read_text, start_browser, submit_text
+from harness.local_cluster import wait_until
+
+SITES = """frankfurt virginia london chicago stockholm oregon paris mumbai tokyo singapore dallas
+    madrid warsaw toronto sao-paulo milan seoul sydney dubai johannesburg""".split()
+RELAYS_PER_SITE = 30
+DEAD_SITE = "warsaw"
+START_TIME = time.time()
+
+
+def make_count(sent, lost):
+    return {"sent": sent, "received": sent - lost, "lost": lost, "loss_percent": 100 * lost / sent}
+
+
+def make_verdict(hop, age_s, sent, lost, call_names, **evidence):
+    count = make_count(sent, lost)
+    return {
+        "kind": "loss",
+        "hop": hop,
+        "started_at": START_TIME - age_s,
+        "loss_percent": count["loss_percent"],
+        "evidence": {**count, "window_s": 12, **evidence},
+        "calls": [{"call_id": "1", "call_name": name} for name in call_names.split()],
+    }
+
+
+VERDICTS = [
+    make_verdict({"type": "relay", "relay": "london-relay-11"}, 41, 2_140_377, 88_912,
+                 "board-review standup-7 sales-emea retro", drops={"overload": 88_912}),
+    make_verdict({"type": "relay_link", "from": "virginia-relay-4", "to": "chicago-relay-4"}, 9,
+                 61_208, 1_231, "design-sync oncall", worst_stream=make_count(1_980, 52)),
+    make_verdict({"type": "relay_link", "from": "tokyo-relay-22", "to": "singapore-relay-22"}, 310,
+                 18_733, 79, "apac-weekly", worst_stream=make_count(600, 7)),
+    make_verdict({"type": "uplink", "relay": "paris-relay-2", "member": 3, "identity": "amelie"},
+                 75, 2_604, 151, "interview-2"),
+]
+
+
+def make_status(name, site):
+    generator = random.Random(name)
+    weight = generator.uniform(0.7, 1.3) / (2 + SITES.index(site))
+    neighbors = [(other, f"{other}-relay-{name.rsplit('-', 1)[1]}") for other in SITES]
+    return {
+        "draining": name == "oregon-relay-17",
+        "attachment_count": round(7600 * weight),
+        "counters": {"received_record_count": round((time.time() - START_TIME) * 8e5 * weight)},
+        "links": [
+            {
+                "neighbor": neighbor,
+                "responsive": other != DEAD_SITE,
+                "rtt_ms": 20,
+                "inbound": make_count(round(1e6 * weight / (2 + SITES.index(other))), 0),
+            }
+            for other, neighbor in neighbors
+        ],
+    }
+
+
+async def answer_request(relay, reader, writer):
+    with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
+        request = await reader.readuntil(b"\r\n\r\n")
+        verdicts = [
+            {**verdict, "last_seen_at": time.time()}
+            for verdict in VERDICTS
+            if verdict["hop"].get("to", verdict["hop"].get("relay")) == relay["name"]
+        ]
+        body = {"time": time.time(), "total_count": len(verdicts), "verdicts": verdicts,
+                "events": verdicts}
+        if request.startswith(b"GET /v1/status"):
+            body = make_status(relay["name"], relay["site"])
+        writer.write(b"HTTP/1.1 200 OK\r\n\r\n" + json.dumps(body).encode())
+
+
+@contextlib.contextmanager
+def serve_mock_relays(relays):
+    loop = asyncio.new_event_loop()
+    servers = [
+        loop.run_until_complete(asyncio.start_server(
+            functools.partial(answer_request, relay), *relay["admin_address"].split(":")))
+        for relay in relays
+    ]
+    thread = threading.Thread(target=loop.run_forever, daemon=True)
+    thread.start()
+    yield
+    loop.call_soon_threadsafe(loop.stop)
+    thread.join()
+    for server in servers:
+        server.close()
+
+
+def test_overview_of_600_relays_fits_one_screen(make_cluster):
+    cluster = make_cluster(site_count=len(SITES), relays_per_site=RELAYS_PER_SITE)
+    text = cluster.cluster_file.read_text()
+    for index, site in reversed(list(enumerate(SITES))):
+        text = text.replace(f"site-{index}", site)
+    cluster.cluster_file.write_text(text)
+    relays = [relay for relay in cluster.read_nodes("relay").values() if relay["site"] != DEAD_SITE]
+
+    with serve_mock_relays(relays), start_browser() as browser:
+        cluster.start_node("monitor-0")
+        cluster.wait_until_ready("monitor-0")
+        wait_until(lambda: sum(
+            relay["packets_per_s"] > 0
+            for site in cluster.fetch_json("monitor-0", "/v1/sites")["sites"]
+            for relay in site["relays"]) == len(relays))
+        browser.get(cluster.get_url("monitor-0", "/"))
+        submit_text(browser, "token", cluster.read_keys()["admin"][0]["secret"])
+        wait_until(lambda: "570 / 600" in read_text(browser, ".tiles"))
+        cluster.stop_node("monitor-0")
+
+        def count_elements(selector):
+            return len(browser.find_elements(By.CSS_SELECTOR, selector))
+
+        assert count_elements(".relays .cell") == 600
+        assert count_elements(".relays .cell.loss") == 1
+        assert count_elements(".matrix .cell.loss") == 2
+        assert count_elements(".matrix .cell.unreachable") == len(SITES) - 1
+        assert count_elements(".rows tbody tr") == len(VERDICTS) + 1
+        assert f"30 relays of {DEAD_SITE}" in read_text(browser, ".rows")
+        if screenshot_file := os.environ.get("LISTCAST_SCREENSHOT"):
+            browser.save_screenshot(screenshot_file)
+        assert browser.execute_script(
+            "return [...document.querySelectorAll('html, .panel')].every((element) =>"
+            " element.scrollWidth <= element.clientWidth &&"
+            " element.scrollHeight <= element.clientHeight)")
+        wait_until(lambda: "Out of date" in read_text(browser, "#update-status"))
