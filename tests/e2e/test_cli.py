@@ -102,7 +102,7 @@ def test_validate_compares_with_keys_and_previous_file(cluster, make_cluster):
     result = other.run_command(
         "cluster", "validate", "--previous", cluster.cluster_file, exit_code=2
     )
-    assert "relay.worker_count: cannot change from 1 to 2" in result.stderr
+    assert "relay.worker_count: cannot change from 4 to 2" in result.stderr
 
 
 def test_rotation_of_one_key_leaves_the_others(make_cluster):

@@ -110,7 +110,7 @@ def test_nodes_run_on_their_exported_keys(make_cluster):
 
 
 def test_listen_addresses_differ_from_advertised_ones(make_cluster):
-    cluster = make_cluster(site_count=2, replica_count=3)
+    cluster = make_cluster(site_count=2, settings="[relay]\nworker_count = 1")
     text = cluster.cluster_file.read_text()
     listen_addresses = {}
     for node in {**cluster.read_nodes("relay"), **cluster.read_nodes("directory")}.values():
@@ -127,8 +127,8 @@ def test_listen_addresses_differ_from_advertised_ones(make_cluster):
         assert sum(map(bool, forwarder.forwarded_counts.values())) > len(listen_addresses) / 2
 
 
-def test_ipv6_with_several_workers(make_cluster):
-    cluster = make_cluster(is_ipv6=True, settings="[relay]\nworker_count = 2")
+def test_ipv6(make_cluster):
+    cluster = make_cluster(is_ipv6=True)
     cluster.start_all()
     with start_load(cluster) as load:
         assert cluster.stop_node(find_busiest_relay(cluster, load)) == 0

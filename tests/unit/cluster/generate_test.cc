@@ -51,7 +51,7 @@ TEST(EditTest, NewRelayDoesNotTakeTheIdOfARemovedOne) {
   const RelayNode& relay =
       add_relay(config, "a", make_next_port_allocator(config, parse_host("host", "10.0.0.2")));
   EXPECT_EQ(relay.id, RelayId{7});
-  EXPECT_EQ(relay.client_address.advertised.port, 7001);
+  EXPECT_EQ(relay.client_address.advertised.port, 7004);
   EXPECT_NO_THROW(validate_cluster_config(config));
 }
 
