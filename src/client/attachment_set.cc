@@ -20,6 +20,8 @@ constexpr Duration kProbeMargin = 50ms;
 constexpr Duration kMaxAnswerAge = 250ms;
 // A relay sends its status one round trip after the handshake, unless the record is lost.
 constexpr Duration kStatusTimeout = 700ms;
+// A relay that has just started is isolated until its links are up, which takes two round trips.
+constexpr Duration kLinkSetupDuration = 1500ms;
 // A surplus attachment stays open until every sender has the locators without it.
 constexpr Duration kCloseDelay = 5s;
 // How long a recovered relay has to stay up before its clients return. A client in another site
@@ -99,6 +101,7 @@ void AttachmentSet::handle_established(TimePoint now, link::Session& session) {
   Attachment& attachment = get_attachment(session);
   attachment.is_avoided = attachment.is_isolated = false;
   attachment.status_deadline = now + kStatusTimeout;
+  attachment.establishment_time = now;
   mark_up(now, attachment);
   for (Attachment& other : attachments_) {
     if (other.site == site && other.answer_deadline != kNever && !other.is_established()) {
@@ -232,6 +235,7 @@ void AttachmentSet::mark_down(TimePoint now, Attachment& attachment) {
 
 void AttachmentSet::mark_up(TimePoint now, Attachment& attachment) {
   attachment.answer_time = now;
+  if (&attachment == &attachments_[primary_index_]) secondary_relay_ = kNoRelay;
   if (std::exchange(attachment.answer_deadline, kNever) != kNever) schedule(now);
   if (!std::exchange(attachment.is_down, false)) return;
   attachment.recovery_time = now;
@@ -295,7 +299,51 @@ bool AttachmentSet::fail_over(TimePoint now, bool is_avoided) {
   if (found == attachments_.end()) return false;
   ++failover_count_;
   switch_primary(now, found - attachments_.begin());
+  // An idle standby may have failed unnoticed. In another site, finding out takes too long.
+  const auto next = std::find_if(found + 1, attachments_.end(), [&](const Attachment& attachment) {
+    return is_eligible(attachment);
+  });
+  if (found->site != attachments_.front().site && next != attachments_.end()) {
+    secondary_relay_ = next->relay;
+  }
   return true;
+}
+
+bool AttachmentSet::leave_isolated_primary(TimePoint now) {
+  std::optional<size_t> common_index;
+  for (size_t index = 0; index < attachments_.size(); ++index) {
+    const Attachment& candidate = attachments_[index];
+    if (!is_eligible(candidate) || !candidate.is_established()) continue;
+    if (!candidate.is_avoided && now >= candidate.status_deadline) {
+      // The candidate may be the dead relay that made the primary report isolation.
+      ++failover_count_;
+      const RelayId previous = attachments_[primary_index_].relay;
+      switch_primary(now, index);
+      secondary_relay_ = previous;
+      probe_all(now);
+      return true;
+    }
+    const TimePoint settle_time = candidate.establishment_time + kLinkSetupDuration;
+    if (now < settle_time) {
+      schedule(settle_time);
+    } else if (candidate.is_isolated &&
+               (!common_index || candidate.site < attachments_[*common_index].site)) {
+      common_index = index;
+    }
+  }
+  // Every relay is isolated, so the members can hear each other only on a common one.
+  if (!common_index || common_index == primary_index_) return false;
+  switch_primary(now, *common_index);
+  return true;
+}
+
+link::Session* AttachmentSet::get_secondary_session() const {
+  if (secondary_relay_ == kNoRelay || attachments_[primary_index_].answer_deadline == kNever)
+    return nullptr;
+  const auto found = std::ranges::find(attachments_, secondary_relay_, &Attachment::relay);
+  const bool is_usable =
+      found != attachments_.end() && !found->is_down && found->session != get_primary_session();
+  return is_usable ? found->session : nullptr;
 }
 
 void AttachmentSet::select_primary(TimePoint now) {
@@ -303,9 +351,7 @@ void AttachmentSet::select_primary(TimePoint now) {
     if (!fail_over(now, /*is_avoided=*/false)) fail_over(now, /*is_avoided=*/true);
     return;
   }
-  if (attachments_[primary_index_].is_isolated && fail_over(now, /*is_avoided=*/false)) {
-    return probe_all(now);
-  }
+  if (attachments_[primary_index_].is_isolated && leave_isolated_primary(now)) return;
   const size_t end = attachments_[primary_index_].is_avoided ? attachments_.size() : primary_index_;
   for (size_t index = 0; index < end; ++index) {
     Attachment& candidate = attachments_[index];
@@ -323,6 +369,7 @@ void AttachmentSet::select_primary(TimePoint now) {
 void AttachmentSet::switch_primary(TimePoint now, size_t index) {
   const Attachment& previous = attachments_[std::exchange(primary_index_, index)];
   const Attachment& primary = attachments_[index];
+  secondary_relay_ = kNoRelay;
   reorder_hint_ = {};
   if (!previous.is_down && !previous.is_isolated && previous.session &&
       previous.site != primary.site) {

@@ -45,6 +45,8 @@ class AttachmentSet {
   const membership::Locators& get_locators() const { return locators_; }
   // While no relay is reachable, the session of the last primary. Null before the first ticket.
   link::Session* get_primary_session() const { return attachments_[primary_index_].session; }
+  // A relay that also gets each packet while a new primary has not answered yet, or null.
+  link::Session* get_secondary_session() const;
   bool has_relay() const { return !attachments_[primary_index_].is_down; }
   // Whether no relay is reachable, or only one of another site that has not answered yet.
   bool expects_relay_loss() const;
@@ -71,6 +73,7 @@ class AttachmentSet {
     TimePoint status_deadline = TimePoint::min();
     // When it last recovered from a failure.
     TimePoint recovery_time;
+    TimePoint establishment_time;
     // Set while the attachment is surplus.
     TimePoint close_time = kNever;
 
@@ -89,6 +92,7 @@ class AttachmentSet {
   void update_sessions(TimePoint now);
   bool is_eligible(const Attachment& attachment) const;
   TimePoint get_return_time(const Attachment& attachment) const;
+  bool leave_isolated_primary(TimePoint now);
   void select_primary(TimePoint now);
   // Returns whether an eligible relay with the given is_avoided has become the primary.
   bool fail_over(TimePoint now, bool is_avoided);
@@ -105,6 +109,7 @@ class AttachmentSet {
   std::optional<auth::Ticket> ticket_;
   std::vector<Attachment> attachments_;  // Best first
   size_t primary_index_ = 0;
+  RelayId secondary_relay_ = kNoRelay;
   membership::Locators locators_;
   Duration reorder_hint_{};
   TimePoint switch_time_;

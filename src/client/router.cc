@@ -83,6 +83,9 @@ void Router::send_packet(TimePoint now, const OutgoingPacket& packet) const {
   };
   if (relayed != 0) {
     send_with_list(attachments_.get_primary_session(), wire::kUplinkMediaRecord, relayed);
+    if (link::Session* secondary = attachments_.get_secondary_session()) {
+      send_with_list(secondary, wire::kUplinkMediaRecord, relayed);
+    }
   }
   if (forwarded != 0) {
     send_with_list(peers_.get(forwarder_slot_).find_direct_session(), kForwardingRequestRecord,
@@ -110,8 +113,11 @@ void Router::send_control(TimePoint now, const membership::Member& receiver,
     header.receivers.clear();
     header.receivers.push_back(
         {receiver.id, relays[index], is_for_all_locators ? kNoRelay : relays[1]});
-    send_media_record(now, attachments_.get_primary_session(), wire::kUplinkMediaRecord,
-                      wire::kUplinkMediaRecord, header, payload);
+    for (link::Session* session :
+         {attachments_.get_primary_session(), attachments_.get_secondary_session()}) {
+      send_media_record(now, session, wire::kUplinkMediaRecord, wire::kUplinkMediaRecord, header,
+                        payload);
+    }
   }
 }
 

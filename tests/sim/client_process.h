@@ -29,7 +29,7 @@ class ClientProcess final : public Process, private Listener {
   }
   void receive_datagram(Datagram datagram) override;
   void rebind_nat();
-  // Adds a failure unless it is joined and all its requests have a final outcome.
+  // Adds a failure unless it is joined, uses a relay, and all its requests have a final outcome.
   void check_settled();
 
  private:

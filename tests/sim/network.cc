@@ -37,9 +37,12 @@ void Network::send_datagram(const SocketAddress& source, const SocketAddress& de
                             process->receive_datagram(std::move(arriving));
                           });
   };
+  // Loss comes first, so that no duplicate crosses a partition.
+  for (const NetworkRule& rule : rules_) {
+    if (rule.sources[from] && rule.destinations[to] && world_.draw_chance(rule.loss_chance)) return;
+  }
   for (const NetworkRule& rule : rules_) {
     if (!rule.sources[from] || !rule.destinations[to]) continue;
-    if (world_.draw_chance(rule.loss_chance)) return;
     if (world_.draw_chance(rule.duplication_chance)) {
       schedule_arrival(delay + world_.draw_duration(0s, rule.max_delay), datagram);
     }
