@@ -41,11 +41,10 @@ void CapacityEstimator::add_arrival(TimePoint time, uint64_t byte_total) {
   arrivals_.push_back({time, byte_total});
 }
 
-std::optional<uint64_t> CapacityEstimator::find_total_before(TimePoint time,
-                                                             uint64_t current_total) const {
+uint64_t CapacityEstimator::find_total_before(TimePoint time, uint64_t current_total) const {
   const auto later =
       std::ranges::lower_bound(arrivals_, time - kTimestampResolution, {}, &Arrival::time);
-  if (later == arrivals_.begin()) return std::nullopt;
+  if (later == arrivals_.begin()) return 0;
   return later == arrivals_.end() ? current_total : later->byte_total;
 }
 

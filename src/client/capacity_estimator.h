@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "base/time.h"
@@ -13,8 +12,8 @@ class CapacityEstimator {
  public:
   // Every byte beyond the first `byte_total` entered the link's queue at `time` or later.
   void add_arrival(TimePoint time, uint64_t byte_total);
-  // Returns the bytes that had entered the queue before `time`, if the log reaches back that far.
-  std::optional<uint64_t> find_total_before(TimePoint time, uint64_t current_total) const;
+  // Returns the bytes that had entered the queue before `time`, or 0 if the log starts later.
+  uint64_t find_total_before(TimePoint time, uint64_t current_total) const;
   // Returns the longest that the first `byte_total` bytes can still have to wait at `time`.
   Duration compute_max_queue_delay(TimePoint time, uint64_t byte_total) const;
   // The first `byte_total` bytes had left the queue by `time`, and `delivery_ratio` of them

@@ -25,8 +25,8 @@ constexpr double kMinDeliveryRatio = 0.88;
 constexpr Duration kMaxProvingQueueDelay = 120ms;
 constexpr Duration kMaxCalibrationQueueDelay = 2ms;
 constexpr Duration kDeliveryRatioTime = 300ms;
-// A burst that queues this long starts the pacer before a larger one saturates the link. A stalled
-// process looks the same, so this applies only if the proven rate carries the media with headroom.
+// A burst that queues this long starts the pacer before a larger one saturates the link. This
+// applies only if the proven rate carries the media with headroom, and explains the delay.
 constexpr Duration kBurstQueueDelay = 30ms;
 constexpr double kBurstHeadroomRatio = 1.4;
 // With several paths no single receiver sees the delivery rate, so a queue that stays above
@@ -87,10 +87,10 @@ bool RateController::handle_feedback(TimePoint now, link::Session& session,
   if (sample.outbound_delay) {
     // After a failure, paths start in a burst of control traffic, when the queue is rarely empty.
     const bool may_be_queued =
-        !path.uplink.is_calibrated() &&
+        !path.uplink.is_calibrated() && (!is_primary || attachments_.get_failover_count() > 0) &&
         uplink_.compute_max_queue_delay(
             sample.outbound_send_time,
-            uplink_.find_total_before(sample.outbound_send_time, sent_bytes_).value_or(0)) >
+            uplink_.find_total_before(sample.outbound_send_time, sent_bytes_)) >
             kMaxCalibrationQueueDelay;
     path.uplink.add_sample(now, *sample.outbound_delay, may_be_queued);
   }
@@ -179,15 +179,16 @@ void RateController::estimate_uplink(TimePoint now, PathMonitor& path,
   if (!sample.outbound_delay || uplink_demand_.bits_per_second == 0) return;
 
   const Duration queue_delay = path.uplink.get_queue_delay();
+  const uint64_t byte_total = uplink_.find_total_before(sample.outbound_send_time, sent_bytes_);
   const double delivery_ratio =
       std::min(1.0, uplink_received_count_ / std::max(uplink_expected_count_, 1.0));
   if (path.uplink.is_calibrated() && delivery_ratio >= kMinDeliveryRatio &&
       queue_delay <= kMaxProvingQueueDelay) {
-    if (const auto total = uplink_.find_total_before(sample.outbound_send_time, sent_bytes_)) {
-      uplink_.add_departure(sample.outbound_send_time + queue_delay, *total, delivery_ratio);
-    }
+    uplink_.add_departure(sample.outbound_send_time + queue_delay, byte_total, delivery_ratio);
     if (queue_delay >= kBurstQueueDelay && !has_direct_receivers_ &&
-        uplink_.get_bits_per_second() >= uplink_demand_.bits_per_second * kBurstHeadroomRatio) {
+        uplink_.get_bits_per_second() >= uplink_demand_.bits_per_second * kBurstHeadroomRatio &&
+        uplink_.compute_max_queue_delay(sample.outbound_send_time, byte_total) >=
+            queue_delay * 2 / 3) {
       uplink_.handle_burst_delay(now);
     }
   }
@@ -196,7 +197,8 @@ void RateController::estimate_uplink(TimePoint now, PathMonitor& path,
     if (path.session != attachments_.get_primary_session()) return;
     if (const auto capacity =
             uplink_detector_.add_sample({sample.peer_time, queue_delay, outbound.received_bytes,
-                                         outbound.expected_count, outbound.received_count})) {
+                                         outbound.expected_count, outbound.received_count},
+                                        uplink_.get_bits_per_second())) {
       handle_uplink_saturation(now, *capacity, queue_delay);
     }
   } else if (const Duration shared_delay = find_shared_queue_delay(now, &PathMonitor::uplink);
@@ -229,7 +231,8 @@ void RateController::estimate_downlink(TimePoint now, PathMonitor& path,
   downlink_totals_.time = now.time_since_epoch();
   downlink_totals_.queue_delay = find_shared_queue_delay(now, &PathMonitor::downlink);
 
-  if (const auto capacity = downlink_detector_.add_sample(downlink_totals_)) {
+  if (const auto capacity =
+          downlink_detector_.add_sample(downlink_totals_, downlink_.get_bits_per_second())) {
     const bool was_limited = downlink_.is_limited();
     const double allocated =
         was_limited ? std::min(allocated_downlink_capacity_, downlink_demand_.bits_per_second)

@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kBusyQueueDelay = 25ms;
 // Above the 20 to 40 ms for which a keyframe occupies a 20 Mbps link, and above a probe's queue.
 constexpr Duration kSaturatedQueueDelay = 70ms;
+// A busy relay or host delays datagrams by up to this much, which is likelier than a link that has
+// suddenly lost a third of its capacity.
+constexpr double kSuspiciousRateRatio = 0.7;
+constexpr Duration kSuspiciousQueueDelay = 140ms;
 // A real queue grows or drains by at least this much, unless it is full and drops.
 constexpr Duration kMinQueueDelayRange = 30ms;
 constexpr double kMinCongestionLossRatio = 0.15;
@@ -21,7 +25,8 @@ constexpr double kBurstAllowanceBytes = 3000;
 
 }  // namespace
 
-std::optional<double> SaturationDetector::add_sample(const DeliverySample& sample) {
+std::optional<double> SaturationDetector::add_sample(const DeliverySample& sample,
+                                                     double proven_bits_per_second) {
   if (sample.queue_delay < kBusyQueueDelay) {
     busy_samples_.clear();
     return std::nullopt;
@@ -41,7 +46,9 @@ std::optional<double> SaturationDetector::add_sample(const DeliverySample& sampl
                            received_count < expected_count * (1 - kMinCongestionLossRatio);
   const auto [shortest, longest] =
       std::ranges::minmax(busy_samples_, {}, &DeliverySample::queue_delay);
-  if (!is_dropping && (longest.queue_delay < kSaturatedQueueDelay ||
+  const bool is_suspicious = bytes_per_second * 8 < proven_bits_per_second * kSuspiciousRateRatio;
+  const Duration threshold = is_suspicious ? kSuspiciousQueueDelay : kSaturatedQueueDelay;
+  if (!is_dropping && (longest.queue_delay < threshold ||
                        longest.queue_delay - shortest.queue_delay < kMinQueueDelayRange)) {
     return std::nullopt;
   }

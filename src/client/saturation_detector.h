@@ -20,8 +20,9 @@ struct DeliverySample {
 // queue, a constant extra delay and a stalled process are not saturation.
 class SaturationDetector {
  public:
-  // Returns the capacity in bits per second while the link is saturated.
-  std::optional<double> add_sample(const DeliverySample& sample);
+  // Returns the capacity in bits per second while the link is saturated. A capacity far below
+  // `proven_bits_per_second`, which the link has carried before, needs stronger evidence.
+  std::optional<double> add_sample(const DeliverySample& sample, double proven_bits_per_second);
   void reset() { busy_samples_.clear(); }
 
  private:
