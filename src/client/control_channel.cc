@@ -5,9 +5,11 @@
 namespace listcast::client {
 namespace {
 
-// The first retransmission is early because a lost locator update prolongs a delivery gap. The
-// interval doubles up to 800 ms, which still applies a roster within 2 s of a healed partition.
-constexpr Duration kFirstRetransmissionInterval = 100ms;
+// A lost locator update prolongs a delivery gap, so it is repeated after the minimum, without
+// waiting for a round trip. The timeout doubles up to a maximum that still applies a roster within
+// 2 s of a healed partition.
+constexpr Duration kMinRetransmissionTimeout = 100ms;
+constexpr Duration kMaxRetransmissionTimeout = 800ms;
 constexpr uint32_t kMaxDoublingCount = 3;
 // The directory normally pushes a roster to every member within this time, so that comparing
 // versions finds no difference.
@@ -15,9 +17,9 @@ constexpr Duration kRosterComparisonDelay = 300ms;
 // A peer that has not confirmed the roster by now gets a copy.
 constexpr Duration kRosterGossipDelay = 550ms;
 
-// A peer that has been silent for this long may be idle behind a failed relay. A message through
-// its standbys makes it check.
-constexpr Duration kAllLocatorsDelay = 300ms;
+// A peer that has been silent for two round trips and this long may be idle behind a failed relay.
+// A message through its standbys makes it check.
+constexpr Duration kAllLocatorsDelay = 200ms;
 
 }  // namespace
 
@@ -48,6 +50,10 @@ bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& 
   acknowledged_version_ =
       std::clamp(message.acknowledged_version(), acknowledged_version_, state_version_);
   peer_roster_version_ = std::max(peer_roster_version_, message.roster_version());
+  if (!message.needs_reply() && timed_send_time_) {
+    round_trip_time_ = std::min(now - *timed_send_time_, kMaxRetransmissionTimeout);
+    timed_send_time_.reset();
+  }
   unanswered_time_ = kNever;
   if (message.needs_reply()) reply_time_ = now;
   if (!message.has_state() || message.state_version() <= peer_state_version_) return false;
@@ -65,22 +71,32 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(Ti
   if (is_synchronized() || now < send_time_) return transmission;
 
   message.set_needs_reply(true);
+  timed_send_time_ =
+      unanswered_time_ == kNever && !timed_send_time_ ? std::optional(now) : std::nullopt;
   unanswered_time_ = std::min(unanswered_time_, now);
   if (acknowledged_version_ < state_version_) {
     message.set_state_version(state_version_);
     message.set_state(state_);
   }
   transmission.is_for_all_locators =
-      now - unanswered_time_ >= kAllLocatorsDelay || acknowledged_version_ < locator_state_version_;
+      now - unanswered_time_ >= 2 * round_trip_time_ + kAllLocatorsDelay ||
+      acknowledged_version_ < locator_state_version_;
   transmission.needs_roster =
       peer_roster_version_ < roster_version_ && now >= roster_lag_time_ + kRosterGossipDelay;
-  send_time_ =
-      now + kFirstRetransmissionInterval * (1 << std::min(attempt_count_++, kMaxDoublingCount));
+  send_time_ = now + get_retransmission_timeout();
+  ++attempt_count_;
   return transmission;
 }
 
 TimePoint ControlChannel::get_next_deadline() const {
   return is_synchronized() ? reply_time_ : std::min(reply_time_, send_time_);
+}
+
+Duration ControlChannel::get_retransmission_timeout() const {
+  const bool has_new_locators = acknowledged_version_ < locator_state_version_;
+  const Duration timeout = kMinRetransmissionTimeout + (has_new_locators ? 0ns : round_trip_time_);
+  return std::min(timeout * (1 << std::min(attempt_count_, kMaxDoublingCount)),
+                  kMaxRetransmissionTimeout);
 }
 
 bool ControlChannel::is_synchronized() const {

@@ -37,6 +37,7 @@ class ControlChannel {
 
  private:
   bool is_synchronized() const;
+  Duration get_retransmission_timeout() const;
 
   std::string state_;
   uint64_t state_version_ = 0;
@@ -53,6 +54,10 @@ class ControlChannel {
   TimePoint send_time_ = kNever;
   TimePoint reply_time_ = kNever;
   uint32_t attempt_count_ = 0;
+  // Set while exactly one message is unanswered, so that its answer measures the round trip.
+  std::optional<TimePoint> timed_send_time_;
+  // Until it is measured, the longest that the promises cover.
+  Duration round_trip_time_ = 400ms;
 };
 
 }  // namespace listcast::client

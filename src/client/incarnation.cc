@@ -11,6 +11,8 @@ constexpr Duration kActiveUpdateInterval = 500ms;
 constexpr Duration kHeardDuration = 30s;
 constexpr Duration kHeardReportInterval = 10s;
 constexpr Duration kFirstHeardReportDelay = 1s;
+// A peer with usable locators has answered by then, in all but the most distant sites.
+constexpr Duration kIntroductionDelay = 400ms;
 // Every session reports the same rebinding, each after its own round trip.
 constexpr Duration kMigrationSettleTime = 500ms;
 
@@ -40,7 +42,10 @@ void Incarnation::apply_roster(TimePoint now) {
   const membership::Roster& roster = dependencies_.directory.get_roster();
   const membership::Member* member = roster.find_member(dependencies_.directory.get_member_id());
   if (member == nullptr) return;
-  if (!std::exchange(member_, *member)) apply_ticket(now);
+  if (!std::exchange(member_, *member)) {
+    published_locators_ = member->locators;
+    apply_ticket(now);
+  }
   direct_sessions_.set_member(roster.call_id, *member);
   receiver_.set_member(member->id);
 
@@ -270,6 +275,7 @@ void Incarnation::update(TimePoint now) {
   if (!member_) return;
   const ClientSettings& settings = dependencies_.settings;
   attachments_.update(now);
+  publish_locators(now);
   sender_.update_tracks(now);
   proto::PeerState state = describe_local_state();
   direct_sessions_.update(now, attachments_.expects_relay_loss(), !state.tracks().empty());
@@ -293,16 +299,14 @@ void Incarnation::update(TimePoint now) {
     return sender_.is_active(now, track.id());
   });
   control_.publish_state(now, std::move(state));
-  update_directory(now);
-  update_time_ = is_sending ? now + kActiveUpdateInterval : kNever;
+  report_heard_members(now);
+  update_time_ = std::min(introduction_time_, is_sending ? now + kActiveUpdateInterval : kNever);
   has_unreported_update_ = true;
 }
 
 proto::PeerState Incarnation::describe_local_state() const {
   proto::PeerState state;
-  membership::Locators locators = get_locators();
-  if (!member_ || !member_->grants.can_share_address) locators.reflexive_address.reset();
-  encode_locators(locators, state);
+  encode_locators(published_locators_, state);
   state.set_has_no_relay(!attachments_.has_relay());
   const TrackCatalog& catalog = dependencies_.settings.tracks;
   for (size_t id = 0; id < catalog.get_id_limit(); ++id) {
@@ -322,21 +326,37 @@ proto::PeerState Incarnation::describe_local_state() const {
   return state;
 }
 
-void Incarnation::update_directory(TimePoint now) {
-  if (!member_ || is_stopped_) return;
-  const membership::Locators& locators = get_locators();
-  const membership::Locators& saved = member_->locators;
-  const bool has_new_address = member_->grants.can_share_address && locators.reflexive_address &&
-                               locators.reflexive_address != saved.reflexive_address;
-  // While an earlier update is unsaved, the roster's copy is about to change.
-  if (locators.version > directory_locator_version_ &&
-      (locators.relays != saved.relays || has_new_address ||
-       directory_locator_version_ > saved.version)) {
-    directory_locator_version_ = locators.version;
+void Incarnation::publish_locators(TimePoint now) {
+  if (!member_) return;
+  membership::Locators locators = get_locators();
+  if (!member_->grants.can_share_address) {
+    locators.reflexive_address.reset();
+  } else if (!locators.reflexive_address) {
+    locators.reflexive_address = published_locators_.reflexive_address;
+  }
+  locators.version = published_locators_.version;
+  if (locators != published_locators_) {
+    ++locators.version;
+    published_locators_ = locators;
     dependencies_.directory.set_locators(now, locators);
     dependencies_.is_directory_changed = true;
   }
 
+  // Two members that have only stale locators of each other cannot meet in-band.
+  const auto& saved_relays = member_->locators.relays;
+  const bool needs_introduction =
+      std::ranges::find(saved_relays, locators.relays[0]) == saved_relays.end() &&
+      std::ranges::any_of(peers_.list(),
+                          [](const Peer& peer) { return !peer.channel.has_peer_state(); });
+  introduction_time_ =
+      needs_introduction ? std::min(introduction_time_, now + kIntroductionDelay) : kNever;
+  if (now < introduction_time_) return;
+  introduction_time_ = kNever;
+  dependencies_.directory.expedite_locator_update(now);
+  dependencies_.is_directory_changed = true;
+}
+
+void Incarnation::report_heard_members(TimePoint now) {
   if (now < heard_report_time_) return;
   std::vector<MemberId> heard_members;
   for (const Peer& peer : peers_.list()) {

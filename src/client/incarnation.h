@@ -79,7 +79,8 @@ class Incarnation final : private link::EndpointHandler {
   void request_update(TimePoint now) { update_time_ = std::min(update_time_, now); }
   void update(TimePoint now);
   proto::PeerState describe_local_state() const;
-  void update_directory(TimePoint now);
+  void publish_locators(TimePoint now);
+  void report_heard_members(TimePoint now);
   void report_events();
 
   const Dependencies dependencies_;
@@ -104,7 +105,10 @@ class Incarnation final : private link::EndpointHandler {
   TimePoint update_time_ = kNever;
   TimePoint heard_report_time_ = kNever;
   TimePoint migration_time_ = TimePoint::min();
-  uint32_t directory_locator_version_ = 0;
+  // What the peers and the directory are told. It starts as the roster's copy.
+  membership::Locators published_locators_;
+  // Since when a peer has not been heard although the roster's locators are stale.
+  TimePoint introduction_time_ = kNever;
   bool has_unreported_update_ = false;
   TransportStatus reported_status_;
   uint64_t reported_target_bit_rate_ = kUnlimitedBitRate;

@@ -53,14 +53,14 @@ std::optional<double> SaturationDetector::add_sample(const DeliverySample& sampl
     return std::nullopt;
   }
   // A bottleneck delivers evenly. A stalled process delivers its backlog at once.
+  double burst_size = 0;
   for (size_t index = 1; index < busy_samples_.size() && !is_dropping; ++index) {
     const DeliverySample& before = busy_samples_[index - 1];
     const DeliverySample& after = busy_samples_[index];
     const double even_share = bytes_per_second * to_seconds(after.time - before.time);
-    if (after.received_bytes - before.received_bytes >
-        2 * even_share + kBurstAllowanceBytes + byte_count / 10) {
-      return std::nullopt;
-    }
+    burst_size =
+        std::max(0.0, burst_size + (after.received_bytes - before.received_bytes) - 2 * even_share);
+    if (burst_size > kBurstAllowanceBytes + byte_count / 10) return std::nullopt;
   }
   return bytes_per_second * 8;
 }

@@ -12,6 +12,7 @@ constexpr uint32_t kFirstParticipantHost = 0x0b000001;
 CallFixture::CallFixture() {
   cluster_ = cluster::generate_cluster(
       {.sites = {{"a", "east", 2, 0}, {"b", "east", 2, 0}, {"c", "west", 2, 1}},
+       .relay = {.worker_count = 1},
        .directory = {.shard_count = 1}},
       cluster::make_host_per_node_allocator(kFirstNodeHost), random_);
   topology_ = std::make_shared<topology::Topology>(cluster_.config);

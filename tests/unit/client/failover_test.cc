@@ -115,6 +115,19 @@ TEST_P(FailoverTest, IdleClientReceivesAfterItsSiteFailedUnnoticed) {
   expect_no_loss(1s);
 }
 
+TEST_P(FailoverTest, JoinerAndMemberMeetAlthoughAllTheirSavedLocatorsAreDead) {
+  Participant& member = add_participant(0, {.can_share_address = false});
+  start_call({});
+  kill_site(0);
+  run_for(2s);
+  kill_site(1);
+  run_for(2s);
+  add_participant(0).core.join(now());
+  run_for(5s);
+  measure_for(1s);
+  EXPECT_EQ(summarize_flow(member, participants_[1], kAudio).delivery_ratio, 1);
+}
+
 TEST_P(FailoverTest, PausedClientResumes) {
   start_without_directory();
   participants_[0].port.is_stopped = true;
