@@ -241,11 +241,15 @@ void CallRecord::remove_member(MemberId id, RemovalReason reason, uint64_t reque
   departure.set_member_id(to_integer(id));
   departure.set_reason(to_integer(reason));
   departure.set_request_nonce(request_nonce);
+  if (reason != RemovalReason::kLeft) *departure.mutable_removed_member() = *secret;
   secrets.erase(secret);
 }
 
 proto::Departure& CallRecord::add_departure(uint64_t incarnation) {
   begin_change();
+  // Only the latest removals keep an address, which bounds the value's size.
+  if (const int index = value_.departures_size() - int{kMaxCallSize}; index >= 0)
+    value_.mutable_departures(index)->clear_removed_member();
   proto::Departure& departure = *value_.add_departures();
   departure.set_incarnation(incarnation);
   departure.set_version(version_);

@@ -41,6 +41,15 @@ WatchService::WatchService(NodeContext& context, PeerNetwork& network, Proposer&
       sink_(sink),
       push_limiter_(kMaxTimedPushesPerSecond, kMaxTimedPushBurst) {}
 
+void WatchService::notify_unsettled_calls(uint64_t settled_counter) {
+  for (Shard& shard : context_.shards) {
+    for (const auto& [call_name, entry] : shard.registers) {
+      if (entry.value->version() <= settled_counter) continue;
+      reconnect_timers_.schedule(context_.now, {&shard, call_name, kReconnectRequestCount});
+    }
+  }
+}
+
 void WatchService::handle_poll(ClientSession& client, const membership::proto::Request& request) {
   const TimePoint now = context_.now;
   const bool is_poll = request.kind() == membership::proto::Request::POLL;
@@ -245,22 +254,22 @@ void WatchService::repair_commit(const std::string& call_name) {
 
 // Members that watched this replica before it restarted do not know that their watch is gone.
 void WatchService::request_reconnection(ReconnectRequest request) {
+  const Shard& shard = *request.shard;
   const Register* entry = request.shard->find_register(request.call_name);
-  if (entry == nullptr || !entry->commit) return;
-  const auto call = calls_.find(request.call_name);
+  if (entry == nullptr || entry->value == nullptr) return;
+  const std::vector<uint64_t> watchers = list_watchers(request.call_name);
   bool has_sent = false;
-  for (const proto::MemberSecret& member : entry->commit->value->members()) {
+  const auto notify_member = [&](const proto::MemberSecret& member) {
     const std::optional<SocketAddress> address = membership::decode_address(member.address());
-    const bool is_watching =
-        call != calls_.end() && std::ranges::count(call->second.watchers, member.incarnation(),
-                                                   &ClientSession::incarnation) > 0;
     // A recovered shard has promised every counter from before the restart.
-    const bool is_new =
-        request.shard->is_recovered && member.join_version() > request.shard->promised_counter;
-    if (is_watching || is_new || !address) continue;
+    const bool is_new = shard.is_recovered && member.join_version() > shard.promised_counter;
+    if (!address || is_new || std::ranges::count(watchers, member.incarnation()) > 0) return;
     sink_.send_datagram(*address, membership::make_reconnect_datagram(member.incarnation()));
     has_sent = true;
-  }
+  };
+  std::ranges::for_each(entry->value->members(), notify_member);
+  for (const proto::Departure& departure : entry->value->departures())
+    notify_member(departure.removed_member());
   if (has_sent && --request.remaining_count > 0) {
     reconnect_timers_.schedule(context_.now + kReconnectInterval, std::move(request));
   }

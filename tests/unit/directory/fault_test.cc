@@ -229,6 +229,19 @@ TEST_F(FaultTest, MembersLearnOfAChangeRightAfterPowerLossOnAllReplicas) {
   EXPECT_TRUE(wait_until([&] { return alice.list_identities().size() == 1; }, 500ms));
 }
 
+TEST_F(FaultTest, MembersLearnOfAnEndThatWasAcceptedJustBeforeAllReplicasRestarted) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  run_for(5s);
+  nodes[0].replica->submit_admin_request(network.now, {AdminRequest::Action::kEnd, "call"},
+                                         [](auto&) {});
+  run_for(35ms);
+  for (size_t index = 0; index < nodes.size(); ++index) cut_power(index);
+  for (size_t index = 0; index < nodes.size(); ++index) start_node(index);
+  EXPECT_FALSE(alice.removal);
+  EXPECT_TRUE(wait_until([&] { return alice.removal == RemovalReason::kCallEnded; }, 2s));
+}
+
 // The proposer dies at every point of a leave, at the largest supported round trip.
 class ProposerDeathTest : public DirectoryTest, public ::testing::WithParamInterface<int> {};
 
