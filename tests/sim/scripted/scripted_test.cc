@@ -15,6 +15,7 @@ void run_script(Profile profile, uint64_t seed_count, const std::function<void(P
     const auto prepare_plan = [&](Plan& plan) {
       plan.profile = profile;
       plan.time_scale = 1;
+      plan.home_link_loss_chance = 0;
       plan.call_count = 1;
       plan.mean_request_interval = 1000h;
       plan.clients.assign(3, {});
@@ -81,6 +82,56 @@ TEST(ScriptedTest, DeliveryResumesAfterNatRebindingAlsoForReceiveOnlyClient) {
   run_script(Profile::kRelayFaults, 5, edit_plan, [](Cluster& cluster, Faults&) {
     cluster.world.schedule_at(2s, [&] { cluster.clients[0].rebind_nat(); });
     cluster.world.schedule_at(6s, [&] { cluster.clients[1].rebind_nat(); });
+  });
+}
+
+// Clients 0 and 2 are in the first site, and client 1 in the second.
+void use_two_sites(Plan& plan, double delay_ms, size_t first_relay_count,
+                   size_t second_relay_count) {
+  plan.scenario.sites = {{"s0", "region", first_relay_count}, {"s1", "region", second_relay_count}};
+  plan.scenario.inter_site_one_way_delay_ms = {{0.25, delay_ms}, {delay_ms, 0.25}};
+  plan.scenario.replica_sites = {0, 1, 0};
+  plan.clients = {{.site = 0}, {.site = 1}, {.site = 0}};
+}
+
+RelayProcess& get_relay(Cluster& cluster, std::optional<uint16_t> id) {
+  return cluster.relays.at(id.value_or(0) - 1);
+}
+
+TEST(ScriptedTest, RestartedBackupHandsEntryBackToPrimaryBehindCutLink) {
+  const auto edit_plan = [](Plan& plan) { use_two_sites(plan, 50, 2, 2); };
+  run_script(Profile::kRelayFaults, 5, edit_plan, [](Cluster& cluster, Faults& faults) {
+    const auto get_relays = [&](size_t client) { return cluster.clients[client].get_relays(); };
+    cluster.world.schedule_at(0s, [&, get_relays] {
+      faults.kill_process(get_relay(cluster, get_relays(0).backup), 50ms);
+    });
+    cluster.world.schedule_at(2s, [&, get_relays] {
+      faults.partition_network({&get_relay(cluster, get_relays(0).primary)},
+                               {&get_relay(cluster, get_relays(1).primary)}, false, 8s);
+    });
+  });
+}
+
+TEST(ScriptedTest, MembersMeetOnOneRelayWhenTheOnlyTwoSitesAreCut) {
+  const auto edit_plan = [](Plan& plan) { use_two_sites(plan, 50, 2, 1); };
+  run_script(Profile::kRelayFaults, 5, edit_plan, [](Cluster& cluster, Faults& faults) {
+    cluster.world.schedule_at(0s, [&] {
+      faults.partition_network({&cluster.relays[0], &cluster.relays[1]}, {&cluster.relays[2]},
+                               false, 10s);
+    });
+  });
+}
+
+TEST(ScriptedTest, FailoverPassesDistantStandbyThatDiedUnnoticed) {
+  const auto edit_plan = [](Plan& plan) {
+    use_two_sites(plan, 170, 1, 2);
+    plan.clients = {{.home_link_class = 2}, {.home_link_class = 2}};
+  };
+  run_script(Profile::kRelayFaults, 5, edit_plan, [](Cluster& cluster, Faults& faults) {
+    cluster.world.schedule_at(0s, [&] {
+      faults.kill_process(get_relay(cluster, cluster.clients[0].get_relays().backup), 10s);
+    });
+    cluster.world.schedule_at(1s, [&] { faults.kill_process(cluster.relays[0], 9s); });
   });
 }
 

@@ -1,0 +1,55 @@
+# The tail of failover gaps
+
+## Problem
+
+On real processes every fault scenario passed, with worst gaps of 300 to 580 ms. The simulator, at
+thousands of faults per minute, put the median of a seed's worst gap at 290 ms too, but 0.6% of relay
+seeds broke the 1 s limit, and a few stayed silent for the whole fault. Nearly all had a 340 ms round
+trip, a site with one relay, or a second relay that had restarted seconds earlier.
+
+## Changes
+
+All figures are simulated. Changes were measured in groups, so each row is the gain of its group.
+
+| State | Seeds above 1 s | p99 | Maximum |
+|---|---|---|---|
+| Start | 28 of 4,586 | 800 to 940 ms | 1,960 ms |
+| 1 to 4 | 8 of 4,585 | 680 to 780 ms | 7,960 ms |
+| With the bounds on status and advertisements, and an immediate move off an isolated relay | 24 of 11,456 | 700 to 760 ms | 7,160 ms |
+| 5 and 6 | 12 of 11,456 | 680 to 700 ms | 1,254 ms |
+| 7, and a fix of the simulator (duplicates crossed partitions) | 1 of 11,456 | 660 to 670 ms | 1,000.3 ms |
+
+1. **A probe from a neighbor is no proof.** A relay whose outbound path is dead counted a link as
+   working because it was active. It was active because the neighbor, told of the failure, had begun to
+   probe it. That delayed the isolation report by a round trip plus 150 ms. A link now counts only if it
+   has echoed one of our frames in the last 140 ms.
+2. **Swap instead of rewriting once.** With one link cut, the ingress relay preferred the backup. The
+   backup had restarted, and the client, which probes a standby every 10 s, had not attached again. The
+   entry had lost its primary, so media was dropped until the cut healed. The two now swap when the
+   primary may be alive. Probing standbys faster was rejected: there are 400,000 of them.
+3. **Probe the standbys when the primary becomes isolated**, for the same reason.
+4. **A stalled track does not wait for the old path.** After a move to a faster path, receivers hold
+   packets for up to 510 ms so that the old path can empty. If the old path had failed, that was added
+   to the gap. The wait now ends after 250 ms without a delivery.
+5. **When every relay is isolated, meet on a common one.** With two sites cut from each other, clients
+   stayed on whichever relay they had reached last, and a call split even inside one site. They now
+   choose the lowest site index, but not a relay that they attached to in the last 1.5 s, which may only
+   be starting.
+6. **Send twice after leaving an isolated relay.** A relay cannot tell its own isolation from the death
+   of its only distant neighbor. Waiting for the standby to answer costs 400 ms in the first case; moving
+   at once moves the client to the dead relay in the second. Sending through both until the answer
+   covers both, and receivers already remove duplicates.
+7. **Send twice after a move to another site**, through the next standby, since the first may have died
+   unnoticed. Within a site the answer takes a few milliseconds, so nothing is duplicated there.
+
+## Two feedback loops
+
+With 100 relays and 20,000 idle clients on one machine, lateness made links flap, and each flap made
+more traffic: a status record to every attachment, repeated every 250 ms, and an advertisement that made
+every neighbor probe. Status now goes to active attachments only and is repeated in answer to feedback.
+Advertisements have a token bucket with a reserve for media links, and only a failed media link makes
+neighbors probe. The simulated median gap did not change.
+
+## What remains
+
+The one remaining seed is a fourth failure in a row, which left the client without a candidate relay.
