@@ -28,12 +28,15 @@ SITES = {
 SENDERS = ("ann", "cat", "eve")
 CLIP_SECONDS = 5
 # Relays count the members' in-band control messages together with their media.
-MAX_COPY_COUNT = 1.15
+MAX_CONTROL_SHARE = 0.15
 MAX_GAP_SECONDS = 1
 LINK_LOSS_RATIO = 0.05
 MAX_ATTRIBUTION_SECONDS = 15
 # Lets a probe of each track cross the lossy link before the trace, and before routes avoid it.
 PROBE_SECONDS = 2
+
+# Media records by (source relay, destination relay). The source "" stands for clients.
+RecordCounts = collections.Counter[tuple[str, str]]
 
 
 def check_result(is_expected: bool, message: str) -> None:
@@ -41,14 +44,14 @@ def check_result(is_expected: bool, message: str) -> None:
         sys.exit(f"FAILED: {message}")
 
 
-def count_records(cluster: Cluster) -> collections.Counter[tuple[str, str]]:
-    """Returns the media records so far, by (source, relay). The source "" means any."""
-    counts: collections.Counter[tuple[str, str]] = collections.Counter()
-    for relay in cluster.read_nodes("relay"):
+def count_records(cluster: Cluster) -> RecordCounts:
+    counts: RecordCounts = collections.Counter()
+    for relay in [name for name in cluster.read_nodes("relay") if name in cluster.processes]:
         status = cluster.fetch_json(relay, "/v1/status")
-        counts["", relay] = status["counters"]["received_record_count"]
+        counts["", relay] += status["counters"]["received_record_count"]
         for link in status["links"]:
             counts[relay, link["neighbor"]] = link["sent_record_count"]
+            counts["", link["neighbor"]] -= link["sent_record_count"]
     return counts
 
 
@@ -63,35 +66,45 @@ def show_decoding(call: BridgedCall, clips: dict[str, Path]) -> None:
         check_result(is_exact, f"{receiver} did not decode exactly what {sender} sent")
 
 
-def show_copies(
-    records: collections.Counter[tuple[str, str]],
-    relays: dict[str, str],
-    packet_counts: dict[str, int],
-) -> None:
+def show_copies(cluster: Cluster, records: RecordCounts, packet_counts: dict[str, int]) -> None:
+    """Each site has one sender, so a link that leaves a site carries only that sender's packets."""
+    relay_sites = {name: relay["site"] for name, relay in cluster.read_nodes("relay").items()}
     print(f"   {'link':<36}{'packets':>8}{'records':>9}{'copies':>8}{'with unicast':>14}")
     for sender, packet_count in packet_counts.items():
-        ingress = relays[sender]
-        transit_count = sum(records[relay, ingress] for relay in set(relays.values()))
-        rows = [(sender, ingress, records["", ingress] - transit_count, len(SITES) - 1)]
-        rows += [
-            (ingress, egress, records[ingress, egress], receiver_count)
-            for egress, receiver_count in collections.Counter(relays.values()).items()
-            if egress != ingress
-        ]
-        for source, destination, record_count, unicast_count in rows:
-            link, copy_count = f"{source} -> {destination}", record_count / packet_count
-            print(
-                f"   {link:<36}{packet_count:>8}{record_count:>9}{copy_count:>8.2f}"
-                f"{unicast_count:>14}"
+        # The sender's own site comes first.
+        for site, member_count in collections.Counter([SITES[sender], *SITES.values()]).items():
+            is_upload = site == SITES[sender]
+            source_site = None if is_upload else SITES[sender]
+            copy_counts = []
+            for (source, relay), record_count in sorted(records.items()):
+                if relay_sites[relay] != site or relay_sites.get(source) != source_site:
+                    continue
+                copy_counts.append(record_count / packet_count)
+                if copy_counts[-1] > MAX_CONTROL_SHARE:
+                    print(
+                        f"   {(source or sender) + ' -> ' + relay:<36}{packet_count:>8}"
+                        f"{record_count:>9}{copy_counts[-1]:>8.2f}"
+                        f"{len(SITES) - 1 if is_upload else member_count:>14}"
+                    )
+            check_result(
+                1 <= sum(copy_counts) and max(copy_counts) <= 1 + MAX_CONTROL_SHARE,
+                f"the links from {sender} to {site} carried {copy_counts} copies",
             )
-            check_result(1 <= copy_count <= MAX_COPY_COUNT, f"{link} did not carry one copy")
+
+
+def find_busiest_relay(cluster: Cluster, site: str) -> str:
+    """Returns the relay of `site` that carries the running call."""
+    initial_records = count_records(cluster)
+    time.sleep(0.5)
+    records = count_records(cluster) - initial_records
+    relays = [name for name, relay in cluster.read_nodes("relay").items() if relay["site"] == site]
+    return max(relays, key=lambda name: sum(records[link] for link in records if link[1] == name))
 
 
 def run_call(cluster: Cluster, directory: Path, clips: dict[str, Path]) -> None:
     print(f"\n1. A call of {len(SITES)} in 3 sites. ffmpeg sends Opus and VP8 for {CLIP_SECONDS} s")
     print(f"   as {', '.join(SENDERS)}, and decodes every flow at every receiver.\n")
     with BridgedCall(cluster, directory / "meeting", SITES, SENDERS) as call:
-        relays = {identity: call.find_relay(identity) for identity in SITES}
         call.start_decoders()
         initial_records = count_records(cluster)
         call.send_clips(clips)
@@ -99,7 +112,7 @@ def run_call(cluster: Cluster, directory: Path, clips: dict[str, Path]) -> None:
         summaries = call.stop_members()
         show_decoding(call, clips)
     print("\n2. Copies of each packet per link, from the relays' counters.\n")
-    show_copies(records, relays, {name: summaries[name]["sent_packet_count"] for name in SENDERS})
+    show_copies(cluster, records, {name: summaries[name]["sent_packet_count"] for name in SENDERS})
 
 
 def measure_longest_gap(player: socket.socket, seconds: float) -> float:
@@ -112,15 +125,16 @@ def measure_longest_gap(player: socket.socket, seconds: float) -> float:
 
 
 def kill_relay(cluster: Cluster, call: BridgedCall) -> None:
-    relay = call.find_relay("cat")
-    print(f"\n3. ann talks to cat and eve. SIGKILL ends {relay}, which delivers to cat.\n")
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as player:
         player.bind(("127.0.0.1", call.get_output_ports("ann", "cat")[0]))
         player.settimeout(MAX_ATTRIBUTION_SECONDS)
         player.recv(1)
+        relay = find_busiest_relay(cluster, SITES["cat"])
+        print(f"\n3. ann talks to cat and eve. SIGKILL ends {relay}, which delivers to cat.\n")
         normal_gap = measure_longest_gap(player, 1.5)
         cluster.processes[relay].send_signal(signal.SIGKILL)
         gap = measure_longest_gap(player, 2)
+    cluster.wait_for_exit(relay)
     print(f"   longest gap in cat's audio: {normal_gap * 1000:.0f} ms before the failure,", end=" ")
     print(f"{gap * 1000:.0f} ms across it")
     check_result(gap <= MAX_GAP_SECONDS, f"the gap exceeds {MAX_GAP_SECONDS} s")
@@ -132,7 +146,7 @@ def print_command(cluster: Cluster, *arguments: str) -> None:
 
 
 def degrade_link(cluster: Cluster, call: BridgedCall, proxy: UdpProxy) -> None:
-    source, destination = call.find_relay("ann"), call.find_relay("eve")
+    source, destination = (find_busiest_relay(cluster, SITES[name]) for name in ("ann", "eve"))
     print(f"\n4. A proxy outside the nodes drops {LINK_LOSS_RATIO:.0%} of the datagrams")
     print(f"   from {source} to {destination}.\n")
     proxy.loss_ratios[source, destination] = LINK_LOSS_RATIO

@@ -49,7 +49,6 @@ class BridgedCall(contextlib.ExitStack):
             if sender != receiver
         ]
         self.members: dict[str, Participant] = {}
-        self._cluster = cluster
         self._decoders: list[subprocess.Popen[Any]] = []
         for identity, site in sites.items():
             arguments = ["--token", cluster.create_token(self.name, identity), "--site", site]
@@ -74,13 +73,6 @@ class BridgedCall(contextlib.ExitStack):
             self.members[receiver].wait_for_event("output", identity=sender, codec=codec)["port"]
             for codec in self.codecs
         ]
-
-    def find_relay(self, identity: str) -> str:
-        """Returns the name of the member's primary relay when it joined."""
-        members = self._cluster.run_json("call", "show", self.name)["members"]
-        relay_id = next(member for member in members if member["identity"] == identity)["relays"][0]
-        relays = self._cluster.read_nodes("relay")
-        return next(name for name, relay in relays.items() if relay["id"] == relay_id)
 
     def start_tool(self, command: media.Command) -> subprocess.Popen[Any]:
         """Starts a process that does not outlive the call."""

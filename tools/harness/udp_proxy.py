@@ -5,7 +5,8 @@ import random
 import selectors
 import socket
 import threading
-from typing import Iterable
+import tomllib
+from typing import Container
 
 from .local_cluster import Cluster
 
@@ -21,12 +22,12 @@ def parse_address(text: str) -> Address:
 
 
 class UdpProxy:
-    """Takes over the `port_name` ("peer" or "client") port of `relays`, before they start.
+    """Takes over the `port_name` ("peer" or "client") ports of `relays`, before they start.
 
     A path is (source, destination). Each end is a relay's name, or the address of a client.
     """
 
-    def __init__(self, cluster: Cluster, port_name: str, relays: Iterable[str]) -> None:
+    def __init__(self, cluster: Cluster, port_name: str, relays: Container[str]) -> None:
         self.byte_counts: collections.Counter[tuple[object, object]] = collections.Counter()
         self.loss_ratios: dict[tuple[object, object], float] = {}
         self._random = random.Random(1)
@@ -34,18 +35,24 @@ class UdpProxy:
         self._upstream_sockets: dict[tuple[Address, Address], socket.socket] = {}
         self._is_stopping = False
 
-        nodes = cluster.read_nodes("relay")
-        key = f"{port_name}_address"
-        self._names = {parse_address(node[key]): name for name, node in nodes.items()}
         text = cluster.cluster_file.read_text()
-        for relay in relays:
-            address = nodes[relay][key]
-            listen_address = parse_address(address)
-            proxy_socket = self._open_socket(listen_address[0], listen_address, None)
-            advertised = "{}:{}".format(*proxy_socket.getsockname())
-            line = f'{key} = "{address}"\n'
+        worker_count = tomllib.loads(text)["relay"]["worker_count"]
+        key = f"{port_name}_address"
+        self._names: dict[Address, str] = {}
+        for name, node in cluster.read_nodes("relay").items():
+            host, first_port = parse_address(node[key])
+            ports = range(first_port, first_port + worker_count)
+            self._names.update({(host, port): name for port in ports})
+            if name not in relays:
+                continue
+            [proxy_host] = cluster.allocate_hosts(1)
+            for port in ports:
+                self._open_socket((proxy_host, port), (host, port), None)
+            line = f'{key} = "{node[key]}"\n'
             assert line in text
-            text = text.replace(line, f'{key} = "{advertised}"\n{port_name}_listen = "{address}"\n')
+            text = text.replace(
+                line, f'{key} = "{proxy_host}:{first_port}"\n{port_name}_listen = "{node[key]}"\n'
+            )
         cluster.cluster_file.write_text(text)
         self._thread = threading.Thread(target=self._forward_datagrams, daemon=True)
         self._thread.start()
@@ -62,12 +69,12 @@ class UdpProxy:
         self._selector.close()
 
     def _open_socket(
-        self, host: str, destination: Address, reply_socket: socket.socket | None
+        self, address: Address, destination: Address, reply_socket: socket.socket | None
     ) -> socket.socket:
         """Opens a socket whose datagrams go to `destination`, through `reply_socket` if set."""
         opened = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         opened.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_SIZE)
-        opened.bind((host, 0))
+        opened.bind(address)
         self._selector.register(opened, selectors.EVENT_READ, (opened, destination, reply_socket))
         return opened
 
@@ -78,7 +85,7 @@ class UdpProxy:
                 datagram, source = inbound.recvfrom(MAX_DATAGRAM_SIZE)
                 outbound = outbound or self._upstream_sockets.get((source, destination))
                 if outbound is None:
-                    outbound = self._open_socket(destination[0], source, inbound)
+                    outbound = self._open_socket((destination[0], 0), source, inbound)
                     self._upstream_sockets[source, destination] = outbound
                 path = (self._names.get(source, source), self._names.get(destination, destination))
                 self.byte_counts[path] += len(datagram)
