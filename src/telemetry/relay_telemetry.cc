@@ -161,8 +161,8 @@ void RelayTelemetry::handle_timeout(TimePoint now) {
   attribution_.finish_round(now, counters_);
   degradations_.end_idle_episodes(now);
   failovers_.end_idle_episodes(now);
-  streams_.advance_tick();
   if (now < next_sweep_time_) return;
+  streams_.remove_idle_streams();
   next_sweep_time_ = now + kPathTimeout;
   absl::erase_if(paths_,
                  [&](const auto& entry) { return now - entry.second->probe_time > kPathTimeout; });

@@ -20,8 +20,8 @@ struct TelemetryOptions {
   RelayId relay{};
   // Off keeps only relay and link totals: no stream counters, probes, verdicts or link avoidance.
   bool is_enabled = true;
-  // Twice as large as ten times the streams that cross a mean relay of the design target.
-  size_t stream_capacity = 32768;
+  // Over ten times the streams that cross a mean relay of the design target.
+  size_t stream_capacity = 20'000;
 };
 
 // A probe between receive_probe and the end of its forwarding. It does not outlive the record.

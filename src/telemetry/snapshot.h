@@ -29,6 +29,7 @@ struct VerdictKey {
   VerdictKind kind = VerdictKind::kLoss;
   PathHop hop;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the defaulted comparison
   friend auto operator<=>(const VerdictKey&, const VerdictKey&) = default;
 };
 
@@ -57,6 +58,7 @@ struct FailoverKey {
   RelayId primary{};
   RelayId backup{};
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the defaulted comparison
   friend auto operator<=>(const FailoverKey&, const FailoverKey&) = default;
 };
 

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <cstdlib>
-#include <memory>
+#include <absl/container/flat_hash_map.h>
 
 #include "telemetry/types.h"
 
@@ -10,7 +9,7 @@ namespace listcast::telemetry {
 enum class Direction : uint8_t { kInbound, kOutbound };
 
 // One stream's packet counts at one relay, per neighbor relay and direction. All counts wrap.
-struct alignas(64) StreamCounters {
+struct StreamCounters {
   struct LinkCounter {
     RelayId relay;
     Direction direction;
@@ -32,59 +31,39 @@ struct alignas(64) StreamCounters {
     return links[link_count++].count;
   }
 
-  StreamId id;
-  uint32_t last_used_tick;
-  uint32_t received_count;
-  uint32_t dropped_count;  // Through the relay's own fault
+  uint32_t received_count = 0;
+  uint32_t dropped_count = 0;  // Through the relay's own fault
   // Counts are comparable only within one generation.
-  uint16_t generation;
-  uint8_t link_count;
+  uint16_t generation = 0;
+  bool is_used = true;
+  uint8_t link_count = 0;
   // One inbound link and one branch per receiver.
-  std::array<LinkCounter, kMaxCallSize> links;
+  std::array<LinkCounter, kMaxCallSize> links{};
 };
-static_assert(sizeof(StreamCounters) == 128);
 
-// A fixed-size hash table of StreamCounters. Forwarding never reads it. An active stream is never
-// evicted: when its neighborhood is full, a new stream goes uncounted instead.
+// The StreamCounters of at most `capacity` streams. Forwarding never reads it. An active stream is
+// never evicted: when the table is full, a new stream goes uncounted instead. It allocates only to
+// grow, so that its entries stay on few pages (journal/telemetry-cost.md).
 class StreamTable {
  public:
-  // `capacity` is rounded up to a power of two. Pages stay unallocated until first used.
-  explicit StreamTable(size_t capacity);
+  explicit StreamTable(size_t capacity) : capacity_(capacity) {}
 
-  // Returns null if there is no room. The pointer is valid until the next advance_tick.
+  // Returns null if there is no room. The pointer is valid until the next call of any method.
   StreamCounters* find_or_insert(const StreamId& id) {
-    const size_t first_index = get_first_index(id);
-    for (size_t index = first_index; index < first_index + kSearchLength; ++index) {
-      StreamCounters& entry = entries_[index];
-      if (entry.last_used_tick == 0) break;
-      if (entry.id == id) {
-        entry.last_used_tick = tick_;
-        return &entry;
-      }
-    }
-    return insert(id, first_index);
+    const auto entry = streams_.find(id);
+    if (entry == streams_.end()) return insert_stream(id);
+    entry->second.is_used = true;
+    return &entry->second;
   }
 
-  // An entry unused for kIdleTickCount ticks may be replaced.
-  void advance_tick() { ++tick_; }
-
-  static constexpr uint32_t kIdleTickCount = 10;
+  // Removes the streams that were not used since the previous call.
+  void remove_idle_streams();
 
  private:
-  static constexpr size_t kSearchLength = 8;
+  StreamCounters* insert_stream(const StreamId& id);
 
-  size_t get_first_index(const StreamId& id) const {
-    const uint64_t member = uint64_t{to_integer(id.sender)} << 8 | to_integer(id.track);
-    const uint64_t mixed = to_integer(id.call) + member * 0xc2b2ae3d27d4eb4f;
-    return ((mixed ^ mixed >> 32) * 0x9e3779b97f4a7c15 >> 32) & index_mask_;
-  }
-  StreamCounters* insert(const StreamId& id, size_t first_index);
-
-  size_t index_mask_;
-  std::unique_ptr<void, decltype(&std::free)> memory_{nullptr, &std::free};
-  StreamCounters* entries_ = nullptr;
-  // Starts high enough that never-used entries, whose tick is 0, are idle.
-  uint32_t tick_ = kIdleTickCount;
+  size_t capacity_;
+  absl::flat_hash_map<StreamId, StreamCounters> streams_;
   uint16_t next_generation_ = 0;
 };
 

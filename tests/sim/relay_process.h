@@ -13,6 +13,8 @@ class RelayProcess final : public Process {
                relay::RelayConfig config);
 
   RelayId get_id() const { return id_; }
+  // Only while it runs.
+  const telemetry::RelayTelemetry& get_telemetry() const { return core_->get_telemetry(); }
   // As SIGTERM does. Calls `handle_exit` once the relay has closed its sessions.
   void start_drain(std::function<void()> handle_exit);
 

@@ -32,24 +32,16 @@ TEST(LossWindowTest, MatchesASumOverAllAdditions) {
 }
 
 TEST(StreamTableTest, ReplacesOnlyIdleStreams) {
-  StreamTable table(64);
-  StreamCounters* active = table.find_or_insert({CallId{1}});
-  active->received_count = 5;
-  size_t uncounted_count = 0;
-  for (uint64_t call = 2; call < 1000; ++call) {
-    uncounted_count += table.find_or_insert({CallId{call}}) == nullptr ? 1 : 0;
+  StreamTable table(2);
+  table.find_or_insert({CallId{1}})->received_count = 5;
+  const uint16_t generation = table.find_or_insert({CallId{2}})->generation;
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(table.find_or_insert({CallId{3}}), nullptr);
+    EXPECT_EQ(table.find_or_insert({CallId{1}})->received_count, 5);
+    table.remove_idle_streams();
   }
-  EXPECT_GT(uncounted_count, 900);
-  for (uint32_t tick = 0; tick < StreamTable::kIdleTickCount; ++tick) {
-    table.advance_tick();
-    ASSERT_EQ(table.find_or_insert({CallId{1}}), active);
-  }
-  for (uint64_t call = 1000; call < 1016; ++call) {
-    const StreamCounters* stream = table.find_or_insert({CallId{call}});
-    ASSERT_NE(stream, nullptr);
-    EXPECT_EQ(stream->received_count, 0);
-  }
-  EXPECT_EQ(active->received_count, 5);
+  EXPECT_EQ(table.find_or_insert({CallId{1}})->received_count, 5);
+  EXPECT_NE(table.find_or_insert({CallId{2}})->generation, generation);
 }
 
 TEST(StreamTableTest, StartsANewGenerationWhenLinkCountersRunOut) {
