@@ -125,7 +125,8 @@ void reassemble_fragments(ByteView input) {
   link::Reassembler reassembler;
   split_parts(input, [&](ByteView part) {
     const auto record = reassembler.add_fragment(part, kMaxRecordSize);
-    check_property(!record || record->bytes.size() <= kMaxRecordSize, "records obey the limit");
+    check_property(!record || record->payload.get_bytes().size() <= kMaxRecordSize,
+                   "records obey the limit");
   });
 }
 
