@@ -188,7 +188,10 @@ OperationResult CallRecord::apply_member_update(const Operation& operation) {
     member->filter = update.filter;
     member->filter_version = update.filter_version;
   } else if (operation.kind == Kind::kSetLocators) {
-    if (update.locators.version <= member->locators.version) return {Status::kSaved};
+    const bool is_moved = secret->address() != membership::encode_address(operation.source_address);
+    if (update.locators.version < member->locators.version ||
+        (update.locators.version == member->locators.version && !is_moved))
+      return {Status::kSaved};
     member->locators = update.locators;
   } else {
     if (update.identity != member->identity)

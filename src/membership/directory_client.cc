@@ -49,7 +49,7 @@ void DirectoryClient::set_heard_members(std::vector<MemberId> members) {
 }
 
 void DirectoryClient::handle_address_change(TimePoint now) {
-  if (is_member()) incarnation_->connections_.poll_all(now);
+  incarnation_->handle_address_change(now);
 }
 
 void DirectoryClient::set_cluster(TimePoint now,

@@ -15,6 +15,9 @@ namespace {
 // this window, their refreshes add a few percent to the directory's request rate.
 constexpr Duration kMinLocatorDelay = 15s;
 constexpr Duration kMaxLocatorDelay = 180s;
+// By then the replicas have validated the new address.
+constexpr Duration kMinAddressDelay = 700ms;
+constexpr Duration kMaxAddressDelay = 1500ms;
 // A ticket always has at least 22 of its 24 hours left when a directory outage starts.
 constexpr Duration kMinRenewalDelay = 1h;
 constexpr Duration kMaxRenewalDelay = 2h;
@@ -140,6 +143,14 @@ void Incarnation::set_locators(TimePoint now, const Locators& locators) {
   locators_ = locators;
   if (locator_refresh_time_ != kNever) return;
   locator_refresh_time_ = now + random_.draw_duration(kMinLocatorDelay, kMaxLocatorDelay);
+}
+
+void Incarnation::handle_address_change(TimePoint now) {
+  if (state_ != State::kMember) return;
+  connections_.poll_all(now);
+  // The update also stores the address to which a restarted replica sends its reconnect request.
+  locator_refresh_time_ = std::min(locator_refresh_time_,
+                                   now + random_.draw_duration(kMinAddressDelay, kMaxAddressDelay));
 }
 
 bool Incarnation::accept_signed_roster(TimePoint now, ByteView signed_roster) {

@@ -22,6 +22,7 @@ class Incarnation final : ReplicaConnections::Listener, RequestTracker::Listener
   RequestId read_membership(TimePoint now);
   RequestId repeat_join(TimePoint now);
   void set_locators(TimePoint now, const Locators& locators);
+  void handle_address_change(TimePoint now);
   bool accept_signed_roster(TimePoint now, ByteView signed_roster);
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
   void handle_timeout(TimePoint now);

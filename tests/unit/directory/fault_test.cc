@@ -223,6 +223,9 @@ TEST_F(FaultTest, MembersLearnOfAChangeRightAfterPowerLossOnAllReplicas) {
   start_cluster();
   TestClient& alice = join("alice");
   TestClient& bob = join("bob");
+  alice.port->address.port = 2;
+  alice.core->handle_address_change(network.now);
+  run_for(2s);
   for (size_t index = 0; index < nodes.size(); ++index) cut_power(index);
   for (size_t index = 0; index < nodes.size(); ++index) start_node(index);
   leave(bob);
