@@ -19,7 +19,10 @@ struct OutgoingDatagram {
   size_t position = 0;
   Datagram* datagram = nullptr;
 
-  auto operator<=>(const OutgoingDatagram&) const = default;
+  bool operator<(const OutgoingDatagram& other) const {
+    return std::tie(path.first, path.second, position) <
+           std::tie(other.path.first, other.path.second, other.position);
+  }
 };
 using Train = std::span<const OutgoingDatagram>;
 

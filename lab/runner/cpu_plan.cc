@@ -1,12 +1,10 @@
 #include "lab/runner/cpu_plan.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <cmath>
 #include <set>
 
-#include "io/file_descriptor.h"
+#include "io/cpu_affinity.h"
 #include "lab/load/media_source.h"
 
 namespace listcast::lab {
@@ -20,16 +18,6 @@ constexpr double kProxyNodeCount = 150;
 
 // From this many emulator threads, a run counts as heavy and has the machine to itself.
 constexpr size_t kMinPinnedThreadCount = 6;
-
-std::vector<int> list_usable_cpus() {
-  cpu_set_t mask;
-  io::check_system_call(sched_getaffinity(0, sizeof(mask), &mask), "sched_getaffinity");
-  std::vector<int> cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
-  }
-  return cpus;
-}
 
 size_t round_thread_count(double needed_count, size_t limit) {
   return std::clamp<size_t>(std::ceil(needed_count), 1, std::max<size_t>(limit, 1));
@@ -62,7 +50,7 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   const double local_node_count = std::ranges::count_if(
       layout.nodes, [&](const NodeLayout& node) { return layout.is_local(node); });
   const double node_share = growth_factor * local_node_count / layout.nodes.size();
-  const std::vector<int> cpus = list_usable_cpus();
+  const std::vector<int> cpus = io::list_allowed_cpus();
   const size_t cpu_count = cpus.size();
   // A dedicated participant machine runs no nodes.
   const size_t generator_limit = machines.is_distributed() ? cpu_count - 1 : cpu_count * 9 / 16;

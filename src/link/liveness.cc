@@ -25,7 +25,7 @@ constexpr Duration kIdleSilenceTimeout = 1s;
 void Liveness::start(TimePoint now) {
   handle_datagram(now);
   last_feedback_time_ = now;
-  active_since_ = now;
+  active_since_ = probe_since_ = now;
   is_peer_active_ = false;
   is_responsive_ = true;
   has_pending_feedback_ = true;
@@ -57,7 +57,7 @@ void Liveness::check_silence(TimePoint now, Duration rtt, TimePoint resume_time)
 }
 
 bool Liveness::sends_frequently(TimePoint time) const {
-  return time < std::max(active_until_, peer_active_time_) + kLingerDuration;
+  return time < std::max(active_until_, peer_active_time_) + kLingerDuration || is_probing(time);
 }
 
 TimePoint Liveness::get_feedback_time(Duration rtt) const {
@@ -77,6 +77,8 @@ TimePoint Liveness::get_silence_time(Duration rtt, TimePoint resume_time) const 
   // An idle peer needs a round trip to answer our active flag.
   const TimePoint active_time = std::max(start, active_since_ + rtt) + kActiveSilenceTimeout;
   if (active_time < active_until_) return active_time;
+  const TimePoint probe_time = std::max(start, probe_since_ + rtt) + kActiveSilenceTimeout;
+  if (is_probing(probe_time)) return probe_time;
   if (!is_initiator_) return start + idle_interval_ + kIdleSilenceTimeout + 2 * rtt;
   return awaits_answer() ? std::max(start, request_time_) + kIdleSilenceTimeout + 2 * rtt : kNever;
 }
@@ -92,7 +94,8 @@ uint8_t Liveness::begin_feedback(TimePoint now) {
   if (requests_answer && !awaits_answer()) request_time_ = now;
   has_pending_feedback_ = false;
   last_feedback_time_ = now;
-  return (now < active_until_ ? kActiveFlag : 0) | (requests_answer ? kAnswerRequestedFlag : 0) |
+  return (now < active_until_ ? kActiveFlag : 0) |
+         (requests_answer || is_probing(now) ? kAnswerRequestedFlag : 0) |
          (is_silent_ ? kSilenceFlag : 0);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "link/format.h"
 
 namespace listcast::link {
@@ -25,6 +27,17 @@ class Liveness {
     return !was_active;
   }
 
+  // Asks for answers as often as an active session sends feedback, until one arrives. Silence is
+  // detected as fast as with media, but a working path costs only one exchange.
+  void begin_probe(TimePoint now) {
+    if (!is_probing(now)) probe_since_ = now;
+    last_probe_time_ = now;
+    is_probe_answered_ = false;
+    request_feedback();
+  }
+  // The peer has received a feedback frame that this end sent at `send_time`.
+  void handle_echo(TimePoint send_time) { is_probe_answered_ |= send_time >= last_probe_time_; }
+
   void request_feedback() { has_pending_feedback_ = true; }
 
   void handle_datagram(TimePoint now) {
@@ -43,7 +56,8 @@ class Liveness {
   TimePoint get_deadline(Duration rtt, TimePoint resume_time) const;
   bool is_responsive() const { return is_responsive_; }
   bool is_active(TimePoint now) const {
-    return now < active_until_ || (is_peer_active_ && !is_silent_);
+    return now < std::max(active_until_, last_probe_time_ + kActiveDuration) ||
+           (is_peer_active_ && !is_silent_);
   }
   TimePoint get_last_receive_time() const { return last_receive_time_; }
 
@@ -51,6 +65,9 @@ class Liveness {
   // Bridges the pauses between the packets of any live track.
   static constexpr Duration kActiveDuration = 1s;
 
+  bool is_probing(TimePoint time) const {
+    return !is_probe_answered_ && time < last_probe_time_ + kActiveDuration;
+  }
   bool sends_frequently(TimePoint time) const;
   bool awaits_answer() const { return request_time_ > last_receive_time_; }
   TimePoint get_feedback_time(Duration rtt) const;
@@ -60,12 +77,15 @@ class Liveness {
   TimePoint active_since_ = TimePoint::min();
   TimePoint active_until_ = TimePoint::min();
   TimePoint peer_active_time_ = TimePoint::min();
+  TimePoint probe_since_ = TimePoint::min();
+  TimePoint last_probe_time_ = TimePoint::min();
   TimePoint last_receive_time_;
   TimePoint last_feedback_time_;
   // When the oldest unanswered request for feedback was sent.
   TimePoint request_time_ = TimePoint::min();
   bool is_initiator_;
   bool is_peer_active_ = false;
+  bool is_probe_answered_ = true;
   bool is_silent_ = false;
   bool is_responsive_ = false;
   bool has_pending_feedback_ = false;

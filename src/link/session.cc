@@ -37,6 +37,8 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
       liveness_.request_feedback();
       advance_timer(now);
     }
+  } else if (options.probes_peer && !is_active(now)) {
+    probe(now);
   }
   advance_timer(queue_.get_deadline());
   return true;
@@ -60,8 +62,7 @@ void Session::set_pacing_rate(TimePoint now, double bits_per_second) {
 
 void Session::probe(TimePoint now) {
   if (state_ == State::kClosed) return;
-  liveness_.mark_active(now);
-  liveness_.request_feedback();
+  liveness_.begin_probe(now);
   // A caller that probes in a loop must not flood the responder with handshakes.
   if (attempt_)
     attempt_->retry_time =

@@ -39,8 +39,9 @@ class Session {
   void set_pacing_rate(TimePoint now, double bits_per_second);
   size_t get_queued_size() const { return queue_.get_size(); }
 
-  // Makes the session active for the next second and sends feedback, or retries the handshake,
-  // at the next handle_timeout. Use it to learn quickly whether an idle peer is alive.
+  // Requests feedback, or retries the handshake, at the next handle_timeout. The request is
+  // repeated until answered, for up to a second, during which the session counts as active. Use it
+  // to learn quickly whether an idle peer is alive.
   void probe(TimePoint now);
 
   // Keeps the session at the base MTU. Probes of many sessions at once can fill a slow uplink.

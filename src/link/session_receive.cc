@@ -90,6 +90,7 @@ void Session::handle_feedback(TimePoint now, uint64_t counter, const FeedbackFra
     path_mtu_.handle_loss(now);
   }
   const bool was_responsive = is_responsive();
+  if (sample.rtt) liveness_.handle_echo(sample.outbound_send_time);
   liveness_.handle_feedback(now, frame.flags);
   // If only full datagrams vanish, the feedback in them does too, and the peer reports silence.
   if ((frame.flags & kSilenceFlag) != 0) path_mtu_.handle_loss(now);

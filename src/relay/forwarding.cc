@@ -13,7 +13,8 @@ constexpr uint8_t kInitialHopLimit = 5;
 
 link::SendOptions get_send_options(const wire::MediaHeader& header, TimePoint deadline) {
   return {.is_priority = header.media_class != wire::MediaClass::kVideo,
-          .is_media = true,
+          .is_media = header.media_class != wire::MediaClass::kControl,
+          .probes_peer = true,
           .deadline = deadline};
 }
 
