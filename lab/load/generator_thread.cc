@@ -11,8 +11,6 @@ namespace {
 constexpr size_t kSharedSocketCount = 6;
 // Within the history format's limit of 100 ms.
 constexpr Duration kDirectorySampleInterval = 50ms;
-// Bounds the time that timers can keep the thread from its sockets and its delay line.
-constexpr Duration kMaxTimerBatchDuration = 200us;
 
 Duration get_poll_interval(const Scenario& scenario) {
   Duration interval = 1ms;
@@ -123,8 +121,9 @@ void GeneratorThread::advance_timer(Participant& participant, TimePoint deadline
 
 TimePoint GeneratorThread::run_timers() {
   const TimePoint start_time = context_.now = io::read_clock();
-  while (timers_.get_earliest_deadline() <= start_time &&
-         context_.now < start_time + kMaxTimerBatchDuration) {
+  // Every due timer runs. With a time limit, an overloaded thread would receive but never answer,
+  // and its peers' retries would keep it overloaded.
+  while (timers_.get_earliest_deadline() <= start_time) {
     Participant& participant = timers_.get_earliest_item();
     participant.handle_timeout();
     timers_.schedule(participant, std::max(participant.get_next_deadline(), context_.now + 1ns));
