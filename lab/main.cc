@@ -9,6 +9,7 @@
 #include "io/child_process.h"
 #include "lab/check/checker.h"
 #include "lab/nodes/temporary_directory.h"
+#include "lab/runner/cpu_plan.h"
 #include "lab/runner/output_directory.h"
 #include "lab/runner/scenario_run.h"
 
@@ -25,6 +26,7 @@ struct Arguments {
   std::optional<uint64_t> seed;
   std::vector<std::string> hosts;
   double start_time_s = 0;
+  std::optional<uint32_t> relay_worker_count;
   std::optional<double> max_hold_time_ms;
   RunOptions options;
 };
@@ -67,15 +69,14 @@ void add_run_options(CLI::App& run, Arguments& arguments) {
   run.add_option("--proxy-threads", options.proxy_thread_count, "Default: from the load")
       ->check(CLI::Range(1, 1024));
   run.add_flag("!--no-pinning", options.pins_threads, "Never give emulator threads their own CPUs");
-  run.add_option("--relay-workers", options.relay.worker_count, "Workers per relay")
-      ->capture_default_str()
+  run.add_option("--relay-workers", arguments.relay_worker_count, "Workers per relay")
       ->check(CLI::Range(1, 64));
   run.add_option("--relay-hold-ms", arguments.max_hold_time_ms, "The relays' batching budget")
       ->check(CLI::Range(0.0, 100.0));
   run.add_flag("!--no-telemetry", options.relay.telemetry, "Turn the relays' telemetry off");
 }
 
-RunOptions complete_options(const Arguments& arguments) {
+RunOptions complete_options(const Scenario& scenario, const Arguments& arguments) {
   RunOptions options = arguments.options;
   if (options.program.empty())
     options.program = io::get_executable_path().parent_path() / "listcast";
@@ -91,6 +92,8 @@ RunOptions complete_options(const Arguments& arguments) {
     }
     options.machines.hosts.push_back(address->get_ipv4());
   }
+  options.relay.worker_count =
+      arguments.relay_worker_count.value_or(choose_relay_worker_count(scenario, options.machines));
   return options;
 }
 
@@ -117,7 +120,7 @@ check::Report create_aborted_report(const Scenario& scenario, const std::string&
 }
 
 int execute_run_command(const Scenario& scenario, const Arguments& arguments) {
-  RunOptions options = complete_options(arguments);
+  RunOptions options = complete_options(scenario, arguments);
   const bool is_temporary = options.output_directory.empty();
   if (is_temporary) {
     options.output_directory = create_unique_directory(std::filesystem::temp_directory_path());

@@ -78,7 +78,7 @@ def test_every_action_runs_and_keeps_the_safety_promises(tmp_path: Path) -> None
 def test_machines_share_one_scenario(tmp_path: Path) -> None:
     scenario = write_scenario(
         tmp_path, duration_s=5,
-        environment={"machine_count": 6, "cores_per_machine": 1, "relay_machine_count": 3,
+        environment={"machine_count": 6, "cores_per_machine": 2, "relay_machine_count": 3,
                      "relays_per_machine": 2, "directory_machine_count": 1,
                      "participant_machine_count": 2},
         faults=[{"at_s": 2, "action": "kill",
