@@ -131,7 +131,7 @@ class MediaLoad:
             assert indexes == sorted(set(indexes)), f"{name}: duplicated or reordered"
             if max_gap is None:
                 lost = sorted(set(range(first_index, indexes[-1])) - set(indexes))
-                assert not lost, f"{name}: lost {len(lost)} packets from {lost[0]} to {lost[-1]}"
+                assert not lost, f"{name}: lost {len(lost)} packets, {lost}; {self._sum_counters()}"
                 continue
             gap = max(
                 arrival - previous_arrival
@@ -141,6 +141,11 @@ class MediaLoad:
             assert gap <= max_gap, f"{name}: no packet for {gap:.3f} s"
         modes = {member.client.get_statistics().mode for member in self.members}
         assert modes == {listcast.TransportMode.RELAY}
+
+    def _sum_counters(self) -> dict[str, int]:
+        statistics = [member.client.get_statistics() for member in self.members]
+        names = [name for name in listcast.Statistics._fields if name.endswith("_count")]
+        return {name: sum(getattr(entry, name) for entry in statistics) for name in names}
 
     def _copy_sent_counts(self) -> dict[Track, int]:
         return {
