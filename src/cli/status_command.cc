@@ -56,7 +56,7 @@ std::string describe_load(const NodeSummary& node, const json& status) {
 json fetch_status(const NodeSummary& node, const std::vector<std::string>& tokens) {
   for (size_t index = 0;; ++index) {
     try {
-      // The per-link rows of 600 relays would be 97% of the bytes.
+      // The per-link rows of 600 relays would be nearly all of the bytes.
       return make_admin_client(node.admin_address, tokens[index])
           .get_json("/v1/status", {{"links", "0"}});
     } catch (const admin::HttpError& error) {

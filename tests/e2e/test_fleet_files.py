@@ -133,3 +133,15 @@ def test_ipv6(make_cluster):
     with start_load(cluster) as load:
         assert cluster.stop_node(find_busiest_relay(cluster, load)) == 0
         load.check_delivery()
+
+
+def test_directory_refuses_data_of_another_shard_layout(own_cluster):
+    cluster = own_cluster
+    name = "site-0-directory-0"
+    check_new_call(cluster, "stored")
+    cluster.stop_node(name)
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(text.replace("shard_count = 64", "shard_count = 32"))
+    cluster.start_node(name)
+    assert cluster.wait_for_exit(name) != 0
+    assert "shard" in cluster.get_log_file(name).read_text().splitlines()[-1]
