@@ -7,6 +7,7 @@
 #include <set>
 
 #include "io/child_process.h"
+#include "lab/capacity/capacity_model.h"
 #include "lab/check/checker.h"
 #include "lab/nodes/temporary_directory.h"
 #include "lab/runner/cpu_plan.h"
@@ -29,6 +30,7 @@ struct Arguments {
   std::optional<uint32_t> relay_worker_count;
   std::optional<double> max_hold_time_ms;
   RunOptions options;
+  RelayCosts costs;
 };
 
 void add_scenario_options(CLI::App& command, Arguments& arguments) {
@@ -165,6 +167,15 @@ int execute_command(int argument_count, char** argument_values) {
                   "Searched recursively for history files")
       ->required()
       ->check(CLI::ExistingDirectory);
+  CLI::App& model = *app.add_subcommand("model", "Extrapolate relay load without running anything");
+  add_scenario_options(model, arguments);
+  model
+      .add_option("--packet-cost-us", arguments.costs.packet_cost_us,
+                  "Relay CPU time per media packet received or sent")
+      ->required()
+      ->check(CLI::NonNegativeNumber);
+  model.add_option("--idle-cores", arguments.costs.idle_core_count, "CPU use of an idle relay")
+      ->check(CLI::NonNegativeNumber);
   try {
     app.parse(argument_count, argument_values);
   } catch (const CLI::ParseError& error) {
@@ -174,7 +185,10 @@ int execute_command(int argument_count, char** argument_values) {
   Scenario scenario = load_scenario(arguments.scenario_file, arguments.is_reduced);
   scenario.seed = arguments.seed.value_or(scenario.seed);
   if (run.parsed()) return execute_run_command(scenario, arguments);
-  return print_report(check::check_history(scenario, arguments.history_directory));
+  if (check.parsed())
+    return print_report(check::check_history(scenario, arguments.history_directory));
+  fmt::print("{}", format_capacity_model(scenario, arguments.costs));
+  return 0;
 }
 
 }  // namespace

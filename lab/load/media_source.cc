@@ -107,4 +107,13 @@ double estimate_packet_rate(const MediaProfile& profile) {
   return rate;
 }
 
+double get_byte_rate(const MediaProfile& profile) {
+  double rate = profile.video ? get_bytes_per_second(*profile.video) : 0;
+  if (!profile.audio) return rate;
+  for (const Share& size : profile.audio->payload_bytes_distribution) {
+    rate += profile.audio->pps * size.share * size.value;
+  }
+  return rate;
+}
+
 }  // namespace listcast::lab

@@ -59,5 +59,7 @@ class MediaSource {
 
 // Returns the mean number of packets per second that `profile` submits.
 double estimate_packet_rate(const MediaProfile& profile);
+// Returns the mean number of payload bytes per second that `profile` submits.
+double get_byte_rate(const MediaProfile& profile);
 
 }  // namespace listcast::lab

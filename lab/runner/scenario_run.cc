@@ -317,8 +317,9 @@ void ScenarioRun::record_final_calls() {
   for (const EndpointIndex node : resolver_.stopped_nodes) {
     stopped_nodes.insert(layout_.nodes[node].name);
   }
-  const TimePoint deadline =
-      io::read_clock() + kFinalReadTimeout + kFinalReadTimePerCall * population_.calls.size();
+  const size_t reader_count = options_.machines.get_count() - layout_.first_participant_machine;
+  const TimePoint deadline = io::read_clock() + kFinalReadTimeout +
+                             kFinalReadTimePerCall * (population_.calls.size() / reader_count);
   std::vector<history::FinalCall> records =
       read_final_calls(calls, cluster_.config, nodes_, stopped_nodes, deadline);
   if (records.size() < calls.size()) {

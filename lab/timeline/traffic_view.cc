@@ -6,25 +6,47 @@
 
 namespace listcast::lab {
 
-RecentTraffic PredictedTraffic::get_recent_traffic() const {
-  RecentTraffic traffic{std::vector<uint64_t>(layout_.nodes.size())};
+Prediction PredictedTraffic::predict_load() const {
+  Prediction prediction{std::vector<PredictedLoad>(layout_.relay_count)};
   for (uint32_t call = 0; call < population_.calls.size(); ++call) {
     const std::vector<uint32_t>& members = population_.calls[call].members;
-    for (const uint32_t sender : members) {
-      const size_t profile = population_.get_workload().get_participants()[sender].media_profile;
-      const auto packet_count =
-          static_cast<uint64_t>(2 * estimate_packet_rate(scenario_.media[profile]));
-      if (packet_count == 0) continue;
-      const EndpointIndex ingress = predict_relay(sender, call);
-      std::set<EndpointIndex> reached_relays{ingress};
-      for (const uint32_t member : members) {
-        const EndpointIndex relay = predict_relay(member, call);
-        traffic.node_loads[relay] += packet_count;
-        if (reached_relays.insert(relay).second)
-          traffic.link_loads[{ingress, relay}] += packet_count;
+    std::vector<EndpointIndex> relays;
+    relays.reserve(members.size());
+    for (const uint32_t member : members) relays.push_back(predict_relay(member, call));
+    for (size_t sender = 0; sender < members.size(); ++sender) {
+      const MediaProfile& profile =
+          scenario_
+              .media[population_.get_workload().get_participants()[members[sender]].media_profile];
+      const double packet_rate = estimate_packet_rate(profile);
+      const double byte_rate = get_byte_rate(profile);
+      PredictedLoad& ingress = prediction.relays[relays[sender]];
+      ++ingress.participant_count;
+      ingress.received_pps += packet_rate;
+      std::set<EndpointIndex> reached_relays{relays[sender]};
+      for (size_t receiver = 0; receiver < members.size() && packet_rate > 0; ++receiver) {
+        if (receiver == sender) continue;
+        PredictedLoad& egress = prediction.relays[relays[receiver]];
+        egress.delivered_pps += packet_rate;
+        egress.sent_bytes_per_second += byte_rate;
+        if (!reached_relays.insert(relays[receiver]).second) continue;
+        ingress.forwarded_pps += packet_rate;
+        ingress.sent_bytes_per_second += byte_rate;
+        egress.received_pps += packet_rate;
+        prediction.link_pps[{relays[sender], relays[receiver]}] += packet_rate;
       }
     }
   }
+  return prediction;
+}
+
+RecentTraffic PredictedTraffic::get_recent_traffic() const {
+  const Prediction prediction = predict_load();
+  RecentTraffic traffic{std::vector<uint64_t>(layout_.nodes.size())};
+  for (EndpointIndex relay = 0; relay < layout_.relay_count; ++relay) {
+    const PredictedLoad& load = prediction.relays[relay];
+    traffic.node_loads[relay] = 2 * (load.received_pps + load.delivered_pps);
+  }
+  for (const auto& [link, rate] : prediction.link_pps) traffic.link_loads[link] = 2 * rate;
   return traffic;
 }
 

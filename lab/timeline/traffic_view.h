@@ -27,6 +27,20 @@ class TrafficView {
   virtual std::optional<EndpointIndex> find_primary_relay(uint32_t participant) const = 0;
 };
 
+// One relay's media packets. Bytes are payload bytes.
+struct PredictedLoad {
+  size_t participant_count = 0;
+  double received_pps = 0;
+  double delivered_pps = 0;
+  double forwarded_pps = 0;
+  double sent_bytes_per_second = 0;
+};
+
+struct Prediction {
+  std::vector<PredictedLoad> relays;
+  std::map<Link, double> link_pps;
+};
+
 // The traffic that the workload and the relay placement imply, without failovers. No machine sees
 // all traffic of a distributed run, so they all select targets by this prediction.
 class PredictedTraffic final : public TrafficView {
@@ -35,6 +49,7 @@ class PredictedTraffic final : public TrafficView {
                    const topology::Topology& topology, const Population& population)
       : scenario_(scenario), layout_(layout), topology_(topology), population_(population) {}
 
+  Prediction predict_load() const;
   RecentTraffic get_recent_traffic() const override;
   std::optional<EndpointIndex> find_primary_relay(uint32_t participant) const override;
 

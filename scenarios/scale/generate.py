@@ -133,6 +133,21 @@ def create_directory_load() -> JsonObject:
     return scenario
 
 
+def spread_over_machines(scenario: JsonObject, machine_count: int) -> JsonObject:
+    """Gives a 600-relay scenario 1 or 100 machines."""
+    if machine_count == 100:
+        scenario["environment"].update(
+            machine_count=100, cores_per_machine=4, relay_machine_count=60, relays_per_machine=10,
+            directory_machine_count=10, participant_machine_count=30)
+    return scenario
+
+
+def create_full_media() -> JsonObject:
+    scenario = create_scenario("full-media", "The target load, for `listcast-lab model`.", 20, 30)
+    scenario["calls"] = [{**REFERENCE["calls"][0], "count": 40000}]
+    return scenario
+
+
 def create_throughput(machine_count: int, call_count: int) -> JsonObject:
     """Reference calls in equal sites. 60% of the machines run relays, 10 each."""
     relay_machine_count = machine_count * 6 // 10
@@ -174,15 +189,19 @@ def create_machine_faults(machine_count: int, call_count: int) -> JsonObject:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--machines", type=int, default=10, choices=(10, 30, 100))
+    parser.add_argument("--machines", type=int, default=1, choices=(1, 10, 30, 100))
     parser.add_argument("--calls", type=int, default=10, help="for the last two scenarios")
     generators: dict[str, Callable[[], JsonObject]] = {
-        "full-scale": create_full_scale,
-        "directory-load": create_directory_load,
+        "full-scale": lambda: spread_over_machines(create_full_scale(), arguments.machines),
+        "directory-load": lambda: spread_over_machines(create_directory_load(), arguments.machines),
+        "full-media": create_full_media,
         "throughput": lambda: create_throughput(arguments.machines, arguments.calls),
         "machine-faults": lambda: create_machine_faults(arguments.machines, arguments.calls)}
     parser.add_argument("name", choices=generators)
     arguments: argparse.Namespace = parser.parse_args()
+    allowed_counts = (10, 30, 100) if arguments.name in list(generators)[-2:] else (1, 100)
+    if arguments.machines not in allowed_counts:
+        parser.error(f"{arguments.name} needs --machines to be one of {allowed_counts}")
     scenario = generators[arguments.name]()
     # One line per list item or per entry of an object.
     sections = []

@@ -1,0 +1,1 @@
+listcast_add_library(lab_capacity listcast_lab_timeline)
