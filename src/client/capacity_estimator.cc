@@ -86,10 +86,8 @@ void CapacityEstimator::handle_burst_delay(TimePoint now) {
   probe_time_ = now;
 }
 
-void CapacityEstimator::release_limit(double demand) {
-  if (bits_per_second_ > std::max(kFastLinkBitsPerSecond, demand * kFastLinkDemandRatio)) {
-    is_limited_ = false;
-  }
+bool CapacityEstimator::is_fast(double demand) const {
+  return bits_per_second_ > std::max(kFastLinkBitsPerSecond, demand * kFastLinkDemandRatio);
 }
 
 size_t CapacityEstimator::poll_probe(TimePoint now, bool is_urgent) {

@@ -22,8 +22,9 @@ class CapacityEstimator {
   void handle_saturation(TimePoint now, double bits_per_second);
   // Treats the lower bound as the capacity if the link is slow, because a burst has queued.
   void handle_burst_delay(TimePoint now);
-  // Forgets the limit if the link is now known to be much faster than `demand`.
-  void release_limit(double demand);
+  // Whether the link is known to be so much faster than `demand` that pacing would only add delay.
+  bool is_fast(double demand) const;
+  void release_limit() { is_limited_ = false; }
 
   // Returns the size of a burst of padding that is due now, or 0. `is_urgent`: media is withheld.
   size_t poll_probe(TimePoint now, bool is_urgent);

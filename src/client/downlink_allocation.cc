@@ -8,39 +8,32 @@
 namespace listcast::client {
 namespace {
 
-// Stands in for a video track's rate in the half second until its sender has measured it.
-constexpr double kAssumedVideoBitsPerSecond = 1.5e6;
-
 VideoPreference find_preference(const VideoPreferences& preferences, const Peer& peer) {
   const auto found = preferences.find(peer.member.identity);
   return found != preferences.end() ? found->second : VideoPreference{};
 }
 
-// Appends a choice for each of the peer's video sources. Returns their unmeasured tracks' rate.
-double append_choices(const Peer& peer, VideoPreference preference, bool is_limited,
-                      std::vector<LayerChoice>& choices) {
-  double unmeasured_rate = 0;
+// Appends a choice for each of the peer's video sources.
+void append_choices(const Peer& peer, VideoPreference preference, bool is_limited,
+                    std::vector<LayerChoice>& choices) {
   for (const auto& source : list_video_sources(peer.remote_state.tracks())) {
     LayerChoice choice{peer.slot};
     for (const proto::Track* track : source) {
       // A limit below the lowest layer still admits that layer.
       if (track->layer() > preference.max_layer && track != source.front()) break;
-      // A limited link admits a track only once its rate is known.
-      if (is_limited && track->rate_kbps() == 0) continue;
-      const bool is_withheld = (peer.remote_state.withheld_tracks() & to_bit(track->id())) != 0;
-      choice.layers.push_back(
-          {static_cast<uint8_t>(track->id()), is_withheld ? 0 : track->rate_kbps() * 1000.0});
-      if ((peer.declined_tracks & to_bit(track->id())) == 0) {
-        choice.current_count = choice.layers.size();
-      }
-    }
-    if (source.back()->rate_kbps() == 0 && !is_limited) {
-      unmeasured_rate += kAssumedVideoBitsPerSecond;
+      const TrackMask bit = to_bit(track->id());
+      const bool is_accepted = (peer.declined_tracks & bit) == 0;
+      // A limited link admits another track only once its rate is known.
+      if (is_limited && !is_accepted && track->rate_kbps() == 0) continue;
+      double rate =
+          track->rate_kbps() > 0 ? track->rate_kbps() * 1000.0 : kAssumedVideoBitsPerSecond;
+      if ((peer.remote_state.withheld_tracks() & bit) != 0) rate = 0;
+      choice.layers.push_back({static_cast<uint8_t>(track->id()), rate});
+      if (is_accepted) choice.current_count = choice.layers.size();
     }
     if (choice.current_count > 0) choice.layers[choice.current_count - 1].is_current = true;
     if (!choice.layers.empty()) choices.push_back(std::move(choice));
   }
-  return unmeasured_rate;
 }
 
 }  // namespace
@@ -60,8 +53,8 @@ RateController::Demand allocate_downlink(const PeerTable& peers, MemberId member
         demand.bits_per_second += track.rate_kbps() * 1000.0;
       }
       if (preference.is_enabled) {
-        demand.bits_per_second += append_choices(*peer, preference, capacity.has_value(),
-                                                 choices_by_priority[preference.priority]);
+        append_choices(*peer, preference, capacity.has_value(),
+                       choices_by_priority[preference.priority]);
       }
     }
     // A restricted receiver also declines the tracks that it does not know of yet.

@@ -125,12 +125,14 @@ void Incarnation::close_sessions(TimePoint now) {
 void Incarnation::handle_datagram(TimePoint now, const SocketAddress& source,
                                   MutableBytes datagram) {
   if (!member_) return;
+  rate_controller_.check_for_stall(now, endpoint_.get_next_deadline());
   rate_controller_.count_received_datagram(now, source, datagram.size());
   endpoint_.handle_datagram(now, source, datagram);
 }
 
 void Incarnation::handle_timeout(TimePoint now) {
   if (!member_) return;
+  rate_controller_.check_for_stall(now, endpoint_.get_next_deadline());
   if (rate_controller_.handle_timeout(now)) request_update(now);
   receiver_.handle_timeout(now);
   if (!is_stopped_) sender_.handle_timeout(now);

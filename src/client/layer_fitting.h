@@ -30,6 +30,10 @@ struct LayerChoice {
 // keyframe drain.
 inline constexpr double kFillRatio = 0.9;
 
+// Stand in for a track's rate in the half second until its sender has measured it.
+inline constexpr double kAssumedAudioBitsPerSecond = 64e3;
+inline constexpr double kAssumedVideoBitsPerSecond = 1.5e6;
+
 // Returns what `layer` counts against a budget. A flowing layer counts less, so that noise in the
 // rates does not switch it on and off.
 double get_layer_cost(const Layer& layer);

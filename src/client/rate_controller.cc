@@ -17,6 +17,10 @@ constexpr Duration kDrainDuration = 500ms;
 constexpr Duration kMinDrainInterval = 2s;
 // A path without feedback for this long says nothing about the current queue.
 constexpr Duration kMaxFeedbackAge = 150ms;
+// A timer this late means that the process was not scheduled. What waited in its socket meanwhile,
+// and what its application sends to catch up, has passed within the recovery time.
+constexpr Duration kMinStallDuration = 20ms;
+constexpr Duration kStallRecoveryTime = 100ms;
 constexpr Duration kPathExpiry = 10s;
 constexpr double kReallocationThreshold = 0.03;
 
@@ -72,6 +76,13 @@ void RateController::count_received_datagram(TimePoint now, const SocketAddress&
   if (downlink_.is_limited()) downlink_.add_departure(now, downlink_totals_.received_bytes, 1);
 }
 
+void RateController::check_for_stall(TimePoint now, TimePoint deadline) {
+  if (now - kMinStallDuration < deadline) return;
+  stall_end_time_ = now + kStallRecoveryTime;
+  uplink_detector_.reset();
+  downlink_detector_.reset();
+}
+
 void RateController::handle_established(const link::Session& session) {
   std::erase_if(paths_, [&](const PathMonitor& path) { return path.session == &session; });
   if (&session == controlled_session_) controlled_session_ = nullptr;
@@ -95,6 +106,10 @@ bool RateController::handle_feedback(TimePoint now, link::Session& session,
     path.uplink.add_sample(now, *sample.outbound_delay, may_be_queued);
   }
   if (!session.is_active(now)) return false;
+  if (now < stall_end_time_) {
+    uplink_uncongested_time_ = now;
+    return false;
+  }
 
   estimate_uplink(now, path, sample);
   estimate_downlink(now, path, session.get_statistics().inbound);
@@ -117,8 +132,8 @@ void RateController::set_demand(TimePoint now, Demand uplink, Demand downlink) {
   downlink_demand_ = downlink;
   allocated_uplink_capacity_ = get_uplink_capacity().value_or(0);
   allocated_downlink_capacity_ = get_downlink_capacity().value_or(0);
-  uplink_.release_limit(uplink.bits_per_second);
-  downlink_.release_limit(downlink.bits_per_second);
+  if (uplink_.is_fast(uplink.bits_per_second)) uplink_.release_limit();
+  if (downlink_.is_fast(downlink.bits_per_second)) downlink_.release_limit();
   update_pacer(now);
 }
 
@@ -248,13 +263,12 @@ void RateController::estimate_downlink(TimePoint now, PathMonitor& path,
 }
 
 void RateController::probe_uplink(TimePoint now) {
-  if (!get_uplink_capacity() || uplink_demand_.bits_per_second == 0 ||
+  if (!is_uplink_paced() || uplink_demand_.bits_per_second == 0 ||
       find_shared_queue_delay(now, &PathMonitor::uplink) > kMaxQueueDelayForProbe) {
     return;
   }
   const bool is_urgent = uplink_demand_.is_restricted || pacer_.get_backlog() > kMaxFeedbackAge;
-  // A link without a known limit is probed only if its lower bound restricts the media.
-  if (!uplink_.is_limited() && !is_urgent) return;
+
   const size_t size = uplink_.poll_probe(now, is_urgent);
   if (size == 0) return;
   // Spreading the padding keeps it from queueing in any one receiver's downlink.
@@ -288,8 +302,12 @@ void RateController::control_downlink(TimePoint now) {
 }
 
 void RateController::update_pacer(TimePoint now) {
-  const std::optional<double> capacity = get_uplink_capacity();
-  pacer_.set_rate(now, capacity ? std::optional(*capacity * kUplinkPacingRatio) : std::nullopt);
+  const double rate = uplink_.get_bits_per_second() * kUplinkPacingRatio;
+  pacer_.set_rate(now, is_uplink_paced() ? std::optional(rate) : std::nullopt);
+}
+
+bool RateController::is_uplink_paced() const {
+  return get_uplink_capacity() && !uplink_.is_fast(uplink_demand_.bits_per_second);
 }
 
 std::vector<link::Session*> RateController::list_media_sessions() const {

@@ -28,6 +28,9 @@ class RateController final : public DatagramSink {
   void commit_sent_bytes(TimePoint now);
   void count_received_datagram(TimePoint now, const SocketAddress& source, size_t size);
 
+  // `deadline` is when the driver should have called. Delays around a late call say nothing about
+  // the link.
+  void check_for_stall(TimePoint now, TimePoint deadline);
   void handle_established(const link::Session& session);
   // Returns whether a budget has changed enough to repeat the allocation.
   bool handle_feedback(TimePoint now, link::Session& session, const link::FeedbackSample& sample);
@@ -56,6 +59,7 @@ class RateController final : public DatagramSink {
   void probe_uplink(TimePoint now);
   void control_downlink(TimePoint now);
   void update_pacer(TimePoint now);
+  bool is_uplink_paced() const;
   // Returns the sessions that carry this client's media.
   std::vector<link::Session*> list_media_sessions() const;
 
@@ -65,6 +69,7 @@ class RateController final : public DatagramSink {
   const AttachmentSet& attachments_;
   std::vector<PathMonitor> paths_;
   bool has_direct_receivers_ = false;
+  TimePoint stall_end_time_ = TimePoint::min();
 
   CapacityEstimator uplink_;
   SaturationDetector uplink_detector_;

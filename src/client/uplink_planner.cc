@@ -5,9 +5,6 @@
 namespace listcast::client {
 namespace {
 
-// Stand in for a track's rate until it has been measured.
-constexpr double kAssumedAudioBitsPerSecond = 64e3;
-constexpr double kAssumedVideoBitsPerSecond = 1.5e6;
 // Rates in control messages are multiples of this, so that small changes cause no message.
 constexpr double kAnnouncedStepKbps = 100;
 constexpr double kMaxOfferKbps = 20'000;

@@ -111,6 +111,17 @@ TEST_P(HomeLinkTest, AddedDelayIsNotCongestion) {
   EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
 }
 
+TEST_P(HomeLinkTest, SchedulingStallsAreNotCongestion) {
+  add_participants_with_uplink(3, 100e6);
+  start_call({100e3});
+  for (int iteration = 0; iteration < 100; ++iteration) {
+    const Duration stall = random_.draw_duration(30ms, 130ms);
+    participants_[0].stall_end_time = now() + stall;
+    run_for(stall + 1ms);
+    ASSERT_EQ(participants_[0].core.get_statistics().downlink_estimate_bps, std::nullopt);
+  }
+}
+
 TEST_P(HomeLinkTest, SmallDownlinkGetsAsManyVideosAsFitAndFollowsRateChanges) {
   add_participants_with_uplink(11, 20e6);
   start_call();
@@ -215,6 +226,16 @@ TEST_P(HomeLinkTest, MemberWithRelayForwardsForMemberWithout) {
   EXPECT_GE(count_complete_flows(nullptr, &stranded, kVideo), 4);
   EXPECT_GE(count_complete_flows(nullptr, nullptr, kVideo), 29);
   EXPECT_EQ(participants_[1].transport.mode, TransportMode::kMixed);
+}
+
+TEST_P(HomeLinkTest, DirectReceiverAddsNoPacingDelayOnFastUplink) {
+  add_participants_with_uplink(3, 100e6);
+  start_call();
+  participants_[0].is_cut_off_from_relays = true;
+  run_for(3s);
+  measure_for(5s);
+  EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+  EXPECT_LT(to_milliseconds(summarize_worst(kVideo).delay_p99), 20);
 }
 
 TEST_P(HomeLinkTest, JoinsAndLeavesWorkWithoutRelays) {

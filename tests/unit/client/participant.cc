@@ -44,7 +44,8 @@ Participant::Participant(testing::MemoryNetwork& memory_network, const SocketAdd
       random(random_source),
       core(std::move(options), port, random, *this) {
   port.get_next_deadline = [this] {
-    return std::min(core.get_next_deadline(), timers.empty() ? kNever : timers.begin()->first);
+    const TimePoint timer = timers.empty() ? kNever : timers.begin()->first;
+    return std::max(stall_end_time, std::min(core.get_next_deadline(), timer));
   };
   port.handle_timeout = [this] {
     while (!timers.empty() && timers.begin()->first <= network.now) {

@@ -84,6 +84,9 @@ struct Participant final : Listener {
   // The encoder spreads a frame at 2.5 times its rate instead of submitting it at once.
   bool is_paced = false;
 
+  // The process is not scheduled until then.
+  TimePoint stall_end_time;
+
   std::map<uint8_t, std::vector<TimePoint>> send_times;
   std::map<std::pair<uint32_t, uint8_t>, Flow> flows;
   std::vector<RequestResult> results;
