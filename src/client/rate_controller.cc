@@ -113,7 +113,8 @@ bool RateController::handle_feedback(TimePoint now, link::Session& session,
 
   estimate_uplink(now, path, sample);
   estimate_downlink(now, path, session.get_statistics().inbound);
-  probe_uplink(now);
+  // Before that, a probe could prove nothing.
+  if (path.uplink.is_calibrated()) probe_uplink(now);
   if (is_primary) control_downlink(now);
   return differs(get_uplink_capacity().value_or(0), allocated_uplink_capacity_) ||
          differs(get_downlink_capacity().value_or(0), allocated_downlink_capacity_);
