@@ -125,15 +125,13 @@ void Incarnation::close_sessions(TimePoint now) {
 void Incarnation::handle_datagram(TimePoint now, const SocketAddress& source,
                                   MutableBytes datagram) {
   if (!member_) return;
-  rate_controller_.check_for_stall(now, endpoint_.get_next_deadline());
   rate_controller_.count_received_datagram(now, source, datagram.size());
   endpoint_.handle_datagram(now, source, datagram);
 }
 
 void Incarnation::handle_timeout(TimePoint now) {
   if (!member_) return;
-  rate_controller_.check_for_stall(now, endpoint_.get_next_deadline());
-  if (rate_controller_.handle_timeout(now)) request_update(now);
+  rate_controller_.handle_timeout(now);
   receiver_.handle_timeout(now);
   if (!is_stopped_) sender_.handle_timeout(now);
   if (now >= std::min({update_time_, heard_report_time_, attachments_.get_next_deadline(),
@@ -288,9 +286,8 @@ void Incarnation::update(TimePoint now) {
   rate_controller_.set_mode(now, router_.get_mode());
   const auto uplink_demand = uplink_planner_.update(now, member_->id, state.tracks(),
                                                     rate_controller_.get_uplink_capacity());
-  const auto downlink_demand = allocate_downlink(
-      peers_, member_->id, settings.video_preferences,
-      rate_controller_.is_draining_downlink(now) ? 0 : rate_controller_.get_downlink_capacity());
+  const auto downlink_demand = allocate_downlink(peers_, member_->id, settings.video_preferences,
+                                                 rate_controller_.get_downlink_capacity());
   rate_controller_.set_demand(now, uplink_demand, downlink_demand);
 
   if (const auto forwarder = uplink_planner_.get_forwarder()) {

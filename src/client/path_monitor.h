@@ -41,6 +41,8 @@ struct PathMonitor {
   // Only compared, never dereferenced: the session may have closed.
   const link::Session* session = nullptr;
   TimePoint feedback_time;
+  // When the peer last reported a newly received datagram, on its clock.
+  Duration progress_time{};
   QueueDelayFilter uplink;
   QueueDelayFilter downlink;
   // The counters at the previous feedback.

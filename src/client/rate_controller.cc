@@ -10,16 +10,11 @@ namespace {
 // The share of the estimate that the pacers use. The rest absorbs the estimate's error.
 constexpr double kUplinkPacingRatio = 0.95;
 constexpr double kDownlinkPacingRatio = 0.97;
-constexpr double kDrainPacingRatio = 0.5;
-// Outlasts the backlog in the relay's pacer and then the one in the modem.
-constexpr Duration kDrainDuration = 500ms;
-// Queues that follow a drain are left to the allocation.
-constexpr Duration kMinDrainInterval = 2s;
 // A path without feedback for this long says nothing about the current queue.
 constexpr Duration kMaxFeedbackAge = 150ms;
-// A timer this late means that the process was not scheduled. What waited in its socket meanwhile,
-// and what its application sends to catch up, has passed within the recovery time.
-constexpr Duration kMinStallDuration = 20ms;
+// A saturated link delivers continuously: a full datagram takes 60 ms at the lowest estimate. After
+// a longer silence, a process or the path has stalled, and its backlog says nothing about capacity.
+constexpr Duration kMinStallDuration = 65ms;
 constexpr Duration kStallRecoveryTime = 100ms;
 constexpr Duration kPathExpiry = 10s;
 constexpr double kReallocationThreshold = 0.03;
@@ -72,12 +67,12 @@ void RateController::commit_sent_bytes(TimePoint now) {
 
 void RateController::count_received_datagram(TimePoint now, const SocketAddress& source,
                                              size_t size) {
+  if (now - std::exchange(receive_time_, now) > kMinStallDuration) handle_stall(now);
   downlink_totals_.received_bytes += size + link::get_header_overhead(source);
   if (downlink_.is_limited()) downlink_.add_departure(now, downlink_totals_.received_bytes, 1);
 }
 
-void RateController::check_for_stall(TimePoint now, TimePoint deadline) {
-  if (now - kMinStallDuration < deadline) return;
+void RateController::handle_stall(TimePoint now) {
   stall_end_time_ = now + kStallRecoveryTime;
   uplink_detector_.reset();
   downlink_detector_.reset();
@@ -106,6 +101,12 @@ bool RateController::handle_feedback(TimePoint now, link::Session& session,
     path.uplink.add_sample(now, *sample.outbound_delay, may_be_queued);
   }
   if (!session.is_active(now)) return false;
+  if (sample.outbound.received_count != path.outbound.received_count) {
+    path.progress_time = sample.peer_time;
+  } else if (is_primary && sample.peer_time - path.progress_time > kMinStallDuration) {
+    handle_stall(now);
+  }
+  update_delivery_ratio(now, path, sample.outbound);
   if (now < stall_end_time_) {
     uplink_uncongested_time_ = now;
     return false;
@@ -148,14 +149,10 @@ std::optional<double> RateController::get_downlink_capacity() const {
   return downlink_.get_bits_per_second();
 }
 
-bool RateController::handle_timeout(TimePoint now) {
-  if (now >= probe_marker_time_) {
-    probe_marker_time_ = kNever;
-    for (link::Session* session : list_media_sessions()) session->probe(now);
-  }
-  if (now < drain_timer_) return false;
-  drain_timer_ = kNever;
-  return true;
+void RateController::handle_timeout(TimePoint now) {
+  if (now < probe_marker_time_) return;
+  probe_marker_time_ = kNever;
+  for (link::Session* session : list_media_sessions()) session->probe(now);
 }
 
 PathMonitor& RateController::get_path(TimePoint now, const link::Session& session) {
@@ -179,9 +176,8 @@ Duration RateController::find_shared_queue_delay(TimePoint now,
   return queue_delay;
 }
 
-void RateController::estimate_uplink(TimePoint now, PathMonitor& path,
-                                     const link::FeedbackSample& sample) {
-  const link::DirectionCounters& outbound = sample.outbound;
+void RateController::update_delivery_ratio(TimePoint now, PathMonitor& path,
+                                           const link::DirectionCounters& outbound) {
   const double weight =
       std::exp(-to_seconds(now - uplink_feedback_time_) / to_seconds(kDeliveryRatioTime));
   uplink_feedback_time_ = now;
@@ -192,6 +188,11 @@ void RateController::estimate_uplink(TimePoint now, PathMonitor& path,
       uplink_received_count_ * weight +
       static_cast<int64_t>(outbound.received_count - path.outbound.received_count);
   path.outbound = outbound;
+}
+
+void RateController::estimate_uplink(TimePoint now, PathMonitor& path,
+                                     const link::FeedbackSample& sample) {
+  const link::DirectionCounters& outbound = sample.outbound;
   if (!sample.outbound_delay || uplink_demand_.bits_per_second == 0) return;
 
   const Duration queue_delay = path.uplink.get_queue_delay();
@@ -249,15 +250,7 @@ void RateController::estimate_downlink(TimePoint now, PathMonitor& path,
 
   if (const auto capacity =
           downlink_detector_.add_sample(downlink_totals_, downlink_.get_bits_per_second())) {
-    const bool was_limited = downlink_.is_limited();
-    const double allocated =
-        was_limited ? std::min(allocated_downlink_capacity_, downlink_demand_.bits_per_second)
-                    : downlink_demand_.bits_per_second;
     downlink_.handle_saturation(now, *capacity);
-    if (allocated * kDownlinkPacingRatio > *capacity * 1.15 &&
-        now - kMinDrainInterval >= drain_end_time_) {
-      drain_timer_ = drain_end_time_ = now + kDrainDuration;
-    }
   } else if (downlink_.is_limited() && path.downlink.is_calibrated()) {
     downlink_.add_arrival(now - path.downlink.get_queue_delay(), downlink_totals_.received_bytes);
   }
@@ -282,9 +275,7 @@ void RateController::control_downlink(TimePoint now) {
   link::Session& session = *attachments_.get_primary_session();
   wire::DownlinkControl control;
   if (const auto capacity = get_downlink_capacity()) {
-    const bool is_draining = is_draining_downlink(now);
-    control.pacing_rate_kbps =
-        *capacity * (is_draining ? kDrainPacingRatio : kDownlinkPacingRatio) / 1000;
+    control.pacing_rate_kbps = *capacity * kDownlinkPacingRatio / 1000;
     control_end_time_ = now + kControlRepetitionTime;
     if (downlink_totals_.queue_delay <= kMaxQueueDelayForProbe) {
       control.padding_size = downlink_.poll_probe(now, downlink_demand_.is_restricted);

@@ -28,9 +28,6 @@ class RateController final : public DatagramSink {
   void commit_sent_bytes(TimePoint now);
   void count_received_datagram(TimePoint now, const SocketAddress& source, size_t size);
 
-  // `deadline` is when the driver should have called. Delays around a late call say nothing about
-  // the link.
-  void check_for_stall(TimePoint now, TimePoint deadline);
   void handle_established(const link::Session& session);
   // Returns whether a budget has changed enough to repeat the allocation.
   bool handle_feedback(TimePoint now, link::Session& session, const link::FeedbackSample& sample);
@@ -42,17 +39,17 @@ class RateController final : public DatagramSink {
   // The capacity to allocate, or nothing for a link without a known limit.
   std::optional<double> get_uplink_capacity() const;
   std::optional<double> get_downlink_capacity() const;
-  // Whether the queues of an overloaded downlink are being emptied, with all video declined.
-  bool is_draining_downlink(TimePoint now) const { return now < drain_end_time_; }
 
-  // Returns whether the allocation has to be repeated.
-  bool handle_timeout(TimePoint now);
-  TimePoint get_next_deadline() const { return std::min(probe_marker_time_, drain_timer_); }
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const { return probe_marker_time_; }
 
  private:
   PathMonitor& get_path(TimePoint now, const link::Session& session);
   // All paths share the home link, so the least delayed one shows its queue.
   Duration find_shared_queue_delay(TimePoint now, QueueDelayFilter PathMonitor::*direction) const;
+  void handle_stall(TimePoint now);
+  void update_delivery_ratio(TimePoint now, PathMonitor& path,
+                             const link::DirectionCounters& outbound);
   void estimate_uplink(TimePoint now, PathMonitor& path, const link::FeedbackSample& sample);
   void estimate_downlink(TimePoint now, PathMonitor& path, const link::DirectionCounters& inbound);
   void handle_uplink_saturation(TimePoint now, double bits_per_second, Duration queue_delay);
@@ -90,8 +87,7 @@ class RateController final : public DatagramSink {
   Demand downlink_demand_;
   double allocated_downlink_capacity_ = 0;
   DeliverySample downlink_totals_;
-  TimePoint drain_end_time_ = TimePoint::min();
-  TimePoint drain_timer_ = kNever;
+  TimePoint receive_time_;
   // The last instruction to the relay, when to repeat it, and until when.
   const link::Session* controlled_session_ = nullptr;
   uint32_t pacing_rate_kbps_ = 0;

@@ -111,14 +111,23 @@ TEST_P(HomeLinkTest, AddedDelayIsNotCongestion) {
   EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
 }
 
-TEST_P(HomeLinkTest, SchedulingStallsAreNotCongestion) {
+TEST_P(HomeLinkTest, StallsOfTheProcessOrTheLinkAreNotCongestion) {
   add_participants_with_uplink(3, 100e6);
-  start_call({100e3});
-  for (int iteration = 0; iteration < 100; ++iteration) {
-    const Duration stall = random_.draw_duration(30ms, 130ms);
-    participants_[0].stall_end_time = now() + stall;
-    run_for(stall + 1ms);
-    ASSERT_EQ(participants_[0].core.get_statistics().downlink_estimate_bps, std::nullopt);
+  start_call({300e3});
+  Participant& participant = participants_[0];
+  for (int iteration = 0; iteration < 150; ++iteration) {
+    TimePoint* const end_times[] = {&participant.stall_end_time, &participant.uplink.free_time,
+                                    &participant.downlink.free_time};
+    TimePoint& end_time = *end_times[random_.draw_below(3)];
+    // A short stall leaves a queue, and a long one follows at once.
+    for (const Duration longest : {60ms, 190ms}) {
+      end_time = now() + random_.draw_duration(30ms, longest);
+      run_for(end_time - now() + 1ms);
+    }
+    run_for(random_.draw_duration(0ms, 300ms));
+    const ClientStatistics statistics = participant.core.get_statistics();
+    ASSERT_GT(statistics.downlink_estimate_bps.value_or(kUnlimitedBitRate), 2e6);
+    ASSERT_EQ(statistics.withheld_packet_count, 0);
   }
 }
 
