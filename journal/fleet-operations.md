@@ -78,7 +78,8 @@ for the status without the rows took the median from 1,112 to 402 ms. The two ru
 alternated, and the relays went from 1 to 4 workers in between, which loaded the machine more.
 
 `up` first polled every node every 20 ms, from a thread each, and took 33 s for 606 nodes on a saturated
-machine. It now polls only the first node that has not been ready yet.
+machine. It now polls only the first node that has not been ready yet, and took 14 s in one run on
+16 reserved cores, so the two figures do not isolate the change.
 
 Two mistakes found late: the argument parser gave `relay --cluster FILE drain NAME` its file
 at the `relay` level, so the drain would have gone to the default cluster (now an error); and the
