@@ -126,7 +126,8 @@ def _create_callback(name: str) -> Any:
     def dispatch_event(key: int, *arguments: Any) -> None:
         dispatch_state.is_in_handler = True
         try:
-            handlers[key](convert(*arguments))
+            if handler := handlers.get(key):
+                handler(convert(*arguments))
         finally:
             dispatch_state.is_in_handler = False
 

@@ -10,18 +10,26 @@ from .types import ErrorCode, ListcastError
 class Handle:
     """Destroys its object once it is closed and no call is in progress."""
 
-    def __init__(self, name: str, pointer: Any, destroy: Callable[[Any], Any]) -> None:
+    def __init__(
+        self,
+        name: str,
+        pointer: Any,
+        destroy: Callable[[Any], object],
+        on_close: Callable[[], object] = lambda: None,
+    ) -> None:
+        self._on_close = on_close
         self._name = name
         self._pointer = pointer
         self._destroy = destroy
-        self._lock = threading.Lock()
+        # Reentrant, because a signal handler may use the object.
+        self._lock = threading.RLock()
         self._reference_count = 1
-        self.is_closed = False
+        self._is_closed = False
 
     def call(self, function: Callable[..., int], *arguments: Any) -> None:
         """Calls `function` with the object first, and raises ListcastError for a failure."""
         with self._lock:
-            if self.is_closed:
+            if self._is_closed:
                 raise ListcastError(ErrorCode.INVALID_STATE, f"the {self._name} is closed")
             self._reference_count += 1
         try:
@@ -31,8 +39,9 @@ class Handle:
 
     def close(self) -> None:
         with self._lock:
-            was_closed, self.is_closed = self.is_closed, True
+            was_closed, self._is_closed = self._is_closed, True
         if not was_closed:
+            self._on_close()
             self._release_reference()
 
     def _release_reference(self) -> None:

@@ -1,19 +1,15 @@
 """One participant of a call."""
 
-import collections
 import ctypes
 import itertools
-import threading
 from typing import Any, Callable, Iterable, NamedTuple, Optional, TypeVar, overload
 
 from . import _events, _native
+from ._event_queue import EventQueue
 from ._handle import Handle
 from ._native import check_range, decode_text, encode_text, library
 from .context import Context
 from .types import Event, MembershipState, Roster, Statistics, TrackKind, TransportMode
-
-# About 7 s of a 12-person call.
-MAX_QUEUED_EVENT_COUNT = 16384
 
 EventType = TypeVar("EventType", bound=Event)
 _handler_keys = itertools.count(1)
@@ -39,9 +35,9 @@ class Request(NamedTuple):
 class Client:
     """One identity in one call. Methods are thread-safe, and raise ListcastError on failure.
 
-    Events go to `on_event`, on the thread that processes the context's events. Without it, they
-    queue up for read_event; past MAX_QUEUED_EVENT_COUNT the oldest are dropped and counted in
-    `dropped_event_count`. listcast/client.h describes the methods in full.
+    Events go to `on_event`, on the thread that processes the context's events; an exception in it
+    is printed and ignored. Without it, they queue up for read_event. Past 16,384 the oldest are
+    dropped and counted in `dropped_event_count`. listcast/client.h describes the methods in full.
     """
 
     def __init__(
@@ -53,9 +49,7 @@ class Client:
         local_address: str = "",
         on_event: Optional[Callable[[Event], None]] = None,
     ) -> None:
-        self.dropped_event_count = 0
-        self._queue: collections.deque[Event] = collections.deque(maxlen=MAX_QUEUED_EVENT_COUNT)
-        self._queue_changed = threading.Condition()
+        self._queue = EventQueue()
         key = next(_handler_keys)
         options = _native.ClientOptions(
             token=encode_text("token", token),
@@ -66,16 +60,20 @@ class Client:
         pointer = ctypes.c_void_p()
         context._handle.call(library.listcast_create_client, options, callbacks, pointer)
 
-        def destroy_client(pointer: Any) -> None:
-            library.listcast_destroy_client(pointer)
+        def stop_events() -> None:
             del _events.handlers[key]
+            self._queue.close()
             context._client_handles.discard(self._handle)
 
-        self._handle = Handle("client", pointer, destroy_client)
-        _events.handlers[key] = on_event or self._queue_event
+        self._handle = Handle("client", pointer, library.listcast_destroy_client, stop_events)
+        _events.handlers[key] = on_event or self._queue.push_event
         context._client_handles.add(self._handle)
         self.call_name = decode_text(self._read(library.listcast_get_call_name, ctypes.c_char_p))
         self.identity = decode_text(self._read(library.listcast_get_identity, ctypes.c_char_p))
+
+    @property
+    def dropped_event_count(self) -> int:
+        return self._queue.dropped_event_count
 
     def close(self) -> None:
         """Stops events, and leaves the call in the background."""
@@ -102,42 +100,38 @@ class Client:
 
         Raises TimeoutError after `timeout` seconds.
         """
-
-        def pop_event() -> Optional[Event]:
-            while self._queue:
-                event = self._queue.popleft()
-                if isinstance(event, event_type):
-                    return event  # type: ignore[no-any-return]
-            return None
-
-        with self._queue_changed:
-            event = self._queue_changed.wait_for(pop_event, timeout)
-        if event is None:
-            raise TimeoutError(f"no event of type {event_type.__name__} within {timeout} s")
-        return event
+        return self._queue.pop_event(event_type, timeout)
 
     def join(self) -> Request:
         return self._start_request(library.listcast_join)
 
     def leave(self) -> Request:
-        """Nothing more is delivered once this returns. Events already queued stay queued."""
-        return self._start_request(library.listcast_leave)
+        """No packet is delivered once this returns. Queued ones become skipped gaps."""
+        request = self._start_request(library.listcast_leave)
+        self._queue.skip_packets(lambda _: True)
+        return request
 
     def read_membership(self) -> Request:
         return self._start_request(library.listcast_read_membership)
 
     def set_source_filter(self, identities: Iterable[str], *, include: bool = False) -> Request:
         """Receives all senders but `identities`, or with `include` only them."""
-        encoded = [encode_text("identity", identity) for identity in identities]
-        return self._start_request(
+        listed = list(identities)
+        encoded = [encode_text("identity", identity) for identity in listed]
+        request = self._start_request(
             library.listcast_set_source_filter,
             _native.FILTER_INCLUDE if include else _native.FILTER_EXCLUDE,
             (ctypes.c_char_p * len(encoded))(*encoded),
             len(encoded),
         )
+        self._queue.skip_packets(lambda sender: (sender in listed) != include)
+        return request
 
     def leave_source(self, identity: str) -> Request:
-        return self._start_request(library.listcast_leave_source, encode_text("identity", identity))
+        encoded = encode_text("identity", identity)
+        request = self._start_request(library.listcast_leave_source, encoded)
+        self._queue.skip_packets(lambda sender: sender == identity)
+        return request
 
     def join_source(self, identity: str) -> Request:
         return self._start_request(library.listcast_join_source, encode_text("identity", identity))
@@ -223,12 +217,6 @@ class Client:
         self._handle.call(library.listcast_get_statistics, buffer)
         statistics = Statistics(*(getattr(buffer, name) for name in Statistics._fields))
         return statistics._replace(mode=TransportMode(statistics.mode))
-
-    def _queue_event(self, event: Event) -> None:
-        with self._queue_changed:
-            self.dropped_event_count += len(self._queue) == MAX_QUEUED_EVENT_COUNT
-            self._queue.append(event)
-            self._queue_changed.notify()
 
     def _read(self, function: Any, output_type: Any, *arguments: Any) -> Any:
         """Calls a function whose last parameter is an output, and returns that."""

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/ids.h"
+#include "bridge/sdp.h"
 
 namespace listcast::bridge {
 namespace {
@@ -21,6 +22,7 @@ Bridge::Bridge(io::EventLoop& loop, const BridgeOptions& options, EventHandler h
       output_socket_(options.first_rtp_address.with_port(0)),
       context_({.cluster_file = options.cluster_file, .threading = Threading::kApplicationLoop}),
       client_(context_, options.client, *this) {
+  if (sdp_directory_.empty()) sdp_directory_ = "sdp/" + encode_file_stem(client_.get_identity(), 0);
   std::filesystem::create_directories(sdp_directory_);
   for (const InputOptions& input : options.inputs) open_input(input, options.first_rtp_address);
   loop_.add_reader(context_.get_descriptor(), [this] { context_.process_events(); });

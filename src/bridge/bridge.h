@@ -25,6 +25,7 @@ struct BridgeOptions {
   std::vector<InputOptions> inputs;
   // The local IP address of all RTP ports, and the first port to select from.
   SocketAddress first_rtp_address;
+  // If empty, sdp/<own identity>, which keeps bridges in one working directory apart.
   std::filesystem::path sdp_directory;
 };
 

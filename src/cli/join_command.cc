@@ -65,8 +65,8 @@ class JoinCommand final : public Command {
                    "Publish the RTP stream that arrives on a local port: opus, vp8 or h264, "
                    "optionally with :PORT. Repeat it for each track")
         ->type_name("CODEC[:PORT]");
-    app.add_option("--sdp-directory", sdp_directory_, "Where IDENTITY.sdp appears for each sender")
-        ->capture_default_str();
+    app.add_option("--sdp-directory", sdp_directory_,
+                   "Where SENDER.sdp appears for each sender (default: sdp/OWN_IDENTITY)");
     app.add_option("--rtp-address", rtp_address_,
                    "Local address of the RTP ports, and the first, even port to select from")
         ->capture_default_str();
@@ -178,7 +178,7 @@ class JoinCommand final : public Command {
   std::string token_file_;
   std::string site_;
   std::vector<std::string> inputs_;
-  std::string sdp_directory_ = ".";
+  std::string sdp_directory_;
   std::string rtp_address_ = "127.0.0.1:6000";
   std::optional<double> duration_seconds_;
   bool is_stopping_ = false;

@@ -114,6 +114,7 @@ void Driver::shut_down() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
     set_timer(TimePoint{});  // Wakes the thread.
+    request_completed_.notify_all();
   }
   if (thread_.joinable()) thread_.join();
   {

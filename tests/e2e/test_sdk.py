@@ -120,6 +120,18 @@ def test_filtered_packets_are_reported_as_skipped(
     assert read_event(bob, listcast.Packet).payload == b"included"
 
 
+def test_queued_packets_do_not_outlive_a_leave(
+    context: listcast.Context, mint_token: MintToken
+) -> None:
+    ann, bob = join_call(context, mint_token("ann")), join_call(context, mint_token("bob"))
+    ann.send(publish_track(ann, bob, TrackKind.AUDIO), b"queued")
+    wait_until(lambda: bob.get_statistics().delivered_packet_count == 1)
+    bob.leave_source("ann")
+    assert read_event(bob, listcast.Gap)[3:] == (0, 1, listcast.GapReason.SKIPPED)
+    bob.close()
+    assert get_error_code(bob.read_event) == ErrorCode.INVALID_STATE
+
+
 def test_bad_tokens_are_refused(context: listcast.Context, mint_token: MintToken) -> None:
     def get_join_error(token: str) -> ErrorCode:
         return get_error_code(lambda: join_call(context, token))
