@@ -11,8 +11,6 @@ constexpr std::string_view kNodeKey = "node";
 constexpr std::string_view kCallKeyPrefix = "call/";
 // At 10,000 ballots per second the ceiling is written about once a minute.
 constexpr uint64_t kCeilingStep = 1 << 20;
-// By then a change has been committed and pushed.
-constexpr Duration kSettlingTime = 2s;
 constexpr size_t kMaxWaitingCallbackCount = 100'000;
 
 std::string make_shard_key(uint32_t index) {
@@ -59,7 +57,6 @@ void RegisterStore::load_state(const StoredState& state) {
           "their sites, shard_count or replica_count in the cluster file have changed");
     }
     counter_ = node.counter_ceiling();
-    loaded_settled_counter_ = node.settled_counter();
   }
   for (Shard& shard : context_.shards) {
     if (proto::StoredShard stored; parse_entry(make_shard_key(shard.index), stored)) {
@@ -183,13 +180,13 @@ bool RegisterStore::has_startable_batch() const {
 void RegisterStore::start_batch() {
   if (!has_startable_batch()) return;
   std::vector<StorageWrite> writes;
-  is_node_dirty_ = false;
-  proto::StoredNode node;
-  node.set_settled_counter(std::max(loaded_settled_counter_, get_past_counter(kSettlingTime)));
-  node.set_name(context_.options.node_name);
-  node.set_placement_hash(context_.placement.hash);
-  node.set_counter_ceiling(ceiling_);
-  writes.push_back({std::string(kNodeKey), node.SerializeAsString()});
+  if (std::exchange(is_node_dirty_, false)) {
+    proto::StoredNode node;
+    node.set_name(context_.options.node_name);
+    node.set_placement_hash(context_.placement.hash);
+    node.set_counter_ceiling(ceiling_);
+    writes.push_back({std::string(kNodeKey), node.SerializeAsString()});
+  }
   for (const uint32_t index : std::exchange(dirty_shards_, {})) {
     proto::StoredShard stored;
     stored.set_purge_floor(context_.find_shard(index)->purge_floor);

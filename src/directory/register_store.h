@@ -31,9 +31,6 @@ class RegisterStore {
   // Whether a restart would keep a promise of `counter`, with no further write.
   bool is_promise_durable(uint64_t counter) const { return counter <= durable_ceiling_; }
 
-  // Values on the disk above this counter may not have reached their members before the restart.
-  uint64_t get_loaded_settled_counter() const { return loaded_settled_counter_; }
-
   Register& get_or_create_register(Shard& shard, const std::string& call_name);
   // Stores `value` unless the register has a later one or `ballot` is void.
   void adopt_value(Shard& shard, const std::string& call_name, Ballot ballot, ValuePointer value);
@@ -59,7 +56,6 @@ class RegisterStore {
   Storage& storage_;
   uint64_t counter_ = 0;
   std::deque<std::pair<TimePoint, uint64_t>> counter_samples_;
-  uint64_t loaded_settled_counter_ = 0;
   // Promises stay below the ceiling, so that a prepare rarely waits for the disk.
   uint64_t ceiling_ = 0;
   uint64_t durable_ceiling_ = 0;

@@ -59,9 +59,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         proposer_(context_, store_, network_, learner_),
         purger_(context_, store_, network_, acceptor_, proposer_, presence_),
         watches_(context_, network_, proposer_, presence_, environment.client_sink),
-        clients_(context_, proposer_, watches_, environment.client_sink) {
-    watches_.notify_unsettled_calls(store_.get_loaded_settled_counter());
-  }
+        clients_(context_, proposer_, watches_, environment.client_sink) {}
 
   Implementation& advance_time(TimePoint now) {
     const Duration gap = now - context_.now;

@@ -34,7 +34,7 @@ struct Ballot {
     message.set_counter(counter);
     message.set_boot_id(boot_id);
   }
-  friend auto operator<=>(const Ballot&, const Ballot&) = default;
+  friend std::strong_ordering operator<=>(const Ballot&, const Ballot&) = default;
 };
 
 // A value that a majority has accepted. Only these reach clients.

@@ -29,6 +29,8 @@ constexpr Duration kExpiryTimeout = 60s;
 constexpr Duration kReconnectPeriod = membership::kMaxPollGap;
 constexpr Duration kReconnectInterval = 300ms;
 constexpr int kReconnectRequestCount = 3;
+// A quarter of a second of changes at the expected peak, and a third of a second of handshakes.
+constexpr size_t kRecentCallCount = 512;
 
 }  // namespace
 
@@ -39,14 +41,18 @@ WatchService::WatchService(NodeContext& context, PeerNetwork& network, Proposer&
       proposer_(proposer),
       presence_(presence),
       sink_(sink),
-      push_limiter_(kMaxTimedPushesPerSecond, kMaxTimedPushBurst) {}
-
-void WatchService::notify_unsettled_calls(uint64_t settled_counter) {
-  for (Shard& shard : context_.shards) {
-    for (const auto& [call_name, entry] : shard.registers) {
-      if (entry.value->version() <= settled_counter) continue;
-      reconnect_timers_.schedule(context_.now, {&shard, call_name, kReconnectRequestCount});
-    }
+      push_limiter_(kMaxTimedPushesPerSecond, kMaxTimedPushBurst) {
+  // The changes made just before the restart may not have reached their members.
+  std::vector<std::tuple<uint64_t, uint32_t, std::string_view>> calls;
+  for (const Shard& shard : context.shards) {
+    for (const auto& [call_name, entry] : shard.registers)
+      calls.emplace_back(entry.value->version(), shard.index, call_name);
+  }
+  std::ranges::sort(calls, std::greater());
+  calls.resize(std::min(calls.size(), kRecentCallCount));
+  for (const auto& [version, shard_index, call_name] : calls) {
+    reconnect_timers_.schedule(context.now, {context.find_shard(shard_index),
+                                             std::string(call_name), kReconnectRequestCount});
   }
 }
 

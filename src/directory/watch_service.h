@@ -16,8 +16,6 @@ class WatchService {
   WatchService(NodeContext& context, PeerNetwork& network, Proposer& proposer, Presence& presence,
                DatagramSink& sink);
 
-  // Asks the members of the loaded calls that changed after `settled_counter` to reconnect.
-  void notify_unsettled_calls(uint64_t settled_counter);
   // Handles a POLL or an ACKNOWLEDGE of an authorized client.
   void handle_poll(ClientSession& client, const membership::proto::Request& request);
   void remove_watcher(ClientSession& client);
