@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 BUILD_DIRECTORY := build/release
 
-.PHONY: bench-peer build configure demo package test test-clone sanitize fuzz lint clean
+.PHONY: bench-peer build configure demo package test test-clone sanitize fuzz lint model clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-lab
@@ -43,6 +43,10 @@ sanitize:
 	cmake --preset tsan --log-level=WARNING
 	cmake --build build/tsan -j $(JOBS) --target unit_tests
 	ctest --test-dir build/tsan -j $(JOBS) --output-on-failure --no-tests=error -R '^unit\.'
+
+model:
+	tools/install-packages model
+	models/check
 
 FUZZ_SECONDS ?= 20
 fuzz:
