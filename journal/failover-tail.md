@@ -33,8 +33,8 @@ All figures are simulated. Changes were measured in groups, so each row is the g
    to the gap. The wait now ends after 250 ms without a delivery.
 5. **When every relay is isolated, meet on a common one.** With two sites cut from each other, clients
    stayed on whichever relay they had reached last, and a call split even inside one site. They now
-   choose the lowest site index, but not a relay that they attached to in the last 1.5 s, which may only
-   be starting.
+   choose the lowest site index, but not a relay that says it started in the last 1.5 s. (The age of the
+   client's own session was tried first. It made a client that had only noticed an old restart wait too.)
 6. **Send twice after leaving an isolated relay.** A relay cannot tell its own isolation from the death
    of its only distant neighbor. Waiting for the standby to answer costs 400 ms in the first case; moving
    at once moves the client to the dead relay in the second. Sending through both until the answer

@@ -20,8 +20,8 @@ constexpr Duration kProbeMargin = 50ms;
 constexpr Duration kMaxAnswerAge = 250ms;
 // A relay sends its status one round trip after the handshake, unless the record is lost.
 constexpr Duration kStatusTimeout = 700ms;
-// A relay that has just started is isolated until its links are up, which takes two round trips.
-constexpr Duration kLinkSetupDuration = 1500ms;
+// Queued packets carry no reorder hint, so a return waits for a pause between two frames.
+constexpr Duration kBacklogPollInterval = 7ms;
 // A surplus attachment stays open until every sender has the locators without it.
 constexpr Duration kCloseDelay = 5s;
 // How long a recovered relay has to stay up before its clients return. A client in another site
@@ -101,7 +101,6 @@ void AttachmentSet::handle_established(TimePoint now, link::Session& session) {
   Attachment& attachment = get_attachment(session);
   attachment.is_avoided = attachment.is_isolated = false;
   attachment.status_deadline = now + kStatusTimeout;
-  attachment.establishment_time = now;
   mark_up(now, attachment);
   for (Attachment& other : attachments_) {
     if (other.site == site && other.answer_deadline != kNever && !other.is_established()) {
@@ -127,6 +126,7 @@ void AttachmentSet::handle_status(TimePoint now, link::Session& session,
   const bool is_avoided =
       status.is_draining || status.is_isolated || !topology_->find_relay(attachment.relay);
   attachment.is_isolated = status.is_isolated;
+  attachment.start_end_time = status.is_starting ? now + wire::kRelayStartDuration : now;
   if (std::exchange(attachment.is_avoided, is_avoided) != is_avoided) {
     attachment.recovery_time = now;
     attachment.failure_count = std::max<uint8_t>(attachment.failure_count, 1);
@@ -323,9 +323,8 @@ bool AttachmentSet::leave_isolated_primary(TimePoint now) {
       probe_all(now);
       return true;
     }
-    const TimePoint settle_time = candidate.establishment_time + kLinkSetupDuration;
-    if (now < settle_time) {
-      schedule(settle_time);
+    if (now < candidate.start_end_time) {
+      schedule(candidate.start_end_time);
     } else if (candidate.is_isolated &&
                (!common_index || candidate.site < attachments_[*common_index].site)) {
       common_index = index;
@@ -358,6 +357,8 @@ void AttachmentSet::select_primary(TimePoint now) {
     if (candidate.is_down || candidate.is_avoided || !candidate.is_established()) continue;
     if (const TimePoint return_time = get_return_time(candidate); now < return_time) {
       schedule(return_time);
+    } else if (has_backlog_ && !attachments_[primary_index_].is_avoided) {
+      return schedule(now + kBacklogPollInterval);
     } else if (candidate.answer_time >= now - kMaxAnswerAge) {
       return switch_primary(now, index);
     } else {

@@ -39,6 +39,8 @@ class AttachmentSet {
   // Makes every relay learn this client's new address.
   void probe_all(TimePoint now);
 
+  // Whether packets are waiting to be sent.
+  void set_has_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
   void update(TimePoint now);
   TimePoint get_next_deadline() const { return next_deadline_; }
 
@@ -73,7 +75,8 @@ class AttachmentSet {
     TimePoint status_deadline = TimePoint::min();
     // When it last recovered from a failure.
     TimePoint recovery_time;
-    TimePoint establishment_time;
+    // Until then its isolation may only mean that it has just started.
+    TimePoint start_end_time;
     // Set while the attachment is surplus.
     TimePoint close_time = kNever;
 
@@ -106,6 +109,7 @@ class AttachmentSet {
   // In [1, 2]. Spreads the return of a recovered relay's clients over time.
   const double return_delay_factor_;
   bool is_measuring_sites_;
+  bool has_backlog_ = false;
   std::optional<auth::Ticket> ticket_;
   std::vector<Attachment> attachments_;  // Best first
   size_t primary_index_ = 0;

@@ -274,6 +274,7 @@ void Incarnation::remove_peer(TimePoint now, Peer& peer) {
 void Incarnation::update(TimePoint now) {
   if (!member_) return;
   const ClientSettings& settings = dependencies_.settings;
+  attachments_.set_has_backlog(pacer_.get_backlog() > 0ns);
   attachments_.update(now);
   publish_locators(now);
   sender_.update_tracks(now);

@@ -39,7 +39,9 @@ std::vector<RelayId> rank_candidate_relays(const topology::Topology& topology,
   std::vector<RelayId> relays;
   append_site_relays(topology, home_site, call_hash, kHomeRelayCount, relays);
   for (const topology::SiteIndex site : other_sites) {
-    append_site_relays(topology, site, call_hash, kRelayCountPerOtherSite, relays);
+    // With fewer sites, each contributes more.
+    const size_t count = kRelayCountPerOtherSite * kOtherSiteCount / other_sites.size();
+    append_site_relays(topology, site, call_hash, count, relays);
   }
   return relays;
 }

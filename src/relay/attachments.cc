@@ -12,17 +12,18 @@ constexpr double kMaxFanOutBytesPerSecond = 50e6;
 constexpr double kMaxFanOutBurstSize = 16e6;
 // A copy costs the relay about as much as this many bytes, however small it is.
 constexpr size_t kMinCopyCost = 500;
-// Status records are not acknowledged. They are repeated in answer to the client's feedback, while
-// a flag is set and a few times after it clears.
+// Status records are not acknowledged. They are repeated in answer to the client's feedback: after
+// a change a few times at doubling intervals, and then at this interval while a flag is set.
 constexpr Duration kStatusInterval = 200ms;
 constexpr uint8_t kStatusRepetitionCount = 3;
 
 }  // namespace
 
-Attachments::Attachments(const RelayConfig& config, std::function<WallTime()> read_wall_clock,
-                         MediaHandler& media_handler, telemetry::RelayTelemetry& telemetry,
-                         DatagramSink& sink, Random& random)
-    : ticket_keys_(config.keys.ticket),
+Attachments::Attachments(TimePoint now, const RelayConfig& config,
+                         std::function<WallTime()> read_wall_clock, MediaHandler& media_handler,
+                         telemetry::RelayTelemetry& telemetry, DatagramSink& sink, Random& random)
+    : start_time_(now),
+      ticket_keys_(config.keys.ticket),
       read_wall_clock_(std::move(read_wall_clock)),
       media_handler_(media_handler),
       telemetry_(telemetry),
@@ -139,11 +140,13 @@ void Attachments::handle_feedback(TimePoint now, link::Session& session,
   Attachment& attachment = attachments_[session.get_tag()];
   if (attachment.was_told_isolated != is_isolated_) {
     attachment.remaining_status_count = kStatusRepetitionCount;
-  } else if (now < attachment.status_time + kStatusInterval) {
+  } else if (now <
+             attachment.status_time + kStatusInterval / (1 << attachment.remaining_status_count)) {
     return;
-  } else if (!is_draining_ && !is_isolated_) {
-    if (attachment.remaining_status_count == 0) return;
+  } else if (attachment.remaining_status_count > 0) {
     --attachment.remaining_status_count;
+  } else if (!is_draining_ && !is_isolated_) {
+    return;
   }
   send_status(now, attachment);
 }
@@ -152,7 +155,8 @@ void Attachments::send_status(TimePoint now, Attachment& attachment) const {
   link::Session& session = *attachment.session;
   session.send_record(
       now, wire::kAttachmentStatusRecord,
-      wire::encode_attachment_status({is_draining_, is_isolated_, session.get_peer_address()}));
+      wire::encode_attachment_status({is_draining_, is_isolated_, session.get_peer_address(),
+                                      now < start_time_ + wire::kRelayStartDuration}));
   attachment.status_time = now;
   attachment.was_told_isolated = is_isolated_;
 }

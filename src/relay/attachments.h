@@ -13,7 +13,7 @@ namespace listcast::relay {
 // has about clients, and it says nothing about who else is in a call.
 class Attachments final : private link::EndpointHandler {
  public:
-  Attachments(const RelayConfig& config, std::function<WallTime()> read_wall_clock,
+  Attachments(TimePoint now, const RelayConfig& config, std::function<WallTime()> read_wall_clock,
               MediaHandler& media_handler, telemetry::RelayTelemetry& telemetry, DatagramSink& sink,
               Random& random);
 
@@ -59,6 +59,7 @@ class Attachments final : private link::EndpointHandler {
   void send_status(TimePoint now, Attachment& attachment) const;
   void remove(const link::Session& session);
 
+  TimePoint start_time_;
   std::vector<cluster::SecretKey> ticket_keys_;
   std::function<WallTime()> read_wall_clock_;
   MediaHandler& media_handler_;

@@ -16,7 +16,7 @@ RelayCore::RelayCore(TimePoint now, const RelayOptions& options, const RelayConf
     : self_(options.relay),
       settings_(config.topology->get_config().relay),
       telemetry_({.relay = options.relay, .is_enabled = settings_.telemetry}),
-      attachments_(config, options.read_wall_clock, *this, telemetry_, client_sink, random),
+      attachments_(now, config, options.read_wall_clock, *this, telemetry_, client_sink, random),
       neighbors_(now, options.relay, options.worker_index, config, *this, telemetry_, peer_sink,
                  random),
       hold_policy_(options.exchange_copy_rate),

@@ -9,6 +9,7 @@ constexpr uint8_t kClassMask = 0x03;
 constexpr uint8_t kProbeFlag = 0x04;
 constexpr uint8_t kDrainingFlag = 0x01;
 constexpr uint8_t kIsolatedFlag = 0x02;
+constexpr uint8_t kStartingFlag = 0x04;
 constexpr Duration kHeldTimeUnit = 100us;
 static_assert(sizeof(Receiver) == 8, "a list entry is copied to the wire as it is");
 
@@ -80,9 +81,10 @@ std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView reco
 // The parsers below ignore trailing bytes, so that a later version can append fields.
 
 Bytes encode_attachment_status(const AttachmentStatus& status) {
-  return encode_values<uint8_t>(
-      (status.is_draining ? kDrainingFlag : 0) | (status.is_isolated ? kIsolatedFlag : 0),
-      status.reflexive_address.ip, status.reflexive_address.port);
+  return encode_values<uint8_t>((status.is_draining ? kDrainingFlag : 0) |
+                                    (status.is_isolated ? kIsolatedFlag : 0) |
+                                    (status.is_starting ? kStartingFlag : 0),
+                                status.reflexive_address.ip, status.reflexive_address.port);
 }
 
 std::optional<AttachmentStatus> parse_attachment_status(ByteView record) {
@@ -90,7 +92,8 @@ std::optional<AttachmentStatus> parse_attachment_status(ByteView record) {
   const auto flags = reader.read<uint8_t>();
   const AttachmentStatus status{(flags & kDrainingFlag) != 0,
                                 (flags & kIsolatedFlag) != 0,
-                                {reader.read<std::array<uint8_t, 16>>(), reader.read<uint16_t>()}};
+                                {reader.read<std::array<uint8_t, 16>>(), reader.read<uint16_t>()},
+                                (flags & kStartingFlag) != 0};
   return reader.is_valid() ? std::optional(status) : std::nullopt;
 }
 

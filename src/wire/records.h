@@ -88,7 +88,12 @@ struct AttachmentStatus {
   bool is_isolated = false;
   // The client's address as the relay sees it.
   SocketAddress reflexive_address;
+  // The relay has just started, so its isolation may only mean that its links are not up yet.
+  bool is_starting = false;
 };
+
+// Two round trips of 340 ms and some retries bring up the links of a relay that has started.
+inline constexpr Duration kRelayStartDuration = std::chrono::milliseconds(1500);
 
 Bytes encode_attachment_status(const AttachmentStatus& status);
 std::optional<AttachmentStatus> parse_attachment_status(ByteView record);
