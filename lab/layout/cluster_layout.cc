@@ -7,11 +7,12 @@
 namespace listcast::lab {
 namespace {
 
-// Loopback ports, below the ephemeral range that the load generator's sockets use.
-constexpr uint16_t kClientPort = 21100;
-constexpr uint16_t kPeerListenPort = 21200;
-constexpr uint16_t kPeerAdvertisedPort = 21300;
-constexpr uint16_t kAdminPort = 21400;
+// Loopback ports. The load generator binds ephemeral ports on every loopback address, and that
+// range starts as low as 16384 on some systems.
+constexpr uint16_t kClientPort = 11100;
+constexpr uint16_t kPeerListenPort = 11200;
+constexpr uint16_t kPeerAdvertisedPort = 11300;
+constexpr uint16_t kAdminPort = 11400;
 // On one machine, each replica site gets one directory node per this many participants.
 constexpr size_t kParticipantsPerDirectoryNode = 50000;
 

@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint32_t kFirstBlock = 0x7f400000;
 constexpr uint32_t kBlockCount = 64;
-constexpr uint16_t kReservationPort = 21000;
+constexpr uint16_t kReservationPort = 11000;
 
 }  // namespace
 
