@@ -93,4 +93,5 @@ The preloaded library therefore also rewrites `SCM_TIMESTAMPNS`.
 
 With six copies of the synchronized keyframe test on two cores, 3 of 24 runs skipped 10 to 20 video
 packets, from the tail of the first keyframe on. Nothing was lost in the network: the clients took the
-scheduling delay for congestion. The test stays strict, and CTest reserves cores for it.
+scheduling delay for congestion. The test stayed strict and the client changed: it now discards delay
+samples around a silence of over 65 ms. After that, 48 of 48 such runs passed.
