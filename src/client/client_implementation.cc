@@ -90,8 +90,7 @@ RequestId ClientCore::Implementation::read_membership(TimePoint now) {
                        RequestKind::kReadMembership);
 }
 
-RequestId ClientCore::Implementation::set_source_filter(TimePoint now,
-                                                        membership::SourceFilter filter) {
+RequestId ClientCore::Implementation::set_source_filter(TimePoint now, const membership::SourceFilter& filter) {
   if (!filter.is_valid()) {
     return complete_locally(
         RequestKind::kSourceFilter, ErrorCode::kInvalidArgument,
@@ -107,7 +106,7 @@ RequestId ClientCore::Implementation::set_source_filter(TimePoint now,
   public_source_filter = to_public_filter(filter);
   settings.source_filter = filter;
   apply_settings(now);
-  return track_request(*current_, current_->directory.set_source_filter(now, std::move(filter)),
+  return track_request(*current_, current_->directory.set_source_filter(now, filter),
                        RequestKind::kSourceFilter);
 }
 

@@ -20,7 +20,7 @@ class ClientCore::Implementation {
   RequestId join(TimePoint now);
   RequestId leave(TimePoint now);
   RequestId read_membership(TimePoint now);
-  RequestId set_source_filter(TimePoint now, membership::SourceFilter filter);
+  RequestId set_source_filter(TimePoint now, const membership::SourceFilter& filter);
   ErrorCode refresh_token(TimePoint now, std::string token);
   void set_topology(TimePoint now, std::shared_ptr<const topology::Topology> topology);
   // Call it after changing `settings`.

@@ -54,7 +54,7 @@ TEST(UplinkAllocationTest, DirectVideoFitsAndEachReceiverGetsAtMostOneAcceptedLa
     for (uint8_t id = 1; id <= 3; ++id) {
       source.push_back({id, id * 500e3 - random.draw_below(400'000), 0,
                         static_cast<PeerMask>(random()),
-                        static_cast<PeerMask>(random() & random())});
+                        static_cast<PeerMask>(random.draw_below(64))});
     }
     const UplinkAllocation allocation = allocate_uplink(request);
     EXPECT_EQ(allocation.receivers[0], to_bit(receiver_count) - 1);

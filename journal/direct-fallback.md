@@ -1,0 +1,57 @@
+# Falling back to direct delivery
+
+## Problem
+
+When no relay answers, audio has to resume within 1 s, through NATs that filter by address and port, on
+an uplink that carries two of the eleven video copies. In a mixed call only one member knows that anything
+is wrong.
+
+## Getting through the NATs
+
+| Option | Verdict |
+|---|---|
+| Both sides punch on silence, as first designed | A member that only receives is always silent, so its senders never punch. Silence also triggers on every mute and crash. |
+| Signal through the directory | Adds a directory write and a push to the gap, needs a majority, and is a burst when a region fails. |
+| Keep direct sessions open | Eleven handshakes per join, and keepalives with answers. |
+| Keep only the pinholes open | Chosen. One byte per peer every 10 s, no answer, no state at the receiver. |
+
+Without the pinholes, the member that loses its relays in `HomeLinkTest.MemberWithRelayForwardsForMemberWithout`
+never connects (simulated). When all members lose the relays, their handshakes punch for each other.
+
+The handshakes start when the client falls to its third relay, before that one has timed out, so they
+overlap the longest of the three timeouts.
+
+## Against naive fan-out
+
+Naive fan-out is the same code with `RateController::get_uplink_capacity` returning nothing. Simulated with
+seed 1, 12 members, from 2.5 s after the failure; audio figures are those of the worst flow.
+
+| Uplink | Design | Audio delivered | Audio p99 | Offered load | Complete videos of 132 |
+|---|---|---|---|---|---|
+| 5 Mbps | Naive | 62% | 228 ms | 3.06 | 6 |
+| 5 Mbps | Budgeted | 100% | 51 ms | 0.93 | 24 |
+| 2 Mbps | Naive | 40% | 230 ms | 10.4 | 0 |
+| 2 Mbps | Budgeted | 100% | 67 ms | 0.53 | 0 |
+
+Naive fan-out delivers more video packets at 5 Mbps (25% against 18%), but scattered ones.
+
+## Forwarding in mixed calls
+
+Only video is forwarded. Eleven audio copies fit any usable uplink, and sending them directly keeps audio
+independent of a third member's link and of its leaving.
+
+The relay stamps the forwarder as the sender, so the origin has to travel in the payload, where any member
+could forge it. A MAC per receiver would cost 11 tags per packet. Instead the origin names its forwarder to
+each receiver over their direct session. The price is that a pair without a direct session gets nothing.
+
+With six members on 5 Mbps uplinks, one of them without relays, 27 of the 30 videos are complete without
+forwarding and 29 with it (simulated). The missing one is the forwarder's own copy to that member.
+
+**Wrong guess.** Any direct receiver first switched its senders to pacing at their proven rate, which on a
+100 Mbps link was about 4 Mbps, and delayed everyone's keyframes by 154 ms. The client now probes as soon as
+a path is calibrated, and does not pace a link that is three times faster than its load.
+
+## Resuming
+
+Video that was withheld resumes with a keyframe, which can take a second. After a change of route it
+resumes at once instead, or a home link outage of 400 ms would break the 1 s limit on gaps.

@@ -1,0 +1,77 @@
+# Rate control on home links
+
+## Problem
+
+Nobody tells the client its link rates. It must add no delay on a fast link, keep audio intact on a slow
+one, ignore random loss, and find the capacity within about a second when a fallback multiplies its load
+by eleven. The application may ignore the target bit rate, so the controller mostly decides which whole
+tracks flow, in steps of 1.6 Mbps.
+
+## The published controllers
+
+This comparison is on paper; none of the three was implemented unchanged.
+
+| | GCC (draft-ietf-rmcat-gcc) | SCReAM (RFC 8298) | NADA (RFC 8698) |
+|---|---|---|---|
+| Signal | Delay gradient, and loss above 10% | Queue delay against a target of 100 ms or more, and any loss | Queue delay plus a penalty for loss |
+| Feedback | Per packet | Per packet | Per interval |
+| 3% random loss | Holds its rate, but stops increasing | Shrinks the window at each loss event | Reads as a large queue |
+| Finding more capacity | About 8% per second; libwebrtc adds padding probes | Needs media that fills the window | Needs media that follows the rate |
+| Fast link | Always paces | Always paces | Shapes through a buffer |
+
+SCReAM's delay target alone uses up the 100 ms allowed for audio. SCReAM and NADA give up rate under
+random loss. All three assume an encoder that follows the estimate, and per-packet feedback would cost
+relay CPU, which is the main number. At 8% per second, getting from 1.7 to 4.5 Mbps takes 13 s.
+
+We start from GCC's structure: on overuse fall to the delivered rate, ignore moderate loss, and probe with
+padding. Two parts differ.
+
+1. **No additive or multiplicative increase.** The estimate rises only to a rate that the link has
+   carried: bytes sent in an interval, divided by the interval plus the last byte's queue delay. That is
+   a lower bound whatever the traffic looks like, so the offered load stays under the capacity by
+   construction, and keyframes serve as probes.
+2. **No limit until one is seen.** A link is neither paced nor budgeted before a queue appears.
+
+It needs only the link layer's 30 feedback frames per second.
+
+## What each part gains
+
+Simulated with the tests of `tests/unit/client/home_link_test.cc`, seed 1, with one part disabled at a time.
+Audio figures are those of the worst flow.
+
+| Case | Part disabled | Without it | With it |
+|---|---|---|---|
+| 3 Mbps uplink, 11 receivers | Uplink pacer | Audio p99 170 ms | 14 ms |
+| 10 / 4.5 / 9 Mbps downlink | Downlink allocation and pacing | Audio 53 / 19 / 44% delivered, no complete video | 100%, 5 / 2 / 4 complete videos |
+| The same | Pacing by the relay | Audio p99 81 / 138 / 96 ms | 34 / 38 / 35 ms |
+| The same | Draining (below) | Audio p99 35 / 35 / 30 ms | 34 / 38 / 35 ms |
+
+In the lab, the first estimates of 3 Mbps uplinks were 2.87 to 3.05 Mbps, and those of 4, 6 and 10 Mbps
+downlinks were within 1% (measured).
+
+## Failures and wrong guesses
+
+- **Draining.** I expected an overloaded downlink to keep a standing queue for seconds, and declined all
+  video for 500 ms to empty it. It gained nothing (last row above). On real machines it turned a 250 ms
+  stall of a tunnel into a 1.5 s video gap. Removed.
+- **A lower bound needs a true base delay.** Direct sessions start in the burst of a fallback, so their
+  first samples had all been queued. The base was too high, and 5 Mbps uplinks "proved" up to 12 Mbps and
+  offered 1.7 times their capacity. A path now counts only after samples that were sent when the queue was
+  empty even at the current estimate.
+- **MTU probes.** With correct estimates, 2 Mbps uplinks still offered 1.4 times their capacity: eleven new
+  sessions each searched for their MTU, with up to 17 kB. Direct sessions now stay at 1,280 bytes.
+- **Short probes stall at 87%.** The margins of 3 ms and 1,000 bytes cap what a 30 ms probe can prove. A
+  9 Mbps downlink stayed at 7.3 Mbps. Probes last 60 ms while they raise the estimate.
+- **Saturation alone is late for a paced sender.** Its keyframes queue too little until a large one comes,
+  and that one delayed audio by 141 ms. A queue of 30 ms that the client's own burst explains now starts
+  the pacer.
+- **A stall looks like a bottleneck.** The first defense refuted a bottleneck if its backlog arrived at
+  once. That fails when the verdict is due just as the backlog starts to arrive. The second, ignoring
+  samples after a late timer, covered only the client's own process, and its test passed without it. The
+  third, kept beside the first, ignores samples after 65 ms without any datagram. Its test fails without it.
+- **A busy relay looks like a full uplink.** With one relay worker at 98% of a core on the reference
+  workload, its read backlog made 609 of 996 clients lower their estimate, drop frames, request keyframes
+  and probe, all of which added load. A rate far below what the link has proved now needs 140 ms of queue.
+- **Hysteresis by order.** Letting flowing copies go first gave video to whichever peers had connected
+  first: some received four videos and others one. Senders now use a fixed rotation, and only a 5% discount
+  keeps a flowing copy.
