@@ -28,6 +28,9 @@ constexpr size_t kMaxProbeSize = 60000;
 constexpr Duration kRisingProbeDuration = 60ms;
 constexpr double kProbeSuccessRatio = 1.03;
 constexpr Duration kRisingProbeInterval = 200ms;
+// Close to the capacity, probes at that interval would fill the link completely.
+constexpr double kSteepRiseRatio = 1.2;
+constexpr Duration kSettlingProbeInterval = 500ms;
 constexpr Duration kUrgentProbeInterval = 900ms;
 constexpr Duration kRoutineProbeInterval = 5s;
 
@@ -92,8 +95,12 @@ bool CapacityEstimator::is_fast(double demand) const {
 
 size_t CapacityEstimator::poll_probe(TimePoint now, bool is_urgent) {
   const bool is_rising = bits_per_second_ > probed_bits_per_second_ * kProbeSuccessRatio;
-  const Duration slow_interval = is_urgent ? kUrgentProbeInterval : kRoutineProbeInterval;
-  if (now < probe_time_ + (is_rising ? kRisingProbeInterval : slow_interval)) return 0;
+  Duration interval = is_urgent ? kUrgentProbeInterval : kRoutineProbeInterval;
+  if (is_rising) {
+    const bool is_steep = bits_per_second_ > probed_bits_per_second_ * kSteepRiseRatio;
+    interval = is_steep ? kRisingProbeInterval : kSettlingProbeInterval;
+  }
+  if (now < probe_time_ + interval) return 0;
   probe_time_ = now;
   probed_bits_per_second_ = bits_per_second_;
   const Duration duration = is_rising ? kRisingProbeDuration : kProbeDuration;

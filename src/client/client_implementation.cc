@@ -90,7 +90,8 @@ RequestId ClientCore::Implementation::read_membership(TimePoint now) {
                        RequestKind::kReadMembership);
 }
 
-RequestId ClientCore::Implementation::set_source_filter(TimePoint now, const membership::SourceFilter& filter) {
+RequestId ClientCore::Implementation::set_source_filter(TimePoint now,
+                                                        const membership::SourceFilter& filter) {
   if (!filter.is_valid()) {
     return complete_locally(
         RequestKind::kSourceFilter, ErrorCode::kInvalidArgument,

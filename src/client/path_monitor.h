@@ -11,6 +11,7 @@ class QueueDelayFilter {
   // `may_be_queued`: the sample is known to be a poor one for the base delay.
   void add_sample(TimePoint now, Duration one_way_delay, bool may_be_queued = false) {
     if (now >= window_end_) {
+      is_first_window_ = calibration_ == 0;
       previous_minimum_ = std::exchange(minimum_, one_way_delay);
       window_end_ = now + kWindow;
     }
@@ -23,10 +24,14 @@ class QueueDelayFilter {
   // The first samples may all have been queued, which would overstate the link's rate.
   bool is_calibrated() const { return calibration_ >= 5 * kUnqueuedSampleWeight; }
 
+  // The minimum of a few samples is above the true base delay by about this much.
+  Duration get_base_delay_error() const { return is_first_window_ ? kYoungBaseDelayError : 0ns; }
+
  private:
   // The base delay is the minimum of one to two windows. That is longer than any queue that the
   // controller tolerates, and follows a changed route and clock drift.
   static constexpr Duration kWindow = 2s;
+  static constexpr Duration kYoungBaseDelayError = 4ms;
   static constexpr uint64_t kUnqueuedSampleWeight = 15;
 
   Duration minimum_ = Duration::max();
@@ -34,6 +39,7 @@ class QueueDelayFilter {
   Duration queue_delay_{};
   TimePoint window_end_ = TimePoint::min();
   uint64_t calibration_ = 0;
+  bool is_first_window_ = true;
 };
 
 // What the feedback of one session says about the home link.

@@ -30,9 +30,9 @@ constexpr Duration kBurstQueueDelay = 30ms;
 constexpr double kBurstHeadroomRatio = 1.4;
 // With several paths no single receiver sees the delivery rate, so a queue that stays above
 // kCongestedQueueDelay for kCongestionDuration lowers the estimate by a factor.
-constexpr Duration kCongestedQueueDelay = 70ms;
+constexpr Duration kCongestedQueueDelay = 40ms;
 constexpr Duration kCongestionDuration = 150ms;
-constexpr double kDecreaseFactor = 0.8;
+constexpr double kDecreaseFactor = 0.85;
 // Time for one reaction to show in the feedback.
 constexpr Duration kMinDecreaseInterval = 500ms;
 
@@ -201,7 +201,9 @@ void RateController::estimate_uplink(TimePoint now, PathMonitor& path,
       std::min(1.0, uplink_received_count_ / std::max(uplink_expected_count_, 1.0));
   if (path.uplink.is_calibrated() && delivery_ratio >= kMinDeliveryRatio &&
       queue_delay <= kMaxProvingQueueDelay) {
-    uplink_.add_departure(sample.outbound_send_time + queue_delay, byte_total, delivery_ratio);
+    uplink_.add_departure(
+        sample.outbound_send_time + queue_delay + path.uplink.get_base_delay_error(), byte_total,
+        delivery_ratio);
     if (queue_delay >= kBurstQueueDelay && !has_direct_receivers_ &&
         uplink_.get_bits_per_second() >= uplink_demand_.bits_per_second * kBurstHeadroomRatio &&
         uplink_.compute_max_queue_delay(sample.outbound_send_time, byte_total) >=
