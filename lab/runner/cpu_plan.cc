@@ -11,8 +11,9 @@ namespace listcast::lab {
 namespace {
 
 // Each of these loads keeps one thread about 40% busy, which leaves room for keyframe bursts.
+// Members without media cost that much only while a failure makes them all reconnect.
 constexpr double kGeneratorPacketsPerSecond = 110'000;
-constexpr double kGeneratorParticipantCount = 12'000;
+constexpr double kGeneratorParticipantCount = 2500;
 constexpr double kProxyPacketsPerSecond = 100'000;
 constexpr double kProxyNodeCount = 150;
 
