@@ -8,12 +8,12 @@
 namespace listcast::directory {
 namespace {
 
-constexpr Duration kChallengeInterval = 200ms;
+constexpr Duration kChallengeInterval = 100ms;
 // Limits the extra challenges that messages from an unknown boot trigger.
 constexpr Duration kMinChallengeInterval = 20ms;
-// Several challenges at a 340 ms round trip. Safety does not depend on it: it only lets a replica
-// without a majority refuse requests at once.
-constexpr Duration kReachabilityTimeout = 1500ms;
+// Added to the round-trip time, it allows for three lost challenges. Safety does not depend on it:
+// it only lets a replica without a majority send its clients to the others.
+constexpr Duration kReachabilityMargin = 450ms;
 // Covers an fsync and a busy event loop.
 constexpr Duration kRetransmissionMargin = 80ms;
 constexpr Duration kMaxRetransmissionTimeout = 1s;
@@ -278,12 +278,13 @@ void PeerNetwork::handle_challenge(NodeIndex sender, BootId boot_id, proto::Chal
   if (peer.has_placement_mismatch) return;
   if (challenge.is_answer() && challenge.nonce() == peer.nonce) {
     peer.nonce = context_.random();
-    peer.reachable_until = context_.now + kReachabilityTimeout;
+
     const Duration rtt = std::clamp<Duration>(
         context_.now - context_.start_time - Duration(challenge.send_time_ns()), 0s,
         kMaxRetransmissionTimeout);
     // Rises at once and falls slowly, so that a queue causes no retransmissions.
     peer.rtt = std::max(rtt, (3 * peer.rtt + rtt) / 4);
+    peer.reachable_until = context_.now + peer.rtt + kReachabilityMargin;
     if (context_.now >= peer.rtt_period_end) {
       peer.rtt_period_end = context_.now + kRttPeriod;
       peer.min_rtts = {rtt, peer.min_rtts[0]};

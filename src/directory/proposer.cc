@@ -22,7 +22,8 @@ constexpr Duration kUnknownTimeout = 4500ms;
 constexpr std::array<size_t, 3> kMaxOperationCounts = {150'000, 125'000, 100'000};
 constexpr std::array<size_t, 3> kMaxCallOperationCounts = {320, 288, 256};
 
-constexpr Duration kHolderCheckInterval = 400ms;
+// How often a call checks that there is still a majority, and keeps its commit being resent.
+constexpr Duration kProgressCheckInterval = 200ms;
 // A proposer waits for another one's rounds for at most this many retransmission timeouts.
 constexpr int kMaxDeferralFactor = 4;
 
@@ -120,22 +121,23 @@ void Proposer::advance_call(Call& call) {
   TimePoint next_time = call.action_time > context_.now ? call.action_time : kNever;
   for (const Request& request : call.requests) {
     next_time = std::min(next_time, request.get_expiry_time());
-    if (request.stage != Request::Stage::kCommitted) continue;
-    // Keeps the learner resending for as long as the request waits.
-    next_time = std::min(next_time, context_.now + kHolderCheckInterval);
   }
+  if (!call.is_waiting_for_slot)
+    next_time = std::min(next_time, context_.now + kProgressCheckInterval);
   schedule_call(call, next_time);
 }
 
 void Proposer::complete_requests(Call& call) {
+  // Without a majority, the client is better off at another replica.
+  const bool has_majority = network_.has_majority(*call.shard);
   operation_count_ -= std::erase_if(call.requests, [&](Request& request) {
     const bool is_committed = request.stage == Request::Stage::kCommitted;
     if (!is_committed ||
         !learner_.ensure_held(*call.shard, call.name, request.result.commit->value->version())) {
-      if (context_.now < request.get_expiry_time()) return false;
-      request.result = {
-          request.was_carried || is_committed ? Status::kUnknown : Status::kRefused,
-          call.is_waiting_for_slot ? RefusalReason::kOverloaded : RefusalReason::kNoMajority};
+      if (has_majority && context_.now < request.get_expiry_time()) return false;
+      request.result = {request.was_carried || is_committed ? Status::kUnknown : Status::kRefused,
+                        has_majority && call.is_waiting_for_slot ? RefusalReason::kOverloaded
+                                                                 : RefusalReason::kNoMajority};
     } else if (request.result.status == Status::kSaved && request.was_carried) {
       request.result.is_change = true;
       if (request.operation.kind != Kind::kExpire) ++context_.counters.acknowledged_change_count;

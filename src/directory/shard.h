@@ -34,7 +34,8 @@ struct Ballot {
     message.set_counter(counter);
     message.set_boot_id(boot_id);
   }
-  friend std::strong_ordering operator<=>(const Ballot&, const Ballot&) = default;
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
+  friend auto operator<=>(const Ballot&, const Ballot&) = default;
 };
 
 // A value that a majority has accepted. Only these reach clients.

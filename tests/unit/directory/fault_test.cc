@@ -24,6 +24,15 @@ TEST_F(FaultTest, JoinsAndLeavesContinueWithoutAMinority) {
   EXPECT_THAT(alice.list_identities(), ElementsAre("alice", "carol"));
 }
 
+TEST_F(FaultTest, ProposerThatIsCutFromItsPeersGivesWayQuickly) {
+  network.delay = 50ms;
+  start_cluster();
+  const SocketAddress address = nodes[get_node(0)].peer_port->address;
+  should_drop = [&](const Datagram& datagram) { return datagram.source == address; };
+  TestClient& alice = start_join(make_token("alice"));
+  EXPECT_TRUE(wait_until([&] { return alice.core->is_member(); }, 1200ms));
+}
+
 TEST_F(FaultTest, JoinWithoutMajorityIsRefusedAndNeverApplies) {
   start_cluster();
   TestClient& alice = join("alice");
