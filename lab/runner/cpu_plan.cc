@@ -65,8 +65,9 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
                              local_node_count / kProxyNodeCount,
                          cpu_count / 6));
   const size_t thread_count = plan.generator_thread_count + plan.proxy_thread_count;
+  // Many nodes need most of the machine at times, which a fixed division would deny them.
   if (options.pins_threads && thread_count >= kMinPinnedThreadCount &&
-      thread_count <= cpu_count * 3 / 4) {
+      thread_count + std::max<size_t>(local_node_count / 2, cpu_count / 4) <= cpu_count) {
     plan.node_cpus.assign(cpus.begin(), cpus.end() - thread_count);
     plan.emulator_cpus.assign(cpus.end() - thread_count, cpus.end());
   }

@@ -185,7 +185,8 @@ std::vector<uint32_t> TargetResolver::select_participants(const Target& target) 
   std::vector<uint32_t> matches;
   for (const PlannedParticipant& plan : plans) {
     const Population::ParticipantState& state = population_.participants[plan.index];
-    if (!state.call || state.is_suspended) continue;
+    // A sample is drawn from running participants. A whole set can also be resumed or restarted.
+    if (!state.call || (state.is_suspended && (target.count || target.share))) continue;
     const uint32_t call = *state.call;
     const auto has_peer = [&](const auto& is_match) {
       return std::ranges::any_of(population_.calls[call].members, [&](uint32_t member) {
