@@ -1,0 +1,52 @@
+# The SDK's threading model and C ABI
+
+## Problem
+
+The client core is single-threaded and sans-I/O. Applications send from capture threads, may have an
+event loop of their own, and in a gateway host thousands of clients. The rules have to be simple enough
+to state in six lines and to carry over to C and Python.
+
+## Options
+
+| Option | Against it |
+|---|---|
+| A thread per client | Thousands of threads |
+| Commands queued to the loop's thread | `send` cannot return its error or sequence number, and `leave` cannot promise that nothing is delivered after it returns, unless each call waits for a round trip between threads |
+| Events queued and delivered without a lock | A queued packet can be delivered after `leave` has returned; every packet is copied |
+| One recursive lock per context, held during callbacks (chosen) | A slow callback delays every client of the context, and a callback that waits for an application lock can deadlock |
+
+With the lock, both promises are trivial: when `leave` or the destructor returns, no callback is running
+on another thread and none will start. A destroyed client stays in the driver, without its listener,
+until its leave is saved, so a callback can destroy its own client.
+
+One descriptor serves both threading modes: an epoll set of the sockets and a timerfd. The application's
+loop needs no timeout computation, and a deadline that another thread moves wakes it.
+
+The Python package's event queue had the fault of the third option: `read_event` returned packets after
+`leave`. Queued packets of a departed sender now become skipped gaps.
+
+## C ABI
+
+Structures that the application allocates start with their size, and lists are arrays of pointers, so
+every structure can grow. A version script exports the `listcast_*` functions and two C++ classes; a test
+compares the dynamic symbols with the header. Python uses ctypes, which needs no compiler and releases
+the interpreter lock in each call. That matters: a callback takes the interpreter lock while it holds the
+context's lock.
+
+## Overload: two fixes that did not help
+
+Experiment: one context with 100 receivers of 50 packets/s, whose callback spins for 190 or 260 µs (95%
+and 130% of a core), for 4 s, on a machine that other jobs kept busy. Another thread timed `get_state`.
+Two runs of each, measured:
+
+| Variant | Failovers at 95% | At 130% | Median wait for the lock at 130% |
+|---|---|---|---|
+| As shipped | 0, 196 | 366, 359 | 396, 412 ms |
+| Read a client's socket again before a late timer | 376, 324 | 321, 327 | 847, 736 ms |
+| That, and a mutex that is fair to waiters | 340, 361 | 296, 267 | 663, 1066 ms |
+
+The guesses were that a late timer takes unread datagrams for a silent relay, and that the loop starves
+other threads by retaking the lock. Neither is the cause. One pass over the sockets takes hundreds of
+milliseconds, during which the clients really are silent and the lock is held. Both changes were
+removed. A saturated context misbehaves, and the remedy is more contexts. A lock per client would
+shorten the wait, but callbacks that call other clients would then need a lock order.
