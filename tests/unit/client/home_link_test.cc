@@ -48,7 +48,7 @@ class HomeLinkTest : public CallFixture {
     }
   }
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, HomeLinkTest, ::testing::Range(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, HomeLinkTest, ::testing::Range(1, 7));
 
 TEST_P(HomeLinkTest, TwentyMegabitUplinkIsNeverLimited) {
   add_participants_with_uplink(4, 20e6);
@@ -66,6 +66,40 @@ TEST_P(HomeLinkTest, ThreeMegabitUplinkCarriesFullVideoToElevenReceivers) {
   measure_for(8s);
   expect_usable_audio();
   EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+}
+
+TEST_P(HomeLinkTest, ShallowAndDeepQueuesAreBothDetected) {
+  add_participants_with_uplink(6, 3e6);
+  for (size_t index = 0; index < participants_.size(); ++index) {
+    Participant& participant = participants_[index];
+    participant.uplink.queue_limit = participant.downlink.queue_limit = index < 3 ? 40ms : 1000ms;
+    if (index % 3 == 2) participant.downlink.bits_per_second = 4.5e6;
+  }
+  start_call();
+  run_for(4s);
+  measure_for(8s);
+  expect_usable_audio();
+  EXPECT_GE(count_complete_flows(nullptr, nullptr, kVideo), 4 * 5 + 2 * 2);
+}
+
+TEST_P(HomeLinkTest, FallbackAt340MillisecondRoundTripsWithLossAndJitter) {
+  site_delay_ = 170ms;
+  add_participants_with_uplink(6, 5e6);
+  for (Participant& participant : participants_) {
+    participant.uplink.loss_ratio = 0.02;
+    participant.uplink.max_jitter = participant.downlink.max_jitter = 10ms;
+  }
+  start_call();
+  const TimePoint failure_time = now();
+  kill_all_relays();
+  measure_for(3s);
+  EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap), 1000);
+  measure_for(6s);
+  EXPECT_GT(summarize_worst(kAudio).delivery_ratio, 0.95);
+  for (Participant& participant : participants_) {
+    EXPECT_LE(participant.uplink.find_peak_load(failure_time), 1);
+    EXPECT_THAT(participant.transport.withheld_tracks, ::testing::SizeIs(::testing::Le(4)));
+  }
 }
 
 TEST_P(HomeLinkTest, OverloadedUplinkDropsWholeFramesAndReportsTarget) {

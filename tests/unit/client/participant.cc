@@ -17,7 +17,8 @@ constexpr double kKeyframeSizeRatio = 8;
 std::optional<Duration> LinkDirection::transmit(TimePoint now, size_t size, Random& random) {
   size += kIpAndUdpSize;
   offered.emplace_back(now, size);
-  if (size > mtu || free_time - now > 200ms || std::bernoulli_distribution(loss_ratio)(random)) {
+  if (size > mtu || free_time - now > queue_limit ||
+      std::bernoulli_distribution(loss_ratio)(random)) {
     return std::nullopt;
   }
   free_time = std::max(free_time, now) + from_seconds(size * 8 / bits_per_second);

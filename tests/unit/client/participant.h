@@ -9,7 +9,7 @@
 
 namespace listcast::client {
 
-// One direction of a home link: random loss, then a drop-tail queue of 200 ms.
+// One direction of a home link: random loss, then a drop-tail queue.
 struct LinkDirection {
   // Returns the time until the datagram leaves the queue, or nothing if it is dropped.
   std::optional<Duration> transmit(TimePoint now, size_t size, Random& random);
@@ -21,6 +21,7 @@ struct LinkDirection {
   Duration max_jitter = 0ms;
   Duration added_delay = 0ms;
   size_t mtu = 1500;
+  Duration queue_limit = 200ms;
   TimePoint free_time;
   TimePoint last_exit_time;
   std::vector<std::pair<TimePoint, size_t>> offered;
