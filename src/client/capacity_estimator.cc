@@ -83,7 +83,7 @@ void CapacityEstimator::handle_saturation(TimePoint now, double bits_per_second)
   probed_bits_per_second_ = 0;
 }
 
-void CapacityEstimator::handle_burst_delay(TimePoint now) {
+void CapacityEstimator::handle_burst(TimePoint now) {
   if (is_limited_ || bits_per_second_ > kSlowLinkBitsPerSecond) return;
   is_limited_ = true;
   probe_time_ = now;

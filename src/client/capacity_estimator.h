@@ -20,8 +20,9 @@ class CapacityEstimator {
   // arrived.
   void add_departure(TimePoint time, uint64_t byte_total, double delivery_ratio);
   void handle_saturation(TimePoint now, double bits_per_second);
-  // Treats the lower bound as the capacity if the link is slow, because a burst has queued.
-  void handle_burst_delay(TimePoint now);
+  // Treats the lower bound as the capacity if the link is slow, because a burst has queued or
+  // overflowed.
+  void handle_burst(TimePoint now);
   // Whether the link is known to be so much faster than `demand` that pacing would only add delay.
   bool is_fast(double demand) const;
   void release_limit() { is_limited_ = false; }

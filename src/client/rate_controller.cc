@@ -28,6 +28,10 @@ constexpr Duration kDeliveryRatioTime = 300ms;
 // applies only if the proven rate carries the media with headroom, and explains the delay.
 constexpr Duration kBurstQueueDelay = 30ms;
 constexpr double kBurstHeadroomRatio = 1.4;
+// A link that is otherwise clean has overflowed if it loses this many datagrams, and most of those
+// sent, between two feedback frames.
+constexpr int64_t kMinBurstLossCount = 12;
+constexpr double kCleanDeliveryRatio = 0.95;
 // With several paths no single receiver sees the delivery rate, so a queue that stays above
 // kCongestedQueueDelay for kCongestionDuration lowers the estimate by a factor.
 constexpr Duration kCongestedQueueDelay = 40ms;
@@ -106,12 +110,14 @@ bool RateController::handle_feedback(TimePoint now, link::Session& session,
   } else if (is_primary && sample.peer_time - path.progress_time > kMinStallDuration) {
     handle_stall(now);
   }
-  update_delivery_ratio(now, path, sample.outbound);
+  const bool has_burst_loss = update_delivery_ratio(now, path, sample.outbound);
   if (now < stall_end_time_) {
     uplink_uncongested_time_ = now;
     return false;
   }
 
+  // A shallow queue overflows during a burst, and has drained before any feedback waits in it.
+  if (has_burst_loss && !has_direct_receivers_) uplink_.handle_burst(now);
   estimate_uplink(now, path, sample);
   estimate_downlink(now, path, session.get_statistics().inbound);
   // Before that, a probe could prove nothing.
@@ -176,18 +182,20 @@ Duration RateController::find_shared_queue_delay(TimePoint now,
   return queue_delay;
 }
 
-void RateController::update_delivery_ratio(TimePoint now, PathMonitor& path,
+bool RateController::update_delivery_ratio(TimePoint now, PathMonitor& path,
                                            const link::DirectionCounters& outbound) {
-  const double weight =
-      std::exp(-to_seconds(now - uplink_feedback_time_) / to_seconds(kDeliveryRatioTime));
-  uplink_feedback_time_ = now;
-  uplink_expected_count_ =
-      uplink_expected_count_ * weight +
-      static_cast<int64_t>(outbound.expected_count - path.outbound.expected_count);
-  uplink_received_count_ =
-      uplink_received_count_ * weight +
-      static_cast<int64_t>(outbound.received_count - path.outbound.received_count);
-  path.outbound = outbound;
+  const link::DirectionCounters previous = std::exchange(path.outbound, outbound);
+  const auto expected_count =
+      static_cast<int64_t>(outbound.expected_count - previous.expected_count);
+  const auto received_count =
+      static_cast<int64_t>(outbound.received_count - previous.received_count);
+  const bool was_clean = uplink_received_count_ >= uplink_expected_count_ * kCleanDeliveryRatio;
+  const Duration interval = now - std::exchange(uplink_feedback_time_, now);
+  const double weight = std::exp(-to_seconds(interval) / to_seconds(kDeliveryRatioTime));
+  uplink_expected_count_ = uplink_expected_count_ * weight + expected_count;
+  uplink_received_count_ = uplink_received_count_ * weight + received_count;
+  return was_clean &&
+         expected_count - received_count >= std::max(kMinBurstLossCount, received_count);
 }
 
 void RateController::estimate_uplink(TimePoint now, PathMonitor& path,
@@ -208,7 +216,7 @@ void RateController::estimate_uplink(TimePoint now, PathMonitor& path,
         uplink_.get_bits_per_second() >= uplink_demand_.bits_per_second * kBurstHeadroomRatio &&
         uplink_.compute_max_queue_delay(sample.outbound_send_time, byte_total) >=
             queue_delay * 2 / 3) {
-      uplink_.handle_burst_delay(now);
+      uplink_.handle_burst(now);
     }
   }
 

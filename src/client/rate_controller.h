@@ -48,7 +48,8 @@ class RateController final : public DatagramSink {
   // All paths share the home link, so the least delayed one shows its queue.
   Duration find_shared_queue_delay(TimePoint now, QueueDelayFilter PathMonitor::*direction) const;
   void handle_stall(TimePoint now);
-  void update_delivery_ratio(TimePoint now, PathMonitor& path,
+  // Returns whether the new counters show the loss of a burst.
+  bool update_delivery_ratio(TimePoint now, PathMonitor& path,
                              const link::DirectionCounters& outbound);
   void estimate_uplink(TimePoint now, PathMonitor& path, const link::FeedbackSample& sample);
   void estimate_downlink(TimePoint now, PathMonitor& path, const link::DirectionCounters& inbound);
