@@ -19,7 +19,12 @@ Without the pinholes, the member that loses its relays in `HomeLinkTest.MemberWi
 never connects (simulated). When all members lose the relays, their handshakes punch for each other.
 
 The handshakes start when the client falls to its third relay, before that one has timed out, so they
-overlap the longest of the three timeouts.
+overlap the longest of the three timeouts, and audio takes both paths as soon as a session exists.
+
+At a round trip of 340 ms the gap is then about 900 ms (simulated). With 2% loss the worst flow took up to
+1,139 ms, and up to 1,078 ms after adding an early handshake retry and the second audio path. Starting the
+handshakes at the first relay failure would save another 85 ms, but would put eleven key exchanges into
+every ordinary failover. That miss stands.
 
 ## Against naive fan-out
 

@@ -75,3 +75,11 @@ downlinks were within 1% (measured).
 - **Hysteresis by order.** Letting flowing copies go first gave video to whichever peers had connected
   first: some received four videos and others one. Senders now use a fixed rotation, and only a 5% discount
   keeps a flowing copy.
+- **Shallow queues.** With a 40 ms queue, a 3 Mbps uplink lost most of every keyframe (4% of its video) and was
+  never seen saturated, because the queue had drained before any feedback waited in it. Losing most of a
+  burst on an otherwise clean link now starts the pacer. The 60 ms probes then overflowed that queue and cost
+  1.7% of the audio, so a probe that causes loss shortens all later ones to 20 ms.
+- **Probes are load too.** With a late emulator, two of five lab runs of the 5 Mbps fallback offered 1.01 and
+  1.02 times the uplink (measured). Young paths now get 4 ms more margin, probes slow down near the capacity,
+  and a shared queue of 40 ms lowers the estimate. These were changed together, and the later runs were valid
+  ones, so the gain is not isolated.

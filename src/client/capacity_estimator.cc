@@ -21,6 +21,10 @@ constexpr double kFastLinkDemandRatio = 3;
 
 // A probe fills the queue for this long if the estimate is right, and delays audio by as much.
 constexpr Duration kProbeDuration = 30ms;
+// This many datagrams lost together, this soon after a probe, mean that it overflowed the queue.
+constexpr int64_t kMinOverflowCount = 4;
+constexpr Duration kProbeResultDelay = 250ms;
+constexpr Duration kShallowProbeDuration = 20ms;
 constexpr size_t kMinProbeSize = 4000;
 constexpr size_t kMaxProbeSize = 60000;
 // While probes raise the estimate, they follow each other closely and are longer, because the
@@ -93,6 +97,10 @@ bool CapacityEstimator::is_fast(double demand) const {
   return bits_per_second_ > std::max(kFastLinkBitsPerSecond, demand * kFastLinkDemandRatio);
 }
 
+void CapacityEstimator::handle_loss(TimePoint now, int64_t datagram_count) {
+  has_shallow_queue_ |= datagram_count >= kMinOverflowCount && now < probe_result_time_;
+}
+
 size_t CapacityEstimator::poll_probe(TimePoint now, bool is_urgent) {
   const bool is_rising = bits_per_second_ > probed_bits_per_second_ * kProbeSuccessRatio;
   Duration interval = is_urgent ? kUrgentProbeInterval : kRoutineProbeInterval;
@@ -103,7 +111,9 @@ size_t CapacityEstimator::poll_probe(TimePoint now, bool is_urgent) {
   if (now < probe_time_ + interval) return 0;
   probe_time_ = now;
   probed_bits_per_second_ = bits_per_second_;
-  const Duration duration = is_rising ? kRisingProbeDuration : kProbeDuration;
+  probe_result_time_ = now + kProbeResultDelay;
+  Duration duration = is_rising ? kRisingProbeDuration : kProbeDuration;
+  if (has_shallow_queue_) duration = kShallowProbeDuration;
   const auto size = static_cast<size_t>(bits_per_second_ / 8 * to_seconds(duration));
   return std::clamp(size, kMinProbeSize, kMaxProbeSize);
 }

@@ -27,6 +27,8 @@ class CapacityEstimator {
   bool is_fast(double demand) const;
   void release_limit() { is_limited_ = false; }
 
+  // Shortens later probes if the last one may have overflowed the queue.
+  void handle_loss(TimePoint now, int64_t datagram_count);
   // Returns the size of a burst of padding that is due now, or 0. `is_urgent`: media is withheld.
   size_t poll_probe(TimePoint now, bool is_urgent);
 
@@ -47,6 +49,8 @@ class CapacityEstimator {
   double bits_per_second_ = kInitialBitsPerSecond;
   bool is_limited_ = false;
   TimePoint probe_time_ = TimePoint::min();
+  TimePoint probe_result_time_ = TimePoint::min();
+  bool has_shallow_queue_ = false;
   // The estimate when the last probe was sent.
   double probed_bits_per_second_ = 0;
 };

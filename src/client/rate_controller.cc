@@ -189,6 +189,7 @@ bool RateController::update_delivery_ratio(TimePoint now, PathMonitor& path,
       static_cast<int64_t>(outbound.expected_count - previous.expected_count);
   const auto received_count =
       static_cast<int64_t>(outbound.received_count - previous.received_count);
+  uplink_.handle_loss(now, expected_count - received_count);
   const bool was_clean = uplink_received_count_ >= uplink_expected_count_ * kCleanDeliveryRatio;
   const Duration interval = now - std::exchange(uplink_feedback_time_, now);
   const double weight = std::exp(-to_seconds(interval) / to_seconds(kDeliveryRatioTime));
@@ -252,8 +253,11 @@ void RateController::handle_uplink_saturation(TimePoint now, double bits_per_sec
 
 void RateController::estimate_downlink(TimePoint now, PathMonitor& path,
                                        const link::DirectionCounters& inbound) {
-  downlink_totals_.expected_count += inbound.expected_count - path.inbound.expected_count;
-  downlink_totals_.received_count += inbound.received_count - path.inbound.received_count;
+  const uint64_t expected_count = inbound.expected_count - path.inbound.expected_count;
+  const uint64_t received_count = inbound.received_count - path.inbound.received_count;
+  downlink_.handle_loss(now, static_cast<int64_t>(expected_count - received_count));
+  downlink_totals_.expected_count += expected_count;
+  downlink_totals_.received_count += received_count;
   path.inbound = inbound;
   downlink_totals_.time = now.time_since_epoch();
   downlink_totals_.queue_delay = find_shared_queue_delay(now, &PathMonitor::downlink);

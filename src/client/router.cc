@@ -21,10 +21,13 @@ PeerMask Router::update_routes() {
   const bool has_relay = attachments_.has_relay();
   const link::Session* primary = attachments_.get_primary_session();
 
-  relayed_peers_ = direct_peers_ = forwarded_peers_ = 0;
+  relayed_peers_ = direct_peers_ = duplicated_peers_ = forwarded_peers_ = 0;
   for (const Peer& peer : peers_.list()) {
-    if ((!has_relay || peer.remote_state.has_no_relay()) && peer.find_direct_session()) {
+    if (peer.find_direct_session() == nullptr) continue;
+    if (!has_relay || peer.remote_state.has_no_relay()) {
       direct_peers_ |= to_bit(peer.slot);
+    } else if (attachments_.expects_relay_loss()) {
+      duplicated_peers_ |= to_bit(peer.slot);
     }
   }
   if (!has_relay) {
@@ -60,8 +63,10 @@ Router::Branches Router::split_receivers(const OutgoingPacket& packet) const {
   if (packet.is_probe || to_integer(packet.track) >= kFirstForwardedTrackId) return branches;
   if (packet.media_class == wire::MediaClass::kVideo) {
     branches.forwarded = packet.receivers & forwarded_peers_;
+  } else {
+    branches.direct = packet.receivers & duplicated_peers_;
   }
-  branches.direct = packet.receivers & direct_peers_ & ~branches.forwarded;
+  branches.direct |= packet.receivers & direct_peers_ & ~branches.forwarded;
   return branches;
 }
 

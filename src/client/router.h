@@ -54,6 +54,8 @@ class Router {
   TransportMode mode_ = TransportMode::kConnecting;
   PeerMask relayed_peers_ = 0;
   PeerMask direct_peers_ = 0;
+  // Get audio both ways while the last relay is in doubt.
+  PeerMask duplicated_peers_ = 0;
   PeerMask forwarded_peers_ = 0;
   size_t forwarder_slot_ = 0;
   // A copy of the peers' list entries, so that building a list does not visit every Peer.
