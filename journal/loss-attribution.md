@@ -1,0 +1,82 @@
+# Who judges a hop, and on what evidence
+
+P6 wants a hop named within 15 s once a path loses over 1%. P7 forbids blame unless the hop's own
+counters show drops, also beside an overloaded relay. Current figures are in `docs/monitoring.md`.
+
+## Where the subtraction happens
+
+| Option | Outcome |
+|---|---|
+| The egress relay subtracts consecutive probes (the starting design) | Not built. The egress would judge links whose overflow counters it does not hold, every egress behind one lossy link would raise its own verdict, and a reroute would discard the baseline of the whole path. |
+| The monitor joins both ends' counters | Not built. It needs aligned sampling times, and a verdict would depend on a monitor. |
+| **The receiving relay subtracts, and writes the result into the probe** | Chosen. It holds the link's gaps and its own overflow count, which is all that separates link loss from its own. A reroute affects only the changed hop, and the egress only stores the latest probe. |
+
+A relay link has two sets of counters. Datagram gaps are exact but average over all streams. Stream
+counts find one victim, but also miss packets that were reordered or dropped in the upstream queue
+after being counted. So stream counts can lower the threshold, but never create blame: the datagram
+counters must show drops too. With 40 video streams and one audio stream that alone loses 2%, the
+link averages under 0.05% and is still named (simulated). On real processes this is hard to provoke:
+`hidden-loss.json` drops 2% of large datagrams, and the link still averaged 0.3% against the worst
+stream's 3.8%, which is above the link threshold.
+
+## Reordering
+
+The link layer first exposed `expected - received`, which every reordered datagram raises briefly.
+Filtering samples by their minimum, or by their observed decreases, fails on paper at the onset of
+steady reordering (0, 0, 28, 33, 25, 31 reads as 25 lost). The link layer now settles loss exactly:
+it counts what is still missing 500 ms after a checkpoint. That adds 0.5 to 1 s to every verdict. With
+30% duplication and 20% of datagrams up to 200 ms late, the real cores raise no verdict (simulated).
+
+## Thresholds
+
+The first rule was 3 lost packets and 0.2% in 12 s. A seeded test with three hops of 0.6% on an audio
+path failed on 1 of 30 seeds. The arithmetic showed a real hole: over 1% of 500 packets is 6, which
+three hops can share as 2, 2 and 2. The minimum is now 2. The price is noise: an audio-only home link
+with 0.1% loss has a verdict about 12% of the time instead of 2% (Poisson estimate). Home links sort
+last and do not alert individually.
+
+The window is 12 s because settling, sampling and polling add about 3 s, and a verdict has to be gone
+well within 20 s of the last drop. Clearing early, when the loss-free time is improbable, was rejected:
+with bursts of 10 packets such pauses are normal, and the verdict would flap.
+
+The slowest attributions are all audio with bursts (2% in bursts of 4, 5% in bursts of 10): up to
+12.9 s over 25 runs.
+That is about the wait for the first burst, which no counter can shorten.
+
+## Overflow
+
+With UDP GRO the kernel counts a dropped train once, so subtracting the overflow count from a link's
+gaps would leave most of them on the link. Each overflow excuses up to 64 gaps per link for 6 s, and
+excused gaps become the relay's evidence. The cost is that real link loss can hide behind overflow.
+A refused send also consumes a datagram counter; the sender says so with a flag in its probes.
+
+## Baselines
+
+A session that was idle, restarted or silent has gaps of unknown age. The first version ignored all
+loss for 2 s after such a moment, which made every newly active attachment blind. Now the baseline is
+set to the gaps that exist at that moment, settled or not, and only later ones count.
+
+## Verdicts on healthy relays
+
+Early runs failed `false_blame_count` on relays that had no fault: 3 of 5 runs of `relay-faults.json`
+on a quiet machine, always in the join burst. The verdicts were right. The load shedder reacted to a
+5 ms backlog and dropped 170 to 470 video packets, and on a busy host 24,000. The lab sees kernel
+drops but not shedding. Requiring drops in three separate seconds would have passed the check, and
+was rejected: it hides real loss, and a severely overloaded relay sheds as few as 50 packets before
+its clients leave. The shedder now waits for a 50 ms backlog; 0 of 6 runs failed after that.
+
+## Moving routes off a link
+
+An avoided link carries only keepalives, and at one datagram per second 2% loss is invisible, so
+"clean again" cannot be measured. Fast probing would miss loss that hits only large packets. Routes
+therefore retry after a hold time that doubles with each relapse.
+
+## Failures of the tests themselves
+
+- The checker demanded a verdict on a lossy link into a killed relay, and on a hop where the emulator
+  had dropped nothing because no large packet crossed it. The first was fixed in the checker; the
+  second scenario became `hidden-loss.json`, in which large packets always cross.
+- Three simultaneous overloads in one scenario failed on the two relays that dropped nothing, because
+  the checker credits any lossy flow to every fault. `overload.json` has one fault.
+- The simulated duplication test passed at once, but its positive control (2% loss must be blamed)
+  failed: a new default worker count had left the simulator's relays without any traffic.
