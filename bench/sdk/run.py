@@ -27,7 +27,7 @@ ENVIRONMENT = {
     "PYTHONPATH": str(SOURCE_DIRECTORY / "python"),
     "LISTCAST_LIBRARY": str(BUILD_DIRECTORY / "lib" / "liblistcast.so"),
 }
-BATCH_INTERVALS_US = (0, 4000)
+BATCH_INTERVALS_US = (0, 4000, 10000)
 PEER_COUNT = 11
 PEER_SECONDS = 3600
 # Not a multiple of the frame or audio interval, so that the peers' packets arrive apart.
@@ -64,7 +64,7 @@ def measure_languages(cluster: Cluster, seconds: int, run_count: int) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seconds", type=int, default=3, help="measured time of each run")
+    parser.add_argument("--seconds", type=int, default=2, help="measured time of each run")
     parser.add_argument("--run-count", type=int, default=5, help="runs of each variant")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory)) as local_cluster:
