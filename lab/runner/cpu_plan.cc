@@ -13,10 +13,13 @@ namespace {
 // Each of these loads keeps one thread about 40% busy, which leaves room for keyframe bursts.
 // Members without media cost that much only while a failure makes them all reconnect.
 constexpr double kGeneratorPacketsPerSecond = 110'000;
-constexpr double kGeneratorParticipantCount = 2500;
+constexpr double kGeneratorParticipantCount = 1000;
+constexpr double kGeneratorJoinsPerSecond = 150;
 constexpr double kProxyPacketsPerSecond = 100'000;
 constexpr double kProxyNodeCount = 150;
 
+// A join's handshakes cost the client and the nodes a few milliseconds of CPU time together.
+constexpr double kJoinsPerCpuSecond = 80;
 // From this many emulator threads, a run counts as heavy and has the machine to itself.
 constexpr size_t kMinPinnedThreadCount = 6;
 
@@ -43,6 +46,10 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
     relay_link_packet_rate += sent_packet_rate * (sites.size() - 1);
   }
 
+  double join_rate = 0;
+  for (const ChurnPhase& phase : scenario.churn_phases)
+    join_rate = std::max(join_rate, phase.joins_per_s);
+
   const Machines& machines = layout.machines;
   const double participant_share =
       machines.own_index < layout.first_participant_machine
@@ -55,16 +62,19 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   const size_t cpu_count = cpus.size();
   // A dedicated participant machine runs no nodes.
   const size_t generator_limit = machines.is_distributed() ? cpu_count - 1 : cpu_count * 9 / 16;
-  CpuPlan plan{cpu_count};
+  CpuPlan plan;
   plan.generator_thread_count = options.generator_thread_count.value_or(round_thread_count(
       participant_share * (home_link_packet_rate / kGeneratorPacketsPerSecond +
-                           workload.get_participants().size() / kGeneratorParticipantCount),
+                           workload.get_participants().size() / kGeneratorParticipantCount +
+                           join_rate / kGeneratorJoinsPerSecond),
       generator_limit));
   plan.proxy_thread_count = options.proxy_thread_count.value_or(
       round_thread_count(node_share * relay_link_packet_rate / kProxyPacketsPerSecond +
                              local_node_count / kProxyNodeCount,
                          cpu_count / 6));
   const size_t thread_count = plan.generator_thread_count + plan.proxy_thread_count;
+  plan.initial_joins_per_second = std::min(
+      cpu_count * kJoinsPerCpuSecond, plan.generator_thread_count * kGeneratorJoinsPerSecond * 1.5);
   // Many nodes need most of the machine at times, which a fixed division would deny them.
   if (options.pins_threads && thread_count >= kMinPinnedThreadCount &&
       thread_count + std::max<size_t>(local_node_count / 2, cpu_count / 4) <= cpu_count) {

@@ -9,9 +9,10 @@
 namespace listcast::lab {
 
 struct CpuPlan {
-  size_t cpu_count = 1;
   size_t generator_thread_count = 1;
   size_t proxy_thread_count = 1;
+  // What this machine sustains while nothing else runs.
+  double initial_joins_per_second = 0;
   // Under heavy load, one CPU per emulator thread and the remaining ones for the nodes, so that
   // neither preempts the other. Otherwise both are empty, and concurrent runs share all CPUs.
   std::vector<int> emulator_cpus;

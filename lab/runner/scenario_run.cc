@@ -23,8 +23,6 @@ constexpr Duration kSetupPollInterval = 20ms;
 // For all nodes to become ready, and for a pause in the progress of the initial joins.
 constexpr Duration kSetupTimeout = 60s;
 // The initial joins are paced, because they are setup and not a burst that the scenario asks for.
-// A join's handshakes cost the client and the nodes a few milliseconds of CPU time together.
-constexpr double kInitialJoinsPerCpuSecond = 80;
 constexpr double kMaxInitialJoinsPerSecond = 4000;
 // Pending joins are limited to what is requested in this time.
 constexpr double kJoinWindowS = 0.8;
@@ -209,8 +207,8 @@ void ScenarioRun::establish_calls() {
     if (generator_.is_local(participant)) participants.push_back(participant);
   }
   const double machine_share = static_cast<double>(participants.size()) / (initial_count_ + 1);
-  const double join_rate = std::min(machine_share * kMaxInitialJoinsPerSecond,
-                                    cpu_plan_.cpu_count * kInitialJoinsPerCpuSecond);
+  const double join_rate =
+      std::min(machine_share * kMaxInitialJoinsPerSecond, cpu_plan_.initial_joins_per_second);
   const size_t batch_size = 1 + join_rate * to_seconds(kSetupPollInterval);
   const size_t window_size = batch_size * kJoinWindowS / to_seconds(kSetupPollInterval);
   const TimePoint start_time = io::read_clock();
