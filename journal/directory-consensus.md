@@ -1,0 +1,76 @@
+# Why the directory is per-call CASPaxos, and not etcd or Raft
+
+## Problem
+
+Acknowledged joins and leaves must survive any minority of failures, including a replica that comes
+back with an empty or old disk and does not know it. A change must reach all senders within 2 s at a
+340 ms round trip, and no node may be on every call's path.
+
+## Options
+
+| Option | Finding |
+|---|---|
+| etcd 3.4.23, the only line in Debian 12 | Measured during the design: with one of three members restarted from an older disk image and another paused, an acknowledged write was lost for good. Its documentation forbids that restart, but an operator cannot always know that it happened. It is also unsupported upstream, has no packaged C++ client, and needs one cluster per shard. |
+| libraft 0.15, dqlite | The packaged version commits entries of earlier terms by counting replicas, and advertises unsynced entries in elections. Both were fixed only in later releases. |
+| NuRaft, braft | Not packaged. Neither is sans-I/O, so neither could run in the simulator. |
+| Own Raft per shard | Needs the same protection against old disks, plus logs and snapshots. Arithmetic at 340 ms: a 1 s election timeout, election, commit and push take 1.85 s, and pre-vote exceeds 2 s. |
+| **CASPaxos per call** | No log, snapshot or election. A dead proposer costs only the client's own failover. Calls never need a common order. |
+
+The price is that we own its correctness, and that deletion and versions need rules of their own
+([directory-purge.md](directory-purge.md)).
+
+## Recovery
+
+A replica cannot tell an old disk from a current one, so after a start it copies from its peers before
+it votes. That alone is unsafe: A and B accept, B loses its disk and recovers from C, D and E, and C's
+delayed accept then commits a change that three of five lack. Each vote therefore carries the boot ids
+that its voter knows, and only votes that agree form a quorum. Numeric epochs (highest seen plus one)
+were the first design; a model showed two boots choosing the same number after aborted recoveries, so
+ids are random. They have 64 bits instead of the planned 128, because five travel in every vote.
+
+## Rules added while building it
+
+**Restart marker.** With recovery after every start, killing two of three replicas and restarting one
+blocks the shard. The id of each synced transaction now also goes to a file that a reboot invalidates.
+Three details were not in the first idea:
+
+- A crash between the commit and the marker leaves the disk one transaction ahead, so the database
+  stores the previous id too.
+- A restored old disk says "recovered". If the node writes once, renews the marker and is killed, that
+  disk would count as current. The first batch clears the flags (`FIRST_BATCH_KEEPS_FLAG` in the model).
+- The marker holds the kernel's boot id, so that placing it on a persistent file system by mistake is
+  harmless. Its name leaves out the data directory, so that switching back to an earlier one is detected.
+
+**Counter ceiling.** Syncing every promise doubles the writes. Promising more than was asked is always
+safe, so a node stores one ceiling, 2^20 above its counter, and after a restart has promised all of it.
+For the same reason a donor sends its counter instead of each call's promise. Versions jump by a million
+at each restart.
+
+**One-round reads.** The original rules run both phases for a read, which would make a burst of 100,000
+reads 40,000 synced writes on each replica. A quorum whose accepted ballots do not exceed the known commit
+proves that commit current.
+
+**Acknowledge late.** A change is acknowledged once a majority holds the signed roster, one round trip
+after the commit. The pushes are then already under way: in the benchmark every member had the roster
+before the acknowledgement (measured apply delay 0 ms).
+
+## Not built: skipping the prepare phase
+
+An accept can carry the next ballot's prepare, which would cut a change from three round trips to two. But
+a join would then be accepted locally before the proposer knows that it still has a majority, and would
+be unknown instead of refused for the whole outage. Applied to leaves alone, it leaves the p99 to the joins.
+
+## The model
+
+`models/directory.pml`, three replicas and three ballots, measured with Spin 6.5.2:
+
+| Configuration | States | Counterexamples |
+|---|---|---|
+| Recovery, marker and ceiling, two restarts | 6,446,068 | 0 |
+| With reads, one restart | 5,144,721 | 0 |
+| With purge, one restart | 67,893,460 | 0 |
+| Each of 11 conditions removed | 88 to 7,132,112 | 1 each |
+
+Purge or reads with two restarts did not finish in 15 minutes and 7 GB. The first read model blocked
+inside an atomic step, which Spin reported as an invalid end state; `models/check` therefore demands a
+violated assertion, not just any error. Five replicas are covered only by the simulator and unit tests.

@@ -1,0 +1,80 @@
+# Keeping the directory stable under load
+
+All figures are measured with `listcast-directory-bench` on 16 virtual cores of a machine that other
+jobs kept busy, one run each, with five nodes and five replicas unless stated.
+
+## Congestion collapse at 10,000 changes per second
+
+The first version passed every unit test and the read burst, and never finished the change phase: a
+minute after the load had stopped, all nodes were still at 100% of a core. The profile showed the push
+timers. Each change caused 15 pushes and 15 acknowledgements (five members, three watched replicas). Once
+acknowledgements queued for 100 ms, pushes were repeated, and a loop iteration ran all due timers but read
+only 128 datagrams.
+
+| Step (12,000 calls, 50,000 changes offered in 5 s) | Done after | p99 | Socket overflows |
+|---|---|---|---|
+| First version (40,000 calls) | never | | |
+| Only the proposer pushes at first; timed pushes limited to 8,000/s; hash index; client backoff | 13.0 s | 5,877 ms | 1,031,038 |
+| The same again | 12.0 s | 5,221 ms | 888,682 |
+| Delay-based window of rounds; equal read time per socket; values parsed once into an arena; commits without the value | 5.1 s | 359 ms | 0 |
+
+The changes within a step were not measured separately. The second step failed because the peer socket
+had priority by datagram count: saturated by replica traffic, a node read about 5,000 client datagrams per
+second, so clients failed over and their proposers competed. A fixed window cannot fit both 0 and 340 ms,
+so it follows the prepare phase's delay above the least round-trip time. Before the arena, allocation and
+protobuf copies were about a quarter of the profile. Now it is flat: no function exceeds 5%, and the top
+ones are cache misses in look-ups and timers.
+
+With 40,000 calls, five nodes saturate at 7,200 to 9,100 changes per second (three runs), but without collapse: no overflow,
+and no member later than the acknowledgement. One thread per node is the bound. More nodes divide the
+work, so threads per shard were not built.
+
+## No burst when a site dies
+
+Relay failover causes no request. But with five nodes, 60% of the clients watch the dead one.
+
+- Replacing it at once costs about ten datagrams per client (polls, link keepalives, handshake, close)
+  against a normal 3.75 per 15 s, or 2.6 times the rate (arithmetic).
+- It needs no hurry. A quorum without the dead replica still includes one of the other watched ones, and
+  every holder forwards commits. So one silent replica is only polled at the normal rate, and replaced
+  with probability 1/3 each time. A second silent one triggers the fast path.
+- The link's own keepalive was a fifth of the idle traffic and retried every 2 s when unanswered. Polls
+  replace it.
+
+`LossOfAReplicaCausesNoBurstOfDatagrams` holds all datagrams, those to the dead node included, within 1.2
+times the normal rate.
+
+## A proposer that is cut from its peers
+
+It still answers clients, so they saw no failure and it held each request for its full 2 s timeout:
+`directory-minority.json` measured a join p99 of 2,521 ms. Challenges now run every 100 ms instead of 200,
+a peer is unreachable after a round trip plus 450 ms instead of 1.5 s, and a proposer without a majority
+gives up its waiting requests at once. The same seed then measured 895 ms.
+
+## Watches after a restart
+
+A restarted replica has no watchers for up to 15 s. If all watched replicas restart, nobody pushes.
+
+| Option | Cost |
+|---|---|
+| Poll every second | 600,000 requests per second |
+| Wake all members at start | A burst of handshakes |
+| **Wake the members of a call when it changes** | One datagram per member |
+
+The simulator then found three holes, together about once in 4,000 seeds: removed members were not woken;
+a change accepted just before the crash woke nobody; and the stored address was stale after a NAT rebinding.
+
+The first fix for the second hole stored the counter of 2 s ago and woke every call above it. A node that
+was killed right after its recovery had no such sample and woke all its calls: its restart took 2.9 s
+instead of 0.5 s. It now wakes the 512 calls that changed last, which needs nothing stored.
+
+## Storage and tokens
+
+SQLite was chosen over RocksDB for its single file and small size, and over LMDB, which persists through
+`mmap`. It takes 5 to 6% of a busy node's time. Checksums per row miss a lost or outdated row, as a copy of a
+running database can have, so a sum of all checksums is stored too. After a failed fsync the page cache may
+show data that the disk lacks, so a start without a matching marker rewrites the file.
+
+cpp-jwt encodes and decodes tokens, but compares signatures in variable time and reads the system clock. The
+signature is therefore checked first, in constant time, against every key, and no unsigned JSON is parsed on
+a node.
