@@ -16,7 +16,7 @@ namespace {
 
 constexpr std::string_view kSite = "site";
 
-class ClientTransport final : public Transport, private client::ClientListener {
+class ClientTransport final : public Transport, private Listener {
  public:
   ClientTransport(TransportOptions options, client::ClientOptions client_options)
       : options_(std::move(options)),

@@ -99,7 +99,8 @@ std::vector<size_t> search_capacities(TrialOptions options,
   return capacities;
 }
 
-// Gives the forwarder the first CPUs of this process, and the generator the last ones.
+// Gives the generator the last CPUs of this process, and the forwarder those before them. The first
+// CPU, which takes most interrupts, stays free if possible.
 void assign_cpus(size_t core_count, TrialOptions& options) {
   const std::vector<int> cpus = io::list_allowed_cpus();
   if (cpus.size() <= core_count) {
@@ -108,7 +109,8 @@ void assign_cpus(size_t core_count, TrialOptions& options) {
   }
   const size_t generator_count =
       std::clamp<size_t>((cpus.size() - core_count) * 7 / 8, 1, 12 * core_count);
-  options.forwarder_cpus.assign(cpus.begin(), cpus.begin() + core_count);
+  options.forwarder_cpus.assign(cpus.end() - generator_count - core_count,
+                                cpus.end() - generator_count);
   options.generator_cpus.assign(cpus.end() - generator_count, cpus.end());
 }
 

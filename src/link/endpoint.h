@@ -105,6 +105,9 @@ class Endpoint {
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const { return timers_.get_earliest_deadline(); }
 
+  // Tells peers until `end` not to take this process's own delay for congestion of their path.
+  void report_backlog(TimePoint end) { backlog_end_ = end; }
+
   size_t get_session_count() const { return sessions_.size(); }
   const EndpointStatistics& get_statistics() const { return statistics_; }
 
@@ -135,6 +138,7 @@ class Endpoint {
   TokenBucket reset_limiter_;
   // When this process last resumed from a pause. Silence before then says nothing about peers.
   TimePoint resume_time_ = TimePoint::min();
+  TimePoint backlog_end_ = TimePoint::min();
   EndpointStatistics statistics_;
 };
 

@@ -60,7 +60,8 @@ FeedbackSample FeedbackCodec::read_frame(TimePoint now, const FeedbackFrame& fra
   FeedbackSample sample{
       .inbound_delay = subtract_wire_times(receive_time_, frame.send_time - *clock_offset_),
       .peer_time = peer_time_,
-      .outbound = outbound};
+      .outbound = outbound,
+      .is_peer_backlogged = (frame.flags & kBacklogFlag) != 0};
   if ((frame.flags & kEchoFlag) != 0) {
     sample.outbound_delay =
         subtract_wire_times(frame.echoed_receive_time - *clock_offset_, frame.echoed_send_time);

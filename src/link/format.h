@@ -80,6 +80,7 @@ inline constexpr uint8_t kActiveFlag = 1;           // The sender expects freque
 inline constexpr uint8_t kAnswerRequestedFlag = 2;  // The sender expects feedback at once
 inline constexpr uint8_t kSilenceFlag = 4;          // The sender has stopped hearing the receiver
 inline constexpr uint8_t kEchoFlag = 8;             // The echo fields are new
+inline constexpr uint8_t kBacklogFlag = 16;         // The sender has been reading late
 
 // Times are in microseconds. Times and counters are truncated to 32 bits.
 struct [[gnu::packed]] FeedbackFrame {

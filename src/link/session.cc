@@ -97,8 +97,9 @@ void Session::flush(TimePoint now) {
   Packetizer& packetizer = begin_batch(now >= lossy_until_);
   FeedbackFrame feedback{};
   if (has_feedback) {
-    feedback =
-        epoch_->feedback.build_frame(now, liveness_.begin_feedback(now), statistics_.inbound);
+    const uint8_t flags =
+        liveness_.begin_feedback(now) | (now < endpoint_.backlog_end_ ? kBacklogFlag : 0);
+    feedback = epoch_->feedback.build_frame(now, flags, statistics_.inbound);
     packetizer.add_frame(kFeedbackFrame, as_frame_bytes(feedback));
   }
   statistics_.dropped_record_count += queue_.select_records(now, packetizer);

@@ -77,6 +77,8 @@ struct FeedbackSample {
   // When the peer sent the frame, on its clock.
   Duration peer_time{};
   DirectionCounters outbound;
+  // The peer has been behind its socket, so outbound_delay may include its own queue.
+  bool is_peer_backlogged = false;
 };
 
 }  // namespace listcast::link

@@ -20,6 +20,8 @@ class HoldPolicy {
   explicit HoldPolicy(CopyRateExchange exchange) : exchange_(std::move(exchange)) {}
 
   void set_max_hold_time(Duration max_hold_time) { max_hold_time_ = max_hold_time; }
+  // A packet that was read late is held that much less.
+  void set_backlog_age(Duration age) { backlog_age_ = age; }
   void count_copies(size_t count) { copy_count_ += count; }
   void update(TimePoint now);
 
@@ -28,19 +30,22 @@ class HoldPolicy {
 
   // The deadlines lie half a tick early, so that a tick that is slightly early does not miss them.
   TimePoint get_downlink_deadline(TimePoint now, Duration held_time) const {
-    return now + (kTickCount - 1) * tick_ - held_time - tick_ / 2;
+    return now + kTickCount * tick_ - get_read_delay() - held_time - tick_ / 2;
   }
   // A relay link is busy enough to form trains in two ticks. The rest of the budget is worth more
   // on the last hop.
   TimePoint get_transit_deadline(TimePoint now) const { return now + tick_ / 2; }
-  Duration get_transit_held_time() const { return 2 * tick_; }
+  Duration get_transit_held_time() const { return get_read_delay() + tick_; }
 
  private:
   static constexpr int kTickCount = 8;
 
+  Duration get_read_delay() const { return std::max(tick_, backlog_age_); }
+
   CopyRateExchange exchange_;
   Duration max_hold_time_{};
   Duration tick_{};
+  Duration backlog_age_{};
   TimePoint window_start_;
   size_t copy_count_ = 0;
   double rate_ = 0;

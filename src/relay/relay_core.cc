@@ -8,6 +8,10 @@ namespace {
 constexpr Duration kDrainQuietTime = 500ms;
 // Lets clients that carry no media hear of the drain, despite some loss, and attach elsewhere.
 constexpr Duration kMinDrainDuration = 1500ms;
+// A client's rate control ignores less delay than this.
+constexpr Duration kReportedBacklogAge = 10ms;
+// Spans the stalls of a worker that is near saturation.
+constexpr Duration kBacklogReportDuration = 500ms;
 
 }  // namespace
 
@@ -29,6 +33,14 @@ void RelayCore::reconfigure(TimePoint now, const RelayConfig& config) {
   hold_policy_.set_max_hold_time(settings_.max_hold_time);
   attachments_.reconfigure(config);
   neighbors_.reconfigure(now, config);
+}
+
+void RelayCore::set_backlog(TimePoint now, const Backlog& backlog) {
+  shedder_.set_backlog(now, backlog);
+  hold_policy_.set_backlog_age(backlog.age);
+  if (backlog.age > kReportedBacklogAge) {
+    attachments_.get_endpoint().report_backlog(now + kBacklogReportDuration);
+  }
 }
 
 void RelayCore::handle_timeout(TimePoint now) {

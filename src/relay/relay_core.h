@@ -34,7 +34,7 @@ class RelayCore final : private MediaHandler {
     neighbors_.get_endpoint().handle_datagram(now, source, datagram);
   }
   // Applies to the datagrams that follow.
-  void set_backlog(TimePoint now, const Backlog& backlog) { shedder_.set_backlog(now, backlog); }
+  void set_backlog(TimePoint now, const Backlog& backlog);
 
   // Call it at get_next_deadline(), and after each batch of datagrams.
   void handle_timeout(TimePoint now);

@@ -147,6 +147,15 @@ TEST_F(LinkTest, MeasuresAOneWayDelayChangeInItsOwnDirection) {
   EXPECT_EQ(after.inbound_delay, before.inbound_delay);
 }
 
+TEST_F(LinkTest, ReportsItsBacklogToThePeer) {
+  connect();
+  server.endpoint->report_backlog(network.now + 300ms);
+  stream(client, 200ms);
+  EXPECT_TRUE(client.samples.back().is_peer_backlogged);
+  stream(client, 200ms);
+  EXPECT_FALSE(client.samples.back().is_peer_backlogged);
+}
+
 TEST(ReplayWindowTest, MatchesASetAcrossCounterWraparound) {
   SeededRandom random(3);
   ReplayWindow window;

@@ -24,7 +24,10 @@ TEST(HoldPolicyTest, FollowsTheLoadOfAllWorkersAndSharesOneBudget) {
   HoldPolicy policy([](double own_rate) { return 4 * own_rate; });
   EXPECT_EQ(measure_tick(policy, 50), 1ms);
   // One tick passes before the read, and two in the previous relay.
-  EXPECT_LE(policy.get_downlink_deadline(TimePoint{1s}, policy.get_transit_held_time()), TimePoint{1s + 5ms});
+  EXPECT_LE(policy.get_downlink_deadline(TimePoint{1s}, policy.get_transit_held_time()),
+            TimePoint{1s + 5ms});
+  policy.set_backlog_age(6ms);
+  EXPECT_LE(policy.get_downlink_deadline(TimePoint{1s}, 0ns), TimePoint{1s + 2ms});
 }
 
 }  // namespace
