@@ -78,5 +78,8 @@ therefore retry after a hold time that doubles with each relapse.
   second scenario became `hidden-loss.json`, in which large packets always cross.
 - Three simultaneous overloads in one scenario failed on the two relays that dropped nothing, because
   the checker credits any lossy flow to every fault. `overload.json` has one fault.
+- At a CPU quota of 70%, 2 of 12 runs fail the 15 s check (17.6 and 18.3 s), and 2 lose nothing.
+  Delivery per 2 s window in nine of them shows why: the 18.3 s run lost no packet for its first 16 s,
+  and every verdict came in the window of the first loss. The checker counts from the fault.
 - The simulated duplication test passed at once, but its positive control (2% loss must be blamed)
   failed: a new default worker count had left the simulator's relays without any traffic.
