@@ -1,0 +1,62 @@
+# The SDK's CPU time in a 12-person call
+
+Goal: under 3% of a core. Result: missed by default (4.6%), and met with a 10 ms batch interval (2.9%).
+All figures are measured on a shared 32-core AMD EPYC VM that other jobs kept busy. The same binary gave
+medians from 4.3% to 5.1% within an hour, so only figures from one interleaved series are comparable.
+
+## Where the time goes
+
+The first version took 4.3% in C++, 4.5% in C and 14.9% in Python. Join to first packet (9 ms) and leave
+(3 ms) were the same in all three, so Python's CPU time was the worst gap.
+
+The first guess was decryption, at 2,500 packets per second. It is 2% of the profile. The kernel is 70%,
+half of that in `finish_task_switch`, and liblistcast's own code is 13%.
+
+An idle relay holds nothing, so each frame and each audio packet of 11 senders is a wakeup: 640 to 750
+per second, and 80 more in the sending thread. For the roofline, a program that only calls `epoll_wait`
+and `recv` 640 times per second took 2.2% to 2.7%, about 40 µs per wakeup. At 830 wakeups that
+extrapolates to 3.3%, so no implementation that delivers at once meets the goal on this machine.
+
+## Changes
+
+One interleaved series, three runs of 3 s each, in percent of a core:
+
+| Variant | Runs | Median | Kept |
+|---|---|---|---|
+| `ppoll` on the epoll descriptor, then `epoll_pwait2` | 5.31, 5.38, 6.13 | 5.38 | |
+| A: block in `epoll_wait` directly | 4.93, 5.56, 5.04 | 5.04 | Yes; within the noise, but one system call fewer |
+| A, and send each finished frame on the caller's thread | 4.41, 4.53, 4.73 | 4.53 | Yes |
+| A, and at least 2 ms between wakeups | 5.06, 5.07, 5.25 | 5.07 | No gain |
+| A, and at least 4 ms | 4.01, 3.26, 3.72 | 3.72 | As `batch_interval` |
+| A, the caller's thread and 4 ms | 4.39, 3.41, 3.35 | 3.41 | |
+| Python on A | 17.06, 17.90, 16.40 | 17.06 | |
+| Python, keeping the thread state | 10.40, 11.31, 9.14 | 10.40 | Yes |
+| That, and `struct.unpack_from` instead of ctypes fields | 10.26, 10.01, 9.81 | 10.01 | No |
+
+The likely reason that 2 ms gains nothing: packets are 1.4 ms apart on average, and a sleep that ends
+with nothing to read is an extra wakeup.
+
+ctypes creates and destroys an interpreter thread state around each callback from a foreign thread. One
+extra `PyGILState_Ensure` per thread keeps it, at the price of one leaked state per context. Field
+access was expected to be the main cost; bypassing it gained 4%, which does not pay for reading raw
+addresses.
+
+## Why `batch_interval` is off by default
+
+| Interval | C++ CPU | Join to first packet |
+|---|---|---|
+| 0 | 4.6% | 11 ms |
+| 4 ms | 3.7% | 23 ms |
+| 10 ms | 2.9% | 43 ms |
+
+It adds up to its value to every packet's delay, and the overlay's whole budget is 10 ms at p99, most of
+which a loaded relay already spends on batching. That batching should also reduce a client's wakeups;
+this was not measured. Nor was the interval's effect on the delay-based bandwidth estimator.
+
+## Thousands of clients
+
+2,000 clients in one context, driven from Python, hold 89 MiB and idle at 6% to 9% of a core. Joining
+all at once takes under 4 s. A join costs about 2.7 ms of CPU with a site and 5.6 ms without, when the
+client first measures every site. With the cluster and all 2,000 clients confined to one contended core,
+182 joins were refused and 411 of the joined pairs exchanged nothing for two minutes: the overload does
+not clear by itself.
