@@ -10,13 +10,20 @@ Prediction PredictedTraffic::predict_load() const {
   Prediction prediction{std::vector<PredictedLoad>(layout_.relay_count)};
   for (uint32_t call = 0; call < population_.calls.size(); ++call) {
     const std::vector<uint32_t>& members = population_.calls[call].members;
+    const auto get_profile = [&](uint32_t member) -> const MediaProfile& {
+      return scenario_.media[population_.get_workload().get_participants()[member].media_profile];
+    };
+    // Placing 40,000 calls takes half a second, which would delay a step of the timeline.
+    if (std::ranges::none_of(members, [&](uint32_t member) {
+          return estimate_packet_rate(get_profile(member)) > 0;
+        })) {
+      continue;
+    }
     std::vector<EndpointIndex> relays;
     relays.reserve(members.size());
     for (const uint32_t member : members) relays.push_back(predict_relay(member, call));
     for (size_t sender = 0; sender < members.size(); ++sender) {
-      const MediaProfile& profile =
-          scenario_
-              .media[population_.get_workload().get_participants()[members[sender]].media_profile];
+      const MediaProfile& profile = get_profile(members[sender]);
       const double packet_rate = estimate_packet_rate(profile);
       const double byte_rate = get_byte_rate(profile);
       PredictedLoad& ingress = prediction.relays[relays[sender]];

@@ -27,7 +27,7 @@ class TrafficView {
   virtual std::optional<EndpointIndex> find_primary_relay(uint32_t participant) const = 0;
 };
 
-// One relay's media packets. Bytes are payload bytes.
+// One relay's share of the calls that have media. Bytes are payload bytes.
 struct PredictedLoad {
   size_t participant_count = 0;
   double received_pps = 0;
