@@ -21,4 +21,6 @@ bool Aead::open(uint64_t /*nonce*/, ByteView /*associated_data*/, MutableBytes m
   return message.size() >= kTagSize;
 }
 
+void Aead::prefetch_key() const {}
+
 }  // namespace listcast::crypto
