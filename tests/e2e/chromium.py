@@ -1,5 +1,7 @@
 """Drives headless Chromium."""
 
+import os
+
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
@@ -9,7 +11,6 @@ from harness.local_cluster import wait_until
 FLAGS = (
     "--headless",
     "--window-size=1440,1200",
-    "--no-sandbox",
     "--no-proxy-server",
     "--disable-dev-shm-usage",
     "--disable-background-networking",
@@ -21,6 +22,8 @@ def start_browser():
     options = webdriver.ChromeOptions()
     for flag in FLAGS:
         options.add_argument(flag)
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")  # Chromium refuses to start as root without it.
     return webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options)
 
 
