@@ -150,9 +150,10 @@ void ScenarioRun::execute_run() {
     }
     wait_until(origin_ + from_seconds(end_s));
   }
+  // A change that was acknowledged after its call had been read would count as lost.
+  generator_.finish_run();
   record_final_calls();
 
-  generator_.finish_run();
   for (EmulatorThread* thread : proxy_.list_threads()) thread->stop_thread();
   const std::string prefix = options_.machines.is_distributed() ? get_machine_name() + ' ' : "";
   events_.record_event(
