@@ -40,6 +40,10 @@ seed 1, 12 members, from 2.5 s after the failure; audio figures are those of the
 
 Naive fan-out delivers more video packets at 5 Mbps (25% against 18%), but scattered ones.
 
+One leak remained in the budget: video that was already in the pacer's queue, as one copy for the relay, left
+as eleven. On 2 Mbps uplinks the offered load reached 0.97 to 0.98 in the first 2 s (measured, five seeds). It
+is now discarded for receivers that become direct.
+
 ## Forwarding in mixed calls
 
 Only video is forwarded. Eleven audio copies fit any usable uplink, and sending them directly keeps audio

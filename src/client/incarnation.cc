@@ -282,6 +282,10 @@ void Incarnation::update(TimePoint now) {
   direct_sessions_.update(now, attachments_.expects_relay_loss(), !state.tracks().empty());
   const TransportMode previous_mode = router_.get_mode();
   const PeerMask rerouted_peers = router_.update_routes();
+  // Video that was queued as one copy for the relay would now cost one per receiver.
+  for_each_slot(rerouted_peers, [&](size_t slot) {
+    if (peers_.get(slot).route == Route::kDirect) pacer_.remove_receiver(slot);
+  });
   sender_.resume_immediately(router_.get_mode() != previous_mode ? ~0 : rerouted_peers);
 
   rate_controller_.set_mode(now, router_.get_mode());
