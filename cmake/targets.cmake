@@ -33,6 +33,7 @@ function(listcast_add_library name)
   endforeach()
 endfunction()
 
+include(GoogleTest)
 add_custom_target(unit_tests)
 
 # Defines the GoogleTest program <name>_test from the .cc files of the current directory. The
@@ -44,6 +45,8 @@ function(listcast_add_unit_test name)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main ${RAPIDCHECK_LIBRARY})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   add_dependencies(unit_tests ${name}_test)
-  add_test(NAME unit.${name} COMMAND ${name}_test)
-  set_tests_properties(unit.${name} PROPERTIES LABELS unit ENVIRONMENT RC_PARAMS=seed=1)
+  # One CTest test per case, so that the slow cases of one program run in parallel.
+  gtest_discover_tests(${name}_test TEST_PREFIX unit.${name}. NO_PRETTY_VALUES
+    DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
+    PROPERTIES LABELS unit ENVIRONMENT RC_PARAMS=seed=1)
 endfunction()
