@@ -82,12 +82,6 @@ void CommonOptions::print_result(const nlohmann::json& json, const std::string& 
   std::fflush(stdout);
 }
 
-void add_node_name_option(CLI::App& app, std::string& name) {
-  app.add_option("--name", name, "The node's name in the cluster file")
-      ->type_name("NAME")
-      ->required();
-}
-
 void NodeProcessOptions::add_options(CLI::App& app) {
   files_.add_cluster_option(app);
   files_.add_keys_option(app);

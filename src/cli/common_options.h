@@ -45,9 +45,6 @@ class CommonOptions {
   bool json_ = false;
 };
 
-// Adds the required --name of a node process.
-void add_node_name_option(CLI::App& app, std::string& name);
-
 // The options of a node process: --cluster, --keys, --name and --data-directory.
 class NodeProcessOptions {
  public:

@@ -19,7 +19,6 @@ class CallRecord {
 
   // Leaves OperationResult::commit unset.
   OperationResult apply_operation(const Operation& operation);
-  bool is_changed() const { return is_changed_; }
   // Returns the new value, or the base if nothing changed.
   ValuePointer build_value();
 

@@ -32,17 +32,18 @@ DropReason get_overflow_reason(const Hop& hop) {
 
 }  // namespace
 
-void Attribution::WorstStream::update(TimePoint now, const StreamLoss& loss) {
+void Attribution::WorstStream::add_loss(TimePoint now, const StreamLoss& loss) {
   const bool is_same_stream = loss_ && loss_->stream == loss.stream;
   if (loss.count.lost < kMinLostCount) {
     if (is_same_stream) loss_.reset();
-  } else if (is_same_stream || !get(now) || loss.count.get_ratio() > loss_->count.get_ratio()) {
+  } else if (is_same_stream || !get_loss(now) ||
+             loss.count.get_ratio() > loss_->count.get_ratio()) {
     loss_ = loss;
     update_time_ = now;
   }
 }
 
-std::optional<StreamLoss> Attribution::WorstStream::get(TimePoint now) const {
+std::optional<StreamLoss> Attribution::WorstStream::get_loss(TimePoint now) const {
   return now - update_time_ <= kStreamEvidenceTimeout ? loss_ : std::nullopt;
 }
 
@@ -51,14 +52,14 @@ Attribution::Attribution(RelayId relay)
 
 VerdictDetail* Attribution::raise_verdict(TimePoint now, const VerdictKey& key,
                                           const Evidence& evidence) {
-  VerdictDetail* detail = verdicts_.observe(now, key);
+  VerdictDetail* detail = verdicts_.extend_episode(now, key);
   detail->current = evidence;
   if (evidence.count.lost >= detail->peak.count.lost) detail->peak = evidence;
   return detail;
 }
 
-VerdictDetail* Attribution::judge_hop(TimePoint now, const VerdictKey& key,
-                                      const Evidence& evidence) {
+VerdictDetail* Attribution::evaluate_hop(TimePoint now, const VerdictKey& key,
+                                         const Evidence& evidence) {
   const LossCount& count = evidence.count;
   if (count.lost == 0) return nullptr;
   const bool is_stream_lossy = count.lost >= kMinLostCount && evidence.worst_stream &&
@@ -115,13 +116,13 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay,
       increment.queue_drop_count;
   neighbor.inbound_total += increment.inbound;
   neighbor.is_responsive = is_responsive;
-  neighbor.avoidance.update(now, neighbor.meter.get_outbound());
-  note_excused_loss(now, neighbor.meter);
+  neighbor.avoidance.update_state(now, neighbor.meter.get_outbound());
+  record_overflow_loss(now, neighbor.meter);
 
   const PathHop hop{HopType::kRelayLink, relay_, Hop::for_relay(relay)};
-  judge_hop(now, {VerdictKind::kLoss, hop},
-            {.count = neighbor.meter.get_inbound().get_sum(now),
-             .worst_stream = neighbor.worst_stream.get(now)});
+  evaluate_hop(now, {VerdictKind::kLoss, hop},
+               {.count = neighbor.meter.get_inbound().get_sum(now),
+                .worst_stream = neighbor.worst_stream.get_loss(now)});
   if (is_responsive) {
     neighbor.last_responsive_time = now;
   } else if (now - neighbor.last_responsive_time.value_or(now) >= kUnreachableTimeout) {
@@ -145,23 +146,23 @@ void Attribution::sample_client(TimePoint now, const Hop& hop,
   counters.drop_counts[to_integer(DropReason::kDownlinkCongestion)] += increment.queue_drop_count;
   counters.uplink_total += increment.inbound;
   counters.downlink_total += increment.outbound;
-  note_excused_loss(now, client->meter);
+  record_overflow_loss(now, client->meter);
 
-  const auto judge_home_link = [&](VerdictKind kind, HopType type, const LossWindow& window) {
-    VerdictDetail* detail = judge_hop(now, {kind, {type, relay_, hop}}, {window.get_sum(now)});
+  const auto evaluate_home_link = [&](VerdictKind kind, HopType type, const LossWindow& window) {
+    VerdictDetail* detail = evaluate_hop(now, {kind, {type, relay_, hop}}, {window.get_sum(now)});
     if (detail == nullptr) return;
     detail->client_address = address;
     detail->calls = {hop.call};
   };
-  judge_home_link(VerdictKind::kLoss, HopType::kUplink, client->meter.get_inbound());
-  judge_home_link(VerdictKind::kLoss, HopType::kDownlink, client->meter.get_outbound());
-  judge_home_link(VerdictKind::kCongestion, HopType::kDownlink, client->congestion);
+  evaluate_home_link(VerdictKind::kLoss, HopType::kUplink, client->meter.get_inbound());
+  evaluate_home_link(VerdictKind::kLoss, HopType::kDownlink, client->meter.get_outbound());
+  evaluate_home_link(VerdictKind::kCongestion, HopType::kDownlink, client->congestion);
 }
 
-void Attribution::note_excused_loss(TimePoint now, const LinkMeter& meter) {
-  const LossCount excused = meter.get_excused().get_sum(now);
-  overflow_loss_count_ += excused.lost;
-  has_significant_overflow_loss_ |= is_significant(excused, kHopLossRatio);
+void Attribution::record_overflow_loss(TimePoint now, const LinkMeter& meter) {
+  const LossCount overflow_loss = meter.get_overflow_loss().get_sum(now);
+  overflow_loss_count_ += overflow_loss.lost;
+  has_significant_overflow_loss_ |= is_significant(overflow_loss, kHopLossRatio);
 }
 
 void Attribution::remove_link(const Hop& hop) {
@@ -179,7 +180,7 @@ void Attribution::finish_round(TimePoint now, const RelayCounters& counters) {
                        received_count - std::exchange(previous_received_count_, received_count), 0);
 
   Evidence evidence{.overflow_loss_count = std::exchange(overflow_loss_count_, 0),
-                    .worst_stream = worst_relay_stream_.get(now)};
+                    .worst_stream = worst_relay_stream_.get_loss(now)};
   uint64_t drop_count = 0;
   for (size_t index = 0; index < kRelayFaultCount; ++index) {
     drop_count += evidence.drop_counts[index] = drop_windows_[index].get_sum(now).lost;
@@ -195,7 +196,7 @@ void Attribution::finish_round(TimePoint now, const RelayCounters& counters) {
   if (std::exchange(has_significant_overflow_loss_, false) && train_count > 0) {
     raise_verdict(now, key, evidence);
   } else if (drop_count > 0 && read_count > 0) {
-    judge_hop(now, key, evidence);
+    evaluate_hop(now, key, evidence);
   }
   verdicts_.end_idle_episodes(now);
 }
@@ -211,12 +212,12 @@ void Attribution::add_affected_call(const PathHop& hop, const StreamLoss& loss) 
 
 void Attribution::note_link_stream(TimePoint now, RelayId neighbor, const StreamLoss& loss) {
   const auto entry = neighbors_.find(neighbor);
-  if (entry != neighbors_.end()) entry->second.worst_stream.update(now, loss);
+  if (entry != neighbors_.end()) entry->second.worst_stream.add_loss(now, loss);
   add_affected_call({HopType::kRelayLink, relay_, Hop::for_relay(neighbor)}, loss);
 }
 
 void Attribution::note_relay_stream(TimePoint now, const StreamLoss& loss) {
-  worst_relay_stream_.update(now, loss);
+  worst_relay_stream_.add_loss(now, loss);
   add_affected_call({HopType::kRelay, relay_}, loss);
 }
 

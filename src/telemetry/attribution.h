@@ -49,8 +49,8 @@ class Attribution {
   // The stream with the highest loss ratio among recent probes.
   class WorstStream {
    public:
-    void update(TimePoint now, const StreamLoss& loss);
-    std::optional<StreamLoss> get(TimePoint now) const;
+    void add_loss(TimePoint now, const StreamLoss& loss);
+    std::optional<StreamLoss> get_loss(TimePoint now) const;
 
    private:
     std::optional<StreamLoss> loss_;
@@ -76,11 +76,11 @@ class Attribution {
                        bool is_responsive, RelayCounters& counters);
   void sample_client(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
                      bool is_responsive, const SocketAddress& address, RelayCounters& counters);
-  void note_excused_loss(TimePoint now, const LinkMeter& meter);
+  void record_overflow_loss(TimePoint now, const LinkMeter& meter);
   void update_drop_windows(TimePoint now, const RelayCounters& counters);
   uint64_t count_recent_drops(TimePoint now, DropReason reason) const;
   // Raises or extends the verdict if `evidence` supports it, and returns it. Otherwise null.
-  VerdictDetail* judge_hop(TimePoint now, const VerdictKey& key, const Evidence& evidence);
+  VerdictDetail* evaluate_hop(TimePoint now, const VerdictKey& key, const Evidence& evidence);
   VerdictDetail* raise_verdict(TimePoint now, const VerdictKey& key, const Evidence& evidence);
   void add_affected_call(const PathHop& hop, const StreamLoss& loss);
 

@@ -31,7 +31,7 @@ class EpisodeLog {
         max_ended_count_(max_ended_count) {}
 
   // Starts or extends the episode. Returns null if it is new and the log is full.
-  Detail* observe(TimePoint now, const Key& key) {
+  Detail* extend_episode(TimePoint now, const Key& key) {
     auto entry = active_.find(key);
     if (entry == active_.end()) {
       if (active_.size() >= max_active_count_) return nullptr;

@@ -30,7 +30,7 @@ bool LinkAvoidance::is_persistently_lossy(TimePoint now, const LossWindow& outbo
          (recent_ratio >= kSevereLossRatio && duration >= kSevereLossDuration);
 }
 
-void LinkAvoidance::update(TimePoint now, const LossWindow& outbound) {
+void LinkAvoidance::update_state(TimePoint now, const LossWindow& outbound) {
   if (is_persistently_lossy(now, outbound)) {
     if (!is_avoided_) {
       const bool is_relapse = now - release_time_ < kRelapsePeriod;

@@ -11,7 +11,7 @@ namespace listcast::telemetry {
 class LinkAvoidance {
  public:
   // `outbound` is the loss that the neighbor reports.
-  void update(TimePoint now, const LossWindow& outbound);
+  void update_state(TimePoint now, const LossWindow& outbound);
   bool is_avoided() const { return is_avoided_; }
 
  private:

@@ -54,9 +54,10 @@ LinkIncrement LinkMeter::add_sample(TimePoint now, const link::SessionStatistics
 
   inbound_.add(now, increment.inbound.sent, increment.inbound.lost);
   outbound_.add(now, increment.outbound.sent, increment.outbound.lost);
-  excused_.add(now, increment.inbound.sent,
-               std::min(allowance.inbound_count, subtract_saturating(statistics.inbound.lost_count,
-                                                                     previous.inbound.lost_count)));
+  overflow_loss_.add(
+      now, increment.inbound.sent,
+      std::min(allowance.inbound_count,
+               subtract_saturating(statistics.inbound.lost_count, previous.inbound.lost_count)));
   return increment;
 }
 

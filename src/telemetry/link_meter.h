@@ -34,7 +34,7 @@ class LinkMeter {
   const LossWindow& get_inbound() const { return inbound_; }
   const LossWindow& get_outbound() const { return outbound_; }
   // Inbound datagrams that are missing but were within the allowance.
-  const LossWindow& get_excused() const { return excused_; }
+  const LossWindow& get_overflow_loss() const { return overflow_loss_; }
   uint32_t get_epoch() const { return previous_.epoch; }
   Duration get_rtt() const { return previous_.smoothed_rtt; }
 
@@ -47,7 +47,7 @@ class LinkMeter {
   uint64_t outbound_baseline_ = 0;
   LossWindow inbound_;
   LossWindow outbound_;
-  LossWindow excused_;
+  LossWindow overflow_loss_;
 };
 
 }  // namespace listcast::telemetry

@@ -69,7 +69,7 @@ ProbeBlock RelayTelemetry::measure_stream(const ReceivedProbe& probe, const Hop&
   if (from.is_client()) {
     // Without a stream count from a trusted upstream, the stream's share of the attachment's
     // overflow loss stands in for its own.
-    const double overflow_ratio = meter.get_excused().get_sum(now).get_ratio();
+    const double overflow_ratio = meter.get_overflow_loss().get_sum(now).get_ratio();
     const auto overflow_count = static_cast<uint64_t>(block.inside_relay.sent * overflow_ratio /
                                                       std::max(0.01, 1 - overflow_ratio));
     block.inside_relay += {overflow_count, overflow_count};
@@ -124,7 +124,7 @@ void RelayTelemetry::consume_probe(const ReceivedProbe& probe, MemberId receiver
   for (const HopMeasurement& hop : hops) lost_count += hop.count.lost;
   if (loss_ratio < kDegradedLossRatio || lost_count < kMinLostCount) return;
 
-  DegradationDetail* detail = degradations_.observe(probe.time, hops.back().hop.peer);
+  DegradationDetail* detail = degradations_.extend_episode(probe.time, hops.back().hop.peer);
   if (detail == nullptr) return;
   if (detail->senders.size() < kMaxCallSize &&
       std::ranges::count(detail->senders, probe.stream.sender) == 0) {
@@ -151,7 +151,7 @@ void RelayTelemetry::record_failover(TimePoint now, CallId call, RelayId primary
   if (!options_.is_enabled) return;
   // A client may list any relay id, so only neighbors start an episode.
   if (primary != options_.relay && !attribution_.is_neighbor(primary)) return;
-  if (FailoverDetail* detail = failovers_.observe(now, {call, primary, backup})) {
+  if (FailoverDetail* detail = failovers_.extend_episode(now, {call, primary, backup})) {
     ++detail->packet_count;
   }
 }
