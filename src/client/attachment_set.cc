@@ -177,6 +177,7 @@ void AttachmentSet::update(TimePoint now) {
   }
   for (const Attachment& attachment : attachments_) {
     schedule(std::min(attachment.answer_deadline, attachment.close_time));
+    if (attachment.session) attachment.session->set_retries_slowly(now, !call_has_tracks_);
   }
 }
 

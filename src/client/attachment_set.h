@@ -41,6 +41,8 @@ class AttachmentSet {
 
   // Whether packets are waiting to be sent.
   void set_has_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
+  // In a call without tracks, a failed relay's recovery is not urgent.
+  void set_call_has_tracks(bool has_tracks) { call_has_tracks_ = has_tracks; }
   void update(TimePoint now);
   TimePoint get_next_deadline() const { return next_deadline_; }
 
@@ -110,6 +112,7 @@ class AttachmentSet {
   const double return_delay_factor_;
   bool is_measuring_sites_;
   bool has_backlog_ = false;
+  bool call_has_tracks_ = true;
   std::optional<auth::Ticket> ticket_;
   std::vector<Attachment> attachments_;  // Best first
   size_t primary_index_ = 0;

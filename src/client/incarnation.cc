@@ -275,11 +275,16 @@ void Incarnation::update(TimePoint now) {
   if (!member_) return;
   const ClientSettings& settings = dependencies_.settings;
   attachments_.set_has_backlog(pacer_.get_backlog() > 0ns);
+  const bool has_tracks = may_call_have_tracks();
+  attachments_.set_call_has_tracks(has_tracks);
   attachments_.update(now);
   publish_locators(now);
   sender_.update_tracks(now);
   proto::PeerState state = describe_local_state();
-  direct_sessions_.update(now, attachments_.expects_relay_loss(), !state.tracks().empty());
+  // Without media, direct sessions carry only control, and need not be ready in advance.
+  direct_sessions_.update(
+      now, has_tracks ? attachments_.expects_relay_loss() : !attachments_.has_relay(),
+      !state.tracks().empty());
   const TransportMode previous_mode = router_.get_mode();
   const PeerMask rerouted_peers = router_.update_routes();
   // Video that was queued as one copy for the relay would now cost one per receiver.
@@ -306,6 +311,17 @@ void Incarnation::update(TimePoint now) {
   report_heard_members(now);
   update_time_ = std::min(introduction_time_, is_sending ? now + kActiveUpdateInterval : kNever);
   has_unreported_update_ = true;
+}
+
+bool Incarnation::may_call_have_tracks() {
+  const TrackCatalog& catalog = dependencies_.settings.tracks;
+  for (size_t id = 0; id < catalog.get_id_limit(); ++id) {
+    if (catalog.find(id) != nullptr) return true;
+  }
+  for (const Peer& peer : peers_.list()) {
+    if (!peer.channel.has_peer_state() || !peer.remote_state.tracks().empty()) return true;
+  }
+  return false;
 }
 
 proto::PeerState Incarnation::describe_local_state() const {

@@ -78,6 +78,8 @@ class Incarnation final : private link::EndpointHandler {
   void remove_peer(TimePoint now, Peer& peer);
   void request_update(TimePoint now) { update_time_ = std::min(update_time_, now); }
   void update(TimePoint now);
+  // True also while a peer's tracks are unknown.
+  bool may_call_have_tracks();
   proto::PeerState describe_local_state() const;
   void publish_locators(TimePoint now);
   void report_heard_members(TimePoint now);

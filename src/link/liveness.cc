@@ -67,7 +67,8 @@ TimePoint Liveness::get_feedback_time(Duration rtt) const {
   if (is_responsive_ && !awaits_answer()) return last_feedback_time_ + idle_interval_;
   const Duration backoff = awaits_answer() ? (last_feedback_time_ - request_time_) / 2 : 0ns;
   return last_feedback_time_ +
-         std::min({std::max(backoff, kMinRetryInterval + rtt), kMaxRetryInterval, idle_interval_});
+         std::min({std::max(backoff, kMinRetryInterval + rtt),
+                   retries_slowly_ ? idle_interval_ : kMaxRetryInterval, idle_interval_});
 }
 
 TimePoint Liveness::get_silence_time(Duration rtt, TimePoint resume_time) const {

@@ -38,6 +38,9 @@ class Liveness {
   // The peer has received a feedback frame that this end sent at `send_time`.
   void handle_echo(TimePoint send_time) { is_probe_answered_ |= send_time >= last_probe_time_; }
 
+  void set_retries_slowly(bool retries_slowly) { retries_slowly_ = retries_slowly; }
+  bool retries_slowly() const { return retries_slowly_; }
+
   void request_feedback() { has_pending_feedback_ = true; }
 
   void handle_datagram(TimePoint now) {
@@ -86,6 +89,7 @@ class Liveness {
   bool is_initiator_;
   bool is_peer_active_ = false;
   bool is_probe_answered_ = true;
+  bool retries_slowly_ = false;
   bool is_silent_ = false;
   bool is_responsive_ = false;
   bool has_pending_feedback_ = false;

@@ -70,6 +70,11 @@ void Session::probe(TimePoint now) {
   advance_timer(now);
 }
 
+void Session::set_retries_slowly(TimePoint now, bool retries_slowly) {
+  if (liveness_.retries_slowly() && !retries_slowly && !is_responsive()) probe(now);
+  liveness_.set_retries_slowly(retries_slowly);
+}
+
 void Session::handle_timeout(TimePoint now) {
   if (now >= get_expiry_time()) {
     handle_disconnection(now);

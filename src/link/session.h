@@ -43,6 +43,9 @@ class Session {
   // repeated until answered, for up to a second, during which the session counts as active. Use it
   // to learn quickly whether an idle peer is alive.
   void probe(TimePoint now);
+  // Lets retries to a silent peer back off to the idle interval, for a session whose recovery is
+  // not urgent. A peer that restarts then meets its initiators over that interval.
+  void set_retries_slowly(TimePoint now, bool retries_slowly);
 
   // Keeps the session at the base MTU. Probes of many sessions at once can fill a slow uplink.
   void disable_mtu_discovery() { discovers_mtu_ = false; }

@@ -32,9 +32,10 @@ void Session::begin_attempt(TimePoint send_time) {
 }
 
 void Session::send_handshake_request(TimePoint now) {
+  const Duration idle_interval = endpoint_.options_.idle_interval;
   const Duration interval =
-      std::min({kFirstRetryInterval * (1 << std::min(attempt_->send_count, 8)), kMaxRetryInterval,
-                endpoint_.options_.idle_interval});
+      std::min({kFirstRetryInterval * (1 << std::min(attempt_->send_count, 8)),
+                liveness_.retries_slowly() ? idle_interval : kMaxRetryInterval, idle_interval});
   ++attempt_->send_count;
   attempt_->send_time = now;
   attempt_->retry_time = now + endpoint_.random_.draw_duration(interval * 3 / 4, interval * 5 / 4);

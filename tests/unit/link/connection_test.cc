@@ -110,6 +110,30 @@ TEST_F(LinkTest, IdleSessionCostsOneExchangePerInterval) {
   EXPECT_EQ(client.failure_count + server.failure_count, 0);
 }
 
+TEST_F(LinkTest, AnsweredProbeCostsOneExchange) {
+  connect();
+  network.run_for(1s);
+  const size_t initial_count = client.port.datagram_count + server.port.datagram_count;
+  client.session->probe(network.now);
+  network.run_for(5s);
+  EXPECT_EQ(client.port.datagram_count + server.port.datagram_count - initial_count, 2);
+}
+
+TEST_F(LinkTest, SlowRetriesEndWhenRecoveryBecomesUrgent) {
+  connect();
+  client.session->set_retries_slowly(network.now, true);
+  server.port.is_stopped = true;
+  network.run_for(100s);
+  const size_t initial_count = client.port.datagram_count;
+  network.run_for(100s);
+  EXPECT_NEAR(client.port.datagram_count - initial_count, 10, 3);
+
+  server.port.is_stopped = false;
+  client.session->set_retries_slowly(network.now, false);
+  network.run_for(500ms);
+  EXPECT_TRUE(client.session->is_responsive());
+}
+
 TEST_F(LinkTest, OwnPauseIsNotMistakenForThePeersSilence) {
   connect();
   stream(server, 1s);
