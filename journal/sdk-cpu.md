@@ -1,8 +1,9 @@
 # The SDK's CPU time in a 12-person call
 
-Goal: under 3% of a core. Result: missed by default (4.6%), and met with a 10 ms batch interval (2.9%).
-All figures are measured on a shared 32-core AMD EPYC VM that other jobs kept busy. The same binary gave
-medians from 4.3% to 5.1% within an hour, so only figures from one interleaved series are comparable.
+Goal: under 3% of a core. Result: missed by default (4.2%), and met with a 4 ms batch interval (2.7%).
+Unless marked quiet, figures are measured on a shared 32-core AMD EPYC VM that other jobs kept busy. There
+the final code gave medians from 4.3% to 5.1% within half an hour, so only figures from one interleaved
+series are comparable.
 
 ## Where the time goes
 
@@ -14,8 +15,8 @@ half of that in `finish_task_switch`, and liblistcast's own code is 13%.
 
 An idle relay holds nothing, so each frame and each audio packet of 11 senders is a wakeup: 640 to 750
 per second, and 80 more in the sending thread. For the roofline, a program that only calls `epoll_wait`
-and `recv` 640 times per second took 2.2% to 2.7%, about 40 µs per wakeup. At 830 wakeups that
-extrapolates to 3.3%, so no implementation that delivers at once meets the goal on this machine.
+and `recv` 640 times per second took 2.2% to 2.7% (quiet: 2.3% to 2.5%), about 37 µs per wakeup. At 830
+wakeups that extrapolates to 3.1%, so delivering at once leaves no room under the goal on these VMs.
 
 ## Changes
 
@@ -43,11 +44,11 @@ addresses.
 
 ## Why `batch_interval` is off by default
 
-| Interval | C++ CPU | Join to first packet |
-|---|---|---|
-| 0 | 4.6% | 11 ms |
-| 4 ms | 3.7% | 23 ms |
-| 10 ms | 2.9% | 43 ms |
+| Interval | C++ CPU, quiet 8-core VM | Busy VM | Join to first packet, quiet |
+|---|---|---|---|
+| 0 | 4.2% | 4.6% | 10 ms |
+| 4 ms | 2.7% | 3.7% | 24 ms |
+| 10 ms | 2.1% | 2.9% | 43 ms |
 
 It adds up to its value to every packet's delay, and the overlay's whole budget is 10 ms at p99, most of
 which a loaded relay already spends on batching. That batching should also reduce a client's wakeups;

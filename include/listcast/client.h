@@ -42,7 +42,7 @@ struct ContextOptions {
   std::string cluster_text;
   Threading threading = Threading::kOwnThread;
   // The least time between two wakeups of the Context's own thread, at most 10 ms. Wakeups are most
-  // of the SDK's CPU time, and 4 ms saves about a quarter of it in a 12-person call. It is off by
+  // of the SDK's CPU time, and 4 ms saves about a third of it in a 12-person call. It is off by
   // default because it delays received packets by up to that long; set it on battery-powered
   // devices. See journal/sdk-cpu.md.
   std::chrono::microseconds batch_interval{0};
