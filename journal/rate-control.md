@@ -71,7 +71,8 @@ downlinks were within 1% (measured).
   third, kept beside the first, ignores samples after 65 ms without any datagram. Its test fails without it.
 - **A busy relay looks like a full uplink.** With one relay worker at 98% of a core on the reference
   workload, its read backlog made 609 of 996 clients lower their estimate, drop frames, request keyframes
-  and probe, all of which added load. A rate far below what the link has proved now needs 140 ms of queue.
+  and probe, all of which added load. A rate far below what the link has proved now needs 140 ms of queue,
+  and a relay flags its feedback while it is behind, which makes clients ignore uplink queues under 120 ms.
 - **Hysteresis by order.** Letting flowing copies go first gave video to whichever peers had connected
   first: some received four videos and others one. Senders now use a fixed rotation, and only a 5% discount
   keeps a flowing copy.

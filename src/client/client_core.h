@@ -11,7 +11,7 @@
 #include "base/random.h"
 #include "base/socket_address.h"
 #include "base/time.h"
-#include "client/client_listener.h"
+#include "listcast/listener.h"
 #include "listcast/types.h"
 
 namespace listcast::topology {

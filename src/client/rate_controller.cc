@@ -32,6 +32,8 @@ constexpr double kBurstHeadroomRatio = 1.4;
 // sent, between two feedback frames.
 constexpr int64_t kMinBurstLossCount = 12;
 constexpr double kCleanDeliveryRatio = 0.95;
+// A relay sheds video before its own backlog gets this long, so a longer queue is the uplink's.
+constexpr Duration kMaxRelayBacklog = 120ms;
 // With several paths no single receiver sees the delivery rate, so a queue that stays above
 // kCongestedQueueDelay for kCongestionDuration lowers the estimate by a factor.
 constexpr Duration kCongestedQueueDelay = 40ms;
@@ -117,7 +119,9 @@ bool RateController::handle_feedback(TimePoint now, link::Session& session,
   }
 
   // A shallow queue overflows during a burst, and has drained before any feedback waits in it.
-  if (has_burst_loss && !has_direct_receivers_) uplink_.handle_burst(now);
+  if (has_burst_loss && !has_direct_receivers_ && !sample.is_peer_backlogged) {
+    uplink_.handle_burst(now);
+  }
   estimate_uplink(now, path, sample);
   estimate_downlink(now, path, session.get_statistics().inbound);
   // Before that, a probe could prove nothing.
@@ -213,7 +217,7 @@ void RateController::estimate_uplink(TimePoint now, PathMonitor& path,
     uplink_.add_departure(
         sample.outbound_send_time + queue_delay + path.uplink.get_base_delay_error(), byte_total,
         delivery_ratio);
-    if (queue_delay >= kBurstQueueDelay && !has_direct_receivers_ &&
+    if (queue_delay >= kBurstQueueDelay && !has_direct_receivers_ && !sample.is_peer_backlogged &&
         uplink_.get_bits_per_second() >= uplink_demand_.bits_per_second * kBurstHeadroomRatio &&
         uplink_.compute_max_queue_delay(sample.outbound_send_time, byte_total) >=
             queue_delay * 2 / 3) {
@@ -223,6 +227,8 @@ void RateController::estimate_uplink(TimePoint now, PathMonitor& path,
 
   if (!has_direct_receivers_) {
     if (path.session != attachments_.get_primary_session()) return;
+    if (sample.is_peer_backlogged && queue_delay < kMaxRelayBacklog)
+      return uplink_detector_.reset();
     if (const auto capacity =
             uplink_detector_.add_sample({sample.peer_time, queue_delay, outbound.received_bytes,
                                          outbound.expected_count, outbound.received_count},

@@ -114,6 +114,7 @@ void CallFixture::start_relay(Relay& relay) {
       relay::RelayConfig{topology_, cluster_.keys}, *relay.client_port, *relay.peer_port, random_);
   relay.client_port->is_stopped = relay.peer_port->is_stopped = false;
   relay.client_port->handle_datagram = [&](const SocketAddress& source, MutableBytes datagram) {
+    relay.core->set_backlog(now(), {.age = relay.backlog});
     relay.core->handle_client_datagram(now(), source, datagram);
   };
   relay.peer_port->handle_datagram = [&](const SocketAddress& source, MutableBytes datagram) {
@@ -215,7 +216,7 @@ void CallFixture::route_datagram(const testing::MemoryNetwork::Datagram& datagra
     sender->nat_permissions[datagram.destination] = now();
     const auto queue_delay = sender->uplink.transmit(now(), datagram.bytes.size(), random_);
     if (!queue_delay || is_blocked(*sender, datagram.destination)) return;
-    delay += *queue_delay + kHomeDelay;
+    delay += *queue_delay + kHomeDelay + (destination_relay ? destination_relay->backlog : 0ms);
   }
   network_.deliver_after(delay, datagram);
 }

@@ -33,6 +33,8 @@ class CallFixture : public ::testing::TestWithParam<int>, private directory::Sto
     testing::MemoryNetwork::Port* peer_port = nullptr;
     std::unique_ptr<relay::RelayCore> core;
     bool is_isolated = false;
+    // How long datagrams from clients wait in the relay's socket.
+    Duration backlog{};
   };
 
   CallFixture();

@@ -166,6 +166,20 @@ TEST_P(HomeLinkTest, StallsOfTheProcessOrTheLinkAreNotCongestion) {
   }
 }
 
+TEST_P(HomeLinkTest, BacklogOfBusyRelayIsNotCongestion) {
+  add_participants_with_uplink(4, 100e6);
+  join_all();
+  // No keyframe has proved a rate yet.
+  for (Participant& participant : participants_) participant.start_media({100e3});
+  for (int step = 0; step < 400; ++step) {
+    for (Relay& relay : relays_) relay.backlog = (100 - std::abs(step % 200 - 100)) * 1ms;
+    run_for(5ms);
+    for (const Participant& participant : participants_) {
+      ASSERT_EQ(participant.core.get_statistics().uplink_estimate_bps, std::nullopt);
+    }
+  }
+}
+
 TEST_P(HomeLinkTest, SmallDownlinkGetsAsManyVideosAsFitAndFollowsRateChanges) {
   add_participants_with_uplink(11, 20e6);
   start_call();
