@@ -4,6 +4,7 @@ import signal
 
 import listcast
 from harness.local_cluster import wait_until
+from harness.udp_proxy import UdpProxy
 from media_load import (
     check_new_call,
     distribute_files,
@@ -11,7 +12,6 @@ from media_load import (
     get_delivered_count,
     start_load,
 )
-from port_forwarder import PortForwarder
 
 
 def test_add_and_remove_a_relay(own_cluster):
@@ -110,21 +110,14 @@ def test_nodes_run_on_their_exported_keys(make_cluster):
 
 
 def test_listen_addresses_differ_from_advertised_ones(make_cluster):
-    cluster = make_cluster(site_count=2, settings="[relay]\nworker_count = 1")
-    text = cluster.cluster_file.read_text()
-    listen_addresses = {}
-    for node in {**cluster.read_nodes("relay"), **cluster.read_nodes("directory")}.values():
-        (listen_host,) = cluster.allocate_hosts(1)
-        for kind in ("client", "peer"):
-            line = f'{kind}_address = "{node[kind + "_address"]}"\n'
-            host, port = node[kind + "_address"].split(":")
-            text = text.replace(line, f'{line}{kind}_listen = "{listen_host}:{int(port) + 1}"\n')
-            listen_addresses[host, int(port)] = (listen_host, int(port) + 1)
-    cluster.cluster_file.write_text(text)
-    with PortForwarder(listen_addresses) as forwarder:
+    cluster = make_cluster(site_count=2)
+    nodes = {**cluster.read_nodes("relay"), **cluster.read_nodes("directory")}
+    with UdpProxy(cluster, "client", nodes) as clients, UdpProxy(cluster, "peer", nodes) as peers:
         cluster.start_all()
         check_new_call(cluster, "forwarded")
-        assert sum(map(bool, forwarder.forwarded_counts.values())) > len(listen_addresses) / 2
+    for proxy in (clients, peers):
+        reached_kinds = {nodes[end]["kind"] for _, end in proxy.byte_counts if end in nodes}
+        assert reached_kinds == {"relay", "directory"}
 
 
 def test_ipv6(make_cluster):

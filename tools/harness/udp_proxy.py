@@ -1,4 +1,4 @@
-"""A UDP proxy in front of relay ports. It counts and drops datagrams outside the nodes."""
+"""A UDP proxy in front of node ports. It counts and drops datagrams outside the nodes."""
 
 import collections
 import random
@@ -13,6 +13,8 @@ from .local_cluster import Cluster
 Address = tuple[str, int]
 MAX_DATAGRAM_SIZE = 65535
 BUFFER_SIZE = 4 << 20
+# Makes each advertised address differ from its listen address in the port too.
+PORT_OFFSET = 100
 STOP_POLL_INTERVAL_SECONDS = 0.1
 
 
@@ -22,12 +24,12 @@ def parse_address(text: str) -> Address:
 
 
 class UdpProxy:
-    """Takes over the `port_name` ("peer" or "client") ports of `relays`, before they start.
+    """Takes over the `port_name` ("peer" or "client") ports of `nodes`, before they start.
 
-    A path is (source, destination). Each end is a relay's name, or the address of a client.
+    A path is (source, destination). Each end is a node's name, or the address of a client.
     """
 
-    def __init__(self, cluster: Cluster, port_name: str, relays: Container[str]) -> None:
+    def __init__(self, cluster: Cluster, port_name: str, nodes: Container[str]) -> None:
         self.byte_counts: collections.Counter[tuple[object, object]] = collections.Counter()
         self.loss_ratios: dict[tuple[object, object], float] = {}
         self._random = random.Random(1)
@@ -39,20 +41,22 @@ class UdpProxy:
         worker_count = tomllib.loads(text)["relay"]["worker_count"]
         key = f"{port_name}_address"
         self._names: dict[Address, str] = {}
-        for name, node in cluster.read_nodes("relay").items():
+        for name, node in cluster.read_nodes().items():
+            if key not in node:
+                continue
             host, first_port = parse_address(node[key])
-            ports = range(first_port, first_port + worker_count)
+            port_count = worker_count if node["kind"] == "relay" else 1
+            ports = range(first_port, first_port + port_count)
             self._names.update({(host, port): name for port in ports})
-            if name not in relays:
+            if name not in nodes:
                 continue
             [proxy_host] = cluster.allocate_hosts(1)
             for port in ports:
-                self._open_socket((proxy_host, port), (host, port), None)
+                self._open_socket((proxy_host, port + PORT_OFFSET), (host, port), None)
             line = f'{key} = "{node[key]}"\n'
             assert line in text
-            text = text.replace(
-                line, f'{key} = "{proxy_host}:{first_port}"\n{port_name}_listen = "{node[key]}"\n'
-            )
+            advertised_line = f'{key} = "{proxy_host}:{first_port + PORT_OFFSET}"\n'
+            text = text.replace(line, f'{advertised_line}{port_name}_listen = "{node[key]}"\n')
         cluster.cluster_file.write_text(text)
         self._thread = threading.Thread(target=self._forward_datagrams, daemon=True)
         self._thread.start()
