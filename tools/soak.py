@@ -5,6 +5,7 @@ import argparse
 import csv
 import json
 import random
+import shlex
 import statistics
 import subprocess
 import sys
@@ -15,14 +16,21 @@ from dataclasses import astuple, dataclass, fields
 from pathlib import Path
 from typing import Any
 
-REPOSITORY = Path(__file__).resolve().parent.parent
+from harness.local_cluster import BUILD_DIRECTORY, LISTCAST, SOURCE_DIRECTORY
+from harness.processes import list_children
+
 SAMPLE_INTERVAL_S = 5
 SITES = ["a", "b", "c"]
 # A restart would hide a leak, so no process of the first site is ever killed.
 RESTARTED_SITES = SITES[1:]
-# The last third of a process's life may exceed the middle third by this factor plus this amount.
+# The last third of the run may exceed the middle third by this factor plus this amount.
 # The first third is left out, because caches and retention windows fill during it.
 GROWTH_LIMITS = {"resident_kib": (1.1, 1024), "disk_kib": (1.1, 1024), "descriptor_count": (1, 2)}
+# The monitor's history grows up to its retention limit. A run would not reach the default one.
+NODE_WRAPPER = f"""#!/bin/sh
+[ "$1" = monitor ] && set -- "$@" --retention-mib 2
+exec {shlex.quote(str(LISTCAST))} "$@"
+"""
 
 Json = dict[str, Any]
 
@@ -68,7 +76,7 @@ def draw_fault(generator: random.Random, start_s: int) -> Json:
 def generate_scenario(seed: int, duration_s: int) -> Json:
     """Returns the cluster and the safety checks of every-action.json with a longer timeline."""
     generator = random.Random(seed)
-    scenario: Json = json.loads((REPOSITORY / "scenarios/every-action.json").read_text())
+    scenario: Json = json.loads((SOURCE_DIRECTORY / "scenarios/every-action.json").read_text())
     faults = []
     start_s = 10
     while start_s < duration_s - 30:
@@ -107,11 +115,10 @@ def sample_node(process_id: int, time_s: int) -> Sample:
 
 def sample_nodes(lab_process_id: int, time_s: int) -> list[Sample]:
     samples = []
-    for path in Path("/proc").glob("[0-9]*/stat"):
+    for process_id in list_children(lab_process_id):
         # A process can end, or not yet have its own arguments, while it is being read.
         with suppress(OSError, KeyError):
-            if int(path.read_text().rsplit(")", 1)[1].split()[1]) == lab_process_id:
-                samples.append(sample_node(int(path.parent.name), time_s))
+            samples.append(sample_node(process_id, time_s))
     return samples
 
 
@@ -141,14 +148,18 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration-s", type=int, default=1800)
-    parser.add_argument("--lab", type=Path, default=REPOSITORY / "build/release/bin/listcast-lab")
-    parser.add_argument("--output", type=Path, default=REPOSITORY / "build/soak")
+    parser.add_argument("--output", type=Path, default=SOURCE_DIRECTORY / "build/soak")
     arguments = parser.parse_args()
     arguments.output.mkdir(parents=True, exist_ok=True)
     scenario_file = arguments.output / "soak.json"
     scenario_file.write_text(json.dumps(generate_scenario(arguments.seed, arguments.duration_s)))
 
-    command = [arguments.lab, "run", scenario_file, "--output", arguments.output / "run"]
+    wrapper_file = arguments.output.resolve() / "listcast"
+    wrapper_file.write_text(NODE_WRAPPER)
+    wrapper_file.chmod(0o755)
+
+    command = [BUILD_DIRECTORY / "bin/listcast-lab", "run", scenario_file,
+               "--listcast", wrapper_file, "--output", arguments.output / "run"]
     samples: list[Sample] = []
     start_time = time.monotonic()
     with (subprocess.Popen(command) as lab,

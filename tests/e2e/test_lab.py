@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.local_cluster import BUILD_DIRECTORY
+from harness.processes import is_running, list_children
 
 LAB = BUILD_DIRECTORY / "bin" / "listcast-lab"
 SCENARIO_FILE = Path(__file__).parents[2] / "scenarios" / "every-action.json"
@@ -38,24 +39,6 @@ def assert_checks_pass(result: subprocess.CompletedProcess[str], directory: Path
     assert {check["status"] for check in report["checks"]} == {"pass"}, result.stdout
     assert read_events(directory, "run_error") == []
     assert result.returncode == (0 if report["valid"] else 1)
-
-
-def list_children(process_id: int) -> list[int]:
-    children = []
-    for path in Path("/proc").glob("[0-9]*/stat"):
-        try:
-            if int(path.read_text().rsplit(")", 1)[1].split()[1]) == process_id:
-                children.append(int(path.parent.name))
-        except OSError:
-            continue
-    return children
-
-
-def is_running(process_id: int) -> bool:
-    try:
-        return Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()[0] != "Z"
-    except OSError:
-        return False
 
 
 def test_every_action_runs_and_keeps_the_safety_promises(tmp_path: Path) -> None:

@@ -11,6 +11,7 @@ import pytest
 
 import listcast
 from harness.local_cluster import LISTCAST, TIMEOUT_SECONDS, run_listcast, start_process, wait_until
+from harness.processes import is_running
 
 
 @contextlib.contextmanager
@@ -27,13 +28,6 @@ def run_up(directory, *arguments):
             yield process, json.loads(text)
         finally:
             process.terminate()
-
-
-def is_running(pid):
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
-    except (FileNotFoundError, ProcessLookupError):
-        return False
 
 
 def join_call(directory):
