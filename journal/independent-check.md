@@ -1,0 +1,3 @@
+# Independent check
+
+The first runs are in progress; this entry will list them.

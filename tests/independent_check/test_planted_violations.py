@@ -1,0 +1,241 @@
+"""Each check must fail on a planted violation, and pass on its permitted counterpart."""
+import subprocess
+import sys
+
+import pytest
+from history_builder import (PACKET_COUNT, PAYLOAD_BYTES, RELAY_LINK, UPLINK, HistoryBuilder,
+                             make_members)
+
+from independent_check.checker import check_history
+from independent_check.history import CORRUPT_DELIVERY, DELIVERY, UPLINK_BYTES, History
+
+CASES = []
+END_NS = 30 * 10**9
+
+
+def expect_failures(*check_names):
+    def register_case(modify_history):
+        CASES.append(pytest.param(modify_history, set(check_names), id=modify_history.__name__))
+        return modify_history
+    return register_case
+
+
+@expect_failures()
+def change_nothing(builder):
+    pass
+
+
+@expect_failures("Run is valid")
+def delay_emulator(builder):
+    builder.validity["lateness_p99_ms"] = 2.1
+
+
+@expect_failures("P1 one valid roster per version")
+def fork_version(builder):
+    builder.add_roster(5, 0, 2, [0, 1])
+    builder.events[-1]["members"].append(make_members([1])[0])
+
+
+@expect_failures("P1 saved change persists")
+def lose_join(builder):
+    builder.final.update(version=3, members=make_members([0]))
+
+
+def save_change(builder, kind, apply_times=(30.05, 30.05), participants=(0, 1)):
+    builder.add_request(30, 1, kind, version=3)
+    for number, time in enumerate(apply_times):
+        builder.add_roster(time, number, 3, participants)
+    excluded_sources = [0] if kind == "source_leave" else []
+    builder.final.update(version=3, members=make_members(participants, excluded_sources))
+
+
+@expect_failures("P1 saved change persists")
+def undo_leave(builder):
+    save_change(builder, "leave", participants=[0])
+    builder.final.update(version=4, members=make_members([0, 1]))
+
+
+@expect_failures("P1 saved change persists")
+def lose_source_leave(builder):
+    save_change(builder, "source_leave")
+    builder.final.update(members=make_members([0, 1]))
+
+
+@expect_failures()
+def acknowledge_with_majority(builder):
+    builder.add_fault(1, "kill", ["d0"])
+    save_change(builder, "source_leave")
+
+
+@expect_failures("P1 acknowledgement needs a majority")
+def acknowledge_without_majority(builder):
+    builder.add_fault(1, "kill", ["d0", "d1"])
+    save_change(builder, "source_leave")
+
+
+@expect_failures("P1 linearizability")
+def read_stale_version(builder):
+    builder.add_request(5, 0, "read", version=1)
+
+
+@expect_failures("P1 no unrequested removal")
+def remove_running_member(builder):
+    builder.add_event("removal", 31, incarnation=1)
+
+
+@expect_failures("P2 roster never reverts")
+def revert_roster(builder):
+    builder.add_roster(5, 0, 1, [0])
+
+
+@expect_failures("P2 sender applies in 2 s")
+def apply_late(builder):
+    save_change(builder, "source_leave", apply_times=(32.2, 30.05))
+
+
+@expect_failures("P2 sender applies in 2 s")
+def ignore_updated_peer(builder):
+    builder.add_fault(1, "partition", ["d0", "d1", "d2"], side_b=[0])
+    apply_late(builder)
+
+
+@expect_failures()
+def apply_late_while_isolated(builder):
+    builder.add_fault(30, "partition", ["d0", "d1", "d2", "r0", "r1", "r2"], side_b=[0])
+    apply_late(builder)
+
+
+@expect_failures("P2 silent member applies in 2 s")
+def apply_late_at_silent_member(builder):
+    save_change(builder, "source_leave", apply_times=(30.05, 32.2))
+
+
+@expect_failures("P3 no delivery after a leave")
+def deliver_after_source_leave(builder):
+    builder.add_request(29.9, 1, "source_leave", "unknown")
+
+
+@expect_failures("P3 no delivery after a leave")
+def deliver_after_leave(builder):
+    builder.add_request(29.9, 1, "leave", "unknown")
+
+
+@expect_failures("P4 once and in order", "P4 exact gap reports")
+def duplicate_packet(builder):
+    builder.extra_records.append((END_NS, 1, 1, PACKET_COUNT - 1, PAYLOAD_BYTES, 0, DELIVERY))
+
+
+@expect_failures("P4 exact gap reports")
+def omit_gap_report(builder):
+    builder.omitted.add(700)
+
+
+@expect_failures("P4 delivered packet was sent")
+def corrupt_payload(builder):
+    builder.omitted.add(PACKET_COUNT - 1)
+    builder.extra_records.append((END_NS, 1, 1, PACKET_COUNT - 1, PAYLOAD_BYTES, 0, CORRUPT_DELIVERY))
+
+
+@expect_failures("P4 delivered packet was sent")
+def deliver_from_unknown_sender(builder):
+    builder.extra_records.append((END_NS, 1, 9, 0, PAYLOAD_BYTES, 0, DELIVERY))
+
+
+@expect_failures()
+def fail_over_in_time(builder):
+    builder.add_fault(10, "kill", ["r0"])
+    builder.lost.update(range(500, 548))
+
+
+@expect_failures("P5 delivery resumes in 1 s")
+def fail_over_late(builder):
+    builder.add_fault(10, "kill", ["r0"])
+    builder.lost.update(range(500, 551))
+
+
+@expect_failures("P5 delivery resumes in 1 s")
+def stall_after_outage(builder):
+    builder.add_fault(26, "pause", ["r0", "r1"])
+    builder.add_fault(26.5, "resume", ["r0", "r1"])
+    builder.omitted.update(range(1300, PACKET_COUNT))
+
+
+@expect_failures("P6 lossy hop is named in 15 s")
+def attribute_late(builder):
+    builder.add_drops(RELAY_LINK)
+    builder.add_verdicts(RELAY_LINK, 16)
+
+
+@expect_failures("P6 lossy path has a verdict in 15 s")
+def miss_lossy_path(builder):
+    builder.add_fault(0, "link_loss", hops=[UPLINK], loss_percent=2)
+    builder.lost.update(range(0, PACKET_COUNT, 50))
+
+
+@expect_failures()
+def attribute_in_time(builder):
+    miss_lossy_path(builder)
+    builder.add_drops(UPLINK)
+    builder.add_verdicts(UPLINK, 14)
+
+
+@expect_failures("P7 blamed hop has drops")
+def blame_link_of_dead_relay(builder):
+    builder.add_fault(10, "kill", ["r1"])
+    builder.add_verdicts(RELAY_LINK, 12)
+
+
+@expect_failures("P8 refused join never applies")
+def apply_refused_join(builder):
+    builder.add_request(5, 2, "join", "refused")
+    builder.final.update(version=3, members=make_members([0, 1, 2]))
+
+
+@expect_failures()
+def apply_unknown_join(builder):
+    builder.add_request(5, 2, "join", "unknown", delay=3)
+    builder.final.update(version=3, members=make_members([0, 1, 2]))
+
+
+@expect_failures("P8 join has an outcome in 3 s")
+def refuse_late(builder):
+    builder.add_request(5, 2, "join", "refused", delay=3.1)
+
+
+@expect_failures("P8 99.9% arrive without a path fault")
+def lose_media_without_directory(builder):
+    builder.add_fault(1, "kill", ["d0", "d1", "d2"])
+    builder.lost.update((500, 501))
+
+
+@expect_failures("C5 offered load fits the uplink")
+def exceed_uplink(builder):
+    for second in range(1, 4):
+        builder.extra_records.append((second * 10**9, 0, 2_600_000, 0, 0, 0, UPLINK_BYTES))
+
+
+def run_checks(modify_history, directory):
+    builder = HistoryBuilder()
+    modify_history(builder)
+    builder.write_files(directory)
+    return check_history(History(builder.scenario, directory))
+
+
+@pytest.mark.parametrize("modify_history, expected_failures", CASES)
+def test_only_expected_checks_fail(modify_history, expected_failures, tmp_path):
+    checks = run_checks(modify_history, tmp_path)
+    assert {check.name for check in checks if check.violations} == expected_failures
+
+
+def test_every_check_has_a_planted_violation(tmp_path):
+    planted = set().union(*(case.values[1] for case in CASES))
+    assert {check.name for check in run_checks(change_nothing, tmp_path)} == planted
+
+
+@pytest.mark.parametrize("modify_history, exit_code",
+                         [(change_nothing, 0), (lose_join, 1), (None, 2)])
+def test_exit_code(modify_history, exit_code, tmp_path):
+    if modify_history:
+        run_checks(modify_history, tmp_path)
+    command = [sys.executable, "-B", "-m", "independent_check", tmp_path]
+    assert subprocess.run(command, capture_output=True).returncode == exit_code

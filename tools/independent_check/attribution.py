@@ -1,0 +1,125 @@
+"""P6 and P7."""
+from collections import defaultdict
+
+import numpy as np
+
+from .faults import Process, Timeline
+from .flows import Flow
+from .history import History, Json
+from .intervals import has_overlap, subtract_intervals
+from .report import Check
+
+Hop = tuple[str, int, str, str]
+
+HOME_LINK_KINDS = ("uplink", "downlink")
+ATTRIBUTION_LIMIT_S = 15
+LOSS_THRESHOLD = 0.01
+# Loss is sustained if it exceeds the threshold in each of these parts of the 15 s.
+PART_COUNT = 3
+# Half an audio stream. A hop with less traffic carries only keepalives.
+MIN_MEDIA_PPS = 25
+BLAME_MEMORY_S = 20
+
+
+def get_hop(hop: Json) -> Hop:
+    return hop["kind"], hop["participant"], hop["from"], hop["to"]
+
+
+def group_by_hop(events: list[Json]) -> dict[Hop, list[Json]]:
+    groups: dict[Hop, list[Json]] = defaultdict(list)
+    for event in events:
+        groups[get_hop(event["hop"])].append(event)
+    return groups
+
+
+def has_failed_endpoint(timeline: Timeline, hop: Hop, start: float, end: float) -> bool:
+    endpoints: set[Process] = {hop[1]} if hop[0] in HOME_LINK_KINDS else {hop[2], hop[3]}
+    return any(has_overlap(timeline.downtime[each], start, end) for each in endpoints) or any(
+        endpoints & (fault.targets | fault.side_b) and fault.start <= end and start <= fault.end
+        for fault in timeline.get_faults("relay_overload", "partition"))
+
+
+def check_blame(history: History, timeline: Timeline) -> Check:
+    """Uses P7's goal: the failure of a relay justifies a verdict on it, but not on its links."""
+    check = Check("P7 blamed hop has drops")
+    samples = group_by_hop(history.events["hop_sample"])
+    for hop, verdicts in group_by_hop(history.events["verdict"]).items():
+        drops = [(sample["from_ns"] / 1e9, sample["time"]) for sample in samples[hop]
+                 if sample["dropped_count"]]
+        times = [verdict["time"] for verdict in verdicts if verdict["is_loss"]]
+        wrong = [time for time in times if not has_overlap(drops, time - BLAME_MEMORY_S, time)
+                 and not (hop[0] == "relay"
+                          and has_failed_endpoint(timeline, hop, time - BLAME_MEMORY_S, time))]
+        if times:
+            check.add_case(not wrong, f"{hop} in {len(wrong)} polls from {wrong[:1]} s", len(wrong))
+    return check
+
+
+def has_verdict(verdicts: list[Json], start: float, needs_loss: bool) -> bool:
+    return any(start <= verdict["time"] <= start + ATTRIBUTION_LIMIT_S
+               and (verdict["is_loss"] or not needs_loss) for verdict in verdicts)
+
+
+def check_lossy_hops(history: History, timeline: Timeline) -> Check:
+    """Starts from the emulator's drop counts."""
+    check = Check("P6 lossy hop is named in 15 s")
+    verdicts = group_by_hop(history.events["verdict"])
+    part_s = ATTRIBUTION_LIMIT_S / PART_COUNT
+    faulted = {get_hop(hop) for fault in timeline.get_faults("link_loss")
+               for hop in fault.hops}
+    for hop, samples in group_by_hop(history.events["hop_sample"]).items():
+        if hop[0] in HOME_LINK_KINDS and hop not in faulted and not history.get_home_link(
+                hop[1])["loss_percent"]:
+            continue  # Its drops are not media, but path MTU probes and datagrams to old ports.
+        starts, packets, drops = (np.array([sample[key] for sample in samples])
+                                  for key in ("from_ns", "packet_count", "dropped_count"))
+        starts = starts / 1e9
+        missed, is_exercised = [], False
+        for start in starts[(drops > 0) & (starts >= 0)]:
+            end = start + ATTRIBUTION_LIMIT_S
+            if end > history.scenario["duration_s"] or has_failed_endpoint(
+                    timeline, hop, start, end):
+                continue
+            edges = start + part_s * np.arange(PART_COUNT + 1)
+            sent, lost = (np.histogram(starts, edges, weights=each)[0] for each in (packets, drops))
+            if np.all((sent >= MIN_MEDIA_PPS * part_s) & (lost > sent * LOSS_THRESHOLD)):
+                is_exercised = True
+                if not has_verdict(verdicts[hop], start, needs_loss=lost.sum() < sent.sum()):
+                    missed.append(f"{start:.1f} s: {lost.sum()} of {sent.sum()} dropped")
+        if is_exercised:
+            check.add_case(not missed, f"{hop} from {missed[:1]}", len(missed))
+    return check
+
+
+def check_lossy_paths(history: History, timeline: Timeline, flows: list[Flow]) -> Check:
+    """Starts from the applications' loss, so it covers hops that each lose under 1%."""
+    check = Check("P6 lossy path has a verdict in 15 s")
+    verdicts = group_by_hop(history.events["verdict"])
+    used_relays: dict[tuple[int, bool], set[str]] = defaultdict(set)
+    for event in history.events["relay_use"]:
+        used_relays[event["participant"], event["is_uplink"]].add(event["relay"])
+    multiple_failures = timeline.get_relay_outages(2)
+    for flow in flows:
+        if flow.is_video and not flow.has_clean_links:
+            continue  # The sender may withhold this video on purpose.
+        sender, receiver = flow.sender.participant, flow.receiver.participant
+        ingress, egress = used_relays[sender, True], used_relays[receiver, False]
+        for period in (part for whole in flow.expected_periods
+                       for part in subtract_intervals(whole, multiple_failures)):
+            send_times, delivery_times = flow.select_packets((max(period[0], 0), period[1]))
+            lost_times = send_times[np.isnan(delivery_times)]
+            # The first loss of each second is a candidate for the start.
+            for start in lost_times[np.unique(lost_times.astype(int), return_index=True)[1]]:
+                edges = np.linspace(start, start + ATTRIBUTION_LIMIT_S, PART_COUNT + 1)
+                sent, lost = (np.diff(np.searchsorted(times, edges))
+                              for times in (send_times, lost_times))
+                if edges[-1] > send_times[-1] or not np.all(lost > sent * LOSS_THRESHOLD):
+                    continue
+                is_named = any(
+                    has_verdict(events, start, needs_loss=lost.sum() < sent.sum())
+                    for hop, events in verdicts.items()
+                    if hop[:2] in (("uplink", sender), ("downlink", receiver))
+                    or hop[2] in ingress or (hop[3] or hop[2]) in egress)
+                check.add_case(is_named, f"{flow}: {lost.sum()} of {sent.sum()} lost from "
+                               f"{start:.1f} s", lost.sum() / sent.sum())
+    return check
