@@ -90,10 +90,12 @@ class AttributionTimer {
 
   // Requires a verdict on any hop of `spans` if they lost enough together. Little traffic counts
   // here, because routes move off a lossy link and leave only probes on it.
-  void require_any_of_spans(std::span<const FaultSpan* const> spans, bool has_lossy_flow) {
+  void require_any_of_spans(std::span<const FaultSpan* const> spans,
+                            const FlowLosses& flow_losses) {
     std::set<Hop> hops;
     int64_t start_ns = kNever;
     double loss_ratio = 0;
+    bool has_lossy_flow = false;
     for (const FaultSpan* span : spans) {
       double span_ratio = 0;
       for (const Hop& hop : get_hops(*span)) {
@@ -101,7 +103,12 @@ class AttributionTimer {
         if (drops_.has_drop(hop, span->interval)) hops.insert(hop);
       }
       loss_ratio += span_ratio;
-      start_ns = std::min(start_ns, span->interval.from);
+      const auto flow_loss = flow_losses.find(span->fault);
+      has_lossy_flow |= flow_loss != flow_losses.end();
+      // An overloaded relay may keep up for a while before it loses anything.
+      const bool starts_late =
+          span->action == FaultAction::kRelayOverload && flow_loss != flow_losses.end();
+      start_ns = std::min(start_ns, starts_late ? flow_loss->second : span->interval.from);
     }
     if (has_lossy_flow || loss_ratio > kSustainedLossRatio) require_any(hops, start_ns);
   }
@@ -173,7 +180,7 @@ std::vector<const FaultSpan*> get_attributed_spans(const RunModel& model,
 }
 
 Measurement measure_attribution_delay(const RunModel& model, const Expectation& expectation,
-                                      bool has_lossy_flow) {
+                                      const FlowLosses& flow_losses) {
   if (!has_verdict_polls(model)) return {.is_supported = false};
   const Filter& filter = expectation.filter;
   AttributionTimer timer(model);
@@ -186,15 +193,15 @@ Measurement measure_attribution_delay(const RunModel& model, const Expectation& 
   }
   const std::vector<const FaultSpan*> spans = get_attributed_spans(model, expectation);
   if (filter.faults.size() > 1) {
-    timer.require_any_of_spans(spans, has_lossy_flow);
+    timer.require_any_of_spans(spans, flow_losses);
     return timer.get_result();
   }
   for (const FaultSpan* span : spans) {
     bool has_lossy_hop = false;
     for (const Hop& hop : AttributionTimer::get_hops(*span)) {
-      has_lossy_hop |= timer.require_if_lossy(hop, span->interval);
+      if (hop.kind != HopKind::kRelay) has_lossy_hop |= timer.require_if_lossy(hop, span->interval);
     }
-    if (!has_lossy_hop) timer.require_any_of_spans({&span, 1}, has_lossy_flow && spans.size() == 1);
+    if (!has_lossy_hop) timer.require_any_of_spans({&span, 1}, flow_losses);
   }
   return timer.get_result();
 }

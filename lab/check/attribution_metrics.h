@@ -1,6 +1,7 @@
 // The metrics that compare the operator API's verdicts with the drops that really happened.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "lab/check/measurement.h"
@@ -18,9 +19,11 @@ inline constexpr int64_t kSustainedLossNs = 10 * kSecond - 100 * kMillisecond;
 std::vector<const FaultSpan*> get_attributed_spans(const RunModel& model,
                                                    const Expectation& expectation);
 
-// `has_lossy_flow` says that a flow over one of those faults had sustained loss end to end.
+// By fault: when the first flow that used it began to have sustained loss end to end.
+using FlowLosses = std::map<size_t, int64_t>;
+
 Measurement measure_attribution_delay(const RunModel& model, const Expectation& expectation,
-                                      bool has_lossy_flow);
+                                      const FlowLosses& flow_losses);
 // false_blame_count and adjacent_link_blame_count.
 Measurement count_wrong_verdicts(const RunModel& model, const Expectation& expectation);
 

@@ -52,7 +52,8 @@ FlowTotals accumulate_flows(const RunModel& model, size_t thread_count) {
 }
 
 Measurement measure_metric(const RunModel& model, const Expectation& expectation,
-                           Measurement from_flows) {
+                           const FlowAccumulator& flows) {
+  Measurement from_flows = flows.get_measurement();
   switch (expectation.metric) {
     case Metric::kParticipantsPerRelayCore:
       return measure_participants_per_core(model, expectation);
@@ -80,7 +81,7 @@ Measurement measure_metric(const RunModel& model, const Expectation& expectation
     case Metric::kUplinkOfferedLoadRatioMax:
       return measure_uplink_load(model, expectation);
     case Metric::kAttributionDelayMaxS:
-      return measure_attribution_delay(model, expectation, from_flows.value > 0);
+      return measure_attribution_delay(model, expectation, flows.get_flow_losses());
     case Metric::kFalseBlameCount:
     case Metric::kAdjacentLinkBlameCount:
       return count_wrong_verdicts(model, expectation);
@@ -130,8 +131,7 @@ Report check_history(const Scenario& scenario, const history::History& history,
                 totals.gaps.format_json()};
   history::run_in_parallel(thread_count, scenario.expect.size(), [&](size_t index) {
     const Expectation& expectation = scenario.expect[index];
-    const Measurement measurement =
-        measure_metric(model, expectation, totals.accumulators[index].get_measurement());
+    const Measurement measurement = measure_metric(model, expectation, totals.accumulators[index]);
     report.checks[index] = {expectation.promise, expectation.metric, measurement.value,
                             get_status(expectation, measurement), measurement.evidence};
   });

@@ -4,8 +4,6 @@
 
 #include <numeric>
 
-#include "lab/check/attribution_metrics.h"
-
 namespace listcast::lab::check {
 namespace {
 
@@ -37,6 +35,11 @@ const HomeLinkClass& get_home_link(const Scenario& scenario, const Member& membe
 
 bool is_delivered(const Packet& packet) {
   return packet.delivery_ns != kNever;
+}
+
+void record_loss_start(FlowLosses& losses, size_t fault, int64_t start_ns) {
+  int64_t& earliest_ns = losses.try_emplace(fault, start_ns).first->second;
+  earliest_ns = std::min(earliest_ns, start_ns);
 }
 
 bool is_violation_count(Metric metric) {
@@ -201,7 +204,9 @@ void FlowAccumulator::add_sustained_loss(const Flow& flow) {
         const std::span<const Packet> packets = flow.get_packets({from, from + kSustainedLossNs});
         const size_t lost_count = packets.size() - std::ranges::count_if(packets, is_delivered);
         if (lost_count > kSustainedLossRatio * packets.size()) {
-          return extreme_.count_violation([&] { return format_flow(flow); });
+          const int64_t start_ns = std::ranges::find_if_not(packets, is_delivered)->send_ns;
+          record_loss_start(flow_losses_, span->fault, start_ns);
+          break;
         }
       }
     }
@@ -216,9 +221,10 @@ void FlowAccumulator::merge(const FlowAccumulator& other) {
   delay_histogram_.resize(std::max(delay_histogram_.size(), other.delay_histogram_.size()));
   std::transform(other.delay_histogram_.begin(), other.delay_histogram_.end(),
                  delay_histogram_.begin(), delay_histogram_.begin(), std::plus());
+  for (const auto& [fault, start_ns] : other.flow_losses_)
+    record_loss_start(flow_losses_, fault, start_ns);
   if (!other.extreme_.value) return;
-  const Metric metric = expectation_->metric;
-  if (is_violation_count(metric) || metric == Metric::kAttributionDelayMaxS) {
+  if (is_violation_count(expectation_->metric)) {
     extreme_.value = extreme_.value.value_or(0) + *other.extreme_.value;
     if (extreme_.evidence.empty()) extreme_.evidence = other.extreme_.evidence;
   } else {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "lab/check/attribution_metrics.h"
 #include "lab/check/flow.h"
 #include "lab/check/measurement.h"
 
@@ -18,8 +19,9 @@ class FlowAccumulator {
   void add_flow(const Flow& flow);
   void merge(const FlowAccumulator& other);
   // For delivered_pps_per_relay_core this is the delivery count, and for attribution_delay_max_s
-  // the count of flows that lost over 1% for 10 s on a faulted hop.
+  // nothing: see get_flow_losses.
   Measurement get_measurement() const;
+  const FlowLosses& get_flow_losses() const { return flow_losses_; }
 
  private:
   bool is_flow_admitted(const Flow& flow) const;
@@ -34,6 +36,7 @@ class FlowAccumulator {
   uint64_t expected_count_ = 0;
   uint64_t delivered_count_ = 0;
   double configured_loss_count_ = 0;
+  FlowLosses flow_losses_;
   std::vector<double> flow_ratios_;
   std::vector<uint64_t> delay_histogram_;
 };

@@ -83,7 +83,7 @@ TEST_F(AttributionMetricsTest, SeparatesOverloadedRelayFromItsLinks) {
   add_verdict(8, relay);
   EXPECT_TRUE(std::isnan(measure_metric(kAttributionDelayMaxS)));
   drop_packets(0, 1, 6, 7);
-  EXPECT_EQ(measure_metric(kAttributionDelayMaxS), 3);
+  EXPECT_EQ(measure_metric(kAttributionDelayMaxS), 2);
   EXPECT_EQ(measure_metric(kAdjacentLinkBlameCount), 0);
   add_verdict(8, link);
   add_verdict(8, {HopKind::kUplink, 1});
