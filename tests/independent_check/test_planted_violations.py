@@ -133,7 +133,8 @@ def omit_gap_report(builder):
 @expect_failures("P4 delivered packet was sent")
 def corrupt_payload(builder):
     builder.omitted.add(PACKET_COUNT - 1)
-    builder.extra_records.append((END_NS, 1, 1, PACKET_COUNT - 1, PAYLOAD_BYTES, 0, CORRUPT_DELIVERY))
+    builder.extra_records.append(
+        (END_NS, 1, 1, PACKET_COUNT - 1, PAYLOAD_BYTES, 0, CORRUPT_DELIVERY))
 
 
 @expect_failures("P4 delivered packet was sent")
