@@ -173,6 +173,7 @@ Measurement count_regressions(const RunModel& model, const Expectation& expectat
 
 Measurement count_lost_changes(const RunModel& model, const Expectation& expectation) {
   const FinalCalls final_calls = index_final_calls(model);
+  if (final_calls.empty()) return {.evidence = "the final directory state could not be read"};
   return count_over_members(
       model, expectation, [&](const Member& member, const Interval& window, Measurement& result) {
         for (const Operation& change : member.operations) {
