@@ -169,14 +169,13 @@ TEST_P(HomeLinkTest, StallsOfTheProcessOrTheLinkAreNotCongestion) {
 TEST_P(HomeLinkTest, BacklogOfBusyRelayIsNotCongestion) {
   add_participants_with_uplink(4, 100e6);
   join_all();
-  // No keyframe has proved a rate yet.
-  for (Participant& participant : participants_) participant.start_media({100e3});
+  // Without keyframes, the link never proves more than the rate of the media.
+  participants_[0].core.publish_track(now(), {TrackKind::kVideo});
   for (int step = 0; step < 400; ++step) {
     for (Relay& relay : relays_) relay.backlog = (100 - std::abs(step % 200 - 100)) * 1ms;
+    participants_[0].send_packet(0, 1000);
     run_for(5ms);
-    for (const Participant& participant : participants_) {
-      ASSERT_EQ(participant.core.get_statistics().uplink_estimate_bps, std::nullopt);
-    }
+    ASSERT_EQ(participants_[0].core.get_statistics().uplink_estimate_bps, std::nullopt);
   }
 }
 
