@@ -18,8 +18,11 @@ constexpr Duration kSuspicionDuration = 500ms;
 // Lets the nearest neighbors answer a probe. Waiting for the farthest would add up to 500 ms to
 // the outage of an isolated relay's clients, and a false alarm only moves them for a while.
 constexpr Duration kIsolationDelay = 50ms;
-// An active link that works in both directions echoes a frame within this time.
-constexpr Duration kMaxEchoAge = 140ms;
+// An active link that works in both directions echoes two frames within this time. A single echo
+// may answer a keepalive from before the failure.
+constexpr Duration kMaxEchoAge = 185ms;
+// A link that fails this soon after delivering media was in use.
+constexpr Duration kRecentMediaDuration = 1s;
 // A relay that loses more media links than this at once is itself failing.
 constexpr size_t kMaxSuspectCount = 8;
 
@@ -141,6 +144,9 @@ void Neighbors::handle_record(TimePoint now, link::Session& session, uint8_t typ
                               ByteView record) {
   if (type == wire::kTransitMediaRecord) {
     if (const auto media = wire::parse_media_record(type, record)) {
+      if (media->header.media_class != wire::MediaClass::kControl) {
+        peers_[session.get_tag()].media_receive_time = now;
+      }
       return media_handler_.handle_media(now, telemetry::Hop::for_relay(get_neighbor(session)),
                                          *media);
     }
@@ -154,13 +160,15 @@ void Neighbors::handle_record(TimePoint now, link::Session& session, uint8_t typ
 
 void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& session) {
   set_responsive(now, get_neighbor(session), session.is_responsive());
-  if (session.is_responsive() || !session.has_recent_media(now)) return;
+  const bool has_media = session.has_recent_media(now) ||
+                         now - kRecentMediaDuration < peers_[session.get_tag()].media_receive_time;
+  if (session.is_responsive() || !has_media) return;
   // The failure may be wider. Test the idle links now rather than one by one as detours fail.
   for (const LinkState& link : routes_.get_links()) {
     // A neighbor's own probe makes a link active without showing that our datagrams arrive.
     Peer& peer = peers_[to_integer(link.neighbor)];
     if (link.is_responsive && !link.is_unverified &&
-        (!peer.session->is_active(now) || now > peer.echo_time + kMaxEchoAge)) {
+        (!peer.session->is_active(now) || now > peer.echo_times[0] + kMaxEchoAge)) {
       routes_.modify_link(link.neighbor).is_unverified = true;
       peer.probe_time = now;
     }
@@ -172,7 +180,8 @@ void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& sessi
 void Neighbors::handle_feedback(TimePoint now, link::Session& session,
                                 const link::FeedbackSample& sample) {
   const RelayId neighbor = get_neighbor(session);
-  if (sample.rtt) peers_[to_integer(neighbor)].echo_time = now;
+  auto& echo_times = peers_[to_integer(neighbor)].echo_times;
+  if (sample.rtt) echo_times = {echo_times[1], now};
   if (routes_.find_link(neighbor)->is_unverified && sample.rtt &&
       sample.outbound_send_time >= peers_[to_integer(neighbor)].probe_time) {
     routes_.modify_link(neighbor).is_unverified = false;

@@ -40,7 +40,8 @@ class Neighbors final : private link::EndpointHandler {
     uint32_t advertisement_version = 0;
     TimePoint failure_time;
     TimePoint probe_time;
-    TimePoint echo_time;
+    std::array<TimePoint, 2> echo_times;  // The older one first.
+    TimePoint media_receive_time = TimePoint::min();
     TimePoint suspicion_end;
   };
 
