@@ -1,15 +1,15 @@
 // The `listcast-lab` command: runs a scenario on real node processes and checks its history.
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <set>
 
 #include "io/child_process.h"
+#include "io/process_resources.h"
+#include "io/temporary_directory.h"
 #include "lab/capacity/capacity_model.h"
 #include "lab/check/checker.h"
-#include "lab/nodes/temporary_directory.h"
 #include "lab/runner/cpu_plan.h"
 #include "lab/runner/output_directory.h"
 #include "lab/runner/scenario_run.h"
@@ -99,14 +99,6 @@ RunOptions complete_options(const Scenario& scenario, const Arguments& arguments
   return options;
 }
 
-// Each participant of a distributed run has its own socket.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 int print_report(const check::Report& report) {
   fmt::print("{}{}\n", check::format_summary(report), check::format_result_line(report));
   return check::is_success(report) ? 0 : kFailedExitCode;
@@ -125,12 +117,13 @@ int execute_run_command(const Scenario& scenario, const Arguments& arguments) {
   RunOptions options = complete_options(scenario, arguments);
   const bool is_temporary = options.output_directory.empty();
   if (is_temporary) {
-    options.output_directory = create_unique_directory(std::filesystem::temp_directory_path());
+    options.output_directory =
+        io::create_unique_directory(std::filesystem::temp_directory_path(), "listcast-lab-");
   }
   prepare_output_directory(options.output_directory, arguments.scenario_file);
   fmt::print("{}, seed {}, output in {}\n", scenario.name, scenario.seed,
              options.output_directory.string());
-  raise_descriptor_limit();
+  io::raise_descriptor_limit();  // Each participant of a distributed run has its own socket.
   std::signal(SIGPIPE, SIG_IGN);
   try {
     io::SignalReader signals({SIGINT, SIGTERM});

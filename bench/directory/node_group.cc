@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_client.h"
 #include "cluster/cluster_file.h"
 #include "cluster/keys_file.h"
 #include "io/clock.h"
+#include "io/process_resources.h"
 #include "lab/network/socket_group.h"
 #include "lab/network/train_sender.h"
 #include "lab/nodes/process_cpu.h"
@@ -94,16 +94,11 @@ Duration NodeGroup::sum_cpu_time() const {
 }
 
 size_t NodeGroup::get_max_resident_bytes() const {
-  size_t max_page_count = 0;
+  size_t max_bytes = 0;
   for (const auto& process : processes_) {
-    size_t total_page_count = 0;
-    size_t resident_page_count = 0;
-    if (!process) continue;
-    std::ifstream(fmt::format("/proc/{}/statm", process->get_pid())) >> total_page_count >>
-        resident_page_count;
-    max_page_count = std::max(max_page_count, resident_page_count);
+    if (process) max_bytes = std::max(max_bytes, io::read_resident_bytes(process->get_pid()));
   }
-  return max_page_count * ::sysconf(_SC_PAGESIZE);
+  return max_bytes;
 }
 
 std::filesystem::path NodeGroup::get_data_directory(size_t index) const {

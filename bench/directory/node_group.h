@@ -5,8 +5,8 @@
 
 #include "cluster/generate.h"
 #include "io/child_process.h"
+#include "io/temporary_directory.h"
 #include "lab/layout/loopback_block.h"
-#include "lab/nodes/temporary_directory.h"
 
 namespace listcast::bench {
 
@@ -32,7 +32,7 @@ class NodeGroup {
   void forward_peer_traffic(const std::stop_token& stop_token, Duration delay) const;
 
   lab::LoopbackBlock addresses_;
-  lab::TemporaryDirectory directory_{std::filesystem::temp_directory_path()};
+  io::TemporaryDirectory directory_;
   cluster::GeneratedCluster cluster_;
   std::vector<std::optional<io::ChildProcess>> processes_;
   std::jthread proxy_;

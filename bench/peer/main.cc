@@ -1,5 +1,4 @@
 // listcast-bench: the single-forwarder benchmark of docs/performance.md.
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <iostream>
@@ -7,6 +6,7 @@
 
 #include "bench/peer/trial.h"
 #include "io/cpu_affinity.h"
+#include "io/process_resources.h"
 
 namespace listcast::bench {
 
@@ -144,10 +144,7 @@ int run_main(int argument_count, char** arguments) {
   assign_cpus(core_count, options);
   options.scratch_directory =
       std::filesystem::temp_directory_path() / ("listcast-bench-" + std::to_string(getpid()));
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+  listcast::io::raise_descriptor_limit();
 
   if (trial->parsed()) return run_and_report(options) ? 0 : 1;
   const std::vector<std::string> forwarders = search->parsed()

@@ -5,12 +5,12 @@
 
 #include <atomic>
 #include <deque>
-#include <fstream>
 #include <queue>
 #include <thread>
 
 #include "bench/peer/participant.h"
 #include "io/clock.h"
+#include "io/process_resources.h"
 
 namespace listcast::bench {
 namespace {
@@ -114,19 +114,12 @@ Duration read_cpu_time(pid_t pid) {
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
-double read_resident_mib(pid_t pid) {
-  double total_page_count = 0;
-  double resident_page_count = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> total_page_count >> resident_page_count;
-  return resident_page_count * getpagesize() / (1 << 20);
-}
-
-double divide(uint64_t numerator, uint64_t denominator) {
+double compute_ratio(uint64_t numerator, uint64_t denominator) {
   return static_cast<double>(numerator) / static_cast<double>(std::max<uint64_t>(denominator, 1));
 }
 
-void summarize(const TrialOptions& options, const std::deque<Generator>& generators,
-               TrialResult& result) {
+void summarize_trial(const TrialOptions& options, const std::deque<Generator>& generators,
+                     TrialResult& result) {
   Measurements total;
   for (const Generator& generator : generators) {
     total.merge(generator.get_measurements());
@@ -138,18 +131,18 @@ void summarize(const TrialOptions& options, const std::deque<Generator>& generat
   }
   const uint64_t delivered_count = total.delivered_counts[0] + total.delivered_counts[1];
   result.delivered_pps = static_cast<double>(delivered_count) / options.duration_s;
-  result.loss_percent =
-      100 - 100 * divide(delivered_count, total.expected_counts[0] + total.expected_counts[1]);
+  result.loss_percent = 100 - 100 * compute_ratio(delivered_count, total.expected_counts[0] +
+                                                                       total.expected_counts[1]);
   result.audio_loss_percent =
-      100 - 100 * divide(total.delivered_counts[0], total.expected_counts[0]);
+      100 - 100 * compute_ratio(total.delivered_counts[0], total.expected_counts[0]);
   result.final_loss_percent =
-      100 - 100 * divide(total.final_delivered_count, total.final_expected_count);
+      100 - 100 * compute_ratio(total.final_delivered_count, total.final_expected_count);
   result.audio_p99_ms = total.latencies[0].get_quantile_ms(0.99);
   total.latencies[0].merge_samples(total.latencies[1]);
   result.p50_ms = total.latencies[0].get_quantile_ms(0.5);
   result.p99_ms = total.latencies[0].get_quantile_ms(0.99);
-  result.datagrams_per_packet = divide(total.received_datagram_count, delivered_count);
-  result.downlink_byte_ratio = divide(total.received_bytes, total.payload_bytes);
+  result.datagrams_per_packet = compute_ratio(total.received_datagram_count, delivered_count);
+  result.downlink_byte_ratio = compute_ratio(total.received_bytes, total.payload_bytes);
   result.invalid_count = total.invalid_count;
   result.send_lag_p99_ms = total.send_lag.get_quantile_ms(0.99);
 }
@@ -199,9 +192,10 @@ TrialResult run_trial(const TrialOptions& options) {
   std::this_thread::sleep_for(from_seconds(options.duration_s));
   result.cpu_cores =
       to_seconds(read_cpu_time(forwarder->get_pid()) - initial_cpu_time) / options.duration_s;
-  result.resident_mib = read_resident_mib(forwarder->get_pid());
+  result.resident_mib =
+      static_cast<double>(io::read_resident_bytes(forwarder->get_pid())) / (1 << 20);
   threads.clear();
-  summarize(options, generators, result);
+  summarize_trial(options, generators, result);
   std::filesystem::remove_all(options.scratch_directory);
   return result;
 }

@@ -3,14 +3,9 @@
 #include <cstdint>
 #include <limits>
 
-namespace listcast::lab {
+#include "base/mix_bits.h"
 
-// The SplitMix64 finalizer: a bijection in which every input bit affects every output bit.
-constexpr uint64_t mix_bits(uint64_t value) {
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
-}
+namespace listcast::lab {
 
 // A seeded generator with 8 bytes of state, so that each of 200,000 participants can own several.
 // Satisfies UniformRandomBitGenerator.

@@ -4,8 +4,8 @@
 
 #include "admin/admin_client.h"
 #include "cluster/generate.h"
+#include "io/temporary_directory.h"
 #include "lab/nodes/node_process.h"
-#include "lab/nodes/temporary_directory.h"
 
 namespace listcast::lab {
 
@@ -32,7 +32,7 @@ class LocalCluster {
  private:
   const ClusterLayout& layout_;
   std::string admin_token_;
-  TemporaryDirectory marker_directory_{"/dev/shm"};
+  io::TemporaryDirectory marker_directory_{"/dev/shm"};
   // By node, followed by the monitor.
   std::vector<std::unique_ptr<NodeProcess>> processes_;
   size_t ready_count_ = 0;

@@ -5,8 +5,8 @@
 #include <sys/wait.h>
 
 #include <csignal>
-#include <fstream>
 
+#include "io/process_resources.h"
 #include "io/udp_socket.h"
 
 namespace listcast::lab {
@@ -140,11 +140,7 @@ std::optional<Duration> NodeProcess::read_cpu_time() const {
 
 std::optional<size_t> NodeProcess::read_resident_bytes() const {
   if (!process_) return {};
-  size_t virtual_page_count = 0;
-  size_t resident_page_count = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", process_->get_pid())) >> virtual_page_count >>
-      resident_page_count;
-  return resident_page_count * sysconf(_SC_PAGESIZE);
+  return io::read_resident_bytes(process_->get_pid());
 }
 
 }  // namespace listcast::lab

@@ -10,6 +10,7 @@
 #include "cluster/cluster_file.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
+#include "io/temporary_directory.h"
 #include "node/directory_node.h"
 
 namespace listcast::cli {
@@ -44,8 +45,7 @@ LocalCluster::LocalCluster(std::filesystem::path state_directory)
   std::filesystem::create_directories(state_directory_ / "logs");
   // The link lets this run remove the markers of one that was killed.
   remove_marker_directory(state_directory_);
-  std::string path = node::kDefaultMarkerDirectory / (std::string(kMarkerPrefix) + "XXXXXX");
-  io::check_system_call(::mkdtemp(path.data()) == nullptr ? -1 : 0, "create " + path);
+  const auto path = io::create_unique_directory(node::kDefaultMarkerDirectory, kMarkerPrefix);
   std::filesystem::create_directory_symlink(path, state_directory_ / kMarkerLinkName);
 }
 

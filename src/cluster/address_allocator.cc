@@ -1,16 +1,14 @@
 #include "cluster/address_allocator.h"
 
 #include <fmt/core.h>
-#include <netinet/in.h>
 #include <sys/socket.h>
-#include <unistd.h>
 
 #include <memory>
 #include <set>
-#include <system_error>
 
 #include "base/random.h"
 #include "cluster/config_error.h"
+#include "io/udp_socket.h"
 
 namespace listcast::cluster {
 namespace {
@@ -20,23 +18,16 @@ constexpr uint32_t kFreePortsBegin = 10000;
 constexpr uint32_t kFreePortsEnd = 32768;
 
 bool is_port_free(const SocketAddress& address, int socket_type) {
-  sockaddr_in ipv4_address{.sin_family = AF_INET, .sin_port = htons(address.port)};
-  ipv4_address.sin_addr.s_addr = htonl(address.get_ipv4());
-  sockaddr_in6 ipv6_address{.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
-  std::memcpy(&ipv6_address.sin6_addr, address.ip.data(), address.ip.size());
-
-  const int descriptor = ::socket(address.is_ipv4() ? AF_INET : AF_INET6, socket_type, 0);
-  int result = descriptor;
-  if (descriptor >= 0) {
-    result =
-        address.is_ipv4()
-            ? ::bind(descriptor, reinterpret_cast<sockaddr*>(&ipv4_address), sizeof(sockaddr_in))
-            : ::bind(descriptor, reinterpret_cast<sockaddr*>(&ipv6_address), sizeof(sockaddr_in6));
-  }
-  const int error_number = errno;
-  if (descriptor >= 0) ::close(descriptor);
-  if (result == 0 || error_number == EADDRINUSE) return result == 0;
-  throw std::system_error(error_number, std::generic_category(), "bind " + address.to_string());
+  const std::string operation = "bind " + address.to_string();
+  const int family = address.is_ipv4() ? AF_INET : AF_INET6;
+  const io::FileDescriptor descriptor(
+      io::check_system_call(::socket(family, socket_type, 0), operation));
+  sockaddr_storage native;
+  const socklen_t length = io::to_native_address(address, family, native);
+  const int result = ::bind(descriptor.get(), reinterpret_cast<sockaddr*>(&native), length);
+  if (result < 0 && errno == EADDRINUSE) return false;
+  io::check_system_call(result, operation);
+  return true;
 }
 
 // Returns the first of `port_count` consecutive ports in [begin, end) that are all available.

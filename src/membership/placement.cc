@@ -4,17 +4,15 @@
 #include <map>
 #include <tuple>
 
+#include "base/mix_bits.h"
 #include "topology/topology.h"
 
 namespace listcast::membership {
 namespace {
 
-// Returns the weight of `name` under `key` for rendezvous hashing. The mixer is SplitMix64's.
+// Returns the weight of `name` under `key` for rendezvous hashing.
 uint64_t compute_weight(uint64_t key, std::string_view name) {
-  uint64_t value = topology::hash_call_name(name) + key * 0x9e3779b97f4a7c15;
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
+  return mix_bits(topology::hash_call_name(name) + key * 0x9e3779b97f4a7c15);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "io/clock.h"
+#include "telemetry/published_verdict.h"
 
 namespace listcast::node {
 namespace {
@@ -46,10 +47,6 @@ constexpr std::array<CounterField, 10> kCounterFields = {{
     {"purged_record", "Records erased.", &ReplicaCounters::purged_record_count},
 }};
 
-std::string format_call_id(CallId id) {
-  return fmt::format("{:016x}", to_integer(id));
-}
-
 json format_roster(const membership::Roster& roster) {
   json members = json::array();
   for (const membership::Member& member : roster.members) {
@@ -70,7 +67,7 @@ json format_roster(const membership::Roster& roster) {
                          {"identities", member.filter.identities}}}});
   }
   return {{"name", roster.call_name},
-          {"call_id", format_call_id(roster.call_id)},
+          {"call_id", telemetry::format_call_id(roster.call_id)},
           {"version", roster.version},
           {"members", members}};
 }
@@ -169,7 +166,7 @@ HttpResponse list_calls(const DirectoryAccess& access, const HttpRequest& reques
   json calls = json::array();
   for (const directory::CallSummary& call : summaries) {
     calls.push_back({{"name", call.name},
-                     {"call_id", format_call_id(call.call_id)},
+                     {"call_id", telemetry::format_call_id(call.call_id)},
                      {"version", call.version},
                      {"member_count", call.member_count}});
   }

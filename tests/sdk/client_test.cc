@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <poll.h>
-#include <sys/resource.h>
 
 #include <atomic>
 #include <deque>
@@ -10,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "io/process_resources.h"
 #include "test_cluster.h"
 
 namespace listcast::sdk {
@@ -209,12 +209,8 @@ TEST(Client, LeavesWhenContextIsDestroyedFirst) {
 }
 
 TEST(Client, SharesOneThreadWithThousandsOfOthers) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
   constexpr size_t kBatchSize = 50;
-  const size_t batch_count = std::min<size_t>(40, limit.rlim_cur / 2 / kBatchSize);
+  const size_t batch_count = std::min<size_t>(40, io::raise_descriptor_limit() / 2 / kBatchSize);
 
   // Each batch joins in pairs and exchanges packets while all earlier ones stay joined.
   Context context(make_options());

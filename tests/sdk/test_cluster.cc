@@ -10,13 +10,12 @@
 #include "auth/token.h"
 #include "cluster/keys_file.h"
 #include "io/clock.h"
+#include "io/temporary_directory.h"
 
 namespace listcast::sdk {
 
 TestCluster::TestCluster(const std::vector<std::string>& extra_arguments) {
-  std::string path = testing::TempDir() + "listcast-sdk-XXXXXX";
-  if (!mkdtemp(path.data())) throw std::runtime_error("cannot create " + path);
-  directory_ = path;
+  directory_ = io::create_unique_directory(testing::TempDir(), "listcast-sdk-");
   cluster_file_ = directory_ / "state/cluster.toml";
   io::SpawnOptions options{
       .arguments = {LISTCAST_BINARY, "up", "--json", "--state-directory", directory_ / "state"},

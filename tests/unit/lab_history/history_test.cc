@@ -2,8 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include <cstdlib>
-
+#include "io/temporary_directory.h"
 #include "lab/history/event_codec.h"
 #include "lab/history/writer.h"
 
@@ -14,13 +13,6 @@ using testing::HasSubstr;
 
 class HistoryTest : public testing::Test {
  protected:
-  void SetUp() override {
-    std::string path = testing::TempDir() + "history-XXXXXX";
-    ASSERT_NE(mkdtemp(path.data()), nullptr);
-    directory = path;
-  }
-  void TearDown() override { std::filesystem::remove_all(directory); }
-
   std::string get_read_error() const {
     try {
       History::read_directory(directory, 2);
@@ -30,7 +22,8 @@ class HistoryTest : public testing::Test {
     return "no error";
   }
 
-  std::filesystem::path directory;
+  const io::TemporaryDirectory temporary_directory;
+  const std::filesystem::path directory = temporary_directory.get_path();
 };
 
 TEST_F(HistoryTest, MergesFilesInTimeOrder) {

@@ -5,9 +5,9 @@
 
 #include "io/child_process.h"
 #include "io/clock.h"
+#include "io/temporary_directory.h"
 #include "lab/nodes/node_disk.h"
 #include "lab/nodes/process_cpu.h"
-#include "lab/nodes/temporary_directory.h"
 #include "lab/runner/output_directory.h"
 
 namespace listcast::lab {
@@ -31,7 +31,7 @@ class NodeDiskTest : public ::testing::Test {
     return text.str();
   }
 
-  TemporaryDirectory root{std::filesystem::temp_directory_path()};
+  io::TemporaryDirectory root;
   NodeDisk disk{root.get_path()};
   std::filesystem::path file = disk.get_data_directory() / "file";
 };
@@ -73,7 +73,7 @@ TEST(CpuThrottleTest, CapsABusyProcess) {
 }
 
 TEST(OutputDirectoryTest, ReplacesOnlyItsOwnFiles) {
-  const TemporaryDirectory root(std::filesystem::temp_directory_path());
+  const io::TemporaryDirectory root;
   const std::filesystem::path scenario_file = SCENARIO_DIRECTORY "/reference.json";
   std::filesystem::create_directories(root.get_path() / "foreign/logs/kept");
   EXPECT_THROW(prepare_output_directory(root.get_path() / "foreign", scenario_file),
