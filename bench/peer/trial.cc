@@ -181,6 +181,7 @@ TrialResult run_trial(const TrialOptions& options) {
   TrialResult result;
   std::atomic<WallTime> start_time;
   std::vector<std::jthread> threads;
+  threads.reserve(generators.size());
   for (Generator& generator : generators) {
     threads.emplace_back([&](const std::stop_token& stop) { generator.run(start_time, stop); });
   }

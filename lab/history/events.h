@@ -105,7 +105,7 @@ struct Hop {
   std::string from;          // kRelay: the relay. kRelayLink: the sending relay.
   std::string to;            // kRelayLink: the receiving relay.
 
-  auto operator<=>(const Hop&) const = default;  // NOLINT(modernize-use-nullptr)
+  auto operator<=>(const Hop&) const = default;
 };
 
 struct Endpoints {

@@ -21,8 +21,8 @@ history::FinalCall parse_call(uint32_t call, const nlohmann::json& record) {
       call, to_integer(telemetry::parse_call_id(record.at("call_id").get<std::string>())),
       record.at("version")};
   for (const nlohmann::json& member : record.at("members")) {
-    history::RosterMember& entry = result.members.emplace_back(
-        parse_identity(member.at("identity").get<std::string>()), member.at("id"));
+    history::RosterMember& entry = result.members.emplace_back(history::RosterMember{
+        parse_identity(member.at("identity").get<std::string>()), member.at("id")});
     // The lab's clients set only exclude filters.
     for (const nlohmann::json& identity : member.at("filter").at("identities")) {
       entry.excluded_sources.push_back(parse_identity(identity.get<std::string>()));

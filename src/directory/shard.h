@@ -34,7 +34,6 @@ struct Ballot {
     message.set_counter(counter);
     message.set_boot_id(boot_id);
   }
-  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
   friend auto operator<=>(const Ballot&, const Ballot&) = default;
 };
 

@@ -140,13 +140,11 @@ void Attachments::handle_feedback(TimePoint now, link::Session& session,
   Attachment& attachment = attachments_[session.get_tag()];
   if (attachment.was_told_isolated != is_isolated_) {
     attachment.remaining_status_count = kStatusRepetitionCount;
-  } else if (now <
-             attachment.status_time + kStatusInterval / (1 << attachment.remaining_status_count)) {
-    return;
-  } else if (attachment.remaining_status_count > 0) {
-    --attachment.remaining_status_count;
-  } else if (!is_draining_ && !is_isolated_) {
-    return;
+  } else {
+    const Duration interval = kStatusInterval / (1 << attachment.remaining_status_count);
+    const bool is_needed = attachment.remaining_status_count > 0 || is_draining_ || is_isolated_;
+    if (!is_needed || now < attachment.status_time + interval) return;
+    if (attachment.remaining_status_count > 0) --attachment.remaining_status_count;
   }
   send_status(now, attachment);
 }

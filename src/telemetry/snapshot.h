@@ -29,7 +29,6 @@ struct VerdictKey {
   VerdictKind kind = VerdictKind::kLoss;
   PathHop hop;
 
-  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the defaulted comparison
   friend auto operator<=>(const VerdictKey&, const VerdictKey&) = default;
 };
 
@@ -58,7 +57,6 @@ struct FailoverKey {
   RelayId primary{};
   RelayId backup{};
 
-  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the defaulted comparison
   friend auto operator<=>(const FailoverKey&, const FailoverKey&) = default;
 };
 

@@ -20,7 +20,6 @@ struct Hop {
   static Hop for_client(CallId call, MemberId member) { return {.call = call, .member = member}; }
   bool is_client() const { return relay == kNoRelay; }
 
-  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the defaulted comparison
   friend auto operator<=>(const Hop&, const Hop&) = default;
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const Hop& hop) {
@@ -33,7 +32,6 @@ struct StreamId {
   MemberId sender{};
   TrackId track{};
 
-  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the defaulted comparison
   friend auto operator<=>(const StreamId&, const StreamId&) = default;
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const StreamId& stream) {
@@ -111,7 +109,6 @@ struct PathHop {
   RelayId relay = kNoRelay;
   Hop peer;
 
-  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the defaulted comparison
   friend auto operator<=>(const PathHop&, const PathHop&) = default;
 };
 
