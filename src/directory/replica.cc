@@ -286,7 +286,7 @@ std::vector<CallSummary> Replica::list_calls(const std::string& after_name, size
   for (const Shard& shard : implementation_->context_.shards) {
     for (auto entry = shard.registers.upper_bound(after_name); entry != shard.registers.end();
          ++entry) {
-      if (!entry->second.has_members()) continue;
+      if (entry->second.value == nullptr) continue;
       const auto inserted = selected.emplace(entry->first, entry->second.value.get()).first;
       if (selected.size() <= limit) continue;
       const bool is_beyond_limit = inserted == std::prev(selected.end());

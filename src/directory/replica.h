@@ -136,7 +136,8 @@ class Replica {
   void submit_admin_request(TimePoint now, AdminRequest request,
                             std::function<void(const AdminResult&)> handle_result);
   // Returns up to `limit` of this node's calls with names above `after_name`, in order of name.
-  // It reads local state only, so it may lag behind the majority.
+  // It reads local state only, so it may lag behind the majority. An ended call is listed with no
+  // members until it is purged, so that its version overrides a lagging node's in a merged list.
   std::vector<CallSummary> list_calls(const std::string& after_name, size_t limit) const;
   // Returns the rosters of those of `call_ids` that this node knows, also from local state.
   std::vector<membership::Roster> find_rosters(const std::vector<CallId>& call_ids) const;

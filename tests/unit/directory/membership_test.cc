@@ -10,7 +10,6 @@ namespace {
 
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
-using ::testing::IsEmpty;
 using Action = AdminRequest::Action;
 using MembershipTest = DirectoryTest;
 
@@ -154,12 +153,16 @@ TEST_F(MembershipTest, BackendShowsKicksAndEnds) {
   EXPECT_EQ(bob.removal, RemovalReason::kKicked);
   EXPECT_THAT(alice.list_identities(), ElementsAre("alice", "carol"));
   EXPECT_EQ(nodes[2].replica->find_rosters({alice.core->get_roster().call_id}).size(), 1);
+  const uint64_t live_version = alice.core->get_roster().version;
   EXPECT_EQ(run_admin_request(2, {Action::kEnd, "call"}).status, AdminResult::Status::kSaved);
   run_for(50ms);
   EXPECT_EQ(alice.removal, RemovalReason::kCallEnded);
   EXPECT_EQ(carol.removal, RemovalReason::kCallEnded);
   EXPECT_EQ(run_admin_request(0, {Action::kShow, "call"}).status, AdminResult::Status::kNotFound);
-  EXPECT_THAT(nodes[0].replica->list_calls("", 10), IsEmpty());
+  const std::vector<CallSummary> calls = nodes[0].replica->list_calls("", 10);
+  ASSERT_EQ(calls.size(), 1);
+  EXPECT_EQ(calls[0].member_count, 0);
+  EXPECT_GT(calls[0].version, live_version);
 }
 
 TEST_F(MembershipTest, CallListIsPagedAcrossShards) {
