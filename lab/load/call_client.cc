@@ -140,7 +140,12 @@ void CallClient::retry_requests() {
 void CallClient::on_roster_changed(const RosterInfo& roster) {
   history::Roster event{to_event_time(context_.now), incarnation_, roster.call_id, roster.version};
   for (const MemberInfo& member : roster.members) {
-    event.members.push_back({parse_identity(member.identity), member.member_id});
+    history::RosterMember& entry = event.members.emplace_back();
+    entry.participant = parse_identity(member.identity);
+    entry.member = member.member_id;
+    for (const std::string& identity : member.source_filter.identities) {
+      entry.excluded_sources.push_back(parse_identity(identity));
+    }
     // Member identifiers increase, so a new highest one is a join.
     if (member.member_id <= highest_member_id_) continue;
     highest_member_id_ = member.member_id;

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/datagram_sink.h"
+#include "io/clock.h"
 
 namespace listcast::lab {
 namespace {
@@ -73,21 +74,26 @@ bool send_train(Train train) {
 
 }  // namespace
 
-size_t send_as_trains(std::span<Datagram* const> datagrams) {
+void send_as_trains(std::span<Datagram* const> datagrams, EmulatorStatistics& statistics) {
   thread_local std::vector<OutgoingDatagram> sorted;
   sorted.clear();
   for (Datagram* datagram : datagrams)
     sorted.push_back({get_path(*datagram), sorted.size(), datagram});
   std::sort(sorted.begin(), sorted.end());
-  size_t failure_count = 0;
+  statistics.packet_count += datagrams.size();
   for (Train remaining = sorted; !remaining.empty();) {
     const Train train = remaining.first(get_train_length(remaining));
     remaining = remaining.subspan(train.size());
-    if (send_train(train)) continue;
-    // An interface without checksum offload refuses segmentation.
-    for (size_t i = 0; i < train.size(); ++i) failure_count += !send_train(train.subspan(i, 1));
+    if (!send_train(train)) {
+      // An interface without checksum offload refuses segmentation.
+      for (size_t i = 0; i < train.size(); ++i) {
+        statistics.dropped_count += !send_train(train.subspan(i, 1));
+      }
+    }
+    const TimePoint now = io::read_clock();
+    for (const OutgoingDatagram& sent : train)
+      statistics.record_lateness(now - sent.datagram->due_time);
   }
-  return failure_count;
 }
 
 }  // namespace listcast::lab

@@ -3,12 +3,13 @@
 #include <span>
 
 #include "lab/network/delay_line.h"
+#include "lab/network/emulator_statistics.h"
 
 namespace listcast::lab {
 
 // Sends `datagrams` from their descriptors and source IP addresses. Those
-// of one path keep their order and leave as UDP GSO trains where their sizes allow. Returns how
-// many the kernel refused.
-size_t send_as_trains(std::span<Datagram* const> datagrams);
+// of one path keep their order and leave as UDP GSO trains where their sizes allow. Counts them,
+// their lateness and those that the kernel refused in `statistics`.
+void send_as_trains(std::span<Datagram* const> datagrams, EmulatorStatistics& statistics);
 
 }  // namespace listcast::lab

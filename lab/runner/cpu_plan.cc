@@ -16,10 +16,11 @@ constexpr double kGeneratorPacketsPerSecond = 110'000;
 constexpr double kGeneratorParticipantCount = 1000;
 constexpr double kGeneratorJoinsPerSecond = 150;
 constexpr double kProxyPacketsPerSecond = 100'000;
-constexpr double kProxyNodeCount = 150;
 
 // A join's handshakes cost the client and the nodes a few milliseconds of CPU time together.
 constexpr double kJoinsPerCpuSecond = 80;
+// Relays send route advertisements and probes to all neighbors at once, and each wakes a process.
+constexpr double kProxyNodeCount = 12;
 // From this many emulator threads, a run counts as heavy and has the machine to itself.
 constexpr size_t kMinPinnedThreadCount = 6;
 

@@ -14,6 +14,8 @@ namespace {
 
 // A read takes a majority round trip, so reads overlap.
 constexpr size_t kMaxReaderCount = 64;
+// Replicas that have just been restarted recover within a few of these.
+constexpr Duration kRetryInterval = 200ms;
 constexpr int kNotFoundStatus = 404;
 
 history::FinalCall parse_call(uint32_t call, const nlohmann::json& record) {
@@ -36,14 +38,13 @@ history::FinalCall parse_call(uint32_t call, const nlohmann::json& record) {
 std::vector<history::FinalCall> read_final_calls(const std::vector<const PlannedCall*>& calls,
                                                  const cluster::ClusterConfig& config,
                                                  const LocalCluster& cluster,
-                                                 const std::set<std::string>& stopped_nodes,
+
                                                  TimePoint deadline) {
-  // Trying the node with the fewest failures first avoids one that is still partitioned.
+  // Trying the node with the fewest failures first avoids one that is down or recovering.
   std::vector<std::atomic<size_t>> failure_counts(config.directories.size());
   const auto read_call = [&](const PlannedCall& call) -> std::optional<history::FinalCall> {
     std::multimap<size_t, size_t> nodes;
     for (const size_t index : membership::get_call_nodes(config, call.name)) {
-      if (stopped_nodes.contains(config.directories[index].name)) continue;
       nodes.emplace(failure_counts[index], index);
     }
     for (const auto& [failure_count, index] : nodes) {
@@ -66,7 +67,11 @@ std::vector<history::FinalCall> read_final_calls(const std::vector<const Planned
       std::vector<history::FinalCall> results;
       for (size_t i = next_index++; i < calls.size() && io::read_clock() < deadline;
            i = next_index++) {
-        if (auto result = read_call(*calls[i])) results.push_back(std::move(*result));
+        std::optional<history::FinalCall> result;
+        while (!(result = read_call(*calls[i])) && io::read_clock() < deadline) {
+          std::this_thread::sleep_for(kRetryInterval);
+        }
+        if (result) results.push_back(std::move(*result));
       }
       return results;
     }));

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include <vector>
 
 #include "lab/history/events.h"
@@ -9,12 +8,12 @@
 
 namespace listcast::lab {
 
-// Reads the record of each call from the directory's operator API, from nodes other than
-// `stopped_nodes`. The result lacks the calls that could not be read by `deadline`.
+// Reads the record of each call from the directory's operator API.
+// The result lacks the calls that could not be read by `deadline`.
 std::vector<history::FinalCall> read_final_calls(const std::vector<const PlannedCall*>& calls,
                                                  const cluster::ClusterConfig& config,
                                                  const LocalCluster& cluster,
-                                                 const std::set<std::string>& stopped_nodes,
+
                                                  TimePoint deadline);
 
 }  // namespace listcast::lab

@@ -312,15 +312,12 @@ void ScenarioRun::record_final_calls() {
   for (const PlannedCall& call : population_.get_workload().get_calls()) {
     if (generator_.is_local(call.participants.front())) calls.push_back(&call);
   }
-  std::set<std::string> stopped_nodes;
-  for (const EndpointIndex node : resolver_.stopped_nodes) {
-    stopped_nodes.insert(layout_.nodes[node].name);
-  }
+  faults_.restore_directory();
   const size_t reader_count = options_.machines.get_count() - layout_.first_participant_machine;
   const TimePoint deadline = io::read_clock() + kFinalReadTimeout +
                              kFinalReadTimePerCall * (population_.calls.size() / reader_count);
   std::vector<history::FinalCall> records =
-      read_final_calls(calls, cluster_.config, nodes_, stopped_nodes, deadline);
+      read_final_calls(calls, cluster_.config, nodes_, deadline);
   if (records.size() < calls.size()) {
     fmt::print("{} of {} calls could not be read from the directory\n",
                calls.size() - records.size(), calls.size());

@@ -92,6 +92,18 @@ void FaultInjector::save_snapshots(size_t fault_index) {
   }
 }
 
+void FaultInjector::restore_directory() {
+  for (const auto& [fault_index, target] : applied_targets_) {
+    for (EmulatorThread* thread : run_.emulator_threads) thread->remove_link_rules(fault_index);
+  }
+  for (EndpointIndex node = run_.layout.relay_count; node < run_.layout.nodes.size(); ++node) {
+    NodeProcess* process = run_.cluster.find_process(node);
+    if (process == nullptr || !run_.resolver.stopped_nodes.contains(node)) continue;
+    process->resume_process();
+    process->start_process();
+  }
+}
+
 void FaultInjector::add_link_rule(LinkRule rule) {
   const auto shared_rule = std::make_shared<const LinkRule>(std::move(rule));
   for (EmulatorThread* thread : run_.emulator_threads) thread->add_link_rule(shared_rule);

@@ -27,6 +27,8 @@ class FaultInjector {
   history::AppliedFault apply_fault(size_t fault_index);
   // Copies every local disk for a restart_with_old_disk, whose target is not yet resolved.
   void save_snapshots(size_t fault_index);
+  // Ends every link fault and starts every directory node, so that the final state can be read.
+  void restore_directory();
 
  private:
   void apply_action(size_t fault_index, const ResolvedTarget& target);
