@@ -92,7 +92,7 @@ void HomeNetwork::send_train(const SocketAddress& destination, ByteView train,
     const std::optional<Duration> added_delay = context_.thread.get_link_faults().apply_rules(
         layout.get_participant_endpoint(participant_), remote->endpoint, bytes.size());
     if (!exit_time || !added_delay || bytes.size() > kMaxDatagramSize) {
-      count_drop(uplink_, now);
+      count_drop(uplink_, now, bytes.size());
       return;
     }
     Datagram& datagram = context_.thread.get_delay_line().add_datagram(
@@ -114,7 +114,7 @@ void HomeNetwork::handle_received_datagram(const ReceivedDatagram& received) {
         remote->endpoint, layout.get_participant_endpoint(participant_), received.bytes.size());
     if (!added_delay || received.bytes.size() > kMaxDatagramSize) {
       ++downlink_.packet_count;
-      count_drop(downlink_, received.arrival_time);
+      count_drop(downlink_, received.arrival_time, received.bytes.size());
       return;
     }
     delay = get_site_delay(remote->site, site_) + *added_delay;
@@ -152,7 +152,7 @@ void HomeNetwork::enter_downlink(TimePoint time, const SocketAddress& source,
   const std::optional<TimePoint> exit_time =
       is_admitted ? downlink_.link.transmit_datagram(time, bytes.size()) : std::nullopt;
   if (!exit_time) {
-    count_drop(downlink_, time);
+    count_drop(downlink_, time, bytes.size());
     return;
   }
   Datagram& datagram = context_.thread.get_delay_line().add_datagram(*exit_time, bytes);
@@ -162,7 +162,9 @@ void HomeNetwork::enter_downlink(TimePoint time, const SocketAddress& source,
   datagram.source_endpoint = source_endpoint;
 }
 
-void HomeNetwork::count_drop(DirectionState& direction, TimePoint time) {
+void HomeNetwork::count_drop(DirectionState& direction, TimePoint time, size_t size) {
+  // Every client probes its MTU, so counting these drops would excuse any blame on a home link.
+  if (direction.link.exceeds_mtu(size)) return;
   if (drop_sample_time_ == kNever) {
     uplink_.packet_count = downlink_.packet_count = 0;
     direction.packet_count = 1;

@@ -47,7 +47,7 @@ class HomeNetwork final : public DatagramSink {
   void bind_address();
   void enter_downlink(TimePoint time, const SocketAddress& source, EndpointIndex source_endpoint,
                       const SocketAddress& destination, ByteView bytes);
-  void count_drop(DirectionState& direction, TimePoint time);
+  void count_drop(DirectionState& direction, TimePoint time, size_t size);
   void record_drop_samples();
 
   ThreadContext& context_;

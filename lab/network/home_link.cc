@@ -25,7 +25,7 @@ HomeLink::HomeLink(const HomeLinkClass& link_class, Direction direction, double 
 std::optional<TimePoint> HomeLink::transmit_datagram(TimePoint entry_time,
                                                      size_t udp_payload_size) {
   const size_t packet_size = udp_payload_size + kIpAndUdpHeaderSize;
-  if (packet_size > mtu_bytes_ || queue_empty_time_ - entry_time > queue_limit_) return {};
+  if (exceeds_mtu(udp_payload_size) || queue_empty_time_ - entry_time > queue_limit_) return {};
   queue_empty_time_ = std::max(queue_empty_time_, entry_time) +
                       Duration(static_cast<int64_t>(packet_size * nanoseconds_per_byte_));
   if (loss_.draw_loss(random_)) return {};

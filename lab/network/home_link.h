@@ -20,6 +20,9 @@ class HomeLink {
 
   // Returns when a datagram that enters at `entry_time` leaves, or nothing if it is dropped.
   std::optional<TimePoint> transmit_datagram(TimePoint entry_time, size_t udp_payload_size);
+  bool exceeds_mtu(size_t udp_payload_size) const {
+    return udp_payload_size + kIpAndUdpHeaderSize > mtu_bytes_;
+  }
 
  private:
   size_t mtu_bytes_;
