@@ -180,6 +180,13 @@ def attribute_in_time(builder):
     builder.add_verdicts(UPLINK, 14)
 
 
+@expect_failures()
+def fail_over_repeatedly(builder):
+    for second in (5, 11, 17):
+        builder.add_fault(second, "restart", ["r0"])
+        builder.lost.update(range(second * 50, second * 50 + 20))
+
+
 @expect_failures("P7 blamed hop has drops")
 def blame_link_of_dead_relay(builder):
     builder.add_fault(10, "kill", ["r1"])

@@ -3,6 +3,7 @@ from collections import defaultdict
 
 import numpy as np
 
+from .delivery import GAP_LIMIT_S
 from .faults import Process, Timeline
 from .flows import Flow
 from .history import History, Json
@@ -68,9 +69,9 @@ def check_lossy_hops(history: History, timeline: Timeline) -> Check:
     faulted = {get_hop(hop) for fault in timeline.get_faults("link_loss")
                for hop in fault.hops}
     for hop, samples in group_by_hop(history.events["hop_sample"]).items():
-        if hop[0] in HOME_LINK_KINDS and hop not in faulted and not history.get_home_link(
-                hop[1])["loss_percent"]:
-            continue  # Its drops are not media, but path MTU probes and datagrams to old ports.
+        if (hop[0] in HOME_LINK_KINDS and hop not in faulted
+                and history.get_home_link(hop[1])["loss_percent"] <= 100 * LOSS_THRESHOLD):
+            continue  # Its counts include path MTU probes and datagrams to old ports.
         starts, packets, drops = (np.array([sample[key] for sample in samples])
                                   for key in ("from_ns", "packet_count", "dropped_count"))
         starts = starts / 1e9
@@ -99,6 +100,9 @@ def check_lossy_paths(history: History, timeline: Timeline, flows: list[Flow]) -
     for event in history.events["relay_use"]:
         used_relays[event["participant"], event["is_uplink"]].add(event["relay"])
     multiple_failures = timeline.get_relay_outages(2)
+    failure_times = [fault.start for fault in timeline.faults
+                     if fault.step["action"] not in ("heal", "resume")
+                     and (fault.targets | fault.side_b) & timeline.relays]
     for flow in flows:
         if flow.is_video and not flow.has_clean_links:
             continue  # The sender may withhold this video on purpose.
@@ -108,6 +112,8 @@ def check_lossy_paths(history: History, timeline: Timeline, flows: list[Flow]) -
                        for part in subtract_intervals(whole, multiple_failures)):
             send_times, delivery_times = flow.select_packets((max(period[0], 0), period[1]))
             lost_times = send_times[np.isnan(delivery_times)]
+            for time in failure_times:  # The gap that P5 allows is not sustained loss.
+                lost_times = lost_times[np.abs(lost_times - time) > GAP_LIMIT_S]
             # The first loss of each second is a candidate for the start.
             for start in lost_times[np.unique(lost_times.astype(int), return_index=True)[1]]:
                 edges = np.linspace(start, start + ATTRIBUTION_LIMIT_S, PART_COUNT + 1)
