@@ -53,9 +53,9 @@ class HistoryBuilder:
         self.add_event("outcome", time + delay, result=result, call_id=CALL_ID, version=version,
                        member=incarnation + 1, **keys)
 
-    def add_roster(self, time, incarnation, version, participants):
+    def add_roster(self, time, incarnation, version, participants, excluded_sources=()):
         self.add_event("roster", time, incarnation=incarnation, call_id=CALL_ID, version=version,
-                       members=make_members(participants))
+                       members=make_members(participants, excluded_sources))
 
     def add_fault(self, time, action, nodes=(), hops=(), side_b=(), **keys):
         self.add_event("fault", time, fault=len(self.scenario["faults"]), hops=list(hops),

@@ -43,9 +43,9 @@ def lose_join(builder):
 
 def save_change(builder, kind, apply_times=(30.05, 30.05), participants=(0, 1)):
     builder.add_request(30, 1, kind, version=3)
-    for number, time in enumerate(apply_times):
-        builder.add_roster(time, number, 3, participants)
     excluded_sources = [0] if kind == "source_leave" else []
+    for number, time in enumerate(apply_times):
+        builder.add_roster(time, number, 3, participants, excluded_sources)
     builder.final.update(version=3, members=make_members(participants, excluded_sources))
 
 
@@ -58,7 +58,7 @@ def undo_leave(builder):
 @expect_failures("P1 saved change persists")
 def lose_source_leave(builder):
     save_change(builder, "source_leave")
-    builder.final.update(members=make_members([0, 1]))
+    builder.final.update(version=4, members=make_members([0, 1]))
 
 
 @expect_failures()

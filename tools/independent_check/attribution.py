@@ -71,7 +71,7 @@ def check_lossy_hops(history: History, timeline: Timeline) -> Check:
     for hop, samples in group_by_hop(history.events["hop_sample"]).items():
         if (hop[0] in HOME_LINK_KINDS and hop not in faulted
                 and history.get_home_link(hop[1])["loss_percent"] <= 100 * LOSS_THRESHOLD):
-            continue  # Its counts include path MTU probes and datagrams to old ports.
+            continue  # Its counts include datagrams to the ports of earlier incarnations.
         starts, packets, drops = (np.array([sample[key] for sample in samples])
                                   for key in ("from_ns", "packet_count", "dropped_count"))
         starts = starts / 1e9

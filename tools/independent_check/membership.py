@@ -24,8 +24,9 @@ def iterate_saved(history: History) -> Iterator[tuple[Incarnation, Request, Json
                 yield incarnation, request, outcome
 
 
-def get_members(roster: Json) -> dict[int, int]:
-    return {member["member"]: member["participant"] for member in roster["members"]}
+def get_members(roster: Json) -> dict[int, tuple[int, frozenset[int]]]:
+    return {member["member"]: (member["participant"], frozenset(member["excluded_sources"]))
+            for member in roster["members"]}
 
 
 def collect_rosters(history: History, check: Check) -> dict[int, list[Json]]:
@@ -37,7 +38,7 @@ def collect_rosters(history: History, check: Check) -> dict[int, list[Json]]:
         call = roster["call"] if is_final else history.incarnations[roster["incarnation"]].call
         first = first_sightings.setdefault((call, roster["version"]), roster)
         members = get_members(roster)
-        identity_count = len(set(members.values()))
+        identity_count = len({participant for participant, _ in members.values()})
         check.add_case(members == get_members(first) and roster["call_id"] == first["call_id"]
                        and len(roster["members"]) == identity_count <= MAX_MEMBER_COUNT,
                        f"call {call} version {roster['version']} at {roster['time']:.3f} s")
@@ -61,9 +62,10 @@ def check_durability(history: History, timeline: Timeline,
         if request.kind in ("read", "repeat_join") or not incarnation.join:
             continue
         call_id, member = incarnation.join["call_id"], incarnation.join["member"]
-        is_superseded = any(
-            later.kind.startswith("source_") and later.source == request.source
-            for later in incarnation.requests[incarnation.requests.index(request) + 1:])
+        superseded_time = min(
+            (later.time for later in incarnation.requests[incarnation.requests.index(request) + 1:]
+             if later.kind.startswith("source_") and later.source == request.source),
+            default=math.inf)
         empty = {"time": math.inf, "version": 0, "call_id": 0, "members": []}
         later_rosters = [roster for roster in rosters[incarnation.call]
                          if roster["version"] >= outcome["version"]]
@@ -77,8 +79,7 @@ def check_durability(history: History, timeline: Timeline,
                               or incarnation.end < roster["time"]
                               or may_have_expired(timeline, incarnation.participant,
                                                   roster["time"]))
-            elif entry and roster["type"] == "final_call" and not is_superseded:
-                # The lab records source filters only in the final record.
+            elif entry and roster["time"] <= superseded_time:
                 is_excluded = request.source in entry["excluded_sources"]
                 is_correct = is_excluded == (request.kind == "source_leave")
             else:
@@ -171,7 +172,7 @@ def check_refusals(history: History, rosters: dict[int, list[Json]]) -> Check:
                  if request.kind == "join" and not request.find_outcome("refused")]
         first_times: dict[tuple[int, int, int], float] = {}
         for roster in rosters[call]:
-            for member, participant in get_members(roster).items():
+            for member, (participant, _) in get_members(roster).items():
                 first_times.setdefault((participant, roster["call_id"], member), roster["time"])
         for (participant, call_id, member), time in first_times.items():
             outcomes = [request.find_outcome("saved") for requester, request in joins
