@@ -55,14 +55,19 @@ void Neighbors::reconfigure(TimePoint now, const RelayConfig& config) {
   RouteTable routes(config.topology, self_);
   for (const LinkState& link : routes_.get_links()) {
     const RelayId neighbor = link.neighbor;
-    if (routes.find_link(neighbor) != nullptr &&
-        config.topology->find_relay(neighbor)->peer_address.advertised ==
+    const cluster::RelayNode* node = config.topology->find_relay(neighbor);
+    const bool is_obsolete = routes.find_link(neighbor) == nullptr;
+    if (node == nullptr || (is_obsolete && !has_recent_media(now, neighbor)) ||
+        node->peer_address.advertised !=
             config_.topology->find_relay(neighbor)->peer_address.advertised) {
-      routes.modify_link(neighbor) = link;
-    } else {
       close_link(now, neighbor);
       telemetry_.remove_link(telemetry::Hop::for_relay(neighbor));
+      continue;
     }
+    // Closing a link that is in use would lose the packets in flight.
+    if (is_obsolete) routes.add_link(link);
+    routes.modify_link(neighbor) = link;
+    routes.modify_link(neighbor).is_obsolete = is_obsolete;
   }
   config_ = config;
   routes_ = std::move(routes);
@@ -71,6 +76,26 @@ void Neighbors::reconfigure(TimePoint now, const RelayConfig& config) {
     if (self_ < link.neighbor) connect(now, link.neighbor);
   }
   schedule_advertisement(now);
+}
+
+bool Neighbors::has_recent_media(TimePoint now, RelayId neighbor) const {
+  const Peer& peer = peers_[to_integer(neighbor)];
+  return (peer.session != nullptr && peer.session->has_recent_media(now)) ||
+         now - kRecentMediaDuration < peer.media_receive_time;
+}
+
+void Neighbors::remove_obsolete_links(TimePoint now) {
+  std::vector<RelayId> neighbors;
+  for (const LinkState& link : routes_.get_links()) {
+    if (link.is_obsolete && !has_recent_media(now, link.neighbor))
+      neighbors.push_back(link.neighbor);
+  }
+  for (const RelayId neighbor : neighbors) {
+    close_link(now, neighbor);
+    telemetry_.remove_link(telemetry::Hop::for_relay(neighbor));
+    routes_.remove_link(neighbor);
+    schedule_advertisement(now);
+  }
 }
 
 // Opens the link, or gives an open one the current key for its next handshake.
@@ -160,9 +185,7 @@ void Neighbors::handle_record(TimePoint now, link::Session& session, uint8_t typ
 
 void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& session) {
   set_responsive(now, get_neighbor(session), session.is_responsive());
-  const bool has_media = session.has_recent_media(now) ||
-                         now - kRecentMediaDuration < peers_[session.get_tag()].media_receive_time;
-  if (session.is_responsive() || !has_media) return;
+  if (session.is_responsive() || !has_recent_media(now, get_neighbor(session))) return;
   // The failure may be wider. Test the idle links now rather than one by one as detours fail.
   for (const LinkState& link : routes_.get_links()) {
     // A neighbor's own probe makes a link active without showing that our datagrams arrive.
@@ -285,6 +308,7 @@ TimePoint Neighbors::get_next_deadline() const {
 }
 
 void Neighbors::sample_links(TimePoint now) {
+  remove_obsolete_links(now);
   for (const LinkState& link : routes_.get_links()) {
     const Peer& peer = peers_[to_integer(link.neighbor)];
     const link::SessionStatistics statistics =

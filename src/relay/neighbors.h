@@ -17,7 +17,7 @@ class Neighbors final : private link::EndpointHandler {
             MediaHandler& media_handler, telemetry::RelayTelemetry& telemetry, DatagramSink& sink,
             Random& random);
 
-  // Opens and closes links as needed. The others are not disturbed.
+  // Opens and closes links as needed, and those that carry media only once it has ended.
   void reconfigure(TimePoint now, const RelayConfig& config);
   // Withdraws this relay's advertisement, so that no other relay's traffic transits it.
   void start_drain(TimePoint now);
@@ -53,6 +53,9 @@ class Neighbors final : private link::EndpointHandler {
   void handle_feedback(TimePoint now, link::Session& session,
                        const link::FeedbackSample& sample) override;
 
+  // Whether the link has carried media in either direction in the last second.
+  bool has_recent_media(TimePoint now, RelayId neighbor) const;
+  void remove_obsolete_links(TimePoint now);
   void update_isolation(TimePoint now);
   void connect(TimePoint now, RelayId neighbor);
   void close_link(TimePoint now, RelayId neighbor);

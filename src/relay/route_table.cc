@@ -30,6 +30,16 @@ LinkState& RouteTable::modify_link(RelayId neighbor) {
   return links_[find_link(neighbor) - links_.data()];
 }
 
+void RouteTable::add_link(const LinkState& link) {
+  ++generation_;
+  links_.insert(std::ranges::lower_bound(links_, link.neighbor, {}, &LinkState::neighbor), link);
+}
+
+void RouteTable::remove_link(RelayId neighbor) {
+  ++generation_;
+  std::erase_if(links_, [&](const LinkState& link) { return link.neighbor == neighbor; });
+}
+
 topology::SiteIndex RouteTable::get_site(RelayId relay) const {
   return topology_->find_site(relay).value_or(kUnknownSite);
 }

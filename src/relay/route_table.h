@@ -23,6 +23,8 @@ struct LinkState {
   bool has_just_failed = false;
   // The link was idle when another one failed, and has not answered the probe since.
   bool is_unverified = false;
+  // The topology no longer has the link. It stays until its media ends.
+  bool is_obsolete = false;
   Duration rtt{};
   // The neighbor's own usable links, ascending.
   std::vector<RelayId> advertised_relays;
@@ -34,11 +36,13 @@ class RouteTable {
  public:
   RouteTable(std::shared_ptr<const topology::Topology> topology, RelayId self);
 
-  // One entry per neighbor in the topology, ascending.
+  // One entry per neighbor in the topology and per obsolete link, ascending.
   const std::vector<LinkState>& get_links() const { return links_; }
   // Returns the state of the link to `neighbor`, which exists, and invalidates the routes.
   LinkState& modify_link(RelayId neighbor);
   const LinkState* find_link(RelayId neighbor) const;
+  void add_link(const LinkState& link);
+  void remove_link(RelayId neighbor);
 
   Route find_route(RelayId destination) {
     if (to_integer(destination) >= cache_.size()) return {};

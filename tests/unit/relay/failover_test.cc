@@ -102,5 +102,32 @@ TEST_F(FailoverTest, ReloadThatRemovesARelayDisturbsNoOtherLink) {
   EXPECT_LE(run_stream(2s), 20ms);
 }
 
+TEST_F(OverlayTest, ReloadClosesAnObsoleteLinkOnlyAfterItsMedia) {
+  start_overlay(2, 6);
+  TestClient& sender = add_client(4);
+  TestClient& receiver = add_client(10);
+  ASSERT_EQ(std::ranges::count(config.topology->list_neighbors(RelayId{4}), RelayId{10}), 1);
+  cluster::ClusterConfig changed = config.topology->get_config();
+  changed.relays.back().weight = 100;
+  config.topology = std::make_shared<topology::Topology>(changed);
+  const auto neighbors = config.topology->list_neighbors(RelayId{4});
+  ASSERT_EQ(std::ranges::count(neighbors, RelayId{10}), 0);
+
+  // The relays reload one by one, each with packets in flight, and the receiving end first.
+  size_t sent_count = 0;
+  for (const int id : {10, 4, 1, 2, 3, 5, 6, 7, 8, 9, 11, 12}) {
+    for (int index = 0; index < 100; ++index, ++sent_count) {
+      sender.send({&receiver});
+      network.run_for(network.delay / 2);
+    }
+    get_relay(id).core->reconfigure(network.now, config);
+  }
+  network.run_for(3s);
+  EXPECT_EQ(receiver.deliveries.size(), sent_count);
+  EXPECT_EQ(get_relay(4).core->get_telemetry().take_snapshot(network.now).links.size(),
+            neighbors.size());
+  EXPECT_LE(stream(sender, receiver, 1s), 20ms + 5 * network.delay);
+}
+
 }  // namespace
 }  // namespace listcast::relay
