@@ -38,6 +38,16 @@ std::string read_last_line(const std::filesystem::path& path) {
   return last_line;
 }
 
+// Another cluster on the same addresses would answer the readiness checks of this one.
+void check_no_node_answers(const cluster::ClusterConfig& config) {
+  for (const NodeSummary& node : list_nodes(config)) {
+    if (!make_admin_client(node.admin_address, "").is_ready()) continue;
+    throw std::system_error(
+        EADDRINUSE, std::generic_category(),
+        fmt::format("cannot start {} at {}", node.name, node.admin_address.to_string()));
+  }
+}
+
 }  // namespace
 
 LocalCluster::LocalCluster(std::filesystem::path state_directory)
@@ -60,7 +70,11 @@ LocalCluster::~LocalCluster() {
 
 void LocalCluster::apply_cluster_file() {
   cluster::ClusterConfig config = cluster::load_cluster_config(state_directory_ / kClusterFileName);
-  if (!config_.sites.empty()) cluster::check_reload(config_, config);
+  if (config_.sites.empty()) {
+    check_no_node_answers(config);
+  } else {
+    cluster::check_reload(config_, config);
+  }
   config_ = std::move(config);
   const std::vector<NodeSummary> nodes = list_nodes(config_);
   for (auto& [name, process] : processes_) {

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 from pathlib import Path
 
@@ -104,7 +105,17 @@ def test_foreign_files_are_not_replaced(tmp_path):
     assert (tmp_path / "keys.toml").read_text() == "production"
 
 
-def test_node_that_cannot_start_is_reported(cluster, tmp_path):
+def test_node_that_cannot_start_is_reported(make_cluster):
+    cluster = make_cluster()
+    host, port = cluster.read_nodes()["site-1-relay-0"]["peer_address"].split(":")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as other_socket:
+        other_socket.bind((host, int(port)))
+        arguments = ("up", "--existing", "--state-directory", cluster.directory)
+        errors = run_listcast(*arguments, exit_code=1).stderr
+    assert "site-1-relay-0 exited" in errors and "Address already in use" in errors
+
+
+def test_running_nodes_are_not_taken_for_its_own(cluster, tmp_path):
     for file in (cluster.cluster_file, cluster.keys_file):
         (tmp_path / file.name).symlink_to(file)
     result = run_listcast("up", "--existing", "--state-directory", tmp_path, exit_code=1)
