@@ -182,7 +182,8 @@ def test_lossy_link_is_named_everywhere(cluster, deployment, browser, query_prom
 def test_routes_leave_the_lossy_link(cluster):
     def list_transit_relays():
         flows = trace_flows(cluster, "m0", "m1")
-        return {flow["hops"][3]["hop"]["relay"] for flow in flows}
+        # A stalled client can move to the other member's relay briefly, which shortens the path.
+        return {hop["hop"]["relay"] for flow in flows for hop in flow["hops"][3:4]}
 
     wait_until(lambda: list_transit_relays() == {OTHER})
     links = cluster.fetch_json(SOURCE, "/v1/status")["links"]
