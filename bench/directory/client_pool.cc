@@ -50,6 +50,7 @@ void ClientPool::Client::send_train(const SocketAddress& destination, ByteView t
 }
 
 void ClientPool::run_loop(const std::stop_token& stop_token) {
+  lab::EmulatorStatistics emulator_statistics;
   while (!stop_token.stop_requested()) {
     if (const std::lock_guard lock(mutex_); next_run_) {
       run_ = std::move(*next_run_);
@@ -75,7 +76,7 @@ void ClientPool::run_loop(const std::stop_token& stop_token) {
     }
     std::vector<lab::Datagram*> datagrams;
     while (outbox_.get_next_due_time() != kNever) datagrams.push_back(&outbox_.take_datagram());
-    lab::send_as_trains(datagrams);
+    lab::send_as_trains(datagrams, emulator_statistics);
     for (lab::Datagram* datagram : datagrams) outbox_.release_datagram(*datagram);
     if (is_drained) std::this_thread::sleep_for(200us);
   }

@@ -116,6 +116,7 @@ void NodeGroup::forward_peer_traffic(const std::stop_token& stop_token, Duration
         address.advertised, sockets.open_socket(address.advertised, index).descriptor};
   }
   lab::DelayLine delay_line;
+  lab::EmulatorStatistics emulator_statistics;
   while (!stop_token.stop_requested()) {
     const bool is_drained = sockets.poll_sockets([&](const lab::ReceivedDatagram& received) {
       const auto sender = senders.find(received.source);
@@ -129,7 +130,7 @@ void NodeGroup::forward_peer_traffic(const std::stop_token& stop_token, Duration
     for (const TimePoint now = io::read_clock(); delay_line.get_next_due_time() <= now;) {
       due.push_back(&delay_line.take_datagram());
     }
-    lab::send_as_trains(due);
+    lab::send_as_trains(due, emulator_statistics);
     for (lab::Datagram* datagram : due) delay_line.release_datagram(*datagram);
     if (is_drained) std::this_thread::sleep_for(100us);
   }
