@@ -10,8 +10,11 @@ constexpr int kMaxLevel = 64;
 // keyframes or a scheduling stall is not.
 constexpr Duration kWindow = 100ms;
 constexpr Duration kStandingAge = 50ms;
+// Once overload is established, a much smaller backlog counts, which keeps audio's delay low.
+constexpr Duration kOverloadedAge = 25ms;
 // Shedding ends at most 0.8 s after the overload.
-constexpr int kRaiseStep = 12;
+constexpr int kFirstLevel = 24;
+constexpr int kRaiseStep = 8;
 constexpr int kLowerStep = 8;
 // Above this the kernel is about to drop datagrams of every class.
 constexpr double kCriticalBufferFill = 0.5;
@@ -21,13 +24,21 @@ constexpr double kCriticalBufferFill = 0.5;
 void LoadShedder::set_backlog(TimePoint now, const Backlog& backlog) {
   backlog_ = backlog;
   min_window_age_ = std::min(min_window_age_, backlog.age);
+  max_window_age_ = std::max(max_window_age_, backlog.age);
   if (now >= window_start_ + kWindow) {
-    const int step = min_window_age_ > kStandingAge ? kRaiseStep : -kLowerStep;
-    steady_level_ = std::clamp(steady_level_ + step, 0, kMaxLevel);
+    if (steady_level_ > 0) {
+      const int step = max_window_age_ > kOverloadedAge ? kRaiseStep : -kLowerStep;
+      steady_level_ = std::clamp(steady_level_ + step, 0, kMaxLevel);
+    } else if (min_window_age_ > kStandingAge) {
+      steady_level_ = kFirstLevel;
+    }
     window_start_ = now;
     min_window_age_ = Duration::max();
+    max_window_age_ = 0ns;
   }
-  shed_level_ = backlog.buffer_fill > kCriticalBufferFill ? kMaxLevel : steady_level_;
+  const bool is_critical = backlog.buffer_fill > kCriticalBufferFill ||
+                           (steady_level_ > 0 && backlog.age > kStandingAge);
+  shed_level_ = is_critical ? kMaxLevel : steady_level_;
 }
 
 }  // namespace listcast::relay

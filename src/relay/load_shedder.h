@@ -38,6 +38,7 @@ class LoadShedder {
   Backlog backlog_;
   TimePoint window_start_;
   Duration min_window_age_{};
+  Duration max_window_age_{};
   // Of 64 groups of senders, how many are shed because of standing delay, and how many right now.
   int steady_level_ = 0;
   int shed_level_ = 0;
