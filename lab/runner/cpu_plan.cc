@@ -15,14 +15,17 @@ namespace {
 constexpr double kGeneratorPacketsPerSecond = 110'000;
 constexpr double kGeneratorParticipantCount = 1000;
 constexpr double kGeneratorJoinsPerSecond = 150;
-constexpr double kProxyPacketsPerSecond = 100'000;
+constexpr double kProxyPacketsPerSecond = 200'000;
+// Lightly loaded relays send no trains and sleep, so each datagram costs the proxy a wakeup.
+constexpr double kUnbatchedProxyPacketsPerSecond = 10'000;
 
 // A join's handshakes cost the client and the nodes a few milliseconds of CPU time together.
 constexpr double kJoinsPerCpuSecond = 80;
 // Relays send route advertisements and probes to all neighbors at once, and each wakes a process.
 constexpr double kProxyNodeCount = 12;
 // From this many emulator threads, a run counts as heavy and has the machine to itself.
-constexpr size_t kMinPinnedThreadCount = 6;
+constexpr size_t kMinPinnedThreadCount = 8;
+constexpr size_t kMinNodeCpuCount = 6;
 
 size_t round_thread_count(double needed_count, size_t limit) {
   return std::clamp<size_t>(std::ceil(needed_count), 1, std::max<size_t>(limit, 1));
@@ -69,16 +72,17 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
                            workload.get_participants().size() / kGeneratorParticipantCount +
                            join_rate / kGeneratorJoinsPerSecond),
       generator_limit));
-  plan.proxy_thread_count = options.proxy_thread_count.value_or(
-      round_thread_count(node_share * relay_link_packet_rate / kProxyPacketsPerSecond +
-                             local_node_count / kProxyNodeCount,
-                         cpu_count / 6));
+  const double proxy_packet_rate = node_share * relay_link_packet_rate;
+  plan.proxy_thread_count = options.proxy_thread_count.value_or(round_thread_count(
+      std::min(proxy_packet_rate / kUnbatchedProxyPacketsPerSecond, 1.0) +
+          proxy_packet_rate / kProxyPacketsPerSecond + local_node_count / kProxyNodeCount,
+      cpu_count / 8 + 1));
   const size_t thread_count = plan.generator_thread_count + plan.proxy_thread_count;
   plan.initial_joins_per_second = std::min(
       cpu_count * kJoinsPerCpuSecond, plan.generator_thread_count * kGeneratorJoinsPerSecond * 1.5);
   // Many nodes need most of the machine at times, which a fixed division would deny them.
   if (options.pins_threads && thread_count >= kMinPinnedThreadCount &&
-      thread_count + std::max<size_t>(local_node_count / 2, cpu_count / 4) <= cpu_count) {
+      thread_count + std::max<size_t>(local_node_count / 2, kMinNodeCpuCount) <= cpu_count) {
     plan.node_cpus.assign(cpus.begin(), cpus.end() - thread_count);
     plan.emulator_cpus.assign(cpus.end() - thread_count, cpus.end());
   }
