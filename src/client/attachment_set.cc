@@ -16,6 +16,8 @@ constexpr Duration kSameSiteHandshakeTimeout = 300ms;
 // Added to the round-trip time of a probe. A relay answers at once, and a wrong verdict only moves
 // the client to the next standby until the answer arrives.
 constexpr Duration kProbeMargin = 50ms;
+// Without media no gap is at stake, and a false alarm costs a locator update to every member.
+constexpr Duration kTracklessProbeMargin = 1s;
 // A working primary is replaced only by a relay that has answered this recently.
 constexpr Duration kMaxAnswerAge = 250ms;
 // A relay sends its status one round trip after the handshake, unless the record is lost.
@@ -219,8 +221,8 @@ void AttachmentSet::probe(TimePoint now, Attachment& attachment) {
   if (!attachment.session) return;
   attachment.session->probe(now);
   if (attachment.is_down || attachment.answer_deadline != kNever) return;
-  attachment.answer_deadline =
-      now + attachment.session->get_statistics().smoothed_rtt * 9 / 8 + kProbeMargin;
+  attachment.answer_deadline = now + attachment.session->get_statistics().smoothed_rtt * 9 / 8 +
+                               (call_has_tracks_ ? kProbeMargin : kTracklessProbeMargin);
   schedule(attachment.answer_deadline);
 }
 

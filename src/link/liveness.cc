@@ -57,7 +57,8 @@ void Liveness::check_silence(TimePoint now, Duration rtt, TimePoint resume_time)
 }
 
 bool Liveness::sends_frequently(TimePoint time) const {
-  return time < std::max(active_until_, peer_active_time_) + kLingerDuration || is_probing(time);
+  return time < std::max(active_until_, peer_active_time_) + kLingerDuration ||
+         (is_probing(time) && !retries_slowly_);
 }
 
 TimePoint Liveness::get_feedback_time(Duration rtt) const {
@@ -79,7 +80,7 @@ TimePoint Liveness::get_silence_time(Duration rtt, TimePoint resume_time) const 
   const TimePoint active_time = std::max(start, active_since_ + rtt) + kActiveSilenceTimeout;
   if (active_time < active_until_) return active_time;
   const TimePoint probe_time = std::max(start, probe_since_ + rtt) + kActiveSilenceTimeout;
-  if (is_probing(probe_time)) return probe_time;
+  if (is_probing(probe_time) && !retries_slowly_) return probe_time;
   if (!is_initiator_) return start + idle_interval_ + kIdleSilenceTimeout + 2 * rtt;
   return awaits_answer() ? std::max(start, request_time_) + kIdleSilenceTimeout + 2 * rtt : kNever;
 }
@@ -91,7 +92,8 @@ bool Liveness::wants_feedback(TimePoint now, Duration rtt, bool has_records) con
 
 uint8_t Liveness::begin_feedback(TimePoint now) {
   // Pending feedback is an answer or a notification. Asking for an answer to it would never end.
-  const bool requests_answer = is_initiator_ && !sends_frequently(now) && !has_pending_feedback_;
+  const bool requests_answer =
+      is_initiator_ && !sends_frequently(now) && (!has_pending_feedback_ || is_probing(now));
   if (requests_answer && !awaits_answer()) request_time_ = now;
   has_pending_feedback_ = false;
   last_feedback_time_ = now;

@@ -43,8 +43,9 @@ class Session {
   // repeated until answered, for up to a second, during which the session counts as active. Use it
   // to learn quickly whether an idle peer is alive.
   void probe(TimePoint now);
-  // Lets retries to a silent peer back off to the idle interval, for a session whose recovery is
-  // not urgent. A peer that restarts then meets its initiators over that interval.
+  // For an initiator whose peer's failure and recovery are not urgent. Probes use the timeouts of
+  // an idle session, and retries back off to the idle interval, so a peer that restarts meets its
+  // initiators over that interval.
   void set_retries_slowly(TimePoint now, bool retries_slowly);
 
   // Keeps the session at the base MTU. Probes of many sessions at once can fill a slow uplink.

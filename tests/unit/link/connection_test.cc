@@ -119,6 +119,20 @@ TEST_F(LinkTest, AnsweredProbeCostsOneExchange) {
   EXPECT_EQ(client.port.datagram_count + server.port.datagram_count - initial_count, 2);
 }
 
+TEST_F(LinkTest, SlowProbeUsesTheIdleTimeout) {
+  connect();
+  network.run_for(1s);
+  client.session->set_retries_slowly(network.now, true);
+  server.port.is_stopped = true;
+  const size_t initial_count = client.port.datagram_count;
+  client.session->probe(network.now);
+  network.run_for(900ms);
+  EXPECT_TRUE(client.session->is_responsive());
+  EXPECT_LE(client.port.datagram_count - initial_count, 5);
+  network.run_for(400ms);
+  EXPECT_FALSE(client.session->is_responsive());
+}
+
 TEST_F(LinkTest, SlowRetriesEndWhenRecoveryBecomesUrgent) {
   connect();
   client.session->set_retries_slowly(network.now, true);
