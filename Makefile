@@ -34,23 +34,18 @@ test: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --no-tests=error
 
-# The unit tests and a simulator batch under ASan with UBSan, and the unit tests under TSan. The
-# client's tests are long and single-threaded, so they run in shards and not under TSan. One test
-# preloads a library, and TSan cannot see the synchronization inside Debian's libraries.
-sanitize: export ASAN_OPTIONS := verify_asan_link_order=0
-sanitize: export TSAN_OPTIONS := ignore_noninstrumented_modules=1
+# The unit tests and a simulator batch under ASan with UBSan. The unit and SDK tests under TSan, apart
+# from the long single-threaded ones. TSan cannot see the synchronization inside Debian's libraries.
+sanitize: export TSAN_OPTIONS := ignore_noninstrumented_modules=1:suppressions=$(CURDIR)/tests/tsan.supp
 sanitize:
 	tools/install-packages build
 	cmake --preset asan --log-level=WARNING
 	cmake --build build/asan -j $(JOBS) --target unit_tests listcast-sim
-	ctest --test-dir build/asan -j $(JOBS) --output-on-failure --no-tests=error \
-	  -R '^unit\.|^sim\.batch' -E '^unit\.client'
-	seq 0 31 | xargs -P $(JOBS) -I {} \
-	  env GTEST_TOTAL_SHARDS=32 GTEST_SHARD_INDEX={} build/asan/test-bin/client_test --gtest_brief=1
+	ctest --test-dir build/asan -j $(JOBS) --output-on-failure --no-tests=error -R '^unit\.|^sim\.batch'
 	cmake --preset tsan --log-level=WARNING
-	cmake --build build/tsan -j $(JOBS) --target unit_tests
-	ctest --test-dir build/tsan -j $(JOBS) --output-on-failure --no-tests=error \
-	  -R '^unit\.' -E '^unit\.(client|sim_scripted)'
+	cmake --build build/tsan -j $(JOBS) --target unit_tests sdk_test
+	GTEST_FILTER='-*Thousands*' ctest --test-dir build/tsan -j $(JOBS) --output-on-failure \
+	  --no-tests=error -R '^unit\.|^sdk' -E '^unit\.(client|sim_scripted)'
 
 model:
 	tools/install-packages model
