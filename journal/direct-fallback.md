@@ -38,11 +38,12 @@ seed 1, 12 members, from 2.5 s after the failure; audio figures are those of the
 | 2 Mbps | Naive | 40% | 230 ms | 10.4 | 0 |
 | 2 Mbps | Budgeted | 100% | 67 ms | 0.53 | 0 |
 
-Naive fan-out delivers more video packets at 5 Mbps (25% against 18%), but scattered ones.
+Naive fan-out delivers more video packets at 5 Mbps (25% against 18%), but scattered ones. `docs/home-links.md` has
+the same comparison on real processes.
 
 One leak remained in the budget: video that was already in the pacer's queue, as one copy for the relay, left
 as eleven. On 2 Mbps uplinks the offered load reached 0.97 to 0.98 in the first 2 s (measured, five seeds). It
-is now discarded for receivers that become direct.
+is now discarded for receivers that become direct, which gave 0.73 to 0.85.
 
 ## Forwarding in mixed calls
 
