@@ -3,7 +3,6 @@
 #include <pthread.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "io/clock.h"
@@ -17,30 +16,6 @@ namespace {
 constexpr Duration kMinTickInterval = 150us;
 // Lets the thread preempt unrelated processes. The kernel grants it only with CAP_SYS_NICE.
 constexpr int kNiceValue = -10;
-// Since Linux 6.12 a thread with a shorter time slice preempts others when it wakes. Otherwise it
-// can wait for their slice of about 3 ms, which is over the lateness limit.
-constexpr Duration kTimeSlice = 100us;
-
-// The first version of the kernel's struct sched_attr, which glibc 2.36 does not declare.
-struct SchedulingAttributes {
-  uint32_t size = sizeof(SchedulingAttributes);
-  uint32_t policy = SCHED_OTHER;
-  uint64_t flags = 0;
-  int32_t nice_value = 0;
-  uint32_t priority = 0;
-  uint64_t runtime_ns = 0;
-  uint64_t deadline_ns = 0;
-  uint64_t period_ns = 0;
-};
-
-// Each request may be refused or ignored. The lateness measurement shows whether that mattered.
-void request_prompt_wakeups() {
-  prctl(PR_SET_TIMERSLACK, 1);
-  setpriority(PRIO_PROCESS, gettid(), kNiceValue);
-  const SchedulingAttributes attributes{.nice_value = getpriority(PRIO_PROCESS, gettid()),
-                                        .runtime_ns = kTimeSlice.count()};
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
 
 Duration read_thread_cpu_time() {
   timespec time{};
@@ -56,7 +31,8 @@ EmulatorThread::EmulatorThread(Duration poll_interval, bool uses_gro, FastRandom
 void EmulatorThread::start_thread(const std::string& name) {
   thread_ = std::jthread([this, name](const std::stop_token& stop_token) {
     pthread_setname_np(pthread_self(), name.c_str());
-    request_prompt_wakeups();
+    prctl(PR_SET_TIMERSLACK, 1);
+    setpriority(PRIO_PROCESS, gettid(), kNiceValue);
     try {
       run_loop(stop_token);
     } catch (const std::exception&) {

@@ -1,0 +1,73 @@
+# Running 600 relays and 200,000 clients
+
+Current figures are in [docs/scale.md](../docs/scale.md). This is what broke on the way. Everything is
+measured on virtual machines, one run each. Every failure had the same form: lateness causes control
+traffic, and control traffic causes lateness.
+
+## 1. 5,000 idle members could not join
+
+100 relays and 20,000 members without media filled 8 cores and never recovered. 100 relays alone used 0.86.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| An isolated relay sent its status to every attachment four times a second | Relays had 50% of the profile, sending; clients were in `handle_status` | Only active attachments get it |
+| Each link change went to 80 neighbors, up to 50 times a second | Read from the code | A token bucket |
+| A control record or a probe made a session active: 1.5 s of feedback at 22 Hz each way, and an MTU search | One member's trace: 122 feedback frames on each of three attachments after joining | Control is not media, and a probe repeats only until answered |
+| Control went to all three locators after 300 ms, less than a long round trip | The same trace | Timed by the peer's round trip |
+| The load generator starved its timers | [lab-emulation.md](lab-emulation.md) | Fixed in the lab |
+
+The run still collapsed after the first four changes, so their separate gains are unknown. After all five, a join
+costs about 110 datagrams, where the trace had suggested over 1,000, and 5,000 members joined in 8.4 s.
+
+## 2. One machine is too small
+
+A keepalive wakes a sleeping relay, and a wakeup costs tens of microseconds in these machines. A quarter of the
+target (160 relays, 50,000 clients, 375 joins per second) overloaded 8 cores before the site was killed. Letting
+idle relays read on a 20 ms tick would save most wakeups, but only helps a test, since real relays are not idle. It
+was not built. The full size moved to 100 machines instead.
+
+## 3. Site loss
+
+| Run | Result |
+|---|---|
+| One generator thread per 7,900 clients | Generators collapsed 5 s after the kill; directory traffic rose from 60,000 to 500,000 datagrams per second |
+| Three threads | Every check passed until the site came back |
+
+Members without media notice a dead relay at their next keepalive, so their reaction is spread over 10 s.
+
+## 4. Site return, not solved
+
+| Version | Directory datagrams/s 15 s after the return | Delivery in unaffected canary flows | Worst gap |
+|---|---|---|---|
+| Failed relays retried every 2 s | 394,000 | (two machines missed the collection) | |
+| Calls without tracks retry every 10 s and open no direct sessions in advance | 247,000 | 82.5% | 16 s |
+| Their probes also use idle timeouts | 56,000 | 97.4% | 10 s |
+
+The first change was expected to spread the return over 10 s like the loss. It did not: a generator thread went
+from 4,500 to 30,000 datagrams per second within one second. The likely cause was the probe's 50 ms margin: once
+the generator is that late, a probe of a healthy primary fails, and the member probes every relay and publishes new
+locators. The second change removed the clients' collapse, which supports that.
+
+What remains is between relays. One machine's proxy went from 5,000 to 30,000 datagrams per second in 6 s:
+feedback frames, advertisements, and forwarded control records. Real loss followed, and with it verdicts on
+thousands of links. Not tried: limiting the probes that one advertisement can cause, and advertising changes of
+idle links on a slow timer only.
+
+Both changes affect only calls without tracks. In production each client has its own processor, so the relays'
+share is the part that matters.
+
+## 5. Directory overload persists
+
+At 10,000 changes per second, median join time rose from 0.5 to 5 s within 6 s. The load ended at 20 s and the
+directory still got 700,000 datagrams per second 20 s later, with its nodes under half a core on average and the
+proxies beside them 10 ms late. An earlier run with 26 of the 30 participant machines recovered within 3 s.
+
+A client without a majority retries every 750 ms so that it meets the 2 s bound after a partition. It cannot tell
+overload from a partition. Polling one replica per interval would cut the rate fivefold but break that bound, so
+nothing was changed.
+
+## 6. Wrong guesses about the network
+
+Two throughput runs each had a 1.5 s video gap at second 7 of a minute, which looked like a periodic job. A run timed
+to avoid that second had its gap at 11 s. They were random 250 ms stalls, which the SDK's rate control read as
+congestion; [rate-control.md](rate-control.md) has that controller.
