@@ -57,9 +57,9 @@ class HistoryBuilder:
         self.add_event("roster", time, incarnation=incarnation, call_id=CALL_ID, version=version,
                        members=make_members(participants, excluded_sources))
 
-    def add_fault(self, time, action, nodes=(), hops=(), side_b=(), **keys):
+    def add_fault(self, time, action, nodes=(), hops=(), side_b=(), participants=(), **keys):
         self.add_event("fault", time, fault=len(self.scenario["faults"]), hops=list(hops),
-                       target={"nodes": list(nodes), "participants": []},
+                       target={"nodes": list(nodes), "participants": list(participants)},
                        side_b={"nodes": [], "participants": list(side_b)})
         self.scenario["faults"].append({"action": action, **keys})
 

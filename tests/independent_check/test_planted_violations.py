@@ -83,6 +83,20 @@ def remove_running_member(builder):
     builder.add_event("removal", 31, incarnation=1)
 
 
+@expect_failures()
+def expire_paused_member(builder, resume_time=100):
+    builder.add_fault(31, "pause", participants=[1])
+    builder.add_fault(resume_time, "resume", participants=[1])
+    builder.add_roster(99, 0, 3, [0])
+    builder.add_event("removal", 105, incarnation=1)
+    builder.final.update(version=3, members=make_members([0]))
+
+
+@expect_failures("P1 no unrequested removal", "P1 saved change persists")
+def expire_resumed_member(builder):
+    expire_paused_member(builder, resume_time=97)
+
+
 @expect_failures("P2 roster never reverts")
 def revert_roster(builder):
     builder.add_roster(5, 0, 1, [0])

@@ -12,6 +12,8 @@ APPLY_LIMIT_S = 2
 # docs/directory.md: "unknown" after 3 s. The rest is for the lateness of the client's timer.
 RESPONSE_LIMIT_S = 3.05
 MIN_EXPIRY_S = 60
+# An expiry that began during the silence needs three round trips of up to 340 ms to be seen.
+EXPIRY_COMMIT_S = 1.02
 MAX_MEMBER_COUNT = 12
 DRAIN_S = 3
 CONNECTIVITY_STEP_S = 0.02
@@ -47,11 +49,17 @@ def collect_rosters(history: History, check: Check) -> dict[int, list[Json]]:
     return rosters
 
 
-def may_have_expired(timeline: Timeline, participant: int, time: float) -> bool:
-    silences = timeline.downtime[participant] + [
+def has_expired(timeline: Timeline, incarnation: Incarnation, rosters: list[Json]) -> bool:
+    """Returns whether the member disappeared during a silence that was long enough."""
+    if not (join := incarnation.join):
+        return False
+    time = min([incarnation.removal_time] + [
+        roster["time"] for roster in rosters
+        if roster["version"] > join["version"] and join["member"] not in get_members(roster)])
+    silences = timeline.downtime[incarnation.participant] + [
         (fault.start, fault.end) for fault in timeline.partitions
-        if participant in fault.targets and timeline.relays <= fault.side_b]
-    return any(min(end, time) - start >= MIN_EXPIRY_S for start, end in silences)
+        if incarnation.participant in fault.targets and timeline.relays <= fault.side_b]
+    return any(start + MIN_EXPIRY_S <= time <= end + EXPIRY_COMMIT_S for start, end in silences)
 
 
 def check_durability(history: History, timeline: Timeline,
@@ -77,8 +85,7 @@ def check_durability(history: History, timeline: Timeline,
             elif request.kind == "join":
                 is_correct = (entry is not None and entry["participant"] == incarnation.participant
                               or incarnation.end < roster["time"]
-                              or may_have_expired(timeline, incarnation.participant,
-                                                  roster["time"]))
+                              or has_expired(timeline, incarnation, later_rosters))
             elif entry and roster["time"] <= superseded_time:
                 is_excluded = request.source in entry["excluded_sources"]
                 is_correct = is_excluded == (request.kind == "source_leave")
@@ -107,7 +114,8 @@ def check_acknowledgements(history: History, timeline: Timeline,
     return [majority, order]
 
 
-def check_incarnations(history: History, timeline: Timeline) -> list[Check]:
+def check_incarnations(history: History, timeline: Timeline,
+                       rosters: dict[int, list[Json]]) -> list[Check]:
     regression, removal = Check("P2 roster never reverts"), Check("P1 no unrequested removal")
     for incarnation in history.incarnations.values():
         for old, new in zip(incarnation.rosters, incarnation.rosters[1:]):
@@ -115,7 +123,7 @@ def check_incarnations(history: History, timeline: Timeline) -> list[Check]:
                                 f"{incarnation} at {new['time']:.3f} s")
         time = incarnation.removal_time
         removal.add_case(
-            time == math.inf or may_have_expired(timeline, incarnation.participant, time),
+            time == math.inf or has_expired(timeline, incarnation, rosters[incarnation.call]),
             f"{incarnation} at {time:.3f} s")
     return [regression, removal]
 
@@ -203,5 +211,5 @@ def check_membership(history: History, timeline: Timeline) -> list[Check]:
     rosters = collect_rosters(history, agreement)
     return [agreement, check_durability(history, timeline, rosters),
             *check_acknowledgements(history, timeline, rosters),
-            *check_incarnations(history, timeline), *check_propagation(history, timeline),
+            *check_incarnations(history, timeline, rosters), *check_propagation(history, timeline),
             check_refusals(history, rosters), check_responses(history, timeline)]
