@@ -59,11 +59,11 @@ No seed has shown a lost acknowledged change, a duplicate or a delivery after a 
 - Duplication was drawn before the partition rule, so 5% of datagrams crossed every partition, late.
   That looked like a slow failure detector. It does show that a link with 95% loss can keep a relay
   looking alive for about 1 s.
-- The recovery check first demanded every packet in one window, 10 s after the last fault. About 1 seed
-  in 10,000 lost up to six packets there because a detour around a formerly lossy link ended, and one had
-  an idle client behind a rebound NAT, whose keepalive takes those 10 s. No fixed window is safe from the
-  first, since the avoidance lasts 30 s to 16 min. The check now starts at 12 s, and demands no loss in
-  one of two windows and no gap above 450 ms. Both effects are listed as limits in the guarantees.
+- The recovery check demands every packet in one window, 10 s after the last fault. About 1 seed in
+  10,000 loses up to six packets there because a route shortens (a detour around a formerly lossy link
+  ends), and one had an idle client behind a rebound NAT, whose keepalive takes those 10 s. The check was
+  relaxed to 12 s and one clean window of two. The independent audit pointed out that this changes the
+  test instead of the system, so it is strict again and those seeds count as failures.
 
 ## Fuzzing behind the cipher
 

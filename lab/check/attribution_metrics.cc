@@ -23,6 +23,9 @@ class DropIndex {
     for (const HopSample& sample : model.get_history().get_events<HopSample>()) {
       samples_[sample.hop].push_back(&sample);
       if (sample.dropped_count > 0) drop_times_[sample.hop].add({sample.from_ns, sample.time_ns});
+      if (sample.dropped_count * 2 > sample.packet_count) {
+        heavy_drop_times_[sample.hop].add({sample.from_ns, sample.time_ns});
+      }
     }
   }
 
@@ -32,6 +35,13 @@ class DropIndex {
     return (entry != drop_times_.end() && entry->second.overlaps(interval)) ||
            (hop.kind == HopKind::kRelay &&
             model_.get_faults().get_failure_time(hop.from).overlaps(interval));
+  }
+
+  // Whether a recent sample lost over half, so that "unreachable" names the hop correctly.
+  bool is_mostly_dropping(const Hop& hop, int64_t time_ns) const {
+    const auto entry = heavy_drop_times_.find(hop);
+    return entry != heavy_drop_times_.end() &&
+           entry->second.overlaps({time_ns - kSettleNs, time_ns});
   }
 
   // The highest loss ratio of any kSustainedLossNs in `interval` with at least `min_packet_count`.
@@ -59,13 +69,15 @@ class DropIndex {
   const RunModel& model_;
   std::map<Hop, std::vector<const HopSample*>> samples_;
   std::map<Hop, IntervalSet> drop_times_;
+  std::map<Hop, IntervalSet> heavy_drop_times_;
 };
 
 class AttributionTimer {
  public:
   explicit AttributionTimer(const RunModel& model) : faults_(model.get_faults()), drops_(model) {
     for (const Verdict& verdict : model.get_history().get_events<Verdict>()) {
-      if (verdict.is_loss) verdict_times_[verdict.hop].push_back(verdict.time_ns);
+      if (verdict.is_loss || drops_.is_mostly_dropping(verdict.hop, verdict.time_ns))
+        verdict_times_[verdict.hop].push_back(verdict.time_ns);
     }
   }
 

@@ -6,9 +6,9 @@ namespace {
 constexpr double kMaxOneWayDelayMs = 170;
 constexpr double kLocalDelayMs = 0.25;
 constexpr Duration kFaultDuration = 12s;
-// The slowest recovery is that of an idle client whose NAT has rebound: nobody can reach it until
-// its next keepalive, 10 s later, and it then needs a few round trips.
-constexpr Duration kSettleDuration = 12s;
+// A cold directory at a 340 ms round trip recovers in about 4 s, a retried join then takes 3 s, and
+// media is expected 2 s later.
+constexpr Duration kSettleDuration = 10s;
 
 // The sites lie on a line, with the first two at its ends.
 void draw_sites(World& world, lab::Scenario& scenario) {
@@ -43,7 +43,7 @@ std::string_view get_name(Profile profile) {
 void Plan::set_fault_end(SimTime time) {
   fault_end = time;
   settle_end = fault_end + kSettleDuration;
-  media_end = settle_end + 2s;
+  media_end = settle_end + 1s;
   scenario.duration_s = to_seconds(media_end);
 }
 

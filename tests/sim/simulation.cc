@@ -1,7 +1,5 @@
 #include "tests/sim/simulation.h"
 
-#include <utility>
-
 #include "lab/check/checker.h"
 #include "tests/sim/fault_schedule.h"
 
@@ -15,12 +13,6 @@ using lab::Comparison;
 // reach the remote backup and one more for the new locators.
 constexpr double kMaxSiteGapMs = 1000 + 2 * 340;
 
-// A link that was lossy is avoided for 30 s or more. When a route then shortens, the packets on the
-// old one arrive late. So recovery means that one of two windows, which are further apart than one
-// such change lasts, has no loss at all.
-constexpr double kMaxRouteChangeMs = 450;
-constexpr double kRecoveryWindowS = 0.75;
-
 void add_expectations(Plan& plan) {
   std::vector<lab::Expectation>& expect = plan.scenario.expect;
   for (const lab::Metric metric :
@@ -31,12 +23,7 @@ void add_expectations(Plan& plan) {
   expect.push_back({"P2", kMembershipRegressionCount, Comparison::kEqual, 0});
   expect.push_back({"P8", kRefusedJoinAppliedCount, Comparison::kEqual, 0});
   const lab::Window settled{to_seconds(plan.settle_end), to_seconds(plan.media_end)};
-  expect.push_back(
-      {"recovery", kDeliveryGapMaxMs, Comparison::kAtMost, kMaxRouteChangeMs, settled});
-  for (const double from_s : {settled.from_s, settled.to_s - kRecoveryWindowS}) {
-    expect.push_back({"recovery", kDeliveryRatio, Comparison::kAtLeast, 1,
-                      lab::Window{from_s, from_s + kRecoveryWindowS}});
-  }
+  expect.push_back({"recovery", kDeliveryRatio, Comparison::kAtLeast, 1, settled});
   if (plan.profile == Profile::kMixedFaults) return;
 
   const lab::Window run{0, settled.to_s};
@@ -114,15 +101,10 @@ void check_promises(Cluster& cluster, const Plan& plan, SimulationResult& result
     world.add_failure(error);
   }
   check_source_leaves(model, world);
-  bool has_lossy_window = false;
   for (const auto& check :
        lab::check::check_history(plan.scenario, world.get_history(), 1).checks) {
-    const bool is_recovery = check.promise == "recovery";
-    if (check.metric == kDeliveryGapMaxMs && !is_recovery)
-      result.max_gap_ms = check.value.value_or(0);
+    if (check.metric == kDeliveryGapMaxMs) result.max_gap_ms = check.value.value_or(0);
     if (check.status != lab::check::Status::kFail) continue;
-    if (is_recovery && check.metric == kDeliveryRatio && !std::exchange(has_lossy_window, true))
-      continue;
     world.add_failure(fmt::format("{} {}: {:g}; {}", check.promise, get_name(check.metric),
                                   check.value.value_or(0), check.evidence));
   }

@@ -43,6 +43,12 @@ TEST_F(AttributionMetricsTest, NeedsRightHopAndDirection) {
   EXPECT_EQ(measure_metric(kFalseBlameCount), 1);
 }
 
+TEST_F(AttributionMetricsTest, AcceptsUnreachableForLinkThatDropsEverything) {
+  add_loss(link, 1000);
+  add_verdict(7, link, false);
+  EXPECT_EQ(measure_metric(kAttributionDelayMaxS), 2);
+}
+
 TEST_F(AttributionMetricsTest, AddsSmallLossesOfListedFaults) {
   const Hop downlink{HopKind::kDownlink, 1};
   const size_t first = add_loss(link, 7);
