@@ -78,4 +78,5 @@ cores, assigned by load, would even that out, at the price of thinner relay link
 
 At twice its capacity the relay lost no audio, and memory stayed at 24 MiB, but audio's p99 was 250 to
 310 ms: the shedder raised its level only while the backlog stood above 50 ms, so it oscillated around
-a large queue. Once overload is established it now reacts to 25 ms.
+a large queue. Once overload is established it now reacts to 25 ms. In two alternating pairs at 745
+participants, audio's p99 fell from 343 and 110 ms to 17 ms both times, and more video got through.

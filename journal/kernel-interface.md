@@ -49,6 +49,6 @@ datagrams.
 | Sum, without receiving or any logic | 1.96 |
 
 That is 510 participants on a core that is 100% busy, or about 460 at the 90% that the delay limit allows.
-The relay uses 2.0 to 2.9 ms. Its profile is 67% kernel, 10% AES-GCM, 4% `memcpy` and 19% its own code, in
-which no function exceeds 3.5%. Even free logic would add only a quarter. On a real network the receiver's
+The relay uses 2.0 to 2.9 ms. Its profile is 74% kernel, 9% AES-GCM, 3% `memcpy` and 14% its own code, in
+which no function exceeds 1.2%. Even free logic would add only a sixth. On a real network the receiver's
 half runs on another machine, which `--receiver-gro` approximates: 25% less CPU.
