@@ -45,7 +45,8 @@ Light scenarios on 8 cores were sometimes 2.4 to 3.8 ms late, about one schedule
 a waking emulator thread waits for a relay's slice, and that asking for a 100 µs slice (`sched_setattr`) would
 fix it. It was worse in all three scenarios tried, one run each (p99 0.68 to 1.14, 1.46 to 1.86 and 0.40 to
 0.60 ms), and was removed. The proxy was simply too busy: lightly loaded relays send no trains, so a
-forwarded datagram costs it 22 µs, mostly for waking the receiver. It now gets a second thread early.
+forwarded datagram costs it 22 µs, mostly for waking the receiver. With a second thread, the worst scenario went
+from 2.1 to 0.8 ms.
 
 ## A livelock that looked like the product's
 
