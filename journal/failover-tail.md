@@ -50,6 +50,35 @@ every neighbor probe. Status now goes to active attachments only and is repeated
 Advertisements have a token bucket with a reserve for media links, and only a failed media link makes
 neighbors probe. The simulated median gap did not change.
 
+## The last few in 100,000
+
+Each of these came from one or two seeds, so none has a rate of its own. Together they took a batch
+of 100,000 seeds from 8 gaps above 1 s to 5.
+
+- One echo within 140 ms can answer a keepalive from before the failure. A link now needs two.
+- A relay that only received media did not probe its other links when that link failed.
+- A changed status is repeated after 25, 50 and 100 ms instead of 200 ms, for lossy home links.
+- In a cluster of two sites a client knew only two relays of the other one. It now knows eight.
+- A client returns to its relay only while its pacer is empty, because queued packets carry no hint.
+
+## A site whose outbound links fail
+
+The independent audit measured 1.2 to 1.9 s for this, against a goal of 1 s. Each relay counted on a
+sibling's advertised links, and the sibling's withdrawal waited for the token bucket. With the simulator
+set to inject only this fault (534 seeds; a seed fails above 1,680 ms):
+
+| State | Failing seeds | p50 | p99 |
+|---|---|---|---|
+| Before | 50 | 462 ms | 2,571 ms |
+| Withdrawing the last remote link is urgent | 28 | 445 ms | 2,160 ms |
+| A sibling's suspect makes a relay probe all remote links, not only that site's | 10 | 433 ms | 1,880 ms |
+
+The goal is still missed. The likely reason: a probe times out on silence, and the remote ends'
+keepalives still arrive. A timeout on the missing echo instead was not tried.
+
 ## What remains
 
-The one remaining seed is a fourth failure in a row, which left the client without a candidate relay.
+The seeds that still exceed 1 s mostly combine a site with one relay, a 340 ms round trip, and another
+relay that failed or restarted in the previous 10 s. One differs: in a cluster of two relays whose link
+is still reconnecting, two clients moved to the same relay and could not tell each other, because their
+locator updates name only the other relay.

@@ -232,7 +232,12 @@ void Neighbors::set_responsive(TimePoint now, RelayId neighbor, bool is_responsi
     if (has_media) peer.suspicion_end = now + kSuspicionDuration;
   }
   link.is_responsive = is_responsive;
-  schedule_advertisement(now, has_media);
+  // The other relays of the site count on this one until it withdraws its last remote link.
+  const bool was_last_remote_link =
+      !is_responsive && std::ranges::none_of(routes_.get_links(), [&](const LinkState& other) {
+        return other.is_responsive && routes_.is_remote(other.neighbor);
+      });
+  schedule_advertisement(now, has_media || was_last_remote_link);
 }
 
 void Neighbors::handle_advertisement(TimePoint now, RelayId neighbor,
@@ -249,10 +254,10 @@ void Neighbors::handle_advertisement(TimePoint now, RelayId neighbor,
   const topology::Topology& topology = *config_.topology;
   const bool is_local = topology.find_site(neighbor) == topology.find_site(self_);
   for (const RelayId relay : advertisement.suspects) {
-    const bool probes_site = is_local && topology.find_site(relay) != topology.find_site(self_);
+    // A relay of this site that loses a remote link relies on ours to know if the site is cut off.
+    const bool probes_remote_links = is_local && routes_.is_remote(relay);
     for (const LinkState& link : routes_.get_links()) {
-      if (link.neighbor == relay ||
-          (probes_site && topology.find_site(link.neighbor) == topology.find_site(relay))) {
+      if (link.neighbor == relay || (probes_remote_links && routes_.is_remote(link.neighbor))) {
         probe_link(now, link.neighbor);
       }
     }

@@ -100,14 +100,16 @@ Route RouteTable::compute_route(RelayId destination) const {
           false};
 }
 
+bool RouteTable::is_remote(RelayId relay) const {
+  return topology_->get_config().sites.size() == 1 || get_site(relay) != get_site(self_);
+}
+
 bool RouteTable::is_isolated() const {
-  const bool has_other_sites = topology_->get_config().sites.size() > 1;
-  const auto is_remote = [&](RelayId relay) {
-    return !has_other_sites || get_site(relay) != get_site(self_);
-  };
   return !links_.empty() && std::ranges::none_of(links_, [&](const LinkState& link) {
     return link.is_responsive && !link.is_unverified &&
-           (is_remote(link.neighbor) || std::ranges::any_of(link.advertised_relays, is_remote));
+           (is_remote(link.neighbor) ||
+            std::ranges::any_of(link.advertised_relays,
+                                [&](RelayId relay) { return is_remote(relay); }));
   });
 }
 

@@ -54,6 +54,8 @@ class RouteTable {
   // Whether this relay reaches no other site, or in a cluster of one site no other relay.
   // Unverified links do not count.
   bool is_isolated() const;
+  // In another site. In a cluster of one site, every relay counts.
+  bool is_remote(RelayId relay) const;
 
  private:
   struct CachedRoute {
