@@ -72,6 +72,7 @@ double measure_cost(const std::function<void(int)>& send_batch) {
 int main() {
   std::vector<Receiver> receivers(kReceiverCount);
   std::vector<std::jthread> threads;
+  threads.reserve(kReceiverThreadCount);
   for (int thread_index = 0; thread_index < kReceiverThreadCount; ++thread_index) {
     threads.emplace_back([&, thread_index](const std::stop_token& stop) {
       pin_thread(2 + thread_index);
