@@ -185,7 +185,7 @@ TEST_P(HomeLinkTest, SmallDownlinkGetsAsManyVideosAsFitAndFollowsRateChanges) {
   Participant& receiver = add_participant(0);
   receiver.downlink = {.bits_per_second = 10e6, .max_jitter = 2ms};
   receiver.core.join(now());
-  for (const auto& [rate, video_count] : {std::pair(10e6, 5), {4.5e6, 2}, {9e6, 4}}) {
+  for (const auto& [rate, video_count] : {std::pair(10e6, 5), {4.5e6, 2}, {8e6, 4}}) {
     SCOPED_TRACE(rate);
     receiver.downlink.bits_per_second = rate;
     run_for(3s);
@@ -243,10 +243,9 @@ TEST_P(HomeLinkTest, TwelveMembersFallBackOnFiveMegabitsAndReturn) {
   add_participants_with_uplink(12, 5e6);
   start_call();
   run_fallback(6s);
-  // Two copies fit. A sender's second one starts later if its first estimates are low.
-  EXPECT_GE(count_complete_flows(nullptr, nullptr, kVideo), 22);
   for (const Participant& participant : participants_) {
-    EXPECT_GE(count_complete_flows(nullptr, &participant, kVideo), 1);
+    EXPECT_EQ(count_complete_flows(&participant, nullptr, kVideo), 2);
+    EXPECT_EQ(count_complete_flows(nullptr, &participant, kVideo), 2);
     EXPECT_THAT(participant.transport.withheld_tracks, ::testing::SizeIs(9));
   }
   for (Relay& relay : relays_) start_relay(relay);
