@@ -10,9 +10,6 @@ constexpr Duration kLogDuration = 700ms;
 // Margins that keep a measured rate below the true one despite jitter and a datagram in transit.
 constexpr Duration kTimingMargin = 3ms;
 constexpr double kSizeMargin = 1000;
-// The margins protect short intervals. Over a probe they would cost 7%, on top of the headroom that
-// the allocations leave, so up to this much of their effect is given back.
-constexpr double kMaxMarginRefund = 1.07;
 // Wire timestamps are truncated to microseconds.
 constexpr Duration kTimestampResolution = 2us;
 constexpr double kMinBitsPerSecond = 200e3;
@@ -31,7 +28,7 @@ constexpr Duration kShallowProbeDuration = 20ms;
 constexpr size_t kMinProbeSize = 4000;
 constexpr size_t kMaxProbeSize = 60000;
 // While probes raise the estimate, they follow each other closely and are longer, because the
-// margins above keep a short probe from proving more than 93% of the capacity.
+// margins above keep a short probe from proving more than about 90% of the capacity.
 constexpr Duration kRisingProbeDuration = 60ms;
 constexpr double kProbeSuccessRatio = 1.03;
 constexpr Duration kRisingProbeInterval = 200ms;
@@ -77,9 +74,10 @@ void CapacityEstimator::add_departure(TimePoint time, uint64_t byte_total, doubl
     const Duration duration = time - arrival->time;
     const double cautious_rate =
         8 * (byte_count - kSizeMargin) / to_seconds(duration + kTimingMargin);
-    if (cautious_rate * kMaxMarginRefund <= bits_per_second_) continue;
+    if (cautious_rate * max_margin_refund_ <= bits_per_second_) continue;
     const double rate = 8 * byte_count / to_seconds(duration + kTimestampResolution);
-    bits_per_second_ = std::max(bits_per_second_, std::min(rate, cautious_rate * kMaxMarginRefund));
+    bits_per_second_ =
+        std::max(bits_per_second_, std::min(rate, cautious_rate * max_margin_refund_));
   }
 }
 

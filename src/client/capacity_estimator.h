@@ -10,6 +10,10 @@ namespace listcast::client {
 // is seen saturated, and rises only to a rate that the link has demonstrably carried.
 class CapacityEstimator {
  public:
+  // Measured rates include margins that protect short intervals and cost a probe about 7%, on top
+  // of the headroom that the allocations leave. Up to the factor `max_margin_refund` is given back.
+  explicit CapacityEstimator(double max_margin_refund) : max_margin_refund_(max_margin_refund) {}
+
   // Every byte beyond the first `byte_total` entered the link's queue at `time` or later.
   void add_arrival(TimePoint time, uint64_t byte_total);
   // Returns the bytes that had entered the queue before `time`, or 0 if the log starts later.
@@ -45,6 +49,7 @@ class CapacityEstimator {
   // What any usable link carries: the audio of a full call.
   static constexpr double kInitialBitsPerSecond = 1e6;
 
+  const double max_margin_refund_;
   std::vector<Arrival> arrivals_;
   double bits_per_second_ = kInitialBitsPerSecond;
   bool is_limited_ = false;

@@ -69,7 +69,8 @@ class RateController final : public DatagramSink {
   bool has_direct_receivers_ = false;
   TimePoint stall_end_time_ = TimePoint::min();
 
-  CapacityEstimator uplink_;
+  // The uplink keeps more of its margin, because it must never be offered more than it carries.
+  CapacityEstimator uplink_{1.03};
   SaturationDetector uplink_detector_;
   Demand uplink_demand_;
   double allocated_uplink_capacity_ = 0;
@@ -83,7 +84,7 @@ class RateController final : public DatagramSink {
   TimePoint uplink_saturation_time_ = TimePoint::min();
   TimePoint probe_marker_time_ = kNever;
 
-  CapacityEstimator downlink_;
+  CapacityEstimator downlink_{1.08};
   SaturationDetector downlink_detector_;
   Demand downlink_demand_;
   double allocated_downlink_capacity_ = 0;
