@@ -31,6 +31,7 @@ constexpr size_t kMaxProbeSize = 60000;
 // margins above keep a short probe from proving more than about 90% of the capacity.
 constexpr Duration kRisingProbeDuration = 60ms;
 constexpr double kProbeSuccessRatio = 1.03;
+constexpr int kMaxFailedLongProbeCount = 2;
 constexpr Duration kRisingProbeInterval = 200ms;
 // Close to the capacity, probes at that interval would fill the link completely.
 constexpr double kSteepRiseRatio = 1.2;
@@ -74,7 +75,11 @@ void CapacityEstimator::add_departure(TimePoint time, uint64_t byte_total, doubl
     const Duration duration = time - arrival->time;
     const double cautious_rate =
         8 * (byte_count - kSizeMargin) / to_seconds(duration + kTimingMargin);
-    if (cautious_rate * max_margin_refund_ <= bits_per_second_) continue;
+    // A rate measured at saturation is exact, so only certain evidence may replace it.
+    if (cautious_rate <= saturated_bits_per_second_ ||
+        cautious_rate * max_margin_refund_ <= bits_per_second_) {
+      continue;
+    }
     const double rate = 8 * byte_count / to_seconds(duration + kTimestampResolution);
     bits_per_second_ =
         std::max(bits_per_second_, std::min(rate, cautious_rate * max_margin_refund_));
@@ -83,7 +88,7 @@ void CapacityEstimator::add_departure(TimePoint time, uint64_t byte_total, doubl
 
 void CapacityEstimator::handle_saturation(TimePoint now, double bits_per_second) {
   is_limited_ = true;
-  bits_per_second_ = std::max(bits_per_second, kMinBitsPerSecond);
+  saturated_bits_per_second_ = bits_per_second_ = std::max(bits_per_second, kMinBitsPerSecond);
   // Traffic from before a drop in capacity proves nothing about the link now.
   arrivals_.clear();
   // The first probe checks the measurement soon, in case a transient caused it.
@@ -106,7 +111,12 @@ void CapacityEstimator::handle_loss(TimePoint now, int64_t datagram_count) {
 }
 
 size_t CapacityEstimator::poll_probe(TimePoint now, bool is_urgent) {
-  const bool is_rising = bits_per_second_ > probed_bits_per_second_ * kProbeSuccessRatio;
+  const bool has_risen = bits_per_second_ > probed_bits_per_second_ * kProbeSuccessRatio;
+  // One probe can fail by chance, and only long ones can close the last tenth.
+  const bool is_rising =
+      has_risen ||
+      (is_urgent && bits_per_second_ > saturated_bits_per_second_ * kProbeSuccessRatio &&
+       failed_probe_count_ < kMaxFailedLongProbeCount);
   Duration interval = is_urgent ? kUrgentProbeInterval : kRoutineProbeInterval;
   if (is_rising) {
     const bool is_steep = bits_per_second_ > probed_bits_per_second_ * kSteepRiseRatio;
@@ -115,6 +125,7 @@ size_t CapacityEstimator::poll_probe(TimePoint now, bool is_urgent) {
   if (now < probe_time_ + interval) return 0;
   probe_time_ = now;
   probed_bits_per_second_ = bits_per_second_;
+  failed_probe_count_ = has_risen ? 0 : std::min(failed_probe_count_ + 1, kMaxFailedLongProbeCount);
   probe_result_time_ = now + kProbeResultDelay;
   Duration duration = is_rising ? kRisingProbeDuration : kProbeDuration;
   if (has_shallow_queue_) duration = kShallowProbeDuration;

@@ -52,10 +52,12 @@ class CapacityEstimator {
   const double max_margin_refund_;
   std::vector<Arrival> arrivals_;
   double bits_per_second_ = kInitialBitsPerSecond;
+  double saturated_bits_per_second_ = 0;
   bool is_limited_ = false;
   TimePoint probe_time_ = TimePoint::min();
   TimePoint probe_result_time_ = TimePoint::min();
   bool has_shallow_queue_ = false;
+  int failed_probe_count_ = 0;
   // The estimate when the last probe was sent.
   double probed_bits_per_second_ = 0;
 };

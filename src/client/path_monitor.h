@@ -11,11 +11,11 @@ class QueueDelayFilter {
   // `may_be_queued`: the sample is known to be a poor one for the base delay.
   void add_sample(TimePoint now, Duration one_way_delay, bool may_be_queued = false) {
     if (now >= window_end_) {
-      is_first_window_ = calibration_ == 0;
       previous_minimum_ = std::exchange(minimum_, one_way_delay);
       window_end_ = now + kWindow;
     }
     minimum_ = std::min(minimum_, one_way_delay);
+    ++sample_count_;
     queue_delay_ = one_way_delay - std::min(minimum_, previous_minimum_);
     calibration_ += may_be_queued ? 1 : kUnqueuedSampleWeight;
   }
@@ -25,13 +25,15 @@ class QueueDelayFilter {
   bool is_calibrated() const { return calibration_ >= 5 * kUnqueuedSampleWeight; }
 
   // The minimum of a few samples is above the true base delay by about this much.
-  Duration get_base_delay_error() const { return is_first_window_ ? kYoungBaseDelayError : 0ns; }
+  Duration get_base_delay_error() const {
+    return kAssumedDelayNoise / std::max<int64_t>(sample_count_, 1);
+  }
 
  private:
   // The base delay is the minimum of one to two windows. That is longer than any queue that the
   // controller tolerates, and follows a changed route and clock drift.
   static constexpr Duration kWindow = 2s;
-  static constexpr Duration kYoungBaseDelayError = 4ms;
+  static constexpr Duration kAssumedDelayNoise = 40ms;
   static constexpr uint64_t kUnqueuedSampleWeight = 15;
 
   Duration minimum_ = Duration::max();
@@ -39,7 +41,7 @@ class QueueDelayFilter {
   Duration queue_delay_{};
   TimePoint window_end_ = TimePoint::min();
   uint64_t calibration_ = 0;
-  bool is_first_window_ = true;
+  int64_t sample_count_ = 0;
 };
 
 // What the feedback of one session says about the home link.

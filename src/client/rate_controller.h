@@ -69,8 +69,8 @@ class RateController final : public DatagramSink {
   bool has_direct_receivers_ = false;
   TimePoint stall_end_time_ = TimePoint::min();
 
-  // The uplink keeps more of its margin, because it must never be offered more than it carries.
-  CapacityEstimator uplink_{1.03};
+  // The uplink keeps its whole margin, because it must never be offered more than it carries.
+  CapacityEstimator uplink_{1.0};
   SaturationDetector uplink_detector_;
   Demand uplink_demand_;
   double allocated_uplink_capacity_ = 0;

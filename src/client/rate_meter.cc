@@ -29,9 +29,11 @@ void RateMeter::update(TimePoint now) {
   } else {
     outlier_count_ = 0;
   }
-  const double weight = std::abs(outlier_count_) >= kRateChangeOutlierCount
-                            ? 0
-                            : std::exp(-to_seconds(interval) / to_seconds(kAveragingTime));
+  // The first interval always holds a keyframe, and would overstate a young track's rate for
+  // seconds.
+  const bool restarts =
+      ++closed_interval_count_ == 2 || std::abs(outlier_count_) >= kRateChangeOutlierCount;
+  const double weight = restarts ? 0 : std::exp(-to_seconds(interval) / to_seconds(kAveragingTime));
   total_size_ = total_size_ * weight + interval_size_;
   total_packet_count_ = total_packet_count_ * weight + interval_packet_count_;
   total_duration_ = from_seconds(to_seconds(total_duration_) * weight) + interval;

@@ -36,6 +36,7 @@ class RateMeter {
   Duration total_duration_{};
   // Consecutive intervals far above (positive) or below (negative) the average.
   int outlier_count_ = 0;
+  uint64_t closed_interval_count_ = 0;
   uint32_t announced_kbps_ = 0;
 };
 
