@@ -61,10 +61,10 @@ void AttachmentSet::set_ticket(TimePoint now, const auth::Ticket& ticket) {
   }
   if (is_measuring_sites_) {
     for (const RelayId relay : list_measurement_relays(*topology_, call_hash_)) {
-      connect(now, find_or_append(relay));
+      connect_attachment(now, find_or_append(relay));
     }
   }
-  update(now);
+  update_attachments(now);
 }
 
 void AttachmentSet::set_topology(TimePoint now, const topology::Topology& topology) {
@@ -85,7 +85,7 @@ void AttachmentSet::set_topology(TimePoint now, const topology::Topology& topolo
       topology.find_site(home_site).value_or(call_hash_ % topology.get_config().sites.size()));
   const Attachment& attachment = find_or_append(primary);
   primary_index_ = &attachment - attachments_.data();
-  update(now);
+  update_attachments(now);
 }
 
 void AttachmentSet::close_sessions(TimePoint now) {
@@ -147,14 +147,14 @@ void AttachmentSet::handle_status(TimePoint now, link::Session& session,
 
 void AttachmentSet::probe_idle_primary(TimePoint now) {
   Attachment& primary = attachments_[primary_index_];
-  if (primary.session && !primary.session->is_active(now)) probe(now, primary);
+  if (primary.session && !primary.session->is_active(now)) probe_attachment(now, primary);
 }
 
 void AttachmentSet::probe_all(TimePoint now) {
-  for (Attachment& attachment : attachments_) probe(now, attachment);
+  for (Attachment& attachment : attachments_) probe_attachment(now, attachment);
 }
 
-void AttachmentSet::update(TimePoint now) {
+void AttachmentSet::update_attachments(TimePoint now) {
   if (!ticket_) return;
   // After a pause of this process, the answers may still be waiting in the socket.
   const bool was_paused = next_deadline_ != kNever && now - next_deadline_ > kProbeMargin;
@@ -209,7 +209,7 @@ AttachmentSet::Attachment& AttachmentSet::get_attachment(const link::Session& se
   return *std::ranges::find(attachments_, &session, &Attachment::session);
 }
 
-void AttachmentSet::connect(TimePoint now, Attachment& attachment) {
+void AttachmentSet::connect_attachment(TimePoint now, Attachment& attachment) {
   const auto address = topology_->find_client_address(attachment.relay, call_hash_);
   if (attachment.session || !address || !ticket_) return;
   attachment.session = &endpoint_.connect(now, *address, ticket_->credential, ticket_->secret);
@@ -217,7 +217,7 @@ void AttachmentSet::connect(TimePoint now, Attachment& attachment) {
   attachment.answer_deadline = now + kHandshakeTimeout;
 }
 
-void AttachmentSet::probe(TimePoint now, Attachment& attachment) {
+void AttachmentSet::probe_attachment(TimePoint now, Attachment& attachment) {
   if (!attachment.session) return;
   attachment.session->probe(now);
   if (attachment.is_down || attachment.answer_deadline != kNever) return;
@@ -268,7 +268,7 @@ void AttachmentSet::update_sessions(TimePoint now) {
     Attachment& attachment = attachments_[index];
     if (index == primary_index_ || std::ranges::binary_search(required, index)) {
       attachment.close_time = kNever;
-      connect(now, attachment);
+      connect_attachment(now, attachment);
     } else if (now >= attachment.close_time) {
       endpoint_.close(now, *attachment.session);
       attachment = {attachment.relay, attachment.site};
@@ -365,7 +365,7 @@ void AttachmentSet::select_primary(TimePoint now) {
     } else if (candidate.answer_time >= now - kMaxAnswerAge) {
       return switch_primary(now, index);
     } else {
-      return probe(now, candidate);
+      return probe_attachment(now, candidate);
     }
   }
 }

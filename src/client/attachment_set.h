@@ -15,7 +15,7 @@ namespace listcast::client {
 inline constexpr uint64_t kRelaySessionTag = 1;
 
 // Keeps a client attached to three relays and chooses the primary among them. Never contacts the
-// directory. The handle_* methods record an event; update() acts on it.
+// directory. The handle_* methods record an event; update_attachments() acts on it.
 class AttachmentSet {
  public:
   // Without `home_site`, the site whose relay answers first becomes the home site.
@@ -43,7 +43,7 @@ class AttachmentSet {
   void set_has_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
   // In a call without tracks, a failed relay's recovery is not urgent.
   void set_call_has_tracks(bool has_tracks) { call_has_tracks_ = has_tracks; }
-  void update(TimePoint now);
+  void update_attachments(TimePoint now);
   TimePoint get_next_deadline() const { return next_deadline_; }
 
   const membership::Locators& get_locators() const { return locators_; }
@@ -88,8 +88,8 @@ class AttachmentSet {
   void rank_attachments(topology::SiteIndex home_site);
   Attachment& find_or_append(RelayId relay);
   Attachment& get_attachment(const link::Session& session);
-  void connect(TimePoint now, Attachment& attachment);
-  void probe(TimePoint now, Attachment& attachment);
+  void connect_attachment(TimePoint now, Attachment& attachment);
+  void probe_attachment(TimePoint now, Attachment& attachment);
   void mark_down(TimePoint now, Attachment& attachment);
   void mark_up(TimePoint now, Attachment& attachment);
   // Returns the relays that should have a session, and among them the three to rely on.

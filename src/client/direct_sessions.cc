@@ -63,7 +63,7 @@ void DirectSessions::expire_pinholes() {
   for (Peer& peer : peers_.list()) peer.punched_address.reset();
 }
 
-void DirectSessions::update(TimePoint now, bool needs_sessions, bool has_tracks) {
+void DirectSessions::update_sessions(TimePoint now, bool needs_sessions, bool has_tracks) {
   next_deadline_ = kNever;
   for (Peer& peer : peers_.list()) {
     const std::optional<SocketAddress>& address = peer.member.locators.reflexive_address;

@@ -27,7 +27,7 @@ class DirectSessions {
   void expire_pinholes();
 
   // `needs_sessions`: this member reaches no relay, or probably will not.
-  void update(TimePoint now, bool needs_sessions, bool has_tracks);
+  void update_sessions(TimePoint now, bool needs_sessions, bool has_tracks);
   TimePoint get_next_deadline() const { return next_deadline_; }
 
  private:

@@ -67,7 +67,7 @@ void Incarnation::apply_roster(TimePoint now) {
     peer->channel.set_roster_version(now, roster.version);
   }
   apply_settings(now);
-  update(now);
+  update_state(now);
 }
 
 void Incarnation::apply_ticket(TimePoint now) {
@@ -99,8 +99,8 @@ void Incarnation::stop() {
 uint64_t Incarnation::send_packet(TimePoint now, uint8_t track_id, ByteView payload,
                                   PacketFlags flags) {
   if (!sender_.is_active(now, track_id)) {
-    sender_.activate(now, track_id);
-    update(now);
+    sender_.activate_track(now, track_id);
+    update_state(now);
   }
   const Duration hint = attachments_.get_reorder_hint() - (now - attachments_.get_switch_time());
   return sender_.send_packet(now, track_id, payload, flags, std::max(hint, 0ns));
@@ -136,7 +136,7 @@ void Incarnation::handle_timeout(TimePoint now) {
   if (!is_stopped_) sender_.handle_timeout(now);
   if (now >= std::min({update_time_, heard_report_time_, attachments_.get_next_deadline(),
                        direct_sessions_.get_next_deadline()})) {
-    update(now);
+    update_state(now);
   }
   if (std::exchange(has_unreported_update_, false)) report_events();
   control_.handle_timeout(now);
@@ -271,18 +271,18 @@ void Incarnation::remove_peer(TimePoint now, Peer& peer) {
   peers_.remove(peer.slot);
 }
 
-void Incarnation::update(TimePoint now) {
+void Incarnation::update_state(TimePoint now) {
   if (!member_) return;
   const ClientSettings& settings = dependencies_.settings;
   attachments_.set_has_backlog(pacer_.get_backlog() > 0ns);
   const bool has_tracks = may_call_have_tracks();
   attachments_.set_call_has_tracks(has_tracks);
-  attachments_.update(now);
+  attachments_.update_attachments(now);
   publish_locators(now);
   sender_.update_tracks(now);
   proto::PeerState state = describe_local_state();
   // Without media, direct sessions carry only control, and need not be ready in advance.
-  direct_sessions_.update(
+  direct_sessions_.update_sessions(
       now, has_tracks ? attachments_.expects_relay_loss() : !attachments_.has_relay(),
       !state.tracks().empty());
   const TransportMode previous_mode = router_.get_mode();
@@ -294,8 +294,8 @@ void Incarnation::update(TimePoint now) {
   sender_.resume_immediately(router_.get_mode() != previous_mode ? ~0 : rerouted_peers);
 
   rate_controller_.set_mode(now, router_.get_mode());
-  const auto uplink_demand = uplink_planner_.update(now, member_->id, state.tracks(),
-                                                    rate_controller_.get_uplink_capacity());
+  const auto uplink_demand = uplink_planner_.update_plan(now, member_->id, state.tracks(),
+                                                         rate_controller_.get_uplink_capacity());
   const auto downlink_demand = allocate_downlink(peers_, member_->id, settings.video_preferences,
                                                  rate_controller_.get_downlink_capacity());
   rate_controller_.set_demand(now, uplink_demand, downlink_demand);

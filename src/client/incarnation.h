@@ -77,7 +77,7 @@ class Incarnation final : private link::EndpointHandler {
   void handle_media_record(TimePoint now, MemberId sender, const wire::MediaRecord& record);
   void remove_peer(TimePoint now, Peer& peer);
   void request_update(TimePoint now) { update_time_ = std::min(update_time_, now); }
-  void update(TimePoint now);
+  void update_state(TimePoint now);
   // True also while a peer's tracks are unknown.
   bool may_call_have_tracks();
   proto::PeerState describe_local_state() const;

@@ -53,7 +53,7 @@ bool MediaSender::is_active(TimePoint now, uint8_t track_id) const {
          tracks_[track_id].last_send_time > now - kActivityTimeout;
 }
 
-void MediaSender::activate(TimePoint now, uint8_t track_id) {
+void MediaSender::activate_track(TimePoint now, uint8_t track_id) {
   update_tracks(now);
   tracks_[track_id].last_send_time = now;
 }

@@ -49,7 +49,7 @@ class MediaSender {
   // Whether the track is published and has carried a packet lately.
   bool is_active(TimePoint now, uint8_t track_id) const;
   // Makes a track active ahead of its first packet, so that it gets receivers.
-  void activate(TimePoint now, uint8_t track_id);
+  void activate_track(TimePoint now, uint8_t track_id);
 
   // `selected` is a subset of `candidates`, the subscribed and reachable peers. Other peers are
   // removed at once. Candidates that are not selected resume only with a keyframe.

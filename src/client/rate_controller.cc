@@ -50,7 +50,7 @@ constexpr Duration kProbeMarkerDelay = 1ms;
 constexpr Duration kControlInterval = 300ms;
 constexpr Duration kControlRepetitionTime = 2s;
 
-bool differs(double value, double reference) {
+bool differs_significantly(double value, double reference) {
   return std::abs(value - reference) > reference * kReallocationThreshold;
 }
 
@@ -127,8 +127,8 @@ bool RateController::handle_feedback(TimePoint now, link::Session& session,
   // Before that, a probe could prove nothing.
   if (path.uplink.is_calibrated()) probe_uplink(now);
   if (is_primary) control_downlink(now);
-  return differs(get_uplink_capacity().value_or(0), allocated_uplink_capacity_) ||
-         differs(get_downlink_capacity().value_or(0), allocated_downlink_capacity_);
+  return differs_significantly(get_uplink_capacity().value_or(0), allocated_uplink_capacity_) ||
+         differs_significantly(get_downlink_capacity().value_or(0), allocated_downlink_capacity_);
 }
 
 void RateController::set_mode(TimePoint now, TransportMode mode) {
@@ -302,7 +302,7 @@ void RateController::control_downlink(TimePoint now) {
     }
   }
   const bool is_current = &session == controlled_session_ && control.padding_size == 0 &&
-                          !differs(control.pacing_rate_kbps, pacing_rate_kbps_);
+                          !differs_significantly(control.pacing_rate_kbps, pacing_rate_kbps_);
   if (control_end_time_ == TimePoint::min() ||
       (is_current && (now < control_time_ || now > control_end_time_))) {
     return;

@@ -28,8 +28,9 @@ size_t count_video_copies(const UplinkRequest& request, const UplinkAllocation& 
 
 }  // namespace
 
-RateController::Demand UplinkPlanner::update(TimePoint now, MemberId member, const Tracks& tracks,
-                                             std::optional<double> capacity) {
+RateController::Demand UplinkPlanner::update_plan(TimePoint now, MemberId member,
+                                                  const Tracks& tracks,
+                                                  std::optional<double> capacity) {
   const std::vector<Peer*> ordered_peers = list_peers_after(peers_, member);
   UplinkRequest request = build_request(now, tracks, ordered_peers);
   request.capacity = capacity;

@@ -16,8 +16,8 @@ class UplinkPlanner {
       : peers_(peers), sender_(sender), router_(router) {}
 
   // `tracks` is the local catalog. Sets the peers' withheld_tracks and forwarding_offer_kbps.
-  RateController::Demand update(TimePoint now, MemberId member, const Tracks& tracks,
-                                std::optional<double> capacity);
+  RateController::Demand update_plan(TimePoint now, MemberId member, const Tracks& tracks,
+                                     std::optional<double> capacity);
 
   std::optional<MemberId> get_forwarder() const { return forwarder_; }
   uint32_t get_forwarded_kbps() const { return forwarded_kbps_; }

@@ -65,8 +65,8 @@ TimePoint Liveness::get_feedback_time(Duration rtt) const {
   if (has_pending_feedback_) return last_feedback_time_;
   if (sends_frequently(last_feedback_time_)) return last_feedback_time_ + kMaxFeedbackInterval;
   if (!is_initiator_) return kNever;
-  if (is_responsive_ && !awaits_answer()) return last_feedback_time_ + idle_interval_;
-  const Duration backoff = awaits_answer() ? (last_feedback_time_ - request_time_) / 2 : 0ns;
+  if (is_responsive_ && !is_awaiting_answer()) return last_feedback_time_ + idle_interval_;
+  const Duration backoff = is_awaiting_answer() ? (last_feedback_time_ - request_time_) / 2 : 0ns;
   return last_feedback_time_ +
          std::min({std::max(backoff, kMinRetryInterval + rtt),
                    retries_slowly_ ? idle_interval_ : kMaxRetryInterval, idle_interval_});
@@ -82,10 +82,11 @@ TimePoint Liveness::get_silence_time(Duration rtt, TimePoint resume_time) const 
   const TimePoint probe_time = std::max(start, probe_since_ + rtt) + kActiveSilenceTimeout;
   if (is_probing(probe_time) && !retries_slowly_) return probe_time;
   if (!is_initiator_) return start + idle_interval_ + kIdleSilenceTimeout + 2 * rtt;
-  return awaits_answer() ? std::max(start, request_time_) + kIdleSilenceTimeout + 2 * rtt : kNever;
+  return is_awaiting_answer() ? std::max(start, request_time_) + kIdleSilenceTimeout + 2 * rtt
+                              : kNever;
 }
 
-bool Liveness::wants_feedback(TimePoint now, Duration rtt, bool has_records) const {
+bool Liveness::is_feedback_due(TimePoint now, Duration rtt, bool has_records) const {
   return now >= get_feedback_time(rtt) || (has_records && sends_frequently(now) &&
                                            now >= last_feedback_time_ + kMinFeedbackInterval);
 }
@@ -94,7 +95,7 @@ uint8_t Liveness::begin_feedback(TimePoint now) {
   // Pending feedback is an answer or a notification. Asking for an answer to it would never end.
   const bool requests_answer =
       is_initiator_ && !sends_frequently(now) && (!has_pending_feedback_ || is_probing(now));
-  if (requests_answer && !awaits_answer()) request_time_ = now;
+  if (requests_answer && !is_awaiting_answer()) request_time_ = now;
   has_pending_feedback_ = false;
   last_feedback_time_ = now;
   return (now < active_until_ ? kActiveFlag : 0) |

@@ -52,7 +52,7 @@ class Liveness {
   void check_silence(TimePoint now, Duration rtt, TimePoint resume_time);
 
   // Returns whether feedback is due, or nearly due and able to share a datagram with records.
-  bool wants_feedback(TimePoint now, Duration rtt, bool has_records) const;
+  bool is_feedback_due(TimePoint now, Duration rtt, bool has_records) const;
   // Returns the flags of a feedback frame that is sent now.
   uint8_t begin_feedback(TimePoint now);
 
@@ -72,7 +72,7 @@ class Liveness {
     return !is_probe_answered_ && time < last_probe_time_ + kActiveDuration;
   }
   bool sends_frequently(TimePoint time) const;
-  bool awaits_answer() const { return request_time_ > last_receive_time_; }
+  bool is_awaiting_answer() const { return request_time_ > last_receive_time_; }
   TimePoint get_feedback_time(Duration rtt) const;
   TimePoint get_silence_time(Duration rtt, TimePoint resume_time) const;
 

@@ -39,7 +39,8 @@ struct PoolCleanup {
 
 }  // namespace
 
-Payload::Payload(ByteView first, ByteView second) : Payload(allocate(first.size() + second.size())) {
+Payload::Payload(ByteView first, ByteView second)
+    : Payload(allocate(first.size() + second.size())) {
   ByteWriter writer(get_mutable_bytes());
   writer.write_bytes(first);
   writer.write_bytes(second);

@@ -36,9 +36,13 @@ class Payload {
   }
 
   // Returns the first `size` bytes without touching the buffer, which may be out of the cache.
-  ByteView get_prefix(size_t size) const { return {reinterpret_cast<const uint8_t*>(block_ + 1), size}; }
+  ByteView get_prefix(size_t size) const {
+    return {reinterpret_cast<const uint8_t*>(block_ + 1), size};
+  }
 
-  MutableBytes get_mutable_bytes() { return {reinterpret_cast<uint8_t*>(block_ + 1), block_->size}; }
+  MutableBytes get_mutable_bytes() {
+    return {reinterpret_cast<uint8_t*>(block_ + 1), block_->size};
+  }
 
  private:
   // The bytes follow the block in memory.

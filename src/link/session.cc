@@ -95,7 +95,7 @@ void Session::handle_timeout(TimePoint now) {
 void Session::flush(TimePoint now) {
   const bool has_due_records = now >= queue_.get_deadline() || pending_padding_size_ > 0;
   const bool has_feedback =
-      liveness_.wants_feedback(now, statistics_.smoothed_rtt, has_due_records);
+      liveness_.is_feedback_due(now, statistics_.smoothed_rtt, has_due_records);
   if (!has_due_records && !has_feedback) return;
 
   epoch_->send.cipher.prefetch_key();

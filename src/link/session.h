@@ -37,7 +37,6 @@ class Session {
   // Holds back records without priority to keep the session, IP and UDP headers included, below
   // `bits_per_second`. Records that wait longer than 400 ms are dropped. 0 turns pacing off.
   void set_pacing_rate(TimePoint now, double bits_per_second);
-  size_t get_queued_size() const { return queue_.get_size(); }
 
   // Requests feedback, or retries the handshake, at the next handle_timeout. The request is
   // repeated until answered, for up to a second, during which the session counts as active. Use it
@@ -125,7 +124,7 @@ class Session {
   void handle_handshake_response(TimePoint now, ByteView datagram);
   void handle_reset(TimePoint now);
   void begin_epoch(const HandshakeResult& result);
-  void establish(TimePoint now);
+  void mark_established(TimePoint now);
   void handle_disconnection(TimePoint now);
   TimePoint get_expiry_time() const;
 

@@ -55,7 +55,7 @@ void Session::handle_handshake_response(TimePoint now, ByteView datagram) {
   attempt_.reset();
   begin_epoch(*result);
   statistics_.smoothed_rtt = std::clamp(rtt, 0ns, kMaxInitialRtt);
-  establish(now);
+  mark_established(now);
 }
 
 // A reset is not authenticated, so the current epoch stays in use until a handshake succeeds.
@@ -74,7 +74,7 @@ void Session::begin_epoch(const HandshakeResult& result) {
                  .max_datagram_size = path_mtu_.get_mtu() - get_header_overhead(peer_address_)};
 }
 
-void Session::establish(TimePoint now) {
+void Session::mark_established(TimePoint now) {
   if (acceptance_) {
     statistics_.smoothed_rtt = std::clamp(now - acceptance_->time, 0ns, kMaxInitialRtt);
     endpoint_.pending_sessions_.erase(acceptance_->ephemeral_key);

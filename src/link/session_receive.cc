@@ -37,7 +37,7 @@ void Session::handle_data(TimePoint now, const SocketAddress& source, MutableByt
   inbound.received_bytes += datagram.size() + get_header_overhead(source);
   liveness_.handle_datagram(now);
 
-  if (state_ == State::kPending) establish(now);
+  if (state_ == State::kPending) mark_established(now);
   if (source != peer_address_ && counter + 1 == inbound.expected_count &&
       datagram.size() >= kControlDatagramSize && is_established()) {
     challenge_path(now, source);

@@ -14,7 +14,9 @@ inline constexpr uint32_t kNotScheduled = std::numeric_limits<uint32_t>::max();
 template <typename Item>
 class TimerHeap {
  public:
-  TimePoint get_earliest_deadline() const { return entries_.empty() ? kNever : entries_[0].deadline; }
+  TimePoint get_earliest_deadline() const {
+    return entries_.empty() ? kNever : entries_[0].deadline;
+  }
   Item& get_earliest_item() const { return *entries_[0].item; }
 
   TimePoint get_deadline(const Item& item) const {
@@ -47,7 +49,7 @@ class TimerHeap {
   // Fills the vacant slot `index` with `entry`, sifting up or down as needed.
   void insert_at(size_t index, Entry entry) {
     while (index > 0 && entry.deadline < entries_[(index - 1) / 2].deadline) {
-      store(index, entries_[(index - 1) / 2]);
+      store_entry(index, entries_[(index - 1) / 2]);
       index = (index - 1) / 2;
     }
     for (size_t child = 2 * index + 1; child < entries_.size(); child = 2 * index + 1) {
@@ -55,13 +57,13 @@ class TimerHeap {
         ++child;
       }
       if (entry.deadline <= entries_[child].deadline) break;
-      store(index, entries_[child]);
+      store_entry(index, entries_[child]);
       index = child;
     }
-    store(index, entry);
+    store_entry(index, entry);
   }
 
-  void store(size_t index, Entry entry) {
+  void store_entry(size_t index, Entry entry) {
     entries_[index] = entry;
     entry.item->timer_index_ = index;
   }

@@ -46,13 +46,16 @@ Incarnation::Incarnation(std::shared_ptr<const cluster::ClusterConfig> cluster, 
 
 RequestId Incarnation::join(TimePoint now, JoinParameters parameters) {
   if (state_ != State::kIdle) {
-    return refuse(Operation::kJoin, RefusalReason::kInvalidRequest, "join was already called");
+    return refuse_request(Operation::kJoin, RefusalReason::kInvalidRequest,
+                          "join was already called");
   }
   state_ = State::kFinished;
   auth::TokenResult token = auth::parse_token(parameters.token);
-  if (!token.claims) return refuse(Operation::kJoin, RefusalReason::kInvalidToken, token.error);
+  if (!token.claims)
+    return refuse_request(Operation::kJoin, RefusalReason::kInvalidToken, token.error);
   if (!parameters.filter.is_valid()) {
-    return refuse(Operation::kJoin, RefusalReason::kInvalidRequest, describe_filter_limits());
+    return refuse_request(Operation::kJoin, RefusalReason::kInvalidRequest,
+                          describe_filter_limits());
   }
   state_ = State::kJoining;
   join_time_ = now;
@@ -73,7 +76,7 @@ RequestId Incarnation::join(TimePoint now, JoinParameters parameters) {
 }
 
 RequestId Incarnation::leave(TimePoint now) {
-  if (state_ == State::kJoining && !tracker_.has_open_attempt(join_id_)) finish(now);
+  if (state_ == State::kJoining && !tracker_.has_open_attempt(join_id_)) finish_membership(now);
   if (state_ == State::kIdle || state_ == State::kFinished) {
     events_.emplace_back(RequestResult{.request_id = ++last_request_id_,
                                        .operation = Operation::kLeave,
@@ -93,8 +96,8 @@ RequestId Incarnation::leave(TimePoint now) {
 
 RequestId Incarnation::set_source_filter(TimePoint now, const SourceFilter& filter) {
   if (!filter.is_valid()) {
-    return refuse(Operation::kSetSourceFilter, RefusalReason::kInvalidRequest,
-                  describe_filter_limits());
+    return refuse_request(Operation::kSetSourceFilter, RefusalReason::kInvalidRequest,
+                          describe_filter_limits());
   }
   proto::Request request = make_request(proto::Request::SET_FILTER);
   request.set_sequence(++filter_sequence_);
@@ -105,12 +108,12 @@ RequestId Incarnation::set_source_filter(TimePoint now, const SourceFilter& filt
 RequestId Incarnation::refresh_token(TimePoint now, const std::string& token) {
   const auth::TokenResult parsed = auth::parse_token(token);
   if (!parsed.claims) {
-    return refuse(Operation::kRefreshToken, RefusalReason::kInvalidToken, parsed.error);
+    return refuse_request(Operation::kRefreshToken, RefusalReason::kInvalidToken, parsed.error);
   }
   if (is_active() &&
       (parsed.claims->call != claims_.call || parsed.claims->identity != claims_.identity)) {
-    return refuse(Operation::kRefreshToken, RefusalReason::kInvalidToken,
-                  "the new token names another call or identity");
+    return refuse_request(Operation::kRefreshToken, RefusalReason::kInvalidToken,
+                          "the new token names another call or identity");
   }
   proto::Request request = make_request(proto::Request::REFRESH_TOKEN);
   request.set_sequence(++token_sequence_);
@@ -129,11 +132,11 @@ RequestId Incarnation::repeat_join(TimePoint now) {
 RequestId Incarnation::add_member_request(TimePoint now, proto::Request request,
                                           Operation operation) {
   if (!is_active()) {
-    return refuse(operation, RefusalReason::kNotMember, "not a member of the call");
+    return refuse_request(operation, RefusalReason::kNotMember, "not a member of the call");
   }
   if (requests_.size() >= kMaxPendingRequestCount) {
-    return refuse(operation, RefusalReason::kOverloaded,
-                  fmt::format("{} requests are already pending", requests_.size()));
+    return refuse_request(operation, RefusalReason::kOverloaded,
+                          fmt::format("{} requests are already pending", requests_.size()));
   }
   return add_request(now, std::move(request), operation);
 }
@@ -192,7 +195,8 @@ TimePoint Incarnation::get_next_deadline() const {
                    connections_.get_next_deadline()});
 }
 
-RequestId Incarnation::refuse(Operation operation, RefusalReason reason, std::string message) {
+RequestId Incarnation::refuse_request(Operation operation, RefusalReason reason,
+                                      std::string message) {
   events_.emplace_back(
       RequestResult{++last_request_id_, operation, Outcome::kRefused, reason, std::move(message)});
   return last_request_id_;
@@ -223,7 +227,7 @@ void Incarnation::report_saved(TimePoint now, RequestId id, RosterVersion versio
   requests_.erase(entry);
 }
 
-void Incarnation::finish(TimePoint now) {
+void Incarnation::finish_membership(TimePoint now) {
   state_ = State::kFinished;
   for (const auto& [id, request] : std::exchange(requests_, {})) {
     tracker_.remove_request(now, id);
@@ -244,7 +248,7 @@ void Incarnation::finish(TimePoint now) {
 void Incarnation::handle_removal(TimePoint now, RemovalReason reason, RosterVersion version) {
   final_version_ = version;
   if (!is_leaving_) events_.emplace_back(MemberRemoved{reason});
-  finish(now);
+  finish_membership(now);
 }
 
 std::optional<Roster> Incarnation::parse_newer_roster(ByteView signed_roster) const {
@@ -364,7 +368,7 @@ void Incarnation::handle_outcome(TimePoint now, RequestResult result) {
   is_join_reported_ |= result.request_id == join_id_;
   if (is_final) requests_.erase(entry);
   events_.emplace_back(std::move(result));
-  if (ends_join) finish(now);
+  if (ends_join) finish_membership(now);
 }
 
 }  // namespace listcast::membership

@@ -43,14 +43,14 @@ class Incarnation final : ReplicaConnections::Listener, RequestTracker::Listener
 
   bool is_active() const { return state_ != State::kIdle && state_ != State::kFinished; }
 
-  RequestId refuse(Operation operation, RefusalReason reason, std::string message);
+  RequestId refuse_request(Operation operation, RefusalReason reason, std::string message);
   RequestId add_member_request(TimePoint now, proto::Request request, Operation operation);
   RequestId add_request(TimePoint now, proto::Request request, std::optional<Operation> operation);
   void replace_internal_request(TimePoint now, RequestId& id, proto::Request request);
   void report_saved(TimePoint now, RequestId id, RosterVersion version);
 
   // Ends the incarnation and resolves its pending requests.
-  void finish(TimePoint now);
+  void finish_membership(TimePoint now);
   void handle_removal(TimePoint now, RemovalReason reason, RosterVersion version);
   std::optional<Roster> parse_newer_roster(ByteView signed_roster) const;
   void adopt_roster(TimePoint now, Roster roster, ByteView signed_roster);

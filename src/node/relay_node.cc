@@ -58,7 +58,7 @@ class RelayNode {
                               return config_.topology;
                             },
                             [this](const RelayWorkerVisitor& visitor) {
-                              for (const auto& worker : workers_) worker->visit(visitor);
+                              for (const auto& worker : workers_) worker->visit_core(visitor);
                             },
                             [this] { return is_draining_.load(); }, [this] { start_drain(); },
                             [this] {

@@ -54,7 +54,7 @@ void RelayWorker::start_drain() {
   core_.start_drain(io::read_clock());
 }
 
-void RelayWorker::visit(const RelayWorkerVisitor& visitor) {
+void RelayWorker::visit_core(const RelayWorkerVisitor& visitor) {
   const std::unique_lock lock = lock_core();
   RelayWorkerStatus status{.attachment_count = core_.get_attachment_count()};
   for (const io::UdpSocket* socket : {&client_socket_, &peer_socket_}) {

@@ -35,7 +35,7 @@ class RelayWorker {
   void reconfigure(const relay::RelayConfig& config);
   void start_drain();
 
-  void visit(const RelayWorkerVisitor& visitor);
+  void visit_core(const RelayWorkerVisitor& visitor);
   std::array<int, 2> get_descriptors() const {
     return {client_socket_.get_descriptor(), peer_socket_.get_descriptor()};
   }

@@ -35,7 +35,8 @@ class WorkerPool::Thread {
     thread_count_ = thread_count;
     assignments_.clear();
     descriptors_ = {{pool_.wakeups_[index_].get(), POLLIN}};
-    for (size_t index = index_; index_ < thread_count && index < pool_.workers_.size(); index += thread_count) {
+    for (size_t index = index_; index_ < thread_count && index < pool_.workers_.size();
+         index += thread_count) {
       assignments_.push_back({pool_.workers_[index].get()});
       for (const int descriptor : pool_.workers_[index]->get_descriptors()) {
         descriptors_.push_back({descriptor, POLLIN});
@@ -67,7 +68,9 @@ class WorkerPool::Thread {
     }
     const TimePoint now = io::read_clock();
     if (!assignments_.empty() && now >= report_time_ + ThreadScaler::kReportInterval) {
-      pool_.report_load(now, index_, 1 - to_seconds(std::exchange(sleep_duration_, 0ns)) / to_seconds(now - report_time_));
+      pool_.report_load(
+          now, index_,
+          1 - to_seconds(std::exchange(sleep_duration_, 0ns)) / to_seconds(now - report_time_));
       report_time_ = now;
     }
     if (tick > 0ns) deadline = round_start_ + tick;
@@ -76,7 +79,8 @@ class WorkerPool::Thread {
     if (tick > 0ns) {
       std::this_thread::sleep_for(deadline - now);
     } else {
-      poll_descriptors(deadline == kNever ? std::nullopt : std::optional(std::max(deadline - now, 0ns)));
+      poll_descriptors(deadline == kNever ? std::nullopt
+                                          : std::optional(std::max(deadline - now, 0ns)));
     }
     const TimePoint wake_time = io::read_clock();
     sleep_duration_ += wake_time - now;
@@ -85,13 +89,15 @@ class WorkerPool::Thread {
 
   void poll_descriptors(std::optional<Duration> timeout) {
     const timespec time{timeout.value_or(0ns) / 1s, (timeout.value_or(0ns) % 1s).count()};
-    if (ppoll(descriptors_.data(), descriptors_.size(), timeout ? &time : nullptr, nullptr) < 0) return;
+    if (ppoll(descriptors_.data(), descriptors_.size(), timeout ? &time : nullptr, nullptr) < 0)
+      return;
     if (eventfd_t value = 0; descriptors_[0].revents != 0) {
       eventfd_read(descriptors_[0].fd, &value);
       return;
     }
     for (size_t index = 0; index < assignments_.size(); ++index) {
-      assignments_[index].is_ready = (descriptors_[2 * index + 1].revents | descriptors_[2 * index + 2].revents) != 0;
+      assignments_[index].is_ready =
+          (descriptors_[2 * index + 1].revents | descriptors_[2 * index + 2].revents) != 0;
     }
   }
 
@@ -113,7 +119,8 @@ WorkerPool::WorkerPool(std::span<const std::unique_ptr<RelayWorker>> workers)
       wakeups_(std::min(workers.size(), io::list_allowed_cpus().size())),
       scaler_(wakeups_.size()) {
   for (io::FileDescriptor& wakeup : wakeups_) {
-    wakeup = io::FileDescriptor(io::check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd"));
+    wakeup = io::FileDescriptor(
+        io::check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd"));
   }
   for (size_t index = 0; index < wakeups_.size(); ++index) {
     threads_.emplace_back([this, index] { Thread(*this, index).run(); });
@@ -133,7 +140,8 @@ void WorkerPool::wake_threads() const {
 void WorkerPool::report_load(TimePoint now, size_t thread_index, double busy_fraction) {
   const std::lock_guard lock(scaler_mutex_);
   scaler_.report_load(now, thread_index, busy_fraction);
-  if (thread_count_.exchange(scaler_.get_thread_count()) != scaler_.get_thread_count()) wake_threads();
+  if (thread_count_.exchange(scaler_.get_thread_count()) != scaler_.get_thread_count())
+    wake_threads();
 }
 
 }  // namespace listcast::node

@@ -43,7 +43,7 @@ void Attachments::handle_established(TimePoint now, link::Session& session) {
   }
   const auto [call, member, expiry] = ticket->claims;
   if (link::Session* previous = find_session(call, member)) {
-    remove(*previous);
+    remove_attachment(*previous);
     endpoint_.close(now, *previous);
   }
   session.set_tag(attachments_.size());
@@ -68,8 +68,8 @@ void Attachments::handle_record(TimePoint now, link::Session& session, uint8_t t
 bool Attachments::handle_uplink_media(TimePoint now, Attachment& attachment, ByteView record) {
   auto media = wire::parse_media_record(wire::kUplinkMediaRecord, record);
   if (!media) return false;
-  if (charge(now, attachment,
-             std::max(record.size(), kMinCopyCost) * media->header.receivers.size())) {
+  if (try_consume_budget(now, attachment,
+                         std::max(record.size(), kMinCopyCost) * media->header.receivers.size())) {
     media->header.call = attachment.hop.call;
     media->header.sender = attachment.hop.member;
     media_handler_.handle_media(now, attachment.hop, *media);
@@ -82,27 +82,28 @@ bool Attachments::handle_downlink_control(TimePoint now, Attachment& attachment,
   const auto control = wire::parse_downlink_control(record);
   if (!control) return false;
   attachment.session->set_pacing_rate(now, control->pacing_rate_kbps * 1000.0);
-  if (control->padding_size > 0 && charge(now, attachment, control->padding_size + kMinCopyCost)) {
+  if (control->padding_size > 0 &&
+      try_consume_budget(now, attachment, control->padding_size + kMinCopyCost)) {
     attachment.session->send_padding(now, control->padding_size);
   }
   return true;
 }
 
-bool Attachments::charge(TimePoint now, Attachment& attachment, size_t size) {
+bool Attachments::try_consume_budget(TimePoint now, Attachment& attachment, size_t size) {
   if (attachment.rate_limiter.try_consume(now, static_cast<double>(size))) return true;
   telemetry_.count_dropped(telemetry::DropReason::kRateLimited);
   return false;
 }
 
 void Attachments::handle_closed(TimePoint /*now*/, link::Session& session) {
-  remove(session);
+  remove_attachment(session);
 }
 
 void Attachments::handle_peer_migration(TimePoint now, link::Session& session) {
   send_status(now, attachments_[session.get_tag()]);
 }
 
-void Attachments::remove(const link::Session& session) {
+void Attachments::remove_attachment(const link::Session& session) {
   Attachment& attachment = attachments_[session.get_tag()];
   telemetry_.remove_link(attachment.hop);
   sessions_.erase({attachment.hop.call, attachment.hop.member});
@@ -114,7 +115,7 @@ void Attachments::remove(const link::Session& session) {
 void Attachments::close_all(TimePoint now) {
   while (!attachments_.empty()) {
     link::Session& session = *attachments_.back().session;
-    remove(session);
+    remove_attachment(session);
     endpoint_.close(now, session);
   }
 }

@@ -55,9 +55,9 @@ class Attachments final : private link::EndpointHandler {
 
   bool handle_uplink_media(TimePoint now, Attachment& attachment, ByteView record);
   bool handle_downlink_control(TimePoint now, Attachment& attachment, ByteView record);
-  bool charge(TimePoint now, Attachment& attachment, size_t size);
+  bool try_consume_budget(TimePoint now, Attachment& attachment, size_t size);
   void send_status(TimePoint now, Attachment& attachment) const;
-  void remove(const link::Session& session);
+  void remove_attachment(const link::Session& session);
 
   TimePoint start_time_;
   std::vector<cluster::SecretKey> ticket_keys_;

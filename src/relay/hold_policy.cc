@@ -12,7 +12,7 @@ constexpr Duration kMinTick = 100us;
 
 }  // namespace
 
-void HoldPolicy::update(TimePoint now) {
+void HoldPolicy::update_load(TimePoint now) {
   if (now < window_start_ + kWindow) return;
   const double rate = static_cast<double>(copy_count_) / to_seconds(now - window_start_);
   // Follows a rise quickly, because a survivor's load doubles when its neighbor fails.

@@ -23,7 +23,7 @@ class HoldPolicy {
   // A packet that was read late is held that much less.
   void set_backlog_age(Duration age) { backlog_age_ = age; }
   void count_copies(size_t count) { copy_count_ += count; }
-  void update(TimePoint now);
+  void update_load(TimePoint now);
 
   // Zero if packets are not held.
   Duration get_tick() const { return tick_; }

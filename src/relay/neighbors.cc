@@ -73,7 +73,7 @@ void Neighbors::reconfigure(TimePoint now, const RelayConfig& config) {
   routes_ = std::move(routes);
   for (const LinkState& link : routes_.get_links()) {
     peers_.resize(std::max<size_t>(peers_.size(), to_integer(link.neighbor) + 1));
-    if (self_ < link.neighbor) connect(now, link.neighbor);
+    if (self_ < link.neighbor) open_link(now, link.neighbor);
   }
   schedule_advertisement(now);
 }
@@ -99,7 +99,7 @@ void Neighbors::remove_obsolete_links(TimePoint now) {
 }
 
 // Opens the link, or gives an open one the current key for its next handshake.
-void Neighbors::connect(TimePoint now, RelayId neighbor) {
+void Neighbors::open_link(TimePoint now, RelayId neighbor) {
   const cluster::SecretKey& key = config_.keys.relay_link.front();
   const Credential credential{key.id, self_, neighbor};
   const ByteView bytes = link::as_frame_bytes(credential);

@@ -57,7 +57,7 @@ class Neighbors final : private link::EndpointHandler {
   bool has_recent_media(TimePoint now, RelayId neighbor) const;
   void remove_obsolete_links(TimePoint now);
   void update_isolation(TimePoint now);
-  void connect(TimePoint now, RelayId neighbor);
+  void open_link(TimePoint now, RelayId neighbor);
   void close_link(TimePoint now, RelayId neighbor);
   SocketAddress get_peer_address(RelayId neighbor) const;
   Key derive_link_key(const cluster::SecretKey& key, ByteView credential) const;

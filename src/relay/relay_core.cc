@@ -44,7 +44,7 @@ void RelayCore::set_backlog(TimePoint now, const Backlog& backlog) {
 }
 
 void RelayCore::handle_timeout(TimePoint now) {
-  hold_policy_.update(now);
+  hold_policy_.update_load(now);
   neighbors_.handle_timeout(now);
   attachments_.set_status(now, drain_deadline_ != kNever, neighbors_.is_isolated(now));
   attachments_.handle_timeout(now);

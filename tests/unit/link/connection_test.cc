@@ -43,7 +43,7 @@ TEST_F(LinkTest, ReplayedAndModifiedDatagramsHaveNoEffect) {
     return true;
   };
   connect();
-  stream(client, 200ms);
+  run_stream(client, 200ms);
   network.filter = nullptr;
   const Session* original_session = server.session;
   const MemoryNetwork::Port& attacker = network.bind(9);
@@ -71,11 +71,11 @@ TEST_P(FailureTest, BothEndsDetectAOneWayFailureAndRecover) {
   Peer& sender = is_client_sending ? client : server;
   network.delay = delay_ms * 1ms;
   connect();
-  stream(sender, 2s);
+  run_stream(sender, 2s);
   EXPECT_EQ(client.failure_count + server.failure_count, 0);
 
   block_from(is_client_blocked ? client : server);
-  stream(sender, 160ms + 2 * network.delay);
+  run_stream(sender, 160ms + 2 * network.delay);
   EXPECT_FALSE(client.session->is_responsive());
   EXPECT_FALSE(server.session->is_responsive());
 
@@ -96,7 +96,7 @@ TEST_F(LinkTest, RaisesNoFalseAlarmWhenMediaStartsAndStops) {
   connect();
   SeededRandom random(1);
   for (int round = 0; round < 100; ++round) {
-    stream(random.draw_below(2) == 0 ? client : server, random.draw_duration(1ms, 500ms));
+    run_stream(random.draw_below(2) == 0 ? client : server, random.draw_duration(1ms, 500ms));
     network.run_for(random.draw_duration(0s, 3s));
   }
   EXPECT_EQ(client.failure_count + server.failure_count, 0);
@@ -150,9 +150,9 @@ TEST_F(LinkTest, SlowRetriesEndWhenRecoveryBecomesUrgent) {
 
 TEST_F(LinkTest, OwnPauseIsNotMistakenForThePeersSilence) {
   connect();
-  stream(server, 1s);
+  run_stream(server, 1s);
   client.port.is_stopped = true;
-  stream(server, 300ms);
+  run_stream(server, 300ms);
   client.port.is_stopped = false;
   client.endpoint->handle_timeout(network.now);
   EXPECT_TRUE(client.session->is_responsive());
@@ -160,21 +160,21 @@ TEST_F(LinkTest, OwnPauseIsNotMistakenForThePeersSilence) {
 
 TEST_F(LinkTest, ReconnectsWithinTwoRoundTripsAfterARestart) {
   connect();
-  stream(client, 200ms);
+  run_stream(client, 200ms);
   server.restart();
   server.records.clear();
-  stream(client, 60ms);
+  run_stream(client, 60ms);
   EXPECT_EQ(client.session->get_statistics().epoch, 2);
   EXPECT_FALSE(server.records.empty());
 }
 
 TEST_F(LinkTest, FollowsAnAddressChangeOfAReceiveOnlyPeer) {
   connect();
-  stream(server, 200ms);
+  run_stream(server, 200ms);
   client.port.address.port = 2;
-  stream(server, 100ms);
+  run_stream(server, 100ms);
   client.records.clear();
-  stream(server, 100ms);
+  run_stream(server, 100ms);
   EXPECT_EQ(client.records.size(), 5);
   EXPECT_EQ(client.session->get_statistics().epoch, 1);
 }

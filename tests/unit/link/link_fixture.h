@@ -74,7 +74,7 @@ class LinkTest : public ::testing::Test {
   }
 
   // Sends one media record every 20 ms.
-  void stream(Peer& sender, Duration duration, size_t record_size = 100) {
+  void run_stream(Peer& sender, Duration duration, size_t record_size = 100) {
     for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
       sender.send(Bytes(record_size));
       network.run_for(20ms);

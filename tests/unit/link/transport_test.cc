@@ -58,7 +58,7 @@ TEST_F(LinkTest, CountsLossExactlyAndIgnoresReordering) {
     }
     return false;
   };
-  stream(client, 8s);
+  run_stream(client, 8s);
   EXPECT_GT(dropped_count, 10);
   EXPECT_EQ(server.session->get_statistics().inbound.lost_count, dropped_count);
   EXPECT_EQ(client.session->get_statistics().outbound.lost_count, dropped_count);
@@ -66,7 +66,7 @@ TEST_F(LinkTest, CountsLossExactlyAndIgnoresReordering) {
 
 TEST_F(LinkTest, SendsHeldRecordsAsOneTrainAtTheEarliestDeadline) {
   connect();
-  stream(client, 200ms);
+  run_stream(client, 200ms);
   const size_t train_count = client.port.train_count;
   for (const size_t size : {1200, 90, 700, 1200, 160, 1100}) {
     client.send(Bytes(size), {.is_media = true, .deadline = network.now + size * 10us});
@@ -79,7 +79,7 @@ TEST_F(LinkTest, SendsHeldRecordsAsOneTrainAtTheEarliestDeadline) {
 
 TEST_F(LinkTest, LosesOneRecordPerDatagramOnALossyLink) {
   connect();
-  stream(client, 200ms);
+  run_stream(client, 200ms);
   int index = 0;
   size_t dropped_count = 0;
   network.filter = [&](const MemoryNetwork::Datagram& datagram) {
@@ -106,15 +106,15 @@ TEST_F(LinkTest, FollowsThePathMtuWithoutCountingProbesAsLoss) {
   size_t mtu = 1400;
   network.filter = [&](const auto& datagram) { return datagram.bytes.size() + 28 <= mtu; };
   connect();
-  stream(client, 2s, 2048);
+  run_stream(client, 2s, 2048);
   EXPECT_EQ(client.session->get_statistics().max_datagram_size, 1372);
   EXPECT_EQ(server.records.size(), 100);
   EXPECT_EQ(server.session->get_statistics().inbound.lost_count, 0);
 
   mtu = 1280;
-  stream(client, 1s, 2048);
+  run_stream(client, 1s, 2048);
   server.records.clear();
-  stream(client, 1s, 2048);
+  run_stream(client, 1s, 2048);
   EXPECT_EQ(server.records.size(), 50);
 }
 
@@ -134,14 +134,14 @@ TEST_F(LinkTest, PacesBulkRecordsButNotPriorityRecords) {
 
 TEST_F(LinkTest, MeasuresAOneWayDelayChangeInItsOwnDirection) {
   connect();
-  stream(client, 500ms);
+  run_stream(client, 500ms);
   const FeedbackSample before = client.samples.back();
   EXPECT_EQ(client.session->get_statistics().smoothed_rtt, 20ms);
   network.filter = [&](const MemoryNetwork::Datagram& datagram) {
     if (datagram.source == client.port.address) network.deliver_after(60ms, datagram);
     return datagram.source != client.port.address;
   };
-  stream(client, 500ms);
+  run_stream(client, 500ms);
   const FeedbackSample after = client.samples.back();
   EXPECT_EQ(after.outbound_delay.value() - before.outbound_delay.value(), 50ms);
   EXPECT_EQ(after.inbound_delay, before.inbound_delay);
@@ -150,9 +150,9 @@ TEST_F(LinkTest, MeasuresAOneWayDelayChangeInItsOwnDirection) {
 TEST_F(LinkTest, ReportsItsBacklogToThePeer) {
   connect();
   server.endpoint->report_backlog(network.now + 300ms);
-  stream(client, 200ms);
+  run_stream(client, 200ms);
   EXPECT_TRUE(client.samples.back().is_peer_backlogged);
-  stream(client, 200ms);
+  run_stream(client, 200ms);
   EXPECT_FALSE(client.samples.back().is_peer_backlogged);
 }
 

@@ -13,7 +13,9 @@ class FailoverTest : public OverlayTest {
     run_stream(1s);
   }
 
-  Duration run_stream(Duration duration) { return stream(*sender, *receiver, duration); }
+  Duration run_stream(Duration duration) {
+    return measure_stream_gap(*sender, *receiver, duration);
+  }
   int get_delivering_relay() const { return to_integer(receiver->deliveries.back().relay); }
 
   TestClient* sender = nullptr;
@@ -73,9 +75,9 @@ TEST_F(OverlayTest, IsolationIsReportedWithoutWaitingForDistantIdleLinks) {
   start_overlay(3, 1);
   TestClient& sender = add_client(1);
   TestClient& receiver = add_client(2);
-  stream(sender, receiver, 3s);
+  measure_stream_gap(sender, receiver, 3s);
   cut_links([](int source, int /*destination*/) { return source == 1; });
-  stream(sender, receiver, 3 * network.delay + 220ms);
+  measure_stream_gap(sender, receiver, 3 * network.delay + 220ms);
   EXPECT_TRUE(sender.primary_status.is_isolated);
 }
 
@@ -126,7 +128,7 @@ TEST_F(OverlayTest, ReloadClosesAnObsoleteLinkOnlyAfterItsMedia) {
   EXPECT_EQ(receiver.deliveries.size(), sent_count);
   EXPECT_EQ(get_relay(4).core->get_telemetry().take_snapshot(network.now).links.size(),
             neighbors.size());
-  EXPECT_LE(stream(sender, receiver, 1s), 20ms + 5 * network.delay);
+  EXPECT_LE(measure_stream_gap(sender, receiver, 1s), 20ms + 5 * network.delay);
 }
 
 }  // namespace

@@ -90,7 +90,7 @@ TEST_F(OverlayTest, CountsBadInputAndKeepsServingOthers) {
   sender.send({&receiver, &receiver});
   sender.primary_session->send_record(network.now, wire::kTransitMediaRecord, Bytes(50));
   network.deliver_after(0ms, {sender.port.address, get_relay(1).client_port.address, Bytes(200)});
-  EXPECT_LE(stream(sender, receiver, 1s), 20ms);
+  EXPECT_LE(measure_stream_gap(sender, receiver, 1s), 20ms);
   EXPECT_EQ(receiver.deliveries.size(), 50);
   EXPECT_EQ(get_relay(1).get_drop_count(DropReason::kMalformed), 3);
   EXPECT_GT(get_relay(1).get_drop_count(DropReason::kUnauthenticated), 0);

@@ -9,7 +9,7 @@ Duration measure_tick(HoldPolicy& policy, size_t copies_per_millisecond) {
   policy.set_max_hold_time(8ms);
   for (TimePoint now{100s}; now < TimePoint{105s}; now += 1ms) {
     policy.count_copies(copies_per_millisecond);
-    policy.update(now);
+    policy.update_load(now);
   }
   return policy.get_tick();
 }

@@ -156,7 +156,7 @@ class OverlayTest : public ::testing::Test {
   }
 
   // Sends every 20 ms, and returns the longest time without a delivery, the end included.
-  Duration stream(TestClient& sender, TestClient& receiver, Duration duration) {
+  Duration measure_stream_gap(TestClient& sender, TestClient& receiver, Duration duration) {
     TimePoint previous = network.now;
     receiver.deliveries.clear();
     for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
