@@ -16,7 +16,7 @@ counts find one victim, but also miss packets that were reordered or dropped in 
 after being counted. So stream counts can lower the threshold, but never create blame: the datagram
 counters must show drops too. With 40 video streams and one audio stream that alone loses 2%, the
 link averages under 0.05% and is still named (simulated). On real processes this is hard to provoke:
-`hidden-loss.json` drops 2% of large datagrams, and the link still averaged 0.3% against the worst
+`hidden-loss.json` then dropped 2% of large datagrams, and the link still averaged 0.3% against the worst
 stream's 3.8%, which is above the link threshold.
 
 ## Reordering
@@ -83,3 +83,15 @@ therefore retry after a hold time that doubles with each relapse.
   and every verdict came in the window of the first loss. The checker counts from the fault.
 - The simulated duplication test passed at once, but its positive control (2% loss must be blamed)
   failed: a new default worker count had left the simulator's relays without any traffic.
+
+## Earlier settings, run again
+
+Three scenarios had been made lighter. The [independent check](independent-check.md) ran their earlier
+settings on 8-core VMs.
+
+- `hidden-loss` at 1.5% instead of 2%: two valid runs pass (2.1 and 3.1 s), and so does an invalid one.
+  Restored.
+- `many-faults` with 75 calls instead of 45: two valid runs pass, and so do two invalid ones. Restored.
+- `all-lossy` with 200 calls instead of 80: one run, invalid, with the generator 100 ms late. It had 0.12%
+  excess loss and six relays blamed without socket drops, on a machine that was out of CPU. That load needs
+  32 cores and stays unverified.
