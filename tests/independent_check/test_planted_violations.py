@@ -219,6 +219,12 @@ def apply_unknown_join(builder):
     builder.final.update(version=3, members=make_members([0, 1, 2]))
 
 
+@expect_failures()
+def repeat_refused_join(builder):
+    apply_refused_join(builder)
+    builder.add_request(32, 2, "repeat_join", version=3)
+
+
 @expect_failures("P8 join has an outcome in 3 s")
 def refuse_late(builder):
     builder.add_request(5, 2, "join", "refused", delay=3.1)

@@ -61,6 +61,11 @@ def has_verdict(verdicts: list[Json], start: float, needs_loss: bool) -> bool:
                and (verdict["is_loss"] or not needs_loss) for verdict in verdicts)
 
 
+def is_member(history: History, participant: int, start: float, end: float) -> bool:
+    return any(each.participant == participant and each.join and each.join["time"] <= start
+               and end <= each.get_last_time() for each in history.incarnations.values())
+
+
 def check_lossy_hops(history: History, timeline: Timeline) -> Check:
     """Starts from the emulator's drop counts."""
     check = Check("P6 lossy hop is named in 15 s")
@@ -80,6 +85,8 @@ def check_lossy_hops(history: History, timeline: Timeline) -> Check:
             end = start + ATTRIBUTION_LIMIT_S
             if end > history.scenario["duration_s"] or has_failed_endpoint(
                     timeline, hop, start, end):
+                continue
+            if hop[0] in HOME_LINK_KINDS and not is_member(history, hop[1], start, end):
                 continue
             edges = start + part_s * np.arange(PART_COUNT + 1)
             sent, lost = (np.histogram(starts, edges, weights=each)[0] for each in (packets, drops))

@@ -17,6 +17,8 @@ MEDIA_RECORD = np.dtype([("time_ns", "<i8"), ("owner", "<u4"), ("argument", "<u4
                          ("sequence", "<u4"), ("size", "<u2"), ("track", "u1"), ("kind", "u1")])
 SEND, DELIVERY, CORRUPT_DELIVERY, GAP_REPORT, UPLINK_BYTES = range(1, 6)
 VIDEO_FLAG, REJECTED_FLAG = 1, 2
+# After a refused join, a repeated one is a new request to join.
+JOIN_KINDS = ("join", "repeat_join")
 
 
 @dataclass
@@ -84,8 +86,9 @@ class History:
         for event in self.events["outcome"]:
             request = requests[event["incarnation"], event["request"]]
             request.outcomes.append(event)
-            if request.kind == "join" and event["result"] == "saved":
-                self.incarnations[event["incarnation"]].join = event
+            incarnation = self.incarnations[event["incarnation"]]
+            if request.kind in JOIN_KINDS and event["result"] == "saved" and not incarnation.join:
+                incarnation.join = event
         call_ids: dict[int, list[tuple[int, int]]] = defaultdict(list)
         for event in self.events["roster"]:
             self.incarnations[event["incarnation"]].rosters.append(event)

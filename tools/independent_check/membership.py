@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from .faults import Timeline
-from .history import History, Incarnation, Json, Request
+from .history import JOIN_KINDS, History, Incarnation, Json, Request
 from .intervals import has_overlap
 from .report import Check
 
@@ -177,7 +177,7 @@ def check_refusals(history: History, rosters: dict[int, list[Json]]) -> Check:
     check = Check("P8 refused join never applies")
     for call, incarnations in history.calls.items():
         joins = [(each.participant, request) for each in incarnations for request in each.requests
-                 if request.kind == "join" and not request.find_outcome("refused")]
+                 if request.kind in JOIN_KINDS and not request.find_outcome("refused")]
         first_times: dict[tuple[int, int, int], float] = {}
         for roster in rosters[call]:
             for member, (participant, _) in get_members(roster).items():
