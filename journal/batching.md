@@ -65,6 +65,9 @@ CPU 0, which takes the interrupts. Holding a late packet less and moving off CPU
 client changes of the same hour, took p99 at 377 participants from 19-22 ms to 10-13 ms. They were not
 measured separately.
 
+A shorter hold does not buy capacity. At 390 participants, seven trials each: 7.5 ms passed seven at 0.91 cores, 6 ms
+five at 0.98, and 4.5 ms seven at 0.97.
+
 The hold leaves 2.5 ms of the 10 ms for stalls, and Janus has all 10. That is why the search, which needs three
 passes in a row, ends well below the best single trial.
 
