@@ -53,7 +53,7 @@ neighbors probe. The simulated median gap did not change.
 ## The last few in 100,000
 
 Each of these came from one or two seeds, so none has a rate of its own. Together they took a batch
-of 100,000 seeds from 8 gaps above 1 s to 5.
+of 100,000 seeds from 8 gaps above 1 s to 4 or 5, a difference that is within the noise of such counts.
 
 - One echo within 140 ms can answer a keepalive from before the failure. A link now needs two.
 - A relay that only received media did not probe its other links when that link failed.

@@ -20,7 +20,8 @@ payload, so a packet credited to the wrong sender is caught by the payload check
 
 The checker groups records by incarnation, builds one flow at a time per thread, and feeds it to one
 accumulator per expectation. Memory is the size of the history. Delays go into a histogram with 10 µs
-bins, because sorting 50 million values for one percentile would dominate the check.
+bins, because sorting 50 million values for one percentile would dominate the check. Measured: the 46
+million records of a reference run take 1.2 s on 16 cores, and 7.7 s of CPU.
 
 ## Wrong guesses
 

@@ -64,6 +64,8 @@ No seed has shown a lost acknowledged change, a duplicate or a delivery after a 
   ends), and one had an idle client behind a rebound NAT, whose keepalive takes those 10 s. The check was
   relaxed to 12 s and one clean window of two. The independent audit pointed out that this changes the
   test instead of the system, so it is strict again and those seeds count as failures.
+- Two windows of `relay-partial-cuts` ended at the instant of the next fault, and so counted the packets
+  then in flight as lost (0.9989). They now end 0.5 s earlier; the audit confirmed the change.
 
 ## Fuzzing behind the cipher
 
@@ -72,3 +74,4 @@ messages and in-band control unfuzzed. Hand-built sessions per component would d
 The fuzz program instead links a null cipher and mutates the traffic of a simulated cluster. It reaches
 only about one run per second under ASan, but each run mutates hundreds of datagrams in real state.
 The first 15 s of the token target found that cpp-jwt reads one byte past a token that ends in a dot.
+Ten minutes of each of the 16 targets then found nothing; the cluster target made only 382 runs in them.

@@ -115,6 +115,17 @@ void RunModel::add_operations() {
     }
     apply_outcome(outcome, *operation, member);
   }
+  // After a refusal there is no join to repeat, so the SDK makes a new one.
+  for (Member& member : members_) {
+    int64_t refusal_ns = kNever;
+    for (Operation& operation : member.operations) {
+      RequestKind& kind = operation.request.kind;
+      if (kind == RequestKind::kRepeatJoin && operation.request.time_ns >= refusal_ns) {
+        kind = RequestKind::kJoin;
+      }
+      if (kind == RequestKind::kJoin) refusal_ns = operation.refusal_ns;
+    }
+  }
 }
 
 void RunModel::add_rosters() {

@@ -69,6 +69,13 @@ TEST_F(MembershipMetricsTest, CountsRefusedJoinThatTakesEffect) {
   EXPECT_EQ(measure_metric(kRefusedJoinAppliedCount), 1);
 }
 
+TEST_F(MembershipMetricsTest, TreatsRepeatAfterRefusalAsNewJoin) {
+  add_outcome(5.5, 3, add_request(5, 3, kJoin), kRefused);
+  add_outcome(10, 3, add_request(9, 3, kRepeatJoin), kSaved, 4);
+  add_roster(10, 3, 4, {0, 1, 2, 3});
+  EXPECT_EQ(measure_metric(kRefusedJoinAppliedCount), 0);
+}
+
 TEST_F(MembershipMetricsTest, CountsOlderVersionAndResurrectedMember) {
   add_roster(5, 0, 5, {0, 1});
   add_roster(6, 0, 4, {0, 1});
