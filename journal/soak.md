@@ -51,5 +51,5 @@ a leak of about 300 bytes per join. A run without faults at 15 times the join ra
 Much of the directory's anonymous memory was in many mappings of about 385 KiB each. That fits the malloc
 arenas of its 32 HTTP threads, which the monitor's lookups of varying size fill one by one. It is no leak per
 request: 20,000 identical lookups added 4 KiB after the first 300. The relays' slope fits their bounded logs
-of ended verdicts and failovers, which these runs did not fill. Neither cause was confirmed with a heap
+of ended verdicts and failovers, which fill slowly at this load. Neither cause was confirmed with a heap
 profile, and no run has lasted longer than 30 minutes.
