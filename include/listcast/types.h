@@ -80,7 +80,8 @@ struct RequestResult {
   ErrorCode error = ErrorCode::kOk;
   std::string message;
   // With kSaved: the call instance, the roster version that reflects the request, and the
-  // member identifier of this client.
+  // member identifier of this client. Both identifiers are 0 for a join that a leave has cancelled
+  // before its first roster.
   std::uint64_t call_id = 0;
   std::uint64_t roster_version = 0;
   std::uint32_t member_id = 0;

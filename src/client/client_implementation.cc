@@ -242,7 +242,8 @@ void ClientCore::Implementation::handle_result(TimePoint now, Membership& member
   if (is_saved) {
     report.call_id = to_integer(membership.directory.get_roster().call_id);
     report.roster_version = result.version;
-    report.member_id = to_integer(membership.directory.get_member_id());
+    // A join that was cancelled before any roster arrived has no id in a known call instance.
+    if (report.call_id != 0) report.member_id = to_integer(membership.directory.get_member_id());
   }
   const bool is_current = &membership == current_;
   if (is_current && is_final && !is_saved && result.operation == membership::Operation::kJoin) {
