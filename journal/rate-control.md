@@ -106,3 +106,7 @@ are those two and the shallow-queue test, each for too few complete videos. None
 
 A third test, the fallback at 340 ms, now starts its 2% loss after the gap. With loss from the start it misses
 1 s, as `direct-fallback.md` records.
+
+The closer estimates have a cost, measured in the lab over five seeds. On small downlinks the worst audio p99
+rose from 33 to 80 ms while a 6 Mbps link went from 2.2-2.9 to 2.6-3.0 videos, and in small fallback calls the
+longer probes raised it from 12 to 23 ms.
