@@ -56,6 +56,14 @@ def undo_leave(builder):
 
 
 @expect_failures("P1 saved change persists")
+def undo_leave_of_cancelled_join(builder):
+    for time, kind in ((31.5, "join"), (31.6, "leave")):
+        builder.add_request(time, 2, kind, version=3)
+        builder.events[-1].update(call_id=0, member=0)
+    builder.final.update(version=4, members=make_members([0, 1, 2]))
+
+
+@expect_failures("P1 saved change persists")
 def lose_source_leave(builder):
     save_change(builder, "source_leave")
     builder.final.update(version=4, members=make_members([0, 1]))

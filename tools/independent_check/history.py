@@ -39,7 +39,7 @@ class Incarnation:
     call: int
     requests: list[Request] = field(default_factory=list)
     rosters: list[Json] = field(default_factory=list)
-    # The outcome of the saved join.
+    # The outcome of the saved join. None if a leave cancelled it, since it then has no member id.
     join: Json | None = None
     # The leave request, the kill, or the first request of the participant's next incarnation.
     end: float = math.inf
@@ -87,18 +87,11 @@ class History:
             request = requests[event["incarnation"], event["request"]]
             request.outcomes.append(event)
             incarnation = self.incarnations[event["incarnation"]]
-            if request.kind in JOIN_KINDS and event["result"] == "saved" and not incarnation.join:
+            if (request.kind in JOIN_KINDS and event["result"] == "saved" and event["member"]
+                    and not incarnation.join):
                 incarnation.join = event
-        call_ids: dict[int, list[tuple[int, int]]] = defaultdict(list)
         for event in self.events["roster"]:
             self.incarnations[event["incarnation"]].rosters.append(event)
-            call_ids[self.incarnations[event["incarnation"]].call].append(
-                (event["version"], event["call_id"]))
-        for incarnation in self.incarnations.values():
-            # A join that is saved after its leave request gets no roster, so it has call_id 0.
-            if (join := incarnation.join) and not join["call_id"]:
-                join["call_id"] = max((each for each in call_ids[incarnation.call]
-                                       if each[0] <= join["version"]), default=(0, 0))[1]
         for event in self.events["removal"]:
             self.incarnations[event["incarnation"]].removal_time = event["time"]
 

@@ -62,11 +62,27 @@ def has_expired(timeline: Timeline, incarnation: Incarnation, rosters: list[Json
     return any(start + MIN_EXPIRY_S <= time <= end + EXPIRY_COMMIT_S for start, end in silences)
 
 
+def check_cancelled_join(history: History, incarnation: Incarnation, leave: Request, outcome: Json,
+                         rosters: dict[int, list[Json]], check: Check) -> None:
+    """Without a member id, the participant must be absent until it requests another join."""
+    rejoin_time = min(
+        (request.time for each in history.calls[incarnation.call] for request in each.requests
+         if each.participant == incarnation.participant and request.kind in JOIN_KINDS
+         and request.time >= leave.time), default=math.inf)
+    for roster in rosters[incarnation.call]:
+        if roster["version"] >= outcome["version"] and roster["time"] <= rejoin_time:
+            check.add_case(
+                all(each["participant"] != incarnation.participant for each in roster["members"]),
+                f"{incarnation} is in version {roster['version']} after its saved leave")
+
+
 def check_durability(history: History, timeline: Timeline,
                      rosters: dict[int, list[Json]]) -> Check:
     check = Check("P1 saved change persists")
     final_calls = {event["call"]: event for event in history.events["final_call"]}
     for incarnation, request, outcome in iterate_saved(history):
+        if request.kind == "leave" and outcome["version"] and not incarnation.join:
+            check_cancelled_join(history, incarnation, request, outcome, rosters, check)
         if request.kind in ("read", "repeat_join") or not incarnation.join:
             continue
         call_id, member = incarnation.join["call_id"], incarnation.join["member"]
@@ -103,7 +119,7 @@ def check_acknowledgements(history: History, timeline: Timeline,
     for incarnation, request, outcome in iterate_saved(history):
         evidence = (f"{incarnation}: {request.kind} requested at {request.time:.3f} s, saved at "
                     f"{outcome['time']:.3f} s as version {outcome['version']}")
-        if request.kind == "leave" and not incarnation.join:
+        if request.kind == "leave" and not incarnation.join and not outcome["version"]:
             continue  # It changed nothing, so it needs no majority and has no version.
         majority.add_case(any(
             timeline.reaches_majority(replica, time) for replica in timeline.replicas
@@ -186,7 +202,8 @@ def check_refusals(history: History, rosters: dict[int, list[Json]]) -> Check:
             outcomes = [request.find_outcome("saved") for requester, request in joins
                         if requester == participant and request.time <= time]
             check.add_case(
-                any(not saved or (saved["call_id"], saved["member"]) == (call_id, member)
+                any(not saved or not saved["member"]
+                    or (saved["call_id"], saved["member"]) == (call_id, member)
                     for saved in outcomes),
                 f"participant {participant} is member {member} of call {call} at {time:.3f} s")
     return check
