@@ -6,8 +6,10 @@ namespace listcast::relay {
 namespace {
 
 constexpr int kMaxLevel = 64;
-// As in CoDel, only a backlog that stands for a whole window is overload. A wave of
-// keyframes or a scheduling stall is not.
+// As in CoDel, only a backlog that stands is overload. When media starts or a neighbor fails, every
+// sender emits a keyframe at once, which takes up to about 250 ms to forward. Shedding then would
+// only cause more keyframe requests.
+constexpr int kStandingWindowCount = 5;
 constexpr Duration kWindow = 100ms;
 constexpr Duration kStandingAge = 50ms;
 // Once overload is established, a much smaller backlog counts, which keeps audio's delay low.
@@ -26,16 +28,19 @@ void LoadShedder::set_backlog(TimePoint now, const Backlog& backlog) {
   min_window_age_ = std::min(min_window_age_, backlog.age);
   max_window_age_ = std::max(max_window_age_, backlog.age);
   if (now >= window_start_ + kWindow) {
+    standing_window_count_ = min_window_age_ > kStandingAge ? standing_window_count_ + 1 : 0;
     if (steady_level_ > 0) {
       const int step = max_window_age_ > kOverloadedAge ? kRaiseStep : -kLowerStep;
       steady_level_ = std::clamp(steady_level_ + step, 0, kMaxLevel);
-    } else if (min_window_age_ > kStandingAge) {
+    } else if (standing_window_count_ >= kStandingWindowCount) {
       steady_level_ = kFirstLevel;
     }
     window_start_ = now;
     min_window_age_ = Duration::max();
     max_window_age_ = 0ns;
   }
+  if (backlog.buffer_fill > kCriticalBufferFill)
+    steady_level_ = std::max(steady_level_, kFirstLevel);
   const bool is_critical = backlog.buffer_fill > kCriticalBufferFill ||
                            (steady_level_ > 0 && backlog.age > kStandingAge);
   shed_level_ = is_critical ? kMaxLevel : steady_level_;

@@ -39,6 +39,7 @@ class LoadShedder {
   TimePoint window_start_;
   Duration min_window_age_{};
   Duration max_window_age_{};
+  int standing_window_count_ = 0;
   // Of 64 groups of senders, how many are shed because of standing delay, and how many right now.
   int steady_level_ = 0;
   int shed_level_ = 0;

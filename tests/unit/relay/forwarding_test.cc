@@ -120,6 +120,9 @@ TEST_F(OverlayTest, OverloadShedsVideoAndAPauseDiscardsEverything) {
     return receiver.deliveries.size();
   };
   EXPECT_EQ(count_deliveries({.age = 100ms}), 2) << "one burst is no overload";
+  for (int round = 0; round < 10; ++round) {
+    EXPECT_EQ(count_deliveries({.age = 200ms}), 2) << "nor is a wave of keyframes";
+  }
   EXPECT_EQ(count_deliveries({.buffer_fill = 0.9}), 1);
   EXPECT_EQ(count_deliveries({.is_stale = true}), 0);
   for (int round = 0; round < 30; ++round) count_deliveries({.age = 60ms});
