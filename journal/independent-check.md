@@ -43,7 +43,7 @@ variants of the scenario keys were also parsed or run: none that the format clea
 
 | Finding | Evidence | State |
 |---|---|---|
-| After leave, join and leave in quick succession, the second leave is reported as saved while the first is pending and the participant is still in the roster | `membership-races`. In the two cases traced, the first leave was saved 2.1 and 5.2 s later. | Open. It breaks P1 if a leave concerns the identity, and not if it concerns only its own incarnation. The check was added for the final runs. |
+| After leave, join and leave in quick succession, the second leave is reported as saved while the first is pending and the participant is still in the roster | `membership-races`. In the two cases traced, the first leave was saved 2.1 and 5.2 s later. | Fixed after these runs: the second leave now waits for the first. A unit test and 4,000 simulator seeds cover the fix; this scenario was not repeated. |
 | A NAT rebinding during a full fallback stops that client's audio until a relay returns | `fallback-during-outages`, every run | Open; a documented limit of C5 |
 | A member that neither sends nor receives misses P2's 2 s after a NAT rebinding | `quiet-members`: 7.8 to 9.2 s | Open; documented. P2 says "sender", but `membership_apply_max_ms` counts every member. |
 | A site that is cut off one way fails over slowly | `site-flapping`: 1.2 to 1.9 s in five runs, of which one is valid (1.2 s) | Open. 1 s is a goal, not a promise. |

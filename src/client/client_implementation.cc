@@ -171,11 +171,17 @@ RequestId ClientCore::Implementation::complete_locally(RequestKind kind, ErrorCo
 
 ClientCore::Implementation::Membership* ClientCore::Implementation::find_leaving_membership()
     const {
-  if (memberships_.empty()) return nullptr;
-  const auto& requests = memberships_.back()->open_requests;
-  const bool is_leaving =
-      std::ranges::find(requests, RequestKind::kLeave, &OpenRequest::kind) != requests.end();
-  return is_leaving ? memberships_.back().get() : nullptr;
+  if (memberships_.empty() || !memberships_.back()->is_leaving()) return nullptr;
+  return memberships_.back().get();
+}
+
+ClientCore::Implementation::Membership* ClientCore::Implementation::find_leaving_predecessor(
+    const Membership& membership) const {
+  for (const auto& candidate : memberships_) {
+    if (candidate.get() == &membership) break;
+    if (candidate->is_leaving()) return candidate.get();
+  }
+  return nullptr;
 }
 
 void ClientCore::Implementation::end_membership() {
@@ -239,6 +245,15 @@ void ClientCore::Implementation::handle_result(TimePoint now, Membership& member
   RequestResult report{request->id, request->kind, to_public_outcome(result.outcome),
                        to_error_code(result.reason), result.message};
   if (is_final) membership.open_requests.erase(request);
+  if (is_saved && report.kind == RequestKind::kLeave && !membership.is_joined) {
+    // The cancelled join may not have replaced the previous member, whose leave must be saved too.
+    if (Membership* previous = find_leaving_predecessor(membership)) {
+      previous->open_requests.push_back(
+          {previous->directory.leave(now), report.request_id, report.kind});
+      has_pending_events_ = true;
+      return;
+    }
+  }
   if (is_saved) {
     report.call_id = to_integer(membership.directory.get_roster().call_id);
     report.roster_version = result.version;

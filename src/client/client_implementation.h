@@ -50,6 +50,10 @@ class ClientCore::Implementation {
                Random& random)
         : directory(std::move(cluster), sink, random) {}
 
+    bool is_leaving() const {
+      return std::ranges::count(open_requests, RequestKind::kLeave, &OpenRequest::kind) > 0;
+    }
+
     membership::DirectoryClient directory;
     std::unique_ptr<Incarnation> incarnation;
     std::vector<OpenRequest> open_requests;
@@ -61,6 +65,7 @@ class ClientCore::Implementation {
                           RequestKind kind);
   RequestId complete_locally(RequestKind kind, ErrorCode error, std::string message);
   Membership* find_leaving_membership() const;
+  Membership* find_leaving_predecessor(const Membership& membership) const;
   void end_membership();
   // Reports what the directory clients have learned, and destroys what has ended.
   void process_events(TimePoint now);

@@ -71,6 +71,22 @@ TEST_P(MembershipTest, ReportsPacketsBeforeTheJoinAsSkipped) {
   EXPECT_GT(flow.gaps[0].count, 100);
 }
 
+TEST_P(MembershipTest, LeaveOfACancelledJoinWaitsForThePreviousLeave) {
+  add_participants(3, 2);
+  start_call();
+  Participant& leaver = participants_[0];
+  const RequestId first_leave = leaver.core.leave(now());
+  leaver.core.join(now());
+  const RequestId second_leave = leaver.core.leave(now());
+  run_for(2s);
+  std::vector<RequestId> saved_ids;
+  for (const RequestResult& result : leaver.results) {
+    if (result.kind == RequestKind::kLeave && result.outcome == RequestOutcome::kSaved)
+      saved_ids.push_back(result.request_id);
+  }
+  EXPECT_THAT(saved_ids, ::testing::ElementsAre(first_leave, second_leave));
+}
+
 TEST_P(MembershipTest, LeaveFromCallbackStopsDeliveryAndRejoinStartsNewIncarnation) {
   add_participants(3, 2);
   start_call();
