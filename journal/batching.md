@@ -83,3 +83,11 @@ At twice its capacity the relay lost no audio, and memory stayed at 24 MiB, but 
 310 ms: the shedder raised its level only while the backlog stood above 50 ms, so it oscillated around
 a large queue. Once overload is established it now reacts to 25 ms. In two alternating pairs at 745
 participants, audio's p99 fell from 343 and 110 ms to 17 ms both times, and more video got through.
+
+That made a false entry expensive. The keyframes that every sender emits at the start of media or after a failover
+stood for over 100 ms, and `reference.json` then failed its false-blame check in two of five runs. The cause was
+seen in a third run on a busy machine, where both Frankfurt relays shed half a second after media began. Entry now
+needs 500 ms, and five of five runs pass.
+
+With the slow entry the oscillation came back: audio's p99 was 271, 270 and 301 ms. Remembering an overload for 3 s
+gave 56, 534 and 85 ms in alternating runs, and 8 to 16 points less total loss. The 534 ms run is not explained.

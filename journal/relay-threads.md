@@ -42,5 +42,5 @@ start to batch until four times the traffic.
 
 The first rule shed video when the sockets had not been empty for 5 ms throughout 50 ms. It fired at
 87% utilization, in the wave of keyframes at the start of a run, and whenever the host stalled: 5,000 to
-24,000 packets lost on healthy relays. The rule is now 50 ms throughout 100 ms, or a receive buffer that
+24,000 packets lost on healthy relays. The rule is now 50 ms throughout 500 ms (`batching.md`), or a receive buffer that
 is half full. Delay above the 10 ms limit for a moment is better than loss.

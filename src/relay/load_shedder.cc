@@ -14,6 +14,8 @@ constexpr Duration kWindow = 100ms;
 constexpr Duration kStandingAge = 50ms;
 // Once overload is established, a much smaller backlog counts, which keeps audio's delay low.
 constexpr Duration kOverloadedAge = 25ms;
+// Shedding overshoots and pauses while the overload lasts, so it stays established for this long.
+constexpr Duration kOverloadMemory = 3s;
 // Shedding ends at most 0.8 s after the overload.
 constexpr int kFirstLevel = 24;
 constexpr int kRaiseStep = 8;
@@ -29,7 +31,8 @@ void LoadShedder::set_backlog(TimePoint now, const Backlog& backlog) {
   max_window_age_ = std::max(max_window_age_, backlog.age);
   if (now >= window_start_ + kWindow) {
     standing_window_count_ = min_window_age_ > kStandingAge ? standing_window_count_ + 1 : 0;
-    if (steady_level_ > 0) {
+    if (steady_level_ > 0) overload_end_ = now + kOverloadMemory;
+    if (now < overload_end_) {
       const int step = max_window_age_ > kOverloadedAge ? kRaiseStep : -kLowerStep;
       steady_level_ = std::clamp(steady_level_ + step, 0, kMaxLevel);
     } else if (standing_window_count_ >= kStandingWindowCount) {
@@ -42,7 +45,7 @@ void LoadShedder::set_backlog(TimePoint now, const Backlog& backlog) {
   if (backlog.buffer_fill > kCriticalBufferFill)
     steady_level_ = std::max(steady_level_, kFirstLevel);
   const bool is_critical = backlog.buffer_fill > kCriticalBufferFill ||
-                           (steady_level_ > 0 && backlog.age > kStandingAge);
+                           (now < overload_end_ && backlog.age > kStandingAge);
   shed_level_ = is_critical ? kMaxLevel : steady_level_;
 }
 

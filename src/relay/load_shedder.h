@@ -40,6 +40,7 @@ class LoadShedder {
   Duration min_window_age_{};
   Duration max_window_age_{};
   int standing_window_count_ = 0;
+  TimePoint overload_end_ = TimePoint::min();
   // Of 64 groups of senders, how many are shed because of standing delay, and how many right now.
   int steady_level_ = 0;
   int shed_level_ = 0;
