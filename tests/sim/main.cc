@@ -22,6 +22,7 @@ struct Options {
   std::optional<Profile> profile;
   bool checks_replay = false;
   std::string expected_failure;
+  std::optional<double> reported_gap_ms;
 };
 
 // Formatted in advance, because a signal handler may only write it.
@@ -65,6 +66,10 @@ int run_batch(const Options& options) {
     fault_count += result.fault_count;
     request_count += result.request_count;
     if (result.max_gap_ms > 0) gaps_ms[result.profile].push_back(result.max_gap_ms);
+    if (options.reported_gap_ms && result.max_gap_ms > options.reported_gap_ms) {
+      fmt::print("gap of {:.0f} ms in seed {} ({}): {}\n", result.max_gap_ms, seed,
+                 get_name(result.profile), result.max_gap_evidence);
+    }
     for (const std::string& failure : result.failures) {
       fmt::print("seed {} ({}): {}\n", seed, get_name(result.profile), failure);
       if (!options.expected_failure.empty() && failure.starts_with(options.expected_failure)) {
@@ -78,7 +83,8 @@ int run_batch(const Options& options) {
       return lab::check::get_percentile(entry.second, percent).value_or(0);
     };
     fmt::print(
-        "worst gap of each of {} {} seeds: p50 {:.0f} ms, p99 {:.0f} ms, maximum {:.0f} ms\n",
+        "worst gap of each of {} {} seeds: p50 {:.0f} ms, p99 {:.0f} ms, "
+        "maximum {:.0f} ms\n",
         entry.second.size(), get_name(entry.first), get_gap_ms(50), get_gap_ms(99),
         get_gap_ms(100));
   }
@@ -116,6 +122,8 @@ int main(int argc, char** argv) {
       {"always_current", DiskDefect::kAlwaysCurrent}};
   app.add_option("--disk-defect", options.first.disk_defect, "Use faulty disks, to test the checks")
       ->transform(CLI::CheckedTransformer(defects));
+  app.add_option("--report-gap", options.reported_gap_ms,
+                 "Also print each seed whose worst gap exceeds this many milliseconds");
   app.add_option("--expect-failure", options.expected_failure,
                  "Succeed, and stop, only once a failure starts with this text");
   CLI11_PARSE(app, argc, argv);

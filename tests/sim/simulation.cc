@@ -103,7 +103,10 @@ void check_promises(Cluster& cluster, const Plan& plan, SimulationResult& result
   check_source_leaves(model, world);
   for (const auto& check :
        lab::check::check_history(plan.scenario, world.get_history(), 1).checks) {
-    if (check.metric == kDeliveryGapMaxMs) result.max_gap_ms = check.value.value_or(0);
+    if (check.metric == kDeliveryGapMaxMs) {
+      result.max_gap_ms = check.value.value_or(0);
+      result.max_gap_evidence = check.evidence;
+    }
     if (check.status != lab::check::Status::kFail) continue;
     world.add_failure(fmt::format("{} {}: {:g}; {}", check.promise, get_name(check.metric),
                                   check.value.value_or(0), check.evidence));

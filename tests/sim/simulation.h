@@ -29,6 +29,7 @@ struct SimulationResult {
   size_t fault_count = 0;
   size_t request_count = 0;
   double max_gap_ms = 0;  // With Profile::kRelayFaults and Profile::kSiteFaults.
+  std::string max_gap_evidence;
 };
 
 SimulationResult run_simulation(const SimulationOptions& options);
