@@ -79,7 +79,6 @@ bool is_source_change(const Operation& operation) {
 bool is_change_lost(const RunModel& model, const FinalCalls& final_calls, const Member& member,
                     const Operation& change) {
   const FinalCall* call = find_final_call(final_calls, member);
-  if (call == nullptr) return true;
   const bool is_same_instance = call->call_id == change.call_id && !call->members.empty();
   if (is_same_instance && call->version < change.version) return true;
   const RosterMember* entry =
@@ -174,15 +173,23 @@ Measurement count_regressions(const RunModel& model, const Expectation& expectat
 Measurement count_lost_changes(const RunModel& model, const Expectation& expectation) {
   const FinalCalls final_calls = index_final_calls(model);
   if (final_calls.empty()) return {.evidence = "the final directory state could not be read"};
-  return count_over_members(
+  std::set<uint32_t> unread_calls;
+  Measurement losses = count_over_members(
       model, expectation, [&](const Member& member, const Interval& window, Measurement& result) {
         for (const Operation& change : member.operations) {
-          if (is_change(change) && change.is_saved() && window.contains(change.ack_ns) &&
-              is_change_lost(model, final_calls, member, change)) {
+          if (!is_change(change) || !change.is_saved() || !window.contains(change.ack_ns)) continue;
+          if (find_final_call(final_calls, member) == nullptr) {
+            unread_calls.insert(member.call->call);
+          } else if (is_change_lost(model, final_calls, member, change)) {
             result.count_violation([&] { return format_operation(member, change); });
           }
         }
       });
+  // An unread call is no evidence of a loss, and prevents a pass.
+  if (losses.value > 0 || unread_calls.empty()) return losses;
+  return {.evidence = fmt::format("the final state of {} calls with saved changes could not be "
+                                  "read; the other calls lost nothing",
+                                  unread_calls.size())};
 }
 
 Measurement count_unrequested_removals(const RunModel& model, const Expectation& expectation) {

@@ -95,6 +95,16 @@ TEST_F(MembershipMetricsTest, CountsLostJoinAndLostLeave) {
   EXPECT_EQ(measure_metric(kAcknowledgedChangeLossCount), 1);
 }
 
+TEST_F(MembershipMetricsTest, DistinguishesUnreadCallFromLostChange) {
+  events.add_event(history::Call{1, "unread", 0});
+  events.add_event(history::Participant{4, 0, 0, 0});
+  events.add_event(history::Incarnation{4, 4, 1});
+  add_outcome(2, 4, add_request(1, 4, kJoin), kSaved, 1);
+  EXPECT_TRUE(std::isnan(measure_metric(kAcknowledgedChangeLossCount)));
+  set_final_call(4, {0, 1});
+  EXPECT_EQ(measure_metric(kAcknowledgedChangeLossCount), 1);
+}
+
 TEST_F(MembershipMetricsTest, CountsLostSourceLeaveUnlessSuperseded) {
   add_outcome(6, 0, add_request(5, 0, kSourceLeave, 1), kSaved, 4);
   set_final_call(4, {0, 1, 2});
