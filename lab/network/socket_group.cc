@@ -1,14 +1,11 @@
 #include "lab/network/socket_group.h"
 
-#include <linux/sock_diag.h>
 #include <netinet/in.h>
-#include <netinet/udp.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include "base/datagram_sink.h"
 #include "io/clock.h"
-#include "io/udp_socket.h"
 
 namespace listcast::lab {
 namespace {
@@ -21,26 +18,6 @@ constexpr size_t kMaxDirectlyPolledCount = 24;
 constexpr int kSocketBufferSize = 16 * 1024 * 1024;
 constexpr size_t kTrainBufferSize = 65536;
 constexpr size_t kDatagramBufferSize = 2048;
-
-void enable_option(int descriptor, int level, int option) {
-  const int value = 1;
-  io::check_system_call(setsockopt(descriptor, level, option, &value, sizeof(value)),
-                        "setsockopt " + std::to_string(option));
-}
-
-// Without CAP_NET_ADMIN the kernel limits the size to net.core.rmem_max or wmem_max.
-void set_buffer_size(int descriptor, int privileged_option, int option) {
-  if (setsockopt(descriptor, SOL_SOCKET, privileged_option, &kSocketBufferSize, sizeof(int)) < 0) {
-    setsockopt(descriptor, SOL_SOCKET, option, &kSocketBufferSize, sizeof(int));
-  }
-}
-
-template <typename Value>
-Value read_control_value(const cmsghdr* control) {
-  Value value;
-  std::memcpy(&value, CMSG_DATA(control), sizeof(value));
-  return value;
-}
 
 }  // namespace
 
@@ -78,31 +55,27 @@ SocketGroup::SocketGroup(bool uses_gro)
 SocketGroup::~SocketGroup() = default;
 
 OpenSocket SocketGroup::open_socket(const SocketAddress& address, uint32_t tag) {
-  const int descriptor = io::check_system_call(
-      socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "create a UDP socket");
-  io::FileDescriptor owner(descriptor);
-  enable_option(descriptor, IPPROTO_IP, IP_PKTINFO);
-  enable_option(descriptor, SOL_SOCKET, SO_TIMESTAMPNS);
-  if (uses_gro_) enable_option(descriptor, IPPROTO_UDP, UDP_GRO);
-  set_buffer_size(descriptor, SO_RCVBUFFORCE, SO_RCVBUF);
-  set_buffer_size(descriptor, SO_SNDBUFFORCE, SO_SNDBUF);
+  auto socket = std::make_unique<io::UdpSocket>(
+      address, io::UdpSocketOptions{.buffer_size = kSocketBufferSize,
+                                    .receives_trains = uses_gro_,
+                                    .records_arrival_time = true});
+  const int descriptor = socket->get_descriptor();
+  const int enabled = 1;
+  io::check_system_call(setsockopt(descriptor, IPPROTO_IP, IP_PKTINFO, &enabled, sizeof(enabled)),
+                        "IP_PKTINFO");
   if (address.get_ipv4() == INADDR_ANY) {
     io::check_system_call(setsockopt(descriptor, SOL_SOCKET, SO_BINDTODEVICE, "lo", 2),
                           "bind to the loopback interface");
   }
-  sockaddr_storage native;
-  socklen_t length = io::to_native_address(address, AF_INET, native);
-  auto* generic = reinterpret_cast<sockaddr*>(&native);
-  io::check_system_call(bind(descriptor, generic, length), "bind " + address.to_string());
-  io::check_system_call(getsockname(descriptor, generic, &length), "getsockname");
-  sockets_.push_back({std::move(owner), io::from_native_address(native).port, tag});
+  const uint16_t port = socket->get_local_address().port;
+  sockets_.push_back({std::move(socket), descriptor, port, tag});
 
   for (; sockets_.size() > kMaxDirectlyPolledCount && registered_count_ < sockets_.size();
        ++registered_count_) {
     epoll_event event{EPOLLIN, {.u64 = registered_count_}};
-    io::check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD,
-                                    sockets_[registered_count_].descriptor.get(), &event),
-                          "epoll_ctl");
+    io::check_system_call(
+        epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, sockets_[registered_count_].descriptor, &event),
+        "epoll_ctl");
   }
   return {descriptor, sockets_.back().port};
 }
@@ -123,7 +96,7 @@ bool SocketGroup::poll_sockets(const Handler& handle_datagram) {
 
 bool SocketGroup::read_socket(const Socket& socket, const Handler& handle_datagram) {
   for (size_t batch = 0; batch < kMaxBatchCount; ++batch) {
-    const int count = recvmmsg(socket.descriptor.get(), buffers_->messages, kBatchSize, 0, nullptr);
+    const int count = recvmmsg(socket.descriptor, buffers_->messages, kBatchSize, 0, nullptr);
     if (count <= 0) return true;
     // Kernel timestamps are on the wall clock. Only their age is used. The order of the two reads
     // makes a preemption between them shift an arrival later, never earlier.
@@ -143,11 +116,11 @@ bool SocketGroup::read_socket(const Socket& socket, const Handler& handle_datagr
            control = CMSG_NXTHDR(&header, control)) {
         if (control->cmsg_level == IPPROTO_IP) {
           datagram.destination = SocketAddress::from_ipv4(
-              ntohl(read_control_value<in_pktinfo>(control).ipi_addr.s_addr), socket.port);
+              ntohl(io::read_control_value<in_pktinfo>(*control).ipi_addr.s_addr), socket.port);
         } else if (control->cmsg_level == IPPROTO_UDP) {
-          datagram_size = read_control_value<int>(control);
+          datagram_size = io::read_control_value<int>(*control);
         } else {
-          const auto [seconds, nanoseconds] = read_control_value<timespec>(control);
+          const auto [seconds, nanoseconds] = io::read_control_value<timespec>(*control);
           const Duration age = wall_time - std::chrono::seconds(seconds) - Duration(nanoseconds);
           datagram.arrival_time -= std::max(age, 0ns);
         }
@@ -166,12 +139,7 @@ bool SocketGroup::read_socket(const Socket& socket, const Handler& handle_datagr
 uint64_t SocketGroup::read_overflow_count() const {
   uint64_t overflow_count = 0;
   for (const Socket& socket : sockets_) {
-    std::array<uint32_t, SK_MEMINFO_VARS> values{};
-    socklen_t length = sizeof(values);
-    io::check_system_call(
-        getsockopt(socket.descriptor.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &length),
-        "getsockopt SO_MEMINFO");
-    overflow_count += values[SK_MEMINFO_DROPS];
+    overflow_count += socket.owner->read_receive_buffer().overflow_count;
   }
   return overflow_count;
 }

@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "base/socket_address.h"
 #include "base/time.h"
-#include "io/file_descriptor.h"
+#include "io/udp_socket.h"
 
 namespace listcast::lab {
 
@@ -47,7 +47,8 @@ class SocketGroup {
 
  private:
   struct Socket {
-    io::FileDescriptor descriptor;
+    std::unique_ptr<io::UdpSocket> owner;
+    int descriptor = -1;
     uint16_t port = 0;
     uint32_t tag = 0;
   };

@@ -43,13 +43,6 @@ struct ReceiveBuffers {
   std::array<uint8_t, UdpSocket::kReceiveBatchSize * kReceiveBufferStride> data;
 };
 
-template <typename Value>
-Value read_control_value(const cmsghdr& control) {
-  Value value;
-  std::memcpy(&value, CMSG_DATA(&control), sizeof(value));
-  return value;
-}
-
 ReceivedTrain parse_message(mmsghdr& message) {
   msghdr& header = message.msg_hdr;
   ReceivedTrain train{from_native_address(*static_cast<sockaddr_storage*>(header.msg_name)),

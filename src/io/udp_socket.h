@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <cstring>
 #include <span>
 
 #include "base/datagram_sink.h"
@@ -13,6 +14,14 @@ namespace listcast::io {
 // Converts for a socket of `family`. An AF_INET6 socket takes IPv4 addresses in mapped form.
 socklen_t to_native_address(const SocketAddress& address, int family, sockaddr_storage& native);
 SocketAddress from_native_address(const sockaddr_storage& native);
+
+// Returns the payload of an ancillary message, which may be unaligned for `Value`.
+template <typename Value>
+Value read_control_value(const cmsghdr& control) {
+  Value value;
+  std::memcpy(&value, CMSG_DATA(&control), sizeof(value));
+  return value;
+}
 
 struct UdpSocketOptions {
   // Requested size of each kernel buffer. Above net.core.rmem_max it needs CAP_NET_ADMIN.
