@@ -129,7 +129,10 @@ void CallClient::schedule_retry() {
 
 void CallClient::retry_requests() {
   retry_time_ = kNever;
-  if (should_be_member_ && core_.get_state() == MembershipState::kIdle) {
+  // The leave of an earlier incarnation may still be pending.
+  const MembershipState state = core_.get_state();
+  if (should_be_member_ &&
+      (state == MembershipState::kIdle || state == MembershipState::kLeaving)) {
     record_request(core_.join(context_.now), history::RequestKind::kJoin);
   }
   for (const RecordedRequest& request : std::exchange(refused_reads_, {})) {

@@ -17,9 +17,9 @@ constexpr Duration kMinTickInterval = 150us;
 // Lets the thread preempt unrelated processes. The kernel grants it only with CAP_SYS_NICE.
 constexpr int kNiceValue = -10;
 
-Duration read_thread_cpu_time() {
+Duration read_cpu_time(clockid_t clock) {
   timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
@@ -72,19 +72,28 @@ void EmulatorThread::remove_link_rules(size_t fault_index) {
 }
 
 void EmulatorThread::begin_measurement() {
-  post_task([this] {
-    statistics_ = {};
-    initial_overflow_count_ = sockets_.read_overflow_count();
-    initial_cpu_time_ = read_thread_cpu_time();
-  });
+  post_task([this] { final_statistics_.add_statistics(read_statistics(), -1); });
 }
 
 void EmulatorThread::end_measurement() {
-  post_task([this] {
-    final_statistics_ = statistics_;
-    final_statistics_.dropped_count += sockets_.read_overflow_count() - initial_overflow_count_;
-    final_statistics_.cpu_time = read_thread_cpu_time() - initial_cpu_time_;
-  });
+  post_task([this] { final_statistics_.add_statistics(read_statistics()); });
+}
+
+EmulatorTotals EmulatorThread::read_totals() {
+  std::unique_lock lock(mutex_);
+  EmulatorTotals totals = published_totals_;
+  lock.unlock();
+  if (clockid_t clock = 0; pthread_getcpuclockid(thread_.native_handle(), &clock) == 0) {
+    totals.cpu_time = read_cpu_time(clock);
+  }
+  return totals;
+}
+
+EmulatorStatistics EmulatorThread::read_statistics() const {
+  EmulatorStatistics statistics = statistics_;
+  statistics.dropped_count += sockets_.read_overflow_count();
+  statistics.cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
+  return statistics;
 }
 
 void EmulatorThread::run_loop(const std::stop_token& stop_token) {
@@ -111,6 +120,7 @@ void EmulatorThread::run_tasks() {
   {
     const std::lock_guard lock(mutex_);
     tasks.swap(tasks_);
+    published_totals_ = static_cast<const EmulatorTotals&>(statistics_);
   }
   for (const auto& task : tasks) task();
 }

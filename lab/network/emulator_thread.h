@@ -36,6 +36,8 @@ class EmulatorThread {
   void remove_link_rules(size_t fault_index);
   void begin_measurement();
   void end_measurement();
+  // Returns the totals since start_thread, without receive buffer overflows. The thread is running.
+  EmulatorTotals read_totals();
 
   // Covers the time from begin_measurement to end_measurement. Valid after stop_thread.
   const EmulatorStatistics& get_statistics() const { return final_statistics_; }
@@ -55,6 +57,7 @@ class EmulatorThread {
 
   void run_loop(const std::stop_token& stop_token);
   void run_tasks();
+  EmulatorStatistics read_statistics() const;
   void process_due_datagrams(TimePoint limit);
 
   Duration poll_interval_;
@@ -64,10 +67,9 @@ class EmulatorThread {
   std::vector<Datagram*> outgoing_;
   EmulatorStatistics statistics_;
   EmulatorStatistics final_statistics_;
-  uint64_t initial_overflow_count_ = 0;
-  Duration initial_cpu_time_{};
 
   std::mutex mutex_;
+  EmulatorTotals published_totals_;
   std::vector<std::function<void()>> tasks_;
   std::exception_ptr failure_;
   std::jthread thread_;

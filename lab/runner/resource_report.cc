@@ -9,7 +9,7 @@ namespace listcast::lab {
 history::Validity report_validity(const std::string& component,
                                   const std::vector<EmulatorThread*>& threads, double duration_s) {
   EmulatorStatistics total;
-  for (const EmulatorThread* thread : threads) total.merge_statistics(thread->get_statistics());
+  for (const EmulatorThread* thread : threads) total.add_statistics(thread->get_statistics());
   const double lateness_p99_ms = to_milliseconds(total.get_lateness(0.99));
   fmt::print(
       "{}: {} threads, {:.2f} cores, {:.0f} datagrams/s, {} dropped, lateness p50 {:.2f} ms, "

@@ -8,6 +8,7 @@
 #include "lab/nodes/cluster_generation.h"
 #include "lab/runner/cpu_plan.h"
 #include "lab/runner/final_calls.h"
+#include "lab/runner/load_log.h"
 #include "lab/runner/resource_report.h"
 #include "lab/runner/verdict_poller.h"
 #include "lab/timeline/churn_events.h"
@@ -86,6 +87,8 @@ class ScenarioRun {
   NodeProxy proxy_;
   LocalCluster nodes_;
   LoadGenerator generator_;
+  LoadLog load_log_{options_.output_directory / "logs" / "load.tsv", layout_, nodes_,
+                    generator_.list_threads(), proxy_.list_threads()};
 
   TimePoint origin_;
   TimePoint health_check_time_;
@@ -175,6 +178,7 @@ void ScenarioRun::check_health() {
     throw std::runtime_error(fmt::format("interrupted by signal {}", *signal));
   }
   for (EmulatorThread* thread : list_emulator_threads()) thread->check_thread();
+  load_log_.write_due_row(origin_ == TimePoint() ? std::nullopt : std::optional(origin_));
   for (const std::string& description : nodes_.detect_crashes()) {
     if (origin_ == TimePoint()) throw std::runtime_error(description);
     events_.record_event(history::RunError{description});
@@ -319,8 +323,9 @@ void ScenarioRun::record_final_calls() {
   std::vector<history::FinalCall> records =
       read_final_calls(calls, cluster_.config, nodes_, deadline);
   if (records.size() < calls.size()) {
-    fmt::print("{} of {} calls could not be read from the directory\n",
-               calls.size() - records.size(), calls.size());
+    events_.record_event(history::RunError{
+        fmt::format("the final state of {} of {} calls could not be read from the directory",
+                    calls.size() - records.size(), calls.size())});
   }
   for (history::FinalCall& record : records) events_.record_event(std::move(record));
   if (options_.machines.is_distributed()) wait_until(deadline);

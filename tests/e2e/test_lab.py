@@ -4,6 +4,7 @@ A busy machine can make a run invalid through lateness alone, so these tests ass
 and on the history, and accept no other reason for invalidity.
 """
 
+import csv
 import json
 import os
 import subprocess
@@ -54,6 +55,9 @@ def test_every_action_runs_and_keeps_the_safety_promises(tmp_path: Path) -> None
                    for sample in samples), f"faults[{index}] dropped nothing"
     assert {event["kind"] for event in read_events(tmp_path, "request")} == {
         "join", "leave", "source_leave", "source_join", "repeat_join", "read"}
+    with (tmp_path / "logs" / "load.tsv").open() as load_file:
+        rows = list(csv.DictReader(load_file, delimiter="\t"))
+    assert max(float(row["generator_datagrams_per_s"]) for row in rows) > 1000
     assert run_lab("check", SCENARIO_FILE, tmp_path).stdout.splitlines()[-1] == (
         result.stdout.splitlines()[-1])
 
@@ -109,6 +113,22 @@ def test_a_target_without_a_match_makes_the_run_invalid(tmp_path: Path) -> None:
     assert result.returncode == 1
     assert "faults[2] at 0.5 s did not run: its target matches nothing" in result.stdout
     assert json.loads(result.stdout.splitlines()[-1])["valid"] is False
+
+
+def test_a_refused_join_is_retried_while_a_leave_is_pending(tmp_path: Path) -> None:
+    replicas = {"type": "directory_replicas", "sites": ["b", "c"]}
+    scenario = write_scenario(
+        tmp_path, duration_s=8, warmup_s=0,
+        home_links={**json.loads(SCENARIO_FILE.read_text())["home_links"], "nat_rebinds": []},
+        churn={"phases": [], "events": [
+            {"at_s": 2, "spread_s": 0.1, "operation": "leave_and_rejoin", "interval_ms": 50,
+             "target": {"type": "participants", "count": 5}}]},
+        faults=[{"at_s": 0, "action": "kill", "target": replicas},
+                {"at_s": 6, "action": "restart", "target": replicas}],
+        expect=[{"promise": "P8", "metric": "join_ack_p99_ms", "operator": "<=",
+                 "threshold": 9000}])
+    assert_checks_pass(run_lab("run", scenario, "--output", tmp_path), tmp_path)
+    assert "refused" in {event["result"] for event in read_events(tmp_path, "outcome")}
 
 
 def test_an_unknown_key_is_named(tmp_path: Path) -> None:

@@ -1,0 +1,52 @@
+#include "lab/runner/load_log.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <utility>
+
+#include "io/clock.h"
+
+namespace listcast::lab {
+
+LoadLog::LoadLog(const std::filesystem::path& path, const ClusterLayout& layout,
+                 const LocalCluster& cluster, std::vector<EmulatorThread*> generator_threads,
+                 std::vector<EmulatorThread*> proxy_threads)
+    : file_(path),
+      row_time_(io::read_clock()),
+      emulators_{{{std::move(generator_threads)}, {std::move(proxy_threads)}}} {
+  for (EndpointIndex node = 0; node < layout.nodes.size(); ++node) {
+    processes_.push_back({cluster.find_process(node), layout.nodes[node].is_relay ? 0U : 1U});
+  }
+  processes_.push_back({cluster.find_monitor(), 2});
+  std::erase_if(processes_, [](const Process& entry) { return entry.process == nullptr; });
+  file_ << "time_s\tgenerator_cores\tgenerator_datagrams_per_s\tgenerator_late_percent\t"
+           "proxy_cores\tproxy_datagrams_per_s\tproxy_late_percent\t"
+           "relay_cores\tdirectory_cores\tmonitor_cores\n";
+}
+
+void LoadLog::write_due_row(std::optional<TimePoint> origin) {
+  const TimePoint now = io::read_clock();
+  if (now < row_time_ + 1s) return;
+  const double elapsed_s = to_seconds(now - std::exchange(row_time_, now));
+  file_ << (origin ? fmt::format("{:.1f}", to_seconds(now - *origin)) : "setup");
+  for (Emulator& emulator : emulators_) {
+    EmulatorTotals change;
+    for (EmulatorThread* thread : emulator.threads) change.add_totals(thread->read_totals());
+    change.add_totals(std::exchange(emulator.totals, change), -1);
+    file_ << fmt::format("\t{:.2f}\t{:.0f}\t{:.2f}", to_seconds(change.cpu_time) / elapsed_s,
+                         change.packet_count / elapsed_s,
+                         100.0 * change.late_count / std::max<uint64_t>(change.timed_count, 1));
+  }
+  std::array<double, 3> core_counts{};
+  for (Process& entry : processes_) {
+    const Duration cpu_time = entry.process->read_cpu_time().value_or(0ns);
+    const Duration previous_time = std::exchange(entry.cpu_time, cpu_time);
+    // A restart resets the CPU time.
+    core_counts[entry.column_index] +=
+        to_seconds(cpu_time < previous_time ? cpu_time : cpu_time - previous_time) / elapsed_s;
+  }
+  file_ << fmt::format("\t{:.2f}\n", fmt::join(core_counts, "\t")) << std::flush;
+}
+
+}  // namespace listcast::lab
