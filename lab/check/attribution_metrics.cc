@@ -14,67 +14,12 @@ using history::Verdict;
 
 // A verdict is justified by a drop at most this long before it.
 constexpr int64_t kBlameMemoryNs = 20 * kSecond;
-// Half of what one audio flow sends in kSustainedLossNs. A hop with less carries no media.
-constexpr uint64_t kMinMediaPacketCount = 250;
-
-class DropIndex {
- public:
-  explicit DropIndex(const RunModel& model) : model_(model) {
-    for (const HopSample& sample : model.get_history().get_events<HopSample>()) {
-      samples_[sample.hop].push_back(&sample);
-      if (sample.dropped_count > 0) drop_times_[sample.hop].add({sample.from_ns, sample.time_ns});
-      if (sample.dropped_count * 2 > sample.packet_count) {
-        heavy_drop_times_[sample.hop].add({sample.from_ns, sample.time_ns});
-      }
-    }
-  }
-
-  // A relay also drops while it is dead, paused or overloaded.
-  bool has_drop(const Hop& hop, const Interval& interval) const {
-    const auto entry = drop_times_.find(hop);
-    return (entry != drop_times_.end() && entry->second.overlaps(interval)) ||
-           (hop.kind == HopKind::kRelay &&
-            model_.get_faults().get_failure_time(hop.from).overlaps(interval));
-  }
-
-  // Whether a recent sample lost over half, so that "unreachable" names the hop correctly.
-  bool is_mostly_dropping(const Hop& hop, int64_t time_ns) const {
-    const auto entry = heavy_drop_times_.find(hop);
-    return entry != heavy_drop_times_.end() &&
-           entry->second.overlaps({time_ns - kSettleNs, time_ns});
-  }
-
-  // The highest loss ratio of any kSustainedLossNs in `interval` with at least `min_packet_count`.
-  double get_sustained_loss(const Hop& hop, Interval interval, uint64_t min_packet_count) const {
-    const auto entry = samples_.find(hop);
-    if (entry == samples_.end()) return 0;
-    interval.to = std::min(interval.to, convert_seconds(model_.get_scenario().duration_s));
-    double highest_ratio = 0;
-    for (int64_t from = interval.from; from + kSustainedLossNs <= interval.to; from += kSecond) {
-      uint64_t packet_count = 0;
-      uint64_t dropped_count = 0;
-      auto sample = std::ranges::upper_bound(entry->second, from, {}, &HopSample::time_ns);
-      for (; sample != entry->second.end() && (*sample)->from_ns < from + kSustainedLossNs;
-           ++sample) {
-        packet_count += (*sample)->packet_count;
-        dropped_count += (*sample)->dropped_count;
-      }
-      if (packet_count < min_packet_count) continue;
-      highest_ratio = std::max(highest_ratio, static_cast<double>(dropped_count) / packet_count);
-    }
-    return highest_ratio;
-  }
-
- private:
-  const RunModel& model_;
-  std::map<Hop, std::vector<const HopSample*>> samples_;
-  std::map<Hop, IntervalSet> drop_times_;
-  std::map<Hop, IntervalSet> heavy_drop_times_;
-};
+constexpr uint64_t kMinMediaPacketCount = 10 * kMinMediaPacketsPerSecond;
 
 class AttributionTimer {
  public:
-  explicit AttributionTimer(const RunModel& model) : faults_(model.get_faults()), drops_(model) {
+  AttributionTimer(const RunModel& model, const DropIndex& drops)
+      : faults_(model.get_faults()), drops_(drops) {
     for (const Verdict& verdict : model.get_history().get_events<Verdict>()) {
       if (verdict.is_loss || drops_.is_mostly_dropping(verdict.hop, verdict.time_ns))
         verdict_times_[verdict.hop].push_back(verdict.time_ns);
@@ -100,19 +45,22 @@ class AttributionTimer {
     return false;
   }
 
-  // Requires a verdict on any hop of `spans` if they lost enough together. Little traffic counts
-  // here, because routes move off a lossy link and leave only probes on it.
+  // Requires a verdict on any hop of `spans` if they lost enough together. One second of media
+  // on a link suffices here, because routes move off a lossy link and leave only keepalives on it.
   void require_any_of_spans(std::span<const FaultSpan* const> spans,
                             const FlowLosses& flow_losses) {
     std::set<Hop> hops;
     int64_t start_ns = kNever;
     double loss_ratio = 0;
     bool has_lossy_flow = false;
+    bool has_lost_media = false;
     for (const FaultSpan* span : spans) {
       double span_ratio = 0;
       for (const Hop& hop : get_hops(*span)) {
         span_ratio = std::max(span_ratio, drops_.get_sustained_loss(hop, span->interval, 1));
-        if (drops_.has_drop(hop, span->interval)) hops.insert(hop);
+        if (!drops_.has_drop(hop, span->interval)) continue;
+        hops.insert(hop);
+        has_lost_media |= hop.kind == HopKind::kRelay || drops_.has_media_drop(hop, span->interval);
       }
       loss_ratio += span_ratio;
       const auto flow_loss = flow_losses.find(span->fault);
@@ -122,7 +70,9 @@ class AttributionTimer {
           span->action == FaultAction::kRelayOverload && flow_loss != flow_losses.end();
       start_ns = std::min(start_ns, starts_late ? flow_loss->second : span->interval.from);
     }
-    if (has_lossy_flow || loss_ratio > kSustainedLossRatio) require_any(hops, start_ns);
+    if (has_lost_media && (has_lossy_flow || loss_ratio > kSustainedLossRatio)) {
+      require_any(hops, start_ns);
+    }
   }
 
   static std::set<Hop> get_hops(const FaultSpan& span) {
@@ -153,7 +103,7 @@ class AttributionTimer {
   }
 
   const FaultModel& faults_;
-  DropIndex drops_;
+  const DropIndex& drops_;
   std::map<Hop, std::vector<int64_t>> verdict_times_;
   Measurement result_;
 };
@@ -192,10 +142,10 @@ std::vector<const FaultSpan*> get_attributed_spans(const RunModel& model,
 }
 
 Measurement measure_attribution_delay(const RunModel& model, const Expectation& expectation,
-                                      const FlowLosses& flow_losses) {
+                                      const DropIndex& drops, const FlowLosses& flow_losses) {
   if (!has_verdict_polls(model)) return {.is_supported = false};
   const Filter& filter = expectation.filter;
-  AttributionTimer timer(model);
+  AttributionTimer timer(model, drops);
   for (const Member& member : model.get_members()) {
     if (member.participant->home_link_class != filter.lossy_home_link_class) continue;
     for (const HopKind kind : {HopKind::kUplink, HopKind::kDownlink}) {
@@ -219,9 +169,9 @@ Measurement measure_attribution_delay(const RunModel& model, const Expectation& 
 }
 
 // A verdict stays listed over many polls, so each wrongly named hop counts once.
-Measurement count_wrong_verdicts(const RunModel& model, const Expectation& expectation) {
+Measurement count_wrong_verdicts(const RunModel& model, const Expectation& expectation,
+                                 const DropIndex& drops, const RelayLosses& relay_losses) {
   if (!has_verdict_polls(model)) return {.is_supported = false};
-  const DropIndex drops(model);
   const Interval window = model.get_violation_window(expectation);
   Measurement result{0};
   std::set<Hop> counted_hops;
@@ -231,6 +181,7 @@ Measurement count_wrong_verdicts(const RunModel& model, const Expectation& expec
     if (!verdict.is_loss || !window.contains(verdict.time_ns) || drops.has_drop(hop, recent)) {
       continue;
     }
+    if (hop.kind == HopKind::kRelay && relay_losses.has_loss(hop.from, recent)) continue;
     const bool is_adjacent =
         hop.kind != HopKind::kRelay && has_dropping_relay(model, drops, hop, recent);
     const bool is_participant_down =

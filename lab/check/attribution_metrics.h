@@ -5,14 +5,9 @@
 #include <vector>
 
 #include "lab/check/measurement.h"
-#include "lab/check/run_model.h"
+#include "lab/check/relay_losses.h"
 
 namespace listcast::lab::check {
-
-// Loss has to be attributed when it exceeds this ratio for this long. The period is 10 s less a
-// tolerance, because a fault and its heal are applied a little after their nominal times.
-inline constexpr double kSustainedLossRatio = 0.01;
-inline constexpr int64_t kSustainedLossNs = 10 * kSecond - 100 * kMillisecond;
 
 // The faults that an attribution_delay_max_s expectation is about: those of its filter, or else
 // every link_loss and relay_overload that starts in its window.
@@ -23,8 +18,9 @@ std::vector<const FaultSpan*> get_attributed_spans(const RunModel& model,
 using FlowLosses = std::map<size_t, int64_t>;
 
 Measurement measure_attribution_delay(const RunModel& model, const Expectation& expectation,
-                                      const FlowLosses& flow_losses);
+                                      const DropIndex& drops, const FlowLosses& flow_losses);
 // false_blame_count and adjacent_link_blame_count.
-Measurement count_wrong_verdicts(const RunModel& model, const Expectation& expectation);
+Measurement count_wrong_verdicts(const RunModel& model, const Expectation& expectation,
+                                 const DropIndex& drops, const RelayLosses& relay_losses);
 
 }  // namespace listcast::lab::check

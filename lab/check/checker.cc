@@ -24,10 +24,11 @@ constexpr std::string_view kStatusNames[] = {"pass", "fail", "not_exercised", "u
 struct FlowTotals {
   std::vector<FlowAccumulator> accumulators;
   GapReport gaps;
+  RelayLosses relay_losses;
 };
 
-FlowTotals accumulate_flows(const RunModel& model, size_t thread_count) {
-  FlowTotals totals{{}, GapReport(model)};
+FlowTotals accumulate_flows(const RunModel& model, const DropIndex& drops, size_t thread_count) {
+  FlowTotals totals{{}, GapReport(model), RelayLosses(model, drops)};
   for (const Expectation& expectation : model.get_scenario().expect) {
     totals.accumulators.emplace_back(model, expectation);
   }
@@ -39,6 +40,7 @@ FlowTotals accumulate_flows(const RunModel& model, size_t thread_count) {
       builder.visit_flows(members[index], [&](const Flow& flow) {
         for (FlowAccumulator& accumulator : parts[part].accumulators) accumulator.add_flow(flow);
         parts[part].gaps.add_flow(flow);
+        parts[part].relay_losses.add_flow(flow);
       });
     }
   });
@@ -47,12 +49,14 @@ FlowTotals accumulate_flows(const RunModel& model, size_t thread_count) {
       totals.accumulators[index].merge(part.accumulators[index]);
     }
     totals.gaps.merge(part.gaps);
+    totals.relay_losses.merge(part.relay_losses);
   }
   return totals;
 }
 
 Measurement measure_metric(const RunModel& model, const Expectation& expectation,
-                           const FlowAccumulator& flows) {
+                           const FlowAccumulator& flows, const DropIndex& drops,
+                           const RelayLosses& relay_losses) {
   Measurement from_flows = flows.get_measurement();
   switch (expectation.metric) {
     case Metric::kParticipantsPerRelayCore:
@@ -81,10 +85,10 @@ Measurement measure_metric(const RunModel& model, const Expectation& expectation
     case Metric::kUplinkOfferedLoadRatioMax:
       return measure_uplink_load(model, expectation);
     case Metric::kAttributionDelayMaxS:
-      return measure_attribution_delay(model, expectation, flows.get_flow_losses());
+      return measure_attribution_delay(model, expectation, drops, flows.get_flow_losses());
     case Metric::kFalseBlameCount:
     case Metric::kAdjacentLinkBlameCount:
-      return count_wrong_verdicts(model, expectation);
+      return count_wrong_verdicts(model, expectation, drops, relay_losses);
     default:
       return from_flows;
   }
@@ -126,12 +130,14 @@ std::vector<std::string> find_invalidity_reasons(const history::History& history
 Report check_history(const Scenario& scenario, const history::History& history,
                      size_t thread_count) {
   const RunModel model(scenario, history);
-  const FlowTotals totals = accumulate_flows(model, thread_count);
+  const DropIndex drops(model);
+  const FlowTotals totals = accumulate_flows(model, drops, thread_count);
   Report report{find_invalidity_reasons(history), std::vector<CheckResult>(scenario.expect.size()),
                 totals.gaps.format_json()};
   history::run_in_parallel(thread_count, scenario.expect.size(), [&](size_t index) {
     const Expectation& expectation = scenario.expect[index];
-    const Measurement measurement = measure_metric(model, expectation, totals.accumulators[index]);
+    const Measurement measurement =
+        measure_metric(model, expectation, totals.accumulators[index], drops, totals.relay_losses);
     report.checks[index] = {expectation.promise, expectation.metric, measurement.value,
                             get_status(expectation, measurement), measurement.evidence};
   });

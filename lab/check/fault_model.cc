@@ -2,11 +2,18 @@
 
 #include <fmt/format.h>
 
+#include <array>
+
 namespace listcast::lab::check {
 namespace {
 
 using history::Hop;
 using history::HopKind;
+
+// How long after its last use of a faulted hop exclude_faulted_flows leaves a flow out.
+constexpr int64_t kFaultRecoveryNs = 5 * kSecond;
+// Routes stay off a link for 30 s after they last saw loss on it, which is up to 3 s after its end.
+constexpr int64_t kDetourHoldNs = 33 * kSecond;
 
 std::set<Endpoint> get_endpoints(const history::Endpoints& endpoints) {
   std::set<Endpoint> result(endpoints.nodes.begin(), endpoints.nodes.end());
@@ -28,6 +35,12 @@ bool is_separated(const FaultSpan& span, const Endpoint& first, const Endpoint& 
   return span.action == FaultAction::kPartition &&
          ((span.targets.contains(first) && span.side_b.contains(second)) ||
           (span.targets.contains(second) && span.side_b.contains(first)));
+}
+
+// The relay links of a span sort after its home links.
+template <typename Predicate>
+bool has_relay_link(const FaultSpan& span, Predicate predicate) {
+  return std::any_of(span.hops.lower_bound({HopKind::kRelayLink}), span.hops.end(), predicate);
 }
 
 }  // namespace
@@ -60,6 +73,12 @@ FaultModel::FaultModel(const Scenario& scenario, const history::History& history
       if (const auto* participant = std::get_if<uint32_t>(&endpoint)) {
         sides[*participant].emplace_back(&span, true);
       }
+    }
+  }
+  for (const auto& node : history.get_events<history::Node>()) {
+    if (node.role != history::NodeRole::kRelay) continue;
+    for (const Interval& outage : get_downtime(node.name)) {
+      relay_failure_instants_.add({outage.from, outage.from});
     }
   }
   common_time_without_majority_ = find_time_without_majority(std::string());
@@ -192,15 +211,41 @@ std::set<std::string> FaultModel::get_used_relays(uint32_t participant,
 
 // Links are encrypted, so a flow's route is known only by its ends. Between sites it can include
 // one more relay in either site.
-bool FaultModel::may_use_link(const Hop& link, const std::string& ingress,
-                              const std::string& egress) const {
+bool FaultModel::may_use_link(const Hop& link, const Path& path) const {
   const auto is_same_site = [&](const std::string& first, const std::string& second) {
     return node_sites_.contains(first) && node_sites_.contains(second) &&
            node_sites_.at(first) == node_sites_.at(second);
   };
-  if (is_same_site(link.from, link.to)) return link.from == ingress && link.to == egress;
-  return (link.from == ingress && is_same_site(link.to, egress)) ||
-         (link.to == egress && is_same_site(link.from, ingress));
+  if (link.from != path.ingress && link.to != path.egress) return false;
+  if (is_same_site(link.from, link.to)) return link.from == path.ingress && link.to == path.egress;
+  return is_same_site(link.from, path.ingress) && is_same_site(link.to, path.egress);
+}
+
+bool FaultModel::is_route_faulted(const FaultSpan& span, const Path& path) const {
+  return is_separated(span, path.ingress, path.egress) ||
+         has_relay_link(span, [&](const Hop& link) { return may_use_link(link, path); });
+}
+
+IntervalSet FaultModel::get_detour_time(const Path& path) const {
+  IntervalSet result;
+  for (const FaultSpan& span : spans_) {
+    if (span.action == FaultAction::kLinkLoss && is_route_faulted(span, path)) {
+      result.add(span.interval);
+    }
+  }
+  return result.widen(0, kDetourHoldNs).intersect(path.interval);
+}
+
+std::vector<FaultModel::Path> FaultModel::list_paths(uint32_t sender, uint32_t receiver,
+                                                     const Interval& interval) const {
+  std::vector<Path> paths;
+  for (const Use& up : get_uses(sender, true)) {
+    for (const Use& down : get_uses(receiver, false)) {
+      const Interval common = up.interval.intersect(down.interval).intersect(interval);
+      if (!common.is_empty()) paths.push_back({common, up.relay, down.relay});
+    }
+  }
+  return paths;
 }
 
 IntervalSet FaultModel::get_faulted_use(const FaultSpan& span, uint32_t sender,
@@ -210,26 +255,38 @@ IntervalSet FaultModel::get_faulted_use(const FaultSpan& span, uint32_t sender,
     return IntervalSet(span.interval);
   }
   IntervalSet result;
-  for (const Use& up : get_uses(sender, true)) {
-    for (const Use& down : get_uses(receiver, false)) {
-      const Interval common = up.interval.intersect(down.interval).intersect(span.interval);
-      if (common.is_empty()) continue;
-      const Endpoint path[] = {sender, up.relay, down.relay, receiver};
-      for (size_t index = 0; index < std::size(path); ++index) {
-        const auto target = span.targets.find(path[index]);
-        if (target != span.targets.end() && span.action != FaultAction::kPartition) {
-          result.add(common.intersect(target->second));
-        }
-        if (index > 0 && is_separated(span, path[index - 1], path[index])) result.add(common);
+  for (const Path& path : list_paths(sender, receiver, span.interval)) {
+    for (const Endpoint& endpoint :
+         std::array<Endpoint, 4>{sender, path.ingress, path.egress, receiver}) {
+      const auto target = span.targets.find(endpoint);
+      if (target != span.targets.end() && span.action != FaultAction::kPartition) {
+        result.add(path.interval.intersect(target->second));
       }
-      // The links of a span sort after its home links.
-      for (auto link = span.hops.lower_bound({HopKind::kRelayLink}); link != span.hops.end();
-           ++link) {
-        if (may_use_link(*link, up.relay, down.relay)) result.add(common);
-      }
+    }
+    if (is_separated(span, sender, path.ingress) || is_route_faulted(span, path) ||
+        is_separated(span, path.egress, receiver)) {
+      result.add(path.interval);
     }
   }
   return result;
+}
+
+IntervalSet FaultModel::get_faulted_time(uint32_t sender, uint32_t receiver) const {
+  IntervalSet result;
+  for (const FaultSpan& span : spans_) result.add(get_faulted_use(span, sender, receiver));
+  // A detour leads from the ingress through any relay to the egress.
+  for (const Path& path : list_paths(sender, receiver)) {
+    const auto is_on_detour = [&](const Hop& link) {
+      return link.from == path.ingress || link.to == path.egress;
+    };
+    for (const Interval& detour : get_detour_time(path)) {
+      result.add(relay_failure_instants_.intersect(detour));
+      for (const FaultSpan& span : spans_) {
+        if (has_relay_link(span, is_on_detour)) result.add(detour.intersect(span.interval));
+      }
+    }
+  }
+  return result.widen(kFlightNs, kFaultRecoveryNs);
 }
 
 }  // namespace listcast::lab::check

@@ -15,6 +15,9 @@
 
 namespace listcast::lab::check {
 
+// Packets sent this long before a leave or a fault may still be in flight when it happens.
+inline constexpr int64_t kFlightNs = kSecond;
+
 // A node's name or a participant's number.
 using Endpoint = std::variant<std::string, uint32_t>;
 
@@ -30,6 +33,13 @@ struct FaultSpan {
 
 class FaultModel {
  public:
+  // The first and last relay of a flow during `interval`. An empty name means none.
+  struct Path {
+    Interval interval;
+    std::string ingress;
+    std::string egress;
+  };
+
   FaultModel(const Scenario& scenario, const history::History& history);
 
   // In order of their start.
@@ -42,8 +52,13 @@ class FaultModel {
   const IntervalSet& get_time_without_majority(uint32_t participant) const;
   // The relays that carried the participant's media during `interval`, in either direction.
   std::set<std::string> get_used_relays(uint32_t participant, const Interval& interval) const;
+  std::vector<Path> list_paths(uint32_t sender, uint32_t receiver,
+                               const Interval& interval = {}) const;
   // When media from `sender` to `receiver` used something that `span` had faulted.
   IntervalSet get_faulted_use(const FaultSpan& span, uint32_t sender, uint32_t receiver) const;
+  // What exclude_faulted_flows leaves out: that time for every span, on the flow's usual route or
+  // on a detour, with the margins before and after.
+  IntervalSet get_faulted_time(uint32_t sender, uint32_t receiver) const;
 
  private:
   struct Use {
@@ -56,14 +71,16 @@ class FaultModel {
   bool has_majority(const Endpoint& participant, int64_t time_ns) const;
   IntervalSet find_time_without_majority(const Endpoint& participant) const;
   std::span<const Use> get_uses(uint32_t participant, bool is_uplink) const;
-  bool may_use_link(const history::Hop& link, const std::string& ingress,
-                    const std::string& egress) const;
+  bool may_use_link(const history::Hop& link, const Path& path) const;
+  bool is_route_faulted(const FaultSpan& span, const Path& path) const;
+  IntervalSet get_detour_time(const Path& path) const;
 
   const Scenario& scenario_;
   std::map<std::string, size_t> node_sites_;
   std::vector<history::Node> replicas_;
   std::vector<FaultSpan> spans_;
   std::map<Endpoint, IntervalSet> downtime_;
+  IntervalSet relay_failure_instants_;
   std::map<std::pair<uint32_t, bool>, std::vector<Use>> uses_;
   // Participants that no network fault names share common_time_without_majority_.
   std::unordered_map<uint32_t, IntervalSet> time_without_majority_;

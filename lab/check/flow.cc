@@ -14,8 +14,10 @@ using history::RequestKind;
 constexpr uint32_t kNotSent = UINT32_MAX;
 // The SDK numbers a track's packets consecutively, so a larger step is a malformed history.
 constexpr uint32_t kMaxSequenceStep = 1 << 20;
+constexpr double kMinGapVideoFps = 15;
+constexpr double kMinGapVideoLinkMbps = 20;
 
-// A period in which the receiver did not want the sender's media.
+// A period in which the receiver was unsubscribed from the sender.
 struct Unsubscription {
   int64_t leave_request_ns;
   int64_t leave_ack_ns;
@@ -68,6 +70,16 @@ std::string format_flow(const Flow& flow) {
   return fmt::format("{} track {} from {} to {}", flow.is_video ? "video" : "audio", flow.track,
                      flow.sender != nullptr ? format_member(*flow.sender) : "an unknown sender",
                      format_member(*flow.receiver));
+}
+
+bool has_gap_metric(const Scenario& scenario, const Flow& flow) {
+  if (flow.sender == nullptr) return false;
+  if (!flow.is_video) return true;
+  const auto& video = scenario.media[flow.sender->participant->media_profile].video;
+  const HomeLinkClass& up = *flow.sender->home_link;
+  const HomeLinkClass& down = *flow.receiver->home_link;
+  return video && video->fps >= kMinGapVideoFps && up.loss_percent == 0 && down.loss_percent == 0 &&
+         up.up_mbps >= kMinGapVideoLinkMbps && down.down_mbps >= kMinGapVideoLinkMbps;
 }
 
 FlowBuilder::FlowBuilder(const RunModel& model, size_t thread_count) : model_(model) {
@@ -141,10 +153,8 @@ void FlowBuilder::describe_path(Flow& flow) const {
   const Scenario& scenario = model_.get_scenario();
   const Member& sender = *flow.sender;
   const Member& receiver = *flow.receiver;
-  const auto& classes = scenario.home_links.classes;
   flow.link_delay_ns = convert_seconds(
-      (classes[sender.participant->home_link_class].delay_ms +
-       classes[receiver.participant->home_link_class].delay_ms +
+      (sender.home_link->delay_ms + receiver.home_link->delay_ms +
        scenario.inter_site_one_way_delay_ms[sender.participant->site][receiver.participant->site]) /
       1000);
 
@@ -163,7 +173,10 @@ void FlowBuilder::describe_path(Flow& flow) const {
 
 void FlowBuilder::match_deliveries(const SentTrack& track, const Records& received, Flow& flow) {
   flow.packets.reserve(track.sends.size());
-  for (const MediaRecord* send : track.sends) flow.packets.push_back({send->time_ns});
+  for (const MediaRecord* send : track.sends) {
+    flow.packets.push_back(
+        {send->time_ns, kNever, (send->argument & history::kSendIsRejected) != 0});
+  }
   IntervalSet after_request;
   IntervalSet after_ack;
   if (flow.sender != nullptr) {
@@ -198,7 +211,7 @@ void FlowBuilder::match_deliveries(const SentTrack& track, const Records& receiv
         record->size != track.sends[index]->size ||
         record->time_ns < flow.receiver->join_request_ns) {
       add_violation(Metric::kInvalidDeliveryCount);
-    } else if (flow.packets[index].delivery_ns != kNever) {
+    } else if (flow.packets[index].is_delivered()) {
       add_violation(Metric::kDuplicateCount);
     } else {
       if (offset < last_offset) add_violation(Metric::kOutOfOrderCount);
@@ -210,7 +223,7 @@ void FlowBuilder::match_deliveries(const SentTrack& track, const Records& receiv
   for (size_t offset = first_offset; offset <= last_offset && offset < sequence_count; ++offset) {
     if (track.indexes[offset] == kNotSent) continue;
     const Packet& packet = flow.packets[track.indexes[offset]];
-    if (is_reported[offset] == (packet.delivery_ns != kNever)) {
+    if (is_reported[offset] == packet.is_delivered()) {
       flow.violations.push_back({Metric::kUnreportedGapCount, packet.send_ns,
                                  static_cast<uint32_t>(track.first_sequence + offset)});
     }

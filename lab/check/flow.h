@@ -15,6 +15,9 @@ namespace listcast::lab::check {
 struct Packet {
   int64_t send_ns = 0;
   int64_t delivery_ns = kNever;  // The first delivery.
+  bool is_rejected = false;      // By the sender's SDK.
+
+  bool is_delivered() const { return delivery_ns != kNever; }
 };
 
 struct Violation {
@@ -39,6 +42,9 @@ struct Flow {
 };
 
 std::string format_flow(const Flow& flow);
+
+// False for a video flow that delivery_gap_max_ms does not cover.
+bool has_gap_metric(const Scenario& scenario, const Flow& flow);
 
 class FlowBuilder {
  public:

@@ -7,11 +7,6 @@
 namespace listcast::lab::check {
 namespace {
 
-// How long after its last use of a faulted hop exclude_faulted_flows leaves a flow out.
-constexpr int64_t kFaultRecoveryNs = 5 * kSecond;
-constexpr double kMinGapVideoFps = 15;
-constexpr double kMinGapVideoLinkMbps = 20;
-
 // The delay histogram has 10 us bins up to 1 s and 10 ms bins from there.
 constexpr int64_t kFineBinNs = 10'000;
 constexpr int64_t kFineBinCount = kSecond / kFineBinNs;
@@ -29,14 +24,6 @@ int64_t get_bin_delay(int64_t bin) {
   return bin <= kFineBinCount ? bin * kFineBinNs : kSecond + (bin - kFineBinCount) * kCoarseBinNs;
 }
 
-const HomeLinkClass& get_home_link(const Scenario& scenario, const Member& member) {
-  return scenario.home_links.classes[member.participant->home_link_class];
-}
-
-bool is_delivered(const Packet& packet) {
-  return packet.delivery_ns != kNever;
-}
-
 void record_loss_start(FlowLosses& losses, size_t fault, int64_t start_ns) {
   int64_t& earliest_ns = losses.try_emplace(fault, start_ns).first->second;
   earliest_ns = std::min(earliest_ns, start_ns);
@@ -48,16 +35,6 @@ bool is_violation_count(Metric metric) {
 
 }  // namespace
 
-bool has_gap_metric(const Scenario& scenario, const Flow& flow) {
-  if (flow.sender == nullptr) return false;
-  if (!flow.is_video) return true;
-  const auto& video = scenario.media[flow.sender->participant->media_profile].video;
-  const HomeLinkClass& up = get_home_link(scenario, *flow.sender);
-  const HomeLinkClass& down = get_home_link(scenario, *flow.receiver);
-  return video && video->fps >= kMinGapVideoFps && up.loss_percent == 0 && down.loss_percent == 0 &&
-         up.up_mbps >= kMinGapVideoLinkMbps && down.down_mbps >= kMinGapVideoLinkMbps;
-}
-
 // At either end of an interval there is no neighboring delivery, so the time at which the first or
 // last packet was due stands in for it.
 void visit_gaps(const Flow& flow, const IntervalSet& send_time,
@@ -68,12 +45,12 @@ void visit_gaps(const Flow& flow, const IntervalSet& send_time,
     int64_t previous_ns =
         std::min(packets.front().send_ns + flow.link_delay_ns, packets.front().delivery_ns);
     for (const Packet& packet : packets) {
-      if (!is_delivered(packet) || packet.delivery_ns < previous_ns) continue;
+      if (!packet.is_delivered() || packet.delivery_ns < previous_ns) continue;
       visit({previous_ns, packet.delivery_ns});
       previous_ns = packet.delivery_ns;
     }
     const Interval tail{previous_ns, packets.back().send_ns + flow.link_delay_ns};
-    if (!is_delivered(packets.back()) && !tail.is_empty()) visit(tail);
+    if (!packets.back().is_delivered() && !tail.is_empty()) visit(tail);
   }
 }
 
@@ -96,14 +73,9 @@ bool FlowAccumulator::is_flow_admitted(const Flow& flow) const {
 }
 
 IntervalSet FlowAccumulator::get_excluded_time(const Flow& flow) const {
-  IntervalSet used;
-  if (!expectation_->filter.exclude_faulted_flows || flow.sender == nullptr) return used;
-  const FaultModel& faults = model_->get_faults();
-  for (const FaultSpan& span : faults.get_spans()) {
-    used.add(faults.get_faulted_use(span, flow.sender->get_participant(),
-                                    flow.receiver->get_participant()));
-  }
-  return used.widen(kFlightNs, kFaultRecoveryNs);
+  if (!expectation_->filter.exclude_faulted_flows || flow.sender == nullptr) return {};
+  return model_->get_faults().get_faulted_time(flow.sender->get_participant(),
+                                               flow.receiver->get_participant());
 }
 
 void FlowAccumulator::add_flow(const Flow& flow) {
@@ -157,14 +129,13 @@ void FlowAccumulator::add_deliveries(const Flow& flow, const IntervalSet& send_t
   for (const Interval& interval : send_time) {
     const std::span<const Packet> packets = flow.get_packets(interval);
     expected_count += packets.size();
-    delivered_count += std::ranges::count_if(packets, is_delivered);
+    delivered_count += std::ranges::count_if(packets, &Packet::is_delivered);
   }
   if (expected_count == 0) return;
   expected_count_ += expected_count;
   delivered_count_ += delivered_count;
-  const Scenario& scenario = model_->get_scenario();
-  const double survival = (1 - get_home_link(scenario, *flow.sender).loss_percent / 100) *
-                          (1 - get_home_link(scenario, *flow.receiver).loss_percent / 100);
+  const double survival = (1 - flow.sender->home_link->loss_percent / 100) *
+                          (1 - flow.receiver->home_link->loss_percent / 100);
   configured_loss_count_ += (1 - survival) * static_cast<double>(expected_count);
   flow_ratios_.push_back(static_cast<double>(delivered_count) / expected_count);
   extreme_.keep_maximum(1 - flow_ratios_.back(), [&] {
@@ -177,7 +148,7 @@ void FlowAccumulator::add_delays(const Flow& flow, const IntervalSet& send_time)
   const bool is_added_delay = expectation_->metric == Metric::kAddedDelayP99Ms;
   for (const Interval& interval : send_time) {
     for (const Packet& packet : flow.get_packets(interval)) {
-      if (!is_delivered(packet)) continue;
+      if (!packet.is_delivered()) continue;
       const int64_t delay_ns =
           packet.delivery_ns - packet.send_ns - (is_added_delay ? flow.link_delay_ns : 0);
       extreme_.keep_maximum(to_milliseconds(delay_ns), [&] {
@@ -202,9 +173,11 @@ void FlowAccumulator::add_sustained_loss(const Flow& flow) {
     for (const Interval& expected : flow.expected_time.intersect(span->interval)) {
       for (int64_t from = expected.from; from + kSustainedLossNs <= expected.to; from += kSecond) {
         const std::span<const Packet> packets = flow.get_packets({from, from + kSustainedLossNs});
-        const size_t lost_count = packets.size() - std::ranges::count_if(packets, is_delivered);
+        const size_t lost_count =
+            packets.size() - std::ranges::count_if(packets, &Packet::is_delivered);
         if (lost_count > kSustainedLossRatio * packets.size()) {
-          const int64_t start_ns = std::ranges::find_if_not(packets, is_delivered)->send_ns;
+          const int64_t start_ns =
+              std::ranges::find_if_not(packets, &Packet::is_delivered)->send_ns;
           record_loss_start(flow_losses_, span->fault, start_ns);
           break;
         }

@@ -41,9 +41,6 @@ class FlowAccumulator {
   std::vector<uint64_t> delay_histogram_;
 };
 
-// False for a video flow that delivery_gap_max_ms does not cover.
-bool has_gap_metric(const Scenario& scenario, const Flow& flow);
-
 // Calls `visit` with each time between deliveries of the packets sent in `send_time`.
 void visit_gaps(const Flow& flow, const IntervalSet& send_time,
                 const std::function<void(const Interval&)>& visit);

@@ -82,6 +82,7 @@ void RunModel::add_members() {
     member.incarnation = incarnation.incarnation;
     member.participant = get_entry(participants, incarnation.participant, "participant");
     member.call = get_entry(calls, incarnation.call, "call");
+    member.home_link = &scenario_.home_links.classes[member.participant->home_link_class];
     member.downtime_exemption =
         faults_.get_downtime(incarnation.participant).widen(kFlightNs, kSettleNs);
     member.majority_exemption =

@@ -18,8 +18,6 @@ namespace listcast::lab::check {
 
 // The time that every change and every recovery gets to take effect.
 inline constexpr int64_t kSettleNs = 2 * kSecond;
-// Packets sent this long before a leave or a fault may still be in flight when it happens.
-inline constexpr int64_t kFlightNs = kSecond;
 
 struct Operation {
   history::Request request;
@@ -37,6 +35,7 @@ struct Member {
   uint32_t incarnation = 0;
   const history::Participant* participant = nullptr;
   const history::Call* call = nullptr;
+  const HomeLinkClass* home_link = nullptr;
   std::vector<Operation> operations;  // In order of request.
   std::vector<const history::Roster*> rosters;
 

@@ -108,5 +108,49 @@ TEST_F(AttributionMetricsTest, CountsVerdictWithoutRecentDrop) {
   EXPECT_EQ(measure_metric(kFalseBlameCount), 2);
 }
 
+TEST_F(AttributionMetricsTest, NeedsVerdictOnlyIfLinkDroppedMedia) {
+  add_fault(5, {.action = FaultAction::kLinkLoss}, {.hops = {link}});
+  for (int64_t second = 6; second < 30; ++second) {
+    events.add_event(history::HopSample{(second + 1) * kSecond, second * kSecond, link, 4, 1});
+  }
+  EXPECT_TRUE(std::isnan(measure_metric(kAttributionDelayMaxS)));
+  events.add_event(history::HopSample{6 * kSecond, 5 * kSecond, link, 50, 1});
+  EXPECT_TRUE(std::isinf(measure_metric(kAttributionDelayMaxS)));
+}
+
+TEST_F(AttributionMetricsTest, AcceptsVerdictOnRelayWhoseFlowsLosePacketsForNoOtherReason) {
+  add_verdict(8, relay);
+  drop_packets(0, 2, 6, 7);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 1);
+  drop_packets(0, 1, 6, 7);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 0);
+  add_verdict(8, link);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 1);
+  add_verdict(28, relay);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 2);
+}
+
+TEST_F(AttributionMetricsTest, CountsVerdictOnRelayIfAnotherHopExplainsTheLoss) {
+  add_verdict(8, relay);
+  drop_packets(0, 1, 6, 7);
+  const history::History base_events = events;
+  for (const Hop& hop : {link, Hop{HopKind::kUplink, 0}, Hop{HopKind::kDownlink, 1},
+                         Hop{HopKind::kRelay, 0, "r0"}, Hop{HopKind::kRelayLink, 0, "r0", "r2"}}) {
+    events = base_events;
+    add_drops(hop, 6, 7, 1);
+    EXPECT_EQ(measure_metric(kFalseBlameCount), 1);
+  }
+}
+
+TEST_F(AttributionMetricsTest, CountsVerdictOnNeighborOfRelayThatSheds) {
+  events.add_event(history::RelayUse{0, 2, false, "r0"});
+  drop_packets(0, 1, 6, 7);
+  drop_packets(0, 2, 6, 7);
+  add_verdict(8, {HopKind::kRelay, 0, "r0"});
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 0);
+  add_verdict(8, relay);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 1);
+}
+
 }  // namespace
 }  // namespace listcast::lab::check

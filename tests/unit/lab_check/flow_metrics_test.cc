@@ -123,6 +123,23 @@ TEST_F(FlowMetricsTest, ExcludesOnlyFlowsThatUsedFaultedRelay) {
   EXPECT_LT(measure_metric(kDeliveryRatio, Window{12, 13}, unfaulted), 1);
 }
 
+TEST_F(FlowMetricsTest, ExcludesFaultOnDetourOnlyAfterLossOnUsualRoute) {
+  const auto add_link_loss = [&](double time_s, const char* from, const char* to) {
+    return add_fault(time_s, {.action = FaultAction::kLinkLoss},
+                     {.hops = {{history::HopKind::kRelayLink, 0, from, to}}});
+  };
+  const Filter unfaulted{.exclude_faulted_flows = true};
+  add_link_loss(20, "r0", "r2");
+  drop_packets(0, 1, 20, 21);
+  EXPECT_LT(measure_metric(kDeliveryRatio, {}, unfaulted), 1);
+  add_fault(5, {.action = FaultAction::kHeal, .healed_fault = add_link_loss(1, "r0", "r1")}, {});
+  EXPECT_EQ(measure_metric(kDeliveryRatio, {}, unfaulted), 1);
+  drop_packets(0, 1, 15, 16);
+  drop_packets(1, 0, 22, 23);
+  EXPECT_LT(measure_metric(kDeliveryRatio, Window{15, 16}, unfaulted), 1);
+  EXPECT_LT(measure_metric(kDeliveryRatio, Window{22, 23}, unfaulted), 1);
+}
+
 TEST_F(FlowMetricsTest, ReportsStatusAndValidity) {
   const Expectation at_least{"P5", kDeliveryRatio, Comparison::kAtLeast, 1};
   EXPECT_TRUE(is_success(check_run(at_least)));

@@ -1,0 +1,70 @@
+#include "lab/check/drop_index.h"
+
+namespace listcast::lab::check {
+
+using history::Hop;
+using history::HopKind;
+using history::HopSample;
+
+DropIndex::DropIndex(const RunModel& model) : model_(model) {
+  for (const HopSample& sample : model.get_history().get_events<HopSample>()) {
+    HopDrops& drops = drops_[sample.hop];
+    drops.samples.push_back(&sample);
+    if (sample.dropped_count == 0) continue;
+    const Interval interval{sample.from_ns, sample.time_ns};
+    drops.drop_time.add(interval);
+    if (sample.packet_count >= kMinMediaPacketsPerSecond) drops.media_drop_time.add(interval);
+    if (sample.dropped_count * 2 > sample.packet_count) drops.heavy_drop_time.add(interval);
+    if (sample.hop.kind == HopKind::kRelayLink) {
+      relay_link_drop_times_[sample.hop.from].add(interval);
+      relay_link_drop_times_[sample.hop.to].add(interval);
+    }
+  }
+}
+
+const DropIndex::HopDrops& DropIndex::get_drops(const Hop& hop) const {
+  static const HopDrops kNone;
+  const auto entry = drops_.find(hop);
+  return entry == drops_.end() ? kNone : entry->second;
+}
+
+bool DropIndex::has_drop(const Hop& hop, const Interval& interval) const {
+  return get_drops(hop).drop_time.overlaps(interval) ||
+         (hop.kind == HopKind::kRelay &&
+          model_.get_faults().get_failure_time(hop.from).overlaps(interval));
+}
+
+bool DropIndex::has_relay_link_drop(const std::string& relay, const Interval& interval) const {
+  const auto entry = relay_link_drop_times_.find(relay);
+  return entry != relay_link_drop_times_.end() && entry->second.overlaps(interval);
+}
+
+bool DropIndex::has_media_drop(const Hop& link, const Interval& interval) const {
+  return get_drops(link).media_drop_time.overlaps(interval);
+}
+
+bool DropIndex::is_mostly_dropping(const Hop& hop, int64_t time_ns) const {
+  return get_drops(hop).heavy_drop_time.overlaps({time_ns - kSettleNs, time_ns});
+}
+
+double DropIndex::get_sustained_loss(const Hop& hop, Interval interval,
+                                     uint64_t min_packet_count) const {
+  const std::vector<const HopSample*>& samples = get_drops(hop).samples;
+  if (samples.empty()) return 0;
+  interval.to = std::min(interval.to, convert_seconds(model_.get_scenario().duration_s));
+  double highest_ratio = 0;
+  for (int64_t from = interval.from; from + kSustainedLossNs <= interval.to; from += kSecond) {
+    uint64_t packet_count = 0;
+    uint64_t dropped_count = 0;
+    auto sample = std::ranges::upper_bound(samples, from, {}, &HopSample::time_ns);
+    for (; sample != samples.end() && (*sample)->from_ns < from + kSustainedLossNs; ++sample) {
+      packet_count += (*sample)->packet_count;
+      dropped_count += (*sample)->dropped_count;
+    }
+    if (packet_count < min_packet_count) continue;
+    highest_ratio = std::max(highest_ratio, static_cast<double>(dropped_count) / packet_count);
+  }
+  return highest_ratio;
+}
+
+}  // namespace listcast::lab::check

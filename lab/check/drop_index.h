@@ -1,0 +1,50 @@
+// The drops that the emulator and the kernel counted, by hop.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "lab/check/run_model.h"
+
+namespace listcast::lab::check {
+
+// Loss has to be attributed when it exceeds this ratio for this long. The period is 10 s less a
+// tolerance, because a fault and its heal are applied a little after their nominal times.
+inline constexpr double kSustainedLossRatio = 0.01;
+inline constexpr int64_t kSustainedLossNs = 10 * kSecond - 100 * kMillisecond;
+// Half of one audio flow. A link with less carries only keepalives.
+inline constexpr uint64_t kMinMediaPacketsPerSecond = 25;
+
+class DropIndex {
+ public:
+  explicit DropIndex(const RunModel& model);
+
+  // A relay also drops while it is dead, paused or overloaded.
+  bool has_drop(const history::Hop& hop, const Interval& interval) const;
+  // On any link from or to `relay`.
+  bool has_relay_link_drop(const std::string& relay, const Interval& interval) const;
+  // Whether `link` dropped something while it carried media.
+  bool has_media_drop(const history::Hop& link, const Interval& interval) const;
+  // Whether a recent sample lost over half, so that "unreachable" names the hop correctly.
+  bool is_mostly_dropping(const history::Hop& hop, int64_t time_ns) const;
+  // The highest loss ratio of any kSustainedLossNs in `interval` with at least `min_packet_count`.
+  double get_sustained_loss(const history::Hop& hop, Interval interval,
+                            uint64_t min_packet_count) const;
+
+ private:
+  struct HopDrops {
+    std::vector<const history::HopSample*> samples;
+    IntervalSet drop_time;
+    IntervalSet media_drop_time;
+    IntervalSet heavy_drop_time;
+  };
+
+  const HopDrops& get_drops(const history::Hop& hop) const;
+
+  const RunModel& model_;
+  std::map<history::Hop, HopDrops> drops_;
+  std::map<std::string, IntervalSet> relay_link_drop_times_;
+};
+
+}  // namespace listcast::lab::check

@@ -1,0 +1,63 @@
+#include "lab/check/relay_losses.h"
+
+namespace listcast::lab::check {
+namespace {
+
+// One lost packet stands for those sent within this time after it.
+constexpr int64_t kResolutionNs = 100 * kMillisecond;
+
+}  // namespace
+
+void RelayLosses::add_flow(const Flow& flow) {
+  // The SDK may withhold other video on purpose.
+  if (!has_gap_metric(model_->get_scenario(), flow)) return;
+  const FaultModel& faults = model_->get_faults();
+  const uint32_t sender = flow.sender->get_participant();
+  const uint32_t receiver = flow.receiver->get_participant();
+  IntervalSet send_time = flow.expected_time;
+  send_time.subtract(faults.get_faulted_time(sender, receiver));
+  for (const FaultModel::Path& path : faults.list_paths(sender, receiver)) {
+    if (path.ingress.empty() || path.egress.empty()) continue;
+    int64_t next_ns = -kNever;
+    for (const Interval& interval : send_time.intersect(path.interval)) {
+      for (const Packet& packet : flow.get_packets(interval)) {
+        if (packet.is_delivered() || packet.is_rejected || packet.send_ns < next_ns) continue;
+        next_ns = packet.send_ns + kResolutionNs;
+        if (is_loss_explained(flow, path, packet.send_ns)) continue;
+        loss_times_[{path.ingress, path.egress}].add({packet.send_ns, next_ns});
+      }
+    }
+  }
+}
+
+bool RelayLosses::is_loss_explained(const Flow& flow, const FaultModel::Path& path,
+                                    int64_t send_ns) const {
+  using enum history::HopKind;
+  const Interval flight{send_ns, send_ns + kFlightNs};
+  return drops_->has_drop({kUplink, flow.sender->get_participant()}, flight) ||
+         drops_->has_drop({kDownlink, flow.receiver->get_participant()}, flight) ||
+         drops_->has_drop({kRelay, 0, path.ingress}, flight) ||
+         drops_->has_drop({kRelay, 0, path.egress}, flight) ||
+         (path.ingress != path.egress && (drops_->has_relay_link_drop(path.ingress, flight) ||
+                                          drops_->has_relay_link_drop(path.egress, flight)));
+}
+
+void RelayLosses::merge(const RelayLosses& other) {
+  for (const auto& [relays, time] : other.loss_times_) loss_times_[relays].add(time);
+}
+
+bool RelayLosses::has_loss(const std::string& relay, const Interval& interval) const {
+  return std::ranges::any_of(loss_times_, [&](const auto& entry) {
+    const auto& [ingress, egress] = entry.first;
+    if (ingress != relay && egress != relay) return false;
+    IntervalSet time = entry.second.intersect(interval);
+    const std::string& other = ingress == relay ? egress : ingress;
+    const auto other_loss = loss_times_.find({other, other});
+    if (other != relay && other_loss != loss_times_.end()) {
+      time.subtract(other_loss->second.widen(kFlightNs, kFlightNs));
+    }
+    return !time.is_empty();
+  });
+}
+
+}  // namespace listcast::lab::check

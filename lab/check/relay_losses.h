@@ -1,0 +1,35 @@
+// Finds the packets that a relay dropped inside its process, where the emulator cannot count them.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "lab/check/drop_index.h"
+#include "lab/check/flow.h"
+
+namespace listcast::lab::check {
+
+// Works by elimination, and reads neither verdicts nor product counters: the SDK accepted a packet,
+// no link or socket of its path dropped anything, nothing on the path was faulted, and it did not
+// arrive. Each thread has its own instance, and they are merged at the end.
+class RelayLosses {
+ public:
+  RelayLosses(const RunModel& model, const DropIndex& drops) : model_(&model), drops_(&drops) {}
+
+  void add_flow(const Flow& flow);
+  void merge(const RelayLosses& other);
+
+  // Whether `relay` lost a packet that was sent in `interval`. Loss on a path of two relays counts
+  // for one of them only if the other was not losing the packets that it handled alone.
+  bool has_loss(const std::string& relay, const Interval& interval) const;
+
+ private:
+  bool is_loss_explained(const Flow& flow, const FaultModel::Path& path, int64_t send_ns) const;
+
+  const RunModel* model_;
+  const DropIndex* drops_;
+  // By ingress and egress relay.
+  std::map<std::pair<std::string, std::string>, IntervalSet> loss_times_;
+};
+
+}  // namespace listcast::lab::check
