@@ -98,10 +98,7 @@ void Endpoint::dispatch_data(TimePoint now, const SocketAddress& source, Mutable
   Session* session = find_session(id);
   if (session == nullptr || session->state_ == Session::State::kConnecting) {
     ++statistics_.unknown_session_count;
-    if (session == nullptr && reset_limiter_.try_consume(now)) {
-      const ResetDatagram reset{encode_first_byte(options_.channel, DatagramType::kReset), id};
-      sink_.send_datagram(source, as_frame_bytes(reset));
-    }
+    if (session == nullptr && reset_limiter_.try_consume(now)) send_reset(source, id);
   } else if (get_datagram_type(datagram[0]) == DatagramType::kData) {
     session->handle_data(now, source, datagram);
   } else {
@@ -109,13 +106,15 @@ void Endpoint::dispatch_data(TimePoint now, const SocketAddress& source, Mutable
   }
 }
 
+void Endpoint::send_reset(const SocketAddress& destination, uint32_t session_id) {
+  const ResetDatagram reset{encode_first_byte(options_.channel, DatagramType::kReset), session_id};
+  sink_.send_datagram(destination, as_frame_bytes(reset));
+}
+
 void Endpoint::dispatch_reset(TimePoint now, const SocketAddress& source, ByteView datagram) {
   const uint32_t peer_session_id = ByteReader(datagram).read<ResetDatagram>().session_id;
   for (Session* session : initiated_sessions_) {
-    if (session->is_established() && session->epoch_->send.header.session_id == peer_session_id &&
-        session->peer_address_ == source) {
-      session->handle_reset(now);
-    }
+    if (session->peer_address_ == source) session->handle_reset(now, peer_session_id);
   }
 }
 
@@ -158,7 +157,7 @@ void Endpoint::accept_handshake(TimePoint now, const SocketAddress& source, Byte
   session.acceptance_ = std::make_unique<Session::Acceptance>(
       Session::Acceptance{request->ephemeral_key, std::move(response), now});
   session.begin_epoch(*result);
-  session.update_timer();
+  session.update_timer(now);
   pending_sessions_.emplace(request->ephemeral_key, &session);
 }
 

@@ -44,6 +44,10 @@ class EndpointHandler {
   virtual void handle_feedback(TimePoint /*now*/, Session& /*session*/,
                                const FeedbackSample& /*sample*/) {}
 
+  // A feedback frame is about to leave. A record that this call sends on `session` leaves with it.
+  // The call does nothing else with the endpoint.
+  virtual void prepare_feedback(TimePoint /*now*/, Session& /*session*/) {}
+
   // The peer's address changed and has been validated.
   virtual void handle_peer_migration(TimePoint /*now*/, Session& /*session*/) {}
 
@@ -94,6 +98,10 @@ class Endpoint {
   Session& connect(TimePoint now, const SocketAddress& address, ByteView credential,
                    const Key& key);
 
+  // Makes the initiator at `address` test its session, or repeat its handshake, without waiting for
+  // its timer.
+  void announce_start(const SocketAddress& address) { send_reset(address, kStartAnnouncementId); }
+
   // Sends what is queued, tells the peer, and invalidates `session`.
   void close(TimePoint now, Session& session);
 
@@ -119,6 +127,7 @@ class Endpoint {
   void destroy_session(Session& session);
   void accept_handshake(TimePoint now, const SocketAddress& source, ByteView datagram);
   void dispatch_data(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void send_reset(const SocketAddress& destination, uint32_t session_id);
   void dispatch_reset(TimePoint now, const SocketAddress& source, ByteView datagram);
   Session* find_session(uint32_t id);
   void detect_pause(TimePoint now);

@@ -8,6 +8,9 @@ namespace {
 
 // Bounds the effect of a pause, or of a peer that lies, on every timeout derived from the RTT.
 constexpr Duration kMaxRtt = 1s;
+// With rarer samples, smoothing would keep the delay of one busy moment in the timeouts for
+// minutes.
+constexpr Duration kMaxRttSampleAge = 2s;
 
 uint32_t to_wire_time(TimePoint time) {
   return to_microseconds(time.time_since_epoch());
@@ -69,6 +72,9 @@ FeedbackSample FeedbackCodec::read_frame(TimePoint now, const FeedbackFrame& fra
         std::clamp<Duration>(sample.inbound_delay + *sample.outbound_delay, 0ns, kMaxRtt);
     sample.rtt = rtt;
     sample.outbound_send_time = now - subtract_wire_times(receive_time_, frame.echoed_send_time);
+    if (now - kMaxRttSampleAge > std::exchange(rtt_sample_time_, now)) {
+      statistics.smoothed_rtt = std::min(statistics.smoothed_rtt, rtt);
+    }
     statistics.smoothed_rtt += (rtt - statistics.smoothed_rtt) / 8;
   }
   return sample;

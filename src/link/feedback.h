@@ -21,6 +21,7 @@ class FeedbackCodec {
   Duration peer_time_{};
   uint32_t peer_send_time_ = 0;
   uint32_t receive_time_ = 0;
+  TimePoint rtt_sample_time_ = TimePoint::min();
   bool has_new_echo_ = false;
 };
 

@@ -19,6 +19,9 @@ enum class DatagramType : uint8_t {
   kReset,
 };
 
+// A reset with this session id says that its sender has just started.
+inline constexpr uint32_t kStartAnnouncementId = 0;
+
 // Every datagram starts with: version (4 bits), channel (1 bit), type (3 bits).
 constexpr uint8_t encode_first_byte(Channel channel, DatagramType type) {
   return kProtocolVersion << 4 | static_cast<uint8_t>(channel) << 3 | static_cast<uint8_t>(type);

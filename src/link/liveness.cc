@@ -12,6 +12,9 @@ constexpr Duration kMinFeedbackInterval = 30ms;
 constexpr Duration kMaxFeedbackInterval = 45ms;
 // Three feedback intervals and some scheduling delay. A false alarm only moves traffic to a backup.
 constexpr Duration kActiveSilenceTimeout = 150ms;
+// The answer to a later repetition would arrive after the probe's timeout. Because this is a time,
+// a late answer causes no further requests.
+constexpr Duration kProbeRepetitionDuration = 2 * kMaxFeedbackInterval;
 // Frequent feedback outlasts activity by this long, so the peer sees the active flag cleared.
 constexpr Duration kLingerDuration = 500ms;
 // An unanswered request is repeated after this long plus a round trip, and then with backoff.
@@ -58,13 +61,13 @@ void Liveness::check_silence(TimePoint now, Duration rtt, TimePoint resume_time)
 
 bool Liveness::sends_frequently(TimePoint time) const {
   return time < std::max(active_until_, peer_active_time_) + kLingerDuration ||
-         (is_probing(time) && !retries_slowly_);
+         (is_probing_urgently(time) && time < last_probe_time_ + kProbeRepetitionDuration);
 }
 
 TimePoint Liveness::get_feedback_time(Duration rtt) const {
   if (has_pending_feedback_) return last_feedback_time_;
   if (sends_frequently(last_feedback_time_)) return last_feedback_time_ + kMaxFeedbackInterval;
-  if (!is_initiator_) return kNever;
+  if (!sends_requests()) return kNever;
   if (is_responsive_ && !is_awaiting_answer()) return last_feedback_time_ + idle_interval_;
   const Duration backoff = is_awaiting_answer() ? (last_feedback_time_ - request_time_) / 2 : 0ns;
   return last_feedback_time_ +
@@ -80,10 +83,10 @@ TimePoint Liveness::get_silence_time(Duration rtt, TimePoint resume_time) const 
   const TimePoint active_time = std::max(start, active_since_ + rtt) + kActiveSilenceTimeout;
   if (active_time < active_until_) return active_time;
   const TimePoint probe_time = std::max(start, probe_since_ + rtt) + kActiveSilenceTimeout;
-  if (is_probing(probe_time) && !retries_slowly_) return probe_time;
-  if (!is_initiator_) return start + idle_interval_ + kIdleSilenceTimeout + 2 * rtt;
-  return is_awaiting_answer() ? std::max(start, request_time_) + kIdleSilenceTimeout + 2 * rtt
-                              : kNever;
+  if (is_probing_urgently(probe_time)) return probe_time;
+  const Duration timeout = kIdleSilenceTimeout + 2 * rtt;
+  return std::min(is_initiator_ ? kNever : start + idle_interval_ + timeout,
+                  is_awaiting_answer() ? std::max(start, request_time_) + timeout : kNever);
 }
 
 bool Liveness::is_feedback_due(TimePoint now, Duration rtt, bool has_records) const {
@@ -94,7 +97,7 @@ bool Liveness::is_feedback_due(TimePoint now, Duration rtt, bool has_records) co
 uint8_t Liveness::begin_feedback(TimePoint now) {
   // Pending feedback is an answer or a notification. Asking for an answer to it would never end.
   const bool requests_answer =
-      is_initiator_ && !sends_frequently(now) && (!has_pending_feedback_ || is_probing(now));
+      !sends_frequently(now) && (is_probing(now) || (sends_requests() && !has_pending_feedback_));
   if (requests_answer && !is_awaiting_answer()) request_time_ = now;
   has_pending_feedback_ = false;
   last_feedback_time_ = now;

@@ -27,10 +27,13 @@ class Liveness {
     return !was_active;
   }
 
-  // Asks for answers as often as an active session sends feedback, until one arrives. Silence is
-  // detected as fast as with media, but a working path costs only one exchange.
-  void begin_probe(TimePoint now) {
-    if (!is_probing(now)) probe_since_ = now;
+  // Asks for an answer. An urgent probe repeats the request twice without waiting for a round trip,
+  // and detects silence as fast as media does. Any other uses the timeouts of an idle session.
+  void begin_probe(TimePoint now, bool is_urgent) {
+    if (!is_probing_urgently(now)) {
+      probe_since_ = now;
+      is_probe_urgent_ = is_urgent;
+    }
     last_probe_time_ = now;
     is_probe_answered_ = false;
     request_feedback();
@@ -40,6 +43,9 @@ class Liveness {
 
   void set_retries_slowly(bool retries_slowly) { retries_slowly_ = retries_slowly; }
   bool retries_slowly() const { return retries_slowly_; }
+
+  void set_idle_interval(Duration interval) { idle_interval_ = interval; }
+  Duration get_idle_interval() const { return idle_interval_; }
 
   void request_feedback() { has_pending_feedback_ = true; }
 
@@ -71,8 +77,13 @@ class Liveness {
   bool is_probing(TimePoint time) const {
     return !is_probe_answered_ && time < last_probe_time_ + kActiveDuration;
   }
+  bool is_probing_urgently(TimePoint time) const {
+    return is_probe_urgent_ && !retries_slowly_ && is_probing(time);
+  }
   bool sends_frequently(TimePoint time) const;
   bool is_awaiting_answer() const { return request_time_ > last_receive_time_; }
+  // A responder repeats a request only until it has detected silence.
+  bool sends_requests() const { return is_initiator_ || (is_awaiting_answer() && !is_silent_); }
   TimePoint get_feedback_time(Duration rtt) const;
   TimePoint get_silence_time(Duration rtt, TimePoint resume_time) const;
 
@@ -89,6 +100,7 @@ class Liveness {
   bool is_initiator_;
   bool is_peer_active_ = false;
   bool is_probe_answered_ = true;
+  bool is_probe_urgent_ = false;
   bool retries_slowly_ = false;
   bool is_silent_ = false;
   bool is_responsive_ = false;

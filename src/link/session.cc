@@ -33,12 +33,9 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
   if (options.is_media) {
     last_media_time_ = now;
     if (discovers_mtu_) path_mtu_.handle_media(now);
-    if (liveness_.mark_active(now)) {
-      liveness_.request_feedback();
-      advance_timer(now);
-    }
+    if (liveness_.mark_active(now)) send_feedback(now);
   } else if (options.probes_peer && !is_active(now)) {
-    probe(now);
+    begin_probe(now, /*is_urgent=*/false);
   }
   advance_timer(queue_.get_deadline());
   return true;
@@ -51,7 +48,16 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView record) {
 void Session::send_padding(TimePoint now, size_t size) {
   if (!is_established()) return;
   pending_padding_size_ = std::min(pending_padding_size_ + size, kMaxPaddingSize);
+  send_feedback(now);
+}
+
+void Session::send_feedback(TimePoint now) {
   liveness_.request_feedback();
+  advance_timer(now);
+}
+
+void Session::set_idle_interval(TimePoint now, Duration interval) {
+  liveness_.set_idle_interval(interval);
   advance_timer(now);
 }
 
@@ -60,9 +66,9 @@ void Session::set_pacing_rate(TimePoint now, double bits_per_second) {
   if (is_established()) advance_timer(queue_.get_deadline());
 }
 
-void Session::probe(TimePoint now) {
+void Session::begin_probe(TimePoint now, bool is_urgent) {
   if (state_ == State::kClosed) return;
-  liveness_.begin_probe(now);
+  liveness_.begin_probe(now, is_urgent);
   // A caller that probes in a loop must not flood the responder with handshakes.
   if (attempt_)
     attempt_->retry_time =
@@ -87,7 +93,7 @@ void Session::handle_timeout(TimePoint now) {
     flush(now);
     send_mtu_probes(now);
   }
-  update_timer();
+  update_timer(now);
   if (was_responsive != is_responsive())
     endpoint_.handler_.handle_responsiveness_change(now, *this);
 }
@@ -97,6 +103,7 @@ void Session::flush(TimePoint now) {
   const bool has_feedback =
       liveness_.is_feedback_due(now, statistics_.smoothed_rtt, has_due_records);
   if (!has_due_records && !has_feedback) return;
+  if (has_feedback) endpoint_.handler_.prepare_feedback(now, *this);
 
   epoch_->send.cipher.prefetch_key();
   Packetizer& packetizer = begin_batch(now >= lossy_until_);
@@ -149,13 +156,13 @@ void Session::send_mtu_probes(TimePoint now) {
   }
 }
 
-void Session::update_timer() {
+void Session::update_timer(TimePoint now) {
   TimePoint deadline = std::min(get_expiry_time(), attempt_ ? attempt_->retry_time : kNever);
   if (is_established()) {
     deadline = std::min({deadline, queue_.get_deadline(), path_mtu_.get_deadline(),
                          liveness_.get_deadline(statistics_.smoothed_rtt, endpoint_.resume_time_)});
   }
-  endpoint_.timers_.schedule(*this, deadline);
+  endpoint_.timers_.schedule(*this, std::max(now, deadline));
 }
 
 void Session::advance_timer(TimePoint deadline) {

@@ -38,10 +38,13 @@ class Session {
   // `bits_per_second`. Records that wait longer than 400 ms are dropped. 0 turns pacing off.
   void set_pacing_rate(TimePoint now, double bits_per_second);
 
-  // Requests feedback, or retries the handshake, at the next handle_timeout. The request is
-  // repeated until answered, for up to a second, during which the session counts as active. Use it
-  // to learn quickly whether an idle peer is alive.
-  void probe(TimePoint now);
+  // Requests feedback, or retries the handshake, at the next handle_timeout. The session counts as
+  // active for a second. Use it to learn quickly whether an idle peer is alive.
+  void probe(TimePoint now) { begin_probe(now, /*is_urgent=*/true); }
+  // Sends one feedback frame at the next handle_timeout, without asking for an answer.
+  void send_feedback(TimePoint now);
+  // Replaces EndpointOptions::idle_interval for this session. Both ends use the same value.
+  void set_idle_interval(TimePoint now, Duration interval);
   // For an initiator whose peer's failure and recovery are not urgent. Probes use the timeouts of
   // an idle session, and retries back off to the idle interval, so a peer that restarts meets its
   // initiators over that interval.
@@ -122,7 +125,7 @@ class Session {
   void begin_attempt(TimePoint send_time);
   void send_handshake_request(TimePoint now);
   void handle_handshake_response(TimePoint now, ByteView datagram);
-  void handle_reset(TimePoint now);
+  void handle_reset(TimePoint now, uint32_t peer_session_id);
   void begin_epoch(const HandshakeResult& result);
   void mark_established(TimePoint now);
   void handle_disconnection(TimePoint now);
@@ -137,13 +140,14 @@ class Session {
   void challenge_path(TimePoint now, const SocketAddress& address);
 
   // session.cc
+  void begin_probe(TimePoint now, bool is_urgent);
   void handle_timeout(TimePoint now);
   void flush(TimePoint now);
   void send_control(const SocketAddress& destination, ControlType type, uint64_t value);
   void send_mtu_probes(TimePoint now);
   Packetizer& begin_batch(bool cuts_records);
   size_t send_batch(Packetizer& packetizer, const SocketAddress& destination);
-  void update_timer();
+  void update_timer(TimePoint now);
   void advance_timer(TimePoint deadline);
 
   Endpoint& endpoint_;

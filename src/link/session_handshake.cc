@@ -32,7 +32,7 @@ void Session::begin_attempt(TimePoint send_time) {
 }
 
 void Session::send_handshake_request(TimePoint now) {
-  const Duration idle_interval = endpoint_.options_.idle_interval;
+  const Duration idle_interval = liveness_.get_idle_interval();
   const Duration interval =
       std::min({kFirstRetryInterval * (1 << std::min(attempt_->send_count, 8)),
                 liveness_.retries_slowly() ? idle_interval : kMaxRetryInterval, idle_interval});
@@ -59,8 +59,12 @@ void Session::handle_handshake_response(TimePoint now, ByteView datagram) {
 }
 
 // A reset is not authenticated, so the current epoch stays in use until a handshake succeeds.
-void Session::handle_reset(TimePoint now) {
-  if (!attempt_) begin_attempt(now);
+void Session::handle_reset(TimePoint now, uint32_t peer_session_id) {
+  if (is_established() && epoch_->send.header.session_id == peer_session_id) {
+    if (!attempt_) begin_attempt(now);
+  } else if (peer_session_id == kStartAnnouncementId && !is_active(now)) {
+    begin_probe(now, /*is_urgent=*/false);
+  }
 }
 
 void Session::begin_epoch(const HandshakeResult& result) {
@@ -100,14 +104,14 @@ void Session::handle_disconnection(TimePoint now) {
     begin_attempt(now +
                   endpoint_.random_.draw_duration(kFirstRetryInterval, 2 * kFirstRetryInterval));
   }
-  update_timer();
+  update_timer(now);
   if (was_responsive) endpoint_.handler_.handle_responsiveness_change(now, *this);
 }
 
 TimePoint Session::get_expiry_time() const {
   if (state_ == State::kPending) return acceptance_->time + kPendingTimeout;
   if (state_ != State::kEstablished) return kNever;
-  return liveness_.get_last_receive_time() + 3 * endpoint_.options_.idle_interval + kExpiryMargin;
+  return liveness_.get_last_receive_time() + 3 * liveness_.get_idle_interval() + kExpiryMargin;
 }
 
 }  // namespace listcast::link

@@ -94,9 +94,8 @@ void Session::handle_feedback(TimePoint now, uint64_t counter, const FeedbackFra
   liveness_.handle_feedback(now, frame.flags);
   // If only full datagrams vanish, the feedback in them does too, and the peer reports silence.
   if ((frame.flags & kSilenceFlag) != 0) path_mtu_.handle_loss(now);
-  advance_timer(std::max(
-      now, std::min(path_mtu_.get_deadline(),
-                    liveness_.get_deadline(statistics_.smoothed_rtt, endpoint_.resume_time_))));
+  // An answer cancels the retry timer, which would otherwise cost a wakeup.
+  update_timer(now);
 
   if (was_responsive != is_responsive())
     endpoint_.handler_.handle_responsiveness_change(now, *this);

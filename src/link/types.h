@@ -33,7 +33,7 @@ struct SendOptions {
   bool is_priority = true;
   // A media record makes the session active for the next second (see Session::is_active).
   bool is_media = false;
-  // On a session that is not active, the record also starts a probe (see Session::probe).
+  // On a session that is not active, the record also asks for an answer, with idle timeouts.
   bool probes_peer = false;
   // The record leaves at the first handle_timeout at or after this time, or earlier together with
   // another record. The default means the next handle_timeout.

@@ -2,19 +2,28 @@
 
 #include <algorithm>
 
+#include "relay/link_credential.h"
+
 namespace listcast::relay {
 namespace {
 
-constexpr std::string_view kLinkKeyPurpose = "listcast relay link 1";
-constexpr link::EndpointOptions kEndpointOptions{.idle_interval = 1s,
+// A worker's keepalives have a fixed rate, so their interval grows with its link count.
+constexpr int kKeepalivesPerSecond = 16;
+constexpr Duration kMinIdleInterval = 1s;
+constexpr Duration kMaxIdleInterval = 10s;
+// So do its probes, whatever fails. A burst covers every link this many times.
+constexpr double kProbesPerSecond = 16;
+constexpr double kProbeBurstsPerLink = 3;
+
+constexpr link::EndpointOptions kEndpointOptions{.idle_interval = kMinIdleInterval,
                                                  .max_record_size = 2 * kMaxRelayId + 16,
                                                  .max_queue_size = 8 * 1024 * 1024,
                                                  .max_session_count = 2 * kMaxRelayId};
 
-// By then every neighbor of a dead relay has noticed, even over an idle link, and said so.
-constexpr Duration kAdvertisementSettleTime = 3s;
-// A failed media link is advertised as a suspect for this long, which covers one repetition.
+// A failed media link is advertised as a suspect for this long.
 constexpr Duration kSuspicionDuration = 500ms;
+// The probes that a suspect causes end within this time.
+constexpr Duration kProbeDuration = 1s;
 // Lets the nearest neighbors answer a probe. Waiting for the farthest would add up to 500 ms to
 // the outage of an isolated relay's clients, and a false alarm only moves them for a while.
 constexpr Duration kIsolationDelay = 50ms;
@@ -26,14 +35,17 @@ constexpr Duration kRecentMediaDuration = 1s;
 // A relay that loses more media links than this at once is itself failing.
 constexpr size_t kMaxSuspectCount = 8;
 
-struct [[gnu::packed]] Credential {
-  uint8_t key_id;
-  RelayId initiator;
-  RelayId responder;
-};
-
 RelayId get_neighbor(const link::Session& session) {
   return RelayId(session.get_tag());
+}
+
+Duration get_idle_interval(const RouteTable& routes) {
+  return std::clamp<Duration>(1000ms * routes.get_links().size() / kKeepalivesPerSecond,
+                              kMinIdleInterval, kMaxIdleInterval);
+}
+
+double get_probe_burst_size(const RouteTable& routes) {
+  return kProbesPerSecond + kProbeBurstsPerLink * routes.get_links().size();
 }
 
 }  // namespace
@@ -47,8 +59,12 @@ Neighbors::Neighbors(TimePoint now, RelayId self, uint16_t worker_index, const R
       media_handler_(media_handler),
       telemetry_(telemetry),
       endpoint_(kEndpointOptions, *this, sink, random),
-      routes_(config.topology, self) {
+      routes_(config.topology, self),
+      probe_budget_(kProbesPerSecond, get_probe_burst_size(routes_)) {
   reconfigure(now, config);
+  for (const LinkState& link : routes_.get_links()) {
+    if (link.neighbor < self_) endpoint_.announce_start(get_peer_address(link.neighbor));
+  }
 }
 
 void Neighbors::reconfigure(TimePoint now, const RelayConfig& config) {
@@ -75,7 +91,8 @@ void Neighbors::reconfigure(TimePoint now, const RelayConfig& config) {
     peers_.resize(std::max<size_t>(peers_.size(), to_integer(link.neighbor) + 1));
     if (self_ < link.neighbor) open_link(now, link.neighbor);
   }
-  schedule_advertisement(now);
+  probe_budget_.set_rate(now, kProbesPerSecond, get_probe_burst_size(routes_));
+  handle_link_change(now);
 }
 
 bool Neighbors::has_recent_media(TimePoint now, RelayId neighbor) const {
@@ -94,21 +111,22 @@ void Neighbors::remove_obsolete_links(TimePoint now) {
     close_link(now, neighbor);
     telemetry_.remove_link(telemetry::Hop::for_relay(neighbor));
     routes_.remove_link(neighbor);
-    schedule_advertisement(now);
+    handle_link_change(now);
   }
 }
 
 // Opens the link, or gives an open one the current key for its next handshake.
 void Neighbors::open_link(TimePoint now, RelayId neighbor) {
   const cluster::SecretKey& key = config_.keys.relay_link.front();
-  const Credential credential{key.id, self_, neighbor};
+  const LinkCredential credential{key.id, self_, neighbor};
   const ByteView bytes = link::as_frame_bytes(credential);
   link::Session*& session = peers_[to_integer(neighbor)].session;
+  const Key link_key = derive_link_key(key, bytes, worker_index_);
   if (session != nullptr) {
-    session->set_credential(bytes, derive_link_key(key, bytes));
+    session->set_credential(bytes, link_key);
     return;
   }
-  session = &endpoint_.connect(now, get_peer_address(neighbor), bytes, derive_link_key(key, bytes));
+  session = &endpoint_.connect(now, get_peer_address(neighbor), bytes, link_key);
   session->set_tag(to_integer(neighbor));
 }
 
@@ -129,24 +147,19 @@ SocketAddress Neighbors::get_peer_address(RelayId neighbor) const {
   return address.with_port(address.port + worker_index_);
 }
 
-Key Neighbors::derive_link_key(const cluster::SecretKey& key, ByteView credential) const {
-  return crypto::derive_key(crypto::derive_key(key.secret, kLinkKeyPurpose, credential), "worker",
-                            link::as_frame_bytes(worker_index_));
-}
-
 std::optional<Key> Neighbors::find_handshake_key(TimePoint /*now*/, ByteView credential) {
-  if (credential.size() != sizeof(Credential)) return std::nullopt;
-  const auto fields = ByteReader(credential).read<Credential>();
+  if (credential.size() != sizeof(LinkCredential)) return std::nullopt;
+  const auto fields = ByteReader(credential).read<LinkCredential>();
   const cluster::SecretKey* key = cluster::find_key(config_.keys.relay_link, fields.key_id);
   if (key == nullptr || fields.responder != self_ || fields.initiator >= self_ ||
       routes_.find_link(fields.initiator) == nullptr) {
     return std::nullopt;
   }
-  return derive_link_key(*key, credential);
+  return derive_link_key(*key, credential, worker_index_);
 }
 
 void Neighbors::handle_established(TimePoint now, link::Session& session) {
-  const auto credential = ByteReader(session.get_credential()).read<Credential>();
+  const auto credential = ByteReader(session.get_credential()).read<LinkCredential>();
   const RelayId neighbor =
       credential.initiator == self_ ? credential.responder : credential.initiator;
   if (routes_.find_link(neighbor) == nullptr) {  // A reload overtook the handshake.
@@ -155,14 +168,13 @@ void Neighbors::handle_established(TimePoint now, link::Session& session) {
   }
   Peer& peer = peers_[to_integer(neighbor)];
   if (peer.session != &session) close_link(now, neighbor);
-  peer = {&session};
+  peer = {.session = &session, .idle_interval = get_idle_interval(routes_)};
+  session.set_idle_interval(now, kMinIdleInterval);
   session.set_tag(to_integer(neighbor));
   LinkState& link = routes_.modify_link(neighbor);
   link.advertised_relays.clear();
   link.rtt = session.get_statistics().smoothed_rtt;
   set_responsive(now, neighbor, true);
-  // The neighbor knows nothing yet, so it does not wait for the schedule.
-  session.send_record(now, wire::kRouteAdvertisementRecord, encode_advertisement(now));
 }
 
 void Neighbors::handle_record(TimePoint now, link::Session& session, uint8_t type,
@@ -186,16 +198,16 @@ void Neighbors::handle_record(TimePoint now, link::Session& session, uint8_t typ
 void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& session) {
   set_responsive(now, get_neighbor(session), session.is_responsive());
   if (session.is_responsive() || !has_recent_media(now, get_neighbor(session))) return;
-  // The failure may be wider. Test the idle links now rather than one by one as detours fail.
+  // The failure may be wider. Test the idle links now rather than one by one as detours fail. The
+  // probes carry the suspect, and their answers carry current advertisements.
   for (const LinkState& link : routes_.get_links()) {
+    if (!link.is_responsive || link.is_unverified) continue;
     // A neighbor's own probe makes a link active without showing that our datagrams arrive.
     Peer& peer = peers_[to_integer(link.neighbor)];
-    if (link.is_responsive && !link.is_unverified &&
-        (!peer.session->is_active(now) || now > peer.echo_times[0] + kMaxEchoAge)) {
-      routes_.modify_link(link.neighbor).is_unverified = true;
-      peer.probe_time = now;
-    }
-    probe_link(now, link.neighbor);
+    if (has_recent_media(now, link.neighbor) && now <= peer.echo_times[0] + kMaxEchoAge) continue;
+    if (!probe_link(now, link.neighbor)) continue;
+    routes_.modify_link(link.neighbor).is_unverified = true;
+    peer.probe_time = now;
   }
   update_isolation(now);
 }
@@ -225,63 +237,80 @@ void Neighbors::handle_closed(TimePoint now, link::Session& session) {
 void Neighbors::set_responsive(TimePoint now, RelayId neighbor, bool is_responsive) {
   LinkState& link = routes_.modify_link(neighbor);
   Peer& peer = peers_[to_integer(neighbor)];
-  const bool has_media = peer.session != nullptr && peer.session->has_recent_media(now);
-  if (link.is_responsive && !is_responsive) {
+  if (std::exchange(link.is_responsive, is_responsive) && !is_responsive) {
     link.has_just_failed = true;
     peer.failure_time = now;
-    if (has_media) peer.suspicion_end = now + kSuspicionDuration;
+    if (peer.session != nullptr && peer.session->has_recent_media(now)) {
+      peer.suspicion_end = now + kSuspicionDuration;
+    }
+    notify_subscribers(now);
   }
-  link.is_responsive = is_responsive;
-  // The other relays of the site count on this one until it withdraws its last remote link.
-  const bool was_last_remote_link =
-      !is_responsive && std::ranges::none_of(routes_.get_links(), [&](const LinkState& other) {
-        return other.is_responsive && routes_.is_remote(other.neighbor);
-      });
-  schedule_advertisement(now, has_media || was_last_remote_link);
+  handle_link_change(now);
 }
 
-void Neighbors::handle_advertisement(TimePoint now, RelayId neighbor,
-                                     wire::RouteAdvertisement advertisement) {
-  uint32_t& version = peers_[to_integer(neighbor)].advertisement_version;
-  if (advertisement.version <= version) return;
-  version = advertisement.version;
-  std::ranges::sort(advertisement.neighbors);
-  routes_.modify_link(neighbor).advertised_relays = std::move(advertisement.neighbors);
-  update_isolation(now);
-
-  // The neighbor may detour through this relay now, so find out whether our own links work.
-  if (advertisement.suspects.size() > kMaxSuspectCount) return;
-  const topology::Topology& topology = *config_.topology;
-  const bool is_local = topology.find_site(neighbor) == topology.find_site(self_);
-  for (const RelayId relay : advertisement.suspects) {
-    // A relay of this site that loses a remote link relies on ours to know if the site is cut off.
-    const bool probes_remote_links = is_local && routes_.is_remote(relay);
-    for (const LinkState& link : routes_.get_links()) {
-      if (link.neighbor == relay || (probes_remote_links && routes_.is_remote(link.neighbor))) {
-        probe_link(now, link.neighbor);
-      }
+void Neighbors::notify_subscribers(TimePoint now) {
+  for (const LinkState& link : routes_.get_links()) {
+    const Peer& peer = peers_[to_integer(link.neighbor)];
+    if (link.is_responsive && now < peer.subscription_end && probe_budget_.try_consume(now)) {
+      peer.session->send_feedback(now);
     }
   }
 }
 
-void Neighbors::probe_link(TimePoint now, RelayId neighbor) {
-  link::Session* session = peers_[to_integer(neighbor)].session;
-  if (session != nullptr && session->is_responsive()) session->probe(now);
+void Neighbors::handle_advertisement(TimePoint now, RelayId neighbor,
+                                     wire::RouteAdvertisement advertisement) {
+  Peer& peer = peers_[to_integer(neighbor)];
+  if (advertisement.version <= peer.advertisement_version) return;
+  peer.advertisement_version = advertisement.version;
+  peer.session->set_idle_interval(now, std::clamp<Duration>(advertisement.idle_interval_ms * 1ms,
+                                                            kMinIdleInterval, peer.idle_interval));
+  std::ranges::sort(advertisement.neighbors);
+  if (routes_.find_link(neighbor)->advertised_relays != advertisement.neighbors) {
+    routes_.modify_link(neighbor).advertised_relays = std::move(advertisement.neighbors);
+  }
+  if (advertisement.suspects.empty() || advertisement.suspects.size() > kMaxSuspectCount) return;
+
+  // The neighbor may detour through this relay now, so find out whether our own links work. A
+  // relay of the same site probably shares its path to the suspect's whole site.
+  peer.subscription_end = now + kProbeDuration;
+  const topology::Topology& topology = *config_.topology;
+  const bool is_local = topology.find_site(neighbor) == topology.find_site(self_);
+  for (const LinkState& link : routes_.get_links()) {
+    const auto is_affected = [&](RelayId suspect) {
+      return link.neighbor == suspect ||
+             (is_local && topology.find_site(suspect) != topology.find_site(self_) &&
+              topology.find_site(suspect) == topology.find_site(link.neighbor));
+    };
+    if (link.is_responsive && std::ranges::any_of(advertisement.suspects, is_affected) &&
+        now >= peers_[to_integer(link.neighbor)].suspect_probe_end &&
+        probe_link(now, link.neighbor)) {
+      peers_[to_integer(link.neighbor)].suspect_probe_end = now + kProbeDuration;
+    }
+  }
+}
+
+bool Neighbors::probe_link(TimePoint now, RelayId neighbor) {
+  if (!probe_budget_.try_consume(now)) return false;
+  get_session(neighbor).probe(now);
+  return true;
 }
 
 void Neighbors::start_drain(TimePoint now) {
   is_draining_ = true;
-  schedule_advertisement(now, /*is_urgent=*/true);
+  handle_link_change(now);
 }
 
-void Neighbors::schedule_advertisement(TimePoint now, bool is_urgent) {
+void Neighbors::handle_link_change(TimePoint now) {
   update_isolation(now);
   ++advertisement_version_;
-  advertisement_schedule_.handle_change(now, is_urgent);
 }
 
-Bytes Neighbors::encode_advertisement(TimePoint now) const {
-  wire::RouteAdvertisement advertisement{advertisement_version_};
+void Neighbors::prepare_feedback(TimePoint now, link::Session& session) {
+  Peer& peer = peers_[session.get_tag()];
+  if (peer.session != &session || !peer.schedule.select_frame(now, advertisement_version_)) return;
+  wire::RouteAdvertisement advertisement{
+      .version = advertisement_version_,
+      .idle_interval_ms = static_cast<uint16_t>(peer.idle_interval / 1ms)};
   for (const LinkState& link : routes_.get_links()) {
     if (link.is_responsive && !link.is_lossy && !is_draining_) {
       advertisement.neighbors.push_back(link.neighbor);
@@ -289,38 +318,31 @@ Bytes Neighbors::encode_advertisement(TimePoint now) const {
       advertisement.suspects.push_back(link.neighbor);
     }
   }
-  return wire::encode_route_advertisement(advertisement);
-}
-
-void Neighbors::send_advertisements(TimePoint now) {
-  const link::Payload record(encode_advertisement(now));
-  for (const LinkState& link : routes_.get_links()) {
-    if (!link.is_responsive) continue;
-    get_session(link.neighbor).send_record(now, wire::kRouteAdvertisementRecord, {}, record, {});
-  }
-  advertisement_schedule_.record_send(now);
+  session.send_record(now, wire::kRouteAdvertisementRecord,
+                      wire::encode_route_advertisement(advertisement));
 }
 
 void Neighbors::handle_timeout(TimePoint now) {
-  if (now >= advertisement_schedule_.get_deadline()) send_advertisements(now);
   endpoint_.handle_timeout(now);
   last_timeout_time_ = now;
 }
 
 TimePoint Neighbors::get_next_deadline() const {
-  return std::min({advertisement_schedule_.get_deadline(), endpoint_.get_next_deadline(),
-                   isolation_time_ > last_timeout_time_ ? isolation_time_ : kNever});
+  return std::min(endpoint_.get_next_deadline(),
+                  isolation_time_ > last_timeout_time_ ? isolation_time_ : kNever);
 }
 
 void Neighbors::sample_links(TimePoint now) {
   remove_obsolete_links(now);
+  // By then every neighbor of a dead relay has noticed, even over an idle link, and said so.
+  const Duration settle_time = 2 * get_idle_interval(routes_) + 2s;
   for (const LinkState& link : routes_.get_links()) {
     const Peer& peer = peers_[to_integer(link.neighbor)];
     const link::SessionStatistics statistics =
         peer.session != nullptr ? peer.session->get_statistics() : link::SessionStatistics{};
     telemetry_.sample_link(now, telemetry::Hop::for_relay(link.neighbor), statistics,
                            link.is_responsive, get_peer_address(link.neighbor));
-    if (link.has_just_failed && now >= peer.failure_time + kAdvertisementSettleTime) {
+    if (link.has_just_failed && now >= peer.failure_time + settle_time) {
       routes_.modify_link(link.neighbor).has_just_failed = false;
     }
     // Routes follow only large changes of the round-trip time, because each move reorders packets.
@@ -329,7 +351,7 @@ void Neighbors::sample_links(TimePoint now) {
     }
     if (const bool is_lossy = telemetry_.is_link_lossy(link.neighbor); is_lossy != link.is_lossy) {
       routes_.modify_link(link.neighbor).is_lossy = is_lossy;
-      schedule_advertisement(now);
+      handle_link_change(now);
     }
   }
 }

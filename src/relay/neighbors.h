@@ -37,12 +37,19 @@ class Neighbors final : private link::EndpointHandler {
  private:
   struct Peer {
     link::Session* session = nullptr;
+    // What this end offers. It is fixed per epoch, so that both ends always use the same minimum.
+    Duration idle_interval{};
+    AdvertisementSchedule schedule;
     uint32_t advertisement_version = 0;
     TimePoint failure_time;
     TimePoint probe_time;
     std::array<TimePoint, 2> echo_times;  // The older one first.
     TimePoint media_receive_time = TimePoint::min();
     TimePoint suspicion_end;
+    // Until then, further reports about this neighbor cause no further probe.
+    TimePoint suspect_probe_end;
+    // The neighbor has reported a suspect, and until then hears of failed links at once.
+    TimePoint subscription_end;
   };
 
   std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;
@@ -52,6 +59,7 @@ class Neighbors final : private link::EndpointHandler {
   void handle_closed(TimePoint now, link::Session& session) override;
   void handle_feedback(TimePoint now, link::Session& session,
                        const link::FeedbackSample& sample) override;
+  void prepare_feedback(TimePoint now, link::Session& session) override;
 
   // Whether the link has carried media in either direction in the last second.
   bool has_recent_media(TimePoint now, RelayId neighbor) const;
@@ -60,14 +68,13 @@ class Neighbors final : private link::EndpointHandler {
   void open_link(TimePoint now, RelayId neighbor);
   void close_link(TimePoint now, RelayId neighbor);
   SocketAddress get_peer_address(RelayId neighbor) const;
-  Key derive_link_key(const cluster::SecretKey& key, ByteView credential) const;
   void set_responsive(TimePoint now, RelayId neighbor, bool is_responsive);
   void handle_advertisement(TimePoint now, RelayId neighbor,
                             wire::RouteAdvertisement advertisement);
-  void probe_link(TimePoint now, RelayId neighbor);
-  void schedule_advertisement(TimePoint now, bool is_urgent = false);
-  Bytes encode_advertisement(TimePoint now) const;
-  void send_advertisements(TimePoint now);
+  void notify_subscribers(TimePoint now);
+  // Probes the responsive link to `neighbor`, or returns false if the budget is used up.
+  bool probe_link(TimePoint now, RelayId neighbor);
+  void handle_link_change(TimePoint now);
 
   RelayId self_;
   uint16_t worker_index_;
@@ -78,7 +85,8 @@ class Neighbors final : private link::EndpointHandler {
   RouteTable routes_;
   std::vector<Peer> peers_;  // Indexed by RelayId
   uint32_t advertisement_version_ = 0;
-  AdvertisementSchedule advertisement_schedule_;
+  // Limits all datagrams that link failures cause, here or at a neighbor.
+  TokenBucket probe_budget_;
   bool is_draining_ = false;
   // From when on the relay counts as isolated. It starts that way.
   TimePoint isolation_time_ = TimePoint::min();

@@ -105,12 +105,14 @@ bool RouteTable::is_remote(RelayId relay) const {
 }
 
 bool RouteTable::is_isolated() const {
-  return !links_.empty() && std::ranges::none_of(links_, [&](const LinkState& link) {
-    return link.is_responsive && !link.is_unverified &&
-           (is_remote(link.neighbor) ||
-            std::ranges::any_of(link.advertised_relays,
-                                [&](RelayId relay) { return is_remote(relay); }));
-  });
+  const auto is_verified = [](const LinkState& link) {
+    return link.is_responsive && !link.is_unverified;
+  };
+  const auto leaves_site = [&](const LinkState& link) {
+    return link.is_responsive && is_remote(link.neighbor);
+  };
+  return !links_.empty() &&
+         (std::ranges::none_of(links_, is_verified) || std::ranges::none_of(links_, leaves_site));
 }
 
 }  // namespace listcast::relay

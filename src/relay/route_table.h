@@ -51,8 +51,7 @@ class RouteTable {
     return cached.route;
   }
 
-  // Whether this relay reaches no other site, or in a cluster of one site no other relay.
-  // Unverified links do not count.
+  // Whether this relay has no verified link, or no responsive link to another site.
   bool is_isolated() const;
   // In another site. In a cluster of one site, every relay counts.
   bool is_remote(RelayId relay) const;

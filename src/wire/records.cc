@@ -109,13 +109,14 @@ std::optional<DownlinkControl> parse_downlink_control(ByteView record) {
 
 Bytes encode_route_advertisement(const RouteAdvertisement& advertisement) {
   const size_t count = advertisement.neighbors.size() + advertisement.suspects.size();
-  Bytes bytes(sizeof(uint32_t) + 2 * sizeof(uint16_t) + count * sizeof(RelayId));
+  Bytes bytes(sizeof(uint32_t) + 3 * sizeof(uint16_t) + count * sizeof(RelayId));
   ByteWriter writer(bytes);
   writer.write(advertisement.version);
   for (const auto* relays : {&advertisement.neighbors, &advertisement.suspects}) {
     writer.write<uint16_t>(relays->size());
     for (const RelayId relay : *relays) writer.write(relay);
   }
+  writer.write(advertisement.idle_interval_ms);
   return bytes;
 }
 
@@ -128,6 +129,8 @@ std::optional<RouteAdvertisement> parse_route_advertisement(ByteView record) {
     relays->resize(count);
     for (RelayId& relay : *relays) relay = reader.read<RelayId>();
   }
+  if (reader.get_remaining_size() > 0) advertisement.idle_interval_ms = reader.read<uint16_t>();
+  if (!reader.is_valid()) return {};
   return advertisement;
 }
 

@@ -116,6 +116,8 @@ struct RouteAdvertisement {
   std::vector<RelayId> neighbors;
   // Links that have just failed while they carried media. Others should test their own to these.
   std::vector<RelayId> suspects;
+  // The longest keepalive interval that the sender accepts on this link. Version 0.1.0 omits it.
+  uint16_t idle_interval_ms = 1000;
 };
 
 Bytes encode_route_advertisement(const RouteAdvertisement& advertisement);

@@ -119,6 +119,37 @@ TEST_F(LinkTest, AnsweredProbeCostsOneExchange) {
   EXPECT_EQ(client.port.datagram_count + server.port.datagram_count - initial_count, 2);
 }
 
+TEST_F(LinkTest, LateAnswerDoesNotMultiplyAProbe) {
+  connect();
+  network.run_for(1s);
+  const size_t initial_count = client.port.datagram_count;
+  network.delay = 300ms;
+  client.session->probe(network.now);
+  network.run_for(590ms);
+  EXPECT_LE(client.port.datagram_count - initial_count, 5);
+}
+
+TEST_F(LinkTest, RespondersControlRecordDetectsSilenceWithFewRequests) {
+  connect();
+  client.port.is_stopped = true;
+  const size_t initial_count = server.port.datagram_count;
+  server.send(Bytes(10), {.probes_peer = true});
+  network.run_for(900ms);
+  EXPECT_TRUE(server.session->is_responsive());
+  network.run_for(400ms);
+  EXPECT_FALSE(server.session->is_responsive());
+  network.run_for(10s);
+  EXPECT_LE(server.port.datagram_count - initial_count, 6);
+}
+
+TEST_F(LinkTest, IdleSessionForgetsASlowHandshake) {
+  network.delay = 300ms;
+  connect();
+  network.delay = 10ms;
+  network.run_for(11s);
+  EXPECT_EQ(client.session->get_statistics().smoothed_rtt, 20ms);
+}
+
 TEST_F(LinkTest, SlowProbeUsesTheIdleTimeout) {
   connect();
   network.run_for(1s);

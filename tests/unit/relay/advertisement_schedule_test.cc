@@ -5,33 +5,20 @@
 namespace listcast::relay {
 namespace {
 
-TEST(AdvertisementScheduleTest, LimitsFlappingLinksAndKeepsAReserveForMedia) {
+TEST(AdvertisementScheduleTest, SelectsFourFramesPerVersionAndThenOnePerRefresh) {
   AdvertisementSchedule schedule;
-  const TimePoint start{100s};
-  TimePoint now = start;
-  int send_count = 0;
-  for (; now < start + 10s; now += 1ms) {
-    schedule.handle_change(now, /*is_urgent=*/false);
-    if (now < schedule.get_deadline()) continue;
-    schedule.record_send(now);
-    ++send_count;
-  }
-  EXPECT_GE(send_count, 20);
-  EXPECT_LE(send_count, 23);
-  schedule.handle_change(now, /*is_urgent=*/true);
-  EXPECT_LE(schedule.get_deadline(), now + 20ms);
-}
-
-TEST(AdvertisementScheduleTest, RepeatsAtGrowingIntervals) {
-  AdvertisementSchedule schedule;
-  EXPECT_EQ(schedule.get_deadline(), kNever);
   TimePoint now{100s};
-  schedule.handle_change(now, /*is_urgent=*/false);
-  for (const Duration interval : {0ms, 200ms, 800ms, 3200ms, 12800ms, 12800ms}) {
-    now += interval;
-    EXPECT_EQ(schedule.get_deadline(), now);
-    schedule.record_send(now);
-  }
+  const auto count_selected_frames = [&](uint32_t version, Duration duration) {
+    int count = 0;
+    for (const TimePoint end = now + duration; now < end; now += 45ms) {
+      count += schedule.select_frame(now, version) ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_EQ(count_selected_frames(1, 180ms), 4);
+  EXPECT_EQ(count_selected_frames(1, 10s), 0);
+  EXPECT_EQ(count_selected_frames(2, 10s), 4);
+  EXPECT_EQ(count_selected_frames(2, 30s), 2);
 }
 
 }  // namespace

@@ -84,11 +84,16 @@ TEST(ControlRecordTest, RoundTrips) {
   EXPECT_EQ(std::pair(control.pacing_rate_kbps, control.padding_size),
             std::pair(4000U, uint16_t{9000}));
 
-  const RouteAdvertisement advertisement{7, {RelayId{1}, RelayId{600}}, {RelayId{2}}};
+  const RouteAdvertisement advertisement{7, {RelayId{1}, RelayId{600}}, {RelayId{2}}, 5000};
   Bytes record = encode_route_advertisement(advertisement);
   EXPECT_EQ(parse_route_advertisement(record).value().suspects, advertisement.suspects);
   EXPECT_THAT(parse_route_advertisement(record).value().neighbors,
               ElementsAreArray(advertisement.neighbors));
+  EXPECT_EQ(parse_route_advertisement(record).value().idle_interval_ms, 5000);
+  record.pop_back();
+  EXPECT_FALSE(parse_route_advertisement(record));
+  record.pop_back();  // The format of version 0.1.0
+  EXPECT_EQ(parse_route_advertisement(record).value().idle_interval_ms, 1000);
   record.pop_back();
   EXPECT_FALSE(parse_route_advertisement(record));
 }
