@@ -18,11 +18,12 @@ void ReorderBuffer::add_skipped_range(SequenceRange range) {
       std::ranges::upper_bound(skipped_ranges_, range.begin, {}, &SequenceRange::begin), range);
 }
 
-bool ReorderBuffer::insert_packet(const PacketHeader& header, ByteView payload,
-                                  TimePoint release_time, Output& output) {
+bool ReorderBuffer::insert_packet(const PacketHeader& header, ByteView payload, Deadlines deadlines,
+                                  Output& output) {
   if (header.sequence < next_sequence_) return false;
   if (header.sequence == next_sequence_ && held_packets_.empty()) {
     ++next_sequence_;
+    successor_time_ = deadlines.successor_time;
     output.deliver_packet(header.sequence, header.flags, payload);
     return true;
   }
@@ -30,16 +31,13 @@ bool ReorderBuffer::insert_packet(const PacketHeader& header, ByteView payload,
       std::ranges::lower_bound(held_packets_, header.sequence, {}, &HeldPacket::sequence);
   if (position != held_packets_.end() && position->sequence == header.sequence) return false;
   held_packets_.insert(position,
-                       {header.sequence, header.flags, release_time, link::Payload(payload)});
+                       {header.sequence, header.flags, deadlines, link::Payload(payload)});
   release_packets(held_packets_.size() > kMaxHeldPacketCount ? 1 : 0, output);
   return true;
 }
 
 void ReorderBuffer::handle_timeout(TimePoint now, Output& output) {
-  if (now < next_deadline_) return;
-  size_t due_count = held_packets_.size();
-  while (due_count > 0 && held_packets_[due_count - 1].release_time > now) --due_count;
-  release_packets(due_count, output);
+  while (now >= next_deadline_) release_packets(1, output);
 }
 
 void ReorderBuffer::release_packets(size_t forced_count, Output& output) {
@@ -49,14 +47,16 @@ void ReorderBuffer::release_packets(size_t forced_count, Output& output) {
     if (index >= forced_count && !is_skipped_until(packet.sequence)) break;
     report_gaps_until(packet.sequence, output);
     ++next_sequence_;
+    successor_time_ = packet.deadlines.successor_time;
     output.deliver_packet(packet.sequence, packet.flags, packet.payload.get_bytes());
   }
   held_packets_.erase(held_packets_.begin(), held_packets_.begin() + index);
   std::erase_if(skipped_ranges_, [&](const auto& range) { return range.end <= next_sequence_; });
   next_deadline_ = kNever;
   for (const HeldPacket& packet : held_packets_) {
-    next_deadline_ = std::min(next_deadline_, packet.release_time);
+    next_deadline_ = std::min(next_deadline_, packet.deadlines.release_time);
   }
+  next_deadline_ = std::max(next_deadline_, successor_time_);
 }
 
 bool ReorderBuffer::is_skipped_until(uint64_t sequence) const {

@@ -22,15 +22,22 @@ class ReorderBuffer {
     virtual void report_gap(SequenceRange range, GapReason reason) = 0;
   };
 
+  struct Deadlines {
+    // Until then the packet waits for its predecessors.
+    TimePoint release_time;
+    // Until then its direct successor is not overdue, so later packets keep waiting for it.
+    TimePoint successor_time = TimePoint::min();
+  };
+
   // Declares that no packet of `range` will arrive, so nothing waits for it.
   void add_skipped_range(SequenceRange range);
 
-  // Delivers the packet, or holds a copy until its predecessors arrive or until `release_time`.
+  // Delivers the packet, or holds a copy until its predecessors arrive or until `deadlines` pass.
   // Returns false for a duplicate or a packet that was already reported as a gap.
-  bool insert_packet(const PacketHeader& header, ByteView payload, TimePoint release_time,
+  bool insert_packet(const PacketHeader& header, ByteView payload, Deadlines deadlines,
                      Output& output);
 
-  // Delivers every packet whose release time has passed, and all held packets before it.
+  // Reports the overdue packets as lost, and delivers those that waited for them.
   void handle_timeout(TimePoint now, Output& output);
   uint64_t get_next_sequence() const { return next_sequence_; }
   TimePoint get_next_deadline() const { return next_deadline_; }
@@ -39,7 +46,7 @@ class ReorderBuffer {
   struct HeldPacket {
     uint64_t sequence = 0;
     PacketFlags flags;
-    TimePoint release_time;
+    Deadlines deadlines;
     link::Payload payload;
   };
 
@@ -49,6 +56,8 @@ class ReorderBuffer {
   void report_gaps_until(uint64_t sequence, Output& output);
 
   uint64_t next_sequence_ = 0;
+  // Deadlines::successor_time of the last delivered packet.
+  TimePoint successor_time_ = TimePoint::min();
   TimePoint next_deadline_ = kNever;
   std::vector<HeldPacket> held_packets_;       // Ascending by sequence
   std::vector<SequenceRange> skipped_ranges_;  // Ascending by begin

@@ -16,6 +16,8 @@ constexpr Duration kRaisedWaitDuration = 10s;
 // After a move to a faster path, the old one keeps delivering until it has emptied. If it delivers
 // nothing for this long, it has failed, and waiting for it would only prolong the gap.
 constexpr Duration kMaxPathChangeStall = 250ms;
+// A longer interval between two packets is a pause of the track, and does not predict the next one.
+constexpr Duration kMaxPacketInterval = 100ms;
 
 // Many packets missing after a long silence were lost with a relay, and waiting for them would only
 // prolong the delivery gap.
@@ -41,17 +43,32 @@ void StreamReceiver::handle_packet(TimePoint now, uint8_t track_id, TrackKind ki
   track.kind = kind;
   if (!packet.skipped.is_empty()) track.buffer.add_skipped_range(packet.skipped);
   const bool ends_outage =
-      now - std::exchange(track.last_arrival_time, now) >= kMinOutageDuration &&
+      now - track.last_arrival_time >= kMinOutageDuration &&
       packet.header.sequence >= track.buffer.get_next_sequence() + kMinOutagePacketCount &&
       track.buffer.get_next_sequence() > 0 && packet.skipped.is_empty();
   const bool is_stalled = now - kMaxPathChangeStall > track.delivery_time;
   const TimePoint release_time = now + (ends_outage ? 0ns : get_reorder_wait()) +
                                  (is_stalled ? 0ns : extra_wait + packet.header.reorder_hint);
-  if (!track.buffer.insert_packet(packet.header, packet.payload, release_time, *this)) {
+  track.record_arrival(now, packet.header);
+  // When a route becomes shorter, the old one keeps delivering at the usual interval. After a loss,
+  // that interval has already passed when the next packet arrives.
+  const TimePoint successor_time =
+      now + track.packet_intervals[packet.header.flags.is_end_of_frame] + kMinReorderWait;
+  if (!track.buffer.insert_packet(packet.header, packet.payload, {release_time, successor_time},
+                                  *this)) {
     ++statistics_.late_or_duplicate_packet_count;
     adapt_to_late_packet(track, packet.header.sequence);
   }
   next_deadline_ = std::min(next_deadline_, track.buffer.get_next_deadline());
+}
+
+void StreamReceiver::Track::record_arrival(TimePoint now, const PacketHeader& header) {
+  if (header.sequence == last_header.sequence + 1) {
+    Duration& interval = packet_intervals[last_header.flags.is_end_of_frame];
+    interval += (std::min(now - last_arrival_time, kMaxPacketInterval) - interval) / 4;
+  }
+  last_arrival_time = now;
+  last_header = header;
 }
 
 void StreamReceiver::handle_timeout(TimePoint now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -36,9 +37,14 @@ class StreamReceiver final : private ReorderBuffer::Output {
     // while the filter excludes the sender.
     uint64_t unreported_sequence = 0;
     TimePoint last_arrival_time;
+    PacketHeader last_header;
+    // The mean time from a packet to its successor, indexed by PacketFlags::is_end_of_frame.
+    std::array<Duration, 2> packet_intervals{};
     SequenceRange last_loss;
     TimePoint last_loss_time;
     TimePoint delivery_time;
+
+    void record_arrival(TimePoint now, const PacketHeader& header);
   };
 
   Track& select_track(TimePoint now, uint8_t track_id);

@@ -16,7 +16,7 @@ class ReorderBufferTest : public ::testing::Test, protected ReorderBuffer::Outpu
  protected:
   bool insert(uint64_t sequence, Duration release_time = 25ms) {
     return buffer_.insert_packet({sequence}, as_bytes(std::to_string(sequence)),
-                                 TimePoint(release_time), *this);
+                                 {TimePoint(release_time)}, *this);
   }
 
   void deliver_packet(uint64_t sequence, PacketFlags /*flags*/, ByteView payload) override {
