@@ -10,7 +10,8 @@ namespace {
 // 2 s of a healed partition.
 constexpr Duration kMinRetransmissionTimeout = 100ms;
 constexpr Duration kMaxRetransmissionTimeout = 800ms;
-constexpr uint32_t kMaxDoublingCount = 3;
+constexpr Duration kMaxTracklessRetransmissionTimeout = 5s;
+constexpr uint32_t kMaxDoublingCount = 6;
 // The directory normally pushes a roster to every member within this time, so that comparing
 // versions finds no difference.
 constexpr Duration kRosterComparisonDelay = 300ms;
@@ -23,11 +24,11 @@ constexpr Duration kAllLocatorsDelay = 200ms;
 
 }  // namespace
 
-void ControlChannel::set_state(TimePoint now, std::string state, bool has_new_locators) {
+void ControlChannel::set_state(TimePoint now, std::string state, bool reports_failover) {
   if (state_version_ > 0 && state == state_) return;
   state_ = std::move(state);
   ++state_version_;
-  if (has_new_locators) locator_state_version_ = state_version_;
+  if (reports_failover) failover_state_version_ = state_version_;
   restart_retransmission(now);
 }
 
@@ -80,7 +81,7 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(Ti
   }
   transmission.is_for_all_locators =
       now - unanswered_time_ >= 2 * round_trip_time_ + kAllLocatorsDelay ||
-      acknowledged_version_ < locator_state_version_;
+      acknowledged_version_ < failover_state_version_;
   transmission.needs_roster =
       peer_roster_version_ < roster_version_ && now >= roster_lag_time_ + kRosterGossipDelay;
   send_time_ = now + get_retransmission_timeout();
@@ -93,10 +94,11 @@ TimePoint ControlChannel::get_next_deadline() const {
 }
 
 Duration ControlChannel::get_retransmission_timeout() const {
-  const bool has_new_locators = acknowledged_version_ < locator_state_version_;
-  const Duration timeout = kMinRetransmissionTimeout + (has_new_locators ? 0ns : round_trip_time_);
+  const bool ends_gap = call_has_tracks_ && acknowledged_version_ < failover_state_version_;
+  const bool has_time_limit = call_has_tracks_ || peer_roster_version_ < roster_version_;
+  const Duration timeout = kMinRetransmissionTimeout + (ends_gap ? 0ns : round_trip_time_);
   return std::min(timeout * (1 << std::min(attempt_count_, kMaxDoublingCount)),
-                  kMaxRetransmissionTimeout);
+                  has_time_limit ? kMaxRetransmissionTimeout : kMaxTracklessRetransmissionTimeout);
 }
 
 bool ControlChannel::is_synchronized() const {

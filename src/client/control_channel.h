@@ -20,8 +20,11 @@ class ControlChannel {
     bool needs_roster = false;
   };
 
-  // Starts a new version if `state` differs from the current one.
-  void set_state(TimePoint now, std::string state, bool has_new_locators);
+  // Starts a new version if `state` differs from the current one. `reports_failover`: the peer may
+  // be unable to reach this member without it, and may have lost its own primary.
+  void set_state(TimePoint now, std::string state, bool reports_failover);
+  // In a call without tracks, only a roster is urgent.
+  void set_call_has_tracks(bool has_tracks) { call_has_tracks_ = has_tracks; }
   void set_roster_version(TimePoint now, uint64_t version);
   // Sends what is unacknowledged at once, because a new path has become available.
   void restart_retransmission(TimePoint now);
@@ -42,8 +45,8 @@ class ControlChannel {
   std::string state_;
   uint64_t state_version_ = 0;
   uint64_t acknowledged_version_ = 0;
-  // The state version that last changed the locators.
-  uint64_t locator_state_version_ = 0;
+  // The state version that last reported a failover.
+  uint64_t failover_state_version_ = 0;
   uint64_t peer_state_version_ = 0;
   uint64_t roster_version_ = 0;
   uint64_t peer_roster_version_ = 0;
@@ -54,6 +57,7 @@ class ControlChannel {
   TimePoint send_time_ = kNever;
   TimePoint reply_time_ = kNever;
   uint32_t attempt_count_ = 0;
+  bool call_has_tracks_ = true;
   // Set while exactly one message is unanswered, so that its answer measures the round trip.
   std::optional<TimePoint> timed_send_time_;
   // Until it is measured, the longest that the promises cover.

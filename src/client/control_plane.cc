@@ -101,10 +101,13 @@ bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes
   return has_new_state || awaited_forwarder_acknowledgement;
 }
 
-void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
+void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state,
+                                 bool call_has_tracks) {
   proto::PeerState& state = shared_state;
-  const bool has_new_relays =
-      !published_relays_.empty() && !std::ranges::equal(published_relays_, state.relays());
+  // A previous primary that is still listed works, although it may be isolated.
+  const bool reports_failover =
+      !published_relays_.empty() && published_relays_[0] != state.relays(0) &&
+      (call_has_tracks || std::ranges::count(state.relays(), published_relays_[0]) == 0);
   published_relays_.assign(state.relays().begin(), state.relays().end());
   for (Peer& peer : peers_.list()) {
     state.set_withheld_tracks(peer.withheld_tracks);
@@ -112,7 +115,8 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
     state.set_forwarding_offer_kbps(peer.forwarding_offer_kbps);
     state.mutable_keyframe_request_counts()->Assign(peer.keyframe_request_counts.begin(),
                                                     peer.keyframe_request_counts.end());
-    peer.channel.set_state(now, state.SerializeAsString(), has_new_relays);
+    peer.channel.set_call_has_tracks(call_has_tracks);
+    peer.channel.set_state(now, state.SerializeAsString(), reports_failover);
     next_deadline_ = std::min(next_deadline_, peer.channel.get_next_deadline());
   }
 }

@@ -307,7 +307,7 @@ void Incarnation::update_state(TimePoint now) {
   const bool is_sending = std::ranges::any_of(state.tracks(), [&](const proto::Track& track) {
     return sender_.is_active(now, track.id());
   });
-  control_.publish_state(now, std::move(state));
+  control_.publish_state(now, std::move(state), has_tracks);
   report_heard_members(now);
   update_time_ = std::min(introduction_time_, is_sending ? now + kActiveUpdateInterval : kNever);
   has_unreported_update_ = true;
