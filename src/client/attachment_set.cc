@@ -31,6 +31,8 @@ constexpr Duration kCloseDelay = 5s;
 // times, until the relay has been up for kFailureMemory.
 constexpr Duration kSameSiteReturnDelay = 5s;
 constexpr Duration kOtherSiteReturnDelay = 1s;
+// Without media a detour costs nothing, so these clients spare a site that has just returned.
+constexpr Duration kTracklessReturnDelay = 15s;
 constexpr uint8_t kMaxFailureCount = 5;
 constexpr Duration kFailureMemory = 60s;
 // How often a client without any relay retries all of them.
@@ -189,6 +191,12 @@ bool AttachmentSet::expects_relay_loss() const {
                              primary.site != attachments_.front().site);
 }
 
+bool AttachmentSet::is_suspected(RelayId relay) const {
+  const auto found = std::ranges::find(attachments_, relay, &Attachment::relay);
+  return found != attachments_.end() && relay != attachments_[primary_index_].relay &&
+         (found->is_down || found->is_isolated);
+}
+
 void AttachmentSet::rank_attachments(topology::SiteIndex home_site) {
   const std::vector<Attachment> previous = std::exchange(attachments_, {});
   for (const RelayId relay : rank_candidate_relays(*topology_, home_site, call_hash_)) {
@@ -287,8 +295,8 @@ bool AttachmentSet::is_eligible(const Attachment& attachment) const {
 TimePoint AttachmentSet::get_return_time(const Attachment& attachment) const {
   const Attachment& primary = attachments_[primary_index_];
   if (attachment.failure_count == 0 || primary.is_avoided) return attachment.status_deadline;
-  const Duration delay =
-      attachment.site == primary.site ? kSameSiteReturnDelay : kOtherSiteReturnDelay;
+  Duration delay = attachment.site == primary.site ? kSameSiteReturnDelay : kOtherSiteReturnDelay;
+  if (!call_has_tracks_) delay = kTracklessReturnDelay;
   return attachment.recovery_time + from_seconds(to_seconds(delay) * return_delay_factor_ *
                                                  (1 << (attachment.failure_count - 1)));
 }
@@ -339,10 +347,12 @@ bool AttachmentSet::leave_isolated_primary(TimePoint now) {
   return true;
 }
 
-link::Session* AttachmentSet::get_secondary_session() const {
-  if (secondary_relay_ == kNoRelay || attachments_[primary_index_].answer_deadline == kNever)
-    return nullptr;
-  const auto found = std::ranges::find(attachments_, secondary_relay_, &Attachment::relay);
+RelayId AttachmentSet::get_secondary_relay() const {
+  return attachments_[primary_index_].answer_deadline != kNever ? secondary_relay_ : kNoRelay;
+}
+
+link::Session* AttachmentSet::find_standby_session(RelayId relay) const {
+  const auto found = std::ranges::find(attachments_, relay, &Attachment::relay);
   const bool is_usable =
       found != attachments_.end() && !found->is_down && found->session != get_primary_session();
   return is_usable ? found->session : nullptr;

@@ -49,11 +49,16 @@ class AttachmentSet {
   const membership::Locators& get_locators() const { return locators_; }
   // While no relay is reachable, the session of the last primary. Null before the first ticket.
   link::Session* get_primary_session() const { return attachments_[primary_index_].session; }
-  // A relay that also gets each packet while a new primary has not answered yet, or null.
-  link::Session* get_secondary_session() const;
+  // A relay that also gets each packet while a new primary has not answered yet, or kNoRelay.
+  RelayId get_secondary_relay() const;
+  // Returns null unless `relay` is a standby that has not failed.
+  link::Session* find_standby_session(RelayId relay) const;
+  bool is_primary_isolated() const { return attachments_[primary_index_].is_isolated; }
   bool has_relay() const { return !attachments_[primary_index_].is_down; }
   // Whether no relay is reachable, or only one of another site that has not answered yet.
   bool expects_relay_loss() const;
+  // Whether `relay` is not the primary, and has failed or is isolated as far as this client knows.
+  bool is_suspected(RelayId relay) const;
   // How much later than its successors a packet on the previous primary's path can arrive, and
   // since when. The hint is zero if that relay failed or was not slower.
   Duration get_reorder_hint() const { return reorder_hint_; }

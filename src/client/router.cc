@@ -36,10 +36,11 @@ PeerMask Router::update_routes() {
     mode_ = direct_peers_ != 0 ? TransportMode::kMixed : TransportMode::kRelay;
   }
 
+  secondary_relay_ = select_secondary_relay();
   PeerMask changed_peers = 0;
   for (Peer& peer : peers_.list()) {
     const auto& relays = peer.member.locators.relays;
-    list_entries_[peer.slot] = {peer.member.id, relays[0], relays[1]};
+    list_entries_[peer.slot] = make_list_entry(peer.member);
     Route route = Route::kNone;
     if ((direct_peers_ & to_bit(peer.slot)) != 0) {
       route = Route::kDirect;
@@ -51,6 +52,30 @@ PeerMask Router::update_routes() {
     if (std::exchange(peer.route, route) != route) changed_peers |= to_bit(peer.slot);
   }
   return changed_peers;
+}
+
+// A relay that has failed for this client has probably failed for `member` too. The overlay may
+// need a round trip to find that out, and so does the member's locator update.
+wire::Receiver Router::make_list_entry(const membership::Member& member) const {
+  auto relays = member.locators.relays;
+  std::stable_partition(relays.begin(), std::ranges::find(relays, kNoRelay), [&](RelayId relay) {
+    return relay == secondary_relay_ || !attachments_.is_suspected(relay);
+  });
+  return {member.id, relays[0], relays[1]};
+}
+
+RelayId Router::select_secondary_relay() const {
+  const RelayId secondary = attachments_.get_secondary_relay();
+  if (secondary != kNoRelay || !attachments_.is_primary_isolated()) return secondary;
+  // Every relay is isolated, and the members reach their common one at different times.
+  for (const Peer& peer : peers_.list()) {
+    const auto& relays = peer.member.locators.relays;
+    if (relays[0] == attachments_.get_locators().relays[0]) continue;
+    for (const RelayId relay : relays) {
+      if (attachments_.find_standby_session(relay) != nullptr) return relay;
+    }
+  }
+  return kNoRelay;
 }
 
 void Router::set_forwarder(const Peer* forwarder, PeerMask receivers) {
@@ -88,7 +113,7 @@ void Router::send_packet(TimePoint now, const OutgoingPacket& packet) const {
   };
   if (relayed != 0) {
     send_with_list(attachments_.get_primary_session(), wire::kUplinkMediaRecord, relayed);
-    if (link::Session* secondary = attachments_.get_secondary_session()) {
+    if (link::Session* secondary = find_secondary_session()) {
       send_with_list(secondary, wire::kUplinkMediaRecord, relayed);
     }
   }
@@ -116,10 +141,10 @@ void Router::send_control(TimePoint now, const membership::Member& receiver,
   for (size_t index = 0; index < (is_for_all_locators ? relays.size() : 1); ++index) {
     if (relays[index] == kNoRelay) continue;
     header.receivers.clear();
-    header.receivers.push_back(
-        {receiver.id, relays[index], is_for_all_locators ? kNoRelay : relays[1]});
-    for (link::Session* session :
-         {attachments_.get_primary_session(), attachments_.get_secondary_session()}) {
+    header.receivers.push_back(is_for_all_locators
+                                   ? wire::Receiver{receiver.id, relays[index], kNoRelay}
+                                   : make_list_entry(receiver));
+    for (link::Session* session : {attachments_.get_primary_session(), find_secondary_session()}) {
       send_media_record(now, session, wire::kUplinkMediaRecord, wire::kUplinkMediaRecord, header,
                         payload);
     }

@@ -47,6 +47,12 @@ class Router {
     PeerMask direct = 0;
   };
 
+  wire::Receiver make_list_entry(const membership::Member& member) const;
+  RelayId select_secondary_relay() const;
+  link::Session* find_secondary_session() const {
+    return secondary_relay_ != kNoRelay ? attachments_.find_standby_session(secondary_relay_)
+                                        : nullptr;
+  }
   Branches split_receivers(const OutgoingPacket& packet) const;
 
   const PeerTable& peers_;
@@ -58,6 +64,8 @@ class Router {
   PeerMask duplicated_peers_ = 0;
   PeerMask forwarded_peers_ = 0;
   size_t forwarder_slot_ = 0;
+  // Gets a copy of everything that the primary gets, unless it is kNoRelay.
+  RelayId secondary_relay_ = kNoRelay;
   // A copy of the peers' list entries, so that building a list does not visit every Peer.
   std::array<wire::Receiver, kMaxPeerCount> list_entries_;
 };

@@ -33,8 +33,7 @@ class ListSplit {
       Route route = resolve(receiver.member, receiver.primary);
       if (!route.is_confirmed && receiver.backup != kNoRelay) {
         const Route backup_route = resolve(receiver.member, receiver.backup);
-        if (backup_route.is_confirmed ||
-            (route.next_hop == kNoRelay && backup_route.next_hop != kNoRelay)) {
+        if (backup_route.is_better_than(route)) {
           network.handle_failover(receiver.primary, receiver.backup);
           // A primary behind a detour may be alive, and the backup may have restarted and lost
           // its idle attachment. The two then swap, so the backup can hand the entry back.
@@ -42,6 +41,14 @@ class ListSplit {
               route.next_hop != kNoRelay && route.next_hop != self && backup_route.next_hop != self;
           receiver = {receiver.member, receiver.backup, may_be_alive ? receiver.primary : kNoRelay};
           route = backup_route;
+        }
+      }
+      // An entry names only two of the member's relays, and they may be outdated.
+      if (!route.is_confirmed) {
+        if (const Route local_route = resolve(receiver.member, self);
+            local_route.is_better_than(route)) {
+          network.handle_failover(receiver.primary, self);
+          route = local_route;
         }
       }
       if (route.next_hop == kNoRelay) {

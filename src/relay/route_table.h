@@ -12,6 +12,11 @@ struct Route {
   RelayId next_hop = kNoRelay;
   // False if the destination may be dead, in which case its backup is the better choice.
   bool is_confirmed = false;
+
+  bool is_better_than(const Route& other) const {
+    return (is_confirmed && !other.is_confirmed) ||
+           (next_hop != kNoRelay && other.next_hop == kNoRelay);
+  }
 };
 
 // What a relay knows about one of its direct links.

@@ -29,7 +29,10 @@ struct RandomNetwork {
 
   RelayId get_next_hop(MemberId member, RelayId relay) const {
     if (relay == kNoRelay) return kNoRelay;
-    if (relay != kSelf) return find_route(relay).next_hop;
+    const Route route = relay != kSelf ? find_route(relay) : Route{};
+    if (route.is_confirmed) return route.next_hop;
+    if (check_attachment(member) == LocalDelivery::kConfirmed) return kSelf;
+    if (route.next_hop != kNoRelay) return route.next_hop;
     return check_attachment(member) == LocalDelivery::kImpossible ? kNoRelay : kSelf;
   }
 
