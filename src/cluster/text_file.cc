@@ -12,6 +12,7 @@
 #include <memory>
 
 #include "cluster/config_error.h"
+#include "io/sync_directory.h"
 
 namespace listcast::cluster {
 namespace {
@@ -23,11 +24,6 @@ bool copy_attributes(const std::filesystem::path& path, int descriptor, mode_t d
   if (::stat(path.c_str(), &attributes) < 0) return ::fchmod(descriptor, default_mode) == 0;
   return ::fchown(descriptor, attributes.st_uid, attributes.st_gid) == 0 &&
          ::fchmod(descriptor, attributes.st_mode & ACCESSPERMS) == 0;
-}
-
-bool sync_directory(const std::filesystem::path& path) {
-  const File directory(std::fopen(path.c_str(), "re"), std::fclose);
-  return directory && ::fsync(::fileno(directory.get())) == 0;
 }
 
 }  // namespace
@@ -57,9 +53,8 @@ void write_text_file(const std::filesystem::path& path, std::string_view text,
   if (file && std::fwrite(text.data(), 1, text.size(), file.get()) == text.size() &&
       std::fflush(file.get()) == 0 &&
       copy_attributes(target, descriptor, static_cast<mode_t>(new_file_mode)) &&
-      ::fsync(descriptor) == 0 && std::rename(temporary_path.c_str(), target.c_str()) == 0 &&
-      sync_directory(target.parent_path())) {
-    return;
+      ::fsync(descriptor) == 0 && std::rename(temporary_path.c_str(), target.c_str()) == 0) {
+    return io::sync_directory(target.parent_path());
   }
   const int error_number = errno;
   if (descriptor >= 0) ::unlink(temporary_path.c_str());

@@ -1,10 +1,11 @@
 #include "directory/record_database.h"
 
 #include <SQLiteCpp/SQLiteCpp.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sqlite3.h>
 #include <zlib.h>
+
+#include "io/sync_directory.h"
 
 namespace listcast::directory {
 namespace {
@@ -22,12 +23,6 @@ bool is_corruption(const SQLite::Exception& error) {
   return code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR;
 }
 
-void sync_directory(const std::filesystem::path& path) {
-  const io::FileDescriptor directory(io::check_system_call(
-      ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "cannot open " + path.string()));
-  io::check_system_call(::fsync(directory.get()), "cannot sync " + path.string());
-}
-
 }  // namespace
 
 RecordDatabase::RecordDatabase(const std::filesystem::path& data_directory,
@@ -36,7 +31,7 @@ RecordDatabase::RecordDatabase(const std::filesystem::path& data_directory,
   if (std::filesystem::create_directories(data_directory)) {
     // The records hold the members' incarnations, which are credentials.
     std::filesystem::permissions(data_directory, std::filesystem::perms::owner_all);
-    sync_directory(data_directory / "..");
+    io::sync_directory(data_directory / "..");
   }
   state = {};
   try {
