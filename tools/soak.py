@@ -26,6 +26,8 @@ RESTARTED_SITES = SITES[1:]
 # The last third of the run may exceed the middle third by this factor plus this amount.
 # The first third is left out, because caches and retention windows fill during it.
 GROWTH_LIMITS = {"resident_kib": (1.1, 1024), "disk_kib": (1.1, 1024), "descriptor_count": (1, 2)}
+# A write-ahead log fills after each start, so it has a fixed limit and is not part of disk_kib.
+LOG_LIMITS_KIB = {"directory": 32 * 1024, "monitor": 1024, "relay": 0}
 # The monitor's history grows up to its retention limit. A run would not reach the default one.
 NODE_WRAPPER = f"""#!/bin/sh
 [ "$1" = monitor ] && set -- "$@" --retention-mib 2
@@ -39,9 +41,11 @@ Json = dict[str, Any]
 class Sample:
     time_s: int
     node: str
+    kind: str
     process_id: int
     resident_kib: int
     disk_kib: int
+    log_kib: int
     descriptor_count: int
 
 
@@ -108,9 +112,11 @@ def sample_node(process_id: int, time_s: int) -> Sample:
     options = dict(zip(arguments, arguments[1:]))
     status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
     directory = options.get("--data-directory")
-    disk_bytes = sum(path.stat().st_size for path in Path(directory).rglob("*")) if directory else 0
-    return Sample(time_s, options["--name"], process_id, int(status["VmRSS"].split()[0]),
-                  disk_bytes // 1024, len(list((process / "fd").iterdir())))
+    sizes = {path: path.stat().st_size for path in Path(directory).rglob("*")} if directory else {}
+    log_bytes = sum(size for path, size in sizes.items() if path.name.endswith("-wal"))
+    return Sample(time_s, options["--name"], arguments[1], process_id,
+                  int(status["VmRSS"].split()[0]), (sum(sizes.values()) - log_bytes) // 1024,
+                  log_bytes // 1024, len(list((process / "fd").iterdir())))
 
 
 def sample_nodes(lab_process_id: int, time_s: int) -> list[Sample]:
@@ -128,7 +134,8 @@ def report_growth(samples: list[Sample]) -> bool:
     for sample in samples:
         samples_by_node[sample.node].append(sample)
     is_flat = bool(samples)
-    print("\n| Node | Processes | " + " | ".join(GROWTH_LIMITS) + " |\n|---|---|---|---|---|")
+    titles = ["Node", "Processes", *GROWTH_LIMITS, "maximum log_kib"]
+    print("\n| " + " | ".join(titles) + " |\n" + "|---" * len(titles) + "|")
     for node, series in sorted(samples_by_node.items()):
         process_count = len({sample.process_id for sample in series})
         cells = [node, str(process_count)]
@@ -140,6 +147,10 @@ def report_growth(samples: list[Sample]) -> bool:
             is_growing = last > middle * factor + margin
             is_flat &= not is_growing
             cells.append(f"{first:.0f} / {middle:.0f} / {last:.0f}" + " GROWS" * is_growing)
+        log_kib = max(sample.log_kib for sample in series)
+        exceeds_limit = log_kib > LOG_LIMITS_KIB[series[0].kind]
+        is_flat &= not exceeds_limit
+        cells.append(f"{log_kib}" + " EXCEEDS" * exceeds_limit)
         print("| " + " | ".join(cells) + " |")
     return is_flat
 

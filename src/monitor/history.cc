@@ -19,11 +19,11 @@ constexpr int kSchemaVersion = 1;
 // Reports this close together belong to one episode. It absorbs the error of clock alignment.
 constexpr double kEpisodeGapSeconds = 2;
 constexpr size_t kMaxMembersPerCall = 256;
+constexpr uint64_t kMaxLogSizeBytes = 4 * 1024 * 1024;
 
 constexpr auto kSchema = R"sql(
   PRAGMA journal_mode = WAL;
   PRAGMA synchronous = NORMAL;
-  PRAGMA journal_size_limit = 8388608;
   PRAGMA foreign_keys = ON;
   CREATE TABLE IF NOT EXISTS events (
     id INTEGER PRIMARY KEY, key TEXT NOT NULL, started_at REAL NOT NULL,
@@ -39,6 +39,11 @@ constexpr auto kSchema = R"sql(
     updated_at REAL NOT NULL) WITHOUT ROWID;
   CREATE INDEX IF NOT EXISTS calls_by_name ON calls (name);
 )sql";
+
+// The write-ahead log's share of the size limit.
+uint64_t get_log_limit(const Retention& retention) {
+  return std::min(kMaxLogSizeBytes, retention.max_size_bytes / 8);
+}
 
 // Returns what stays the same across the reports of one episode.
 std::string make_event_key(const json& event) {
@@ -56,7 +61,6 @@ std::string make_event_key(const json& event) {
 template <typename... Values>
 void execute_statement(SQLite::Database& database, const char* sql, const Values&... values) {
   SQLite::Statement statement(database, sql);
-
   SQLite::bind(statement, values...);
   statement.exec();
 }
@@ -82,6 +86,9 @@ History::History(const std::filesystem::path& file, const Retention& retention)
           "its format version is {}, and this program reads only {}", version, kSchemaVersion));
     }
     database_->exec(fmt::format("{} PRAGMA user_version = {};", kSchema, kSchemaVersion));
+    const int page_size = database_->execAndGet("PRAGMA page_size");
+    database_->exec(fmt::format("PRAGMA journal_size_limit = {}; PRAGMA wal_autocheckpoint = {}",
+                                get_log_limit(retention), get_log_limit(retention) / page_size));
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
         fmt::format("cannot open the history file {}: {}", file.string(), error.what()));
@@ -191,13 +198,17 @@ void History::apply_retention(double now) {
   execute_statement(*database_, "DELETE FROM events WHERE last_seen_at < ?",
                     now - to_seconds(retention_.max_age));
   delete_unreferenced_calls();
-  while (get_size_bytes() > retention_.max_size_bytes) {
+  while (exceeds_size_limit()) {
     const int deleted_count = database_->exec(
         "DELETE FROM events WHERE id IN (SELECT id FROM events ORDER BY last_seen_at "
         "LIMIT (SELECT (count(*) + 19) / 20 FROM events))");
     delete_unreferenced_calls();
     if (deleted_count == 0) break;
   }
+}
+
+bool History::exceeds_size_limit() const {
+  return get_size_bytes() + get_log_limit(retention_) > retention_.max_size_bytes;
 }
 
 uint64_t History::get_size_bytes() const {

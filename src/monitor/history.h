@@ -18,6 +18,7 @@ namespace listcast::monitor {
 // The oldest events are deleted when either limit is exceeded.
 struct Retention {
   Duration max_age = 7 * 24h;
+  // Of the database and its write-ahead log together. The last transaction can exceed it.
   uint64_t max_size_bytes = 1024 * 1024 * 1024;
 };
 
@@ -48,6 +49,8 @@ class History {
   void add_names(nlohmann::json& events) const;
 
   void apply_retention(double now);
+  bool exceeds_size_limit() const;
+  // The used pages of the database, without its write-ahead log.
   uint64_t get_size_bytes() const;
 
  private:

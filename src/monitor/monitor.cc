@@ -152,7 +152,7 @@ void Monitor::store_events() {
   const TimePoint now = io::read_clock();
   try {
     // Retention comes first, because it frees the pages that a full disk cannot supply.
-    if (now >= next_retention_time_) {
+    if (now >= next_retention_time_ || history_.exceeds_size_limit()) {
       next_retention_time_ = now + kRetentionInterval;
       history_.apply_retention(telemetry::to_unix_seconds(io::read_wall_clock()));
     }

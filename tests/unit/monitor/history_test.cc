@@ -96,6 +96,19 @@ TEST_F(HistoryTest, StaysWithinItsSizeAndKeepsTheNewestEvents) {
   EXPECT_EQ(history.list_events({.until = 10}).size(), 0);
 }
 
+TEST_F(HistoryTest, SizeLimitIncludesTheWriteAheadLog) {
+  constexpr uint64_t kMaxSize = 1024 * 1024;
+  constexpr uint64_t kTransactionSize = 256 * 1024;
+  History history(file, {.max_size_bytes = kMaxSize});
+  for (int index = 0; index < 5000; ++index) {
+    if (history.exceeds_size_limit()) history.apply_retention(index);
+    history.record_events(json::array({make_event(index, index, 1, std::to_string(index))}));
+    ASSERT_LE(file_size(file) + file_size(directory / "history.sqlite-wal"),
+              kMaxSize + kTransactionSize);
+  }
+  EXPECT_EQ(history.list_events({.until = 10}).size(), 0);
+}
+
 TEST_F(HistoryTest, RefusesAnUnknownVersionAndACorruptFile) {
   SQLite::Database(file.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE)
       .exec("PRAGMA user_version = 9");
