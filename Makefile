@@ -31,6 +31,7 @@ test-clone:
 
 test: configure
 	tools/install-packages demo package test
+	tools/unpack-package prometheus
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --no-tests=error
 

@@ -31,6 +31,9 @@ SOURCE, DESTINATION, OTHER = "site-0-relay-0", "site-1-relay-0", "site-2-relay-0
 LOSSY_HOP = {"type": "relay_link", "from": SOURCE, "to": DESTINATION}
 MONITOR = "monitor-0"
 ALERTS_FILE = SOURCE_DIRECTORY / "deploy" / "prometheus" / "alerts.yml"
+# From `tools/unpack-package prometheus`.
+PROMETHEUS = SOURCE_DIRECTORY / "build/unpacked/prometheus/usr/bin/prometheus"
+PROMTOOL = PROMETHEUS.with_name("promtool")
 
 
 @pytest.fixture(scope="module")
@@ -64,7 +67,7 @@ def query_prometheus(cluster, tmp_path_factory):
     targets = [node["admin_address"] for node in cluster.read_nodes().values()]
     (directory / "targets.json").write_text(json.dumps([{"targets": targets}]))
     address = f"{cluster.allocate_hosts(1)[0]}:{cluster.first_port}"
-    process = start_process(["prometheus", f"--config.file={config_file}",
+    process = start_process([PROMETHEUS, f"--config.file={config_file}",
                              f"--storage.tsdb.path={directory / 'data'}",
                              f"--web.listen-address={address}"], stderr=subprocess.DEVNULL)
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -96,7 +99,7 @@ def trace_flows(cluster, sender, receiver):
 
 
 def test_alert_rules_fire_and_have_runbooks():
-    subprocess.run(["promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml")],
+    subprocess.run([PROMTOOL, "test", "rules", Path(__file__).with_name("alerts_test.yml")],
                    check=True)
     alerts = re.findall(r"alert: (\w+)", ALERTS_FILE.read_text())
     manual = (SOURCE_DIRECTORY / "docs" / "monitoring.md").read_text()
@@ -106,7 +109,7 @@ def test_alert_rules_fire_and_have_runbooks():
 def test_prometheus_accepts_every_node(cluster, query_prometheus):
     for name in cluster.read_nodes():
         metrics = cluster.fetch_text(name, "/metrics")
-        subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+        subprocess.run([PROMTOOL, "check", "metrics"], input=metrics, text=True, check=True)
         assert CALL_PREFIX not in metrics
     wait_until(lambda: len(query_prometheus("up == 1")) == len(cluster.read_nodes()))
     for metric in set(re.findall(r"listcast_\w+", ALERTS_FILE.read_text())):

@@ -23,6 +23,9 @@ BUILD_DIRECTORY = Path(
 LISTCAST = BUILD_DIRECTORY / "bin" / "listcast"
 # Bounds every wait. A passing test never comes near it.
 TIMEOUT_SECONDS = 30
+# Above the ports that browsers refuse. The 2,100 ports after each are below the usual ephemeral
+# ranges, from which a client's wildcard socket could take one on every address.
+FIRST_PORTS = range(10100, 14000)
 
 Value = TypeVar("Value")
 # Cached, because starting each of 600 nodes reads the cluster file.
@@ -87,7 +90,7 @@ class Cluster:
         self._hosts: Iterator[str] = (str(first_host + index) for index in itertools.count())
         if is_ipv6:
             self._hosts = itertools.repeat("::1")
-        self.first_port = generator.randrange(10000, 30000)
+        self.first_port = generator.choice(FIRST_PORTS)
 
         hosts = f'name = "test"\nfirst_port = {self.first_port}\n'
         hosts += f"monitors = {self.allocate_hosts(1)}\n{settings}\n"
