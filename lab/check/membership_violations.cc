@@ -57,7 +57,7 @@ const RosterMember* find_entry(const std::vector<RosterMember>& entries,
   return entry == entries.end() ? nullptr : &*entry;
 }
 
-// When anyone first saw that `member` had been removed while it still wanted to be in the call.
+// When anyone first saw that `member` had been removed before it requested a leave.
 int64_t get_removal_time(const RunModel& model, const FinalCalls& final_calls,
                          const Member& member) {
   int64_t removal_ns = member.removal_ns;

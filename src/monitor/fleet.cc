@@ -26,12 +26,15 @@ Fleet::Fleet(ClusterAccess access, Duration poll_interval) : access_(std::move(a
   const Duration detail_interval =
       std::max(poll_interval * 3 / 2, relay_count * kDetailTimePerRelay);
   for (const cluster::RelayNode& relay : access_.config.relays) {
+    // Spreads the polls of the fleet evenly over each interval.
+    const auto index = static_cast<int64_t>(tasks_.size());
     RelayPoller& poller =
         pollers_
             .try_emplace(relay.name, access_.make_client(relay.admin_address), detail_interval,
+                         detail_interval * index / relay_count,
                          std::min(kFleetVerdictBudget / relay_count + 1, kMaxRelayVerdictLimit))
             .first->second;
-    const Duration phase = poll_interval * static_cast<int64_t>(tasks_.size()) / relay_count;
+    const Duration phase = poll_interval * index / relay_count;
     tasks_.emplace_back(phase, poll_interval, [&poller] { poller.poll_relay(); });
   }
 }

@@ -82,7 +82,7 @@ void RelayPoller::poll_details(TimePoint now) {
   received_record_count_ = received_count;
   if (events_.size() >= kMaxPendingEventCount) return;
   for (json& event : response["events"]) events_.push_back(std::move(event));
-  detail_time_ = now;
+  if (std::exchange(detail_time_, now)) detail_phase_ = {};
 }
 
 void RelayPoller::poll_relay() {
@@ -90,7 +90,7 @@ void RelayPoller::poll_relay() {
   try {
     poll_verdicts();
     const TimePoint now = io::read_clock();
-    if (!detail_time_ || now - *detail_time_ >= detail_interval_) poll_details(now);
+    if (!detail_time_ || now - *detail_time_ >= detail_interval_ - detail_phase_) poll_details(now);
   } catch (const std::exception& error) {
     const std::lock_guard lock(mutex_);
     report_.error = error.what();

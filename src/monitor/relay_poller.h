@@ -37,18 +37,21 @@ struct RelayReport {
 // Polls one relay. One thread calls poll_relay; the other methods are thread-safe.
 class RelayPoller {
  public:
-  // Every poll reads the verdicts. Polls `detail_interval` apart also read status and events.
-  // `verdict_limit` is the most home-link verdicts to read.
-  RelayPoller(admin::AdminClient client, Duration detail_interval, size_t verdict_limit)
+  // Every poll reads the verdicts. Polls `detail_interval` apart also read status and events;
+  // the first interval is shorter by `detail_phase`. `verdict_limit` is the most home-link verdicts
+  // to read.
+  RelayPoller(admin::AdminClient client, Duration detail_interval, Duration detail_phase,
+              size_t verdict_limit)
       : client_(std::move(client)),
         detail_interval_(detail_interval),
+        detail_phase_(detail_phase),
         verdict_limit_(verdict_limit) {}
 
   void poll_relay();
 
   RelayReport get_report() const;
   std::vector<InboundLink> list_links() const;
-  // Returns nothing once the relay's last answer is too old to vouch for.
+  // Returns nothing once the relay's last answer has expired.
   nlohmann::json list_verdicts() const;
   // Returns the events read since the previous call.
   nlohmann::json take_events();
@@ -61,6 +64,7 @@ class RelayPoller {
 
   admin::AdminClient client_;
   Duration detail_interval_;
+  Duration detail_phase_;
   size_t verdict_limit_;
   std::optional<TimePoint> detail_time_;
   uint64_t received_record_count_ = 0;
