@@ -107,8 +107,8 @@ void receive_packets(ByteView input) {
     const auto packet = client::parse_packet(part, MemberId{1});
     if (!packet) return;
     buffer.add_skipped_range(packet->skipped);
-    buffer.insert_packet(packet->header, packet->payload, now + 25ms + packet->header.reorder_hint,
-                         checker);
+    buffer.insert_packet(packet->header, packet->payload,
+                         {now + 25ms + packet->header.reorder_hint, now + 20ms}, checker);
   });
 }
 

@@ -7,7 +7,9 @@
 namespace listcast::fuzz {
 namespace {
 
-constexpr sim::SimTime kEndTime = 1500ms;
+// Membership requests begin at time 0.
+constexpr sim::SimTime kStartTime = -2s;
+constexpr sim::SimTime kEndTime = 800ms;
 
 struct Mutation {
   uint8_t skip_count;  // Datagrams that pass unchanged before this mutation.
@@ -36,6 +38,23 @@ void apply_mutation(const Mutation& mutation, Bytes& datagram) {
   }
 }
 
+// The smallest cluster in which every kind of message occurs.
+sim::Plan draw_small_plan(sim::World& world) {
+  sim::Plan plan = sim::draw_plan(world);
+  plan.scenario.sites = {{"s0", "region", 2}, {"s1", "region", 1}};
+  plan.scenario.inter_site_one_way_delay_ms = {{0.25, 5}, {5, 0.25}};
+  plan.scenario.replica_sites = {0, 0, 1};
+  plan.shard_count = 1;
+  plan.call_count = 1;
+  plan.clients.resize(3, plan.clients.front());
+  for (size_t index = 0; index < plan.clients.size(); ++index) {
+    plan.clients[index].call = 0;
+    plan.clients[index].site = index % 2;
+  }
+  plan.mean_request_interval = 200ms;
+  return plan;
+}
+
 // The input is a seed byte and a list of mutations, which repeats until the run ends.
 void run_cluster(ByteView input) {
   ByteReader reader(input);
@@ -45,9 +64,9 @@ void run_cluster(ByteView input) {
     mutations.push_back(reader.read<Mutation>());
   }
   if (mutations.empty()) return;
-  sim::Plan plan = sim::draw_plan(world);
-  plan.clients.resize(std::min<size_t>(plan.clients.size(), 4));
-  plan.mean_request_interval = 300ms;
+  const sim::Plan plan = draw_small_plan(world);
+  // Every process is overdue at this time, and starts at once.
+  world.run_until(kStartTime);
   sim::Cluster cluster(world, plan, sim::DiskDefect::kNone);
   size_t index = 0;
   size_t skipped_count = 0;
