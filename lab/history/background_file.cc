@@ -3,7 +3,7 @@
 namespace listcast::lab::history {
 namespace {
 
-// Keeps the two buffers of a busy generator thread near 200 KB each.
+// Keeps what a busy generator thread has pending near 200 KB.
 constexpr std::chrono::milliseconds kWriteInterval{50};
 
 }  // namespace
@@ -23,9 +23,9 @@ BackgroundFile::BackgroundFile(std::filesystem::path path)
   });
 }
 
-void BackgroundFile::append(std::string_view bytes) {
+void BackgroundFile::append(Encoder encode_bytes) {
   const std::lock_guard lock(pending_mutex_);
-  pending_bytes_ += bytes;
+  pending_encoders_.push_back(std::move(encode_bytes));
 }
 
 void BackgroundFile::flush() {
@@ -35,12 +35,13 @@ void BackgroundFile::flush() {
 
 bool BackgroundFile::write_pending_bytes() {
   const std::lock_guard file_lock(file_mutex_);
-  written_bytes_.clear();
   {
     const std::lock_guard lock(pending_mutex_);
-    written_bytes_.swap(pending_bytes_);
+    running_encoders_.swap(pending_encoders_);
   }
-  return static_cast<bool>(file_ << written_bytes_ << std::flush);
+  for (const Encoder& encode_bytes : running_encoders_) file_ << encode_bytes();
+  running_encoders_.clear();
+  return static_cast<bool>(file_ << std::flush);
 }
 
 }  // namespace listcast::lab::history

@@ -3,10 +3,11 @@
 #include <condition_variable>
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <mutex>
 #include <string>
-#include <string_view>
 #include <thread>
+#include <vector>
 
 namespace listcast::lab::history {
 
@@ -14,10 +15,13 @@ namespace listcast::lab::history {
 // which would make the caller's packets late. Thread-safe.
 class BackgroundFile {
  public:
+  using Encoder = std::function<std::string()>;
+
   // Throws std::runtime_error on failure, as does flush.
   explicit BackgroundFile(std::filesystem::path path);
 
-  void append(std::string_view bytes);
+  // Appends what `encode_bytes` returns. It runs later, on another thread.
+  void append(Encoder encode_bytes);
   void flush();
 
  private:
@@ -25,10 +29,10 @@ class BackgroundFile {
 
   std::filesystem::path path_;
   std::mutex pending_mutex_;
-  std::string pending_bytes_;
+  std::vector<Encoder> pending_encoders_;
   // Held during a write, and never by append.
   std::mutex file_mutex_;
-  std::string written_bytes_;
+  std::vector<Encoder> running_encoders_;
   std::ofstream file_;
   std::jthread thread_;
 };

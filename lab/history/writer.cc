@@ -9,8 +9,8 @@ namespace listcast::lab::history {
 EventWriter::EventWriter(const std::filesystem::path& directory, const std::string& name)
     : file_(directory / (name + ".events.jsonl")) {}
 
-void EventWriter::write_event(const Event& event) {
-  file_.append(encode_event(event) + '\n');
+void EventWriter::write_event(Event event) {
+  file_.append([event = std::move(event)] { return encode_event(event) + '\n'; });
 }
 
 void EventWriter::flush() {
@@ -20,7 +20,7 @@ void EventWriter::flush() {
 MediaWriter::MediaWriter(const std::filesystem::path& directory, const std::string& name)
     : file_(directory / (name + ".media")) {
   buffer_.reserve(kBufferRecordCount);
-  file_.append(kMediaFileMagic);
+  file_.append([] { return std::string(kMediaFileMagic); });
   file_.flush();
 }
 
@@ -45,8 +45,9 @@ void MediaWriter::flush() {
 }
 
 void MediaWriter::write_buffer() {
-  file_.append(
-      {reinterpret_cast<const char*>(buffer_.data()), buffer_.size() * sizeof(MediaRecord)});
+  std::string bytes(reinterpret_cast<const char*>(buffer_.data()),
+                    buffer_.size() * sizeof(MediaRecord));
+  file_.append([bytes = std::move(bytes)]() mutable { return std::move(bytes); });
   buffer_.clear();
 }
 

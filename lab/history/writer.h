@@ -13,13 +13,13 @@
 
 namespace listcast::lab::history {
 
-// Thread-safe. A write costs a few microseconds. Events may be written in any order.
+// Thread-safe. The caller does not wait for the encoding. Events may be written in any order.
 class EventWriter {
  public:
   // Creates directory/NAME.events.jsonl. Throws std::runtime_error on failure, as does flush.
   EventWriter(const std::filesystem::path& directory, const std::string& name);
 
-  void write_event(const Event& event);
+  void write_event(Event event);
   void flush();
 
  private:

@@ -16,7 +16,7 @@ void EventRecorder::record_event(history::Event event) {
         if constexpr (requires { fields.from_ns; }) fields.from_ns -= origin_ns;
       },
       event);
-  writer_.write_event(event);
+  writer_.write_event(std::move(event));
 }
 
 void EventRecorder::flush_events() {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <deque>
 #include <optional>
-#include <vector>
 
 #include "base/time.h"
 #include "lab/history/writer.h"
@@ -31,7 +31,7 @@ class EventRecorder {
  private:
   history::EventWriter writer_;
   std::optional<TimePoint> origin_;
-  std::vector<history::Event> early_events_;
+  std::deque<history::Event> early_events_;
 };
 
 }  // namespace listcast::lab

@@ -80,6 +80,7 @@ void GeneratorThread::stop_media() {
 void GeneratorThread::set_media_running(bool is_running) {
   context_.is_media_running = is_running;
   for (Participant& participant : participants_) {
+    if (!participant.has_media()) continue;
     context_.now = io::read_clock();
     participant.update_media();
     advance_timer(participant, participant.get_next_deadline());

@@ -60,6 +60,11 @@ void Participant::restart_process() {
   state_ = State::kRunning;
 }
 
+bool Participant::has_media() const {
+  const MediaProfile& profile = context_.machine.scenario.media[plan_.media_profile];
+  return profile.audio || profile.video;
+}
+
 void Participant::update_media() {
   for (const auto& client : clients_) client->update_media();
 }

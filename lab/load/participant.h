@@ -29,6 +29,7 @@ class Participant {
   // Starts again on a new port, as a member of no call.
   void restart_process();
 
+  bool has_media() const;
   void update_media();
   HomeNetwork& get_network() { return network_; }
 

@@ -3,7 +3,6 @@
 #include <array>
 #include <deque>
 #include <queue>
-#include <tuple>
 #include <vector>
 
 #include "base/bytes.h"
@@ -47,22 +46,21 @@ class DelayLine {
     datagram.due_time = due_time;
     datagram.size = bytes.size();
     std::memcpy(datagram.storage.data(), bytes.data(), bytes.size());
-    queue_.emplace(due_time, next_serial_number_++, &datagram);
+    queue_.push({due_time, next_serial_number_++, datagram.size, &datagram});
     return datagram;
   }
 
-  TimePoint get_next_due_time() const {
-    return queue_.empty() ? kNever : std::get<TimePoint>(queue_.top());
-  }
+  TimePoint get_next_due_time() const { return queue_.empty() ? kNever : queue_.top().due_time; }
 
   // Removes the earliest datagram, which stays valid until release_datagram.
   Datagram& take_datagram() {
-    Datagram& datagram = *std::get<Datagram*>(queue_.top());
+    Datagram& datagram = *queue_.top().datagram;
     queue_.pop();
     // A datagram has usually left the cache while it waited.
     if (!queue_.empty()) {
-      const auto* next = reinterpret_cast<const char*>(std::get<Datagram*>(queue_.top()));
-      for (size_t offset = 0; offset < sizeof(Datagram); offset += kCacheLineSize) {
+      const auto* next = reinterpret_cast<const char*>(queue_.top().datagram);
+      const size_t used_size = sizeof(Datagram) - kMaxDatagramSize + queue_.top().size;
+      for (size_t offset = 0; offset < used_size; offset += kCacheLineSize) {
         __builtin_prefetch(next + offset);
       }
     }
@@ -73,7 +71,17 @@ class DelayLine {
 
  private:
   static constexpr size_t kCacheLineSize = 64;
-  using Entry = std::tuple<TimePoint, uint64_t, Datagram*>;
+  struct Entry {
+    bool operator>(const Entry& other) const {
+      return due_time != other.due_time ? due_time > other.due_time
+                                        : serial_number > other.serial_number;
+    }
+
+    TimePoint due_time;
+    uint64_t serial_number : 48;
+    uint64_t size : 16;
+    Datagram* datagram;
+  };
 
   std::deque<Datagram> pool_;
   std::vector<Datagram*> free_list_;

@@ -101,15 +101,19 @@ void EmulatorThread::run_loop(const std::stop_token& stop_token) {
     ++statistics_.packet_count;
     handle_received_datagram(datagram);
   };
+  TimePoint poll_time;
   while (!stop_token.stop_requested()) {
     const TimePoint tick_time = io::read_clock();
-    run_tasks();
-    const bool is_drained = sockets_.poll_sockets(handler);
+    // The next tick would be too late.
+    if (tick_time + kMinTickInterval > poll_time) {
+      run_tasks();
+      poll_time = sockets_.poll_sockets(handler) ? tick_time + poll_interval_ : tick_time;
+    }
     process_due_datagrams(io::read_clock());
     const TimePoint timer_deadline = run_timers();
-    if (!is_drained) continue;
+    if (poll_time == tick_time) continue;
     const TimePoint deadline =
-        std::min({timer_deadline, delay_line_.get_next_due_time(), tick_time + poll_interval_});
+        std::min({timer_deadline, delay_line_.get_next_due_time(), poll_time});
     std::this_thread::sleep_until(std::max(deadline, tick_time + kMinTickInterval));
   }
   run_tasks();
