@@ -69,10 +69,7 @@ void Session::set_pacing_rate(TimePoint now, double bits_per_second) {
 void Session::begin_probe(TimePoint now, bool is_urgent) {
   if (state_ == State::kClosed) return;
   liveness_.begin_probe(now, is_urgent);
-  // A caller that probes in a loop must not flood the responder with handshakes.
-  if (attempt_)
-    attempt_->retry_time =
-        std::min(attempt_->retry_time, std::max(now, attempt_->send_time + 100ms));
+  if (attempt_) expedite_attempt(now);
   advance_timer(now);
 }
 

@@ -123,6 +123,7 @@ class Session {
 
   // session_handshake.cc
   void begin_attempt(TimePoint send_time);
+  void expedite_attempt(TimePoint now);
   void send_handshake_request(TimePoint now);
   void handle_handshake_response(TimePoint now, ByteView datagram);
   void handle_reset(TimePoint now, uint32_t peer_session_id);

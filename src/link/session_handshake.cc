@@ -9,6 +9,8 @@ namespace {
 // interval. Repeating costs the responder no key exchange.
 constexpr Duration kFirstRetryInterval = 200ms;
 constexpr Duration kMaxRetryInterval = 4s;
+// Repeated probes or resets must not flood the responder with handshakes.
+constexpr Duration kMinRetryInterval = 100ms;
 // Outlasts several repetitions of the initiator's first datagram.
 constexpr Duration kPendingTimeout = 5s;
 constexpr Duration kExpiryMargin = 5s;
@@ -29,6 +31,12 @@ void Session::begin_attempt(TimePoint send_time) {
               send_time,
               send_time});
   advance_timer(send_time);
+}
+
+void Session::expedite_attempt(TimePoint now) {
+  attempt_->retry_time =
+      std::min(attempt_->retry_time, std::max(now, attempt_->send_time + kMinRetryInterval));
+  advance_timer(attempt_->retry_time);
 }
 
 void Session::send_handshake_request(TimePoint now) {
@@ -61,7 +69,7 @@ void Session::handle_handshake_response(TimePoint now, ByteView datagram) {
 // A reset is not authenticated, so the current epoch stays in use until a handshake succeeds.
 void Session::handle_reset(TimePoint now, uint32_t peer_session_id) {
   if (is_established() && epoch_->send.header.session_id == peer_session_id) {
-    if (!attempt_) begin_attempt(now);
+    attempt_ ? expedite_attempt(now) : begin_attempt(now);
   } else if (peer_session_id == kStartAnnouncementId && !is_active(now)) {
     begin_probe(now, /*is_urgent=*/false);
   }

@@ -81,7 +81,8 @@ RelayWorker::Schedule RelayWorker::run_once(TimePoint due_time) {
   }
   core_.handle_timeout(now);
   if (handle_drained_ && core_.is_drained(now)) std::exchange(handle_drained_, nullptr)();
-  return {core_.get_next_deadline(), core_.get_tick(), has_unread_input_};
+  return {core_.get_next_deadline(), core_.get_tick(), has_unread_input_,
+          core_.has_live_tracks(now)};
 }
 
 bool RelayWorker::receive_datagrams() {

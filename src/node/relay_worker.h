@@ -18,6 +18,7 @@ class RelayWorker {
     // If this is not zero, once per tick instead.
     Duration tick{};
     bool has_unread_input = false;
+    bool has_live_tracks = false;
   };
 
   // Binds the sockets, or throws. `handle_drained` is called once, from run_once.

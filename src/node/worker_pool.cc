@@ -4,10 +4,19 @@
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
+#include "base/token_bucket.h"
 #include "io/clock.h"
 #include "io/cpu_affinity.h"
 
 namespace listcast::node {
+namespace {
+
+// A wakeup costs several times as much as the keepalive that causes it. The resulting delay of up
+// to 20 ms is well within the margin of a client's probe.
+constexpr double kIdleWakeupsPerSecond = 50;
+constexpr double kIdleWakeupBurstSize = 200;
+
+}  // namespace
 
 // One thread's loop. It uses ppoll rather than epoll, so that a datagram that arrives between two
 // ticks finds no wait queue to notify.
@@ -79,12 +88,25 @@ class WorkerPool::Thread {
     if (tick > 0ns) {
       std::this_thread::sleep_for(deadline - now);
     } else {
-      poll_descriptors(deadline == kNever ? std::nullopt
-                                          : std::optional(std::max(deadline - now, 0ns)));
+      const TimePoint poll_time = limit_idle_wakeups(now);
+      deadline = std::max(deadline, poll_time);
+      poll_descriptors(deadline == kNever ? std::nullopt : std::optional(deadline - poll_time));
     }
     const TimePoint wake_time = io::read_clock();
     sleep_duration_ += wake_time - now;
     due_time_ = std::min(std::max(deadline, now), wake_time);
+  }
+
+  // Sleeps if the thread carries no media and wakes too often. Returns the time after that.
+  TimePoint limit_idle_wakeups(TimePoint now) {
+    if (std::ranges::any_of(assignments_, &RelayWorker::Schedule::has_live_tracks,
+                            &Assignment::schedule)) {
+      return now;
+    }
+    const TimePoint poll_time = std::max(now, idle_wakeup_limit_.get_available_time(1));
+    std::this_thread::sleep_for(poll_time - now);
+    idle_wakeup_limit_.consume(poll_time, 1);
+    return poll_time;
   }
 
   void poll_descriptors(std::optional<Duration> timeout) {
@@ -112,6 +134,7 @@ class WorkerPool::Thread {
   TimePoint round_start_;
   TimePoint report_time_;
   Duration sleep_duration_{};
+  TokenBucket idle_wakeup_limit_{kIdleWakeupsPerSecond, kIdleWakeupBurstSize};
 };
 
 WorkerPool::WorkerPool(std::span<const std::unique_ptr<RelayWorker>> workers)

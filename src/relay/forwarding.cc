@@ -67,6 +67,7 @@ void RelayCore::forward_media(TimePoint now, const Hop& from, const wire::MediaR
   }
   Network network{*this, now, header.call};
   const ListSplit split(header.receivers, self_, network);
+  if (header.media_class != wire::MediaClass::kControl) last_track_packet_time_ = now;
   hold_policy_.count_copies(split.get_local().size() + split.get_branches().size());
 
   if (!split.get_local().empty()) {

@@ -52,6 +52,8 @@ class RelayCore final : private MediaHandler {
   // If this is not zero, the driver may read and call handle_timeout just once per tick. A wakeup
   // costs as much as forwarding several packets.
   Duration get_tick() const { return hold_policy_.get_tick(); }
+  // Whether the worker has forwarded audio or video in the last second.
+  bool has_live_tracks(TimePoint now) const { return now - 1s < last_track_packet_time_; }
   size_t get_attachment_count() const { return attachments_.get_count(); }
   telemetry::RelayTelemetry& get_telemetry() { return telemetry_; }
 
@@ -78,6 +80,7 @@ class RelayCore final : private MediaHandler {
   TimePoint last_media_time_ = TimePoint::min();
   TimePoint earliest_drain_end_ = kNever;
   TimePoint drain_deadline_ = kNever;
+  TimePoint last_track_packet_time_ = TimePoint::min();
   // The endpoints' drop counts that telemetry already has.
   std::array<uint64_t, 3> reported_drop_counts_{};
 };
