@@ -7,7 +7,7 @@ set(cmake_package_directory ${library_directory}/cmake/Listcast)
 install(TARGETS listcast COMPONENT nodes)
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system COMPONENT nodes)
 install(FILES deploy/debian/60-listcast.conf DESTINATION lib/sysctl.d COMPONENT nodes)
-install(FILES README.md DESTINATION share/doc/listcast COMPONENT nodes OPTIONAL)
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/listcast COMPONENT nodes)
 install(DIRECTORY docs deploy DESTINATION share/doc/listcast COMPONENT nodes
   PATTERN debian EXCLUDE PATTERN systemd EXCLUDE)
 
@@ -18,7 +18,7 @@ install(DIRECTORY include/listcast TYPE INCLUDE COMPONENT development)
 install(DIRECTORY examples DESTINATION share/doc/liblistcast-dev COMPONENT development)
 install(EXPORT ListcastConfig NAMESPACE Listcast:: DESTINATION ${cmake_package_directory}
   COMPONENT development)
-write_basic_package_version_file(ListcastConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(ListcastConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/ListcastConfigVersion.cmake
   DESTINATION ${cmake_package_directory} COMPONENT development)
 configure_file(cmake/listcast.pc.in listcast.pc @ONLY)
@@ -42,7 +42,8 @@ set(CPACK_DEBIAN_NODES_DESCRIPTION "Relay, directory and monitor nodes, and the 
 set(CPACK_DEBIAN_NODES_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_NODES_PACKAGE_DEPENDS "adduser, procps")
 set(CPACK_DEBIAN_NODES_PACKAGE_CONTROL_EXTRA
-  ${PROJECT_SOURCE_DIR}/deploy/debian/postinst ${PROJECT_SOURCE_DIR}/deploy/debian/prerm)
+  ${PROJECT_SOURCE_DIR}/deploy/debian/postinst ${PROJECT_SOURCE_DIR}/deploy/debian/prerm
+  ${PROJECT_SOURCE_DIR}/deploy/debian/postrm)
 
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME liblistcast0)
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libs)

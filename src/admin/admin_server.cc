@@ -1,10 +1,12 @@
 #include "admin/admin_server.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 #include <httplib.h>
 #include <sodium.h>
 
 #include <algorithm>
+#include <cstring>
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <regex>
@@ -17,6 +19,7 @@ namespace {
 constexpr time_t kSocketTimeoutSeconds = 2;
 // Bounds the recursion depth of std::regex.
 constexpr size_t kMaxPathBytes = 1024;
+constexpr auto kBearerPrefix = "Bearer ";
 constexpr auto kTextContentType = "text/plain; version=0.0.4; charset=utf-8";
 
 struct Route {
@@ -117,11 +120,12 @@ class AdminServer::Implementation {
 
   bool is_authorized(const httplib::Request& request) {
     const std::string header = request.get_header_value("Authorization");
+    if (!absl::StartsWithIgnoreCase(header, kBearerPrefix)) return false;
+    const std::string secret = header.substr(std::strlen(kBearerPrefix));
     const std::lock_guard lock(tokens_mutex);
     return std::ranges::any_of(tokens, [&](const std::string& token) {
-      const std::string expected = "Bearer " + token;
-      return !token.empty() && header.size() == expected.size() &&
-             sodium_memcmp(header.data(), expected.data(), expected.size()) == 0;
+      return !token.empty() && secret.size() == token.size() &&
+             sodium_memcmp(secret.data(), token.data(), token.size()) == 0;
     });
   }
 

@@ -1,5 +1,6 @@
 #include "admin/http.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <cctype>
@@ -10,7 +11,7 @@ namespace listcast::admin {
 
 const std::string& HttpRequest::get_parameter(const std::string& name) const {
   const auto entry = query.find(name);
-  if (entry == query.end()) {
+  if (entry == query.end() || entry->second.empty()) {
     throw HttpError(400, fmt::format("query parameter '{}' is required", name));
   }
   return entry->second;
@@ -28,6 +29,15 @@ uint64_t HttpRequest::get_integer_parameter(const std::string& name, uint64_t ma
                          maximum, text));
   }
   return value;
+}
+
+double HttpRequest::get_time_parameter(const std::string& name, double default_value) const {
+  if (!query.contains(name)) return default_value;
+  const std::string& text = get_parameter(name);
+  double value = 0;
+  if (absl::SimpleAtod(text, &value) && value >= 0) return value;
+  throw HttpError(400,
+                  fmt::format("query parameter '{}' must be Unix seconds, got '{}'", name, text));
 }
 
 std::string serialize_json(const nlohmann::json& value, int indent) {

@@ -33,10 +33,11 @@ struct HttpRequest {
   QueryParameters query;
   std::string body;
 
-  // These throw HttpError 400 if the parameter is malformed, or absent with no default.
+  // These throw HttpError 400 if the parameter is empty, malformed, or absent with no default.
   const std::string& get_parameter(const std::string& name) const;
   uint64_t get_integer_parameter(const std::string& name, uint64_t maximum,
                                  std::optional<uint64_t> default_value = std::nullopt) const;
+  double get_time_parameter(const std::string& name, double default_value) const;
 };
 
 struct HttpResponse {

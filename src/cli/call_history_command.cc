@@ -17,16 +17,21 @@ using nlohmann::json;
 constexpr absl::Duration kTimeTolerance = absl::Minutes(5);
 constexpr size_t kMaxEventCount = 1000;
 constexpr const char* kTimeForms =
-    "an age such as 90m or 2h, a local time such as 14:05 or '2027-01-31 14:05', or RFC 3339";
+    "an age such as 90m, 2h or 3d, a local time such as 14:05 or '2027-01-31 14:05', or RFC 3339";
 
 absl::Time parse_time(std::string_view option, const std::string& text) {
   const absl::Time now = absl::Now();
   const absl::TimeZone zone = absl::LocalTimeZone();
   absl::Duration age;
   if (absl::ParseDuration(text, &age) && age >= absl::ZeroDuration()) return now - age;
+  // Abseil's largest unit is the hour.
+  if (text.ends_with('d') && absl::ParseDuration(text.substr(0, text.size() - 1) + 'h', &age) &&
+      age >= absl::ZeroDuration()) {
+    return now - 24 * age;
+  }
   absl::Time time;
-  for (const char* format :
-       {absl::RFC3339_full, "%Y-%m-%d %H:%M:%S", "%Y-%m-%d %H:%M", "%Y-%m-%d"}) {
+  for (const char* format : {absl::RFC3339_full, "%Y-%m-%d %H:%M:%S", "%Y-%m-%d %H:%M",
+                             "%Y-%m-%dT%H:%M:%S", "%Y-%m-%dT%H:%M", "%Y-%m-%d"}) {
     if (absl::ParseTime(format, text, zone, &time, nullptr)) return time;
   }
   // A time of day means its latest occurrence.
@@ -42,6 +47,20 @@ absl::Time parse_time(std::string_view option, const std::string& text) {
 
 std::string format_unix_seconds(absl::Time time) {
   return std::to_string(std::clamp<int64_t>(absl::ToUnixSeconds(time), 0, 1'000'000'000'000));
+}
+
+struct Period {
+  absl::Time since = absl::InfinitePast();
+  absl::Time until = absl::InfiniteFuture();
+};
+
+// Shows which day and time zone the arguments were taken to mean.
+std::string format_period(const Period& period) {
+  const auto format_bound = [](const std::string& preposition, absl::Time time) {
+    if (time == absl::InfinitePast() || time == absl::InfiniteFuture()) return std::string();
+    return absl::FormatTime(preposition + " %Y-%m-%d %H:%M:%S %Z", time, absl::LocalTimeZone());
+  };
+  return format_bound(" from", period.since) + format_bound(" until", period.until);
 }
 
 class CallHistoryCommand final : public Command {
@@ -60,23 +79,20 @@ class CallHistoryCommand final : public Command {
 
   ExitCode run_command() override {
     check_name("call", call_name_);
-    admin::QueryParameters query = {{"call", call_name_},
-                                    {"limit", std::to_string(kMaxEventCount)}};
-    if (!since_.empty()) query["since"] = format_unix_seconds(parse_time("--since", since_));
-    if (!until_.empty()) query["until"] = format_unix_seconds(parse_time("--until", until_));
-    if (!at_.empty()) {
-      const absl::Time time = parse_time("--at", at_);
-      query["since"] = format_unix_seconds(time - kTimeTolerance);
-      query["until"] = format_unix_seconds(time + kTimeTolerance);
-    }
+    const Period period = parse_period();
+    const admin::QueryParameters query = {{"call", call_name_},
+                                          {"since", format_unix_seconds(period.since)},
+                                          {"until", format_unix_seconds(period.until)},
+                                          {"limit", std::to_string(kMaxEventCount)}};
     json response = query_monitor(options_, monitor_name_, "/v1/history", query);
     auto& events = response.at("events").get_ref<json::array_t&>();
     std::ranges::stable_sort(events, {},
                              [](const json& event) { return event.value("started_at", 0.0); });
 
-    std::string text =
-        events.empty() ? fmt::format("No loss or failover is recorded for call {:?}\n", call_name_)
-                       : format_event_table(events);
+    std::string text = events.empty()
+                           ? fmt::format("No loss or failover is recorded for call {:?}{}\n",
+                                         call_name_, format_period(period))
+                           : format_event_table(events);
     if (events.size() == kMaxEventCount)
       text += "Earlier events are omitted; use --until or --at\n";
     options_.print_result(response, text);
@@ -84,6 +100,19 @@ class CallHistoryCommand final : public Command {
   }
 
  private:
+  Period parse_period() const {
+    if (!at_.empty()) {
+      const absl::Time time = parse_time("--at", at_);
+      return {time - kTimeTolerance, time + kTimeTolerance};
+    }
+    Period period;
+    if (!since_.empty()) period.since = parse_time("--since", since_);
+    if (!until_.empty()) period.until = parse_time("--until", until_);
+    if (period.since <= period.until) return period;
+    throw CommandError(ExitCode::kInvalidInput,
+                       "--since is after --until:" + format_period(period));
+  }
+
   CommonOptions options_;
   std::string call_name_;
   std::string since_;

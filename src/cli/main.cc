@@ -66,6 +66,14 @@ ExitCode parse_and_run(int argc, char** argv) {
                 "listcast");
   root.set_version_flag("--version", "listcast " LISTCAST_VERSION);
   root.require_subcommand(0, 1);
+  root.failure_message([](const CLI::App* app, const CLI::Error& error) {
+    std::string command = app->get_name();
+    while (!app->get_subcommands().empty()) {
+      app = app->get_subcommands().front();
+      command += " " + app->get_name();
+    }
+    return fmt::format("listcast: {}; see `{} --help`\n", error.what(), command);
+  });
   root.formatter(std::make_shared<HelpFormatter>());
 
   std::vector<CommandEntry>& entries = get_command_entries();

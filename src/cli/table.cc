@@ -5,6 +5,15 @@
 #include <algorithm>
 
 namespace listcast::cli {
+namespace {
+
+// fmt pads by display width, which is at most the byte count.
+size_t get_display_width(std::string_view text) {
+  const size_t padding = fmt::formatted_size("{:<{}}", text, text.size()) - text.size();
+  return text.size() - padding;
+}
+
+}  // namespace
 
 std::string escape_text(std::string_view text) {
   std::string quoted = fmt::format("{:?}", text);
@@ -21,7 +30,7 @@ std::string format_table(const std::vector<TableRow>& rows) {
     widths.resize(std::max(widths.size(), row.size()));
     for (size_t column = 0; column < row.size(); ++column) {
       row[column] = escape_text(row[column]);
-      widths[column] = std::max(widths[column], row[column].size());
+      widths[column] = std::max(widths[column], get_display_width(row[column]));
     }
   }
   std::string text;

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <unordered_map>
 
+#include "cluster/find_node.h"
 #include "telemetry/api_format.h"
 #include "telemetry/loss_window.h"
 
@@ -81,6 +82,11 @@ json summarize_sites(const Fleet& fleet) {
 }
 
 json list_site_links(const Fleet& fleet, const std::string& from_site, const std::string& to_site) {
+  for (const std::string& site : {from_site, to_site}) {
+    if (cluster::find_node(fleet.get_access().config.sites, site) == nullptr) {
+      throw admin::HttpError(404, "the cluster has no site '" + site + "'");
+    }
+  }
   json::array_t rows;
   visit_links(fleet, [&](const auto& relay, const std::string& site, const InboundLink& link) {
     if (site != from_site || relay.site != to_site) return;

@@ -17,7 +17,6 @@ using admin::HttpRequest;
 using nlohmann::json;
 
 constexpr uint64_t kMaxResultCount = 10'000;
-constexpr uint64_t kMaxUnixSeconds = 1'000'000'000'000;
 constexpr Duration kRetentionInterval = 30s;
 // A trace can hold a thread for several request timeouts.
 constexpr size_t kServerThreadCount = 8;
@@ -125,8 +124,8 @@ json Monitor::list_verdicts(const HttpRequest& request) const {
 json Monitor::list_history(const HttpRequest& request) const {
   HistoryQuery query;
   if (request.query.contains("call")) query.call_name = request.get_parameter("call");
-  query.since = request.get_integer_parameter("since", kMaxUnixSeconds, 0);
-  query.until = request.get_integer_parameter("until", kMaxUnixSeconds, kMaxUnixSeconds);
+  query.since = request.get_time_parameter("since", query.since);
+  query.until = request.get_time_parameter("until", query.until);
   query.limit = request.get_integer_parameter("limit", kMaxResultCount, query.limit);
   return {{"events", history_.list_events(query)}};
 }

@@ -187,3 +187,9 @@ def test_call_commands_need_only_a_majority(own_cluster):
         cluster.stop_node("site-1-directory-0", signal.SIGKILL)
         assert cluster.run_json("call", "list", exit_code=3)["complete"] is False
         cluster.run_command("call", "end", calls[0], exit_code=3)
+
+
+def test_tables_align_names_outside_ascii(cluster, context):
+    with join_call(cluster, context, "aligned", "Zoë Müller-Lüdenscheidt"):
+        title, row = cluster.run_command("call", "show", "aligned").stdout.splitlines()[1:]
+    assert title.index("RELAYS") == row.index("scheidt") + len("scheidt  ")

@@ -149,6 +149,12 @@ def test_bad_input_gets_a_clear_error(cluster):
     assert '"nobody"' in cluster.run_command("trace", CALL, "m0", "nobody", exit_code=4).stderr
     cluster.run_command("trace", "no-such-call", "m0", "m1", exit_code=4)
     assert "--at" in cluster.run_command("call", "history", CALL, "--at=25:61", exit_code=2).stderr
+    cluster.run_command("call", "history", CALL, "--since=1h", "--until=2d", exit_code=2)
+    assert "from 2020-01-31 14:00:00" in cluster.run_command(
+        "call", "history", CALL, "--at=2020-01-31T14:05").stdout
+    assert cluster.fetch_json(MONITOR, "/v1/history?until=1.5") == {"events": []}
+    with pytest.raises(urllib.error.HTTPError, match="404"):
+        cluster.fetch_text(MONITOR, "/v1/links?from_site=site-0&to_site=nowhere")
     with pytest.raises(urllib.error.HTTPError, match="400"):
         cluster.fetch_text(SOURCE, "/v1/traces?call_id=xyz")
 

@@ -110,7 +110,7 @@ TEST_F(AdminTest, ReportsErrorsWithTheirCause) {
 }
 
 TEST_F(AdminTest, RefusesOversizedRequestsBeforeReadingTheBody) {
-  const std::string start = "POST /v1/echo HTTP/1.1\r\nAuthorization: Bearer first\r\n";
+  const std::string start = "POST /v1/echo HTTP/1.1\r\nauthorization: bearer first\r\n";
   EXPECT_THAT(send_raw_request(start + "\r\n"), StartsWith("HTTP/1.1 200"));
   EXPECT_THAT(send_raw_request(start + "Content-Length: 65537\r\n\r\n"),
               StartsWith("HTTP/1.1 413"));
