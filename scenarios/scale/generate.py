@@ -116,6 +116,19 @@ def create_full_scale() -> JsonObject:
     return scenario
 
 
+def create_site_return() -> JsonObject:
+    """The full-scale scenario with a join burst that also spans the site's return."""
+    scenario = create_full_scale()
+    scenario.update(name="site-return", duration_s=70)
+    scenario["churn"]["phases"] = [create_churn(0, 25, 1500, 500, whole_calls=True),
+                                   create_churn(25, 60, 1500, 1500, whole_calls=True)]
+    scenario["expect"] += [
+        create_check("C4", "directory_peak_requests_per_s", window_s=[28, 35]),
+        create_check("C4", "directory_peak_requests_per_s", window_s=[35, 60]),
+        create_check("C4", "join_ack_p99_ms", "<=", 2000, window_s=[35, 60])]
+    return scenario
+
+
 def create_directory_load() -> JsonObject:
     scenario = create_control_plane(
         "directory-load", "100,000 reads in one second, then 10,000 changes per second.")
@@ -193,6 +206,7 @@ def main() -> None:
     parser.add_argument("--calls", type=int, default=10, help="for the last two scenarios")
     generators: dict[str, Callable[[], JsonObject]] = {
         "full-scale": lambda: spread_over_machines(create_full_scale(), arguments.machines),
+        "site-return": lambda: spread_over_machines(create_site_return(), arguments.machines),
         "directory-load": lambda: spread_over_machines(create_directory_load(), arguments.machines),
         "full-media": create_full_media,
         "throughput": lambda: create_throughput(arguments.machines, arguments.calls),

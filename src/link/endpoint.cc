@@ -11,6 +11,8 @@ constexpr Duration kPauseThreshold = 75ms;
 constexpr double kMaxResetsPerSecond = 20'000;
 // The handshake limiter's burst. Longer bursts of key exchanges would delay media.
 constexpr double kHandshakeBurstSeconds = 0.25;
+// A client needs one. The limit keeps one ticket from using up the handshake limiter.
+constexpr size_t kMaxPendingSessionsPerCredential = 8;
 
 struct [[gnu::packed]] ResetDatagram {
   uint8_t first_byte;
@@ -124,12 +126,20 @@ void Endpoint::accept_handshake(TimePoint now, const SocketAddress& source, Byte
     ++statistics_.malformed_count;
     return;
   }
-  if (const auto pending = pending_sessions_.find(request->ephemeral_key);
+  if (const auto pending =
+          pending_sessions_.find(get_pending_key(request->credential, request->ephemeral_key));
       pending != pending_sessions_.end()) {
-    // Answering only the first address keeps "has the keys" a proof of that address.
-    Session& session = *pending->second;
-    if (session.peer_address_ == source) sink_.send_datagram(source, session.acceptance_->response);
-    return;
+    for (const Session* session : pending->second) {
+      if (session->acceptance_->ephemeral_key != request->ephemeral_key) continue;
+      // Answering only the first address keeps "has the keys" a proof of that address.
+      if (session->peer_address_ == source)
+        sink_.send_datagram(source, session->acceptance_->response);
+      return;
+    }
+    if (pending->second.size() == kMaxPendingSessionsPerCredential) {
+      ++statistics_.rate_limited_handshake_count;
+      return;
+    }
   }
   // With a pre-shared key, forged requests are cheap to reject and do not use up the limit.
   const bool is_anonymous = options_.pattern == HandshakePattern::kServerKey;
@@ -158,7 +168,22 @@ void Endpoint::accept_handshake(TimePoint now, const SocketAddress& source, Byte
       Session::Acceptance{request->ephemeral_key, std::move(response), now});
   session.begin_epoch(*result);
   session.update_timer(now);
-  pending_sessions_.emplace(request->ephemeral_key, &session);
+  pending_sessions_[get_pending_key(request->credential, request->ephemeral_key)].push_back(
+      &session);
+}
+
+// Anonymous initiators share one credential.
+absl::string_view Endpoint::get_pending_key(ByteView credential, const Key& ephemeral_key) const {
+  const std::string_view key = as_text(
+      options_.pattern == HandshakePattern::kServerKey ? ByteView(ephemeral_key) : credential);
+  return {key.data(), key.size()};
+}
+
+void Endpoint::remove_pending_session(const Session& session) {
+  const auto pending = pending_sessions_.find(
+      get_pending_key(session.credential_, session.acceptance_->ephemeral_key));
+  std::erase(pending->second, &session);
+  if (pending->second.empty()) pending_sessions_.erase(pending);
 }
 
 uint32_t Endpoint::draw_session_id() {
@@ -179,7 +204,7 @@ Session* Endpoint::find_session(uint32_t id) {
 void Endpoint::destroy_session(Session& session) {
   session.state_ = Session::State::kClosed;
   timers_.cancel(session);
-  if (session.acceptance_) pending_sessions_.erase(session.acceptance_->ephemeral_key);
+  if (session.acceptance_) remove_pending_session(session);
   if (session.is_initiator_) std::erase(initiated_sessions_, &session);
   session.attempt_.reset();
   closed_sessions_.push_back(std::move(sessions_.extract(session.id_).mapped()));

@@ -126,6 +126,8 @@ class Endpoint {
   Session& add_session(uint32_t id, const SocketAddress& address, bool is_initiator);
   void destroy_session(Session& session);
   void accept_handshake(TimePoint now, const SocketAddress& source, ByteView datagram);
+  absl::string_view get_pending_key(ByteView credential, const Key& ephemeral_key) const;
+  void remove_pending_session(const Session& session);
   void dispatch_data(TimePoint now, const SocketAddress& source, MutableBytes datagram);
   void send_reset(const SocketAddress& destination, uint32_t session_id);
   void dispatch_reset(TimePoint now, const SocketAddress& source, ByteView datagram);
@@ -137,8 +139,8 @@ class Endpoint {
   DatagramSink& sink_;
   Random& random_;
   absl::flat_hash_map<uint32_t, std::unique_ptr<Session>> sessions_;
-  // Accepted sessions that await their first datagram, by the initiator's ephemeral key.
-  absl::flat_hash_map<Key, Session*> pending_sessions_;
+  // Accepted sessions that await their first datagram, by get_pending_key.
+  absl::flat_hash_map<std::string, std::vector<Session*>> pending_sessions_;
   std::vector<Session*> initiated_sessions_;
   // Closed sessions stay allocated until the call that closed them has returned.
   std::vector<std::unique_ptr<Session>> closed_sessions_;

@@ -19,7 +19,6 @@ constexpr Duration kProbeRepetitionDuration = 2 * kMaxFeedbackInterval;
 constexpr Duration kLingerDuration = 500ms;
 // An unanswered request is repeated after this long plus a round trip, and then with backoff.
 constexpr Duration kMinRetryInterval = 200ms;
-constexpr Duration kMaxRetryInterval = 2s;
 // Leaves time for several retries.
 constexpr Duration kIdleSilenceTimeout = 1s;
 
@@ -71,8 +70,7 @@ TimePoint Liveness::get_feedback_time(Duration rtt) const {
   if (is_responsive_ && !is_awaiting_answer()) return last_feedback_time_ + idle_interval_;
   const Duration backoff = is_awaiting_answer() ? (last_feedback_time_ - request_time_) / 2 : 0ns;
   return last_feedback_time_ +
-         std::min({std::max(backoff, kMinRetryInterval + rtt),
-                   retries_slowly_ ? idle_interval_ : kMaxRetryInterval, idle_interval_});
+         std::min(std::max(backoff, kMinRetryInterval + rtt), get_max_retry_interval());
 }
 
 TimePoint Liveness::get_silence_time(Duration rtt, TimePoint resume_time) const {

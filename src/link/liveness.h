@@ -44,7 +44,11 @@ class Liveness {
   void set_retries_slowly(bool retries_slowly) { retries_slowly_ = retries_slowly; }
   bool retries_slowly() const { return retries_slowly_; }
 
-  void set_idle_interval(Duration interval) { idle_interval_ = interval; }
+  // Retries also back off to `interval`.
+  void set_idle_interval(Duration interval) { idle_interval_ = max_retry_interval_ = interval; }
+  Duration get_max_retry_interval() const {
+    return retries_slowly_ ? idle_interval_ : std::min(max_retry_interval_, idle_interval_);
+  }
   Duration get_idle_interval() const { return idle_interval_; }
 
   void request_feedback() { has_pending_feedback_ = true; }
@@ -93,6 +97,7 @@ class Liveness {
   TimePoint peer_active_time_ = TimePoint::min();
   TimePoint probe_since_ = TimePoint::min();
   TimePoint last_probe_time_ = TimePoint::min();
+  Duration max_retry_interval_ = 2s;
   TimePoint last_receive_time_;
   TimePoint last_feedback_time_;
   // When the oldest unanswered request for feedback was sent.

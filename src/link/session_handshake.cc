@@ -5,10 +5,9 @@
 namespace listcast::link {
 namespace {
 
-// A request is repeated after the first interval, which doubles up to the second or to the idle
-// interval. Repeating costs the responder no key exchange.
+// A request is repeated after this interval, which doubles. Repeating costs the responder no key
+// exchange.
 constexpr Duration kFirstRetryInterval = 200ms;
-constexpr Duration kMaxRetryInterval = 4s;
 // Repeated probes or resets must not flood the responder with handshakes.
 constexpr Duration kMinRetryInterval = 100ms;
 // Outlasts several repetitions of the initiator's first datagram.
@@ -43,7 +42,7 @@ void Session::send_handshake_request(TimePoint now) {
   const Duration idle_interval = liveness_.get_idle_interval();
   const Duration interval =
       std::min({kFirstRetryInterval * (1 << std::min(attempt_->send_count, 8)),
-                liveness_.retries_slowly() ? idle_interval : kMaxRetryInterval, idle_interval});
+                2 * liveness_.get_max_retry_interval(), idle_interval});
   ++attempt_->send_count;
   attempt_->send_time = now;
   attempt_->retry_time = now + endpoint_.random_.draw_duration(interval * 3 / 4, interval * 5 / 4);
@@ -89,7 +88,7 @@ void Session::begin_epoch(const HandshakeResult& result) {
 void Session::mark_established(TimePoint now) {
   if (acceptance_) {
     statistics_.smoothed_rtt = std::clamp(now - acceptance_->time, 0ns, kMaxInitialRtt);
-    endpoint_.pending_sessions_.erase(acceptance_->ephemeral_key);
+    endpoint_.remove_pending_session(*this);
     acceptance_.reset();
   }
   state_ = State::kEstablished;

@@ -65,7 +65,12 @@ class RelayApi {
   }
 
   json list_verdicts(const HttpRequest& request) {
-    telemetry::Snapshot snapshot = collect_state().snapshot;
+    telemetry::Snapshot snapshot;
+    std::vector<telemetry::Snapshot> snapshots;
+    access_.visit_workers([&](const telemetry::RelayTelemetry& worker, const RelayWorkerStatus&) {
+      snapshots.push_back({.verdicts = worker.list_verdicts(io::read_clock())});
+    });
+    for (const auto& worker : snapshots) telemetry::merge_snapshot(worker, snapshot);
     const size_t omitted_count = telemetry::limit_episodes(get_limit(request), snapshot);
     json response = format_events("verdicts", snapshot.verdicts);
     response["total_count"] = snapshot.verdicts.size() + omitted_count;

@@ -128,6 +128,7 @@ void Neighbors::open_link(TimePoint now, RelayId neighbor) {
   }
   session = &endpoint_.connect(now, get_peer_address(neighbor), bytes, link_key);
   session->set_tag(to_integer(neighbor));
+  session->set_idle_interval(now, get_idle_interval(routes_));
 }
 
 void Neighbors::close_link(TimePoint now, RelayId neighbor) {
@@ -169,7 +170,7 @@ void Neighbors::handle_established(TimePoint now, link::Session& session) {
   Peer& peer = peers_[to_integer(neighbor)];
   if (peer.session != &session) close_link(now, neighbor);
   peer = {.session = &session, .idle_interval = get_idle_interval(routes_)};
-  session.set_idle_interval(now, kMinIdleInterval);
+  session.set_idle_interval(now, peer.idle_interval);
   session.set_tag(to_integer(neighbor));
   LinkState& link = routes_.modify_link(neighbor);
   link.advertised_relays.clear();

@@ -176,10 +176,9 @@ Snapshot RelayTelemetry::take_snapshot(TimePoint now, TimePoint since) const {
   Snapshot snapshot{.time = now,
                     .counters = counters_,
                     .links = attribution_.list_links(now),
-                    .verdicts = attribution_.list_verdicts(now, since),
+                    .verdicts = list_verdicts(now, since),
                     .degradations = degradations_.list_episodes(now, since),
                     .failovers = failovers_.list_episodes(now, since)};
-  if (!options_.is_enabled) snapshot.verdicts.clear();
   for (LinkSnapshot& link : snapshot.links) {
     link.is_avoided = is_link_lossy(link.neighbor);
     link.sent_record_count = sent_record_counts_[to_integer(link.neighbor) & kMaxRelayId];

@@ -102,6 +102,10 @@ class RelayTelemetry {
 
   // Includes the episodes that are active or were last seen at or after `since`.
   Snapshot take_snapshot(TimePoint now, TimePoint since = kNever) const;
+  // Returns only the verdicts of a snapshot, at a cost that is independent of the link count.
+  std::vector<Verdict> list_verdicts(TimePoint now, TimePoint since = kNever) const {
+    return options_.is_enabled ? attribution_.list_verdicts(now, since) : std::vector<Verdict>();
+  }
   // Returns the paths of the call's flows that leave the overlay at this relay.
   std::vector<Trace> list_traces(TimePoint now, CallId call) const;
 

@@ -11,6 +11,31 @@ TEST_F(LinkTest, RefusesAWrongKeyWithoutAnswering) {
   EXPECT_EQ(server.port.datagram_count, 0);
 }
 
+TEST_F(LinkTest, OneCredentialCannotUseUpTheHandshakeLimit) {
+  SeededRandom random(1);
+  const SocketAddress source = network.bind(9).address;
+  for (uint32_t index = 0; index < 600; ++index) {
+    const HandshakeInitiator handshake(Channel::kMedia, HandshakePattern::kPreSharedKey,
+                                       as_bytes("other"), kKey, index, random);
+    Bytes request(handshake.get_request().begin(), handshake.get_request().end());
+    server.endpoint->handle_datagram(network.now, source, request);
+  }
+  EXPECT_EQ(server.endpoint->get_session_count(), 8);
+  client.endpoint->connect(network.now, server.port.address, as_bytes("id"), kKey);
+  network.run_for(4 * network.delay);
+  EXPECT_NE(server.session, nullptr);
+}
+
+TEST_F(LinkTest, RetriesBackOffToALongIdleInterval) {
+  connect();
+  client.session->set_idle_interval(network.now, 20s);
+  server.port.is_stopped = true;
+  network.run_for(60s);
+  const size_t initial_count = client.port.datagram_count;
+  network.run_for(200s);
+  EXPECT_LE(client.port.datagram_count - initial_count, 20);
+}
+
 TEST_F(LinkTest, ConnectsWithAServerKey) {
   const EndpointOptions options{.channel = Channel::kDirectory,
                                 .pattern = HandshakePattern::kServerKey};
