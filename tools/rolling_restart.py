@@ -2,8 +2,10 @@
 """Stands in for `listcast` in a lab run, and restarts each node once, in turn, with SIGTERM.
 
 Usage: listcast-lab run scenarios/rolling-restart.json --listcast tools/rolling_restart.py
+With $LISTCAST_PREVIOUS, each node first runs that program, so that the restart is an upgrade.
 """
 
+import os
 import signal
 import subprocess
 import sys
@@ -28,7 +30,7 @@ def main() -> int:
     delay = FIRST_RESTART_SECONDS + RESTART_INTERVAL_SECONDS * names.index(get_argument("--name"))
     # The node dies with this process.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
-    node = start_process([LISTCAST, *sys.argv[1:]])
+    node = start_process([os.environ.get("LISTCAST_PREVIOUS", LISTCAST), *sys.argv[1:]])
     try:
         return node.wait(delay)
     except subprocess.TimeoutExpired:
