@@ -26,6 +26,7 @@ class Transport {
   virtual void send_frame(TimePoint now, const Frame& frame) = 0;
   virtual void handle_datagram(TimePoint now, const SocketAddress& source,
                                MutableBytes datagram) = 0;
+  virtual uint64_t get_failover_count() const { return 0; }
   virtual void run_timers(TimePoint /*now*/) {}
 };
 

@@ -44,6 +44,8 @@ class ClientTransport final : public Transport, private Listener {
     core_.handle_datagram(now, source, datagram);
   }
 
+  uint64_t get_failover_count() const override { return core_.get_statistics().failover_count; }
+
   void run_timers(TimePoint now) override {
     if (core_.get_next_deadline() <= now) core_.handle_timeout(now);
   }

@@ -13,8 +13,8 @@ namespace listcast::bench {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TrialResult, participant_count, delivered_pps, loss_percent,
                                    audio_loss_percent, final_loss_percent, p50_ms, p99_ms,
                                    audio_p99_ms, cpu_cores, resident_mib, datagrams_per_packet,
-                                   downlink_byte_ratio, invalid_count, generator_drop_count,
-                                   send_lag_p99_ms)
+                                   downlink_byte_ratio, failover_count, invalid_count,
+                                   generator_drop_count, send_lag_p99_ms)
 
 namespace {
 
@@ -124,6 +124,7 @@ int run_main(int argument_count, char** arguments) {
   app.add_option("--forwarder", options.forwarder)->check(CLI::IsMember({"listcast", "janus"}));
   app.add_option("--calls", options.call_count, "The load of a trial, or of a search's first")
       ->check(CLI::Range(1, 2000));
+  app.add_option("--surge-calls", options.surge_call_count, "Calls that stop 2 s before the end");
   app.add_option("--call-sizes", options.call_sizes)->delimiter(',')->check(CLI::Range(2, 12));
   app.add_option("--duration", options.duration_s, "Seconds")->check(CLI::Range(1, 600));
   app.add_option("--seed", options.seed);

@@ -77,6 +77,7 @@ void Participant::send_frame(bool is_video, bool is_keyframe, size_t frame_size)
   std::array<std::array<uint8_t, kMaxPacketSize>, kMaxPacketsPerFrame> buffers;
   std::array<MutableBytes, kMaxPacketsPerFrame> packets;
   const WallTime send_time = io::read_wall_clock();
+  if (call_index_ < options_.surge_call_count && send_time >= measurements_.window_end - 2s) return;
   size_t packet_count = 0;
   for (; frame_size > 0; ++packet_count) {
     const auto size = static_cast<uint16_t>(std::clamp(frame_size, kBodyOffset, kMaxPacketSize));
@@ -97,11 +98,11 @@ void Participant::send_frame(bool is_video, bool is_keyframe, size_t frame_size)
 }
 
 void Participant::poll() {
-  std::span<const io::ReceivedTrain> trains;
+  std::span<const ReceivedTrain> trains;
   do {
     trains = socket_.receive_batch();
     const TimePoint now = io::read_clock();
-    for (const io::ReceivedTrain& train : trains) {
+    for (const ReceivedTrain& train : trains) {
       arrival_time_ = train.arrival_time;
       split_train(train.bytes, train.datagram_size, [&](MutableBytes datagram) {
         if (measurements_.contains(train.arrival_time)) {

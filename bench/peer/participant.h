@@ -38,6 +38,7 @@ class Participant final : private DatagramSink {
   void poll();
 
   bool is_ready() const { return transport_->is_ready(); }
+  uint64_t get_failover_count() const { return transport_->get_failover_count(); }
   const io::UdpSocket& get_socket() const { return socket_; }
 
  private:

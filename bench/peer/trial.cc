@@ -125,6 +125,7 @@ void summarize_trial(const TrialOptions& options, const std::deque<Generator>& g
     total.merge(generator.get_measurements());
     for (const Participant& participant : generator.get_participants()) {
       ++result.participant_count;
+      result.failover_count += participant.get_failover_count();
       result.generator_drop_count += participant.get_socket().read_receive_buffer().overflow_count +
                                      participant.get_socket().get_statistics().send_failure_count;
     }

@@ -12,6 +12,8 @@ namespace listcast::bench {
 struct TrialOptions {
   std::string forwarder = "listcast";
   size_t call_count = 1;
+  // This many of the calls stop sending 2 s before the end, so the last second shows the recovery.
+  size_t surge_call_count = 0;
   // Calls take their sizes from this cycle: mean size 5, mean fan-out 5.12.
   std::vector<size_t> call_sizes{5, 3, 7, 4, 3, 8, 4, 3, 5, 3, 12, 3, 4, 3, 6, 4, 9, 3, 5, 6};
   bool is_audio_only = false;
@@ -51,6 +53,7 @@ struct TrialResult {
   double datagrams_per_packet = 0;
   // Received bytes over payload bytes, each with IP and UDP headers.
   double downlink_byte_ratio = 0;
+  uint64_t failover_count = 0;
   uint64_t invalid_count = 0;
   uint64_t generator_drop_count = 0;
   double send_lag_p99_ms = 0;

@@ -28,9 +28,17 @@ inline std::string_view as_text(ByteView bytes) {
 
 // Starts loading `size` bytes into the cache, so that several misses overlap.
 inline void prefetch_memory(const void* address, size_t size) {
-  for (size_t offset = 0; offset < size; offset += 64) {
-    __builtin_prefetch(static_cast<const char*>(address) + offset);
-  }
+  constexpr size_t kLineSize = 64;
+  const char* bytes = static_cast<const char*>(address);
+  for (size_t offset = 0; offset < size; offset += kLineSize) __builtin_prefetch(bytes + offset);
+  if (size > 1) __builtin_prefetch(bytes + size - 1);
+  // GCC infers that a function which only prefetches has no effect, and removes calls to it.
+  asm volatile("");
+}
+
+template <typename Object>
+void prefetch_object(const Object& object) {
+  prefetch_memory(&object, sizeof(Object));
 }
 
 // Reads little-endian values from untrusted input. A read past the end returns zero or an empty

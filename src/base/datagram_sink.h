@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/socket_address.h"
+#include "base/time.h"
 
 namespace listcast {
 
@@ -24,6 +25,16 @@ class DatagramSink {
   void send_datagram(const SocketAddress& destination, ByteView datagram) {
     send_train(destination, datagram, datagram.size());
   }
+};
+
+// Consecutive datagrams of one sender.
+struct ReceivedTrain {
+  SocketAddress source;
+  // Pass both to split_train.
+  MutableBytes bytes;
+  size_t datagram_size = 0;
+  // When the kernel received it, on the wall clock, if the socket records that.
+  WallTime arrival_time;
 };
 
 // Calls `handle_datagram` with each datagram of `train`.

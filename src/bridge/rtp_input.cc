@@ -37,7 +37,7 @@ RtpInput::~RtpInput() {
 }
 
 void RtpInput::receive_datagrams(io::UdpSocket& socket) {
-  for (const io::ReceivedTrain& train : socket.receive_batch()) {
+  for (const ReceivedTrain& train : socket.receive_batch()) {
     if (train.bytes.size() > kMaxPayloadBytes) {
       count_drop(statistics_.oversized_packet_count, train.bytes.size(),
                  fmt::format("the limit is {} bytes", kMaxPayloadBytes));

@@ -51,15 +51,6 @@ struct ReceiveBufferState {
   uint32_t overflow_count = 0;
 };
 
-struct ReceivedTrain {
-  SocketAddress source;
-  // Pass both to split_train. Without receives_trains, `bytes` is one datagram.
-  MutableBytes bytes;
-  size_t datagram_size = 0;
-  // When the kernel received it, on the wall clock.
-  WallTime arrival_time;
-};
-
 // A bound, non-blocking UDP socket that never fragments. "[::]" binds IPv4 and IPv6.
 class UdpSocket final : public DatagramSink {
  public:

@@ -1,1 +1,1 @@
-listcast_add_library(link listcast_crypto absl::flat_hash_map)
+listcast_add_library(link listcast_crypto absl::flat_hash_map absl::inlined_vector)

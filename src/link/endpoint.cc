@@ -85,9 +85,24 @@ void Endpoint::handle_datagram(TimePoint now, const SocketAddress& source, Mutab
   ++statistics_.malformed_count;
 }
 
+void Endpoint::handle_trains(TimePoint now, std::span<const ReceivedTrain> trains) {
+  prefetch_senders(trains);
+  for (const ReceivedTrain& train : trains) {
+    split_train(train.bytes, train.datagram_size,
+                [&](MutableBytes datagram) { handle_datagram(now, train.source, datagram); });
+  }
+}
+
 void Endpoint::handle_timeout(TimePoint now) {
   detect_pause(now);
-  while (timers_.get_earliest_deadline() <= now) timers_.get_earliest_item().handle_timeout(now);
+  if (timers_.get_earliest_deadline() <= now) {
+    prefetch_due_sessions(now);
+    timers_.get_earliest_item().prefetch_for_flush();
+  }
+  while (timers_.get_earliest_deadline() <= now) {
+    if (const Session* next = timers_.find_second_due_item(now)) next->prefetch_for_flush();
+    timers_.get_earliest_item().handle_timeout(now);
+  }
   closed_sessions_.clear();
 }
 

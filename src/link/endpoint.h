@@ -51,6 +51,9 @@ class EndpointHandler {
   // The peer's address changed and has been validated.
   virtual void handle_peer_migration(TimePoint /*now*/, Session& /*session*/) {}
 
+  // Records of `session` follow soon. A chance to load the handler's own state into the cache.
+  virtual void prefetch_state(const Session& /*session*/) const {}
+
   // The peer sees this end at a new address, for example after a NAT rebinding.
   virtual void handle_local_migration(TimePoint /*now*/, Session& /*session*/) {}
 };
@@ -107,6 +110,8 @@ class Endpoint {
 
   // Decrypts `datagram` in place.
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  // The same for each datagram of `trains`, with fewer cache misses.
+  void handle_trains(TimePoint now, std::span<const ReceivedTrain> trains);
 
   // Sends due records and runs timers. Call it at get_next_deadline(), which any other call on
   // the endpoint or its sessions may move, and after reading the datagrams that have arrived.
@@ -133,6 +138,10 @@ class Endpoint {
   void dispatch_reset(TimePoint now, const SocketAddress& source, ByteView datagram);
   Session* find_session(uint32_t id);
   void detect_pause(TimePoint now);
+
+  // prefetch.cc
+  void prefetch_senders(std::span<const ReceivedTrain> trains);
+  void prefetch_due_sessions(TimePoint now) const;
 
   const EndpointOptions options_;
   EndpointHandler& handler_;

@@ -19,6 +19,7 @@ struct FreeList {
   void* pop() {
     void* block = head;
     head = *static_cast<void**>(block);
+    __builtin_prefetch(head);
     --count;
     return block;
   }

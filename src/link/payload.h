@@ -35,10 +35,8 @@ class Payload {
     return {reinterpret_cast<const uint8_t*>(block_ + 1), block_->size};
   }
 
-  // Returns the first `size` bytes without touching the buffer, which may be out of the cache.
-  ByteView get_prefix(size_t size) const {
-    return {reinterpret_cast<const uint8_t*>(block_ + 1), size};
-  }
+  // Starts loading the buffer, which holds `size` bytes, into the cache.
+  void prefetch_bytes(size_t size) const { prefetch_memory(block_, sizeof(Block) + size); }
 
   MutableBytes get_mutable_bytes() {
     return {reinterpret_cast<uint8_t*>(block_ + 1), block_->size};

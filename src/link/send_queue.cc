@@ -7,8 +7,8 @@ namespace {
 constexpr Duration kMaxQueueDelay = 400ms;
 // The pacer's burst: long enough to form trains, short against a home router's queue.
 constexpr Duration kPacingBurstDuration = 10ms;
-// The hardware prefetcher follows from there.
-constexpr size_t kPrefetchSize = 256;
+// Per priority. More records would evict each other from the cache before they are sent.
+constexpr size_t kMaxPrefetchedRecordCount = 64;
 
 }  // namespace
 
@@ -24,9 +24,7 @@ void SendQueue::push(TimePoint now, uint8_t type, Payload record, const SendOpti
 size_t SendQueue::select_records(TimePoint now, Packetizer& packetizer) {
   double allowance = pacer_ ? pacer_->get_tokens(now) : std::numeric_limits<double>::infinity();
   const auto select = [&](const Entry& entry) {
-    const ByteView record = entry.record.get_prefix(entry.size);
-    prefetch_memory(record.data(), std::min(record.size(), kPrefetchSize));
-    packetizer.add_frame(entry.type, record);
+    packetizer.add_frame(entry.type, entry.record.get_bytes());
     allowance -= entry.size;
   };
   for (const Entry& entry : priority_entries_) select(entry);
@@ -67,12 +65,29 @@ void SendQueue::set_pacing_rate(TimePoint now, double bits_per_second) {
   pacer_->set_rate(now, bytes_per_second, burst_size);
 }
 
-TimePoint SendQueue::get_deadline() const {
-  if (!pacer_ || bulk_entries_.empty()) return std::min(priority_deadline_, bulk_deadline_);
+void SendQueue::prefetch_entries() const {
+  for (const auto* entries : {&priority_entries_, &bulk_entries_}) {
+    prefetch_memory(entries->data(),
+                    std::min(entries->size(), kMaxPrefetchedRecordCount) * sizeof(Entry));
+  }
+}
+
+void SendQueue::prefetch_records() const {
+  const auto prefetch = [](std::span<const Entry> entries) {
+    for (const Entry& entry : entries.first(std::min(entries.size(), kMaxPrefetchedRecordCount))) {
+      entry.record.prefetch_bytes(entry.size);
+    }
+  };
+  prefetch(priority_entries_);
+  // A pacer releases only a few of the waiting records at a time.
+  if (!pacer_) prefetch(bulk_entries_);
+}
+
+TimePoint SendQueue::get_paced_deadline() const {
   // The extra millisecond lets a fast pacer release several records per wakeup.
   const TimePoint paced_time = std::min(pacer_->get_available_time(0) + 1ms,
                                         bulk_entries_[0].enqueue_time + kMaxQueueDelay + 1ms);
-  return std::min(priority_deadline_, std::max(bulk_deadline_, paced_time));
+  return std::max(bulk_deadline_, paced_time);
 }
 
 }  // namespace listcast::link

@@ -22,8 +22,15 @@ class SendQueue {
 
   void set_pacing_rate(TimePoint now, double bits_per_second);
   // Returns when the next record is due.
-  TimePoint get_deadline() const;
+  TimePoint get_deadline() const {
+    return std::min(priority_deadline_,
+                    pacer_ && !bulk_entries_.empty() ? get_paced_deadline() : bulk_deadline_);
+  }
   size_t get_size() const { return size_; }
+
+  // Start loading the queue's entries, and later the records that they point to, into the cache.
+  void prefetch_entries() const;
+  void prefetch_records() const;
 
  private:
   struct Entry {
@@ -32,6 +39,8 @@ class SendQueue {
     uint32_t size;
     uint8_t type;
   };
+
+  TimePoint get_paced_deadline() const;
 
   std::vector<Entry> priority_entries_;
   std::vector<Entry> bulk_entries_;

@@ -29,6 +29,7 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
     ++statistics_.dropped_record_count;
     return false;
   }
+  const TimePoint previous_deadline = queue_.get_deadline();
   queue_.push(now, type, header.empty() ? payload : Payload(header, payload.get_bytes()), options);
   if (options.is_media) {
     last_media_time_ = now;
@@ -37,7 +38,7 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
   } else if (options.probes_peer && !is_active(now)) {
     begin_probe(now, /*is_urgent=*/false);
   }
-  advance_timer(queue_.get_deadline());
+  if (queue_.get_deadline() < previous_deadline) advance_timer(queue_.get_deadline());
   return true;
 }
 
@@ -102,7 +103,6 @@ void Session::flush(TimePoint now) {
   if (!has_due_records && !has_feedback) return;
   if (has_feedback) endpoint_.handler_.prepare_feedback(now, *this);
 
-  epoch_->send.cipher.prefetch_key();
   Packetizer& packetizer = begin_batch(now >= lossy_until_);
   FeedbackFrame feedback{};
   if (has_feedback) {

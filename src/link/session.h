@@ -30,6 +30,9 @@ class Session {
   // Queues a copy of `record` with the default SendOptions.
   bool send_record(TimePoint now, uint8_t type, ByteView record);
 
+  // Starts loading what send_record uses into the cache.
+  void prefetch_for_enqueue() const;
+
   // Sends about `size` bytes of padding at the next handle_timeout, unpaced, after a feedback
   // frame.
   void send_padding(TimePoint now, size_t size);
@@ -151,6 +154,10 @@ class Session {
   void update_timer(TimePoint now);
   void advance_timer(TimePoint deadline);
 
+  // prefetch.cc
+  void prefetch_for_flush() const;
+
+  // send_record uses only the members before epoch_.
   Endpoint& endpoint_;
   uint32_t timer_index_ = kNotScheduled;
   State state_;

@@ -19,6 +19,21 @@ class TimerHeap {
   }
   Item& get_earliest_item() const { return *entries_[0].item; }
 
+  // Returns the item that follows the earliest one, if it is due.
+  const Item* find_second_due_item(TimePoint now) const {
+    const size_t index = entries_.size() > 2 && entries_[2].deadline < entries_[1].deadline ? 2 : 1;
+    return is_due(index, now) ? entries_[index].item : nullptr;
+  }
+
+  // Calls `visit` with each due item of the subtree at `index`, in no particular order.
+  template <typename Visitor>
+  void visit_due_items(TimePoint now, const Visitor& visit, size_t index = 0) const {
+    if (!is_due(index, now)) return;
+    visit(*entries_[index].item);
+    visit_due_items(now, visit, 2 * index + 1);
+    visit_due_items(now, visit, 2 * index + 2);
+  }
+
   TimePoint get_deadline(const Item& item) const {
     return item.timer_index_ == kNotScheduled ? kNever : entries_[item.timer_index_].deadline;
   }
@@ -45,6 +60,10 @@ class TimerHeap {
     TimePoint deadline;
     Item* item = nullptr;
   };
+
+  bool is_due(size_t index, TimePoint now) const {
+    return index < entries_.size() && entries_[index].deadline <= now;
+  }
 
   // Fills the vacant slot `index` with `entry`, sifting up or down as needed.
   void insert_at(size_t index, Entry entry) {

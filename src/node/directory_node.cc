@@ -178,9 +178,9 @@ class DirectoryNode {
     const TimePoint start_time = io::read_clock();
     first_read_time_ = std::min(first_read_time_, start_time);
     for (TimePoint now = start_time; now < start_time + kReadTimeLimit; now = io::read_clock()) {
-      const std::span<const io::ReceivedTrain> batch = socket.receive_batch();
+      const std::span<const ReceivedTrain> batch = socket.receive_batch();
 
-      for (const io::ReceivedTrain& train : batch) {
+      for (const ReceivedTrain& train : batch) {
         split_train(train.bytes, train.datagram_size, [&](MutableBytes datagram) {
           if (replica_) ((*replica_).*handle_datagram)(now, train.source, datagram);
         });

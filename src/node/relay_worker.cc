@@ -8,8 +8,8 @@ namespace {
 // Holds simultaneous keyframes of every sender, or 100 ms of a saturated worker's input.
 constexpr io::UdpSocketOptions kSocketOptions{.buffer_size = 16 * 1024 * 1024,
                                               .receives_trains = true};
-// Bounds the time between two flushes to about a millisecond.
-constexpr int kMaxBatchCount = 8;
+// Bounds the time between two flushes to a few milliseconds.
+constexpr int kMaxBatchCount = 32;
 // Media that waited through a longer pause has been replaced by failover, and is discarded.
 constexpr Duration kStalePauseDuration = 400ms;
 // Much shorter than telemetry's sampling interval, so that a sample sees the overflow that
@@ -81,33 +81,25 @@ RelayWorker::Schedule RelayWorker::run_once(TimePoint due_time) {
   }
   core_.handle_timeout(now);
   if (handle_drained_ && core_.is_drained(now)) std::exchange(handle_drained_, nullptr)();
-  return {core_.get_next_deadline(), core_.get_tick(), has_unread_input_,
-          core_.has_live_tracks(now)};
+  return {core_.get_next_deadline(), core_.get_tick(),
+          has_unread_input_ || core_.has_waiting_video(), core_.has_live_tracks(now)};
 }
 
 bool RelayWorker::receive_datagrams() {
   bool has_client_input = true;
   bool has_peer_input = true;
-  const auto receive_batch = [](io::UdpSocket& socket, auto handle_datagram) {
-    const std::span<const io::ReceivedTrain> trains = socket.receive_batch();
-    for (const io::ReceivedTrain& train : trains) {
-      split_train(train.bytes, train.datagram_size,
-                  [&](MutableBytes datagram) { handle_datagram(train.source, datagram); });
-    }
-    return trains.size() == io::UdpSocket::kReceiveBatchSize;
-  };
   for (int batch_index = 0; batch_index < kMaxBatchCount; ++batch_index) {
     const TimePoint now = io::read_clock();
     update_backlog(now, batch_index > 0);
+    const auto receive_batch = [&](io::UdpSocket& socket, auto handle_trains) {
+      const std::span<const ReceivedTrain> trains = socket.receive_batch();
+      (core_.*handle_trains)(now, trains);
+      return trains.size() == io::UdpSocket::kReceiveBatchSize;
+    };
     has_client_input =
-        has_client_input &&
-        receive_batch(client_socket_, [&](const SocketAddress& source, MutableBytes datagram) {
-          core_.handle_client_datagram(now, source, datagram);
-        });
-    has_peer_input = has_peer_input && receive_batch(peer_socket_, [&](const SocketAddress& source,
-                                                                       MutableBytes datagram) {
-                       core_.handle_peer_datagram(now, source, datagram);
-                     });
+        has_client_input && receive_batch(client_socket_, &relay::RelayCore::handle_client_trains);
+    has_peer_input =
+        has_peer_input && receive_batch(peer_socket_, &relay::RelayCore::handle_peer_trains);
     if (!has_client_input && !has_peer_input) return true;
   }
   return false;

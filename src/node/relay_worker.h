@@ -17,6 +17,7 @@ class RelayWorker {
     TimePoint deadline;
     // If this is not zero, once per tick instead.
     Duration tick{};
+    // Datagrams or video are waiting.
     bool has_unread_input = false;
     bool has_live_tracks = false;
   };
@@ -28,8 +29,8 @@ class RelayWorker {
   // Closes all sessions.
   ~RelayWorker();
 
-  // Reads the sockets and sends what is due. `due_time` is when the caller meant to call it: any
-  // later start counts as backlog or as a pause.
+  // Reads the sockets and sends what is due. `due_time` is when the caller's last wait for a
+  // readable socket should have ended: the time before it counts neither as backlog nor as a pause.
   Schedule run_once(TimePoint due_time);
 
   // After these two, the last Schedule is out of date.
@@ -58,7 +59,7 @@ class RelayWorker {
 
   // The later of the last read and the due time of the next.
   TimePoint read_time_;
-  // The later of when the sockets were last empty and when the next read after that was due.
+  // When the oldest unread datagram arrived, at the earliest.
   TimePoint backlog_start_;
   bool has_unread_input_ = false;
   bool is_backlog_stale_ = false;

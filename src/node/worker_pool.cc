@@ -28,14 +28,21 @@ class WorkerPool::Thread {
     prctl(PR_SET_NAME, "relay-worker");
     while (pool_.is_running_) {
       if (const size_t count = pool_.thread_count_; count != thread_count_) assign_workers(count);
-      run_workers();
-      wait_for_work();
+      if (const Duration tick = get_tick(); tick > 0ns) {
+        run_tick(tick);
+        // The other threads' schedules are out of date for workers that this thread has run.
+        if (get_tick() == 0ns && thread_count_ > 1) pool_.wake_threads();
+      } else {
+        run_ready_workers();
+        wait_for_events();
+      }
+      report_load();
     }
   }
 
  private:
   struct Assignment {
-    RelayWorker* worker;
+    size_t worker_index;
     RelayWorker::Schedule schedule;
     bool is_ready = true;
   };
@@ -46,7 +53,7 @@ class WorkerPool::Thread {
     descriptors_ = {{pool_.wakeups_[index_].get(), POLLIN}};
     for (size_t index = index_; index_ < thread_count && index < pool_.workers_.size();
          index += thread_count) {
-      assignments_.push_back({pool_.workers_[index].get()});
+      assignments_.push_back({index});
       for (const int descriptor : pool_.workers_[index]->get_descriptors()) {
         descriptors_.push_back({descriptor, POLLIN});
       }
@@ -55,46 +62,81 @@ class WorkerPool::Thread {
     sleep_duration_ = 0ns;
   }
 
-  void run_workers() {
-    round_start_ = io::read_clock();
+  Duration get_tick() const {
+    Duration tick{};
+    for (const Assignment& assignment : assignments_)
+      tick = std::max(tick, assignment.schedule.tick);
+    return tick;
+  }
+
+  // Runs the own workers, then those that another thread has not reached, and sleeps for the rest
+  // of the tick. Ticks lie on a fixed grid, so that late wakeups do not add up during a hold.
+  void run_tick(Duration tick) {
+    const TimePoint start_time = io::read_clock();
+    const TimePoint tick_start = start_time - (start_time - pool_.start_time_) % tick;
+    bool has_unread_input = false;
+    for (Assignment& assignment : assignments_) {
+      if (const auto schedule = try_run_worker(assignment.worker_index, tick_start)) {
+        assignment.schedule = *schedule;
+        has_unread_input = has_unread_input || schedule->has_unread_input;
+      }
+      assignment.is_ready = true;
+    }
+    if (has_unread_input) return;
+    TimePoint now = io::read_clock();
+    for (size_t index = pool_.workers_.size(); index-- > 0 && now < tick_start + tick;) {
+      if (try_run_worker(index, std::min(tick_start, now - tick / 2))) now = io::read_clock();
+    }
+    std::this_thread::sleep_for(tick_start + tick - now);
+    sleep_duration_ += io::read_clock() - now;
+  }
+
+  // Runs the worker unless it is running, or has started at or after `min_start_time`.
+  std::optional<RelayWorker::Schedule> try_run_worker(size_t index, TimePoint min_start_time) {
+    std::atomic<TimePoint>& last_start_time = pool_.worker_start_times_[index];
+    if (TimePoint time = last_start_time;
+        time >= min_start_time || !last_start_time.compare_exchange_strong(time, kNever)) {
+      return std::nullopt;
+    }
+    const TimePoint start_time = io::read_clock();
+    const RelayWorker::Schedule schedule = pool_.workers_[index]->run_once(due_time_);
+    last_start_time = schedule.has_unread_input ? TimePoint::min() : start_time;
+    return schedule;
+  }
+
+  void run_ready_workers() {
+    const TimePoint now = io::read_clock();
     for (Assignment& assignment : assignments_) {
       RelayWorker::Schedule& schedule = assignment.schedule;
-      if (assignment.is_ready || schedule.has_unread_input || schedule.deadline <= round_start_) {
-        schedule = assignment.worker->run_once(due_time_);
+      if (assignment.is_ready || schedule.has_unread_input || schedule.deadline <= now) {
+        schedule = pool_.workers_[assignment.worker_index]->run_once(due_time_);
       }
+      assignment.is_ready = true;
     }
   }
 
-  void wait_for_work() {
+  void wait_for_events() {
     TimePoint deadline = kNever;
-    Duration tick{};
-    bool has_unread_input = false;
-    for (Assignment& assignment : assignments_) {
+    for (const Assignment& assignment : assignments_) {
+      if (assignment.schedule.has_unread_input || assignment.schedule.tick > 0ns) return;
       deadline = std::min(deadline, assignment.schedule.deadline);
-      tick = std::max(tick, assignment.schedule.tick);
-      has_unread_input = has_unread_input || assignment.schedule.has_unread_input;
-      assignment.is_ready = true;
     }
     const TimePoint now = io::read_clock();
-    if (!assignments_.empty() && now >= report_time_ + ThreadScaler::kReportInterval) {
-      pool_.report_load(
-          now, index_,
-          1 - to_seconds(std::exchange(sleep_duration_, 0ns)) / to_seconds(now - report_time_));
-      report_time_ = now;
-    }
-    if (tick > 0ns) deadline = round_start_ + tick;
-    if (has_unread_input || (tick > 0ns && deadline <= now)) return;
-
-    if (tick > 0ns) {
-      std::this_thread::sleep_for(deadline - now);
-    } else {
-      const TimePoint poll_time = limit_idle_wakeups(now);
-      deadline = std::max(deadline, poll_time);
-      poll_descriptors(deadline == kNever ? std::nullopt : std::optional(deadline - poll_time));
-    }
+    const TimePoint poll_time = limit_idle_wakeups(now);
+    deadline = std::max(deadline, poll_time);
+    poll_descriptors(deadline == kNever ? std::nullopt : std::optional(deadline - poll_time));
     const TimePoint wake_time = io::read_clock();
     sleep_duration_ += wake_time - now;
-    due_time_ = std::min(std::max(deadline, now), wake_time);
+    due_time_ = std::min(deadline, wake_time);
+  }
+
+  void report_load() {
+    const TimePoint now = io::read_clock();
+    if (assignments_.empty() || now < report_time_ + ThreadScaler::kReportInterval) return;
+    pool_.report_load(now, index_,
+                      1 - to_seconds(sleep_duration_) / to_seconds(now - report_time_));
+    report_time_ = now;
+    sleep_duration_ = 0ns;
   }
 
   // Sleeps if the thread carries no media and wakes too often. Returns the time after that.
@@ -129,9 +171,8 @@ class WorkerPool::Thread {
   std::vector<Assignment> assignments_;
   // The wakeup descriptor, then two per assignment.
   std::vector<pollfd> descriptors_;
-  // When the last sleep should have ended.
+  // When the last wait for events should have ended.
   TimePoint due_time_;
-  TimePoint round_start_;
   TimePoint report_time_;
   Duration sleep_duration_{};
   TokenBucket idle_wakeup_limit_{kIdleWakeupsPerSecond, kIdleWakeupBurstSize};
@@ -139,6 +180,8 @@ class WorkerPool::Thread {
 
 WorkerPool::WorkerPool(std::span<const std::unique_ptr<RelayWorker>> workers)
     : workers_(workers),
+      start_time_(io::read_clock()),
+      worker_start_times_(workers.size()),
       wakeups_(std::min(workers.size(), io::list_allowed_cpus().size())),
       scaler_(wakeups_.size()) {
   for (io::FileDescriptor& wakeup : wakeups_) {

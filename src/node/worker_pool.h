@@ -11,7 +11,7 @@
 namespace listcast::node {
 
 // Runs a relay's workers on as few threads as their load allows. With n threads in use, thread t
-// runs the workers t, t + n and so on.
+// runs the workers t, t + n and so on, and uses its spare time for those of the other threads.
 class WorkerPool {
  public:
   // `workers` outlive the pool.
@@ -27,6 +27,10 @@ class WorkerPool {
   void report_load(TimePoint now, size_t thread_index, double busy_fraction);
 
   std::span<const std::unique_ptr<RelayWorker>> workers_;
+  // The origin of the ticks.
+  TimePoint start_time_;
+  // When each worker last began a tick, or kNever while it is in one.
+  std::vector<std::atomic<TimePoint>> worker_start_times_;
   // One event descriptor per thread.
   std::vector<io::FileDescriptor> wakeups_;
   std::mutex scaler_mutex_;

@@ -31,6 +31,7 @@ class Attachments final : private link::EndpointHandler {
     const auto session = sessions_.find({call, member});
     return session != sessions_.end() ? session->second : nullptr;
   }
+  void prefetch_index(CallId call, MemberId member) const { sessions_.prefetch({call, member}); }
   size_t get_count() const { return attachments_.size(); }
   link::Endpoint& get_endpoint() { return endpoint_; }
 
@@ -48,6 +49,9 @@ class Attachments final : private link::EndpointHandler {
   std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;
   void handle_established(TimePoint now, link::Session& session) override;
   void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
+  void prefetch_state(const link::Session& session) const override {
+    prefetch_object(attachments_[session.get_tag()]);
+  }
   void handle_closed(TimePoint now, link::Session& session) override;
   void handle_peer_migration(TimePoint now, link::Session& session) override;
   void handle_feedback(TimePoint now, link::Session& session,

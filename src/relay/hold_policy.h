@@ -28,19 +28,17 @@ class HoldPolicy {
   // Zero if packets are not held.
   Duration get_tick() const { return tick_; }
 
-  // The deadlines lie half a tick early, so that a tick that is slightly early does not miss them.
+  // A copy for a relay link is not held beyond its tick, because such a link is busy enough to form
+  // trains. The rest of the budget is worth more on the last hop. The deadline lies most of a tick
+  // early, since a worker's turn within the tick varies.
   TimePoint get_downlink_deadline(TimePoint now, Duration held_time) const {
-    return now + kTickCount * tick_ - get_read_delay() - held_time - tick_ / 2;
+    return now + kTickCount * tick_ - get_read_delay() - held_time - tick_ * 3 / 4;
   }
-  // A relay link is busy enough to form trains in two ticks. The rest of the budget is worth more
-  // on the last hop.
-  TimePoint get_transit_deadline(TimePoint now) const { return now + tick_ / 2; }
-  Duration get_transit_held_time() const { return get_read_delay() + tick_; }
+  // How long the packets of the current batch may have waited in the socket.
+  Duration get_read_delay() const { return std::max(tick_, backlog_age_); }
 
  private:
-  static constexpr int kTickCount = 8;
-
-  Duration get_read_delay() const { return std::max(tick_, backlog_age_); }
+  static constexpr int kTickCount = 6;
 
   CopyRateExchange exchange_;
   Duration max_hold_time_{};

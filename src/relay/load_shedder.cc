@@ -1,52 +1,62 @@
 #include "relay/load_shedder.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 namespace listcast::relay {
 namespace {
 
-constexpr int kMaxLevel = 64;
-// As in CoDel, only a backlog that stands is overload. When media starts or a neighbor fails, every
-// sender emits a keyframe at once, which takes up to about 250 ms to forward. Shedding then would
-// only cause more keyframe requests.
-constexpr int kStandingWindowCount = 5;
-constexpr Duration kWindow = 100ms;
-constexpr Duration kStandingAge = 50ms;
-// Once overload is established, a much smaller backlog counts, which keeps audio's delay low.
-constexpr Duration kOverloadedAge = 25ms;
-// Shedding overshoots and pauses while the overload lasts, so it stays established for this long.
-constexpr Duration kOverloadMemory = 3s;
-// Shedding ends at most 0.8 s after the overload.
-constexpr int kFirstLevel = 24;
-constexpr int kRaiseStep = 8;
-constexpr int kLowerStep = 8;
-// Above this the kernel is about to drop datagrams of every class.
+constexpr Duration kWindow = 25ms;
+// A longer gap between two batches is idle time or a pause, about which the delay says nothing.
+constexpr Duration kMaxWindow = 100ms;
+constexpr Duration kTargetDelay = 25ms;
+// When media starts or a neighbor fails, every sender emits a keyframe at once, which takes up to
+// about 250 ms to forward. Shedding then would only cause more keyframe requests.
+constexpr Duration kBurstDelay = 50ms;
+constexpr Duration kBurstAllowance = 500ms;
+// The whole allowance returns after 1 s without shedding.
+constexpr int kAllowanceRefillDivisor = 2;
+// The excess delay at which the proportional term alone sheds all video.
+constexpr Duration kProportionalRange = 150ms;
+// Per second and unit of log(delay / target). At the limit of that error, the integral term takes
+// 0.7 s from all video to none.
+constexpr double kIntegralGain = 0.7;
+constexpr double kMaxLogError = 2;
+// Above this a buffer is about to drop packets of every track.
 constexpr double kCriticalBufferFill = 0.5;
+// Only a severe overload fills a buffer, so the controller then starts from here.
+constexpr double kCriticalIntegralTerm = 0.4;
 
 }  // namespace
 
 void LoadShedder::set_backlog(TimePoint now, const Backlog& backlog) {
-  backlog_ = backlog;
-  min_window_age_ = std::min(min_window_age_, backlog.age);
+  is_stale_ = backlog.is_stale;
   max_window_age_ = std::max(max_window_age_, backlog.age);
   if (now >= window_start_ + kWindow) {
-    standing_window_count_ = min_window_age_ > kStandingAge ? standing_window_count_ + 1 : 0;
-    if (steady_level_ > 0) overload_end_ = now + kOverloadMemory;
-    if (now < overload_end_) {
-      const int step = max_window_age_ > kOverloadedAge ? kRaiseStep : -kLowerStep;
-      steady_level_ = std::clamp(steady_level_ + step, 0, kMaxLevel);
-    } else if (standing_window_count_ >= kStandingWindowCount) {
-      steady_level_ = kFirstLevel;
-    }
-    window_start_ = now;
-    min_window_age_ = Duration::max();
-    max_window_age_ = 0ns;
+    update_controller(std::exchange(max_window_age_, 0ns),
+                      std::min(now - std::exchange(window_start_, now), kMaxWindow));
   }
-  if (backlog.buffer_fill > kCriticalBufferFill)
-    steady_level_ = std::max(steady_level_, kFirstLevel);
-  const bool is_critical = backlog.buffer_fill > kCriticalBufferFill ||
-                           (now < overload_end_ && backlog.age > kStandingAge);
-  shed_level_ = is_critical ? kMaxLevel : steady_level_;
+  if (backlog.buffer_fill > kCriticalBufferFill) {
+    used_burst_allowance_ = kBurstAllowance;
+    integral_term_ = std::max(integral_term_, kCriticalIntegralTerm);
+    shed_fraction_ = 1;
+  }
+}
+
+void LoadShedder::update_controller(Duration delay, Duration elapsed) {
+  if (delay > kBurstDelay) {
+    used_burst_allowance_ = std::min(used_burst_allowance_ + elapsed, kBurstAllowance);
+  } else if (shed_fraction_ <= 0 && integral_term_ == 0) {
+    used_burst_allowance_ -= std::min(used_burst_allowance_, elapsed / kAllowanceRefillDivisor);
+  }
+  if (used_burst_allowance_ < kBurstAllowance) return;
+  const double log_error = std::clamp(std::log(to_seconds(delay + 1ns) / to_seconds(kTargetDelay)),
+                                      -kMaxLogError, kMaxLogError);
+  integral_term_ =
+      std::clamp(integral_term_ + kIntegralGain * log_error * to_seconds(elapsed), 0.0, 1.0);
+  shed_fraction_ =
+      integral_term_ + to_seconds(delay - kTargetDelay) / to_seconds(kProportionalRange);
 }
 
 }  // namespace listcast::relay

@@ -10,7 +10,7 @@ namespace listcast::relay {
 
 // How far a worker is behind its sockets. Its driver measures this before each batch.
 struct Backlog {
-  // The time since the sockets were last empty, not counting planned sleep.
+  // How long the oldest unread datagram may have waited.
   Duration age{};
   // The used fraction of the fuller receive buffer.
   double buffer_fill = 0;
@@ -19,31 +19,32 @@ struct Backlog {
 };
 
 // Drops video under overload, so that audio, control and liveness survive. It sheds whole tracks,
-// because a decoder can use a complete track but not a thinned one.
+// because a decoder can use a complete track but not a thinned one. As in PIE (RFC 8033), a
+// proportional-integral controller holds the queue delay at a target, after a burst allowance.
 class LoadShedder {
  public:
   void set_backlog(TimePoint now, const Backlog& backlog);
 
   // Returns why the record must be dropped, if it must.
   std::optional<telemetry::DropReason> check_record(const wire::MediaHeader& header) const {
-    if (backlog_.is_stale) return telemetry::DropReason::kExpired;
-    if (shed_level_ == 0 || header.media_class != wire::MediaClass::kVideo) return std::nullopt;
+    if (is_stale_) return telemetry::DropReason::kExpired;
+    if (shed_fraction_ <= 0 || header.media_class != wire::MediaClass::kVideo) return std::nullopt;
     const uint64_t hash =
         (to_integer(header.call) + to_integer(header.sender)) * 0x9e3779b97f4a7c15ULL;
-    if (static_cast<int>(hash >> 58) >= shed_level_) return std::nullopt;
+    if (static_cast<double>(hash >> 32) >= shed_fraction_ * 0x1p32) return std::nullopt;
     return telemetry::DropReason::kOverload;
   }
 
  private:
-  Backlog backlog_;
+  void update_controller(Duration delay, Duration elapsed);
+
+  bool is_stale_ = false;
   TimePoint window_start_;
-  Duration min_window_age_{};
   Duration max_window_age_{};
-  int standing_window_count_ = 0;
-  TimePoint overload_end_ = TimePoint::min();
-  // Of 64 groups of senders, how many are shed because of standing delay, and how many right now.
-  int steady_level_ = 0;
-  int shed_level_ = 0;
+  Duration used_burst_allowance_{};
+  // Fractions of the senders.
+  double integral_term_ = 0;
+  double shed_fraction_ = 0;
 };
 
 }  // namespace listcast::relay

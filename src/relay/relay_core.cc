@@ -35,15 +35,20 @@ void RelayCore::reconfigure(TimePoint now, const RelayConfig& config) {
   neighbors_.reconfigure(now, config);
 }
 
-void RelayCore::set_backlog(TimePoint now, const Backlog& backlog) {
-  shedder_.set_backlog(now, backlog);
+void RelayCore::set_backlog(TimePoint now, Backlog backlog) {
   hold_policy_.set_backlog_age(backlog.age);
+  // The wait for the next tick is no sign of overload.
+  backlog.age -= std::min(backlog.age, get_tick());
   if (backlog.age > kReportedBacklogAge) {
     attachments_.get_endpoint().report_backlog(now + kBacklogReportDuration);
   }
+  if (has_waiting_video()) backlog.age += now - video_queue_.get_oldest_read_time();
+  backlog.buffer_fill = std::max(backlog.buffer_fill, video_queue_.get_fill());
+  shedder_.set_backlog(now, backlog);
 }
 
 void RelayCore::handle_timeout(TimePoint now) {
+  forward_waiting_video(now);
   hold_policy_.update_load(now);
   neighbors_.handle_timeout(now);
   attachments_.set_status(now, drain_deadline_ != kNever, neighbors_.is_isolated(now));
@@ -52,7 +57,8 @@ void RelayCore::handle_timeout(TimePoint now) {
 }
 
 TimePoint RelayCore::get_next_deadline() const {
-  return std::min({sample_time_, neighbors_.get_next_deadline(), attachments_.get_next_deadline()});
+  return std::min({sample_time_, video_queue_.get_oldest_read_time(),
+                   neighbors_.get_next_deadline(), attachments_.get_next_deadline()});
 }
 
 void RelayCore::sample_counters(TimePoint now) {

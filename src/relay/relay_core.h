@@ -4,6 +4,7 @@
 #include "relay/hold_policy.h"
 #include "relay/load_shedder.h"
 #include "relay/neighbors.h"
+#include "relay/video_queue.h"
 
 namespace listcast::relay {
 
@@ -27,14 +28,17 @@ class RelayCore final : private MediaHandler {
   RelayCore(TimePoint now, const RelayOptions& options, const RelayConfig& config,
             DatagramSink& client_sink, DatagramSink& peer_sink, Random& random);
 
+  // These decrypt in place. A batch of trains costs much less than its datagrams one by one.
+  void handle_client_trains(TimePoint now, std::span<const ReceivedTrain> trains);
+  void handle_peer_trains(TimePoint now, std::span<const ReceivedTrain> trains);
   void handle_client_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram) {
-    attachments_.get_endpoint().handle_datagram(now, source, datagram);
+    handle_client_trains(now, {{{source, datagram, datagram.size()}}});
   }
   void handle_peer_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram) {
-    neighbors_.get_endpoint().handle_datagram(now, source, datagram);
+    handle_peer_trains(now, {{{source, datagram, datagram.size()}}});
   }
   // Applies to the datagrams that follow.
-  void set_backlog(TimePoint now, const Backlog& backlog);
+  void set_backlog(TimePoint now, Backlog backlog);
 
   // Call it at get_next_deadline(), and after each batch of datagrams.
   void handle_timeout(TimePoint now);
@@ -54,6 +58,8 @@ class RelayCore final : private MediaHandler {
   Duration get_tick() const { return hold_policy_.get_tick(); }
   // Whether the worker has forwarded audio or video in the last second.
   bool has_live_tracks(TimePoint now) const { return now - 1s < last_track_packet_time_; }
+  // If so, the driver should read and call handle_timeout again without waiting for the tick.
+  bool has_waiting_video() const { return video_queue_.get_oldest_read_time() != kNever; }
   size_t get_attachment_count() const { return attachments_.get_count(); }
   telemetry::RelayTelemetry& get_telemetry() { return telemetry_; }
 
@@ -63,8 +69,11 @@ class RelayCore final : private MediaHandler {
 
   void handle_media(TimePoint now, const telemetry::Hop& from,
                     const wire::MediaRecord& record) override;
-  void forward_media(TimePoint now, const telemetry::Hop& from, const wire::MediaRecord& record);
-  void forward_probe(TimePoint now, const telemetry::Hop& from, const wire::MediaRecord& record);
+  void forward_batch(TimePoint now);
+  void forward_waiting_video(TimePoint now);
+  void forward_packet(TimePoint now, const Packet& packet);
+  void forward_media(TimePoint now, const Packet& packet);
+  void forward_probe(TimePoint now, const Packet& packet);
   bool send_branch(TimePoint now, const telemetry::Hop& from, wire::MediaHeader header,
                    const Branch& branch, ByteView payload);
   void sample_counters(TimePoint now);
@@ -76,6 +85,8 @@ class RelayCore final : private MediaHandler {
   Neighbors neighbors_;
   HoldPolicy hold_policy_;
   LoadShedder shedder_;
+  std::vector<Packet> batch_;
+  VideoQueue video_queue_;
   TimePoint sample_time_;
   TimePoint last_media_time_ = TimePoint::min();
   TimePoint earliest_drain_end_ = kNever;

@@ -250,7 +250,7 @@ bool Driver::has_leaving_client() {
 }
 
 void Driver::receive_datagrams(HostedClient& hosted) {
-  for (const io::ReceivedTrain& train : hosted.get_socket().receive_batch()) {
+  for (const ReceivedTrain& train : hosted.get_socket().receive_batch()) {
     now_ = io::read_clock();
     split_train(train.bytes, train.datagram_size, [&](MutableBytes datagram) {
       hosted.get_core().handle_datagram(now_, train.source, datagram);

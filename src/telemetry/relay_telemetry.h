@@ -38,6 +38,9 @@ class RelayTelemetry {
  public:
   explicit RelayTelemetry(const TelemetryOptions& options);
 
+  // Starts loading what count_received uses into the cache.
+  void prefetch_stream(const StreamId& id) const { streams_.prefetch_stream(id); }
+
   // Counts a media record that is not a probe. Pass the result, which may be null, to count_sent
   // and count_dropped for the same record.
   StreamCounters* count_received(const StreamId& id, const Hop& from) {

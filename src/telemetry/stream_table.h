@@ -56,6 +56,8 @@ class StreamTable {
     return &entry->second;
   }
 
+  void prefetch_stream(const StreamId& id) const { streams_.prefetch(id); }
+
   // Removes the streams that were not used since the previous call.
   void remove_idle_streams();
 

@@ -27,12 +27,12 @@ inline constexpr size_t kMaxMediaHeaderSize = 17 + 8 * kMaxReceiverCount;
 // Control and audio overtake video in every queue, and video is shed first.
 enum class MediaClass : uint8_t { kControl, kAudio, kVideo };
 
-// One entry of the Xcast list.
+// One entry of the Xcast list. It has no default values, so that an empty list costs nothing.
 struct Receiver {
-  MemberId member{};
-  RelayId primary{};
+  MemberId member;
+  RelayId primary;
   // Used once if `primary` cannot deliver. May be kNoRelay.
-  RelayId backup{};
+  RelayId backup;
 
   friend bool operator==(const Receiver&, const Receiver&) = default;
 };

@@ -32,7 +32,7 @@ void run_server(link::HandshakePattern pattern) {
   bool is_running = true;
   loop.add_reader(STDIN_FILENO, [&] { is_running = false; });
   loop.add_reader(socket.get_descriptor(), [&] {
-    for (const io::ReceivedTrain& train : socket.receive_batch()) {
+    for (const ReceivedTrain& train : socket.receive_batch()) {
       endpoint.handle_datagram(io::read_clock(), train.source, train.bytes);
     }
   });

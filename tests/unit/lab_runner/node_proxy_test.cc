@@ -29,7 +29,7 @@ TEST(NodeProxyTest, DelaysATrainAndForwardsItFromTheAdvertisedAddress) {
   Bytes received;
   size_t datagram_count = 0;
   while (received.size() < train.size() && io::read_clock() < send_time + kReceiveTimeout) {
-    for (const io::ReceivedTrain& datagram : receiver.receive_batch()) {
+    for (const ReceivedTrain& datagram : receiver.receive_batch()) {
       EXPECT_GE(io::read_clock() - send_time, 46ms);
       EXPECT_EQ(datagram.source, source.peer_advertised_address);
       received.insert(received.end(), datagram.bytes.begin(), datagram.bytes.end());

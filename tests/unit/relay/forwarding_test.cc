@@ -107,6 +107,30 @@ TEST_F(OverlayTest, LimitsTheFanOutRateOfOneAttachment) {
   EXPECT_GT(get_relay(1).get_drop_count(DropReason::kRateLimited), 4000);
 }
 
+TEST_F(OverlayTest, AudioOvertakesABurstOfVideoAndNothingIsLost) {
+  start_overlay(1, 1);
+  TestClient& speaker = add_client(1);
+  std::vector<TestClient*> senders(10);
+  for (TestClient*& client : senders) client = &add_client(1);
+  constexpr size_t kBurstSize = 400;
+  for (size_t index = 0; index < senders.size() * kBurstSize; ++index) {
+    TestClient& client = *senders[index / kBurstSize];
+    client.send({&client}, wire::MediaClass::kVideo);
+  }
+  speaker.send({&speaker});
+  bool was_video_waiting = false;
+  network.filter = [&](const MemoryNetwork::Datagram& datagram) {
+    if (datagram.destination == speaker.port.address && datagram.bytes.size() > 1000) {
+      was_video_waiting = was_video_waiting || get_relay(1).core->has_waiting_video();
+    }
+    return true;
+  };
+  network.run_for(50ms);
+  EXPECT_TRUE(was_video_waiting);
+  EXPECT_EQ(speaker.deliveries.size(), 1);
+  for (const TestClient* client : senders) EXPECT_EQ(client->deliveries.size(), kBurstSize);
+}
+
 TEST_F(OverlayTest, OverloadShedsVideoAndAPauseDiscardsEverything) {
   start_overlay(1, 1);
   TestClient& sender = add_client(1);

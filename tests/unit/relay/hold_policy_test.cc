@@ -6,7 +6,7 @@ namespace listcast::relay {
 namespace {
 
 Duration measure_tick(HoldPolicy& policy, size_t copies_per_millisecond) {
-  policy.set_max_hold_time(8ms);
+  policy.set_max_hold_time(6ms);
   for (TimePoint now{100s}; now < TimePoint{105s}; now += 1ms) {
     policy.count_copies(copies_per_millisecond);
     policy.update_load(now);
@@ -23,10 +23,10 @@ TEST(HoldPolicyTest, AddsNoDelayAtLowLoad) {
 TEST(HoldPolicyTest, FollowsTheLoadOfAllWorkersAndSharesOneBudget) {
   HoldPolicy policy([](double own_rate) { return 4 * own_rate; });
   EXPECT_EQ(measure_tick(policy, 50), 1ms);
-  // One tick passes before the read, and two in the previous relay.
-  EXPECT_LE(policy.get_downlink_deadline(TimePoint{1s}, policy.get_transit_held_time()),
-            TimePoint{1s + 5ms});
-  policy.set_backlog_age(6ms);
+  // One tick passes before the read, and one in the previous relay.
+  EXPECT_LE(policy.get_downlink_deadline(TimePoint{1s}, policy.get_read_delay()),
+            TimePoint{1s + 4ms});
+  policy.set_backlog_age(4ms);
   EXPECT_LE(policy.get_downlink_deadline(TimePoint{1s}, 0ns), TimePoint{1s + 2ms});
 }
 

@@ -1,0 +1,54 @@
+// Cache prefetching for an endpoint with many sessions. Between two uses of a session the kernel
+// moves megabytes through the cache, so its state is in main memory. A batch therefore loads each
+// level of pointers for all its sessions at once (journal/cache-misses.md).
+#include <absl/container/inlined_vector.h>
+
+#include "link/endpoint.h"
+
+namespace listcast::link {
+
+void Session::prefetch_for_enqueue() const {
+  prefetch_memory(this,
+                  reinterpret_cast<const char*>(&epoch_) - reinterpret_cast<const char*>(this));
+}
+
+void Session::prefetch_for_flush() const {
+  if (!epoch_) return;
+  epoch_->send.cipher.prefetch_key();
+  queue_.prefetch_records();
+}
+
+void Endpoint::prefetch_senders(std::span<const ReceivedTrain> trains) {
+  absl::InlinedVector<const Session*, 64> senders;
+  for (const ReceivedTrain& train : trains) {
+    const uint32_t id = ByteReader(train.bytes).read<DataHeader>().session_id;
+    sessions_.prefetch(id);
+  }
+  for (const ReceivedTrain& train : trains) {
+    if (const Session* session =
+            find_session(ByteReader(train.bytes).read<DataHeader>().session_id)) {
+      prefetch_object(*session);
+      senders.push_back(session);
+    }
+  }
+  for (const Session* session : senders) {
+    if (!session->is_established()) continue;
+    prefetch_object(*session->epoch_);
+    handler_.prefetch_state(*session);
+  }
+  for (const Session* session : senders) {
+    if (session->is_established()) session->epoch_->receive_cipher.prefetch_key();
+  }
+}
+
+void Endpoint::prefetch_due_sessions(TimePoint now) const {
+  timers_.visit_due_items(now, [](const Session& session) { prefetch_object(session); });
+  timers_.visit_due_items(now, [](const Session& session) {
+    if (!session.epoch_) return;
+    prefetch_object(session.epoch_->send);
+    prefetch_object(session.epoch_->feedback);
+    session.queue_.prefetch_entries();
+  });
+}
+
+}  // namespace listcast::link
