@@ -11,9 +11,15 @@ using nlohmann::json;
 // Status and events are large, so a big fleet reads them less often: 100 relays per second.
 constexpr Duration kDetailTimePerRelay = 10ms;
 
-// When every home link is lossy, a monitor reads about this many verdicts per poll of the fleet.
-constexpr int64_t kFleetVerdictBudget = 20'000;
-constexpr int64_t kMaxRelayVerdictLimit = 2500;
+// The home-link verdicts that one poll of the fleet reads. All relays share one such budget
+// equally, and those that exceed their share divide a second one, because loss concentrates in a
+// few sites.
+constexpr size_t kVerdictBudget = 10'000;
+constexpr size_t kMaxRelayVerdictLimit = 2500;
+
+size_t get_verdict_share(size_t relay_count) {
+  return std::min(kVerdictBudget / relay_count + 1, kMaxRelayVerdictLimit);
+}
 
 std::pair<bool, double> get_rank(const json& verdict) {
   return {verdict.at("hop").contains("member"), -verdict.value("loss_percent", 100.0)};
@@ -31,16 +37,32 @@ Fleet::Fleet(ClusterAccess access, Duration poll_interval) : access_(std::move(a
     RelayPoller& poller =
         pollers_
             .try_emplace(relay.name, access_.make_client(relay.admin_address), detail_interval,
-                         detail_interval * index / relay_count,
-                         std::min(kFleetVerdictBudget / relay_count + 1, kMaxRelayVerdictLimit))
+                         detail_interval * index / relay_count, get_verdict_share(relay_count))
             .first->second;
     const Duration phase = poll_interval * index / relay_count;
     tasks_.emplace_back(phase, poll_interval, [&poller] { poller.poll_relay(); });
   }
+  tasks_.emplace_back(poll_interval, poll_interval, [this] { update_verdict_limits(); });
 }
 
 Fleet::~Fleet() {
   for (PeriodicTask& task : tasks_) task.request_stop();
+}
+
+void Fleet::update_verdict_limits() {
+  const size_t share = get_verdict_share(pollers_.size());
+  std::vector<RelayPoller*> exceeding_pollers;
+  for (auto& [name, poller] : pollers_) {
+    if (poller.get_report().total_verdict_count > share) {
+      exceeding_pollers.push_back(&poller);
+    } else {
+      poller.set_verdict_limit(share);
+    }
+  }
+  for (RelayPoller* poller : exceeding_pollers) {
+    poller->set_verdict_limit(
+        std::min(share + get_verdict_share(exceeding_pollers.size()), kMaxRelayVerdictLimit));
+  }
 }
 
 bool Fleet::is_redundant(const json& event) const {

@@ -29,6 +29,7 @@ class Fleet {
   nlohmann::json take_events();
 
  private:
+  void update_verdict_limits();
   // A dead relay is one verdict, not one per neighbor.
   bool is_redundant(const nlohmann::json& event) const;
   void append_events(const std::string& relay_name, nlohmann::json relay_events,

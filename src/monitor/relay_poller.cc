@@ -11,8 +11,9 @@ using nlohmann::json;
 // Spans one failed poll of an overloaded relay.
 constexpr Duration kVerdictLifetime = 4s;
 constexpr Duration kMaxEventAge = 24h;
-// Events are read less often than verdicts, so each read may be larger.
-constexpr size_t kEventLimitFactor = 4;
+// Events are read less often than verdicts, so each read may be larger, up to the relay's maximum.
+constexpr size_t kEventLimitFactor = 8;
+constexpr size_t kMaxEventLimit = 10'000;
 // Bounds memory while the history cannot keep up.
 constexpr size_t kMaxPendingEventCount = 20'000;
 
@@ -41,8 +42,8 @@ void RelayPoller::poll_verdicts() {
   const TimePoint request_time = io::read_clock();
   json response = fetch_events("verdicts", {{"limit", std::to_string(verdict_limit_)}});
   const std::lock_guard lock(mutex_);
-  report_.omitted_verdict_count =
-      response.at("total_count").get<size_t>() - response["verdicts"].size();
+  report_.total_verdict_count = response.at("total_count");
+  report_.omitted_verdict_count = report_.total_verdict_count - response["verdicts"].size();
   verdicts_.swap(response["verdicts"]);
   verdict_time_ = request_time;
   report_.last_answer_at = read_unix_seconds();
@@ -57,9 +58,9 @@ void RelayPoller::poll_verdicts() {
 void RelayPoller::poll_details(TimePoint now) {
   const Duration max_age =
       detail_time_ ? std::min(now - *detail_time_ + 2s, kMaxEventAge) : kMaxEventAge;
-  json response =
-      fetch_events("events", {{"max_age_s", std::to_string(max_age / 1s)},
-                              {"limit", std::to_string(kEventLimitFactor * verdict_limit_)}});
+  const size_t limit = std::min(kEventLimitFactor * verdict_limit_, kMaxEventLimit);
+  json response = fetch_events(
+      "events", {{"max_age_s", std::to_string(max_age / 1s)}, {"limit", std::to_string(limit)}});
   const json status = client_.get_json("/v1/status");
   std::vector<InboundLink> links;
   for (const json& link : status.at("links")) {
@@ -94,7 +95,7 @@ void RelayPoller::poll_relay() {
   } catch (const std::exception& error) {
     const std::lock_guard lock(mutex_);
     report_.error = error.what();
-    report_.omitted_verdict_count = 0;
+    report_.total_verdict_count = report_.omitted_verdict_count = 0;
     // One failure may be this monitor's own pause, so it takes two in a row.
     report_.unreachable_since = first_failure_at_;
     if (!first_failure_at_) first_failure_at_ = request_at;

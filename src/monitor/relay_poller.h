@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -30,6 +31,7 @@ struct RelayReport {
   bool is_draining = false;
   uint64_t attachment_count = 0;
   double packets_per_second = 0;
+  size_t total_verdict_count = 0;
   // Home-link verdicts beyond the poller's limit.
   size_t omitted_verdict_count = 0;
 };
@@ -48,6 +50,7 @@ class RelayPoller {
         verdict_limit_(verdict_limit) {}
 
   void poll_relay();
+  void set_verdict_limit(size_t limit) { verdict_limit_ = limit; }
 
   RelayReport get_report() const;
   std::vector<InboundLink> list_links() const;
@@ -65,7 +68,7 @@ class RelayPoller {
   admin::AdminClient client_;
   Duration detail_interval_;
   Duration detail_phase_;
-  size_t verdict_limit_;
+  std::atomic<size_t> verdict_limit_;
   std::optional<TimePoint> detail_time_;
   uint64_t received_record_count_ = 0;
   std::optional<double> first_failure_at_;

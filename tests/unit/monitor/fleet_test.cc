@@ -26,16 +26,21 @@ class FakeRelay {
   FakeRelay(const std::string& name, const std::string& neighbor, const std::string& kind)
       : name_(name) {
     for (const std::string key : {"verdicts", "events"}) {
-      server_.add_route(admin::Method::kGet, "/v1/" + key, [=](const admin::HttpRequest&) {
-        const double time = read_unix_seconds() + 3600;
-        const json verdict = {{"kind", kind},
+      server_.add_route(admin::Method::kGet, "/v1/" + key,
+                        [=, this](const admin::HttpRequest& request) {
+                          const uint64_t limit = request.get_integer_parameter("limit", 10'000);
+                          if (key == "verdicts") requested_limit = limit;
+                          const double time = read_unix_seconds() + 3600;
+                          const json verdict = {
+                              {"kind", kind},
                               {"hop", {{"type", "relay_link"}, {"from", neighbor}, {"to", name}}},
                               {"started_at", time - 5},
                               {"last_seen_at", time},
                               {"calls", json::array()}};
-        return admin::make_json_response(
-            {{"time", time}, {"total_count", 1}, {key, json::array({verdict})}});
-      });
+                          return admin::make_json_response({{"time", time},
+                                                            {"total_count", total_count.load()},
+                                                            {key, json::array({verdict})}});
+                        });
     }
     server_.add_route(admin::Method::kGet, "/v1/status", [=](const admin::HttpRequest&) {
       const json link = {{"neighbor", neighbor},
@@ -56,6 +61,9 @@ class FakeRelay {
             .admin_address = {SocketAddress::from_ipv4(0x7f000001, server_.get_port())}};
   }
   void refuse_requests() { server_.set_tokens({}); }
+
+  std::atomic<uint64_t> total_count = 1;
+  std::atomic<uint64_t> requested_limit = 0;
 
  private:
   std::string name_;
@@ -81,7 +89,9 @@ class FleetTest : public testing::Test {
 
   FakeRelay first{"a", "b", "unreachable"};
   FakeRelay second{"b", "a", "loss"};
-  Fleet fleet{{{.relays = {first.get_node(), second.get_node()}}, "token"}, 20ms};
+  Fleet fleet{{{.sites = {{"site-a"}, {"site-b"}}, .relays = {first.get_node(), second.get_node()}},
+               "token"},
+              20ms};
 };
 
 TEST_F(FleetTest, ConvertsTimesToItsOwnClock) {
@@ -105,6 +115,20 @@ TEST_F(FleetTest, AggregatesLinksByDirection) {
   ASSERT_EQ(links.size(), 1);
   EXPECT_EQ(links[0]["from"], "a");
   EXPECT_EQ(links[0]["loss_percent"], 5);
+}
+
+TEST(LargeFleetTest, RaisesTheLimitOfARelayWithManyVerdicts) {
+  FakeRelay lossy_relay("a", "b", "loss");
+  const FakeRelay other_relay("b", "a", "loss");
+  cluster::ClusterConfig config{.relays = {lossy_relay.get_node()}};
+  for (int index = 1; index < 100; ++index) {
+    config.relays.emplace_back(other_relay.get_node()).name += std::to_string(index);
+  }
+  const Fleet fleet({config, "token"}, 200ms);
+  ASSERT_TRUE(wait_until([&] { return lossy_relay.requested_limit == 101; }));
+  lossy_relay.total_count = 600;
+  EXPECT_TRUE(wait_until([&] { return lossy_relay.requested_limit >= 600; }));
+  EXPECT_EQ(other_relay.requested_limit, 101);
 }
 
 }  // namespace
