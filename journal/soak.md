@@ -36,7 +36,12 @@ check failed, and 99.3% of the packets arrived. Medians are by third of the run,
 - Seed 2 flagged the disk of a directory node that had 34 processes: 3.4, 4.7 and 6.3 MiB. Its files are a
   sawtooth, because SQLite's write-ahead log grows to 16 MiB and a restart resets it. They never exceeded
   the 15.9 MiB of the node that kept running. Medians of a restarted node measure its uptime, so this is a
-  false alarm. The check was left as strict as it was.
+  false alarm.
+
+Comparing maxima instead of medians would have hidden 16 MiB of growth in a restarted node. The tool now measures
+the log apart: it has a fixed limit, and the other files keep the growth check, whose 10% no longer includes the log.
+Seed 2 also shows 6.6 MiB for a limit of 2, because the monitor's limit left out its 4 MiB log and was applied every
+30 s. It now covers both files and is checked before every write.
 
 ## Is the remaining slope a leak?
 
