@@ -9,8 +9,8 @@
 namespace listcast::client {
 namespace {
 
-// Bounds the leaves that wait for an unreachable directory. A member whose leave is abandoned is
-// replaced by the next join, or expires.
+// Bounds the leaves that wait for an unreachable directory. Beyond it the oldest one is merged into
+// the next, which also removes the identity's earlier member.
 constexpr size_t kMaxMembershipCount = 8;
 
 }  // namespace
@@ -184,6 +184,13 @@ ClientCore::Implementation::Membership* ClientCore::Implementation::find_leaving
   return nullptr;
 }
 
+void ClientCore::Implementation::transfer_leave(TimePoint now, Membership& membership, RequestId id,
+                                                membership::RosterVersion min_version) {
+  membership.open_requests.push_back(
+      {membership.directory.leave(now), id, RequestKind::kLeave, min_version});
+  has_pending_events_ = true;
+}
+
 void ClientCore::Implementation::end_membership() {
   Incarnation& incarnation = *std::exchange(current_, nullptr)->incarnation;
   incarnation.stop();
@@ -210,6 +217,8 @@ void ClientCore::Implementation::process_events(TimePoint now) {
       } else if (const auto* removal = std::get_if<membership::MemberRemoved>(&*event)) {
         end_membership();
         listener_.on_removed(to_public_reason(removal->reason));
+      } else if (std::holds_alternative<membership::DirectoryUnreachable>(*event)) {
+        membership.incarnation->resend_state(now);
       } else if (std::holds_alternative<membership::TicketChanged>(*event)) {
         if (membership.is_joined) membership.incarnation->apply_ticket(now);
       } else if (adopt_roster(now)) {
@@ -218,21 +227,26 @@ void ClientCore::Implementation::process_events(TimePoint now) {
       }
     }
   }
-
-  size_t surplus_count = std::max(memberships_.size(), kMaxMembershipCount) - kMaxMembershipCount;
+  erase_finished_memberships(now);
   directory_deadline_ = kNever;
-  for (auto& membership : memberships_) {
-    if (membership.get() != current_) {
-      if (membership->incarnation) std::exchange(membership->incarnation, {})->close_sessions(now);
-      if (membership->open_requests.empty() || surplus_count > 0) {
-        surplus_count -= surplus_count > 0 ? 1 : 0;
-        membership.reset();
-        continue;
-      }
-    }
+  for (const auto& membership : memberships_) {
     directory_deadline_ = std::min(directory_deadline_, membership->directory.get_next_deadline());
   }
-  std::erase(memberships_, nullptr);
+}
+
+void ClientCore::Implementation::erase_finished_memberships(TimePoint now) {
+  std::erase_if(memberships_, [&](const std::unique_ptr<Membership>& membership) {
+    if (membership.get() == current_) return false;
+    if (membership->incarnation) std::exchange(membership->incarnation, {})->close_sessions(now);
+    return membership->open_requests.empty();
+  });
+  while (memberships_.size() > kMaxMembershipCount) {
+    for (const OpenRequest& request : memberships_[0]->open_requests) {
+      if (request.kind != RequestKind::kLeave) continue;
+      transfer_leave(now, *memberships_[1], request.id, request.min_version);
+    }
+    memberships_.erase(memberships_.begin());
+  }
 }
 
 void ClientCore::Implementation::handle_result(TimePoint now, Membership& membership,
@@ -244,19 +258,17 @@ void ClientCore::Implementation::handle_result(TimePoint now, Membership& member
   if (request == membership.open_requests.end()) return;
   RequestResult report{request->id, request->kind, to_public_outcome(result.outcome),
                        to_error_code(result.reason), result.message};
+  const membership::RosterVersion version = std::max(result.version, request->min_version);
   if (is_final) membership.open_requests.erase(request);
   if (is_saved && report.kind == RequestKind::kLeave && !membership.is_joined) {
     // The cancelled join may not have replaced the previous member, whose leave must be saved too.
     if (Membership* previous = find_leaving_predecessor(membership)) {
-      previous->open_requests.push_back(
-          {previous->directory.leave(now), report.request_id, report.kind});
-      has_pending_events_ = true;
-      return;
+      return transfer_leave(now, *previous, report.request_id, version);
     }
   }
   if (is_saved) {
     report.call_id = to_integer(membership.directory.get_roster().call_id);
-    report.roster_version = result.version;
+    report.roster_version = version;
     // A join that was cancelled before any roster arrived has no id in a known call instance.
     if (report.call_id != 0) report.member_id = to_integer(membership.directory.get_member_id());
   }

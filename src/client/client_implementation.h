@@ -42,6 +42,8 @@ class ClientCore::Implementation {
     membership::RequestId directory_id = 0;
     RequestId id = 0;
     RequestKind kind{};
+    // For a leave: the version at which a later membership's part of it was saved.
+    membership::RosterVersion min_version = 0;
   };
 
   // One join and what follows from it. After its end it stays until its requests have completed.
@@ -66,7 +68,11 @@ class ClientCore::Implementation {
   RequestId complete_locally(RequestKind kind, ErrorCode error, std::string message);
   Membership* find_leaving_membership() const;
   Membership* find_leaving_predecessor(const Membership& membership) const;
+  // Reports the leave `id` once a leave of `membership` is saved.
+  void transfer_leave(TimePoint now, Membership& membership, RequestId id,
+                      membership::RosterVersion min_version);
   void end_membership();
+  void erase_finished_memberships(TimePoint now);
   // Reports what the directory clients have learned, and destroys what has ended.
   void process_events(TimePoint now);
   void handle_result(TimePoint now, Membership& membership,

@@ -32,6 +32,11 @@ void ControlChannel::set_state(TimePoint now, std::string state, bool reports_fa
   restart_retransmission(now);
 }
 
+void ControlChannel::resend_state(TimePoint now) {
+  ++state_version_;
+  restart_retransmission(now);
+}
+
 void ControlChannel::set_roster_version(TimePoint now, uint64_t version) {
   if (peer_roster_version_ >= roster_version_) roster_lag_time_ = now;
   if (is_synchronized()) {

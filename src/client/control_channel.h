@@ -23,6 +23,8 @@ class ControlChannel {
   // Starts a new version if `state` differs from the current one. `reports_failover`: the peer may
   // be unable to reach this member without it, and may have lost its own primary.
   void set_state(TimePoint now, std::string state, bool reports_failover);
+  // Starts a new version with the same state.
+  void resend_state(TimePoint now);
   // In a call without tracks, only a roster is urgent.
   void set_call_has_tracks(bool has_tracks) { call_has_tracks_ = has_tracks; }
   void set_roster_version(TimePoint now, uint64_t version);

@@ -121,6 +121,11 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state,
   }
 }
 
+void ControlPlane::resend_state(TimePoint now) {
+  for (Peer& peer : peers_.list()) peer.channel.resend_state(now);
+  next_deadline_ = now;
+}
+
 void ControlPlane::handle_departure(const Peer& peer) {
   compare_tracks(peer, {});
   if (departed_members_.size() == kMaxDepartedMemberCount) {

@@ -22,6 +22,7 @@ class ControlPlane {
   bool handle_message(TimePoint now, MemberId sender, ByteView bytes);
   // `shared_state` holds the fields that are the same for every peer.
   void publish_state(TimePoint now, proto::PeerState shared_state, bool call_has_tracks);
+  void resend_state(TimePoint now);
 
   // Reports the end of the peer's tracks, and remembers where it was attached.
   void handle_departure(const Peer& peer);

@@ -7,10 +7,6 @@ namespace {
 
 // While a local track is active, its rate is measured and the uplink reallocated this often.
 constexpr Duration kActiveUpdateInterval = 500ms;
-// The directory asks which peers were heard within kHeardDuration.
-constexpr Duration kHeardDuration = 30s;
-constexpr Duration kHeardReportInterval = 10s;
-constexpr Duration kFirstHeardReportDelay = 1s;
 // A peer with usable locators has answered by then, in all but the most distant sites.
 constexpr Duration kIntroductionDelay = 400ms;
 // Every session reports the same rebinding, each after its own round trip.
@@ -43,6 +39,8 @@ void Incarnation::apply_roster(TimePoint now) {
   const membership::Member* member = roster.find_member(dependencies_.directory.get_member_id());
   if (member == nullptr) return;
   if (!std::exchange(member_, *member)) {
+    dependencies_.directory.set_heard_member_source(
+        [this](TimePoint start_time) { return list_heard_members(start_time); });
     published_locators_ = member->locators;
     apply_ticket(now);
   }
@@ -93,6 +91,7 @@ void Incarnation::apply_settings(TimePoint now) {
 
 void Incarnation::stop() {
   is_stopped_ = true;
+  dependencies_.directory.set_heard_member_source(nullptr);
   for (Peer& peer : peers_.list()) peer.receiver.set_accepted(false);
 }
 
@@ -134,7 +133,7 @@ void Incarnation::handle_timeout(TimePoint now) {
   rate_controller_.handle_timeout(now);
   receiver_.handle_timeout(now);
   if (!is_stopped_) sender_.handle_timeout(now);
-  if (now >= std::min({update_time_, heard_report_time_, attachments_.get_next_deadline(),
+  if (now >= std::min({update_time_, attachments_.get_next_deadline(),
                        direct_sessions_.get_next_deadline()})) {
     update_state(now);
   }
@@ -151,11 +150,10 @@ void Incarnation::flush(TimePoint now) {
 
 TimePoint Incarnation::get_next_deadline() const {
   if (has_unreported_update_) return TimePoint{};
-  return std::min({update_time_, heard_report_time_, endpoint_.get_next_deadline(),
-                   attachments_.get_next_deadline(), direct_sessions_.get_next_deadline(),
-                   rate_controller_.get_next_deadline(), receiver_.get_next_deadline(),
-                   sender_.get_next_deadline(), control_.get_next_deadline(),
-                   pacer_.get_next_deadline()});
+  return std::min({update_time_, endpoint_.get_next_deadline(), attachments_.get_next_deadline(),
+                   direct_sessions_.get_next_deadline(), rate_controller_.get_next_deadline(),
+                   receiver_.get_next_deadline(), sender_.get_next_deadline(),
+                   control_.get_next_deadline(), pacer_.get_next_deadline()});
 }
 
 void Incarnation::fill_statistics(ClientStatistics& statistics) const {
@@ -255,7 +253,6 @@ void Incarnation::handle_local_migration(TimePoint now, link::Session& /*session
 
 void Incarnation::handle_media_record(TimePoint now, MemberId sender,
                                       const wire::MediaRecord& record) {
-  if (heard_report_time_ == kNever) heard_report_time_ = now + kFirstHeardReportDelay;
   if (record.header.media_class != wire::MediaClass::kControl) {
     return receiver_.handle_media(now, sender, record);
   }
@@ -308,7 +305,6 @@ void Incarnation::update_state(TimePoint now) {
     return sender_.is_active(now, track.id());
   });
   control_.publish_state(now, std::move(state), has_tracks);
-  report_heard_members(now);
   update_time_ = std::min(introduction_time_, is_sending ? now + kActiveUpdateInterval : kNever);
   has_unreported_update_ = true;
 }
@@ -376,14 +372,12 @@ void Incarnation::publish_locators(TimePoint now) {
   dependencies_.is_directory_changed = true;
 }
 
-void Incarnation::report_heard_members(TimePoint now) {
-  if (now < heard_report_time_) return;
+std::vector<MemberId> Incarnation::list_heard_members(TimePoint start_time) {
   std::vector<MemberId> heard_members;
   for (const Peer& peer : peers_.list()) {
-    if (peer.last_receive_time > now - kHeardDuration) heard_members.push_back(peer.member.id);
+    if (peer.last_receive_time > start_time) heard_members.push_back(peer.member.id);
   }
-  heard_report_time_ = heard_members.empty() ? kNever : now + kHeardReportInterval;
-  dependencies_.directory.set_heard_members(std::move(heard_members));
+  return heard_members;
 }
 
 void Incarnation::report_events() {

@@ -44,6 +44,8 @@ class Incarnation final : private link::EndpointHandler {
   void apply_ticket(TimePoint now);
   // `topology`, like the constructor's, stays alive until the next call has returned.
   void set_topology(TimePoint now, const topology::Topology& topology);
+  // Makes every other member hear this one.
+  void resend_state(TimePoint now) { control_.resend_state(now); }
   // The next three may be called from a listener callback.
   void apply_settings(TimePoint now);
   // Ends all delivery and all events.
@@ -82,7 +84,7 @@ class Incarnation final : private link::EndpointHandler {
   bool may_call_have_tracks();
   proto::PeerState describe_local_state() const;
   void publish_locators(TimePoint now);
-  void report_heard_members(TimePoint now);
+  std::vector<MemberId> list_heard_members(TimePoint start_time);
   void report_events();
 
   const Dependencies dependencies_;
@@ -105,7 +107,6 @@ class Incarnation final : private link::EndpointHandler {
   MediaReceiver receiver_;
 
   TimePoint update_time_ = kNever;
-  TimePoint heard_report_time_ = kNever;
   TimePoint migration_time_ = TimePoint::min();
   // What the peers and the directory are told. It starts as the roster's copy.
   membership::Locators published_locators_;

@@ -15,15 +15,20 @@ void Acceptor::handle_vote_request(NodeIndex sender, Shard& shard,
     return send_vote(sender, std::move(vote), false);
   }
 
-  store_.observe_counter(ballot.counter);
+  store_.observe_counter(ballot.counter + request.prepares_next());
   Register* entry = ballot.counter > shard.promised_counter
                         ? &store_.get_or_create_register(shard, call_name)
                         : nullptr;
-  if (entry == nullptr || ballot < entry->promised) {
+  // The repetition of an accept meets the promise that it carried.
+  const Ballot promise = request.prepares_next() ? ballot.get_next() : ballot;
+  const bool is_repetition =
+      entry != nullptr && entry->accepted == ballot && entry->promised == promise;
+  if (entry == nullptr || (ballot < entry->promised && !is_repetition)) {
     vote.set_is_rejection(true);
     return send_vote(sender, std::move(vote), false);
   }
-  entry->promised = ballot;
+  entry->promised = promise;
+  entry->is_promise_speculative = request.prepares_next();
   entry->vote_time = context_.now;
   if (request.phase() == proto::ACCEPT) {
     if (entry->accepted != ballot) {
@@ -31,6 +36,7 @@ void Acceptor::handle_vote_request(NodeIndex sender, Shard& shard,
       if (value == nullptr) return;
       store_.adopt_value(shard, call_name, ballot, std::move(value));
     }
+    vote.set_has_promised_next(request.prepares_next());
     return send_vote(sender, std::move(vote), true);
   }
 

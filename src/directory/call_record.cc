@@ -19,15 +19,18 @@ constexpr int kRetainedDepartureCount = 4;
 // With 12 more for the members, the value still fits one link record.
 constexpr int kMaxDepartureCount = 180;
 
-// A join can be overtaken by the rejoin that followed it, and must not replace that one. Both come
-// from one host, so their clocks are comparable. Two hosts' monotonic clocks are hardly ever this
-// close, and then a retry succeeds within the retention time.
-bool has_joined_later(const proto::CallValue& value, MemberId id, int64_t join_time_us) {
+// A join, or the leave that cancels it, can be overtaken by the rejoin that followed it, and must
+// not remove that one. Both come from one host, so their clocks are comparable. Two hosts'
+// monotonic clocks are hardly ever this close, and then a retry succeeds within the retention time.
+bool has_joined_later(const proto::CallValue& value, MemberId id, const Operation& operation) {
   const auto member =
       std::ranges::find(value.members(), to_integer(id), &proto::MemberSecret::member_id);
-  if (member == value.members().end() || member->join_time_us() <= join_time_us) return false;
-  const uint64_t lead_us = static_cast<uint64_t>(member->join_time_us()) - join_time_us;
-  return std::cmp_less(lead_us, to_microseconds(membership::kDepartureRetention));
+  if (member == value.members().end() || member->join_time_us() <= operation.join_time_us) {
+    return false;
+  }
+  const uint64_t lead_us = static_cast<uint64_t>(member->join_time_us()) - operation.send_time_us;
+  return member->join_time_us() <= operation.send_time_us ||
+         std::cmp_less(lead_us, to_microseconds(membership::kDepartureRetention));
 }
 
 void restrict_address(Member& member, const SocketAddress& source_address) {
@@ -128,8 +131,7 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
   if (predecessor == nullptr && roster.members.size() >= kMaxCallSize) {
     return refuse_join(operation, RefusalReason::kCallFull);
   }
-  if (predecessor != nullptr &&
-      has_joined_later(get_value(), predecessor->id, operation.join_time_us)) {
+  if (predecessor != nullptr && has_joined_later(get_value(), predecessor->id, operation)) {
     return refuse_join(operation, RefusalReason::kNotMember);
   }
   begin_change();
@@ -167,11 +169,16 @@ OperationResult CallRecord::apply_leave(const Operation& operation) {
     remove_member(MemberId{secret->member_id()}, RemovalReason::kLeft, 0);
     return {.status = Status::kSaved, .is_change = true};
   }
-  if (find_departure(get_value(), operation.requester) == nullptr) {
-    if (!can_add_departure()) return {Status::kRefused, RefusalReason::kOverloaded};
-    add_departure(operation.requester).set_refusal_reason(to_integer(RefusalReason::kNotMember));
+  if (find_departure(get_value(), operation.requester) != nullptr) return {Status::kSaved};
+  if (!can_add_departure()) return {Status::kRefused, RefusalReason::kOverloaded};
+  add_departure(operation.requester).set_refusal_reason(to_integer(RefusalReason::kNotMember));
+  // The cancelled join would have replaced this member, for example that of a crashed process.
+  const Member* predecessor = get_roster().find_identity(operation.member.identity);
+  if (predecessor == nullptr || has_joined_later(get_value(), predecessor->id, operation)) {
+    return {Status::kSaved};
   }
-  return {Status::kSaved};
+  remove_member(predecessor->id, RemovalReason::kReplaced, 0);
+  return {.status = Status::kSaved, .is_change = true};
 }
 
 OperationResult CallRecord::apply_member_update(const Operation& operation) {

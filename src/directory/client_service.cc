@@ -183,6 +183,9 @@ std::optional<ClientService::Refusal> ClientService::build_operation(const Reque
     return Refusal{RefusalReason::kInvalidRequest,
                    fmt::format("the request has invalid {}", field)};
   };
+  const auto make_pause_refusal = [] {
+    return Refusal{RefusalReason::kNoMajority, "the directory replica was paused"};
+  };
   if (is_join || kind == Request::SET_LOCATORS) {
     const auto locators = membership::decode_locators(request.locators());
     if (!locators) return make_invalid("locators");
@@ -200,12 +203,10 @@ std::optional<ClientService::Refusal> ClientService::build_operation(const Reque
     case Request::JOIN: {
       const std::optional<Key> public_key = membership::decode_key(request.public_key());
       if (!public_key) return make_invalid("public key bytes");
-      if (context_.now < join_refusal_end_) {
-        return Refusal{RefusalReason::kNoMajority, "the directory replica was paused"};
-      }
+      if (context_.now < join_refusal_end_) return make_pause_refusal();
       operation.member.public_key = *public_key;
       operation.has_open_attempt = request.has_open_attempt();
-      operation.join_time_us = request.join_time_us();
+      operation.join_time_us = operation.send_time_us = request.join_time_us();
       std::optional<Refusal> refusal = read_token(request, operation);
       // An earlier attempt may have been saved while the token was still acceptable.
       operation.kind = refusal ? Kind::kResolveJoin : Kind::kJoin;
@@ -215,9 +216,16 @@ std::optional<ClientService::Refusal> ClientService::build_operation(const Reque
       operation.kind = Kind::kSetGrants;
       operation.token_sequence = request.sequence();
       return read_token(request, operation);
-    case Request::LEAVE:
+    case Request::LEAVE: {
       operation.kind = Kind::kLeave;
-      return std::nullopt;
+      if (!request.cancels_join()) return std::nullopt;
+      if (context_.now < join_refusal_end_) return make_pause_refusal();
+      operation.join_time_us = request.join_time_us();
+      operation.send_time_us = request.send_time_us();
+      // Without an acceptable token the operation has no identity, and only undoes the join.
+      std::optional<Refusal> refusal = read_token(request, operation);
+      return request.has_open_attempt() ? std::nullopt : refusal;
+    }
     case Request::SET_LOCATORS:
     case Request::SET_FILTER:
     case Request::READ:
@@ -281,7 +289,8 @@ void ClientService::handle_result(uint64_t client_id, uint64_t request_id, Reque
   }
 
   const cluster::SecretKey& ticket_key = context_.options.keys.ticket.front();
-  Response response = describe_commit(client, *result.commit);
+  Response response = describe_commit(*result.commit, client.incarnation,
+                                      kind == Request::JOIN ? 0 : client.roster_version);
   response.set_request_id(request_id);
   response.set_ticket_key_id(ticket_key.id);
   if (response.member_id() != 0 &&

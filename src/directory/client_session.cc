@@ -5,20 +5,21 @@
 
 namespace listcast::directory {
 
-membership::proto::Response describe_commit(const ClientSession& client, const Commit& commit) {
+membership::proto::Response describe_commit(const Commit& commit, uint64_t incarnation,
+                                            uint64_t known_version) {
   const proto::CallValue& value = *commit.value;
   membership::proto::Response response;
   response.set_roster_version(value.version());
-  if (const proto::MemberSecret* member = find_member(value, client.incarnation)) {
+  if (const proto::MemberSecret* member = find_member(value, incarnation)) {
     response.set_member_id(member->member_id());
-    if (value.version() > client.roster_version) {
+    if (value.version() > known_version) {
       response.set_signed_roster(commit.get_signed_roster());
     }
     return response;
   }
   membership::proto::Removal& removal = *response.mutable_removal();
   removal.set_reason(to_integer(membership::RemovalReason::kUnknown));
-  if (const proto::Departure* departure = find_departure(value, client.incarnation)) {
+  if (const proto::Departure* departure = find_departure(value, incarnation)) {
     removal.set_member_id(departure->member_id());
     removal.set_reason(departure->reason());
     // A former member may see the roster that removed it, and no later one.

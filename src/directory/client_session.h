@@ -17,7 +17,8 @@ struct ClientSession {
   Shard* shard = nullptr;
   std::string call_name;
   uint64_t incarnation = 0;
-  // The latest roster version that the client is known to have.
+  // The latest roster version that the client has, or gets with the answer to its join. 0 while it
+  // is not known to have joined.
   uint64_t roster_version = 0;
 
   // The latest attempt of each request that is in progress.
@@ -35,9 +36,10 @@ struct ClientSession {
   TimePoint push_time = kNever;
 };
 
-// Returns a SAVED response that brings the client from its roster version to `commit`, or tells it
+// Returns a SAVED response that brings `incarnation` from `known_version` to `commit`, or tells it
 // that it is not a member.
-membership::proto::Response describe_commit(const ClientSession& client, const Commit& commit);
+membership::proto::Response describe_commit(const Commit& commit, uint64_t incarnation,
+                                            uint64_t known_version);
 
 void send_response(TimePoint now, ClientSession& client,
                    const membership::proto::Response& response);

@@ -41,6 +41,8 @@ struct NodeContext {
   std::vector<Shard> shards;
   // Indexed by shard index.
   std::vector<Shard*> shard_table;
+  // The number of registers whose value has members.
+  size_t call_count = 0;
   ReplicaCounters counters;
 };
 

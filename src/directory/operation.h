@@ -30,14 +30,16 @@ struct Operation {
   Kind kind{};
   // The requesting member's incarnation, or for kKick and kEnd a random nonce.
   uint64_t requester = 0;
-  // The fields that the kind sets or, for kKick, the identity.
+  // The fields that the kind sets or, for kKick and a kLeave that cancels a join, the identity.
   membership::Member member;
   SocketAddress source_address;
   // kSetGrants.
   uint32_t token_sequence = 0;
   // kJoin: a refusal must also bind the attempts that other replicas may hold.
   bool has_open_attempt = false;
+  // When the join began and when the request was sent, on the client's monotonic clock.
   int64_t join_time_us = 0;
+  int64_t send_time_us = 0;
   // kExpire removes those of `silent_members` in instance `call_id` that no voter has heard of for
   // `silence`.
   uint64_t call_id = 0;

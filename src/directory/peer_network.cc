@@ -141,6 +141,14 @@ bool PeerNetwork::has_majority(const Shard& shard) const {
   return shard.is_recovered && count_voting_peers(shard) + 1 >= shard.get_quorum_size();
 }
 
+unsigned PeerNetwork::get_unavailable_slots(const Shard& shard) const {
+  unsigned slot_mask = 0;
+  for (size_t slot = 0; slot < shard.nodes.size(); ++slot) {
+    if (slot != shard.own_slot && !is_voting(shard.nodes[slot], shard)) slot_mask |= 1U << slot;
+  }
+  return slot_mask;
+}
+
 Duration PeerNetwork::get_retransmission_timeout(NodeIndex node) const {
   return std::min(peers_[node].rtt * 5 / 4 + kRetransmissionMargin, kMaxRetransmissionTimeout);
 }

@@ -55,6 +55,8 @@ class PeerNetwork final : private link::EndpointHandler {
   bool is_voting(NodeIndex node, const Shard& shard) const;
   size_t count_voting_peers(const Shard& shard) const;
   bool has_majority(const Shard& shard) const;
+  // Returns a bit for each slot of a peer that is not voting.
+  unsigned get_unavailable_slots(const Shard& shard) const;
   Duration get_retransmission_timeout(NodeIndex node) const;
   // Returns the largest timeout of the shard's reachable replicas.
   Duration get_retransmission_timeout(const Shard& shard) const;

@@ -26,6 +26,7 @@ constexpr std::array<size_t, 3> kMaxCallOperationCounts = {320, 288, 256};
 constexpr Duration kProgressCheckInterval = 200ms;
 // A proposer waits for another one's rounds for at most this many retransmission timeouts.
 constexpr int kMaxDeferralFactor = 4;
+constexpr int kMaxPresenceRetransmissionCount = 1;
 
 }  // namespace
 
@@ -193,7 +194,9 @@ bool Proposer::can_answer_from_commit(const Call& call, const Register* entry) {
 bool Proposer::defers_to_other_proposer(Call& call, const Register* entry) {
   if (entry == nullptr || entry->promised.counter == 0 ||
       entry->promised.boot_id == context_.boot_id ||
-      (entry->commit && entry->commit->ballot >= entry->promised)) {
+      (entry->commit &&
+       (entry->is_promise_speculative ? entry->commit->ballot.get_next() : entry->commit->ballot) >=
+           entry->promised)) {
     return false;
   }
   const Duration timeout = network_.get_retransmission_timeout(*call.shard);
@@ -218,6 +221,7 @@ void Proposer::send_vote_request(Call& call, unsigned slot_mask) {
     request.set_silence_seconds(round.silence / 1s);
   } else if (round.phase == proto::ACCEPT) {
     request.set_value(round.value->SerializeAsString());
+    request.set_prepares_next(true);
   }
   network_.send_to_slots(*call.shard, slot_mask, MessageType::kVoteRequest, request);
   call.action_time = context_.now + network_.get_retransmission_timeout(*call.shard) *
@@ -235,7 +239,9 @@ void Proposer::handle_vote(size_t sender_slot, const proto::Vote& vote) {
   if (vote.is_rejection()) return abort_round(call);
 
   round.tally.add_vote(*call.shard, sender_slot, vote);
-  if (round.phase != proto::ACCEPT) {
+  if (round.phase == proto::ACCEPT) {
+    round.is_next_promised &= vote.has_promised_next();
+  } else {
     round.purge_floor = std::max(round.purge_floor, vote.purge_floor());
     round.is_presence_unknown |= vote.is_presence_unknown();
     round.heard_members.insert(round.heard_members.end(), vote.heard_members().begin(),
@@ -245,13 +251,18 @@ void Proposer::handle_vote(size_t sender_slot, const proto::Vote& vote) {
       round.value = parse_value(vote.value());
     }
   }
-  if (!round.tally.has_quorum(*call.shard)) return;
-  if (round.phase != proto::ACCEPT)
-    window_.record_phase(context_.now, context_.now - round.start_time,
-                         network_.get_base_rtt(*call.shard));
+  if (!round.tally.has_quorum(*call.shard) || awaits_presence(call, round)) return;
+  if (round.phase == proto::ACCEPT) return finish_accept(call, round);
+  window_.record_phase(context_.now, context_.now - round.start_time,
+                       network_.get_base_rtt(*call.shard));
   if (round.phase == proto::READ) return finish_read(call, round);
-  if (round.phase == proto::PREPARE) return begin_accept(call, round);
-  end_round(call, learner_.publish_value(*call.shard, call.name, round.ballot, round.value));
+  begin_accept(call, round);
+}
+
+// A member may reach only a replica outside the quorum.
+bool Proposer::awaits_presence(const Call& call, const Round& round) const {
+  return round.silence > 0s && round.retransmission_count < kMaxPresenceRetransmissionCount &&
+         round.tally.get_voter_count() <= network_.count_voting_peers(*call.shard);
 }
 
 void Proposer::finish_read(Call& call, Round& round) {
@@ -290,16 +301,41 @@ void Proposer::begin_accept(Call& call, Round& round) {
     request.result = record.apply_operation(request.operation);
     request.was_carried |= request.result.is_change;
   }
+  // No other round of this node may use the ballot that the accept prepares.
+  store_.observe_counter(round.ballot.get_next().counter);
   round = {.phase = proto::ACCEPT, .ballot = round.ballot, .value = record.build_value()};
   send_vote_request(call, kAllSlots);
 }
 
-void Proposer::end_round(Call& call, const CommitPointer& commit) {
+void Proposer::finish_accept(Call& call, Round& round) {
+  const CommitPointer commit =
+      learner_.publish_value(*call.shard, call.name, round.ballot, round.value);
+  const bool has_waiting_change = std::ranges::any_of(call.requests, [](const Request& request) {
+    return request.stage == Request::Stage::kWaiting && request.operation.kind != Kind::kRead;
+  });
+  // Only a prepare of its own asks about presence.
+  const bool has_waiting_expiry = std::ranges::any_of(call.requests, [](const Request& request) {
+    return request.stage == Request::Stage::kWaiting && request.operation.kind == Kind::kExpire;
+  });
+  if (!round.is_next_promised || !has_waiting_change || has_waiting_expiry) {
+    return end_round(call, commit);
+  }
+  // The changes that arrived during the accept would otherwise take four round trips.
+  settle_round_requests(call, commit);
+  round = {.ballot = round.ballot.get_next(), .accepted = round.ballot, .value = round.value};
+  begin_accept(call, round);
+}
+
+void Proposer::settle_round_requests(Call& call, const CommitPointer& commit) {
   for (Request& request : call.requests) {
     if (request.stage != Request::Stage::kInRound) continue;
     request.stage = commit ? Request::Stage::kCommitted : Request::Stage::kWaiting;
     request.result.commit = commit;
   }
+}
+
+void Proposer::end_round(Call& call, const CommitPointer& commit) {
+  settle_round_requests(call, commit);
   call.round.reset();
   window_.remove_round();
   call.action_time = context_.now;

@@ -64,6 +64,8 @@ class Proposer {
     Duration silence{};
     bool is_presence_unknown = false;
     std::vector<uint32_t> heard_members;
+    // Whether all accept votes so far have promised the next ballot.
+    bool is_next_promised = true;
     int retransmission_count = 0;
   };
 
@@ -91,9 +93,12 @@ class Proposer {
   bool can_answer_from_commit(const Call& call, const Register* entry);
   bool defers_to_other_proposer(Call& call, const Register* entry);
   void send_vote_request(Call& call, unsigned slot_mask);
+  bool awaits_presence(const Call& call, const Round& round) const;
   void finish_read(Call& call, Round& round);
   void begin_accept(Call& call, Round& round);
-  // Ends the round. Its requests succeed with `commit`, or wait for the next round if it is null.
+  void finish_accept(Call& call, Round& round);
+  // The round's requests succeed with `commit`, or wait for the next round if it is null.
+  static void settle_round_requests(Call& call, const CommitPointer& commit);
   void end_round(Call& call, const CommitPointer& commit);
   void abort_round(Call& call);
 

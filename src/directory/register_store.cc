@@ -17,10 +17,10 @@ std::string make_shard_key(uint32_t index) {
   return fmt::format("shard/{}", index);
 }
 
-void replace_value(Shard& shard, Register& entry, ValuePointer value) {
-  shard.call_count -= entry.has_members();
+void replace_value(NodeContext& context, Register& entry, ValuePointer value) {
+  context.call_count -= entry.has_members();
   entry.value = std::move(value);
-  shard.call_count += entry.has_members();
+  context.call_count += entry.has_members();
 }
 
 }  // namespace
@@ -77,7 +77,7 @@ void RegisterStore::load_state(const StoredState& state) {
     }
     Register& entry = get_or_create_register(*shard, call_name);
     entry.promised = entry.accepted = Ballot::decode(stored.accepted());
-    replace_value(*shard, entry, std::move(value));
+    replace_value(context_, entry, std::move(value));
     counter_ = std::max(counter_, entry.accepted.counter);
   }
   for (Shard& shard : context_.shards) {
@@ -129,7 +129,7 @@ void RegisterStore::adopt_value(Shard& shard, const std::string& call_name, Ball
   observe_counter(ballot.counter);
   entry.promised = std::max(entry.promised, ballot);
   entry.accepted = ballot;
-  replace_value(shard, entry, std::move(value));
+  replace_value(context_, entry, std::move(value));
   mark_dirty(shard, call_name);
 }
 
@@ -144,7 +144,7 @@ void RegisterStore::raise_purge_floor(Shard& shard, uint64_t purge_floor) {
     if (entry.commit && entry.commit->ballot.counter <= purge_floor) entry.commit = nullptr;
     if (entry.value && entry.accepted.counter <= purge_floor) {
       entry.accepted = {};
-      replace_value(shard, entry, nullptr);
+      replace_value(context_, entry, nullptr);
       mark_dirty(shard, call_name);
       ++context_.counters.purged_record_count;
     }

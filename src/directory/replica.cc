@@ -127,6 +127,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   ReplicaStatus get_status() const {
     ReplicaStatus status{.shard_count = context_.shards.size(),
                          .is_safe_to_restart = true,
+                         .call_count = context_.call_count,
                          .client_session_count = clients_.get_session_count(),
                          .queued_request_count = proposer_.get_operation_count(),
                          .peers = network_.list_peers(),
@@ -136,7 +137,6 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
       status.available_shard_count += network_.has_majority(shard);
       status.is_safe_to_restart &= network_.count_voting_peers(shard) >= shard.get_quorum_size();
       status.record_count += shard.registers.size();
-      status.call_count += shard.call_count;
     }
     return status;
   }

@@ -34,6 +34,7 @@ struct Ballot {
     message.set_counter(counter);
     message.set_boot_id(boot_id);
   }
+  Ballot get_next() const { return {counter + 1, boot_id}; }
   friend auto operator<=>(const Ballot&, const Ballot&) = default;
 };
 
@@ -51,6 +52,8 @@ using CommitPointer = std::shared_ptr<const Commit>;
 struct Register {
   // In memory only: the node's counter ceiling stands in for it after a restart.
   Ballot promised;
+  // Whether an accept carried the promise, so that its proposer may never use it.
+  bool is_promise_speculative = false;
   // Durable. `value` is null until the first accept.
   Ballot accepted;
   ValuePointer value;
@@ -82,8 +85,6 @@ struct Shard {
   std::map<std::string, Register> registers;
   // Finds a register in two cache misses instead of twenty. The keys point into `registers`.
   absl::flat_hash_map<std::string_view, Register*> register_index;
-  // The number of registers whose value has members.
-  size_t call_count = 0;
 
   size_t get_quorum_size() const { return nodes.size() / 2 + 1; }
 

@@ -34,9 +34,7 @@ bool VoteTally::has_quorum(const Shard& shard) const {
 
 unsigned VoteTally::get_missing_slots(const Shard& shard) const {
   // A majority that is no quorum holds outdated votes, which all voters have to renew.
-  const bool has_majority =
-      static_cast<size_t>(std::popcount(voter_mask_)) >= shard.get_quorum_size();
-  return has_majority ? ~0U : ~voter_mask_;
+  return get_voter_count() >= shard.get_quorum_size() ? ~0U : ~voter_mask_;
 }
 
 }  // namespace listcast::directory

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bit>
+
 #include "directory/shard.h"
 
 namespace listcast::directory {
@@ -12,6 +14,7 @@ class VoteTally {
   // Replaces an earlier vote of `slot`.
   void add_vote(const Shard& shard, size_t slot, const proto::Vote& vote);
   bool has_quorum(const Shard& shard) const;
+  size_t get_voter_count() const { return std::popcount(voter_mask_); }
   // Returns the slots that a retransmission has to reach.
   unsigned get_missing_slots(const Shard& shard) const;
 

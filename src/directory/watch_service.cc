@@ -31,6 +31,22 @@ constexpr Duration kReconnectInterval = 300ms;
 constexpr int kReconnectRequestCount = 3;
 // A quarter of a second of changes at the expected peak, and a third of a second of handshakes.
 constexpr size_t kRecentCallCount = 512;
+// One token opens any number of sessions. This bounds their cost per commit.
+constexpr size_t kMaxWatcherCount = 256;
+
+// A watcher that is still joining gets its first roster with the answer to its join.
+void observe_join(ClientSession& client, const proto::CallValue& committed_value) {
+  if (const proto::MemberSecret* member = find_member(committed_value, client.incarnation)) {
+    client.roster_version = member->join_version();
+  } else if (const auto* departure = find_departure(committed_value, client.incarnation);
+             departure != nullptr && departure->member_id() != 0) {
+    client.roster_version = departure->version() - 1;
+  }
+}
+
+bool is_behind(const ClientSession& client, uint64_t version) {
+  return client.roster_version != 0 && client.roster_version < version;
+}
 
 }  // namespace
 
@@ -60,27 +76,22 @@ void WatchService::handle_poll(ClientSession& client, const membership::proto::R
   const TimePoint now = context_.now;
   const bool is_poll = request.kind() == membership::proto::Request::POLL;
   const Register* entry = client.shard->find_register(client.call_name);
-  const CommitPointer commit = entry != nullptr ? entry->commit : nullptr;
-  // A client without a roster is still joining, and only checks that this replica answers.
-  const bool is_member = client.roster_version != 0;
-  if (is_member && commit && commit->value->version() > client.roster_version) {
-    if (is_poll || client.push_time == kNever) push_commit(client, *commit, is_poll);
-  } else if (is_poll) {
-    membership::proto::Response response;
-    response.set_ticket_key_id(context_.options.keys.ticket.front().id);
-    send_response(now, client, response);
-  }
-  if (!is_member) return;
-
   Call& call = calls_[client.call_name];
   if (!client.is_watching || now > client.poll_time + membership::kMaxPollGap) {
     client.connected_time = now;
   }
   client.poll_time = now;
-  if (!std::exchange(client.is_watching, true)) {
-    call.watchers.push_back(&client);
-    watchers_[client.id] = &client;
+  if (!client.is_watching && !add_watcher(call, client, entry)) return;
+
+  const Commit* commit = entry != nullptr ? entry->commit.get() : nullptr;
+  if (commit != nullptr && client.roster_version == 0) observe_join(client, *commit->value);
+  if (commit != nullptr && is_behind(client, commit->value->version())) {
+    if (is_poll || client.push_time == kNever) push_commit(client, *commit, is_poll);
+  } else if (is_poll) {
+    send_watch_response(client, {});
   }
+  if (client.roster_version == 0) return;
+
   report_delivery(*client.shard, client.call_name, call);
   if (entry == nullptr || entry->value == nullptr) {
     if (client.roster_version <= client.shard->purge_floor)
@@ -97,6 +108,20 @@ void WatchService::handle_poll(ClientSession& client, const membership::proto::R
     });
     expire_silent_members(call, client, *entry->value);
   }
+}
+
+bool WatchService::add_watcher(Call& call, ClientSession& client, const Register* entry) {
+  if (call.watchers.size() >= kMaxWatcherCount) {
+    const bool is_member = entry != nullptr && entry->value != nullptr &&
+                           find_member(*entry->value, client.incarnation) != nullptr;
+    if (!is_member ||
+        std::ranges::count(call.watchers, client.incarnation, &ClientSession::incarnation) > 0) {
+      return false;
+    }
+  }
+  call.watchers.push_back(&client);
+  watchers_[client.id] = &client;
+  return client.is_watching = true;
 }
 
 void WatchService::remove_watcher(ClientSession& client) {
@@ -119,15 +144,22 @@ std::vector<uint64_t> WatchService::list_watchers(const std::string& call_name) 
 
 void WatchService::handle_new_commit(Shard& shard, const std::string& call_name,
                                      std::span<const uint64_t> served_incarnations) {
+  const Commit& commit = *shard.find_register(call_name)->commit;
+  const uint64_t version = commit.value->version();
+  if (context_.now < context_.start_time + 2 * membership::kEarlyWatchLifetime) {
+    early_join_version_ = std::max(early_join_version_, version);
+  }
   if (context_.now < context_.start_time + kReconnectPeriod) {
     request_reconnection({&shard, call_name, kReconnectRequestCount});
   }
   const auto call = calls_.find(call_name);
   if (call == calls_.end()) return;
-  const Commit& commit = *shard.find_register(call_name)->commit;
-  const uint64_t version = commit.value->version();
   for (ClientSession* client : call->second.watchers) {
-    if (version <= client->roster_version) continue;
+    if (client->roster_version == 0) {
+      observe_join(*client, *commit.value);
+      presence_.record_poll(call_name, *commit.value, [](uint32_t) { return false; });
+    }
+    if (!is_behind(*client, version)) continue;
     client->push_count = 0;
     if (std::ranges::count(served_incarnations, client->incarnation) == 0) {
       push_commit(*client, commit, false);
@@ -182,11 +214,23 @@ TimePoint WatchService::get_next_deadline() const {
                    repair_timers_.get_next_deadline(), reconnect_timers_.get_next_deadline()});
 }
 
-void WatchService::push_commit(ClientSession& client, const Commit& commit, bool is_poll_answer) {
-  membership::proto::Response response = describe_commit(client, commit);
-  response.set_is_push(true);
+void WatchService::send_watch_response(ClientSession& client,
+                                       membership::proto::Response response) {
   response.set_ticket_key_id(context_.options.keys.ticket.front().id);
+  response.set_has_watch(true);
+  response.set_lacks_majority(!network_.has_majority(*client.shard));
+  response.set_unavailable_replicas(network_.get_unavailable_slots(*client.shard));
+  if (context_.call_count >= context_.options.backoff_call_count) {
+    response.set_max_retry_interval_ms(membership::kPollInterval / 1ms);
+  }
   send_response(context_.now, client, response);
+}
+
+void WatchService::push_commit(ClientSession& client, const Commit& commit, bool is_poll_answer) {
+  membership::proto::Response response =
+      describe_commit(commit, client.incarnation, client.roster_version);
+  response.set_is_push(true);
+  send_watch_response(client, std::move(response));
   ++context_.counters.pushed_roster_count;
 
   const Duration rtt = client.link->get_statistics().smoothed_rtt;
@@ -206,24 +250,25 @@ void WatchService::repeat_push(uint64_t client_id) {
   ClientSession& client = *watcher->second;
   client.push_time = kNever;
   const Register* entry = client.shard->find_register(client.call_name);
-  // A client that has been cut off for longer has noticed, and polls by itself.
-  if (entry != nullptr && entry->get_committed_version() > client.roster_version &&
-      context_.now < client.poll_time + membership::kMaxPollGap) {
+  // This goes on until the session ends, because a client that is cut off may poll only rarely.
+  if (entry != nullptr && entry->get_committed_version() > client.roster_version) {
     push_limiter_.consume(context_.now, 1);
     push_commit(client, *entry->commit, false);
   }
 }
 
 void WatchService::report_delivery(const Shard& shard, const std::string& call_name, Call& call) {
-  const auto is_behind = [&](const ClientSession* client) {
-    return client->roster_version < call.unreported_version;
+  const auto is_awaited = [&](const ClientSession* client) {
+    return is_behind(*client, call.unreported_version);
   };
-  if (call.unreported_version == 0 || std::ranges::any_of(call.watchers, is_behind)) return;
+  if (call.unreported_version == 0 || std::ranges::any_of(call.watchers, is_awaited)) return;
   proto::Delivery delivery;
   delivery.set_shard(shard.index);
   delivery.set_call_name(call_name);
   delivery.set_version(std::exchange(call.unreported_version, 0));
-  for (const ClientSession* client : call.watchers) delivery.add_incarnations(client->incarnation);
+  for (const ClientSession* client : call.watchers) {
+    if (client->roster_version != 0) delivery.add_incarnations(client->incarnation);
+  }
   network_.send_to_slots(shard, shard.get_peer_slots(), MessageType::kDelivery, delivery);
 }
 
@@ -245,7 +290,7 @@ void WatchService::repair_commit(const std::string& call_name) {
   const bool is_needed = std::ranges::any_of(call.watchers, [&](const ClientSession* client) {
     // Without a value, the client's roster may belong to a call that has been purged.
     return has_value ? client->roster_version < entry->value->version()
-                     : client->roster_version <= shard.purge_floor;
+                     : is_behind(*client, shard.purge_floor + 1);
   });
   if (!is_needed) return;
   // The vote time of a register that was loaded from disk is the start of the process.
@@ -268,7 +313,9 @@ void WatchService::request_reconnection(ReconnectRequest request) {
   const auto notify_member = [&](const proto::MemberSecret& member) {
     const std::optional<SocketAddress> address = membership::decode_address(member.address());
     // A recovered shard has promised every counter from before the restart.
-    const bool is_new = shard.is_recovered && member.join_version() > shard.promised_counter;
+    const bool is_new =
+        shard.is_recovered &&
+        member.join_version() > std::max(shard.promised_counter, early_join_version_);
     if (!address || is_new || std::ranges::count(watchers, member.incarnation()) > 0) return;
     sink_.send_datagram(*address, membership::make_reconnect_datagram(member.incarnation()));
     has_sent = true;

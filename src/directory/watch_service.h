@@ -45,6 +45,9 @@ class WatchService {
     int remaining_count = 0;
   };
 
+  // Returns false if the call has too many watchers.
+  bool add_watcher(Call& call, ClientSession& client, const Register* entry);
+  void send_watch_response(ClientSession& client, membership::proto::Response response);
   void push_commit(ClientSession& client, const Commit& commit, bool is_poll_answer);
   void schedule_push(ClientSession& client, TimePoint time);
   void repeat_push(uint64_t client_id);
@@ -67,6 +70,8 @@ class WatchService {
   TokenBucket push_limiter_;
   TimerQueue<std::string> repair_timers_;
   TimerQueue<ReconnectRequest> reconnect_timers_;
+  // Members that joined up to this version may have registered their watch before the restart.
+  uint64_t early_join_version_ = 0;
 };
 
 }  // namespace listcast::directory

@@ -43,9 +43,8 @@ void DirectoryClient::expedite_locator_update(TimePoint now) {
   if (refresh_time != kNever) refresh_time = std::min(refresh_time, now);
 }
 
-void DirectoryClient::set_heard_members(std::vector<MemberId> members) {
-  members.resize(std::min(members.size(), kMaxCallSize));
-  incarnation_->heard_members_ = std::move(members);
+void DirectoryClient::set_heard_member_source(HeardMemberSource source) {
+  incarnation_->heard_member_source_ = std::move(source);
 }
 
 void DirectoryClient::handle_address_change(TimePoint now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -23,10 +24,14 @@ struct TicketChanged {};
 struct MemberRemoved {
   RemovalReason reason{};
 };
+// No replica with a majority has answered for 25 s. Send something to every other member, so that
+// their polls keep this one from expiring.
+struct DirectoryUnreachable {};
 
 // A saved join reports RequestResult, then RosterChanged. If the member was removed before the
 // answer arrived, it has no ticket and MemberRemoved follows instead.
-using DirectoryEvent = std::variant<RequestResult, RosterChanged, TicketChanged, MemberRemoved>;
+using DirectoryEvent =
+    std::variant<RequestResult, RosterChanged, TicketChanged, MemberRemoved, DirectoryUnreachable>;
 
 struct JoinParameters {
   // Names the call and the identity.
@@ -35,6 +40,9 @@ struct JoinParameters {
   Locators locators;
   SourceFilter filter;
 };
+
+// Returns the members from which anything, media or control, has arrived after `start_time`.
+using HeardMemberSource = std::function<std::vector<MemberId>(TimePoint start_time)>;
 
 class Incarnation;
 
@@ -50,7 +58,8 @@ class DirectoryClient {
 
   // Reports an outcome within 3 s. Only the first call can succeed.
   RequestId join(TimePoint now, JoinParameters parameters);
-  // Retries until it is saved. It also cancels a join whose outcome is still open. If that takes
+  // Retries until it is saved. It also cancels a join that is not saved yet, and then removes the
+  // member that the join would have replaced, for which the token must be acceptable. If that takes
   // over 10 s from the join, the join may stay kUnknown for good.
   RequestId leave(TimePoint now);
   // Replaces the whole filter, and retries until it or a later one is saved. Like the three
@@ -70,9 +79,9 @@ class DirectoryClient {
   void set_locators(TimePoint now, const Locators& locators);
   // Sends a pending set_locators update at once. Use it only when a member cannot be told in-band.
   void expedite_locator_update(TimePoint now);
-  // Names the members from which anything (media or control) arrived in the last 30 s. A member
-  // that any peer still hears never expires. Cheap: the list travels with the next poll.
-  void set_heard_members(std::vector<MemberId> members);
+  // Each poll carries the answer of `source`, which may be null. A member that any peer still hears
+  // never expires.
+  void set_heard_member_source(HeardMemberSource source);
   // Call it when this host's address has changed (NAT rebinding), so that pushes reach it again.
   void handle_address_change(TimePoint now);
   // Replaces node addresses and directory keys.

@@ -23,6 +23,10 @@ constexpr Duration kMinRenewalDelay = 1h;
 constexpr Duration kMaxRenewalDelay = 2h;
 // Spreads the renewals that follow a rotation of the ticket key.
 constexpr Duration kMaxRotationDelay = 60s;
+// A poll names the members that were heard within this time, which covers one lost poll.
+constexpr Duration kHeardDuration = 30s;
+// Above the longest poll interval, and below kHeardDuration.
+constexpr Duration kUnreachableReportInterval = 25s;
 constexpr size_t kMaxPendingRequestCount = 1024;
 
 proto::Request make_request(proto::Request::Kind kind) {
@@ -76,22 +80,35 @@ RequestId Incarnation::join(TimePoint now, JoinParameters parameters) {
 }
 
 RequestId Incarnation::leave(TimePoint now) {
-  if (state_ == State::kJoining && !tracker_.has_open_attempt(join_id_)) finish_membership(now);
   if (state_ == State::kIdle || state_ == State::kFinished) {
     events_.emplace_back(RequestResult{.request_id = ++last_request_id_,
                                        .operation = Operation::kLeave,
                                        .version = roster_.version});
     return last_request_id_;
   }
-  // The answer to the leave tells whether an open join took effect.
-  tracker_.remove_request(now, join_id_);
-  if (state_ == State::kJoining) {
-    state_ = State::kCancelling;
-    if (!is_join_reported_)
-      handle_outcome(now, {.request_id = join_id_, .outcome = Outcome::kUnknown});
-  }
+  if (state_ == State::kJoining) cancel_join(now);
   is_leaving_ = true;
-  return add_request(now, make_request(proto::Request::LEAVE), Operation::kLeave);
+  proto::Request request = make_request(proto::Request::LEAVE);
+  if (state_ == State::kCancelling) {
+    request.set_cancels_join(true);
+    request.set_token(token_);
+    request.set_join_time_us(to_microseconds(join_time_.time_since_epoch()));
+    request.set_has_open_attempt(requests_.contains(join_id_));
+  }
+  return add_request(now, std::move(request), Operation::kLeave);
+}
+
+void Incarnation::cancel_join(TimePoint now) {
+  state_ = State::kCancelling;
+  if (!tracker_.has_open_attempt(join_id_)) {
+    requests_.erase(join_id_);
+    events_.emplace_back(RequestResult{join_id_, Operation::kJoin, Outcome::kRefused,
+                                       RefusalReason::kNotMember, "a leave cancelled the join"});
+  } else if (!is_join_reported_) {
+    // The answer to the leave tells whether the join took effect.
+    handle_outcome(now, {.request_id = join_id_, .outcome = Outcome::kUnknown});
+  }
+  tracker_.remove_request(now, join_id_);
 }
 
 RequestId Incarnation::set_source_filter(TimePoint now, const SourceFilter& filter) {
@@ -168,7 +185,7 @@ bool Incarnation::accept_signed_roster(TimePoint now, ByteView signed_roster) {
 
 void Incarnation::handle_datagram(TimePoint now, const SocketAddress& source,
                                   MutableBytes datagram) {
-  if (state_ == State::kMember && std::ranges::equal(datagram, reconnect_datagram_)) {
+  if (is_active() && std::ranges::equal(datagram, reconnect_datagram_)) {
     connections_.handle_reconnect_request(now, source);
   } else {
     connections_.handle_datagram(now, source, datagram);
@@ -186,13 +203,17 @@ void Incarnation::handle_timeout(TimePoint now) {
     renewal_time_ = kNever;
     replace_internal_request(now, renewal_request_id_, make_request(proto::Request::RENEW));
   }
+  if (unreachable_report_time_ <= now) {
+    unreachable_report_time_ = now + kUnreachableReportInterval;
+    events_.emplace_back(DirectoryUnreachable{});
+  }
   tracker_.handle_timeout(now);
   connections_.handle_timeout(now);
 }
 
 TimePoint Incarnation::get_next_deadline() const {
-  return std::min({locator_refresh_time_, renewal_time_, tracker_.get_next_deadline(),
-                   connections_.get_next_deadline()});
+  return std::min({locator_refresh_time_, renewal_time_, unreachable_report_time_,
+                   tracker_.get_next_deadline(), connections_.get_next_deadline()});
 }
 
 RequestId Incarnation::refuse_request(Operation operation, RefusalReason reason,
@@ -241,7 +262,7 @@ void Incarnation::finish_membership(TimePoint now) {
   }
   tracker_.remove_request(now, locator_request_id_);
   tracker_.remove_request(now, renewal_request_id_);
-  locator_refresh_time_ = renewal_time_ = kNever;
+  locator_refresh_time_ = renewal_time_ = unreachable_report_time_ = kNever;
   connections_.close(now);
 }
 
@@ -284,13 +305,16 @@ bool Incarnation::adopt_ticket(TimePoint now, const proto::Response& response) {
   return true;
 }
 
-void Incarnation::complete_request(proto::Request& request, bool needs_token) {
+void Incarnation::complete_request(TimePoint now, proto::Request& request, bool needs_token) {
   request.set_call_name(claims_.call);
   request.set_incarnation(secret_id_);
   request.set_roster_version(roster_.version);
   if (needs_token && request.token().empty()) request.set_token(token_);
-  if (request.kind() == proto::Request::POLL || request.kind() == proto::Request::ACKNOWLEDGE) {
-    for (const MemberId member : heard_members_) request.add_heard_members(to_integer(member));
+  if (heard_member_source_ &&
+      (request.kind() == proto::Request::POLL || request.kind() == proto::Request::ACKNOWLEDGE)) {
+    for (const MemberId member : heard_member_source_(now - kHeardDuration)) {
+      request.add_heard_members(to_integer(member));
+    }
   }
 }
 
@@ -303,6 +327,7 @@ void Incarnation::handle_response(TimePoint now, size_t rank, const proto::Respo
     return handle_saved_join(now, response);
   }
   if (state_ != State::kMember) return;
+  if (!response.lacks_majority()) unreachable_report_time_ = now + kUnreachableReportInterval;
   const ByteView signed_roster = as_bytes(response.signed_roster());
   if (std::optional<Roster> roster = parse_newer_roster(signed_roster)) {
     adopt_roster(now, std::move(*roster), signed_roster);
@@ -326,6 +351,7 @@ void Incarnation::handle_saved_join(TimePoint now, const proto::Response& respon
   if (!roster || !adopt_ticket(now, response)) return;
   state_ = State::kMember;
   member_id_ = MemberId{response.member_id()};
+  unreachable_report_time_ = now + kUnreachableReportInterval;
   report_saved(now, join_id_, roster->version);
   tracker_.release_held_requests(now);
   connections_.start_watching(now);

@@ -31,7 +31,7 @@ class Incarnation final : ReplicaConnections::Listener, RequestTracker::Listener
  private:
   friend class DirectoryClient;
 
-  // kCancelling: leave() was called while the join's outcome was open.
+  // kCancelling: leave() was called before the join was saved.
   enum class State : uint8_t { kIdle, kJoining, kCancelling, kMember, kFinished };
 
   // A request whose result the application awaits.
@@ -43,6 +43,7 @@ class Incarnation final : ReplicaConnections::Listener, RequestTracker::Listener
 
   bool is_active() const { return state_ != State::kIdle && state_ != State::kFinished; }
 
+  void cancel_join(TimePoint now);
   RequestId refuse_request(Operation operation, RefusalReason reason, std::string message);
   RequestId add_member_request(TimePoint now, proto::Request request, Operation operation);
   RequestId add_request(TimePoint now, proto::Request request, std::optional<Operation> operation);
@@ -55,7 +56,7 @@ class Incarnation final : ReplicaConnections::Listener, RequestTracker::Listener
   std::optional<Roster> parse_newer_roster(ByteView signed_roster) const;
   void adopt_roster(TimePoint now, Roster roster, ByteView signed_roster);
   bool adopt_ticket(TimePoint now, const proto::Response& response);
-  void complete_request(proto::Request& request, bool needs_token) override;
+  void complete_request(TimePoint now, proto::Request& request, bool needs_token) override;
   void handle_response(TimePoint now, size_t rank, const proto::Response& response) override;
   void handle_saved_join(TimePoint now, const proto::Response& response);
   void handle_removal_response(TimePoint now, const proto::Response& response);
@@ -95,7 +96,8 @@ class Incarnation final : ReplicaConnections::Listener, RequestTracker::Listener
   TimePoint renewal_time_ = kNever;
   Locators locators_;
   TimePoint locator_refresh_time_ = kNever;
-  std::vector<MemberId> heard_members_;
+  HeardMemberSource heard_member_source_;
+  TimePoint unreachable_report_time_ = kNever;
 };
 
 }  // namespace listcast::membership

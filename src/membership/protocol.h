@@ -13,6 +13,9 @@ inline constexpr uint8_t kMessageRecordType = link::kFirstRecordType;
 inline constexpr Duration kPollInterval = 15s;
 // A client that is connected polls at least this often, even if one poll is lost.
 inline constexpr Duration kMaxPollGap = 40s;
+// A client polls as soon as it has connected. If its join is saved within this time, it relies on
+// that watch and does not poll again.
+inline constexpr Duration kEarlyWatchLifetime = 2s;
 
 // How long the directory remembers that an incarnation has left, or was refused. That outlasts
 // every copy of its join: a replica holds a request for at most 5 s and refuses joins after a pause

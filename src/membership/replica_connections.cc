@@ -15,7 +15,10 @@ constexpr Duration kConnectTimeout = 450ms;
 // A client without a majority applies changes within 2 s of regaining one: one retry interval and
 // up to three round trips (reset, handshake, poll).
 constexpr Duration kMinRetryInterval = 600ms;
-constexpr Duration kMaxRetryInterval = 900ms;
+// In a large directory those retries would sustain any overload that they follow. There the
+// interval is this fraction of the time since the client last needed an answer, and the repeated
+// pushes of its watched replicas keep the 2 s.
+constexpr int kBackoffDivisor = 4;
 // How long a handshake keeps retrying in the background once a majority is healthy without it.
 constexpr Duration kSurplusGracePeriod = 1s;
 // How long until a client returns to a preferred replica that failed. The spread keeps a replica
@@ -49,7 +52,15 @@ void ReplicaConnections::open(TimePoint now, const std::string& call_name) {
 
 void ReplicaConnections::start_watching(TimePoint now) {
   is_watching_ = true;
-  poll_all(now);
+  review_time_ = now;
+  for (Connection& connection : connections_) {
+    if (connection.state == State::kHealthy && connection.has_watch &&
+        now < connection.open_time + kEarlyWatchLifetime) {
+      connection.deadline = draw_poll_time(now);
+    } else {
+      renew_watch(now, connection);
+    }
+  }
 }
 
 void ReplicaConnections::close(TimePoint now) {
@@ -108,6 +119,7 @@ void ReplicaConnections::report_timeout(TimePoint now, size_t rank) {
 
 void ReplicaConnections::set_has_requests(TimePoint now, bool has_requests) {
   if (has_requests_ && !has_requests && !connections_.empty()) review_time_ = now;
+  if (has_requests) backoff_start_ = now;
   has_requests_ = has_requests;
 }
 
@@ -115,7 +127,7 @@ void ReplicaConnections::send_request(TimePoint now, size_t rank, proto::Request
   const Connection& connection = connections_[rank];
   if (connection.session == nullptr) return;
   request.set_protocol_version(kProtocolVersion);
-  listener_.complete_request(request, !connection.is_authorized);
+  listener_.complete_request(now, request, !connection.is_authorized);
   if (connection.session->send_record(now, kMessageRecordType,
                                       as_bytes(request.SerializeAsString()))) {
     ++sent_request_count_;
@@ -130,22 +142,17 @@ Duration ReplicaConnections::get_response_timeout(size_t rank) const {
 }
 
 void ReplicaConnections::poll_all(TimePoint now) {
-  for (Connection& connection : connections_) {
-    if (connection.state == State::kClosed || connection.state == State::kConnecting) continue;
-    connection.has_watch = false;
-    connection.deadline = now;
-  }
+  for (Connection& connection : connections_) renew_watch(now, connection);
 }
 
 void ReplicaConnections::handle_reconnect_request(TimePoint now, const SocketAddress& source) {
   for (Connection& connection : connections_) {
-    if (connection.state == State::kClosed || connection.state == State::kConnecting ||
-        connection.address != source || now < connection.reconnect_time + kMinReconnectInterval) {
+    if (connection.address != source || now < connection.reconnect_time + kMinReconnectInterval) {
       continue;
     }
     // The replica answers the poll with a reset, upon which the link reconnects.
-    connection.has_watch = false;
-    connection.reconnect_time = connection.deadline = now;
+    connection.reconnect_time = now;
+    renew_watch(now, connection);
   }
 }
 
@@ -179,11 +186,12 @@ TimePoint ReplicaConnections::get_next_deadline() const {
 void ReplicaConnections::handle_established(TimePoint now, link::Session& session) {
   const size_t rank = session.get_tag();
   Connection& connection = connections_[rank];
+  session.set_retries_slowly(now, false);
   connection.state = State::kHealthy;
   connection.is_authorized = connection.has_watch = false;
   connection.unanswered_poll_count = 0;
-  connection.deadline = is_watching_ ? now : kNever;
-  review_time_ = now;
+  // The poll shares the datagram that completes the handshake.
+  connection.deadline = review_time_ = backoff_start_ = now;
   listener_.handle_session_loss(now, rank);
   listener_.handle_connection_change(now);
 }
@@ -201,12 +209,16 @@ void ReplicaConnections::handle_record(TimePoint now, link::Session& session, ui
   // A replica that refuses the watch does not count towards the majority.
   if (confirms_watch || !is_watching_) {
     connection.unanswered_poll_count = 0;
-    connection.has_watch = is_watching_;
+    connection.has_watch |= is_watching_ || response.has_watch();
     connection.deadline = is_watching_ ? draw_poll_time(now) : kNever;
     if (std::exchange(connection.state, State::kHealthy) != State::kHealthy) {
       review_time_ = now;
       listener_.handle_connection_change(now);
     }
+  }
+  if (confirms_watch) {
+    max_retry_interval_ = std::min<Duration>(1ms * response.max_retry_interval_ms(), kPollInterval);
+    if (!response.lacks_majority()) skip_unavailable_replicas(now, response.unavailable_replicas());
   }
   listener_.handle_response(now, rank, response);
 }
@@ -216,6 +228,8 @@ void ReplicaConnections::open_connection(TimePoint now, size_t rank) {
   Connection& connection = connections_[rank];
   connection.session = &endpoint_.connect(now, connection.address, {&key.id, 1}, key.exchange_key);
   connection.session->set_tag(rank);
+  // After the first few, run_timer decides when the handshake is repeated.
+  connection.session->set_retries_slowly(now, true);
   connection.state = State::kConnecting;
   connection.open_time = now;
   connection.deadline = now + kConnectTimeout;
@@ -229,6 +243,23 @@ void ReplicaConnections::close_connection(TimePoint now, size_t rank) {
   listener_.handle_session_loss(now, rank);
 }
 
+void ReplicaConnections::renew_watch(TimePoint now, Connection& connection) {
+  if (connection.state == State::kClosed || connection.state == State::kConnecting) return;
+  connection.has_watch = false;
+  connection.deadline = backoff_start_ = now;
+}
+
+// A join need not wait for the connect timeout of a replica that the others have given up on.
+void ReplicaConnections::skip_unavailable_replicas(TimePoint now, uint32_t replica_mask) {
+  for (Connection& connection : connections_) {
+    if (connection.state != State::kConnecting) continue;
+    const auto name_index = std::ranges::count_if(connections_, [&](const Connection& other) {
+      return other.node_name < connection.node_name;
+    });
+    if ((replica_mask >> name_index & 1) != 0) connection.deadline = now;
+  }
+}
+
 void ReplicaConnections::run_timer(TimePoint now, size_t rank) {
   Connection& connection = connections_[rank];
   if (connection.state == State::kHealthy) {
@@ -236,7 +267,7 @@ void ReplicaConnections::run_timer(TimePoint now, size_t rank) {
       return handle_silence(now, rank);
     }
     ++connection.unanswered_poll_count;
-    connection.deadline = now + std::max(kMinRetryInterval, get_response_timeout(rank));
+    connection.deadline = now + std::max(get_retry_interval(now), get_response_timeout(rank));
     return send_poll(now, rank);
   }
   if (connection.state == State::kSuspect && connection.has_watch &&
@@ -244,7 +275,9 @@ void ReplicaConnections::run_timer(TimePoint now, size_t rank) {
     connection.deadline = draw_poll_time(now);
     return send_poll(now, rank);
   }
-  connection.deadline = now + random_.draw_duration(kMinRetryInterval, kMaxRetryInterval);
+  const Duration interval = get_retry_interval(now);
+  connection.deadline =
+      std::min(now + random_.draw_duration(interval, interval * 3 / 2), draw_poll_time(now));
   review_time_ = now;
   if (std::exchange(connection.state, State::kFailed) == State::kConnecting) {
     return listener_.handle_connection_change(now);
@@ -273,6 +306,11 @@ void ReplicaConnections::handle_silence(TimePoint now, size_t rank) {
     other.state = State::kFailed;
     other.deadline = now;
   }
+}
+
+Duration ReplicaConnections::get_retry_interval(TimePoint now) const {
+  return std::max(kMinRetryInterval,
+                  std::min((now - backoff_start_) / kBackoffDivisor, max_retry_interval_));
 }
 
 TimePoint ReplicaConnections::draw_poll_time(TimePoint now) {

@@ -20,7 +20,7 @@ class ReplicaConnections final : private link::EndpointHandler {
    public:
     virtual ~Listener() = default;
     // Sets the fields that all requests share. The token is needed if `needs_token`.
-    virtual void complete_request(proto::Request& request, bool needs_token) = 0;
+    virtual void complete_request(TimePoint now, proto::Request& request, bool needs_token) = 0;
     virtual void handle_response(TimePoint now, size_t rank, const proto::Response& response) = 0;
     // The replica has forgotten everything that it received so far, or cannot answer it any more.
     virtual void handle_session_loss(TimePoint now, size_t rank) = 0;
@@ -32,7 +32,7 @@ class ReplicaConnections final : private link::EndpointHandler {
                      DatagramSink& sink, Random& random);
 
   void open(TimePoint now, const std::string& call_name);
-  // Starts polling, which makes the replicas push rosters.
+  // The join is saved. Starts the periodic polls, which keep the replicas pushing rosters.
   void start_watching(TimePoint now);
   void close(TimePoint now);
   void set_cluster(TimePoint now, std::shared_ptr<const cluster::ClusterConfig> cluster);
@@ -86,11 +86,14 @@ class ReplicaConnections final : private link::EndpointHandler {
 
   void open_connection(TimePoint now, size_t rank);
   void close_connection(TimePoint now, size_t rank);
+  void renew_watch(TimePoint now, Connection& connection);
+  void skip_unavailable_replicas(TimePoint now, uint32_t replica_mask);
   void run_timer(TimePoint now, size_t rank);
   void handle_silence(TimePoint now, size_t rank);
   void send_poll(TimePoint now, size_t rank);
   void open_needed_connections(TimePoint now);
   void close_surplus_connections(TimePoint now);
+  Duration get_retry_interval(TimePoint now) const;
   TimePoint draw_poll_time(TimePoint now);
   size_t count_connections(State state) const;
 
@@ -103,6 +106,10 @@ class ReplicaConnections final : private link::EndpointHandler {
   bool has_requests_ = false;
   // When the set of open connections is next reviewed.
   TimePoint review_time_ = kNever;
+  // When the client last began a request or had to register a watch.
+  TimePoint backoff_start_;
+  // As the replicas allow it.
+  Duration max_retry_interval_{};
   uint64_t sent_request_count_ = 0;
 };
 

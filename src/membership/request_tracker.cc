@@ -25,6 +25,14 @@ bool is_read(const proto::Request& message) {
   return message.kind() == proto::Request::READ || message.kind() == proto::Request::RENEW;
 }
 
+// Only a request that depends on its token can be refused for good. For any other, a replica that
+// lags behind may not know the member yet.
+bool is_refusable(const proto::Request& message) {
+  return message.kind() == proto::Request::JOIN ||
+         message.kind() == proto::Request::REFRESH_TOKEN ||
+         (message.cancels_join() && !message.has_open_attempt());
+}
+
 bool is_transient(RefusalReason reason) {
   return reason == RefusalReason::kNoMajority || reason == RefusalReason::kOverloaded;
 }
@@ -104,10 +112,7 @@ void RequestTracker::handle_attempt_refusal(TimePoint now, size_t rank, PendingR
     const bool is_join = request.message.kind() == proto::Request::JOIN;
     const bool is_settled =
         !is_transient(request.reason) || (is_join && request.is_reported_unknown);
-    // Only a join or a token refresh can be refused for good: a replica that lags behind may not
-    // know the member yet.
-    const bool is_refusable = is_join || request.message.kind() == proto::Request::REFRESH_TOKEN;
-    if (is_settled && is_refusable && !request.has_open_attempt()) {
+    if (is_settled && is_refusable(request.message) && !request.has_open_attempt()) {
       return refuse_request(now, request);
     }
   }
@@ -183,7 +188,11 @@ void RequestTracker::send_attempt(TimePoint now, PendingRequest& request) {
   // The first retransmission of a read asks for progress, so later ones need no processing time.
   const bool awaits_result = is_read(request.message) && request.message.attempt() == 0;
   request.message.set_attempt(request.message.attempt() + 1);
-  request.message.set_has_open_attempt(request.has_open_attempt());
+  if (request.message.kind() == proto::Request::JOIN) {
+    request.message.set_has_open_attempt(request.has_open_attempt());
+  } else if (request.message.cancels_join()) {
+    request.message.set_send_time_us(to_microseconds(now.time_since_epoch()));
+  }
   request.open_attempts[rank] = request.message.attempt();
   ++request.unanswered_count;
   // The first failover is quick. Further silence more likely means overload, which retries worsen.

@@ -87,6 +87,37 @@ TEST_P(MembershipTest, LeaveOfACancelledJoinWaitsForThePreviousLeave) {
   EXPECT_THAT(saved_ids, ::testing::ElementsAre(first_leave, second_leave));
 }
 
+TEST_P(MembershipTest, EveryLeaveOfALongDirectoryOutageIsSaved) {
+  add_participants(2, 1);
+  join_all();
+  Participant& leaver = participants_[0];
+  leaver.is_cut_off_from_directory = true;
+  leaver.core.leave(now());
+  for (int index = 0; index < 11; ++index) {
+    leaver.core.join(now());
+    leaver.core.leave(now());
+    run_for(100ms);
+  }
+  const auto count_saved_leaves = [&] {
+    return std::ranges::count_if(leaver.results, [](const RequestResult& result) {
+      return result.kind == RequestKind::kLeave && result.outcome == RequestOutcome::kSaved;
+    });
+  };
+  EXPECT_EQ(count_saved_leaves(), 0);
+  leaver.is_cut_off_from_directory = false;
+  run_for(3s);
+  EXPECT_EQ(count_saved_leaves(), 12);
+  EXPECT_THAT(participants_[1].core.get_roster().members, SizeIs(1));
+}
+
+TEST_P(MembershipTest, MemberWithoutMediaAndDirectoryDoesNotExpire) {
+  add_participants(3, 2);
+  join_all();
+  participants_[0].is_cut_off_from_directory = true;
+  run_for(5min);
+  EXPECT_THAT(participants_[1].core.get_roster().members, SizeIs(3));
+}
+
 TEST_P(MembershipTest, LeaveFromCallbackStopsDeliveryAndRejoinStartsNewIncarnation) {
   add_participants(3, 2);
   start_call();

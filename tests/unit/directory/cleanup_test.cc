@@ -28,7 +28,8 @@ TEST_F(CleanupTest, MemberThatAPeerHearsDoesNotExpire) {
   TestClient& alice = join("alice");
   TestClient& bob = join("bob");
   join("carol");
-  alice.core->set_heard_members({bob.core->get_member_id()});
+  alice.core->set_heard_member_source(
+      [&](TimePoint) { return std::vector{bob.core->get_member_id()}; });
   isolate(bob.port);
   run_for(10min);
   EXPECT_THAT(read_identities(0), ElementsAre("alice", "bob", "carol"));
@@ -43,6 +44,19 @@ TEST_F(CleanupTest, MemberThatWatchesOtherReplicasDoesNotExpire) {
            datagram.destination == nodes[get_node(0)].client_port->address;
   };
   run_for(10min);
+  EXPECT_THAT(read_identities(0), ElementsAre("alice", "bob"));
+}
+
+TEST_F(CleanupTest, MemberThatReachesOneReplicaOfFiveDoesNotExpire) {
+  start_cluster(5);
+  TestClient& alice = join("alice");
+  join("bob");
+  for (const TestNode& node : nodes) {
+    should_drop = [&, address = node.client_port->address](const auto& datagram) {
+      return datagram.source == alice.port->address && datagram.destination != address;
+    };
+    run_for(3min);
+  }
   EXPECT_THAT(read_identities(0), ElementsAre("alice", "bob"));
 }
 

@@ -24,6 +24,49 @@ TEST_F(FaultTest, JoinsAndLeavesContinueWithoutAMinority) {
   EXPECT_THAT(alice.list_identities(), ElementsAre("alice", "carol"));
 }
 
+TEST_F(FaultTest, JoinDoesNotWaitForAReplicaThatIsKnownToBeDown) {
+  start_cluster();
+  kill_node(get_node(0));
+  run_for(1s);
+  TestClient& alice = start_join(make_token("alice"));
+  // Handshake, poll, request and three majority round trips.
+  EXPECT_TRUE(wait_until([&] { return alice.core->is_member(); }, 13 * network.delay));
+}
+
+TEST_F(FaultTest, LeaveBeforeTheJoinIsSentRemovesTheMemberOfTheCrashedProcess) {
+  start_cluster();
+  join("alice");
+  join("bob").port->is_stopped = true;
+  TestClient& restarted = start_join(make_token("bob"));
+  leave(restarted);
+  EXPECT_EQ(wait_for_result(restarted, restarted.join_id).outcome, Outcome::kRefused);
+  EXPECT_THAT(read_identities(0), ElementsAre("alice"));
+}
+
+TEST_F(FaultTest, LeaveWithAnUnacceptableTokenRemovesNobody) {
+  start_cluster();
+  join("alice");
+  for (const std::string& token :
+       {make_token("alice", "call", -5s),
+        auth::create_token({"1", "other"}, {"call", "alice", {}, get_wall_time() + 1h})}) {
+    TestClient& client = start_join(token);
+    EXPECT_EQ(wait_for_result(client, client.core->leave(network.now)).outcome, Outcome::kRefused);
+  }
+  EXPECT_THAT(read_identities(0), ElementsAre("alice"));
+}
+
+TEST_F(FaultTest, DelayedLeaveOfACancelledJoinDoesNotRemoveTheRejoin) {
+  start_cluster();
+  TestClient& cancelled = start_join(make_token("alice"));
+  isolate(cancelled.port);
+  const RequestId leave_id = cancelled.core->leave(network.now);
+  run_for(1min);
+  join("alice");
+  heal();
+  EXPECT_EQ(wait_for_result(cancelled, leave_id, true).outcome, Outcome::kSaved);
+  EXPECT_THAT(read_identities(0), ElementsAre("alice"));
+}
+
 TEST_F(FaultTest, ProposerThatIsCutFromItsPeersGivesWayQuickly) {
   network.delay = 50ms;
   start_cluster();
@@ -278,14 +321,21 @@ TEST_P(ProposerDeathTest, MembersApplyTheLeaveWithinTwoSecondsOfItsAcknowledgeme
 
 INSTANTIATE_TEST_SUITE_P(EveryPhase, ProposerDeathTest, ::testing::Range(100, 1400, 170));
 
-TEST_F(FaultTest, PartitionedMemberCatchesUpWithinTwoSeconds) {
+// The parameter is ReplicaOptions::backoff_call_count.
+class PartitionTest : public DirectoryTest, public ::testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutBackoff, PartitionTest, ::testing::Values(0, 2000));
+
+TEST_P(PartitionTest, PartitionedMemberCatchesUpWithinTwoSeconds) {
+  backoff_call_count = GetParam();
   network.delay = 170ms;
   start_cluster();
   TestClient& alice = join("alice");
-  for (const Duration outage : {3s, 17s, 30s, 50s}) {
+  for (const Duration outage : {3s, 17s, 30s, 50s, 90s}) {
     isolate(alice.port);
     TestClient& bob = join("bob");
-    bob.core->set_heard_members({alice.core->get_member_id()});
+    bob.core->set_heard_member_source(
+        [&](TimePoint) { return std::vector{alice.core->get_member_id()}; });
     run_for(outage);
     heal();
     EXPECT_TRUE(wait_until([&] { return alice.core->get_roster() == bob.core->get_roster(); }, 2s));
@@ -296,17 +346,26 @@ TEST_F(FaultTest, LossOfAReplicaCausesNoBurstOfDatagrams) {
   start_cluster(5);
   for (int index = 0; index < 200; ++index) join("alice", "call" + std::to_string(index));
   run_for(1min);
-  // Includes the datagrams to the dead replica.
-  const auto count_datagrams = [&] {
-    size_t count = 0;
-    for (const TestClient& client : clients) count -= client.port->datagram_count;
-    run_for(15s);
-    for (const TestClient& client : clients) count += client.port->datagram_count;
-    return count;
-  };
-  const size_t normal_count = count_datagrams();
+  const size_t normal_count = count_client_datagrams(15s);
   kill_node(0);
-  for (int period = 0; period < 10; ++period) EXPECT_LE(count_datagrams(), 1.2 * normal_count);
+  for (int period = 0; period < 10; ++period)
+    EXPECT_LE(count_client_datagrams(15s), 1.2 * normal_count);
+}
+
+TEST_F(FaultTest, OutageOfALargeDirectoryCausesNoRetryStorm) {
+  backoff_call_count = 50;
+  start_cluster(5);
+  for (int index = 0; index < 100; ++index) join("alice", "call" + std::to_string(index));
+  run_for(2min);
+  const size_t normal_count = count_client_datagrams(15s);
+  for (const TestNode& node : nodes) isolate(node.client_port);
+  // Each client opens two more sessions, whose first handshake retries are quick.
+  for (int period = 0; period < 4; ++period)
+    EXPECT_LE(count_client_datagrams(15s), 5 * normal_count);
+  EXPECT_LE(count_client_datagrams(15s), 2 * normal_count);
+  heal();
+  run_for(20s);
+  EXPECT_LE(count_client_datagrams(15s), 1.2 * normal_count);
 }
 
 TEST_F(FaultTest, ClientReturnsToThePreferredReplica) {

@@ -106,6 +106,28 @@ TEST_F(MembershipTest, LatestSourceFilterWins) {
   EXPECT_TRUE(is_subscribed(members[0], members[1]));
 }
 
+TEST_F(MembershipTest, ChangeTakesThreeRoundTripsWhateverPhaseItsCallIsIn) {
+  network.delay = 50ms;
+  start_cluster(5);
+  TestClient& alice = join("alice");
+  TestClient& bob = join("bob");
+  for (Duration offset = 10ms; offset < 300ms; offset += 50ms) {
+    alice.core->set_source_filter(network.now, {});
+    run_for(offset);
+    const TimePoint start = network.now;
+    wait_for_result(bob, bob.core->set_source_filter(network.now, {}));
+    // The fourth is between the client and the proposer.
+    EXPECT_LE(network.now - start, 4 * 100ms + 10ms);
+  }
+}
+
+TEST_F(MembershipTest, JoinSendsTwoDatagramsToEachWatchedReplica) {
+  start_cluster(5);
+  TestClient& alice = join("alice");
+  run_for(10s);
+  EXPECT_EQ(alice.port->datagram_count, 2 * 3);
+}
+
 TEST_F(MembershipTest, LargestCallFitsOneRecord) {
   start_cluster();
   const std::string call_name(auth::kMaxNameSize, 'c');

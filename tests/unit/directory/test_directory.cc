@@ -80,7 +80,7 @@ void DirectoryTest::start_cluster(uint32_t node_count, uint32_t replica_count,
 }
 
 ReplicaOptions DirectoryTest::make_options(size_t index) const {
-  return {config, keys, config->directories[index].name, purge_interval};
+  return {config, keys, config->directories[index].name, purge_interval, backoff_call_count};
 }
 
 void DirectoryTest::start_node(size_t index) {
@@ -196,6 +196,14 @@ std::vector<std::string> DirectoryTest::read_identities(size_t node_index,
 void DirectoryTest::run_for(Duration duration) {
   network.run_for(duration);
   for (TestClient& client : clients) client.drain_events();
+}
+
+size_t DirectoryTest::count_client_datagrams(Duration duration) {
+  size_t count = 0;
+  for (const TestClient& client : clients) count -= client.port->datagram_count;
+  run_for(duration);
+  for (const TestClient& client : clients) count += client.port->datagram_count;
+  return count;
 }
 
 bool DirectoryTest::wait_until(const std::function<bool()>& condition, Duration timeout) {

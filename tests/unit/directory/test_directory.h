@@ -85,6 +85,8 @@ class DirectoryTest : public ::testing::Test {
                                            const std::string& call_name = "call");
 
   void run_for(Duration duration);
+  // Runs for `duration`. The count includes the datagrams that are dropped.
+  size_t count_client_datagrams(Duration duration);
   bool wait_until(const std::function<bool()>& condition, Duration timeout);
   // Drops all datagrams to and from the host of `port`.
   void isolate(const MemoryNetwork::Port* port) { isolated_hosts.insert(port->address.get_ipv4()); }
@@ -95,6 +97,7 @@ class DirectoryTest : public ::testing::Test {
   std::shared_ptr<const cluster::ClusterConfig> config;
   cluster::ClusterKeys keys;
   Duration purge_interval = 5min;
+  size_t backoff_call_count = ReplicaOptions{}.backoff_call_count;
   std::deque<TestNode> nodes;
   std::deque<TestClient> clients;
   std::set<uint32_t> isolated_hosts;
