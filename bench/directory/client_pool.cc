@@ -15,6 +15,11 @@ using membership::Outcome;
 
 // Pools differ by port, so they share these addresses.
 constexpr uint32_t kFirstClientAddress = 0x7f020000;
+// A thread that falls behind would otherwise time out all its joins, and repeat their handshakes.
+constexpr size_t kMaxOpenJoinCount = 300;
+constexpr int kMaxDrawCount = 100;
+// Keeps the busiest call within the directory's limit of 180 departures per 20 s.
+constexpr Duration kMinMembershipDuration = 1s;
 
 }  // namespace
 
@@ -59,7 +64,7 @@ void ClientPool::run_loop(const std::stop_token& stop_token) {
     }
     const bool is_drained = sockets_.poll_sockets([&](const lab::ReceivedDatagram& received) {
       const size_t index = received.destination.get_ipv4() - kFirstClientAddress;
-      if (index >= joined_count_) return;
+      if (index >= started_count_) return;
       const TimePoint now = io::read_clock();
       Bytes bytes(received.bytes.begin(), received.bytes.end());
       clients_[index].core->handle_datagram(now, received.source, bytes);
@@ -76,6 +81,7 @@ void ClientPool::run_loop(const std::stop_token& stop_token) {
     }
     std::vector<lab::Datagram*> datagrams;
     while (outbox_.get_next_due_time() != kNever) datagrams.push_back(&outbox_.take_datagram());
+    sent_datagram_count_ += datagrams.size();
     lab::send_as_trains(datagrams, emulator_statistics);
     for (lab::Datagram* datagram : datagrams) outbox_.release_datagram(*datagram);
     if (is_drained) std::this_thread::sleep_for(200us);
@@ -86,31 +92,43 @@ void ClientPool::issue_requests(TimePoint now) {
   const Workload& workload = run_.workload;
   const double seconds = to_seconds(std::min(now - run_.start_time, workload.duration));
   // Latency counts from when a request was due, so that a late generator hides no queueing.
-  const auto get_due_time = [&](size_t count, double rate) {
-    return run_.start_time + from_seconds(count / rate);
+  const auto issue_due_requests = [&](size_t& count, double rate, auto find_client, auto issue) {
+    for (; count < seconds * rate; ++count, ++run_.open_count) {
+      Client* client = find_client();
+      if (client == nullptr) return;
+      issue(*client, run_.start_time + from_seconds(count / rate));
+      update_client(now, *client);
+    }
   };
-  while (run_.join_count < seconds * workload.join_rate && joined_count_ < clients_.size()) {
-    Client& client = clients_[joined_count_++];
-    client.join_time = get_due_time(run_.join_count++, workload.join_rate);
-    ++run_.open_count;
-    start_join(now, client);
-    update_client(now, client);
-  }
-  for (; run_.read_count < seconds * workload.read_rate; ++run_.read_count, ++run_.open_count) {
-    Client& client = draw_client();
-    const membership::RequestId id = run_.read_count % 2 == 0 ? client.core->read_membership(now)
-                                                              : client.core->repeat_join(now);
-    client.request_times[id] = get_due_time(run_.read_count, workload.read_rate);
-    update_client(now, client);
-  }
-  for (; run_.change_count < seconds * workload.change_rate;
-       ++run_.change_count, ++run_.open_count) {
-    Client& client = draw_client();
-    const std::string identity = fmt::format("participant-{}", ++client.filter_count);
-    client.request_times[client.core->set_source_filter(now, {.identities = {identity}})] =
-        get_due_time(run_.change_count, workload.change_rate);
-    update_client(now, client);
-  }
+  const auto find_new_client = [&] {
+    const bool can_start = started_count_ < clients_.size() && run_.open_count < kMaxOpenJoinCount;
+    return can_start ? &clients_[started_count_++] : nullptr;
+  };
+  const auto find_member = [&] { return draw_client(now, false); };
+  const auto find_idle_member = [&] { return draw_client(now, true); };
+  issue_due_requests(run_.join_count, workload.join_rate, find_new_client,
+                     [&](Client& client, TimePoint due_time) {
+                       client.join_time = due_time;
+                       start_join(now, client);
+                     });
+  issue_due_requests(
+      run_.read_count, workload.read_rate, find_member, [&](Client& client, TimePoint due_time) {
+        client.request_times[run_.read_count % 2 == 0 ? client.core->read_membership(now)
+                                                      : client.core->repeat_join(now)] = due_time;
+      });
+  issue_due_requests(
+      run_.filter_count, workload.filter_rate, find_member,
+      [&](Client& client, TimePoint due_time) {
+        const std::string identity = fmt::format("participant-{}", ++client.filter_count);
+        client.request_times[client.core->set_source_filter(now, {.identities = {identity}})] =
+            due_time;
+      });
+  issue_due_requests(run_.rejoin_count, workload.rejoin_rate, find_idle_member,
+                     [&](Client& client, TimePoint due_time) {
+                       client.is_joined = false;
+                       client.request_times[client.core->leave(now)] = due_time;
+                       check_applied(now, client.index / kCallSize);
+                     });
   if (now - run_.start_time >= workload.duration && run_.open_count == 0 &&
       unapplied_changes_.empty()) {
     is_running_ = false;
@@ -118,10 +136,16 @@ void ClientPool::issue_requests(TimePoint now) {
   }
 }
 
-ClientPool::Client& ClientPool::draw_client() {
-  // The first 1% of the calls get 10% of the requests.
-  const double uniform = std::generate_canonical<double, 53>(random_);
-  return clients_[static_cast<size_t>(uniform * uniform * joined_count_)];
+ClientPool::Client* ClientPool::draw_client(TimePoint now, bool is_for_leave) {
+  for (int attempt = 0; attempt < kMaxDrawCount; ++attempt) {
+    // The first 1% of the calls get 10% of the draws.
+    const double uniform = std::generate_canonical<double, 53>(random_);
+    Client& client = clients_[static_cast<size_t>(uniform * uniform * started_count_)];
+    const bool can_leave =
+        client.request_times.empty() && now >= client.join_time + kMinMembershipDuration;
+    if (client.is_joined && (!is_for_leave || can_leave)) return &client;
+  }
+  return nullptr;
 }
 
 void ClientPool::start_join(TimePoint now, Client& client) {
@@ -157,23 +181,34 @@ void ClientPool::handle_result(TimePoint now, Client& client,
     return start_join(now, client);
   }
   --run_.open_count;
+  const bool is_read =
+      result.operation == Operation::kReadMembership || result.operation == Operation::kRepeatJoin;
+  if (!is_read) {
+    unapplied_changes_.emplace(client.index / kCallSize, std::pair(result.version, now));
+    check_applied(now, client.index / kCallSize);
+  }
   if (result.operation == Operation::kJoin) {
+    client.is_joined = true;
+    client.filter_count = 0;
     return measurements.join_latencies.push_back(to_milliseconds(now - client.join_time));
   }
   const double latency =
       to_milliseconds(now - client.request_times.extract(result.request_id).mapped());
+  if (result.operation == Operation::kLeave) {
+    measurements.leave_latencies.push_back(latency);
+    client.join_time = now;
+    return start_join(now, client);
+  }
   const membership::Member* member =
       client.core->get_roster().find_member(client.core->get_member_id());
   // The roster must hold every change of this member that is no longer pending.
   if (result.outcome == Outcome::kRefused || member == nullptr ||
       member->filter_version + client.request_times.size() < client.filter_count) {
     ++measurements.error_count;
-  } else if (result.operation != Operation::kSetSourceFilter) {
+  } else if (is_read) {
     measurements.read_latencies.push_back(latency);
   } else {
-    measurements.change_latencies.push_back(latency);
-    unapplied_changes_.emplace(client.index / kCallSize, std::pair(result.version, now));
-    check_applied(now, client.index / kCallSize);
+    measurements.filter_latencies.push_back(latency);
   }
 }
 
@@ -182,6 +217,7 @@ void ClientPool::check_applied(TimePoint now, size_t call_index) {
   if (change == end) return;
   membership::RosterVersion version = UINT64_MAX;
   for (size_t index = call_index * kCallSize; index < (call_index + 1) * kCallSize; ++index) {
+    if (!clients_[index].is_joined) continue;
     version = std::min(version, clients_[index].core->get_roster().version);
   }
   while (change != end) {

@@ -23,14 +23,17 @@ struct Workload {
   // Alternately read_membership and repeat_join.
   double read_rate = 0;
   // Changes of the source filter.
-  double change_rate = 0;
+  double filter_rate = 0;
+  // Leaves, each followed by a join of the same identity.
+  double rejoin_rate = 0;
 };
 
 // In milliseconds, from the first attempt until the request is saved.
 struct Measurements {
   std::vector<double> join_latencies;
   std::vector<double> read_latencies;
-  std::vector<double> change_latencies;
+  std::vector<double> filter_latencies;
+  std::vector<double> leave_latencies;
   // From a change's acknowledgement until every member of its call has the roster.
   std::vector<double> apply_delays;
   size_t refused_join_count = 0;
@@ -47,6 +50,7 @@ class ClientPool {
 
   // The result is ready when all requests are saved and applied.
   std::future<Measurements> start_workload(const Workload& workload);
+  uint64_t get_sent_datagram_count() const { return sent_datagram_count_; }
 
  private:
   struct Client final : DatagramSink {
@@ -60,6 +64,8 @@ class ClientPool {
     TimePoint join_time;
     std::map<membership::RequestId, TimePoint> request_times;
     uint32_t filter_count = 0;
+    // From the saved join until the leave is requested.
+    bool is_joined = false;
   };
 
   struct Run {
@@ -67,7 +73,8 @@ class ClientPool {
     TimePoint start_time;
     size_t join_count = 0;
     size_t read_count = 0;
-    size_t change_count = 0;
+    size_t filter_count = 0;
+    size_t rejoin_count = 0;
     size_t open_count = 0;
     Measurements measurements;
     std::promise<Measurements> result;
@@ -75,7 +82,8 @@ class ClientPool {
 
   void run_loop(const std::stop_token& stop_token);
   void issue_requests(TimePoint now);
-  Client& draw_client();
+  // Returns null if it finds no suitable member.
+  Client* draw_client(TimePoint now, bool is_for_leave);
   void start_join(TimePoint now, Client& client);
   void update_client(TimePoint now, Client& client);
   void handle_result(TimePoint now, Client& client, const membership::RequestResult& result);
@@ -89,7 +97,8 @@ class ClientPool {
   const lab::OpenSocket socket_;
   lab::DelayLine outbox_;
   std::deque<Client> clients_;
-  size_t joined_count_ = 0;
+  size_t started_count_ = 0;
+  std::atomic<uint64_t> sent_datagram_count_ = 0;
   directory::TimerQueue<size_t> timers_;
   // For each call, the acknowledged versions that some member lacks.
   std::multimap<size_t, std::pair<membership::RosterVersion, TimePoint>> unapplied_changes_;

@@ -60,6 +60,12 @@ void NodeGroup::start_node(size_t index) {
       .log_file = path / "nodes.log"});
 }
 
+void NodeGroup::signal_nodes(int signal_number) {
+  for (auto& process : processes_) {
+    if (process) process->send_signal(signal_number);
+  }
+}
+
 void NodeGroup::erase_disk(size_t index) {
   std::filesystem::remove_all(get_data_directory(index));
 }

@@ -19,6 +19,7 @@ class NodeGroup {
   const cluster::GeneratedCluster& get_cluster() const { return cluster_; }
   void start_node(size_t index);
   void kill_node(size_t index) { processes_[index].reset(); }
+  void signal_nodes(int signal_number);
   void erase_disk(size_t index);
   void wait_until_ready(size_t index) const;
 

@@ -8,6 +8,10 @@ namespace {
 // A replica that misses them all still has the accepted value, or its watchers have another
 // replica that does, and then repairs the commit itself.
 constexpr uint8_t kResendCount = 5;
+// If a commit is lost with its proposer, a watched replica repairs it 900 ms after the accept, in
+// two round trips. Up to this round trip, that leaves time for two conflicts and the push within
+// 2 s of the acknowledgement.
+constexpr Duration kMaxFastRepairRtt = 150ms;
 
 proto::Commit encode_commit(const Shard& shard, const std::string& call_name,
                             const Commit& commit) {
@@ -47,7 +51,8 @@ CommitPointer Learner::publish_value(Shard& shard, const std::string& call_name,
   return commit;
 }
 
-bool Learner::ensure_held(Shard& shard, const std::string& call_name, uint64_t version) {
+bool Learner::ensure_propagation(Shard& shard, const std::string& call_name, uint64_t version) {
+  if (is_repair_fast(shard)) return true;
   Register* entry = shard.find_register(call_name);
   if (entry == nullptr) return false;
   const size_t holder_count = std::ranges::count_if(
@@ -75,7 +80,8 @@ void Learner::handle_commit(size_t sender_slot, Shard& shard, const proto::Commi
   receipt.set_call_name(call_name);
   receipt.set_version(entry.get_committed_version());
   network_.send_to_slots(shard, is_new ? shard.get_peer_slots() : 1U << sender_slot,
-                         MessageType::kCommitReceipt, receipt);
+                         MessageType::kCommitReceipt, receipt,
+                         is_repair_fast(shard) ? kReportDelay : 0s);
   if (is_new) {
     const auto& served = message.served_incarnations();
     listener_.handle_new_commit(shard, call_name, {served.data(), served.data() + served.size()});
@@ -112,6 +118,10 @@ void Learner::handle_timeout() {
     schedule_resend(*shard, call_name, *entry);
     entry->remaining_resend_count = remaining_count;
   }
+}
+
+bool Learner::is_repair_fast(const Shard& shard) const {
+  return network_.get_base_rtt(shard) <= kMaxFastRepairRtt;
 }
 
 bool Learner::learn_commit(Shard& shard, const std::string& call_name, CommitPointer commit) {

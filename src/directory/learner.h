@@ -33,8 +33,9 @@ class Learner {
   // A majority has accepted `value` at `ballot`.
   CommitPointer publish_value(Shard& shard, const std::string& call_name, Ballot ballot,
                               ValuePointer value);
-  // Whether a majority holds a commit of `version` or later. If not, the resending starts again.
-  bool ensure_held(Shard& shard, const std::string& call_name, uint64_t version);
+  // Whether the members get `version` within 2 s even if this node fails now: a repair is fast
+  // enough, or a majority holds that commit or a later one. If not, the resending starts again.
+  bool ensure_propagation(Shard& shard, const std::string& call_name, uint64_t version);
 
   void handle_commit(size_t sender_slot, Shard& shard, const proto::Commit& message);
   void handle_receipt(size_t sender_slot, Shard& shard, const proto::CommitReceipt& receipt);
@@ -42,6 +43,7 @@ class Learner {
   TimePoint get_next_deadline() const { return resend_timers_.get_next_deadline(); }
 
  private:
+  bool is_repair_fast(const Shard& shard) const;
   // Returns whether the commit has a new version.
   bool learn_commit(Shard& shard, const std::string& call_name, CommitPointer commit);
   void schedule_resend(Shard& shard, const std::string& call_name, Register& entry);

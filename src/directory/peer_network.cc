@@ -93,14 +93,14 @@ void PeerNetwork::connect_peers() {
 
 void PeerNetwork::send_message(NodeIndex destination, MessageType type,
                                const google::protobuf::MessageLite& message) {
-  send_payload(destination, type, encode_message(message));
+  send_payload(destination, type, encode_message(message), 0s);
 }
 
 void PeerNetwork::send_to_slots(const Shard& shard, unsigned slot_mask, MessageType type,
-                                const google::protobuf::MessageLite& message) {
+                                const google::protobuf::MessageLite& message, Duration max_delay) {
   const link::Payload payload = encode_message(message);
   for (size_t slot = 0; slot < shard.nodes.size(); ++slot) {
-    if ((slot_mask >> slot & 1) != 0) send_payload(shard.nodes[slot], type, payload);
+    if ((slot_mask >> slot & 1) != 0) send_payload(shard.nodes[slot], type, payload, max_delay);
   }
 }
 
@@ -111,11 +111,12 @@ link::Payload PeerNetwork::encode_message(const google::protobuf::MessageLite& m
 }
 
 void PeerNetwork::send_payload(NodeIndex destination, MessageType type,
-                               const link::Payload& payload) {
+                               const link::Payload& payload, Duration max_delay) {
   if (destination == context_.placement.own_node) {
     local_messages_.emplace_back(type, payload);
   } else if (link::Session* session = peers_[destination].session) {
-    session->send_record(context_.now, to_integer(type), {}, payload, {});
+    session->send_record(context_.now, to_integer(type), {}, payload,
+                         {.deadline = context_.now + max_delay});
   }
 }
 

@@ -42,9 +42,10 @@ class PeerNetwork final : private link::EndpointHandler {
   // `destination` may be this node. Delivery is unreliable.
   void send_message(NodeIndex destination, MessageType type,
                     const google::protobuf::MessageLite& message);
-  // Sends to each replica of `shard` whose bit is set in `slot_mask`.
+  // Sends to each replica of `shard` whose bit is set in `slot_mask`. The message waits for up to
+  // `max_delay` to share a datagram.
   void send_to_slots(const Shard& shard, unsigned slot_mask, MessageType type,
-                     const google::protobuf::MessageLite& message);
+                     const google::protobuf::MessageLite& message, Duration max_delay = 0s);
   // Tells the peers soon that a shard has been recovered.
   void announce_status();
 
@@ -96,7 +97,8 @@ class PeerNetwork final : private link::EndpointHandler {
 
   std::optional<NodeIndex> find_initiator(ByteView credential) const;
   link::Payload encode_message(const google::protobuf::MessageLite& message) const;
-  void send_payload(NodeIndex destination, MessageType type, const link::Payload& payload);
+  void send_payload(NodeIndex destination, MessageType type, const link::Payload& payload,
+                    Duration max_delay);
   void send_challenge(NodeIndex node);
   void complete_challenge(proto::Challenge& challenge) const;
   void handle_challenge(NodeIndex sender, BootId boot_id, proto::Challenge challenge);
@@ -112,5 +114,7 @@ class PeerNetwork final : private link::EndpointHandler {
 
 // The mask of all slots for PeerNetwork::send_to_slots.
 inline constexpr unsigned kAllSlots = ~0U;
+// Its max_delay for a message that only prevents a retransmission: half of that timeout's margin.
+inline constexpr Duration kReportDelay = 40ms;
 
 }  // namespace listcast::directory

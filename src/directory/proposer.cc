@@ -133,8 +133,8 @@ void Proposer::complete_requests(Call& call) {
   const bool has_majority = network_.has_majority(*call.shard);
   operation_count_ -= std::erase_if(call.requests, [&](Request& request) {
     const bool is_committed = request.stage == Request::Stage::kCommitted;
-    if (!is_committed ||
-        !learner_.ensure_held(*call.shard, call.name, request.result.commit->value->version())) {
+    if (!is_committed || !learner_.ensure_propagation(*call.shard, call.name,
+                                                      request.result.commit->value->version())) {
       if (has_majority && context_.now < request.get_expiry_time()) return false;
       request.result = {request.was_carried || is_committed ? Status::kUnknown : Status::kRefused,
                         has_majority && call.is_waiting_for_slot ? RefusalReason::kOverloaded

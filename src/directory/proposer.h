@@ -20,7 +20,8 @@ class Proposer {
       : context_(context), store_(store), network_(network), learner_(learner) {}
 
   // Calls `handle_result`, if set, once and within 5 s; a refusal may come before returning. The
-  // callback must not call the proposer. A result is saved only once a majority holds its commit.
+  // callback must not call the proposer. A result is saved only once Learner::ensure_propagation
+  // holds.
   void submit_operation(Shard& shard, const std::string& call_name, Operation operation,
                         ResultCallback handle_result);
   bool has_operations(const std::string& call_name) const { return calls_.contains(call_name); }

@@ -23,7 +23,22 @@ bool is_corruption(const SQLite::Exception& error) {
   return code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR;
 }
 
+void execute_statement(SQLite::Statement& statement) {
+  statement.exec();
+  statement.reset();
+}
+
 }  // namespace
+
+struct RecordDatabase::WriteStatements {
+  SQLite::Database& database;
+  SQLite::Statement begin{database, "BEGIN"};
+  SQLite::Statement replace{database, "INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?)"};
+  SQLite::Statement erase{database, "DELETE FROM records WHERE id = ?"};
+  SQLite::Statement head{database,
+                         "UPDATE head SET transaction_id = ?, previous_id = ?, checksum_sum = ?"};
+  SQLite::Statement commit{database, "COMMIT"};
+};
 
 RecordDatabase::RecordDatabase(const std::filesystem::path& data_directory,
                                const std::filesystem::path& marker_path, StoredState& state)
@@ -140,16 +155,16 @@ void RecordDatabase::write_transaction(const std::vector<StorageWrite>& writes) 
 }
 
 void RecordDatabase::write_rows(const std::vector<StorageWrite>& writes) {
-  SQLite::Transaction transaction(*database_);
-  SQLite::Statement replace(*database_, "INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?)");
-  SQLite::Statement erase(*database_, "DELETE FROM records WHERE id = ?");
+  if (!statements_) statements_.reset(new WriteStatements{*database_});
+  auto& [database, begin, replace, erase, head, commit] = *statements_;
+  // After an exception, closing the database rolls the transaction back.
+  execute_statement(begin);
   for (const auto& [key, value] : writes) {
     Row& row = rows_[key];
     checksum_sum_ -= row.checksum;
     if (!value) {
       erase.bind(1, row.id);
-      erase.exec();
-      erase.reset();
+      execute_statement(erase);
       rows_.erase(key);
       continue;
     }
@@ -159,17 +174,14 @@ void RecordDatabase::write_rows(const std::vector<StorageWrite>& writes) {
     replace.bindNoCopy(2, key.data(), key.size());
     replace.bindNoCopy(3, value->data(), value->size());
     replace.bind(4, row.checksum);
-    replace.exec();
-    replace.reset();
+    execute_statement(replace);
   }
   const uint64_t previous_id = std::exchange(transaction_id_, random_() | 1);
-  SQLite::Statement head(*database_,
-                         "UPDATE head SET transaction_id = ?, previous_id = ?, checksum_sum = ?");
   head.bind(1, static_cast<int64_t>(transaction_id_));
   head.bind(2, static_cast<int64_t>(previous_id));
   head.bind(3, static_cast<int64_t>(checksum_sum_));
-  head.exec();
-  transaction.commit();
+  execute_statement(head);
+  execute_statement(commit);
 }
 
 }  // namespace listcast::directory

@@ -37,6 +37,8 @@ class RecordDatabase {
   const std::string& get_damage() const { return damage_; }
 
  private:
+  struct WriteStatements;
+
   struct Row {
     int64_t id = 0;
     uint32_t checksum = 0;
@@ -52,6 +54,7 @@ class RecordDatabase {
   RestartMarker marker_;
   SystemRandom random_;
   std::unique_ptr<SQLite::Database> database_;
+  std::unique_ptr<WriteStatements> statements_;
   absl::flat_hash_map<std::string, Row> rows_;
   int64_t last_row_id_ = 0;
   // The sum of all checksums. It reveals a missing or outdated row.

@@ -30,8 +30,8 @@ RegisterStore::RegisterStore(NodeContext& context, const StoredState& state, Sto
   load_state(state);
   for (Shard& shard : context_.shards) {
     shard.promised_counter = counter_;
-    // The first batch clears the flags of a disk that is not current, before the storage can vouch
-    // for that disk again.
+    // The first batch clears the flags of a disk that is not current, before the storage marks
+    // that disk as current again.
     dirty_shards_.insert(shard.index);
   }
   observe_counter(counter_);

@@ -91,7 +91,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
                      clients_.get_next_deadline()});
   }
 
-  void reload(ReplicaOptions options) {
+  void reload_config(ReplicaOptions options) {
     options = check_keys(std::move(options));
     const Placement placement = Placement::compute(options);
     if (placement.hash != context_.placement.hash ||
@@ -271,8 +271,8 @@ void Replica::set_wall_time(TimePoint now, WallTime wall_time) {
   implementation_->context_.wall_epoch = wall_time - now.time_since_epoch();
 }
 
-void Replica::reload(TimePoint now, ReplicaOptions options) {
-  implementation_->advance_time(now).reload(std::move(options));
+void Replica::reload_config(TimePoint now, ReplicaOptions options) {
+  implementation_->advance_time(now).reload_config(std::move(options));
 }
 
 void Replica::submit_admin_request(TimePoint now, AdminRequest request,

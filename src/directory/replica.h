@@ -133,7 +133,7 @@ class Replica {
   void set_wall_time(TimePoint now, WallTime wall_time);
   // Applies new keys and node addresses. Throws std::runtime_error, and changes nothing, for
   // options that the constructor would reject.
-  void reload(TimePoint now, ReplicaOptions options);
+  void reload_config(TimePoint now, ReplicaOptions options);
 
   // Calls `handle_result` once, within 5 s and possibly before returning. It must not call back.
   void submit_admin_request(TimePoint now, AdminRequest request,

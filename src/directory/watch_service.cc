@@ -269,7 +269,8 @@ void WatchService::report_delivery(const Shard& shard, const std::string& call_n
   for (const ClientSession* client : call.watchers) {
     if (client->roster_version != 0) delivery.add_incarnations(client->incarnation);
   }
-  network_.send_to_slots(shard, shard.get_peer_slots(), MessageType::kDelivery, delivery);
+  network_.send_to_slots(shard, shard.get_peer_slots(), MessageType::kDelivery, delivery,
+                         kReportDelay);
 }
 
 void WatchService::schedule_repair(const std::string& call_name, Call& call, TimePoint time) {

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "base/token_bucket.h"
 #include "cluster/cluster_file.h"
 #include "cluster/find_node.h"
 #include "cluster/keys_file.h"
@@ -24,9 +25,10 @@ constexpr io::UdpSocketOptions kSocketOptions{.buffer_size = 32 * 1024 * 1024,
 // Each socket is read for at most this long per iteration, so a flood on the client port leaves
 // half of the time to replica traffic, and the reverse.
 constexpr Duration kReadTimeLimit = 4ms;
-// A busy node handles what arrives in this time together, which saves wake-ups and fills the
-// datagrams between replicas. An idle node does not wait.
-constexpr Duration kMinIterationTime = 500us;
+// A busy node handles what arrives within 4 ms together, which saves wake-ups and fsync calls and
+// fills the datagrams between replicas. A node with few requests does not wait.
+constexpr double kMaxIterationsPerSecond = 250;
+constexpr double kMaxIterationBurst = 50;
 constexpr Duration kStorageRetryInterval = 2s;
 constexpr Duration kStatusLogInterval = 250ms;
 constexpr Duration kShutdownPollInterval = 10ms;
@@ -101,6 +103,7 @@ class DirectoryNode {
   }
 
   void run() {
+    TokenBucket iteration_limiter(kMaxIterationsPerSecond, kMaxIterationBurst);
     while (is_running_) {
       loop_.run_once(replica_ ? replica_->get_next_deadline() : retry_time_);
       const TimePoint now = io::read_clock();
@@ -111,8 +114,10 @@ class DirectoryNode {
       } else if (now >= retry_time_) {
         retry_storage();
       }
-      if (first_read_time_ != kNever)
-        std::this_thread::sleep_until(std::exchange(first_read_time_, kNever) + kMinIterationTime);
+      iteration_limiter.consume(now, 1);
+      if (!std::exchange(has_unread_datagrams_, false)) {
+        std::this_thread::sleep_until(iteration_limiter.get_available_time(0));
+      }
     }
     spdlog::info("directory {} stops", options_.name);
   }
@@ -176,7 +181,6 @@ class DirectoryNode {
 
   void read_socket(io::UdpSocket& socket, DatagramHandler handle_datagram) {
     const TimePoint start_time = io::read_clock();
-    first_read_time_ = std::min(first_read_time_, start_time);
     for (TimePoint now = start_time; now < start_time + kReadTimeLimit; now = io::read_clock()) {
       const std::span<const ReceivedTrain> batch = socket.receive_batch();
 
@@ -187,6 +191,7 @@ class DirectoryNode {
       }
       if (batch.size() < io::UdpSocket::kReceiveBatchSize) return;
     }
+    has_unread_datagrams_ = true;
   }
 
   void handle_signal() {
@@ -206,7 +211,7 @@ class DirectoryNode {
           get_listen_addresses(get_own_node(config_))) {
         throw cluster::ConfigError("a change of this node's listen addresses needs a restart");
       }
-      if (replica_) replica_->reload(io::read_clock(), config);
+      if (replica_) replica_->reload_config(io::read_clock(), config);
       api_->set_tokens(config.keys.admin);
       config_ = std::move(config);
       describe_config();
@@ -263,8 +268,7 @@ class DirectoryNode {
   io::UdpSocket peer_socket_;
   DirectoryNodeStatus status_;
   bool is_running_ = true;
-  // When this iteration began to read datagrams.
-  TimePoint first_read_time_ = kNever;
+  bool has_unread_datagrams_ = false;
   TimePoint retry_time_;
   TimePoint status_log_time_;
   std::string logged_summary_;

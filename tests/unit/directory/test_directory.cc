@@ -110,7 +110,7 @@ void DirectoryTest::erase_disk(size_t index) {
 
 void DirectoryTest::reload_nodes() {
   for (size_t index = 0; index < nodes.size(); ++index) {
-    if (nodes[index].replica) nodes[index].replica->reload(network.now, make_options(index));
+    if (nodes[index].replica) nodes[index].replica->reload_config(network.now, make_options(index));
   }
 }
 
