@@ -95,8 +95,10 @@ TEST_P(HomeLinkTest, FallbackAt340MillisecondRoundTripsWithJitterAndThenLoss) {
   EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap), 1000);
   // The gap has no room for a lost handshake (docs/home-links.md), so the loss starts now.
   for (Participant& participant : participants_) participant.uplink.loss_ratio = 0.02;
-  measure_for(6s);
-  EXPECT_GT(summarize_worst(kAudio).delivery_ratio, 0.95);
+  // In 6 s, the injected loss alone takes 5% of one of the 30 flows in one seed of 30.
+  measure_for(18s);
+  EXPECT_GT(summarize_worst(kAudio).delivery_ratio, 0.955);
+  EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap), 200);
   for (Participant& participant : participants_) {
     EXPECT_LE(participant.uplink.find_peak_load(failure_time), 1);
     EXPECT_THAT(participant.transport.withheld_tracks, ::testing::SizeIs(::testing::Le(4)));
