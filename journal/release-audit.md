@@ -8,7 +8,7 @@ it: 3 failures in 96 runs, with two causes.
 - In one, four packets were reported lost and none was dropped by a failover. A drain moves a client to another
   relay of its site, and only moves between sites lengthened the reorder wait. Packets that arrived late show that
   the old relay still held them when the 25 ms had passed.
-- In two, the cluster did not start. The harness drew ports from 10,000 to 30,000, and that machine's ephemeral
+- In two, the cluster did not start; the one examined found its port in use. The harness drew ports from 10,000 to 30,000, and that machine's ephemeral
   range began at 16,384, so a client's wildcard socket could hold the port on every address.
 
 ## The cluster fuzzer

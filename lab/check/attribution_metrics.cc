@@ -9,7 +9,6 @@ namespace {
 
 using history::Hop;
 using history::HopKind;
-using history::HopSample;
 using history::Verdict;
 
 // A verdict is justified by a drop at most this long before it.
