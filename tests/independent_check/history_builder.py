@@ -36,6 +36,7 @@ class HistoryBuilder:
         for number in range(2):
             self.add_request(-4 + number, number, "join", version=number + 1)
             self.add_roster(-2.95, number, 2, [0, 1])
+            self.add_event("relay_use", -2.9, participant=number, is_uplink=number == 0, relay="r0")
         self.final = self.add_event("final_call", call=0, call_id=CALL_ID, version=2,
                                     members=make_members([0, 1]))
         self.validity = self.add_event("validity", component="proxy", lateness_p99_ms=1,

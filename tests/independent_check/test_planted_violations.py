@@ -250,6 +250,31 @@ def exceed_uplink(builder):
         builder.extra_records.append((second * 10**9, 0, 2_600_000, 0, 0, 0, UPLINK_BYTES))
 
 
+@expect_failures("C5 audio flows while several or all relays are down")
+def omit_fallback(builder):
+    builder.add_fault(20, "kill", ["r0", "r1", "r2"])
+    builder.omitted.update(range(1000, PACKET_COUNT))
+
+
+@expect_failures("C2 99.9% arrive while other relays fail")
+def lose_media_beside_failure(builder):
+    builder.add_fault(10, "kill", ["r2"])
+    builder.lost.update((500, 501))
+
+
+@expect_failures()
+def keep_directory_load(builder, peak_request_count=120):
+    builder.add_fault(15, "kill", ["r0", "r1"])
+    for second in range(30):
+        builder.add_event("directory_load", second + 0.5,
+                          request_count=peak_request_count if second == 17 else 100)
+
+
+@expect_failures("C4 relay failures cause no directory burst")
+def raise_directory_load(builder):
+    keep_directory_load(builder, peak_request_count=121)
+
+
 def run_checks(modify_history, directory):
     builder = HistoryBuilder()
     modify_history(builder)

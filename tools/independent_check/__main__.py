@@ -1,11 +1,9 @@
 """Checks the output directory of `listcast-lab run`. Exits 1 on a violation, 2 on bad input."""
 import argparse
-import json
 import sys
 from pathlib import Path
 
-from .checker import check_history
-from .history import History
+from .checker import check_output_directory
 
 
 def main() -> int:
@@ -14,8 +12,7 @@ def main() -> int:
     parser.add_argument("--examples", type=int, default=3, help="violations to print per check")
     arguments = parser.parse_args()
     try:
-        scenario = json.loads((arguments.output_directory / "lab-scenario.json").read_text())
-        checks = check_history(History(scenario, arguments.output_directory))
+        checks = check_output_directory(arguments.output_directory)
     except (OSError, ValueError) as error:
         parser.error(str(error))
     for check in checks:

@@ -1,4 +1,5 @@
 """P6 and P7."""
+import math
 from collections import defaultdict
 
 import numpy as np
@@ -7,7 +8,7 @@ from .delivery import GAP_LIMIT_S
 from .faults import Process, Timeline
 from .flows import Flow
 from .history import History, Json
-from .intervals import has_overlap, subtract_intervals
+from .intervals import has_overlap
 from .report import Check
 
 Hop = tuple[str, int, str, str]
@@ -103,10 +104,7 @@ def check_lossy_paths(history: History, timeline: Timeline, flows: list[Flow]) -
     """Starts from the applications' loss, so it covers hops that each lose under 1%."""
     check = Check("P6 lossy path has a verdict in 15 s")
     verdicts = group_by_hop(history.events["verdict"])
-    used_relays: dict[tuple[int, bool], set[str]] = defaultdict(set)
-    for event in history.events["relay_use"]:
-        used_relays[event["participant"], event["is_uplink"]].add(event["relay"])
-    multiple_failures = timeline.get_relay_outages(2)
+    exempt = timeline.get_relay_outages(2) + [(-math.inf, 0)]
     failure_times = [fault.start for fault in timeline.faults
                      if fault.step["action"] not in ("heal", "resume")
                      and (fault.targets | fault.side_b) & timeline.relays]
@@ -114,10 +112,8 @@ def check_lossy_paths(history: History, timeline: Timeline, flows: list[Flow]) -
         if flow.is_video and not flow.has_clean_links:
             continue  # The sender may withhold this video on purpose.
         sender, receiver = flow.sender.participant, flow.receiver.participant
-        ingress, egress = used_relays[sender, True], used_relays[receiver, False]
-        for period in (part for whole in flow.expected_periods
-                       for part in subtract_intervals(whole, multiple_failures)):
-            send_times, delivery_times = flow.select_packets((max(period[0], 0), period[1]))
+        ingress, egress = history.used_relays[sender, True], history.used_relays[receiver, False]
+        for send_times, delivery_times in flow.iterate_expected_packets(exempt):
             lost_times = send_times[np.isnan(delivery_times)]
             for time in failure_times:  # The gap that P5 allows is not sustained loss.
                 lost_times = lost_times[np.abs(lost_times - time) > GAP_LIMIT_S]

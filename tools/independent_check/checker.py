@@ -1,5 +1,8 @@
 """Runs every check on one history."""
-from . import attribution, delivery
+import json
+from pathlib import Path
+
+from . import attribution, delivery, load
 from .faults import Timeline
 from .flows import build_flows
 from .history import History
@@ -32,10 +35,16 @@ def check_history(history: History) -> list[Check]:
         *check_membership(history, timeline),
         delivery.check_leaves(flows),
         *delivery.check_sequences(flows, unmatched),
-        delivery.check_gaps(timeline, flows),
-        delivery.check_delivery_ratio(history, timeline, flows),
-        delivery.check_uplink_load(history),
+        *delivery.check_gaps(timeline, flows),
+        *delivery.check_delivery_ratio(history, timeline, flows),
+        load.check_directory_load(history, timeline),
+        load.check_uplink_load(history),
         attribution.check_lossy_hops(history, timeline),
         attribution.check_lossy_paths(history, timeline, flows),
         attribution.check_blame(history, timeline),
     ], key=lambda check: check.name)
+
+
+def check_output_directory(directory: Path) -> list[Check]:
+    scenario = json.loads((directory / "lab-scenario.json").read_text())
+    return check_history(History(scenario, directory))

@@ -1,11 +1,11 @@
-"""P3, P4, P5, the media rule of P8, and C5."""
+"""P3, P4, P5, and the media rules of P8, C2 and C5."""
 import math
 
 import numpy as np
 
 from .faults import Timeline
 from .flows import Flow, get_source_leaves
-from .history import CORRUPT_DELIVERY, GAP_REPORT, UPLINK_BYTES, History, group_records
+from .history import CORRUPT_DELIVERY, GAP_REPORT, NO_RELAY, History
 from .intervals import Interval, pad_intervals, subtract_intervals
 from .report import Check
 
@@ -17,7 +17,6 @@ BEFORE_FAULT_S, AFTER_FAULT_S = 1, 5
 MIN_DELIVERY_RATIO = 0.999
 # Below this injected loss, a second without any delivery cannot be chance.
 HEAVY_LOSS_PERCENT = 10
-UPLINK_WINDOW_S = 2
 
 
 def check_leaves(flows: list[Flow]) -> Check:
@@ -66,64 +65,63 @@ def get_link_faults(timeline: Timeline, flow: Flow, heavy_only: bool) -> list[In
                     for hop in fault.hops)]
 
 
-def check_gaps(timeline: Timeline, flows: list[Flow]) -> Check:
-    check = Check("P5 delivery resumes in 1 s")
+def add_gap_cases(check: Check, flow: Flow, exempt: list[Interval]) -> None:
+    for send_times, delivery_times in flow.iterate_expected_packets(exempt):
+        is_delivered = ~np.isnan(delivery_times)
+        delays = (delivery_times - send_times)[is_delivered]
+        delay = delays.min() if len(delays) else 0
+        times = np.concatenate(
+            (send_times[:1] + delay, delivery_times[is_delivered], send_times[-1:] + delay))
+        index = np.argmax(np.diff(times))
+        gap = times[index + 1] - times[index]
+        check.add_case(gap <= GAP_LIMIT_S, f"{flow}: {gap:.3f} s from {times[index]:.3f} s", gap)
+
+
+def check_gaps(timeline: Timeline, flows: list[Flow]) -> list[Check]:
+    single = Check("P5 delivery resumes in 1 s")
+    multiple = Check("C5 audio flows while several or all relays are down")
     multiple_failures = timeline.get_relay_outages(2)
-    for flow in flows:
-        if not flow.is_continuous:
-            continue
-        exempt = pad_intervals(
-            multiple_failures + get_link_faults(timeline, flow, True), GAP_LIMIT_S, RECOVERY_S)
-        for period in (part for whole in flow.expected_periods
-                       for part in subtract_intervals(whole, exempt)):
-            send_times, delivery_times = flow.select_packets(period)
-            if not len(send_times):
-                continue
-            is_delivered = ~np.isnan(delivery_times)
-            delays = (delivery_times - send_times)[is_delivered]
-            delay = delays.min() if len(delays) else 0
-            times = np.concatenate(
-                (send_times[:1] + delay, delivery_times[is_delivered], send_times[-1:] + delay))
-            index = np.argmax(np.diff(times))
-            gap = times[index + 1] - times[index]
-            check.add_case(gap <= GAP_LIMIT_S, f"{flow}: {gap:.3f} s from {times[index]:.3f} s",
-                           gap)
-    return check
+    padded_failures = pad_intervals(multiple_failures, GAP_LIMIT_S, RECOVERY_S)
+    outside_failures = subtract_intervals((-math.inf, math.inf), padded_failures)
+    for flow in (flow for flow in flows if flow.is_continuous):
+        heavy_loss = pad_intervals(get_link_faults(timeline, flow, True), GAP_LIMIT_S, RECOVERY_S)
+        add_gap_cases(single, flow, heavy_loss + padded_failures)
+        if not flow.is_video:
+            add_gap_cases(multiple, flow, heavy_loss + outside_failures + [
+                (start - GAP_LIMIT_S, start + RECOVERY_S) for start, _ in multiple_failures])
+    return [single, multiple]
 
 
-def check_delivery_ratio(history: History, timeline: Timeline, flows: list[Flow]) -> Check:
+def check_delivery_ratio(history: History, timeline: Timeline, flows: list[Flow]) -> list[Check]:
     """Directory faults exempt nothing here, which is P8."""
-    check = Check("P8 99.9% arrive without a path fault")
-    faults = timeline.get_relay_outages(1) + [
-        (rebind["at_s"], rebind["at_s"])
-        for rebind in history.scenario["home_links"].get("nat_rebinds", [])]
-    expected_count, lost_times = 0, [np.empty(0)]
+    rebinds = [(rebind["at_s"], rebind["at_s"])
+               for rebind in history.scenario["home_links"].get("nat_rebinds", [])]
+    outages = pad_intervals(timeline.get_relay_outages(1), BEFORE_FAULT_S, AFTER_FAULT_S)
+    outside_outages = subtract_intervals((-math.inf, math.inf), outages)
+    without_fault, beside_fault = [], []
     for flow in (flow for flow in flows if flow.has_clean_links):
         exempt = pad_intervals(
-            faults + get_link_faults(timeline, flow, False), BEFORE_FAULT_S, AFTER_FAULT_S)
-        for whole in flow.expected_periods:
-            for period in subtract_intervals(whole, exempt):
-                send_times, delivery_times = flow.select_packets(period)
-                expected_count += len(send_times)
-                lost_times.append(send_times[np.isnan(delivery_times)])
+            rebinds + get_link_faults(timeline, flow, False), BEFORE_FAULT_S, AFTER_FAULT_S)
+        without_fault.append((flow, exempt + outages))
+        relays = (history.used_relays[flow.sender.participant, True]
+                  | history.used_relays[flow.receiver.participant, False])
+        beside_fault.append((flow, exempt + outside_outages + pad_intervals(
+            timeline.get_relay_outages(1, None if NO_RELAY in relays else frozenset(relays)),
+            BEFORE_FAULT_S, AFTER_FAULT_S)))
+    return [check_loss("P8 99.9% arrive without a path fault", without_fault),
+            check_loss("C2 99.9% arrive while other relays fail", beside_fault)]
+
+
+def check_loss(name: str, flows: list[tuple[Flow, list[Interval]]]) -> Check:
+    """Each flow is paired with its exempt periods. Every other expected packet is one case."""
+    check = Check(name)
+    lost_times = [np.empty(0)]
+    for flow, exempt in flows:
+        for send_times, delivery_times in flow.iterate_expected_packets(exempt):
+            check.case_count += len(send_times)
+            lost_times.append(send_times[np.isnan(delivery_times)])
     lost = np.concatenate(lost_times)
-    check.case_count = expected_count
-    if len(lost) > expected_count * (1 - MIN_DELIVERY_RATIO):
+    if len(lost) > check.case_count * (1 - MIN_DELIVERY_RATIO):
         check.violations.append((0, f"{len(lost)} packets lost; first, median and last at "
                                  f"{np.percentile(lost, (0, 50, 100)).round(2)} s"))
-    return check
-
-
-def check_uplink_load(history: History) -> Check:
-    check = Check("C5 offered load fits the uplink")
-    samples = history.media[history.media["kind"] == UPLINK_BYTES]
-    for (participant,), records in group_records(samples, "owner").items():
-        records = np.sort(records, order="time_ns")
-        times = records["time_ns"] / 1e9
-        totals = np.cumsum(records["argument"], dtype=np.int64)
-        window_bytes = totals - np.interp(times - UPLINK_WINDOW_S, times, totals, left=0)
-        capacity_bytes = history.get_home_link(participant)["up_mbps"] * 1e6 / 8 * UPLINK_WINDOW_S
-        ratio = window_bytes.max() / capacity_bytes
-        check.add_case(ratio <= 1, f"participant {participant}: {ratio:.2f} times its capacity "
-                       f"until {times[window_bytes.argmax()]:.1f} s", ratio)
     return check

@@ -33,6 +33,11 @@ class Timeline:
         for event in history.events["fault"]:
             self._apply_step(history.scenario["faults"][event["fault"]], event)
         self.partitions = self.get_faults("partition")
+        times = [fault.start for fault in self.faults] + [math.inf]
+        self._relay_failures = [
+            ((start, end), self.get_failed_relays(start)) for start, end in zip(times, times[1:])
+        ] + [((fault.start, fault.start), fault.targets) for fault in self.faults
+             if fault.step["action"].startswith("restart")]
 
     def get_faults(self, *actions: str) -> list[Fault]:
         return [fault for fault in self.faults if fault.step["action"] in actions]
@@ -74,14 +79,11 @@ class Timeline:
                 failed |= single[0] if single else (fault.targets | fault.side_b) & self.relays
         return failed
 
-    def get_relay_outages(self, min_relay_count: int) -> list[Interval]:
-        """Returns the periods in which at least `min_relay_count` relays had failed."""
-        times = [fault.start for fault in self.faults] + [math.inf]
-        return [(start, end) for start, end in zip(times, times[1:])
-                if len(self.get_failed_relays(start)) >= min_relay_count] + [
-            (fault.start, fault.start) for fault in self.faults
-            if fault.step["action"].startswith("restart")
-            and len(fault.targets & self.relays) >= min_relay_count]
+    def get_relay_outages(self, min_relay_count: int,
+                          relays: frozenset[Process] | None = None) -> list[Interval]:
+        """Returns when at least `min_relay_count` of `relays`, or of all relays, had failed."""
+        return [interval for interval, failed in self._relay_failures
+                if len(failed & (relays or self.relays)) >= min_relay_count]
 
     def _apply_step(self, step: Json, event: Json) -> None:
         time, action = event["time"], step["action"]

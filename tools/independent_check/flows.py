@@ -1,5 +1,6 @@
 """Pairs what each incarnation sent with what the other members of its call received."""
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -36,6 +37,14 @@ class Flow:
         send_times = self.sends["time_ns"] / 1e9
         first, last = np.searchsorted(send_times, period)
         return send_times[first:last], self.delivery_times[first:last]
+
+    def iterate_expected_packets(self, exempt: list[Interval]) -> Iterator[tuple[Array, Array]]:
+        """Yields `select_packets` of each expected period outside `exempt` that has any."""
+        for whole in self.expected_periods:
+            for period in subtract_intervals(whole, exempt):
+                send_times, delivery_times = self.select_packets(period)
+                if len(send_times):
+                    yield send_times, delivery_times
 
     def __str__(self) -> str:
         return (f"{'video' if self.is_video else 'audio'} from participant "

@@ -17,6 +17,8 @@ MEDIA_RECORD = np.dtype([("time_ns", "<i8"), ("owner", "<u4"), ("argument", "<u4
                          ("sequence", "<u4"), ("size", "<u2"), ("track", "u1"), ("kind", "u1")])
 SEND, DELIVERY, CORRUPT_DELIVERY, GAP_REPORT, UPLINK_BYTES = range(1, 6)
 VIDEO_FLAG, REJECTED_FLAG = 1, 2
+# The `relay` of a `relay_use` event while media is sent directly.
+NO_RELAY = ""
 # After a refused join, a repeated one is a new request to join.
 JOIN_KINDS = ("join", "repeat_join")
 
@@ -67,6 +69,10 @@ class History:
         self.calls: dict[int, list[Incarnation]] = defaultdict(list)
         for incarnation in self.incarnations.values():
             self.calls[incarnation.call].append(incarnation)
+        # By participant and `is_uplink`: every relay that ever carried its media.
+        self.used_relays: dict[tuple[int, bool], set[str]] = defaultdict(set)
+        for event in self.events["relay_use"]:
+            self.used_relays[event["participant"], event["is_uplink"]].add(event["relay"])
 
     def get_home_link(self, participant: int) -> Json:
         classes: list[Json] = self.scenario["home_links"]["classes"]

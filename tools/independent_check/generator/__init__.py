@@ -1,0 +1,1 @@
+"""Seeded random scenarios whose expectations follow from the requirements alone."""

@@ -1,0 +1,178 @@
+"""Each family is one kind of acceptance test, with the limits that the requirements set for it."""
+from . import faults
+from .builder import ScenarioBuilder
+from .faults import select_participants
+
+
+def add_meetings(builder: ScenarioBuilder, duration_s: float, relay_counts: list[int]) -> None:
+    """Adds a load that four cores can emulate. Home links are clean unless already added."""
+    builder.scenario["duration_s"] = duration_s
+    builder.add_sites(relay_counts)
+    if not builder.scenario["home_links"]["classes"]:
+        builder.add_home_link("first", 0.5)
+        builder.add_home_link("second", 0.5)
+    builder.add_calls("video", 10, {"camera": 0.7, "muted": 0.2, "idle": 0.1})
+    builder.add_calls("voice", 25, {"voice": 0.8, "idle": 0.2})
+    builder.add_churn(0, duration_s, builder.random.choice([1, 4]))
+    builder.add_expectation("P2", "membership_apply_max_ms", "<=", 2000)
+
+
+def expect_delivery(builder: ScenarioBuilder, start: float) -> None:
+    window = start, builder.scenario["duration_s"]
+    builder.add_expectation("main", "delivery_ratio", ">=", 0.999, window)
+    builder.add_expectation("main", "flow_delivery_ratio_p1", ">=", 0.995, window)
+
+
+def build_relay_failures(builder: ScenarioBuilder) -> None:
+    add_meetings(builder, 38, builder.random.choice([[1], [1, 2, 3], [2], [2, 5]]))
+    if builder.random.random() < 0.3:
+        faults.add_majority_failure(builder, 1, 33)
+    for time in (3, 15, 27):
+        start = time + builder.random.random()
+        faults.add_relay_failure(builder, start, start + builder.random.choice([0.1, 0.4, 2, 4, 4]))
+        faults.add_request_burst(builder, start + builder.random.uniform(-3, 1))
+    builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000)
+    expect_delivery(builder, 32)
+
+
+def build_site_failure(builder: ScenarioBuilder) -> None:
+    add_meetings(builder, 24, [1, 2, 4])
+    site, other_site = ({"type": "site", "site": name}
+                        for name in builder.random.sample(builder.sites, 2))
+    if builder.random.random() < 0.6:
+        faults.add_outage(builder, 4, 13, site)
+    else:
+        faults.add_partition(builder, 4, 13, site, other_site)
+    builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000)
+    builder.add_expectation("C2", "delivery_ratio", ">=", 0.999, exclude_faulted_flows=True)
+    builder.add_expectation("C2", "join_ack_p99_ms", "<=", 3000)
+    expect_delivery(builder, 7)
+
+
+def add_directory_faults(builder: ScenarioBuilder) -> None:
+    for time in (3, 10):
+        faults.add_minority_failure(builder, time, time + builder.random.choice([0.3, 4]))
+    faults.add_majority_failure(builder, 18, 18 + builder.random.choice([1, 5]))
+    for time in (3, 3, 10, 10, 18, 18, 22):
+        faults.add_request_burst(builder, time + builder.random.uniform(-0.5, 0.5))
+    builder.add_expectation("P1", "join_ack_p99_ms", "<=", 3000, (0, 15))
+    builder.add_expectation("P1", "join_ack_p99_ms", "<=", 3000, (26, 32))
+    builder.add_expectation("P8", "join_response_max_ms", "<=", 3050)
+
+
+def build_directory_faults(builder: ScenarioBuilder) -> None:
+    builder.add_home_link("fast", 0.5, up_mbps=500, down_mbps=500, jitter_ms=0)
+    builder.add_home_link("other", 0.5)
+    add_meetings(builder, 32, [1, 2])
+    builder.add_expectation("main", "added_delay_p99_ms", "<=", 10, home_link_classes=["fast"])
+    add_directory_faults(builder)
+    builder.add_expectation("P8", "delivery_gap_max_ms", "<=", 1000)
+    expect_delivery(builder, 0)
+
+
+def build_no_media(builder: ScenarioBuilder) -> None:
+    builder.scenario["duration_s"] = 32
+    builder.add_sites([1, 2])
+    builder.add_home_link("clean", 0.7)
+    builder.add_home_link("lossy", 0.3, loss_percent=builder.random.choice([0, 1, 3]))
+    builder.add_calls("idle", builder.random.choice([20, 300, 1000]), {"idle": 1},
+                      identifier_stride=builder.random.choice([1, 64, 65536]))
+    builder.add_churn(0, 32, builder.random.choice([10, 100]))
+    builder.add_churn(5, 25, 20, whole_calls=True)
+    add_directory_faults(builder)
+    builder.add_expectation("P2", "membership_apply_max_ms", "<=", 2000)
+
+
+def build_idle_site_failure(builder: ScenarioBuilder) -> None:
+    builder.scenario["duration_s"] = 38
+    builder.add_sites([2, 6])
+    builder.add_home_link("clean", 1)
+    builder.add_calls("idle", 1500, {"idle": 1})
+    builder.add_calls("canary", 15, {"voice": 1})
+    faults.add_outage(builder, 15, 30,
+                      {"type": "site", "site": builder.random.choice(builder.sites)})
+    builder.add_churn(26, 38, 50)
+    builder.add_expectation("P2", "membership_apply_max_ms", "<=", 2000)
+    builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000)
+    expect_delivery(builder, 18)
+
+
+def build_link_loss(builder: ScenarioBuilder) -> None:
+    add_meetings(builder, 26, [1, 2, 3])
+    first, second, third = builder.random.sample(builder.sites, 3)
+    for target in (
+            {"type": "relay_link", "from_site": first, "to_site": second,
+             "select": builder.random.choice(["busiest", "least_busy_active"])},
+            {"type": "site_link", "from_site": third, "to_site": first},
+            *({"type": "home_link", "direction": direction,
+               "of": select_participants(count=1, group="fixed")} for direction in ("up", "down"))):
+        fault_id = builder.add_fault(
+            builder.random.uniform(1, 5), 24, "link_loss", target,
+            loss_percent=builder.random.choice([2, 3, 8, 30]),
+            mean_burst_packets=builder.random.choice([1, 1, 2]))
+        builder.add_expectation("P6", "attribution_delay_max_s", "<=", 15, faults=[fault_id])
+    builder.add_calls("fixed", 3, {"camera": 0.5, "voice": 0.5}, excluded_from_churn_phases=True)
+    builder.add_expectation("C2", "delivery_ratio", ">=", 0.999, exclude_faulted_flows=True)
+
+
+def build_overload(builder: ScenarioBuilder) -> None:
+    add_meetings(builder, 26, [1, 2])
+    builder.add_fault(
+        3, 18, "relay_overload", faults.select_relay(builder.random.choice(builder.sites)),
+        cpu_quota_fraction=builder.random.choice([0.1, 0.2, 0.3, 0.5, 0.7]))
+    builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000, stream="audio")
+    builder.add_expectation("C2", "delivery_ratio", ">=", 0.999, exclude_faulted_flows=True)
+    expect_delivery(builder, 20)
+
+
+def build_lossy_home_links(builder: ScenarioBuilder) -> None:
+    builder.add_home_link("clean", 0.6)
+    builder.add_home_link(
+        "lossy", 0.4, loss_percent=builder.random.choice([0.5, 2, 5]),
+        mean_burst_packets=builder.random.choice([1, 2, 3]),
+        jitter_ms=builder.random.choice([0, 10, 30]), reorder_percent=builder.random.choice([0, 2]))
+    add_meetings(builder, 26, [1, 2, 3])
+    faults.add_relay_failure(builder, 19, 24)
+    builder.add_expectation("main", "excess_loss_percent", "<=", 0.3, (0, 18))
+    builder.add_expectation("main", "delivery_ratio", ">=", 0.999, (0, 18),
+                            home_link_classes=["clean"])
+    builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000)
+
+
+def build_fallback(builder: ScenarioBuilder) -> None:
+    builder.add_home_link("slow", 0.7, up_mbps=5)
+    builder.add_home_link("fast", 0.3)
+    add_meetings(builder, 26, [1, 2])
+    if builder.random.random() < 0.5:
+        faults.add_outage(builder, 4, 16, faults.ALL_RELAYS)
+    else:
+        faults.add_partition(builder, 4, 16, faults.ALL_RELAYS,
+                             select_participants(share=builder.random.choice([0.2, 0.6, 1])))
+    builder.add_expectation("C5", "uplink_offered_load_ratio_max", "<=", 1)
+    builder.add_expectation("C5", "delivery_ratio", ">=", 0.99, (6, 26), stream="audio")
+    builder.add_expectation("C5", "delivery_ratio", ">=", 0.99, (22, 26), stream="video")
+
+
+def build_client_faults(builder: ScenarioBuilder) -> None:
+    add_meetings(builder, 28, [1, 2, 3])
+    faults.add_outage(builder, 2, 2 + builder.random.choice([0.2, 3, 8]),
+                      select_participants(share=0.15))
+    faults.add_partition(builder, 5, 14, select_participants(share=0.2), faults.ALL_REPLICAS)
+    for _ in range(4):
+        faults.add_request_burst(builder, builder.random.uniform(1, 14))
+    builder.add_rebind(builder.random.uniform(1, 18), select_participants(share=0.3))
+    source, destination = builder.random.sample(builder.sites, 2)
+    builder.add_fault(15, 19, "link_delay", builder.random.choice([
+        {"type": "site_link", "from_site": source, "to_site": destination},
+        {"type": "home_link", "direction": builder.random.choice(["up", "down"]),
+         "of": select_participants(share=0.2)}]), added_delay_ms=builder.random.choice([30, 200]))
+    builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000)
+    expect_delivery(builder, 22)
+
+
+FAMILIES = {
+    "relay-failures": build_relay_failures, "site-failure": build_site_failure,
+    "directory-faults": build_directory_faults, "no-media": build_no_media,
+    "link-loss": build_link_loss, "overload": build_overload,
+    "lossy-home-links": build_lossy_home_links, "fallback": build_fallback,
+    "client-faults": build_client_faults, "idle-site-failure": build_idle_site_failure}
