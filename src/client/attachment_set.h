@@ -38,6 +38,8 @@ class AttachmentSet {
   void probe_idle_primary(TimePoint now);
   // Makes every relay learn this client's new address.
   void probe_all(TimePoint now);
+  // The next status of a relay supplies it again.
+  void clear_reflexive_address() { locators_.reflexive_address.reset(); }
 
   // Whether packets are waiting to be sent.
   void set_has_backlog(bool has_backlog) { has_backlog_ = has_backlog; }

@@ -221,6 +221,8 @@ void ClientCore::Implementation::process_events(TimePoint now) {
         membership.incarnation->resend_state(now);
       } else if (std::holds_alternative<membership::TicketChanged>(*event)) {
         if (membership.is_joined) membership.incarnation->apply_ticket(now);
+      } else if (std::holds_alternative<membership::AddressChanged>(*event)) {
+        if (membership.is_joined) membership.incarnation->publish_new_address(now);
       } else if (adopt_roster(now)) {
         // A copy, because a leave from within the callback clears the roster.
         listener_.on_roster_changed(RosterInfo(roster));

@@ -12,7 +12,8 @@ constexpr Duration kPunchInterval = 10s;
 // A session outlives its need until the peer has learned that this member has a relay again.
 constexpr Duration kCloseDelay = 3s;
 // At a round trip of 340 ms, the link layer's own first retry would resume audio too late.
-constexpr Duration kFirstRetryDelay = 100ms;
+constexpr Duration kRepetitionInterval = 20ms;
+constexpr uint8_t kRepetitionCount = 3;
 // No link datagram is this short, so the peer discards it.
 constexpr std::array<uint8_t, 1> kPunchDatagram{};
 
@@ -127,12 +128,14 @@ void DirectSessions::update_session(TimePoint now, Peer& peer, const SocketAddre
     if (const std::optional<Key> key = derive_session_key(peer, credential)) {
       session = &endpoint_.connect(now, address, credential, *key);
       session->set_tag(kFirstDirectSessionTag + peer.slot);
-      peer.direct_retry_time = now + kFirstRetryDelay;
+      peer.direct_retry_time = now + kRepetitionInterval;
+      peer.direct_retry_count = 0;
     }
   }
   if (session && now >= peer.direct_retry_time) {
-    peer.direct_retry_time = kNever;
-    if (!session->is_established()) session->probe(now);
+    peer.direct_retry_time =
+        ++peer.direct_retry_count < kRepetitionCount ? now + kRepetitionInterval : kNever;
+    session->repeat_handshake_request();
   }
   if (session)
     next_deadline_ = std::min({next_deadline_, peer.direct_retry_time, peer.direct_close_time});

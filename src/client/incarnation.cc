@@ -32,7 +32,8 @@ Incarnation::Incarnation(const Dependencies& dependencies, const topology::Topol
               dependencies.statistics, topology.get_config().relay.telemetry),
       uplink_planner_(peers_, sender_, router_),
       control_(peers_, router_, sender_, dependencies.directory, dependencies.statistics),
-      receiver_(peers_, attachments_, pacer_, control_, dependencies.statistics) {}
+      receiver_(peers_, attachments_, pacer_, control_, dependencies.statistics),
+      keepalive_(attachments_, peers_, pacer_, dependencies.directory) {}
 
 void Incarnation::apply_roster(TimePoint now) {
   const membership::Roster& roster = dependencies_.directory.get_roster();
@@ -62,6 +63,7 @@ void Incarnation::apply_roster(TimePoint now) {
     peer->member = other;
     peer->member.locators = locators;
     peer->is_subscribed = membership::is_subscribed(other, *member);
+    if (!peer->is_subscribed) pacer_.remove_receiver(peer->slot);
     peer->channel.set_roster_version(now, roster.version);
   }
   apply_settings(now);
@@ -71,6 +73,17 @@ void Incarnation::apply_roster(TimePoint now) {
 void Incarnation::apply_ticket(TimePoint now) {
   attachments_.set_ticket(now, dependencies_.directory.get_ticket());
   request_update(now);
+}
+
+void Incarnation::publish_new_address(TimePoint now) {
+  if (attachments_.has_relay()) return;
+  // The directory completes locators without an address with the request's source address.
+  attachments_.clear_reflexive_address();
+  published_locators_.reflexive_address.reset();
+  ++published_locators_.version;
+  dependencies_.directory.set_locators(now, published_locators_);
+  dependencies_.directory.expedite_locator_update(now);
+  handle_address_change(now);
 }
 
 void Incarnation::set_topology(TimePoint now, const topology::Topology& topology) {
@@ -139,6 +152,7 @@ void Incarnation::handle_timeout(TimePoint now) {
   }
   if (std::exchange(has_unreported_update_, false)) report_events();
   control_.handle_timeout(now);
+  keepalive_.handle_timeout(now);
   flush(now);
 }
 
@@ -153,7 +167,8 @@ TimePoint Incarnation::get_next_deadline() const {
   return std::min({update_time_, endpoint_.get_next_deadline(), attachments_.get_next_deadline(),
                    direct_sessions_.get_next_deadline(), rate_controller_.get_next_deadline(),
                    receiver_.get_next_deadline(), sender_.get_next_deadline(),
-                   control_.get_next_deadline(), pacer_.get_next_deadline()});
+                   control_.get_next_deadline(), pacer_.get_next_deadline(),
+                   keepalive_.get_next_deadline()});
 }
 
 void Incarnation::fill_statistics(ClientStatistics& statistics) const {
@@ -223,6 +238,8 @@ void Incarnation::handle_record(TimePoint now, link::Session& session, uint8_t t
 void Incarnation::handle_responsiveness_change(TimePoint now, link::Session& session) {
   if (session.get_tag() == kRelaySessionTag) {
     attachments_.handle_responsiveness_change(now, session);
+  } else if (!session.is_responsive()) {
+    keepalive_.request_keepalive(now);
   }
   request_update(now);
 }
@@ -236,13 +253,19 @@ void Incarnation::handle_feedback(TimePoint now, link::Session& session,
                                   const link::FeedbackSample& sample) {
   if (session.get_tag() == kRelaySessionTag && sample.rtt) {
     attachments_.handle_acknowledgement(now, session);
+    keepalive_.handle_acknowledgement(now);
   }
   if (rate_controller_.handle_feedback(now, session, sample)) request_update(now);
 }
 
 void Incarnation::handle_local_migration(TimePoint now, link::Session& /*session*/) {
+  handle_address_change(now);
+}
+
+void Incarnation::handle_address_change(TimePoint now) {
   if (now - kMigrationSettleTime < migration_time_) return;
   migration_time_ = now;
+  keepalive_.handle_address_change(now);
   // Idle sessions would otherwise send to the old address until their next keepalive.
   attachments_.probe_all(now);
   direct_sessions_.expire_pinholes();
@@ -278,6 +301,7 @@ void Incarnation::update_state(TimePoint now) {
   publish_locators(now);
   sender_.update_tracks(now);
   proto::PeerState state = describe_local_state();
+  keepalive_.update_tracks(now, !state.tracks().empty());
   // Without media, direct sessions carry only control, and need not be ready in advance.
   direct_sessions_.update_sessions(
       now, has_tracks ? attachments_.expects_relay_loss() : !attachments_.has_relay(),

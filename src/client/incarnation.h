@@ -3,6 +3,7 @@
 #include "client/direct_sessions.h"
 #include "client/downlink_allocation.h"
 #include "client/media_receiver.h"
+#include "client/nat_keepalive.h"
 #include "client/uplink_planner.h"
 
 namespace listcast::client {
@@ -42,6 +43,8 @@ class Incarnation final : private link::EndpointHandler {
   // Both read the directory client, whose join is saved. The first apply_roster starts the media.
   void apply_roster(TimePoint now);
   void apply_ticket(TimePoint now);
+  // The directory sees this client at a new address. Without a relay, only it can tell the peers.
+  void publish_new_address(TimePoint now);
   // `topology`, like the constructor's, stays alive until the next call has returned.
   void set_topology(TimePoint now, const topology::Topology& topology);
   // Makes every other member hear this one.
@@ -76,6 +79,7 @@ class Incarnation final : private link::EndpointHandler {
                        const link::FeedbackSample& sample) override;
   void handle_local_migration(TimePoint now, link::Session& session) override;
 
+  void handle_address_change(TimePoint now);
   void handle_media_record(TimePoint now, MemberId sender, const wire::MediaRecord& record);
   void remove_peer(TimePoint now, Peer& peer);
   void request_update(TimePoint now) { update_time_ = std::min(update_time_, now); }
@@ -105,6 +109,7 @@ class Incarnation final : private link::EndpointHandler {
   UplinkPlanner uplink_planner_;
   ControlPlane control_;
   MediaReceiver receiver_;
+  NatKeepalive keepalive_;
 
   TimePoint update_time_ = kNever;
   TimePoint migration_time_ = TimePoint::min();

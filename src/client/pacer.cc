@@ -8,6 +8,8 @@ constexpr Duration kBurstDuration = 5ms;
 // Backstops for an application that never ends a frame: MediaSender drops frames long before.
 constexpr Duration kMaxQueueTime = 1500ms;
 constexpr size_t kMaxQueuedSize = 4 << 20;
+// Audio alone can exceed the rate. That debt must not delay video for long once the rate has risen.
+constexpr Duration kMaxDebtDuration = 750ms;
 // Bounds the wakeups per second.
 constexpr Duration kMinInterval = 1ms;
 
@@ -23,15 +25,19 @@ void Pacer::set_rate(TimePoint now, std::optional<double> bits_per_second) {
 
 void Pacer::consume(TimePoint now, double byte_count) {
   if (!bucket_) return;
-  // Audio alone can exceed the rate. That debt must not delay video once the rate has risen.
-  const double max_debt = bytes_per_second_ * to_seconds(kMaxQueueTime) / 4;
+  const double max_debt = bytes_per_second_ * to_seconds(kMaxDebtDuration);
   bucket_->consume(now, std::min(byte_count, bucket_->get_tokens(now) + max_debt));
+}
+
+void Pacer::delay_video(TimePoint now, Duration duration) {
+  if (!bucket_) return;
+  consume(now, std::max(0.0, bucket_->get_tokens(now) + bytes_per_second_ * to_seconds(duration)));
 }
 
 void Pacer::send_packet(TimePoint now, OutgoingPacket packet) {
   const bool is_paced =
       packet.media_class == wire::MediaClass::kVideo && (bucket_ || !queue_.empty());
-  if (router_.is_ready() && !is_paced) return router_.send_packet(now, packet);
+  if (can_send() && !is_paced) return router_.send_packet(now, packet);
   const size_t wire_size = router_.estimate_wire_size(packet);
   if (wire_size == 0 || queued_size_ + wire_size > kMaxQueuedSize) return;
   queued_size_ += wire_size;
@@ -42,15 +48,22 @@ void Pacer::remove_receiver(size_t slot) {
   for (Entry& entry : queue_) entry.packet.receivers &= ~to_bit(slot);
 }
 
+bool Pacer::is_in_debt(TimePoint now) {
+  return bucket_ && -bucket_->get_tokens(now) > wire::kMaxMediaPayloadSize;
+}
+
 Duration Pacer::get_backlog() const {
   return bucket_ ? from_seconds(queued_size_ / bytes_per_second_) : 0ns;
 }
 
 void Pacer::handle_timeout(TimePoint now) {
-  if (queue_.empty() || !router_.is_ready()) return;
+  if (queue_.empty()) return;
   // The bucket is charged with the exact size once the link layer has sent the datagrams.
-  double allowance = bucket_ ? bucket_->get_tokens(now) : kMaxQueuedSize;
-  while (!queue_.empty() && allowance > 0) {
+  send_queued_packets(now, bucket_ ? bucket_->get_tokens(now) : kMaxQueuedSize);
+}
+
+double Pacer::send_queued_packets(TimePoint now, double allowance) {
+  while (can_send() && !queue_.empty() && allowance > 0) {
     const Entry& entry = queue_.front();
     if (now - entry.enqueue_time <= kMaxQueueTime) {
       allowance -= router_.estimate_wire_size(entry.packet);
@@ -59,10 +72,11 @@ void Pacer::handle_timeout(TimePoint now) {
     queued_size_ -= entry.wire_size;
     queue_.pop_front();
   }
+  return allowance;
 }
 
 TimePoint Pacer::get_next_deadline() const {
-  if (queue_.empty() || !router_.is_ready()) return kNever;
+  if (queue_.empty() || !can_send()) return kNever;
   const TimePoint enqueue_time = queue_.front().enqueue_time;
   if (!bucket_) return enqueue_time;
   return std::max(enqueue_time,

@@ -15,11 +15,18 @@ class Pacer {
   explicit Pacer(const Router& router) : router_(router) {}
 
   void set_rate(TimePoint now, std::optional<double> bits_per_second);
+  void set_holds_media(bool holds_media) { holds_media_ = holds_media; }
   // Accounts for bytes that left the socket, whether or not they came through the pacer.
   void consume(TimePoint now, double byte_count);
+  // Holds video for at least `duration` from `now`.
+  void delay_video(TimePoint now, Duration duration);
 
   void send_packet(TimePoint now, OutgoingPacket packet);
+  // Sends while `allowance`, in bytes, is positive, whatever the rate. Returns what is left of it.
+  double send_queued_packets(TimePoint now, double allowance);
   void remove_receiver(size_t slot);
+  // Whether more than a packet's worth has been sent ahead of the rate.
+  bool is_in_debt(TimePoint now);
   // How long the waiting video needs to leave.
   Duration get_backlog() const;
 
@@ -33,7 +40,10 @@ class Pacer {
     size_t wire_size = 0;
   };
 
+  bool can_send() const { return router_.is_ready() && !holds_media_; }
+
   const Router& router_;
+  bool holds_media_ = false;
   std::optional<TokenBucket> bucket_;
   double bytes_per_second_ = 0;
   std::deque<Entry> queue_;

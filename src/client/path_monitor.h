@@ -15,8 +15,8 @@ class QueueDelayFilter {
       window_end_ = now + kWindow;
     }
     minimum_ = std::min(minimum_, one_way_delay);
-    ++sample_count_;
     queue_delay_ = one_way_delay - std::min(minimum_, previous_minimum_);
+    if (queue_delay_ <= kMaxBaseSampleDelay) ++base_sample_count_;
     calibration_ += may_be_queued ? 1 : kUnqueuedSampleWeight;
   }
 
@@ -26,7 +26,7 @@ class QueueDelayFilter {
 
   // The minimum of a few samples is above the true base delay by about this much.
   Duration get_base_delay_error() const {
-    return kAssumedDelayNoise / std::max<int64_t>(sample_count_, 1);
+    return kAssumedDelayNoise / std::max<int64_t>(base_sample_count_, 1);
   }
 
  private:
@@ -34,6 +34,8 @@ class QueueDelayFilter {
   // controller tolerates, and follows a changed route and clock drift.
   static constexpr Duration kWindow = 2s;
   static constexpr Duration kAssumedDelayNoise = 40ms;
+  // A sample that has waited longer says nothing about the base delay.
+  static constexpr Duration kMaxBaseSampleDelay = 15ms;
   static constexpr uint64_t kUnqueuedSampleWeight = 15;
 
   Duration minimum_ = Duration::max();
@@ -41,7 +43,7 @@ class QueueDelayFilter {
   Duration queue_delay_{};
   TimePoint window_end_ = TimePoint::min();
   uint64_t calibration_ = 0;
-  int64_t sample_count_ = 0;
+  int64_t base_sample_count_ = 0;
 };
 
 // What the feedback of one session says about the home link.

@@ -44,8 +44,12 @@ constexpr Duration kMinDecreaseInterval = 500ms;
 
 // A probe is sent only into an empty queue.
 constexpr Duration kMaxQueueDelayForProbe = 15ms;
-// A feedback frame this soon after the padding measures when the padding left the queue.
-constexpr Duration kProbeMarkerDelay = 1ms;
+// The pacer's backlog and the keyframes of a return would come on top of a full uplink.
+constexpr Duration kPacingLingerTime = 1s;
+// The relay's pacing rate leaves room for a queue beyond a probe's to drain in this time.
+constexpr Duration kDownlinkDrainTime = 500ms;
+constexpr Duration kProbeQueueDelay = 30ms;
+constexpr double kMaxDrainRatio = 0.25;
 // A DownlinkControl record can be lost, so it is repeated; one that ends pacing, for a while.
 constexpr Duration kControlInterval = 300ms;
 constexpr Duration kControlRepetitionTime = 2s;
@@ -59,7 +63,10 @@ bool differs_significantly(double value, double reference) {
 void RateController::send_train(const SocketAddress& destination, ByteView train,
                                 size_t datagram_size) {
   const size_t datagram_count = (train.size() + datagram_size - 1) / datagram_size;
-  sent_bytes_ += train.size() + datagram_count * link::get_header_overhead(destination);
+  const size_t wire_size = train.size() + datagram_count * link::get_header_overhead(destination);
+  sent_bytes_ += wire_size;
+  if (link::get_datagram_type(train[0]) != link::DatagramType::kData)
+    unreported_bytes_ += wire_size;
   sink_.send_train(destination, train, datagram_size);
 }
 
@@ -67,6 +74,7 @@ void RateController::commit_sent_bytes(TimePoint now) {
   if (sent_bytes_ == committed_sent_bytes_) return;
   // An idle client keeps no log.
   if (uplink_demand_.bits_per_second > 0) uplink_.add_arrival(now, committed_sent_bytes_);
+  if (unreported_bytes_ > 0) uplink_.add_lost_bytes(std::exchange(unreported_bytes_, 0));
   pacer_.consume(now, sent_bytes_ - committed_sent_bytes_);
   committed_sent_bytes_ = sent_bytes_;
 }
@@ -75,13 +83,13 @@ void RateController::count_received_datagram(TimePoint now, const SocketAddress&
                                              size_t size) {
   if (now - std::exchange(receive_time_, now) > kMinStallDuration) handle_stall(now);
   downlink_totals_.received_bytes += size + link::get_header_overhead(source);
-  if (downlink_.is_limited()) downlink_.add_departure(now, downlink_totals_.received_bytes, 1);
+  if (downlink_.is_limited()) downlink_.add_departure(now, downlink_totals_.received_bytes);
 }
 
 void RateController::handle_stall(TimePoint now) {
   stall_end_time_ = now + kStallRecoveryTime;
-  uplink_detector_.reset();
-  downlink_detector_.reset();
+  uplink_detector_.discard_samples();
+  downlink_detector_.discard_samples();
 }
 
 void RateController::handle_established(const link::Session& session) {
@@ -134,8 +142,9 @@ bool RateController::handle_feedback(TimePoint now, link::Session& session,
 void RateController::set_mode(TimePoint now, TransportMode mode) {
   const bool has_direct_receivers = mode == TransportMode::kMixed || mode == TransportMode::kDirect;
   if (std::exchange(has_direct_receivers_, has_direct_receivers) == has_direct_receivers) return;
-  uplink_detector_.reset();
+  uplink_detector_.discard_samples();
   uplink_uncongested_time_ = now;
+  pacing_end_time_ = now + kPacingLingerTime;
   update_pacer(now);
 }
 
@@ -159,18 +168,12 @@ std::optional<double> RateController::get_downlink_capacity() const {
   return downlink_.get_bits_per_second();
 }
 
-void RateController::handle_timeout(TimePoint now) {
-  if (now < probe_marker_time_) return;
-  probe_marker_time_ = kNever;
-  for (link::Session* session : list_media_sessions()) session->probe(now);
-}
-
 PathMonitor& RateController::get_path(TimePoint now, const link::Session& session) {
   const auto found = std::ranges::find(paths_, &session, &PathMonitor::session);
   if (found != paths_.end() && now - found->feedback_time < kPathExpiry) return *found;
   std::erase_if(paths_,
                 [&](const PathMonitor& path) { return now - path.feedback_time >= kPathExpiry; });
-  uplink_detector_.reset();
+  uplink_detector_.discard_samples();
   const link::SessionStatistics& statistics = session.get_statistics();
   return paths_.emplace_back(PathMonitor{
       .session = &session, .outbound = statistics.outbound, .inbound = statistics.inbound});
@@ -194,6 +197,9 @@ bool RateController::update_delivery_ratio(TimePoint now, PathMonitor& path,
   const auto received_count =
       static_cast<int64_t>(outbound.received_count - previous.received_count);
   uplink_.handle_loss(now, expected_count - received_count);
+  if (expected_count > received_count) {
+    uplink_.add_lost_bytes((expected_count - received_count) * link::PathMtu::kMaxMtu);
+  }
   const bool was_clean = uplink_received_count_ >= uplink_expected_count_ * kCleanDeliveryRatio;
   const Duration interval = now - std::exchange(uplink_feedback_time_, now);
   const double weight = std::exp(-to_seconds(interval) / to_seconds(kDeliveryRatioTime));
@@ -215,8 +221,7 @@ void RateController::estimate_uplink(TimePoint now, PathMonitor& path,
   if (path.uplink.is_calibrated() && delivery_ratio >= kMinDeliveryRatio &&
       queue_delay <= kMaxProvingQueueDelay) {
     uplink_.add_departure(
-        sample.outbound_send_time + queue_delay + path.uplink.get_base_delay_error(), byte_total,
-        delivery_ratio);
+        sample.outbound_send_time + queue_delay + path.uplink.get_base_delay_error(), byte_total);
     if (queue_delay >= kBurstQueueDelay && !has_direct_receivers_ && !sample.is_peer_backlogged &&
         uplink_.get_bits_per_second() >= uplink_demand_.bits_per_second * kBurstHeadroomRatio &&
         uplink_.compute_max_queue_delay(sample.outbound_send_time, byte_total) >=
@@ -228,7 +233,7 @@ void RateController::estimate_uplink(TimePoint now, PathMonitor& path,
   if (!has_direct_receivers_) {
     if (path.session != attachments_.get_primary_session()) return;
     if (sample.is_peer_backlogged && queue_delay < kMaxRelayBacklog)
-      return uplink_detector_.reset();
+      return uplink_detector_.discard_samples();
     if (const auto capacity =
             uplink_detector_.add_sample({sample.peer_time, queue_delay, outbound.received_bytes,
                                          outbound.expected_count, outbound.received_count},
@@ -250,11 +255,13 @@ void RateController::estimate_uplink(TimePoint now, PathMonitor& path,
 void RateController::handle_uplink_saturation(TimePoint now, double bits_per_second,
                                               Duration queue_delay) {
   uplink_.handle_saturation(now, bits_per_second);
-  update_pacer(now);
-  if (now - kMinDecreaseInterval < uplink_saturation_time_) return;
   uplink_saturation_time_ = now;
-  // Video waits until the modem's queue has drained, because audio cannot overtake it there.
-  pacer_.consume(now, bits_per_second / 8 * to_seconds(queue_delay));
+  prober_.stop_probe();
+  update_pacer(now);
+  // Video waits until the modem's queue has drained, because audio cannot overtake it there. What
+  // the queue has dropped counts too, so that the mean offered load returns to the capacity.
+  pacer_.delay_video(now, std::max(queue_delay, uplink_.compute_max_queue_delay(
+                                                    now, sent_bytes_, kUplinkPacingRatio)));
 }
 
 void RateController::estimate_downlink(TimePoint now, PathMonitor& path,
@@ -277,28 +284,30 @@ void RateController::estimate_downlink(TimePoint now, PathMonitor& path,
 }
 
 void RateController::probe_uplink(TimePoint now) {
-  if (!is_uplink_paced() || uplink_demand_.bits_per_second == 0 ||
+  if (!is_uplink_paced_ || prober_.is_probing() || pacer_.is_in_debt(now) ||
+      uplink_demand_.bits_per_second == 0 ||
       find_shared_queue_delay(now, &PathMonitor::uplink) > kMaxQueueDelayForProbe) {
     return;
   }
   const bool is_urgent = uplink_demand_.is_restricted || pacer_.get_backlog() > kMaxFeedbackAge;
-
-  const size_t size = uplink_.poll_probe(now, is_urgent);
-  if (size == 0) return;
-  // Spreading the padding keeps it from queueing in any one receiver's downlink.
-  const std::vector<link::Session*> sessions = list_media_sessions();
-  for (link::Session* session : sessions) session->send_padding(now, size / sessions.size());
-  probe_marker_time_ = now + kProbeMarkerDelay;
+  if (const auto probe = uplink_.poll_probe(now, is_urgent)) {
+    prober_.start_probe(now, *probe, sent_bytes_);
+  }
 }
 
 void RateController::control_downlink(TimePoint now) {
   link::Session& session = *attachments_.get_primary_session();
   wire::DownlinkControl control;
   if (const auto capacity = get_downlink_capacity()) {
-    control.pacing_rate_kbps = *capacity * kDownlinkPacingRatio / 1000;
+    const double drain_ratio =
+        std::clamp(to_seconds(downlink_totals_.queue_delay - kProbeQueueDelay) /
+                       to_seconds(kDownlinkDrainTime),
+                   0.0, kMaxDrainRatio);
+    control.pacing_rate_kbps = *capacity * (kDownlinkPacingRatio - drain_ratio) / 1000;
     control_end_time_ = now + kControlRepetitionTime;
     if (downlink_totals_.queue_delay <= kMaxQueueDelayForProbe) {
-      control.padding_size = downlink_.poll_probe(now, downlink_demand_.is_restricted);
+      control.padding_size =
+          downlink_.poll_probe(now, downlink_demand_.is_restricted).value_or(Probe{}).burst_size;
     }
   }
   const bool is_current = &session == controlled_session_ && control.padding_size == 0 &&
@@ -314,22 +323,18 @@ void RateController::control_downlink(TimePoint now) {
 }
 
 void RateController::update_pacer(TimePoint now) {
+  // While the last relay is in doubt, duplicated keyframes would delay the direct handshakes.
+  const bool is_paced =
+      (get_uplink_capacity() || attachments_.expects_relay_loss() || now < pacing_end_time_) &&
+      !uplink_.is_fast(uplink_demand_.bits_per_second);
   const double rate = uplink_.get_bits_per_second() * kUplinkPacingRatio;
-  pacer_.set_rate(now, is_uplink_paced() ? std::optional(rate) : std::nullopt);
-}
-
-bool RateController::is_uplink_paced() const {
-  return get_uplink_capacity() && !uplink_.is_fast(uplink_demand_.bits_per_second);
-}
-
-std::vector<link::Session*> RateController::list_media_sessions() const {
-  std::vector<link::Session*> sessions;
-  if (attachments_.has_relay()) sessions.push_back(attachments_.get_primary_session());
-  for (const Peer& peer : peers_.list()) {
-    link::Session* session = peer.route == Route::kDirect ? peer.find_direct_session() : nullptr;
-    if (session && session->is_responsive()) sessions.push_back(session);
+  pacer_.set_rate(now, is_paced ? std::optional(rate) : std::nullopt);
+  if (!is_paced) prober_.stop_probe();
+  // What was sent unpaced may still be queued.
+  if (is_paced && !is_uplink_paced_) {
+    pacer_.delay_video(now, uplink_.compute_max_queue_delay(now, sent_bytes_));
   }
-  return sessions;
+  is_uplink_paced_ = is_paced;
 }
 
 }  // namespace listcast::client

@@ -4,6 +4,7 @@
 #include "client/pacer.h"
 #include "client/path_monitor.h"
 #include "client/saturation_detector.h"
+#include "client/uplink_prober.h"
 
 namespace listcast::client {
 
@@ -21,7 +22,7 @@ class RateController final : public DatagramSink {
 
   RateController(DatagramSink& sink, Pacer& pacer, const PeerTable& peers,
                  const AttachmentSet& attachments)
-      : sink_(sink), pacer_(pacer), peers_(peers), attachments_(attachments) {}
+      : sink_(sink), pacer_(pacer), attachments_(attachments), prober_(pacer, peers, attachments) {}
 
   void send_train(const SocketAddress& destination, ByteView train, size_t datagram_size) override;
   // Dates what has been sent since the previous call.
@@ -40,8 +41,8 @@ class RateController final : public DatagramSink {
   std::optional<double> get_uplink_capacity() const;
   std::optional<double> get_downlink_capacity() const;
 
-  void handle_timeout(TimePoint now);
-  TimePoint get_next_deadline() const { return probe_marker_time_; }
+  void handle_timeout(TimePoint now) { prober_.handle_timeout(now, sent_bytes_); }
+  TimePoint get_next_deadline() const { return prober_.get_next_deadline(); }
 
  private:
   PathMonitor& get_path(TimePoint now, const link::Session& session);
@@ -57,34 +58,36 @@ class RateController final : public DatagramSink {
   void probe_uplink(TimePoint now);
   void control_downlink(TimePoint now);
   void update_pacer(TimePoint now);
-  bool is_uplink_paced() const;
-  // Returns the sessions that carry this client's media.
-  std::vector<link::Session*> list_media_sessions() const;
 
   DatagramSink& sink_;
   Pacer& pacer_;
-  const PeerTable& peers_;
   const AttachmentSet& attachments_;
+  UplinkProber prober_;
   std::vector<PathMonitor> paths_;
   bool has_direct_receivers_ = false;
   TimePoint stall_end_time_ = TimePoint::min();
 
   // The uplink keeps its whole margin, because it must never be offered more than it carries.
-  CapacityEstimator uplink_{1.0};
+  CapacityEstimator uplink_{{.rising_burst_duration = 40ms, .rising_probe_duration = 130ms}};
   SaturationDetector uplink_detector_;
   Demand uplink_demand_;
   double allocated_uplink_capacity_ = 0;
   uint64_t sent_bytes_ = 0;
   uint64_t committed_sent_bytes_ = 0;
+  // Uncommitted MTU probes and handshakes. No feedback reports their loss.
+  uint64_t unreported_bytes_ = 0;
   // Decaying sums over all paths, for the recent delivery ratio.
   double uplink_expected_count_ = 0;
   double uplink_received_count_ = 0;
   TimePoint uplink_feedback_time_;
   TimePoint uplink_uncongested_time_;
   TimePoint uplink_saturation_time_ = TimePoint::min();
-  TimePoint probe_marker_time_ = kNever;
+  // Pacing outlasts the last direct receiver until then.
+  TimePoint pacing_end_time_ = TimePoint::min();
+  bool is_uplink_paced_ = false;
 
-  CapacityEstimator downlink_{1.08};
+  // A relay can only send bursts.
+  CapacityEstimator downlink_{{.rising_burst_duration = 60ms, .max_margin_refund = 1.08}};
   SaturationDetector downlink_detector_;
   Demand downlink_demand_;
   double allocated_downlink_capacity_ = 0;

@@ -7,7 +7,7 @@ namespace listcast::client {
 
 // What one hop adds to a packet: IP, UDP, link, record and end-to-end headers, without the list.
 inline constexpr size_t kPacketOverhead = 64;
-inline constexpr size_t kListEntrySize = 7;
+inline constexpr size_t kListEntrySize = sizeof(wire::Receiver);
 
 struct OutgoingPacket {
   wire::MediaClass media_class = wire::MediaClass::kAudio;

@@ -14,6 +14,13 @@ constexpr Duration kSaturatedQueueDelay = 70ms;
 // suddenly lost a third of its capacity.
 constexpr double kSuspiciousRateRatio = 0.7;
 constexpr Duration kSuspiciousQueueDelay = 140ms;
+// A capacity below this multiple of the load stops video until the next keyframe. Without loss,
+// that needs a longer or longer-lasting queue than a transient overload of a host or path causes.
+constexpr double kDisruptiveRateRatio = 1.3;
+constexpr Duration kMaxTransientQueueDelay = 350ms;
+constexpr Duration kMaxTransientDuration = 1200ms;
+constexpr double kMaxTransientLossRatio = 0.05;
+constexpr Duration kLoadInterval = 1s;
 // A real queue grows or drains by at least this much, unless it is full and drops.
 constexpr Duration kMinQueueDelayRange = 30ms;
 constexpr double kMinCongestionLossRatio = 0.15;
@@ -29,8 +36,10 @@ std::optional<double> SaturationDetector::add_sample(const DeliverySample& sampl
                                                      double proven_bits_per_second) {
   if (sample.queue_delay < kBusyQueueDelay) {
     busy_samples_.clear();
+    measure_load(sample);
     return std::nullopt;
   }
+  if (busy_samples_.empty()) busy_start_time_ = sample.time;
   std::erase_if(busy_samples_, [&](const DeliverySample& old) {
     return sample.time - old.time > kMaxBusyDuration || old.time > sample.time;
   });
@@ -42,27 +51,58 @@ std::optional<double> SaturationDetector::add_sample(const DeliverySample& sampl
   const double bytes_per_second = byte_count / to_seconds(sample.time - first.time);
   const uint64_t expected_count = sample.expected_count - first.expected_count;
   const uint64_t received_count = sample.received_count - first.received_count;
-  const bool is_dropping = expected_count >= kMinLossSampleSize &&
-                           received_count < expected_count * (1 - kMinCongestionLossRatio);
+  const double loss_ratio = expected_count >= kMinLossSampleSize
+                                ? 1 - static_cast<double>(received_count) / expected_count
+                                : 0;
+  if (loss_ratio > kMinCongestionLossRatio) return bytes_per_second * 8;
+
   const auto [shortest, longest] =
       std::ranges::minmax(busy_samples_, {}, &DeliverySample::queue_delay);
   const bool is_suspicious = bytes_per_second * 8 < proven_bits_per_second * kSuspiciousRateRatio;
   const Duration threshold = is_suspicious ? kSuspiciousQueueDelay : kSaturatedQueueDelay;
-  if (!is_dropping && (longest.queue_delay < threshold ||
-                       longest.queue_delay - shortest.queue_delay < kMinQueueDelayRange)) {
+  const bool may_be_transient =
+      bytes_per_second * 8 < load_bits_per_second_ * kDisruptiveRateRatio &&
+      loss_ratio <= kMaxTransientLossRatio && longest.queue_delay < kMaxTransientQueueDelay &&
+      sample.time - busy_start_time_ < kMaxTransientDuration;
+  if (may_be_transient || longest.queue_delay < threshold ||
+      longest.queue_delay - shortest.queue_delay < kMinQueueDelayRange ||
+      !is_delivery_even(bytes_per_second)) {
     return std::nullopt;
   }
-  // A bottleneck delivers evenly. A stalled process delivers its backlog at once.
+  return bytes_per_second * 8;
+}
+
+void SaturationDetector::discard_samples() {
+  busy_samples_.clear();
+  load_sample_.reset();
+}
+
+void SaturationDetector::measure_load(const DeliverySample& sample) {
+  // The clock and the counters restart with a new session.
+  if (load_sample_ && sample.time >= load_sample_->time &&
+      sample.received_bytes >= load_sample_->received_bytes) {
+    const Duration interval = sample.time - load_sample_->time;
+    if (interval < kLoadInterval) return;
+    load_bits_per_second_ =
+        (sample.received_bytes - load_sample_->received_bytes) * 8 / to_seconds(interval);
+  }
+  load_sample_ = sample;
+}
+
+// A bottleneck delivers evenly. A stalled process delivers its backlog at once.
+bool SaturationDetector::is_delivery_even(double bytes_per_second) const {
+  const double byte_count =
+      busy_samples_.back().received_bytes - busy_samples_.front().received_bytes;
   double burst_size = 0;
-  for (size_t index = 1; index < busy_samples_.size() && !is_dropping; ++index) {
+  for (size_t index = 1; index < busy_samples_.size(); ++index) {
     const DeliverySample& before = busy_samples_[index - 1];
     const DeliverySample& after = busy_samples_[index];
     const double even_share = bytes_per_second * to_seconds(after.time - before.time);
     burst_size =
         std::max(0.0, burst_size + (after.received_bytes - before.received_bytes) - 2 * even_share);
-    if (burst_size > kBurstAllowanceBytes + byte_count / 10) return std::nullopt;
+    if (burst_size > kBurstAllowanceBytes + byte_count / 10) return false;
   }
-  return bytes_per_second * 8;
+  return true;
 }
 
 }  // namespace listcast::client

@@ -21,11 +21,19 @@ struct DeliverySample {
 class SaturationDetector {
  public:
   // Returns the capacity in bits per second while the link is saturated. A capacity far below
-  // `proven_bits_per_second`, which the link has carried before, needs stronger evidence.
+  // `proven_bits_per_second`, which the link has carried before, needs stronger evidence, and one
+  // that leaves no room for the recent load needs the strongest.
   std::optional<double> add_sample(const DeliverySample& sample, double proven_bits_per_second);
-  void reset() { busy_samples_.clear(); }
+  void discard_samples();
 
  private:
+  void measure_load(const DeliverySample& sample);
+  bool is_delivery_even(double bytes_per_second) const;
+
+  // The mean delivery rate between two recent samples without a queue, and the later of them.
+  double load_bits_per_second_ = 0;
+  std::optional<DeliverySample> load_sample_;
+  Duration busy_start_time_{};
   std::vector<DeliverySample> busy_samples_;
 };
 

@@ -72,6 +72,7 @@ enum class ControlType : uint8_t {
   kPathChallenge,  // `value` is random
   kPathResponse,   // `value` repeats the challenge
   kMtuProbeAck,    // `value` is the probe's size
+  kKeepalive,      // `value` is 0
 };
 
 struct [[gnu::packed]] ControlFrame {

@@ -79,6 +79,12 @@ void Session::set_retries_slowly(TimePoint now, bool retries_slowly) {
   liveness_.set_retries_slowly(retries_slowly);
 }
 
+void Session::send_keepalive(TimePoint now) {
+  if (is_established() && !has_recent_media(now)) {
+    send_control(peer_address_, ControlType::kKeepalive, 0);
+  }
+}
+
 void Session::handle_timeout(TimePoint now) {
   if (now >= get_expiry_time()) {
     handle_disconnection(now);

@@ -48,10 +48,16 @@ class Session {
   void send_feedback(TimePoint now);
   // Replaces EndpointOptions::idle_interval for this session. Both ends use the same value.
   void set_idle_interval(TimePoint now, Duration interval);
+  // Sends another copy of an unanswered handshake request, outside the retry schedule.
+  void repeat_handshake_request();
   // For an initiator whose peer's failure and recovery are not urgent. Probes use the timeouts of
   // an idle session, and retries back off to the idle interval, so a peer that restarts meets its
   // initiators over that interval.
   void set_retries_slowly(TimePoint now, bool retries_slowly);
+
+  // Shows the peer this end's current address with an unanswered datagram, unless recent media has
+  // done so. It moves no deadline.
+  void send_keepalive(TimePoint now);
 
   // Keeps the session at the base MTU. Probes of many sessions at once can fill a slow uplink.
   void disable_mtu_discovery() { discovers_mtu_ = false; }

@@ -49,6 +49,10 @@ void Session::send_handshake_request(TimePoint now) {
   endpoint_.sink_.send_datagram(peer_address_, attempt_->handshake.get_request());
 }
 
+void Session::repeat_handshake_request() {
+  if (attempt_) endpoint_.sink_.send_datagram(peer_address_, attempt_->handshake.get_request());
+}
+
 void Session::handle_handshake_response(TimePoint now, ByteView datagram) {
   if (!attempt_) return;
   const std::optional<HandshakeResult> result = attempt_->handshake.read_response(datagram);

@@ -124,6 +124,8 @@ void Session::handle_control(TimePoint now, const ControlFrame& frame) {
     case ControlType::kMtuProbeAck:
       path_mtu_.handle_acknowledgement(frame.value + get_header_overhead(peer_address_));
       break;
+    case ControlType::kKeepalive:
+      break;
   }
 }
 

@@ -51,6 +51,10 @@ void DirectoryClient::handle_address_change(TimePoint now) {
   incarnation_->handle_address_change(now);
 }
 
+void DirectoryClient::send_keepalive(TimePoint now) {
+  incarnation_->connections_.send_keepalive(now);
+}
+
 void DirectoryClient::set_cluster(TimePoint now,
                                   std::shared_ptr<const cluster::ClusterConfig> cluster) {
   incarnation_->connections_.set_cluster(now, std::move(cluster));

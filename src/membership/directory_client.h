@@ -20,6 +20,8 @@ namespace listcast::membership {
 struct RosterChanged {};
 // get_ticket() was renewed. Use it for later attachments and reconnections.
 struct TicketChanged {};
+// The replica that takes this member's requests has validated a new address of this host.
+struct AddressChanged {};
 // The directory no longer lists this member, for a reason other than its own leave().
 struct MemberRemoved {
   RemovalReason reason{};
@@ -30,8 +32,8 @@ struct DirectoryUnreachable {};
 
 // A saved join reports RequestResult, then RosterChanged. If the member was removed before the
 // answer arrived, it has no ticket and MemberRemoved follows instead.
-using DirectoryEvent =
-    std::variant<RequestResult, RosterChanged, TicketChanged, MemberRemoved, DirectoryUnreachable>;
+using DirectoryEvent = std::variant<RequestResult, RosterChanged, TicketChanged, AddressChanged,
+                                    MemberRemoved, DirectoryUnreachable>;
 
 struct JoinParameters {
   // Names the call and the identity.
@@ -84,6 +86,8 @@ class DirectoryClient {
   void set_heard_member_source(HeardMemberSource source);
   // Call it when this host's address has changed (NAT rebinding), so that pushes reach it again.
   void handle_address_change(TimePoint now);
+  // Sends one unanswered datagram, which causes AddressChanged after a NAT rebinding.
+  void send_keepalive(TimePoint now);
   // Replaces node addresses and directory keys.
   void set_cluster(TimePoint now, std::shared_ptr<const cluster::ClusterConfig> cluster);
 

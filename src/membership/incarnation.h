@@ -62,6 +62,7 @@ class Incarnation final : ReplicaConnections::Listener, RequestTracker::Listener
   void handle_removal_response(TimePoint now, const proto::Response& response);
   void handle_session_loss(TimePoint now, size_t rank) override;
   void handle_connection_change(TimePoint now) override { tracker_.handle_connection_change(now); }
+  void handle_new_address() override { events_.emplace_back(AddressChanged{}); }
 
   void handle_outcome(TimePoint now, RequestResult result) override;
 

@@ -145,6 +145,11 @@ void ReplicaConnections::poll_all(TimePoint now) {
   for (Connection& connection : connections_) renew_watch(now, connection);
 }
 
+void ReplicaConnections::send_keepalive(TimePoint now) {
+  const auto preferred = std::ranges::find(connections_, State::kHealthy, &Connection::state);
+  if (preferred != connections_.end()) preferred->session->send_keepalive(now);
+}
+
 void ReplicaConnections::handle_reconnect_request(TimePoint now, const SocketAddress& source) {
   for (Connection& connection : connections_) {
     if (connection.address != source || now < connection.reconnect_time + kMinReconnectInterval) {
@@ -221,6 +226,15 @@ void ReplicaConnections::handle_record(TimePoint now, link::Session& session, ui
     if (!response.lacks_majority()) skip_unavailable_replicas(now, response.unavailable_replicas());
   }
   listener_.handle_response(now, rank, response);
+}
+
+void ReplicaConnections::handle_local_migration(TimePoint now, link::Session& session) {
+  if (!is_watching_) return poll_all(now);
+  // The replica has sent its pushes and its last answer to the previous address.
+  const size_t rank = session.get_tag();
+  send_poll(now, rank);
+  const auto preferred = std::ranges::find(connections_, State::kHealthy, &Connection::state);
+  if (std::cmp_less_equal(rank, preferred - connections_.begin())) listener_.handle_new_address();
 }
 
 void ReplicaConnections::open_connection(TimePoint now, size_t rank) {

@@ -26,6 +26,8 @@ class ReplicaConnections final : private link::EndpointHandler {
     virtual void handle_session_loss(TimePoint now, size_t rank) = 0;
     // select_replica may have a new answer.
     virtual void handle_connection_change(TimePoint now) = 0;
+    // The healthy replica of the lowest rank sees this client at a new address.
+    virtual void handle_new_address() = 0;
   };
 
   ReplicaConnections(std::shared_ptr<const cluster::ClusterConfig> cluster, Listener& listener,
@@ -52,6 +54,8 @@ class ReplicaConnections final : private link::EndpointHandler {
   uint64_t get_sent_request_count() const { return sent_request_count_; }
 
   void poll_all(TimePoint now);
+  // Sends a link keepalive to the healthy replica of the lowest rank.
+  void send_keepalive(TimePoint now);
   // The replica at `source` says that it has restarted.
   void handle_reconnect_request(TimePoint now, const SocketAddress& source);
 
@@ -83,6 +87,7 @@ class ReplicaConnections final : private link::EndpointHandler {
 
   void handle_established(TimePoint now, link::Session& session) override;
   void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
+  void handle_local_migration(TimePoint now, link::Session& session) override;
 
   void open_connection(TimePoint now, size_t rank);
   void close_connection(TimePoint now, size_t rank);

@@ -24,6 +24,12 @@ class HomeLinkTest : public CallFixture {
     EXPECT_LT(to_milliseconds(audio.delay_p99), 100);
   }
 
+  void expect_load_within_uplinks(TimePoint start) const {
+    for (const Participant& participant : participants_) {
+      EXPECT_LE(participant.uplink.find_peak_load(start), 1) << "member " << participant.member_id;
+    }
+  }
+
   // Kills every relay, and measures from the time by which the fallback has to have settled.
   void run_fallback(Duration duration) {
     const TimePoint failure_time = now();
@@ -32,8 +38,8 @@ class HomeLinkTest : public CallFixture {
     EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap), 1000);
     measure_for(duration);
     expect_usable_audio();
+    expect_load_within_uplinks(failure_time - 2s);
     for (const Participant& participant : participants_) {
-      EXPECT_LE(participant.uplink.find_peak_load(failure_time), 1);
       EXPECT_EQ(participant.transport.mode, TransportMode::kDirect);
     }
   }
@@ -48,7 +54,13 @@ class HomeLinkTest : public CallFixture {
     }
   }
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, HomeLinkTest, ::testing::Range(1, 3));
+
+// A change to rate control needs more seeds than CI has time for.
+int get_seed_count() {
+  const char* text = std::getenv("LISTCAST_SEED_COUNT");
+  return text != nullptr ? std::stoi(text) : 2;
+}
+INSTANTIATE_TEST_SUITE_P(Seeds, HomeLinkTest, ::testing::Range(1, get_seed_count() + 1));
 
 TEST_P(HomeLinkTest, TwentyMegabitUplinkIsNeverLimited) {
   add_participants_with_uplink(4, 20e6);
@@ -82,25 +94,24 @@ TEST_P(HomeLinkTest, ShallowAndDeepQueuesAreBothDetected) {
   EXPECT_GE(count_complete_flows(nullptr, nullptr, kVideo), 4 * 5 + 2 * 2);
 }
 
-TEST_P(HomeLinkTest, FallbackAt340MillisecondRoundTripsWithJitterAndThenLoss) {
+TEST_P(HomeLinkTest, FallbackAt340MillisecondRoundTripsWithJitterAndLoss) {
   site_delay_ = 170ms;
   add_participants_with_uplink(6, 5e6);
   for (Participant& participant : participants_) {
     participant.uplink.max_jitter = participant.downlink.max_jitter = 10ms;
+    participant.uplink.loss_ratio = 0.02;
   }
   start_call();
   const TimePoint failure_time = now();
   kill_all_relays();
   measure_for(3s);
   EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap), 1000);
-  // The gap has no room for a lost handshake (docs/home-links.md), so the loss starts now.
-  for (Participant& participant : participants_) participant.uplink.loss_ratio = 0.02;
   // In 6 s, the injected loss alone takes 5% of one of the 30 flows in one seed of 30.
   measure_for(18s);
   EXPECT_GT(summarize_worst(kAudio).delivery_ratio, 0.955);
   EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap), 200);
+  expect_load_within_uplinks(failure_time - 2s);
   for (Participant& participant : participants_) {
-    EXPECT_LE(participant.uplink.find_peak_load(failure_time), 1);
     EXPECT_THAT(participant.transport.withheld_tracks, ::testing::SizeIs(::testing::Le(4)));
   }
 }
@@ -166,6 +177,64 @@ TEST_P(HomeLinkTest, StallsOfTheProcessOrTheLinkAreNotCongestion) {
     ASSERT_GT(statistics.downlink_estimate_bps.value_or(kUnlimitedBitRate), 2e6);
     ASSERT_EQ(statistics.withheld_packet_count, 0);
   }
+}
+
+TEST_P(HomeLinkTest, StallLongerThanTheSilenceTimeoutCostsNoVideoAfterItsEnd) {
+  add_participants_with_uplink(5, 100e6);
+  start_call();
+  for (int iteration = 0; iteration < 16; ++iteration) {
+    SCOPED_TRACE(iteration);
+    Participant& participant = participants_[random_.draw_below(participants_.size())];
+    const Duration duration = random_.draw_duration(200ms, 400ms);
+    const int kind = iteration % 4;
+    if (kind == 0) participant.stall_end_time = now() + duration;
+    if ((kind & 1) != 0) participant.uplink.free_time = now() + duration;
+    if ((kind & 2) != 0) participant.downlink.free_time = now() + duration;
+    participant.uplink.queue_limit = participant.downlink.queue_limit = iteration < 8 ? 1s : 200ms;
+    run_for(duration + 100ms);
+    measure_for(2s);
+    const FlowSummary video = summarize_worst(kVideo);
+    // A return to the primary relay can overtake one frame.
+    ASSERT_GT(video.delivery_ratio, 0.97);
+    ASSERT_LT(to_milliseconds(video.longest_gap), 250);
+  }
+}
+
+TEST_P(HomeLinkTest, QueueThatBuildsAndDrainsWithoutLossCostsNoVideo) {
+  add_participants_with_uplink(2 + GetParam() % 3, 100e6);
+  start_call();
+  for (int iteration = 0; iteration < 15; ++iteration) {
+    SCOPED_TRACE(iteration);
+    Participant& participant = participants_[random_.draw_below(participants_.size())];
+    const int kind = 1 + iteration % 3;
+    for (const Duration step : {5ms, -5ms}) {
+      const Duration interval = random_.draw_duration(step > 0ms ? 1ms : 6ms, 10ms);
+      for (int index = 0; index < 50; ++index) {
+        if ((kind & 1) != 0) participant.uplink.added_delay += step;
+        if ((kind & 2) != 0) participant.downlink.added_delay += step;
+        run_for(interval);
+      }
+    }
+    run_for(3s);
+    for (const Participant& member : participants_) {
+      ASSERT_EQ(member.core.get_statistics().withheld_packet_count, 0);
+    }
+  }
+}
+
+TEST_P(HomeLinkTest, JoinerOnNarrowLinkStaysWithinItsUplink) {
+  add_participants_with_uplink(7, 100e6);
+  start_call();
+  for (size_t site = 0; site < 3; ++site) {
+    Participant& joiner = add_participant(site);
+    joiner.uplink = {.bits_per_second = 2e6, .max_jitter = 5ms};
+    joiner.downlink = {.bits_per_second = 1.5e6, .max_jitter = 5ms};
+    joiner.is_paced = site != 0;
+    joiner.core.join(now());
+    joiner.start_media({1.5e6});
+    run_for(5s);
+  }
+  expect_load_within_uplinks(TimePoint{});
 }
 
 TEST_P(HomeLinkTest, BacklogOfBusyRelayIsNotCongestion) {
@@ -250,9 +319,11 @@ TEST_P(HomeLinkTest, TwelveMembersFallBackOnFiveMegabitsAndReturn) {
     EXPECT_EQ(count_complete_flows(nullptr, &participant, kVideo), 2);
     EXPECT_THAT(participant.transport.withheld_tracks, ::testing::SizeIs(9));
   }
+  const TimePoint return_time = now();
   for (Relay& relay : relays_) start_relay(relay);
   run_for(2s);
   measure_for(2s);
+  expect_load_within_uplinks(return_time - 2s);
   EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
   EXPECT_EQ(participants_[0].transport, TransportStatus{TransportMode::kRelay});
 }
@@ -310,6 +381,20 @@ TEST_P(HomeLinkTest, JoinsAndLeavesWorkWithoutRelays) {
   run_for(300ms);
   measure_for(1s);
   EXPECT_EQ(count_complete_flows(nullptr, nullptr, kAudio), 2);
+}
+
+TEST_P(HomeLinkTest, AudioResumesAfterNatRebindingsWithoutRelays) {
+  add_participants_with_uplink(6, 5e6);
+  start_call();
+  run_fallback(1s);
+  for (const size_t rebinding_count : {1, 1, 2, 6}) {
+    SCOPED_TRACE(rebinding_count);
+    for (size_t index = 0; index < rebinding_count; ++index) rebind_nat(participants_[index]);
+    measure_for(2s);
+    EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap), 1000);
+    measure_for(2s);
+    expect_usable_audio();
+  }
 }
 
 TEST_P(HomeLinkTest, MemberWithoutGrantNeverExchangesDatagramsWithPeers) {

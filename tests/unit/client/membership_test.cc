@@ -250,6 +250,43 @@ TEST_P(MembershipTest, RejectsInvalidCalls) {
   EXPECT_EQ(participant.send_packet(track_id, 100).error, ErrorCode::kOk);
 }
 
+TEST_P(MembershipTest, IdleClientAppliesChangeWithinTwoSecondsOfNatRebinding) {
+  site_delay_ = 170ms;
+  Participant& idle = add_participant(0);
+  Participant& other = add_participant(2);
+  join_all();
+  other.core.publish_track(now(), {TrackKind::kAudio});
+  for (int iteration = 0; iteration < 10; ++iteration) {
+    run_for(random_.draw_duration(5s, 15s));
+    rebind_nat(idle);
+    const std::string& identity = idle.core.get_identity();
+    iteration % 2 == 0 ? other.core.leave_source(now(), identity)
+                       : other.core.join_source(now(), identity);
+    run_for(2s);
+    ASSERT_THAT(other.results, SizeIs(iteration + 2));
+    EXPECT_GE(idle.roster_version, other.results.back().roster_version);
+  }
+}
+
+TEST_P(MembershipTest, FirstSenderOfTracklessCallRefreshesItsRosterAfterNatRebinding) {
+  site_delay_ = 170ms;
+  add_participants(3, 1);
+  join_all();
+  Participant& sender = participants_[0];
+  Participant& removed = participants_[2];
+  run_for(22s);
+  rebind_nat(sender);
+  // It would otherwise learn of its removal, and filter the packets itself.
+  removed.is_cut_off_from_directory = true;
+  remove_member(removed);
+  run_for(2s);
+  ASSERT_THAT(sender.core.get_roster().members, SizeIs(3));
+  sender.start_media({});
+  measure_for(2s);
+  EXPECT_THAT(removed.get_flow(sender, kAudio).deliveries, SizeIs(0));
+  EXPECT_EQ(summarize_flow(sender, participants_[1], kAudio).delivery_ratio, 1);
+}
+
 TEST_P(MembershipTest, IdleClientSendsLessThanOneDatagramPerSecond) {
   add_participants(5, 3);
   join_all();
