@@ -9,6 +9,8 @@ namespace {
 
 // Several sockets multiply the receive buffer, and give a NAT other ports to rebind to.
 constexpr size_t kSharedSocketCount = 6;
+// A client core with its sessions and its events from the setup.
+constexpr size_t kClientMemorySize = 40 * 1024;
 // Within the history format's limit of 100 ms.
 constexpr Duration kDirectorySampleInterval = 50ms;
 
@@ -62,6 +64,14 @@ void GeneratorThread::command_participant(ParticipantSlot slot,
     context_.now = io::read_clock();
     command(participant);
     advance_timer(participant, participant.get_next_deadline());
+  });
+}
+
+void GeneratorThread::reserve_memory(size_t client_count) {
+  post_task([client_count] {
+    // Larger blocks would come from an arena that the threads share.
+    const Bytes block(1 << 20, 1);
+    const std::vector<Bytes> blocks(client_count * kClientMemorySize / block.size(), block);
   });
 }
 

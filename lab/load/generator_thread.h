@@ -11,6 +11,8 @@ struct GeneratorOptions {
   // Receives with UDP GRO, which makes a relay's trains cheaper than plain sockets do.
   bool uses_gro = false;
   std::filesystem::path history_directory;
+  // An estimate for this machine over the whole run.
+  size_t client_count = 0;
 };
 
 // Runs the participants whose slot index modulo the thread count is `thread_index`.
@@ -21,6 +23,8 @@ class GeneratorThread final : public EmulatorThread {
   // These functions can be called from any thread. Participants are added in slot order.
   void add_participant(const PlannedParticipant& plan, ParticipantSlot slot);
   void command_participant(ParticipantSlot slot, std::function<void(Participant&)> command);
+  // Makes the allocator map memory for `client_count` more clients now, instead of during the run.
+  void reserve_memory(size_t client_count);
   void start_media(TimePoint origin);
   void stop_media();
   uint32_t get_node_load(EndpointIndex node) const { return context_.node_loads[node].get_value(); }

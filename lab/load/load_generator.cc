@@ -18,7 +18,10 @@ LoadGenerator::LoadGenerator(const Scenario& scenario, const ClusterLayout& layo
   for (size_t i = 0; i < options.thread_count; ++i) {
     threads_.push_back(std::make_unique<GeneratorThread>(context_, options, i));
   }
-  for (const auto& thread : threads_) thread->start_thread("generator");
+  for (const auto& thread : threads_) {
+    thread->reserve_memory(options.client_count / options.thread_count);
+    thread->start_thread("generator");
+  }
 }
 
 LoadGenerator::~LoadGenerator() {

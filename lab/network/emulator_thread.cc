@@ -25,6 +25,13 @@ Duration read_cpu_time(clockid_t clock) {
 
 }  // namespace
 
+void set_thread_affinity(pthread_t thread, const std::vector<int>& cpus) {
+  cpu_set_t mask;
+  CPU_ZERO(&mask);
+  for (const int cpu : cpus) CPU_SET(cpu, &mask);
+  pthread_setaffinity_np(thread, sizeof(mask), &mask);
+}
+
 EmulatorThread::EmulatorThread(Duration poll_interval, bool uses_gro, FastRandom random)
     : poll_interval_(poll_interval), sockets_(uses_gro), link_faults_(random) {}
 
@@ -43,10 +50,7 @@ void EmulatorThread::start_thread(const std::string& name) {
 }
 
 void EmulatorThread::pin_thread(int cpu) {
-  cpu_set_t mask;
-  CPU_ZERO(&mask);
-  CPU_SET(cpu, &mask);
-  pthread_setaffinity_np(thread_.native_handle(), sizeof(mask), &mask);
+  set_thread_affinity(thread_.native_handle(), {cpu});
 }
 
 void EmulatorThread::stop_thread() {

@@ -14,6 +14,8 @@
 
 namespace listcast::lab {
 
+void set_thread_affinity(pthread_t thread, const std::vector<int>& cpus);
+
 // The event loop that the load generator and the node proxy share: it polls sockets, holds
 // datagrams in a delay line, sends them when due, and measures its own lateness.
 class EmulatorThread {

@@ -6,6 +6,7 @@
 
 #include "io/cpu_affinity.h"
 #include "lab/load/media_source.h"
+#include "lab/network/emulator_thread.h"
 
 namespace listcast::lab {
 namespace {
@@ -65,8 +66,11 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   const std::vector<int> cpus = io::list_allowed_cpus();
   const size_t cpu_count = cpus.size();
   // A dedicated participant machine runs no nodes.
-  const size_t generator_limit = machines.is_distributed() ? cpu_count - 1 : cpu_count * 9 / 16;
+  const bool has_many_nodes = local_node_count > cpu_count;
+  const size_t generator_limit =
+      machines.is_distributed() ? cpu_count - 1 : cpu_count * (has_many_nodes ? 8 : 9) / 16;
   CpuPlan plan;
+  plan.client_count = participant_share * workload.get_participants().size();
   plan.generator_thread_count = options.generator_thread_count.value_or(round_thread_count(
       participant_share * (home_link_packet_rate / kGeneratorPacketsPerSecond +
                            workload.get_participants().size() / kGeneratorParticipantCount +
@@ -76,17 +80,25 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   plan.proxy_thread_count = options.proxy_thread_count.value_or(round_thread_count(
       std::min(proxy_packet_rate / kUnbatchedProxyPacketsPerSecond, 1.0) +
           proxy_packet_rate / kProxyPacketsPerSecond + local_node_count / kProxyNodeCount,
-      cpu_count / 8 + 1));
+      has_many_nodes && !machines.is_distributed() ? cpu_count / 16 + 1 : cpu_count / 8 + 1));
   const size_t thread_count = plan.generator_thread_count + plan.proxy_thread_count;
   plan.initial_joins_per_second = std::min(
       cpu_count * kJoinsPerCpuSecond, plan.generator_thread_count * kGeneratorJoinsPerSecond * 1.5);
-  // Many nodes need most of the machine at times, which a fixed division would deny them.
   if (options.pins_threads && thread_count >= kMinPinnedThreadCount &&
-      thread_count + std::max<size_t>(local_node_count / 2, kMinNodeCpuCount) <= cpu_count) {
+      thread_count + kMinNodeCpuCount <= cpu_count) {
     plan.node_cpus.assign(cpus.begin(), cpus.end() - thread_count);
     plan.emulator_cpus.assign(cpus.end() - thread_count, cpus.end());
   }
   return plan;
+}
+
+ScopedAffinity::ScopedAffinity(const std::vector<int>& cpus)
+    : previous_cpus_(io::list_allowed_cpus()) {
+  if (!cpus.empty()) set_thread_affinity(pthread_self(), cpus);
+}
+
+ScopedAffinity::~ScopedAffinity() {
+  set_thread_affinity(pthread_self(), previous_cpus_);
 }
 
 uint32_t choose_relay_worker_count(const Scenario& scenario, const Machines& machines) {

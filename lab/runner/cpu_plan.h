@@ -11,6 +11,8 @@ namespace listcast::lab {
 struct CpuPlan {
   size_t generator_thread_count = 1;
   size_t proxy_thread_count = 1;
+  // At most about this many participants run on this machine.
+  size_t client_count = 0;
   // What this machine sustains while nothing else runs.
   double initial_joins_per_second = 0;
   // Under heavy load, one CPU per emulator thread and the remaining ones for the nodes, so that
@@ -24,6 +26,18 @@ struct CpuPlan {
 CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
                         const ClusterLayout& layout, const Workload& workload,
                         double growth_factor);
+
+// Restricts the calling thread, and the threads that it starts, to `cpus` unless that is empty.
+class ScopedAffinity {
+ public:
+  explicit ScopedAffinity(const std::vector<int>& cpus);
+  ~ScopedAffinity();
+  ScopedAffinity(const ScopedAffinity&) = delete;
+  ScopedAffinity& operator=(const ScopedAffinity&) = delete;
+
+ private:
+  std::vector<int> previous_cpus_;
+};
 
 // Returns the product's default, or 1 if the scenario's machines have under half a core per relay.
 // Such a relay cannot use a second thread, and every worker keeps its own links alive.

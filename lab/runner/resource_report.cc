@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "io/clock.h"
+#include "io/process_resources.h"
 
 namespace listcast::lab {
 
@@ -52,6 +53,7 @@ void NodeUsage::print_usage() const {
     fmt::print("{}: {} running, {:.2f} cores, at most {:.2f} cores and {} MiB each\n", role,
                running_count, core_count, max_core_count, max_resident_bytes >> 20);
   }
+  fmt::print("lab: {} MiB\n", io::read_resident_bytes(getpid()) >> 20);
 }
 
 }  // namespace listcast::lab

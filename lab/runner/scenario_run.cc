@@ -82,6 +82,8 @@ class ScenarioRun {
   const std::shared_ptr<const topology::Topology> topology_ =
       std::make_shared<topology::Topology>(cluster_.config);
   const CpuPlan cpu_plan_;
+  // Keeps the timeline, the samplers and the history writers off the emulators' CPUs.
+  const ScopedAffinity affinity_{cpu_plan_.node_cpus};
 
   EventRecorder events_{history_directory_, get_machine_name()};
   NodeProxy proxy_;
@@ -119,7 +121,8 @@ ScenarioRun::ScenarioRun(const Scenario& scenario, const RunOptions& options,
              std::ranges::any_of(scenario.faults, &Fault::drop_unsynced_writes),
              cpu_plan_.node_cpus),
       generator_(scenario, layout_, topology_, cluster_.keys.token.front(), participant_capacity_,
-                 {cpu_plan_.generator_thread_count, options.uses_gro, history_directory_}),
+                 {cpu_plan_.generator_thread_count, options.uses_gro, history_directory_,
+                  cpu_plan_.client_count}),
       resolver_(scenario, layout_, population_,
                 options.machines.is_distributed() ? static_cast<TrafficView&>(prediction_)
                                                   : static_cast<TrafficView&>(sampler_)) {

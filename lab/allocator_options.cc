@@ -1,0 +1,5 @@
+// Configures jemalloc. Every event of an idle client misses the TLB without huge pages, and a page
+// fault can make an emulator thread late, so freed memory stays mapped (journal/one-machine.md).
+#include <jemalloc/jemalloc.h>
+
+const char* malloc_conf = "thp:always,metadata_thp:always,dirty_decay_ms:-1";
