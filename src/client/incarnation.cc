@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kActiveUpdateInterval = 500ms;
 // A peer with usable locators has answered by then, in all but the most distant sites.
 constexpr Duration kIntroductionDelay = 400ms;
+// A failed site changes a member's standbys several times. Without tracks, one update to every peer
+// covers them all, about as late as a failed standby is noticed.
+constexpr Duration kTracklessStandbyDelay = 10s;
 // Every session reports the same rebinding, each after its own round trip.
 constexpr Duration kMigrationSettleTime = 500ms;
 
@@ -329,7 +332,8 @@ void Incarnation::update_state(TimePoint now) {
     return sender_.is_active(now, track.id());
   });
   control_.publish_state(now, std::move(state), has_tracks);
-  update_time_ = std::min(introduction_time_, is_sending ? now + kActiveUpdateInterval : kNever);
+  update_time_ = std::min({introduction_time_, standby_publish_time_,
+                           is_sending ? now + kActiveUpdateInterval : kNever});
   has_unreported_update_ = true;
 }
 
@@ -374,6 +378,13 @@ void Incarnation::publish_locators(TimePoint now) {
   } else if (!locators.reflexive_address) {
     locators.reflexive_address = published_locators_.reflexive_address;
   }
+  const bool defers_standbys = locators.relays != published_locators_.relays &&
+                               locators.relays[0] == published_locators_.relays[0] &&
+                               !may_call_have_tracks();
+  standby_publish_time_ =
+      defers_standbys ? std::min(standby_publish_time_, now + kTracklessStandbyDelay) : kNever;
+  if (now >= standby_publish_time_) standby_publish_time_ = kNever;
+  if (standby_publish_time_ != kNever) locators.relays = published_locators_.relays;
   locators.version = published_locators_.version;
   if (locators != published_locators_) {
     ++locators.version;

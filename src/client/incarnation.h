@@ -117,6 +117,8 @@ class Incarnation final : private link::EndpointHandler {
   membership::Locators published_locators_;
   // Since when a peer has not been heard although the roster's locators are stale.
   TimePoint introduction_time_ = kNever;
+  // Set while a change of standbys is unpublished.
+  TimePoint standby_publish_time_ = kNever;
   bool has_unreported_update_ = false;
   TransportStatus reported_status_;
   uint64_t reported_target_bit_rate_ = kUnlimitedBitRate;

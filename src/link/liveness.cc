@@ -67,7 +67,9 @@ TimePoint Liveness::get_feedback_time(Duration rtt) const {
   if (has_pending_feedback_) return last_feedback_time_;
   if (sends_frequently(last_feedback_time_)) return last_feedback_time_ + kMaxFeedbackInterval;
   if (!sends_requests()) return kNever;
-  if (is_responsive_ && !is_awaiting_answer()) return last_feedback_time_ + idle_interval_;
+  if ((is_responsive_ && !is_awaiting_answer()) || (retries_slowly_ && is_silent_)) {
+    return last_feedback_time_ + idle_interval_;
+  }
   const Duration backoff = is_awaiting_answer() ? (last_feedback_time_ - request_time_) / 2 : 0ns;
   return last_feedback_time_ +
          std::min(std::max(backoff, kMinRetryInterval + rtt), get_max_retry_interval());

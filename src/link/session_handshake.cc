@@ -8,6 +8,8 @@ namespace {
 // A request is repeated after this interval, which doubles. Repeating costs the responder no key
 // exchange.
 constexpr Duration kFirstRetryInterval = 200ms;
+// A session that retries slowly waits for its idle interval after this many repetitions.
+constexpr int kSlowRetryCount = 2;
 // Repeated probes or resets must not flood the responder with handshakes.
 constexpr Duration kMinRetryInterval = 100ms;
 // Outlasts several repetitions of the initiator's first datagram.
@@ -41,8 +43,10 @@ void Session::expedite_attempt(TimePoint now) {
 void Session::send_handshake_request(TimePoint now) {
   const Duration idle_interval = liveness_.get_idle_interval();
   const Duration interval =
-      std::min({kFirstRetryInterval * (1 << std::min(attempt_->send_count, 8)),
-                2 * liveness_.get_max_retry_interval(), idle_interval});
+      liveness_.retries_slowly() && attempt_->send_count >= kSlowRetryCount
+          ? idle_interval
+          : std::min({kFirstRetryInterval * (1 << std::min(attempt_->send_count, 8)),
+                      2 * liveness_.get_max_retry_interval(), idle_interval});
   ++attempt_->send_count;
   attempt_->send_time = now;
   attempt_->retry_time = now + endpoint_.random_.draw_duration(interval * 3 / 4, interval * 5 / 4);

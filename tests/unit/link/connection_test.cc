@@ -189,6 +189,21 @@ TEST_F(LinkTest, SlowProbeUsesTheIdleTimeout) {
   EXPECT_FALSE(client.session->is_responsive());
 }
 
+TEST_F(LinkTest, SlowRetriesWaitForTheIdleIntervalOnceThePeerIsSilent) {
+  connect();
+  client.session->set_retries_slowly(network.now, true);
+  server.port.is_stopped = true;
+  network.run_for(12s);
+  ASSERT_FALSE(client.session->is_responsive());
+  const size_t initial_count = client.port.datagram_count;
+  network.run_for(10s);
+  EXPECT_EQ(client.port.datagram_count - initial_count, 1);
+
+  server.port.is_stopped = false;
+  network.run_for(10s);
+  EXPECT_TRUE(client.session->is_responsive());
+}
+
 TEST_F(LinkTest, SlowRetriesEndWhenRecoveryBecomesUrgent) {
   connect();
   client.session->set_retries_slowly(network.now, true);
