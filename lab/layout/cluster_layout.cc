@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <stdexcept>
 
 namespace listcast::lab {
@@ -106,6 +107,11 @@ void assign_addresses(uint32_t loopback_block, ClusterLayout& layout) {
 }
 
 }  // namespace
+
+size_t count_local_nodes(const ClusterLayout& layout) {
+  return std::ranges::count_if(layout.nodes,
+                               [&](const NodeLayout& node) { return layout.is_local(node); });
+}
 
 ClusterLayout create_cluster_layout(const Scenario& scenario, const Machines& machines,
                                     uint32_t loopback_block, size_t participant_count,

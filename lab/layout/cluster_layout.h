@@ -69,6 +69,12 @@ struct ClusterLayout {
   std::vector<std::vector<Duration>> site_delays;
 };
 
+size_t count_local_nodes(const ClusterLayout& layout);
+// Whether this machine runs so many nodes that their idle load shapes the division of its CPUs.
+inline bool has_many_nodes(const ClusterLayout& layout) {
+  return count_local_nodes(layout) >= 100;
+}
+
 // `loopback_block` is the first address of a reserved /16 block. Throws std::invalid_argument if
 // `machines` or the sites do not match the scenario's `environment`.
 ClusterLayout create_cluster_layout(const Scenario& scenario, const Machines& machines,

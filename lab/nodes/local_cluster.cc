@@ -4,6 +4,12 @@
 #include "cluster/keys_file.h"
 
 namespace listcast::lab {
+namespace {
+
+// With equal shares, hundreds of relays would starve the few directory nodes and the timeline.
+constexpr int kRelayNiceIncrement = 12;
+
+}  // namespace
 
 LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::GeneratedCluster& cluster,
                            const std::filesystem::path& program,
@@ -20,7 +26,8 @@ LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::Generated
                               node_directory,
                               marker_directory_.get_path(),
                               tracks_unsynced_writes,
-                              cpus};
+                              cpus,
+                              has_many_nodes(layout) ? kRelayNiceIncrement : 0};
   cluster::save_cluster_config(settings.cluster_file, cluster.config);
   cluster::save_cluster_keys(settings.keys_file, cluster.keys);
   for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {

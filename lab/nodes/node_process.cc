@@ -41,7 +41,10 @@ NodeProcess::NodeProcess(const NodeSettings& settings, const std::string& role,
                      settings.log_directory / (name + ".log"),
                      {},
                      settings.cpus} {
-  if (role == "relay") return;
+  if (role == "relay") {
+    spawn_options_.nice_increment = settings.relay_nice_increment;
+    return;
+  }
   std::vector<std::string>& arguments = spawn_options_.arguments;
   const NodeDisk& disk = disk_.emplace(settings.disk_directory / name);
   arguments.insert(arguments.end(), {"--data-directory", disk.get_data_directory()});

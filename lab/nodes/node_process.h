@@ -21,6 +21,7 @@ struct NodeSettings {
   std::filesystem::path marker_directory;
   bool tracks_unsynced_writes = false;
   std::vector<int> cpus;
+  int relay_nice_increment = 0;
 };
 
 // One `listcast` process across its restarts, and the faults that act on it.

@@ -60,15 +60,13 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
       machines.own_index < layout.first_participant_machine
           ? 0
           : growth_factor / (machines.get_count() - layout.first_participant_machine);
-  const double local_node_count = std::ranges::count_if(
-      layout.nodes, [&](const NodeLayout& node) { return layout.is_local(node); });
+  const double local_node_count = count_local_nodes(layout);
   const double node_share = growth_factor * local_node_count / layout.nodes.size();
   const std::vector<int> cpus = io::list_allowed_cpus();
   const size_t cpu_count = cpus.size();
   // A dedicated participant machine runs no nodes.
-  const bool has_many_nodes = local_node_count > cpu_count;
   const size_t generator_limit =
-      machines.is_distributed() ? cpu_count - 1 : cpu_count * (has_many_nodes ? 8 : 9) / 16;
+      machines.is_distributed() ? cpu_count - 1 : cpu_count * (has_many_nodes(layout) ? 8 : 9) / 16;
   CpuPlan plan;
   plan.client_count = participant_share * workload.get_participants().size();
   plan.generator_thread_count = options.generator_thread_count.value_or(round_thread_count(
@@ -80,7 +78,7 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   plan.proxy_thread_count = options.proxy_thread_count.value_or(round_thread_count(
       std::min(proxy_packet_rate / kUnbatchedProxyPacketsPerSecond, 1.0) +
           proxy_packet_rate / kProxyPacketsPerSecond + local_node_count / kProxyNodeCount,
-      has_many_nodes && !machines.is_distributed() ? cpu_count / 16 + 1 : cpu_count / 8 + 1));
+      has_many_nodes(layout) ? cpu_count / 16 + 1 : cpu_count / 8 + 1));
   const size_t thread_count = plan.generator_thread_count + plan.proxy_thread_count;
   plan.initial_joins_per_second = std::min(
       cpu_count * kJoinsPerCpuSecond, plan.generator_thread_count * kGeneratorJoinsPerSecond * 1.5);

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -45,6 +46,7 @@ struct ExecutionPlan {
   char* const* environment = nullptr;
   int log_descriptor = -1;
   const cpu_set_t* cpus = nullptr;
+  int nice_value = 0;
 };
 
 // Returns only on failure, with errno set.
@@ -53,6 +55,7 @@ void execute_plan(const ExecutionPlan& plan) {
   // A terminal's SIGINT then reaches only the parent, which decides how its children stop.
   if (::setpgid(0, 0) < 0) return;
   if (plan.cpus != nullptr && ::sched_setaffinity(0, sizeof(cpu_set_t), plan.cpus) < 0) return;
+  if (::setpriority(PRIO_PROCESS, 0, plan.nice_value) < 0) return;
   if (plan.log_descriptor >= 0 && (::dup2(plan.log_descriptor, STDOUT_FILENO) < 0 ||
                                    ::dup2(plan.log_descriptor, STDERR_FILENO) < 0)) {
     return;
@@ -100,8 +103,12 @@ ChildProcess::ChildProcess(const SpawnOptions& options) {
   cpu_set_t cpus;
   CPU_ZERO(&cpus);
   for (const int cpu : options.cpus) CPU_SET(cpu, &cpus);
-  const ExecutionPlan plan{::getpid(), argument_pointers.data(), environment_pointers.data(),
-                           log.get(), options.cpus.empty() ? nullptr : &cpus};
+  const ExecutionPlan plan{::getpid(),
+                           argument_pointers.data(),
+                           environment_pointers.data(),
+                           log.get(),
+                           options.cpus.empty() ? nullptr : &cpus,
+                           ::getpriority(PRIO_PROCESS, 0) + options.nice_increment};
 
   // The child writes errno to this pipe if it fails; a successful execve closes it.
   std::array<int, 2> pipe_ends{};

@@ -22,6 +22,8 @@ struct SpawnOptions {
   std::map<std::string, std::string> environment;
   // The CPUs that the child may run on. Empty: inherited.
   std::vector<int> cpus;
+  // Added to the nice value that the child inherits.
+  int nice_increment = 0;
 };
 
 // A child in its own process group, with no blocked signals and no inherited descriptors. The
