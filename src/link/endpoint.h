@@ -64,6 +64,7 @@ struct EndpointOptions {
   // How often an idle session exchanges feedback. The initiator sends and the responder answers.
   // Accepted sessions close after 3 intervals and 5 s of silence, so both ends use the same value.
   Duration idle_interval = 10s;
+  FailureTimeouts failure_timeouts;
   // Larger records are refused by send_record and dropped on receipt. At most kMaxRecordSize.
   size_t max_record_size = 2560;
   // Limits the bytes that wait in one session's queue.

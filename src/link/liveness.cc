@@ -10,8 +10,8 @@ namespace {
 // alone after the second. With audio every 20 ms it never needs a datagram of its own.
 constexpr Duration kMinFeedbackInterval = 30ms;
 constexpr Duration kMaxFeedbackInterval = 45ms;
-// Three feedback intervals and some scheduling delay. A false alarm only moves traffic to a backup.
-constexpr Duration kActiveSilenceTimeout = 150ms;
+// While the peer sends media, the timeout is this multiple of its longest recent pause.
+constexpr int kPauseMultiple = 3;
 // The answer to a later repetition would arrive after the probe's timeout. Because this is a time,
 // a late answer causes no further requests.
 constexpr Duration kProbeRepetitionDuration = 2 * kMaxFeedbackInterval;
@@ -42,6 +42,7 @@ void Liveness::handle_feedback(TimePoint now, uint8_t flags) {
   if ((flags & kAnswerRequestedFlag) != 0 || (is_peer_active_ && !was_peer_active)) {
     has_pending_feedback_ = true;
   }
+  if ((flags & kEchoFlag) != 0) last_echo_time_ = now;
   if ((flags & kSilenceFlag) != 0) {
     is_responsive_ = false;
   } else if (!is_responsive_ && (flags & kEchoFlag) != 0) {
@@ -52,6 +53,7 @@ void Liveness::handle_feedback(TimePoint now, uint8_t flags) {
 }
 
 void Liveness::check_silence(TimePoint now, Duration rtt, TimePoint resume_time) {
+  if (now >= get_echo_deadline(rtt, resume_time)) is_responsive_ = false;
   if (now < get_silence_time(rtt, resume_time)) return;
   is_silent_ = true;
   is_responsive_ = false;
@@ -78,15 +80,29 @@ TimePoint Liveness::get_feedback_time(Duration rtt) const {
 TimePoint Liveness::get_silence_time(Duration rtt, TimePoint resume_time) const {
   if (is_silent_) return kNever;
   const TimePoint start = std::max(last_receive_time_, resume_time);
-  if (is_peer_active_) return start + kActiveSilenceTimeout;
-  // An idle peer needs a round trip to answer our active flag.
-  const TimePoint active_time = std::max(start, active_since_ + rtt) + kActiveSilenceTimeout;
-  if (active_time < active_until_) return active_time;
-  const TimePoint probe_time = std::max(start, probe_since_ + rtt) + kActiveSilenceTimeout;
-  if (is_probing_urgently(probe_time)) return probe_time;
+  if (is_peer_active_) {
+    return start + std::clamp(kPauseMultiple * longest_pause_, timeouts_.min_silence,
+                              kActiveSilenceTimeout);
+  }
+  const TimePoint answer_deadline = get_answer_deadline(rtt, start + kActiveSilenceTimeout);
+  if (answer_deadline != kNever) return answer_deadline;
   const Duration timeout = kIdleSilenceTimeout + 2 * rtt;
   return std::min(is_initiator_ ? kNever : start + idle_interval_ + timeout,
                   is_awaiting_answer() ? std::max(start, request_time_) + timeout : kNever);
+}
+
+TimePoint Liveness::get_echo_deadline(Duration rtt, TimePoint resume_time) const {
+  if (!timeouts_.echo || !is_responsive_) return kNever;
+  return get_answer_deadline(rtt, std::max(last_echo_time_, resume_time) + *timeouts_.echo);
+}
+
+// An idle peer needs a round trip to answer our active flag or probe.
+TimePoint Liveness::get_answer_deadline(Duration rtt, TimePoint earliest_time) const {
+  const TimePoint active_time =
+      std::max(earliest_time, active_since_ + rtt + kActiveSilenceTimeout);
+  if (active_time < active_until_) return active_time;
+  const TimePoint probe_time = std::max(earliest_time, probe_since_ + rtt + kActiveSilenceTimeout);
+  return is_probing_urgently(probe_time) ? probe_time : kNever;
 }
 
 bool Liveness::is_feedback_due(TimePoint now, Duration rtt, bool has_records) const {
@@ -107,7 +123,8 @@ uint8_t Liveness::begin_feedback(TimePoint now) {
 }
 
 TimePoint Liveness::get_deadline(Duration rtt, TimePoint resume_time) const {
-  return std::min(get_feedback_time(rtt), get_silence_time(rtt, resume_time));
+  return std::min({get_feedback_time(rtt), get_silence_time(rtt, resume_time),
+                   get_echo_deadline(rtt, resume_time)});
 }
 
 }  // namespace listcast::link

@@ -1,10 +1,24 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
 #include "link/format.h"
 
 namespace listcast::link {
+
+// Three feedback intervals and some scheduling delay. A false alarm only moves traffic to a backup.
+inline constexpr Duration kActiveSilenceTimeout = 150ms;
+
+// Faster detection, for paths without the queues and stalls of a home link.
+struct FailureTimeouts {
+  // The silence timeout falls to this while the peer's media arrives without pauses.
+  Duration min_silence = kActiveSilenceTimeout;
+  // A session that sends media or probes fails without an echo for this long, even if datagrams
+  // arrive.
+  std::optional<Duration> echo;
+};
 
 // Decides when a session sends feedback, and whether it works in both directions.
 //
@@ -13,8 +27,9 @@ namespace listcast::link {
 // for a round trip. An idle session costs one exchange per idle interval, started by the initiator.
 class Liveness {
  public:
-  Liveness(bool is_initiator, Duration idle_interval)
-      : idle_interval_(idle_interval), is_initiator_(is_initiator) {}
+  // `timeouts` outlives this object.
+  Liveness(bool is_initiator, Duration idle_interval, const FailureTimeouts& timeouts)
+      : idle_interval_(idle_interval), timeouts_(timeouts), is_initiator_(is_initiator) {}
 
   // Starts an epoch in the responsive state.
   void start(TimePoint now);
@@ -54,7 +69,12 @@ class Liveness {
   void request_feedback() { has_pending_feedback_ = true; }
 
   void handle_datagram(TimePoint now) {
-    last_receive_time_ = now;
+    const Duration pause = now - std::exchange(last_receive_time_, now);
+    if (is_peer_active_ && pause < kActiveSilenceTimeout &&
+        (pause > longest_pause_ || now > longest_pause_time_ + kPauseMemory)) {
+      longest_pause_ = pause;
+      longest_pause_time_ = now;
+    }
     is_silent_ = false;
   }
   void handle_feedback(TimePoint now, uint8_t flags);
@@ -77,6 +97,7 @@ class Liveness {
  private:
   // Bridges the pauses between the packets of any live track.
   static constexpr Duration kActiveDuration = 1s;
+  static constexpr Duration kPauseMemory = 5s;
 
   bool is_probing(TimePoint time) const {
     return !is_probe_answered_ && time < last_probe_time_ + kActiveDuration;
@@ -90,8 +111,15 @@ class Liveness {
   bool sends_requests() const { return is_initiator_ || (is_awaiting_answer() && !is_silent_); }
   TimePoint get_feedback_time(Duration rtt) const;
   TimePoint get_silence_time(Duration rtt, TimePoint resume_time) const;
+  TimePoint get_echo_deadline(Duration rtt, TimePoint resume_time) const;
+  // Returns kNever unless this end sends media or probes urgently until then.
+  TimePoint get_answer_deadline(Duration rtt, TimePoint earliest_time) const;
 
   Duration idle_interval_;
+  const FailureTimeouts& timeouts_;
+  // The longest recent time between two datagrams of an active peer, failures aside.
+  Duration longest_pause_{};
+  TimePoint longest_pause_time_;
   TimePoint active_since_ = TimePoint::min();
   TimePoint active_until_ = TimePoint::min();
   TimePoint peer_active_time_ = TimePoint::min();
@@ -99,6 +127,7 @@ class Liveness {
   TimePoint last_probe_time_ = TimePoint::min();
   Duration max_retry_interval_ = 2s;
   TimePoint last_receive_time_;
+  TimePoint last_echo_time_;
   TimePoint last_feedback_time_;
   // When the oldest unanswered request for feedback was sent.
   TimePoint request_time_ = TimePoint::min();

@@ -14,7 +14,7 @@ Session::Session(Endpoint& endpoint, uint32_t id, const SocketAddress& address, 
     : endpoint_(endpoint),
       state_(is_initiator ? State::kConnecting : State::kPending),
       is_initiator_(is_initiator),
-      liveness_(is_initiator, endpoint.options_.idle_interval),
+      liveness_(is_initiator, endpoint.options_.idle_interval, endpoint.options_.failure_timeouts),
       peer_address_(address),
       id_(id) {}
 
@@ -58,6 +58,7 @@ void Session::send_feedback(TimePoint now) {
 }
 
 void Session::set_idle_interval(TimePoint now, Duration interval) {
+  if (interval == liveness_.get_idle_interval()) return;
   liveness_.set_idle_interval(interval);
   advance_timer(now);
 }

@@ -46,7 +46,8 @@ class Session {
   void probe(TimePoint now) { begin_probe(now, /*is_urgent=*/true); }
   // Sends one feedback frame at the next handle_timeout, without asking for an answer.
   void send_feedback(TimePoint now);
-  // Replaces EndpointOptions::idle_interval for this session. Both ends use the same value.
+  // Replaces EndpointOptions::idle_interval for this session. The initiator's value is at most the
+  // responder's.
   void set_idle_interval(TimePoint now, Duration interval);
   // Sends another copy of an unanswered handshake request, outside the retry schedule.
   void repeat_handshake_request();

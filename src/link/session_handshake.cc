@@ -29,7 +29,7 @@ void Session::begin_attempt(TimePoint send_time) {
   const EndpointOptions& options = endpoint_.options_;
   attempt_ = std::make_unique<Attempt>(
       Attempt{{options.channel, options.pattern, credential_, key_, id_, endpoint_.random_},
-              send_time,
+              TimePoint::min(),
               send_time});
   advance_timer(send_time);
 }
@@ -126,7 +126,9 @@ void Session::handle_disconnection(TimePoint now) {
 TimePoint Session::get_expiry_time() const {
   if (state_ == State::kPending) return acceptance_->time + kPendingTimeout;
   if (state_ != State::kEstablished) return kNever;
-  return liveness_.get_last_receive_time() + 3 * liveness_.get_idle_interval() + kExpiryMargin;
+  const Duration idle_interval =
+      std::max(liveness_.get_idle_interval(), endpoint_.options_.idle_interval);
+  return liveness_.get_last_receive_time() + 3 * idle_interval + kExpiryMargin;
 }
 
 }  // namespace listcast::link

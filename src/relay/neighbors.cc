@@ -14,11 +14,17 @@ constexpr Duration kMaxIdleInterval = 10s;
 // So do its probes, whatever fails. A burst covers every link this many times.
 constexpr double kProbesPerSecond = 16;
 constexpr double kProbeBurstsPerLink = 3;
+// Above the feedback interval, which is all that remains when a link's media ends.
+constexpr Duration kMinSilenceTimeout = 75ms;
+// The neighbor reports no silence if it believes the link idle, or still gets a few datagrams.
+constexpr Duration kEchoTimeout = 220ms;
 
-constexpr link::EndpointOptions kEndpointOptions{.idle_interval = kMinIdleInterval,
-                                                 .max_record_size = 2 * kMaxRelayId + 16,
-                                                 .max_queue_size = 8 * 1024 * 1024,
-                                                 .max_session_count = 2 * kMaxRelayId};
+constexpr link::EndpointOptions kEndpointOptions{
+    .idle_interval = kMinIdleInterval,
+    .failure_timeouts = {kMinSilenceTimeout, kEchoTimeout},
+    .max_record_size = 2 * kMaxRelayId + 16,
+    .max_queue_size = 8 * 1024 * 1024,
+    .max_session_count = 2 * kMaxRelayId};
 
 // A failed media link is advertised as a suspect for this long.
 constexpr Duration kSuspicionDuration = 500ms;
@@ -201,11 +207,16 @@ void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& sessi
   if (session.is_responsive() || !has_recent_media(now, get_neighbor(session))) return;
   // The failure may be wider. Test the idle links now rather than one by one as detours fail. The
   // probes carry the suspect, and their answers carry current advertisements.
+  // If only our own datagrams are lost, distant links keep echoing old ones for a round trip.
+  const bool is_outbound_failure = now < session.get_last_receive_time() + kMinSilenceTimeout;
   for (const LinkState& link : routes_.get_links()) {
     if (!link.is_responsive || link.is_unverified) continue;
     // A neighbor's own probe makes a link active without showing that our datagrams arrive.
     Peer& peer = peers_[to_integer(link.neighbor)];
-    if (has_recent_media(now, link.neighbor) && now <= peer.echo_times[0] + kMaxEchoAge) continue;
+    if (!is_outbound_failure && has_recent_media(now, link.neighbor) &&
+        now <= peer.echo_times[0] + kMaxEchoAge) {
+      continue;
+    }
     if (!probe_link(now, link.neighbor)) continue;
     routes_.modify_link(link.neighbor).is_unverified = true;
     peer.probe_time = now;

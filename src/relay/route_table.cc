@@ -1,5 +1,7 @@
 #include "relay/route_table.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -105,14 +107,19 @@ bool RouteTable::is_remote(RelayId relay) const {
 }
 
 bool RouteTable::is_isolated() const {
-  const auto is_verified = [](const LinkState& link) {
-    return link.is_responsive && !link.is_unverified;
-  };
-  const auto leaves_site = [&](const LinkState& link) {
-    return link.is_responsive && is_remote(link.neighbor);
-  };
-  return !links_.empty() &&
-         (std::ranges::none_of(links_, is_verified) || std::ranges::none_of(links_, leaves_site));
+  bool has_verified_link = false;
+  bool has_remote_link = false;
+  absl::flat_hash_set<topology::SiteIndex> failed_sites;
+  for (const LinkState& link : links_) {
+    const bool is_verified = link.is_responsive && !link.is_unverified;
+    has_verified_link |= is_verified;
+    if (!is_remote(link.neighbor)) continue;
+    if (is_verified) return false;
+    has_remote_link |= link.is_responsive;
+    if (!link.is_responsive && link.has_just_failed) failed_sites.insert(get_site(link.neighbor));
+  }
+  // Links to several sites that fail together are evidence enough that this site is cut off.
+  return !links_.empty() && (!has_verified_link || !has_remote_link || failed_sites.size() > 1);
 }
 
 }  // namespace listcast::relay

@@ -116,6 +116,42 @@ INSTANTIATE_TEST_SUITE_P(Directions, FailureTest,
                          ::testing::Combine(::testing::Bool(), ::testing::Bool(),
                                             ::testing::Values(1, 170)));
 
+class FastDetectionTest : public LinkTest {
+ protected:
+  FastDetectionTest() : LinkTest({.failure_timeouts = {75ms, 220ms}}) { connect(); }
+};
+
+TEST_F(FastDetectionTest, SilenceTimeoutFollowsThePausesOfThePeer) {
+  run_stream(client, 1s);
+  client.port.is_stopped = true;
+  network.run_for(70ms);
+  EXPECT_EQ(server.failure_count, 1);
+
+  client.port.is_stopped = false;
+  run_stream(client, 1s);
+  client.port.is_stopped = true;
+  network.run_for(110ms);
+  EXPECT_EQ(server.failure_count, 1);
+}
+
+TEST_F(FastDetectionTest, FailsWithoutEchoesAlthoughThePeerKeepsSending) {
+  network.delay = 170ms;
+  network.run_for(300s);
+  block_from(client);
+  run_stream(client, 300ms);
+  run_stream(server, 280ms);
+  EXPECT_FALSE(client.session->is_responsive());
+}
+
+TEST_F(FastDetectionTest, RaisesNoFalseAlarmWhenMediaStartsAndStops) {
+  SeededRandom random(1);
+  for (int round = 0; round < 100; ++round) {
+    run_stream(random.draw_below(2) == 0 ? client : server, random.draw_duration(1ms, 7s));
+    network.run_for(random.draw_duration(0s, 3s));
+  }
+  EXPECT_EQ(client.failure_count + server.failure_count, 0);
+}
+
 TEST_F(LinkTest, RaisesNoFalseAlarmWhenMediaStartsAndStops) {
   network.delay = 170ms;
   connect();

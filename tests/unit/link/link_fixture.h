@@ -66,6 +66,9 @@ class Peer final : private EndpointHandler {
 
 class LinkTest : public ::testing::Test {
  protected:
+  explicit LinkTest(const EndpointOptions& options = {})
+      : client(network, 1, options), server(network, 2, options) {}
+
   void connect() {
     client.session =
         &client.endpoint->connect(network.now, server.port.address, as_bytes("id"), kKey);
@@ -86,8 +89,8 @@ class LinkTest : public ::testing::Test {
   }
 
   MemoryNetwork network;
-  Peer client{network, 1};
-  Peer server{network, 2};
+  Peer client;
+  Peer server;
 };
 
 }  // namespace listcast::link
