@@ -35,6 +35,10 @@ constexpr Duration kOtherSiteReturnDelay = 1s;
 constexpr Duration kTracklessReturnDelay = 15s;
 constexpr uint8_t kMaxFailureCount = 5;
 constexpr Duration kFailureMemory = 60s;
+// A standby that has restarted unnoticed costs two more round trips when it is needed.
+constexpr Duration kStandbyKeepaliveInterval = 1500ms;
+// A relay that is left, as in a drain, may still hold packets for this long.
+constexpr Duration kRelayQueueAllowance = 100ms;
 // How often a client without any relay retries all of them.
 constexpr Duration kSearchInterval = 500ms;
 
@@ -111,7 +115,7 @@ void AttachmentSet::handle_established(TimePoint now, link::Session& session) {
       other.answer_deadline = std::min(other.answer_deadline, now + kSameSiteHandshakeTimeout);
     }
   }
-  schedule(now);
+  schedule_update(now);
 }
 
 void AttachmentSet::handle_responsiveness_change(TimePoint now, link::Session& session) {
@@ -126,7 +130,7 @@ void AttachmentSet::handle_acknowledgement(TimePoint now, link::Session& session
 void AttachmentSet::handle_status(TimePoint now, link::Session& session,
                                   const wire::AttachmentStatus& status) {
   Attachment& attachment = get_attachment(session);
-  if (now < std::exchange(attachment.status_deadline, TimePoint::min())) schedule(now);
+  if (now < std::exchange(attachment.status_deadline, TimePoint::min())) schedule_update(now);
   const bool is_avoided =
       status.is_draining || status.is_isolated || !topology_->find_relay(attachment.relay);
   attachment.is_isolated = status.is_isolated;
@@ -136,14 +140,14 @@ void AttachmentSet::handle_status(TimePoint now, link::Session& session,
     attachment.failure_count = std::max<uint8_t>(attachment.failure_count, 1);
     // Senders now reach this client through its standbys, which may have restarted unnoticed.
     if (is_avoided && &session == get_primary_session()) probe_all(now);
-    schedule(now);
+    schedule_update(now);
   }
   // Behind a NAT that maps each destination separately, the relays report different addresses.
   const bool is_authoritative = &session == get_primary_session() || !locators_.reflexive_address;
   if (is_authoritative && locators_.reflexive_address != status.reflexive_address) {
     locators_.reflexive_address = status.reflexive_address;
     ++locators_.version;
-    schedule(now);
+    schedule_update(now);
   }
 }
 
@@ -177,11 +181,14 @@ void AttachmentSet::update_attachments(TimePoint now) {
       probe_all(now);
       next_search_time_ = now + kSearchInterval;
     }
-    schedule(next_search_time_);
+    schedule_update(next_search_time_);
   }
   for (const Attachment& attachment : attachments_) {
-    schedule(std::min(attachment.answer_deadline, attachment.close_time));
-    if (attachment.session) attachment.session->set_retries_slowly(now, !call_has_tracks_);
+    schedule_update(std::min(attachment.answer_deadline, attachment.close_time));
+    if (attachment.session == nullptr) continue;
+    attachment.session->set_retries_slowly(now, !call_has_tracks_);
+    attachment.session->set_idle_interval(
+        now, call_has_tracks_ ? kStandbyKeepaliveInterval : link::EndpointOptions().idle_interval);
   }
 }
 
@@ -191,10 +198,19 @@ bool AttachmentSet::expects_relay_loss() const {
                              primary.site != attachments_.front().site);
 }
 
-bool AttachmentSet::is_suspected(RelayId relay) const {
+bool AttachmentSet::has_lost_standbys() const {
+  return attachments_.size() > 1 &&
+         std::ranges::all_of(attachments_, [&](const Attachment& attachment) {
+           return attachment.is_down || attachment.is_avoided ||
+                  &attachment == &attachments_[primary_index_];
+         });
+}
+
+bool AttachmentSet::is_suspected(TimePoint now, RelayId relay) const {
   const auto found = std::ranges::find(attachments_, relay, &Attachment::relay);
   return found != attachments_.end() && relay != attachments_[primary_index_].relay &&
-         (found->is_down || found->is_isolated);
+         (found->is_down || found->is_isolated ||
+          (found->failure_count > 0 && now < found->recovery_time + wire::kRelayStartDuration));
 }
 
 void AttachmentSet::rank_attachments(topology::SiteIndex home_site) {
@@ -231,7 +247,7 @@ void AttachmentSet::probe_attachment(TimePoint now, Attachment& attachment) {
   if (attachment.is_down || attachment.answer_deadline != kNever) return;
   attachment.answer_deadline = now + attachment.session->get_statistics().smoothed_rtt * 9 / 8 +
                                (call_has_tracks_ ? kProbeMargin : kTracklessProbeMargin);
-  schedule(attachment.answer_deadline);
+  schedule_update(attachment.answer_deadline);
 }
 
 void AttachmentSet::mark_down(TimePoint now, Attachment& attachment) {
@@ -241,16 +257,18 @@ void AttachmentSet::mark_down(TimePoint now, Attachment& attachment) {
   attachment.failure_count = std::min<uint8_t>(attachment.failure_count + 1, kMaxFailureCount);
   // All standbys are probed at once, so a failed site costs one timeout, not one per relay.
   if (&attachment == &attachments_[primary_index_]) probe_all(now);
-  schedule(now);
+  schedule_update(now);
 }
 
 void AttachmentSet::mark_up(TimePoint now, Attachment& attachment) {
   attachment.answer_time = now;
   if (&attachment == &attachments_[primary_index_]) secondary_relay_ = kNoRelay;
-  if (std::exchange(attachment.answer_deadline, kNever) != kNever) schedule(now);
+  if (std::exchange(attachment.answer_deadline, kNever) != kNever) schedule_update(now);
   if (!std::exchange(attachment.is_down, false)) return;
   attachment.recovery_time = now;
-  schedule(now);
+  // It is known to work, unlike a primary that has not answered yet.
+  if (attachments_[primary_index_].answer_deadline != kNever) secondary_relay_ = attachment.relay;
+  schedule_update(now);
 }
 
 std::vector<size_t> AttachmentSet::list_required_indexes() const {
@@ -294,7 +312,11 @@ bool AttachmentSet::is_eligible(const Attachment& attachment) const {
 
 TimePoint AttachmentSet::get_return_time(const Attachment& attachment) const {
   const Attachment& primary = attachments_[primary_index_];
-  if (attachment.failure_count == 0 || primary.is_avoided) return attachment.status_deadline;
+  // A first alarm that ends before the new primary has answered was false.
+  if (attachment.failure_count == 0 || primary.is_avoided ||
+      (attachment.failure_count == 1 && attachment.relay == get_secondary_relay())) {
+    return attachment.status_deadline;
+  }
   Duration delay = attachment.site == primary.site ? kSameSiteReturnDelay : kOtherSiteReturnDelay;
   if (!call_has_tracks_) delay = kTracklessReturnDelay;
   return attachment.recovery_time + from_seconds(to_seconds(delay) * return_delay_factor_ *
@@ -335,7 +357,7 @@ bool AttachmentSet::leave_isolated_primary(TimePoint now) {
       return true;
     }
     if (now < candidate.start_end_time) {
-      schedule(candidate.start_end_time);
+      schedule_update(candidate.start_end_time);
     } else if (candidate.is_isolated &&
                (!common_index || candidate.site < attachments_[*common_index].site)) {
       common_index = index;
@@ -369,9 +391,9 @@ void AttachmentSet::select_primary(TimePoint now) {
     Attachment& candidate = attachments_[index];
     if (candidate.is_down || candidate.is_avoided || !candidate.is_established()) continue;
     if (const TimePoint return_time = get_return_time(candidate); now < return_time) {
-      schedule(return_time);
+      schedule_update(return_time);
     } else if (has_backlog_ && !attachments_[primary_index_].is_avoided) {
-      return schedule(now + kBacklogPollInterval);
+      return schedule_update(now + kBacklogPollInterval);
     } else if (candidate.answer_time >= now - kMaxAnswerAge) {
       return switch_primary(now, index);
     } else {
@@ -382,16 +404,14 @@ void AttachmentSet::select_primary(TimePoint now) {
 
 void AttachmentSet::switch_primary(TimePoint now, size_t index) {
   const Attachment& previous = attachments_[std::exchange(primary_index_, index)];
-  const Attachment& primary = attachments_[index];
   secondary_relay_ = kNoRelay;
   reorder_hint_ = {};
-  if (!previous.is_down && !previous.is_isolated && previous.session &&
-      previous.site != primary.site) {
+  if (!previous.is_down && !previous.is_isolated && previous.session) {
     // By the triangle inequality, the old path is at most this much longer than the new one.
-    reorder_hint_ = previous.session->get_statistics().smoothed_rtt;
+    reorder_hint_ = previous.session->get_statistics().smoothed_rtt + kRelayQueueAllowance;
   }
   switch_time_ = now;
-  schedule(now);
+  schedule_update(now);
 }
 
 void AttachmentSet::update_locators() {

@@ -59,10 +59,13 @@ class AttachmentSet {
   bool has_relay() const { return !attachments_[primary_index_].is_down; }
   // Whether no relay is reachable, or only one of another site that has not answered yet.
   bool expects_relay_loss() const;
-  // Whether `relay` is not the primary, and has failed or is isolated as far as this client knows.
-  bool is_suspected(RelayId relay) const;
+  // Whether the client has standbys, and all of them have failed, drain or are isolated.
+  bool has_lost_standbys() const;
+  // Whether `relay` is not the primary, and has failed, is isolated, or has recovered so recently
+  // that its links may still be down.
+  bool is_suspected(TimePoint now, RelayId relay) const;
   // How much later than its successors a packet on the previous primary's path can arrive, and
-  // since when. The hint is zero if that relay failed or was not slower.
+  // since when. The hint is zero if that relay failed or is isolated.
   Duration get_reorder_hint() const { return reorder_hint_; }
   TimePoint get_switch_time() const { return switch_time_; }
   uint64_t get_failover_count() const { return failover_count_; }
@@ -110,7 +113,7 @@ class AttachmentSet {
   bool fail_over(TimePoint now, bool is_avoided);
   void switch_primary(TimePoint now, size_t index);
   void update_locators();
-  void schedule(TimePoint time) { next_deadline_ = std::min(next_deadline_, time); }
+  void schedule_update(TimePoint time) { next_deadline_ = std::min(next_deadline_, time); }
 
   const topology::Topology* topology_;
   const uint64_t call_hash_;

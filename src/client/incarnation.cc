@@ -307,10 +307,12 @@ void Incarnation::update_state(TimePoint now) {
   keepalive_.update_tracks(now, !state.tracks().empty());
   // Without media, direct sessions carry only control, and need not be ready in advance.
   direct_sessions_.update_sessions(
-      now, has_tracks ? attachments_.expects_relay_loss() : !attachments_.has_relay(),
+      now,
+      has_tracks ? attachments_.expects_relay_loss() || attachments_.has_lost_standbys()
+                 : !attachments_.has_relay(),
       !state.tracks().empty());
   const TransportMode previous_mode = router_.get_mode();
-  const PeerMask rerouted_peers = router_.update_routes();
+  const PeerMask rerouted_peers = router_.update_routes(now);
   // Video that was queued as one copy for the relay would now cost one per receiver.
   for_each_slot(rerouted_peers, [&](size_t slot) {
     if (peers_.get(slot).route == Route::kDirect) pacer_.remove_receiver(slot);

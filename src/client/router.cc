@@ -17,7 +17,7 @@ void send_media_record(TimePoint now, link::Session* session, uint8_t type, uint
 
 }  // namespace
 
-PeerMask Router::update_routes() {
+PeerMask Router::update_routes(TimePoint now) {
   const bool has_relay = attachments_.has_relay();
   const link::Session* primary = attachments_.get_primary_session();
 
@@ -40,7 +40,7 @@ PeerMask Router::update_routes() {
   PeerMask changed_peers = 0;
   for (Peer& peer : peers_.list()) {
     const auto& relays = peer.member.locators.relays;
-    list_entries_[peer.slot] = make_list_entry(peer.member);
+    list_entries_[peer.slot] = make_list_entry(now, peer.member);
     Route route = Route::kNone;
     if ((direct_peers_ & to_bit(peer.slot)) != 0) {
       route = Route::kDirect;
@@ -56,10 +56,10 @@ PeerMask Router::update_routes() {
 
 // A relay that has failed for this client has probably failed for `member` too. The overlay may
 // need a round trip to find that out, and so does the member's locator update.
-wire::Receiver Router::make_list_entry(const membership::Member& member) const {
+wire::Receiver Router::make_list_entry(TimePoint now, const membership::Member& member) const {
   auto relays = member.locators.relays;
   std::stable_partition(relays.begin(), std::ranges::find(relays, kNoRelay), [&](RelayId relay) {
-    return relay == secondary_relay_ || !attachments_.is_suspected(relay);
+    return relay == secondary_relay_ || !attachments_.is_suspected(now, relay);
   });
   return {member.id, relays[0], relays[1]};
 }
@@ -143,7 +143,7 @@ void Router::send_control(TimePoint now, const membership::Member& receiver,
     header.receivers.clear();
     header.receivers.push_back(is_for_all_locators
                                    ? wire::Receiver{receiver.id, relays[index], kNoRelay}
-                                   : make_list_entry(receiver));
+                                   : make_list_entry(now, receiver));
     for (link::Session* session : {attachments_.get_primary_session(), find_secondary_session()}) {
       send_media_record(now, session, wire::kUplinkMediaRecord, wire::kUplinkMediaRecord, header,
                         payload);

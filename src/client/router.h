@@ -25,7 +25,7 @@ class Router {
       : peers_(peers), attachments_(attachments) {}
 
   // Sets Peer::route of every peer, and returns the peers whose route changed.
-  PeerMask update_routes();
+  PeerMask update_routes(TimePoint now);
   // This member's video for `receivers` goes through `forwarder`, which may be null.
   void set_forwarder(const Peer* forwarder, PeerMask receivers);
   TransportMode get_mode() const { return mode_; }
@@ -47,7 +47,7 @@ class Router {
     PeerMask direct = 0;
   };
 
-  wire::Receiver make_list_entry(const membership::Member& member) const;
+  wire::Receiver make_list_entry(TimePoint now, const membership::Member& member) const;
   RelayId select_secondary_relay() const;
   link::Session* find_secondary_session() const {
     return secondary_relay_ != kNoRelay ? attachments_.find_standby_session(secondary_relay_)

@@ -135,6 +135,45 @@ TEST(ScriptedTest, FailoverPassesDistantStandbyThatDiedUnnoticed) {
   });
 }
 
+TEST(ScriptedTest, FailoverFindsDistantStandbyAttachedAgainAfterItsRestart) {
+  const auto edit_plan = [](Plan& plan) {
+    use_two_sites(plan, 170, 1, 1);
+    plan.clients.assign(2, {.home_link_class = 2, .sends_video = true});
+  };
+  run_script(Profile::kRelayFaults, 10, edit_plan, [](Cluster& cluster, Faults& faults) {
+    cluster.world.schedule_at(0s, [&] { faults.kill_process(cluster.relays[1], 50ms); });
+    cluster.world.schedule_at(2500ms, [&] { faults.kill_process(cluster.relays[0], 7s); });
+  });
+}
+
+TEST(ScriptedTest, LastRelayFailsWhileTheOtherIsDown) {
+  const auto edit_plan = [](Plan& plan) {
+    use_two_sites(plan, 170, 1, 1);
+    for (ClientPlan& client : plan.clients) client.home_link_class = 2;
+  };
+  run_script(Profile::kRelayFaults, 10, edit_plan, [](Cluster& cluster, Faults& faults) {
+    cluster.world.schedule_at(0s, [&] { faults.drain_relay(cluster.relays[0], 5s); });
+    cluster.world.schedule_at(4s, [&] { faults.kill_process(cluster.relays[1], 4s); });
+  });
+}
+
+TEST(ScriptedTest, ClientsLeaveSiteWhoseOutboundLinksFail) {
+  const auto edit_plan = [](Plan& plan) {
+    plan.scenario.sites = {{"s0", "a", 2}, {"s1", "b", 2}, {"s2", "b", 1}, {"s3", "c", 2}};
+    plan.scenario.inter_site_one_way_delay_ms = {
+        {0.25, 95, 100, 170}, {95, 0.25, 17, 150}, {100, 17, 0.25, 140}, {170, 150, 140, 0.25}};
+    plan.scenario.replica_sites = {1, 2, 3};
+    plan.clients = {{.site = 0, .sends_video = true}, {.site = 1}, {.site = 2}};
+  };
+  run_script(Profile::kRelayFaults, 20, edit_plan, [](Cluster& cluster, Faults& faults) {
+    cluster.world.schedule_at(0s, [&] {
+      const Processes relays = list_processes(cluster.relays);
+      faults.partition_network({relays.begin(), relays.begin() + 2},
+                               {relays.begin() + 2, relays.end()}, true, 6s);
+    });
+  });
+}
+
 TEST(ScriptedTest, RemovedMemberNeitherSendsNorReceivesAfterTwoSeconds) {
   run_script(
       Profile::kMixedFaults, 5, [](Plan&) {},
