@@ -13,9 +13,9 @@ constexpr Duration kMinReorderWait = 25ms;
 constexpr Duration kMaxReorderWait = 100ms;
 constexpr Duration kReorderWaitMargin = 5ms;
 constexpr Duration kRaisedWaitDuration = 10s;
-// After a move to a faster path, the old one keeps delivering until it has emptied. If it delivers
-// nothing for this long, it has failed, and waiting for it would only prolong the gap.
-constexpr Duration kMaxPathChangeStall = 250ms;
+// During an announced path change, the old path may lose a few packets, or a draining relay may
+// stall. If it delivers nothing for this much longer than usual, it has failed.
+constexpr Duration kPathChangeAllowance = 100ms;
 // A longer interval between two packets is a pause of the track, and does not predict the next one.
 constexpr Duration kMaxPacketInterval = 100ms;
 
@@ -38,7 +38,7 @@ void StreamReceiver::skip_until(uint8_t track_id, uint64_t sequence) {
 }
 
 void StreamReceiver::handle_packet(TimePoint now, uint8_t track_id, TrackKind kind,
-                                   const ParsedPacket& packet, Duration extra_wait) {
+                                   const ParsedPacket& packet, Duration local_reorder_hint) {
   Track& track = select_track(now, track_id);
   track.kind = kind;
   if (!packet.skipped.is_empty()) track.buffer.add_skipped_range(packet.skipped);
@@ -46,14 +46,21 @@ void StreamReceiver::handle_packet(TimePoint now, uint8_t track_id, TrackKind ki
       now - track.last_arrival_time >= kMinOutageDuration &&
       packet.header.sequence >= track.buffer.get_next_sequence() + kMinOutagePacketCount &&
       track.buffer.get_next_sequence() > 0 && packet.skipped.is_empty();
-  const bool is_stalled = now - kMaxPathChangeStall > track.delivery_time;
-  const TimePoint release_time = now + (ends_outage ? 0ns : get_reorder_wait()) +
-                                 (is_stalled ? 0ns : extra_wait + packet.header.reorder_hint);
   track.record_arrival(now, packet.header);
+  path_change_end_ =
+      std::max(path_change_end_, now + local_reorder_hint + packet.header.reorder_hint);
+  const bool is_path_changing = now < path_change_end_;
   // When a route becomes shorter, the old one keeps delivering at the usual interval. After a loss,
   // that interval has already passed when the next packet arrives.
-  const TimePoint successor_time =
-      now + track.packet_intervals[packet.header.flags.is_end_of_frame] + kMinReorderWait;
+  const auto get_overdue_delay = [&](bool is_end_of_frame) {
+    return track.packet_intervals[is_end_of_frame] + kMinReorderWait +
+           (is_path_changing ? kPathChangeAllowance : 0ns);
+  };
+  const TimePoint successor_time = now + get_overdue_delay(packet.header.flags.is_end_of_frame);
+  TimePoint release_time = now + (ends_outage ? 0ns : get_reorder_wait());
+  if (is_path_changing) {
+    release_time = std::max(release_time, track.delivery_time + get_overdue_delay(true));
+  }
   if (!track.buffer.insert_packet(packet.header, packet.payload, {release_time, successor_time},
                                   *this)) {
     ++statistics_.late_or_duplicate_packet_count;

@@ -23,9 +23,9 @@ class StreamReceiver final : private ReorderBuffer::Output {
 
   // `track_id` is below kMaxTracksPerMember in both methods.
   void skip_until(uint8_t track_id, uint64_t sequence);
-  // `extra_wait` lengthens the time for which `packet` waits for its predecessors.
+  // `local_reorder_hint` is like the packet's, for a change of this client's own relay.
   void handle_packet(TimePoint now, uint8_t track_id, TrackKind kind, const ParsedPacket& packet,
-                     Duration extra_wait);
+                     Duration local_reorder_hint);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const { return next_deadline_; }
 
@@ -67,6 +67,7 @@ class StreamReceiver final : private ReorderBuffer::Output {
   TimePoint now_;
   std::vector<Track> tracks_;
   TimePoint next_deadline_ = kNever;
+  TimePoint path_change_end_ = TimePoint::min();
   Duration raised_wait_{};
   TimePoint raised_wait_expiry_ = TimePoint::min();
 };

@@ -217,7 +217,8 @@ void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& sessi
         now <= peer.echo_times[0] + kMaxEchoAge) {
       continue;
     }
-    if (!probe_link(now, link.neighbor)) continue;
+    // The loss of a sibling says little about the other sites, whose answers take long.
+    if (!probe_link(now, link.neighbor) || !routes_.is_remote(get_neighbor(session))) continue;
     routes_.modify_link(link.neighbor).is_unverified = true;
     peer.probe_time = now;
   }

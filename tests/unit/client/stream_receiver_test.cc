@@ -33,11 +33,13 @@ class StreamReceiverTest : public ::testing::TestWithParam<TrackShape>, private 
       arrival_times_[sequence] = now_ = time;
       const PacketFlags flags{.is_end_of_frame = (sequence + 1) % packets_per_frame == 0};
       receiver.handle_packet(now_, 0, TrackKind::kVideo,
-                             {.header = {sequence, flags}, .payload = as_bytes("x")}, 0ns);
+                             {.header = {sequence, flags}, .payload = as_bytes("x")},
+                             reorder_hint_);
     }
   }
 
   ClientStatistics statistics_;
+  Duration reorder_hint_{};
   Duration longest_wait_{};
 
  private:
@@ -54,6 +56,12 @@ INSTANTIATE_TEST_SUITE_P(Shapes, StreamReceiverTest,
 
 TEST_P(StreamReceiverTest, UnannouncedShorterRouteLosesNothing) {
   receive_track([](uint64_t sequence) { return sequence < 301 ? 400ms : 20ms; });
+  EXPECT_EQ(statistics_.delivered_packet_count, kPacketCount);
+}
+
+TEST_P(StreamReceiverTest, AnnouncedPathChangeOutlastsAStallOfTheOldRelay) {
+  reorder_hint_ = 110ms;
+  receive_track([](uint64_t sequence) { return sequence == 300 ? 110ms : 20ms; });
   EXPECT_EQ(statistics_.delivered_packet_count, kPacketCount);
 }
 
