@@ -35,14 +35,14 @@ void Packetizer::add_frame(uint8_t type, ByteView body) {
     finish_datagram();
   }
   if (current_size_ + frame_size <= max_datagram_size_) {
-    add_piece({body, type}, frame_size);
+    add_piece(type, body, frame_size);
     return;
   }
   FragmentHeader fragment{state_->next_record_id++, static_cast<uint16_t>(body.size()), 0, type};
   while (true) {
     const size_t size =
         std::min(body.size(), max_datagram_size_ - current_size_ - kFragmentOverhead);
-    add_piece({body.first(size), kFragmentFrame, fragment}, kFragmentOverhead + size);
+    add_piece(kFragmentFrame, body.first(size), kFragmentOverhead + size).fragment = fragment;
     body = body.subspan(size);
     if (body.empty()) return;
     fragment.offset += size;
@@ -57,9 +57,13 @@ void Packetizer::add_padding(size_t size) {
   }
 }
 
-void Packetizer::add_piece(const Piece& piece, size_t frame_size) {
-  pieces_.push_back(piece);
+inline Packetizer::Piece& Packetizer::add_piece(uint8_t frame_type, ByteView data,
+                                                size_t frame_size) {
   current_size_ += frame_size;
+  Piece& piece = pieces_.emplace_back();
+  piece.data = data;
+  piece.frame_type = frame_type;
+  return piece;
 }
 
 void Packetizer::finish_datagram() {
@@ -106,7 +110,6 @@ void Packetizer::write_datagram(size_t index, MutableBytes output) {
   }
   std::fill(output.begin() + kDataHeaderSize + writer.get_written().size(),
             output.end() - crypto::kTagSize, kPaddingFrame);
-  seal_datagram(state_->cipher, state_->header, state_->next_counter++, output);
 }
 
 Packetizer::Totals Packetizer::send(DatagramSink& sink, const SocketAddress& destination) {
@@ -121,7 +124,11 @@ Packetizer::Totals Packetizer::send(DatagramSink& sink, const SocketAddress& des
       write_datagram(index, {&train_[train_size], size});
       train_size += size;
     }
-    sink.send_train(destination, {train_.data(), train_size}, datagram_size);
+    const MutableBytes train(train_.data(), train_size);
+    split_train(train, datagram_size, [&](MutableBytes datagram) {
+      seal_datagram(state_->cipher, state_->header, state_->next_counter++, datagram);
+    });
+    sink.send_train(destination, train, datagram_size);
     totals.size += train_size;
   }
   return totals;

@@ -51,7 +51,7 @@ class Packetizer {
     size_t size;
   };
 
-  void add_piece(const Piece& piece, size_t frame_size);
+  Piece& add_piece(uint8_t frame_type, ByteView data, size_t frame_size);
   void finish_datagram();
   size_t find_train_end(size_t begin, size_t& datagram_size) const;
   void write_datagram(size_t index, MutableBytes output);
