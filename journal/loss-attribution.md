@@ -95,3 +95,16 @@ settings on 8-core VMs.
 - `all-lossy` with 200 calls instead of 80: one run, invalid, with the generator 100 ms late. It had 0.12%
   excess loss and six relays blamed without socket drops, on a machine that was out of CPU. That load needs
   32 cores and stays unverified.
+
+## A starved relay that counted no drop
+
+`relay-faults` stopped naming its relay at a 30% quota after the shedder had got its 500 ms allowance for keyframe
+waves; nobody had run it again. A trace of the workers showed rounds of 110 to 160 ms. Feedback leaves once per round,
+so the clients failed over about 200 ms after the cap. The relay then forwarded its backlog, the receivers discarded
+it as late, and no relay counter moved.
+
+| Option | Outcome |
+|---|---|
+| Count late packets as evidence without dropping them | Rejected: P7 needs real drops, and a late packet may still be delivered. |
+| Shed video while the sockets' backlog is over 100 ms | Named the relay, but failed the unit test in which a wave of keyframes stands in the sockets for 200 ms. |
+| **Shed the video that waited through a round of over 100 ms** | Chosen. A wave leaves the rounds short. In 5 of 5 undisturbed runs at quotas of 20 to 40%, the verdict came within 0.8 s. |

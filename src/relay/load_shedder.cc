@@ -32,6 +32,7 @@ constexpr double kCriticalIntegralTerm = 0.4;
 
 void LoadShedder::set_backlog(TimePoint now, const Backlog& backlog) {
   is_stale_ = backlog.is_stale;
+  is_starved_ = backlog.is_starved;
   max_window_age_ = std::max(max_window_age_, backlog.age);
   if (now >= window_start_ + kWindow) {
     update_controller(std::exchange(max_window_age_, 0ns),

@@ -16,6 +16,8 @@ struct Backlog {
   double buffer_fill = 0;
   // The waiting datagrams arrived before or during a pause of the process.
   bool is_stale = false;
+  // They arrived while the worker sent nothing for so long that its clients may have failed over.
+  bool is_starved = false;
 };
 
 // Drops video under overload, so that audio, control and liveness survive. It sheds whole tracks,
@@ -28,7 +30,9 @@ class LoadShedder {
   // Returns why the record must be dropped, if it must.
   std::optional<telemetry::DropReason> check_record(const wire::MediaHeader& header) const {
     if (is_stale_) return telemetry::DropReason::kExpired;
-    if (shed_fraction_ <= 0 || header.media_class != wire::MediaClass::kVideo) return std::nullopt;
+    if (header.media_class != wire::MediaClass::kVideo) return std::nullopt;
+    if (is_starved_) return telemetry::DropReason::kOverload;
+    if (shed_fraction_ <= 0) return std::nullopt;
     const uint64_t hash =
         (to_integer(header.call) + to_integer(header.sender)) * 0x9e3779b97f4a7c15ULL;
     if (static_cast<double>(hash >> 32) >= shed_fraction_ * 0x1p32) return std::nullopt;
@@ -39,6 +43,7 @@ class LoadShedder {
   void update_controller(Duration delay, Duration elapsed);
 
   bool is_stale_ = false;
+  bool is_starved_ = false;
   TimePoint window_start_;
   Duration max_window_age_{};
   Duration used_burst_allowance_{};

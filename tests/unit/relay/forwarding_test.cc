@@ -143,6 +143,7 @@ TEST_F(OverlayTest, OverloadShedsVideoAndAPauseDiscardsEverything) {
     network.run_for(30ms);
     return receiver.deliveries.size();
   };
+  EXPECT_EQ(count_deliveries({.is_starved = true}), 1);
   EXPECT_EQ(count_deliveries({.age = 100ms}), 2) << "one burst is no overload";
   for (int round = 0; round < 10; ++round) {
     EXPECT_EQ(count_deliveries({.age = 200ms}), 2) << "nor is a wave of keyframes";
