@@ -6,6 +6,17 @@ namespace {
 // One lost packet stands for those sent within this time after it.
 constexpr int64_t kResolutionNs = 100 * kMillisecond;
 
+// The expected time, extended back to the flow's first delivery. Relays shed most when many senders
+// start at once, which is before their packets are expected.
+IntervalSet get_established_time(const Flow& flow) {
+  IntervalSet time = flow.expected_time;
+  const auto first = std::ranges::find_if(flow.packets, &Packet::is_delivered);
+  if (first != flow.packets.end() && time.contains(first->send_ns + kSettleNs)) {
+    time.add({first->send_ns, first->send_ns + kSettleNs});
+  }
+  return time;
+}
+
 }  // namespace
 
 void RelayLosses::add_flow(const Flow& flow) {
@@ -14,7 +25,7 @@ void RelayLosses::add_flow(const Flow& flow) {
   const FaultModel& faults = model_->get_faults();
   const uint32_t sender = flow.sender->get_participant();
   const uint32_t receiver = flow.receiver->get_participant();
-  IntervalSet send_time = flow.expected_time;
+  IntervalSet send_time = get_established_time(flow);
   send_time.subtract(faults.get_faulted_time(sender, receiver));
   for (const FaultModel::Path& path : faults.list_paths(sender, receiver)) {
     if (path.ingress.empty() || path.egress.empty()) continue;

@@ -130,6 +130,14 @@ TEST_F(AttributionMetricsTest, AcceptsVerdictOnRelayWhoseFlowsLosePacketsForNoOt
   EXPECT_EQ(measure_metric(kFalseBlameCount), 2);
 }
 
+TEST_F(AttributionMetricsTest, AcceptsVerdictOnRelayThatShedsRightAfterTheJoins) {
+  add_verdict(-2, relay);
+  drop_packets(0, 1, -4, -3);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 1);
+  drop_packets(2, 1, -3.5, -3);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 0);
+}
+
 TEST_F(AttributionMetricsTest, CountsVerdictOnRelayIfAnotherHopExplainsTheLoss) {
   add_verdict(8, relay);
   drop_packets(0, 1, 6, 7);
