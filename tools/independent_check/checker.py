@@ -11,10 +11,11 @@ from .report import Check
 
 # The run rules of the scenario format.
 MAX_LATENESS_MS, MAX_DROP_RATIO = 2, 0.0001
+VALIDITY_CHECK_NAME = "Run is valid"
 
 
 def check_validity(history: History) -> Check:
-    check = Check("Run is valid")
+    check = Check(VALIDITY_CHECK_NAME)
     for event in history.events["validity"]:
         check.add_case(event["lateness_p99_ms"] <= MAX_LATENESS_MS
                        and event["dropped_count"] <= event["packet_count"] * MAX_DROP_RATIO,

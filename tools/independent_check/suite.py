@@ -1,4 +1,4 @@
-"""Runs scenarios on disjoint sets of CPUs and applies both checkers. Exits 1 if any run fails."""
+"""Runs scenarios in parallel and applies both checkers. Exits 1 on a failed or invalid run."""
 import argparse
 import json
 import multiprocessing
@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from .checker import check_output_directory
+from .checker import VALIDITY_CHECK_NAME, check_output_directory
 from .report import Check
 
 EXAMPLE_COUNT = 3
@@ -24,6 +24,11 @@ class RunResult:
 
     def get_failed_checks(self) -> list[Check]:
         return [check for check in self.checks if check.violations]
+
+    def get_status(self) -> str:
+        names = {check.name for check in self.get_failed_checks()}
+        return ", ".join(["FAIL" if names - {VALIDITY_CHECK_NAME} else "pass",
+                          "INVALID" if VALIDITY_CHECK_NAME in names else "valid"])
 
 
 def pin_worker(cpu_sets: "multiprocessing.Queue[list[int]]") -> None:
@@ -56,7 +61,7 @@ def run_scenario(arguments: argparse.Namespace, scenario: Path) -> RunResult:
         result.checks[0].add_case(False, f"unreadable history: {error}")
     (arguments.output / f"{scenario.stem}.log").write_text(process.stdout + "".join(
         check.format_result(EXAMPLE_COUNT) + "\n" for check in result.checks))
-    if not result.get_failed_checks():
+    if result.get_status().startswith("pass"):
         shutil.rmtree(output_directory)
     return result
 
@@ -69,8 +74,9 @@ def print_totals(results: list[RunResult]) -> None:
         violation_counts[check.name] += len(check.violations)
     for name in sorted(case_counts):
         print(f"{name}: {violation_counts[name]} of {case_counts[name]}")
-    passed_count = sum(not result.get_failed_checks() for result in results)
-    print(f"{passed_count} of {len(results)} runs are valid and pass both checkers")
+    status_counts = Counter(result.get_status() for result in results)
+    print(f"{len(results)} runs:",
+          "; ".join(f"{count} {status}" for status, count in sorted(status_counts.items())))
 
 
 def main() -> int:
@@ -98,9 +104,8 @@ def main() -> int:
     results = []
     with multiprocessing.Pool(worker_count, pin_worker, [cpu_sets]) as pool:
         for result in pool.imap_unordered(partial(run_scenario, arguments), scenarios):
-            failed_checks = result.get_failed_checks()
-            print(f"== {result.name}: {'FAIL' if failed_checks else 'pass'}",
-                  *(check.format_result(EXAMPLE_COUNT) for check in failed_checks),
+            print(f"== {result.name}: {result.get_status()}",
+                  *(check.format_result(EXAMPLE_COUNT) for check in result.get_failed_checks()),
                   sep="\n", flush=True)
             results.append(result)
     print_totals(results)

@@ -35,6 +35,17 @@ def build_relay_failures(builder: ScenarioBuilder) -> None:
     expect_delivery(builder, 32)
 
 
+def build_successive_failures(builder: ScenarioBuilder) -> None:
+    add_meetings(builder, 22, [3, 4])
+    if builder.random.random() < 0.5:
+        faults.add_majority_failure(builder, 1, 18)
+    site, interval = builder.random.choice(builder.sites), builder.random.choice([2, 3, 5])
+    for index in range(3):
+        faults.add_outage(builder, 3 + index * interval, 17, faults.select_relay(site))
+    builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000)
+    expect_delivery(builder, 15)
+
+
 def build_site_failure(builder: ScenarioBuilder) -> None:
     add_meetings(builder, 24, [1, 2, 4])
     site, other_site = ({"type": "site", "site": name}
@@ -75,7 +86,7 @@ def build_no_media(builder: ScenarioBuilder) -> None:
     builder.add_sites([1, 2])
     builder.add_home_link("clean", 0.7)
     builder.add_home_link("lossy", 0.3, loss_percent=builder.random.choice([0, 1, 3]))
-    builder.add_calls("idle", builder.random.choice([20, 300, 1000]), {"idle": 1},
+    builder.add_calls("idle", builder.random.choice([20, 100, 300]), {"idle": 1},
                       identifier_stride=builder.random.choice([1, 64, 65536]))
     builder.add_churn(0, 32, builder.random.choice([10, 100]))
     builder.add_churn(5, 25, 20, whole_calls=True)
@@ -87,7 +98,7 @@ def build_idle_site_failure(builder: ScenarioBuilder) -> None:
     builder.scenario["duration_s"] = 38
     builder.add_sites([2, 6])
     builder.add_home_link("clean", 1)
-    builder.add_calls("idle", 1500, {"idle": 1})
+    builder.add_calls("idle", 300, {"idle": 1})
     builder.add_calls("canary", 15, {"voice": 1})
     faults.add_outage(builder, 15, 30,
                       {"type": "site", "site": builder.random.choice(builder.sites)})
@@ -101,11 +112,12 @@ def build_link_loss(builder: ScenarioBuilder) -> None:
     add_meetings(builder, 26, [1, 2, 3])
     first, second, third = builder.random.sample(builder.sites, 3)
     for target in (
-            {"type": "relay_link", "from_site": first, "to_site": second,
-             "select": builder.random.choice(["busiest", "least_busy_active"])},
-            {"type": "site_link", "from_site": third, "to_site": first},
-            *({"type": "home_link", "direction": direction,
-               "of": select_participants(count=1, group="fixed")} for direction in ("up", "down"))):
+            faults.select_site_link(first, second) | {
+                "type": "relay_link",
+                "select": builder.random.choice(["busiest", "least_busy_active"])},
+            faults.select_site_link(third, first),
+            faults.select_home_links("up", count=1, group="fixed"),
+            faults.select_home_links("down", count=1, group="fixed")):
         fault_id = builder.add_fault(
             builder.random.uniform(1, 5), 24, "link_loss", target,
             loss_percent=builder.random.choice([2, 3, 8, 30]),
@@ -115,14 +127,29 @@ def build_link_loss(builder: ScenarioBuilder) -> None:
     builder.add_expectation("C2", "delivery_ratio", ">=", 0.999, exclude_faulted_flows=True)
 
 
+def build_small_losses(builder: ScenarioBuilder) -> None:
+    """Three hops of a path each lose less than 1%, and a relay fails meanwhile."""
+    add_meetings(builder, 24, [2, 3])
+    source, destination = builder.random.sample(builder.sites, 2)
+    fault_ids = [builder.add_fault(2, 22, "link_loss", target,
+                                   loss_percent=builder.random.choice([0.5, 0.8])) for target in (
+        faults.select_home_links("up", site=source),
+        faults.select_site_link(source, destination),
+        faults.select_home_links("down", site=destination))]
+    faults.add_relay_failure(builder, builder.random.uniform(1, 4), 20)
+    builder.add_expectation("P6", "attribution_delay_max_s", "<=", 15, faults=fault_ids)
+    builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000)
+
+
 def build_overload(builder: ScenarioBuilder) -> None:
     add_meetings(builder, 26, [1, 2])
-    builder.add_fault(
-        3, 18, "relay_overload", faults.select_relay(builder.random.choice(builder.sites)),
-        cpu_quota_fraction=builder.random.choice([0.1, 0.2, 0.3, 0.5, 0.7]))
+    site = builder.random.choice(builder.sites)
+    builder.add_calls("local", 10, {"camera": 1}, home_site=site, site_locality={"single_site": 1})
+    builder.add_fault(2, 19, "relay_overload", faults.select_relay(site),
+                      cpu_quota_fraction=builder.random.choice([0.1, 0.2, 0.3, 0.5]))
     builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000, stream="audio")
     builder.add_expectation("C2", "delivery_ratio", ">=", 0.999, exclude_faulted_flows=True)
-    expect_delivery(builder, 20)
+    expect_delivery(builder, 21)
 
 
 def build_lossy_home_links(builder: ScenarioBuilder) -> None:
@@ -136,6 +163,19 @@ def build_lossy_home_links(builder: ScenarioBuilder) -> None:
     builder.add_expectation("main", "excess_loss_percent", "<=", 0.3, (0, 18))
     builder.add_expectation("main", "delivery_ratio", ">=", 0.999, (0, 18),
                             home_link_classes=["clean"])
+    builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000)
+
+
+def build_slow_home_links(builder: ScenarioBuilder) -> None:
+    builder.add_home_link("fast", 0.5)
+    builder.add_home_link("slow", 0.5, up_mbps=builder.random.choice([2.5, 3, 5]),
+                          down_mbps=builder.random.choice([4, 10, 30]))
+    add_meetings(builder, 26, [1, 2, 3])
+    faults.add_relay_failure(builder, 16, 21)
+    builder.add_expectation("main", "delivery_ratio", ">=", 0.995, (0, 15), stream="audio",
+                            home_link_classes=["slow"])
+    builder.add_expectation("main", "delivery_ratio", ">=", 0.995, (0, 15),
+                            receiver_home_link_classes=["fast"])
     builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000)
 
 
@@ -163,16 +203,14 @@ def build_client_faults(builder: ScenarioBuilder) -> None:
     builder.add_rebind(builder.random.uniform(1, 18), select_participants(share=0.3))
     source, destination = builder.random.sample(builder.sites, 2)
     builder.add_fault(15, 19, "link_delay", builder.random.choice([
-        {"type": "site_link", "from_site": source, "to_site": destination},
-        {"type": "home_link", "direction": builder.random.choice(["up", "down"]),
-         "of": select_participants(share=0.2)}]), added_delay_ms=builder.random.choice([30, 200]))
+        faults.select_site_link(source, destination),
+        faults.select_home_links(builder.random.choice(["up", "down"]), share=0.2)]),
+        added_delay_ms=builder.random.choice([30, 200]))
     builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000)
     expect_delivery(builder, 22)
 
 
-FAMILIES = {
-    "relay-failures": build_relay_failures, "site-failure": build_site_failure,
-    "directory-faults": build_directory_faults, "no-media": build_no_media,
-    "link-loss": build_link_loss, "overload": build_overload,
-    "lossy-home-links": build_lossy_home_links, "fallback": build_fallback,
-    "client-faults": build_client_faults, "idle-site-failure": build_idle_site_failure}
+FAMILIES = {build.__name__.removeprefix("build_").replace("_", "-"): build for build in (
+    build_relay_failures, build_successive_failures, build_site_failure, build_directory_faults,
+    build_no_media, build_idle_site_failure, build_link_loss, build_small_losses, build_overload,
+    build_lossy_home_links, build_slow_home_links, build_fallback, build_client_faults)}

@@ -20,6 +20,14 @@ def select_replicas(sites: list[str]) -> Json:
     return {"type": "directory_replicas", "sites": sites}
 
 
+def select_site_link(source: str, destination: str) -> Json:
+    return {"type": "site_link", "from_site": source, "to_site": destination}
+
+
+def select_home_links(direction: str, **keys: Any) -> Json:
+    return {"type": "home_link", "direction": direction, "of": select_participants(**keys)}
+
+
 def add_outage(builder: ScenarioBuilder, start: float, end: float, target: Json) -> None:
     if builder.random.random() < 0.35:
         builder.add_fault(start, end, "pause", target)
