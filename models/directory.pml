@@ -10,6 +10,7 @@
  * - Boot ids are reduced to their effect: once a replica has donated to a restarted peer, its later
  *   votes do not count beside that peer's earlier ones.
  * - A value is a set of the ballots that it descends from, and a bit that says if it has members.
+ * - An accept that prepares the next ballot is accept(b) followed by promise(b + 1).
  * - Any replica may learn of any commit at any time.
  */
 

@@ -15,8 +15,9 @@ using membership::Outcome;
 
 // Pools differ by port, so they share these addresses.
 constexpr uint32_t kFirstClientAddress = 0x7f020000;
-// A thread that falls behind would otherwise time out all its joins, and repeat their handshakes.
-constexpr size_t kMaxOpenJoinCount = 300;
+// Real clients have a processor each. A thread that fell behind its socket would time out all its
+// joins, so it starts only this many at a time, and only when the socket is empty.
+constexpr size_t kJoinBatchSize = 8;
 constexpr int kMaxDrawCount = 100;
 // Keeps the busiest call within the directory's limit of 180 departures per 20 s.
 constexpr Duration kMinMembershipDuration = 1s;
@@ -64,7 +65,7 @@ void ClientPool::run_loop(const std::stop_token& stop_token) {
     }
     const bool is_drained = sockets_.poll_sockets([&](const lab::ReceivedDatagram& received) {
       const size_t index = received.destination.get_ipv4() - kFirstClientAddress;
-      if (index >= started_count_) return;
+      if (index >= clients_.size() || !clients_[index].core) return;
       const TimePoint now = io::read_clock();
       Bytes bytes(received.bytes.begin(), received.bytes.end());
       clients_[index].core->handle_datagram(now, received.source, bytes);
@@ -72,6 +73,10 @@ void ClientPool::run_loop(const std::stop_token& stop_token) {
     });
     const TimePoint now = io::read_clock();
     if (is_running_) issue_requests(now);
+    for (size_t count = 0; is_drained && count < kJoinBatchSize && !join_queue_.empty(); ++count) {
+      start_join(now, *join_queue_.front());
+      join_queue_.pop_front();
+    }
     while (const std::optional<size_t> index = timers_.pop_due(now)) {
       Client& client = clients_[*index];
       if (client.deadline > now) continue;
@@ -84,7 +89,7 @@ void ClientPool::run_loop(const std::stop_token& stop_token) {
     sent_datagram_count_ += datagrams.size();
     lab::send_as_trains(datagrams, emulator_statistics);
     for (lab::Datagram* datagram : datagrams) outbox_.release_datagram(*datagram);
-    if (is_drained) std::this_thread::sleep_for(200us);
+    if (is_drained && join_queue_.empty()) std::this_thread::sleep_for(200us);
   }
 }
 
@@ -97,19 +102,18 @@ void ClientPool::issue_requests(TimePoint now) {
       Client* client = find_client();
       if (client == nullptr) return;
       issue(*client, run_.start_time + from_seconds(count / rate));
-      update_client(now, *client);
+      if (client->core) update_client(now, *client);
     }
   };
   const auto find_new_client = [&] {
-    const bool can_start = started_count_ < clients_.size() && run_.open_count < kMaxOpenJoinCount;
-    return can_start ? &clients_[started_count_++] : nullptr;
+    return started_count_ < clients_.size() ? &clients_[started_count_++] : nullptr;
   };
   const auto find_member = [&] { return draw_client(now, false); };
   const auto find_idle_member = [&] { return draw_client(now, true); };
   issue_due_requests(run_.join_count, workload.join_rate, find_new_client,
                      [&](Client& client, TimePoint due_time) {
                        client.join_time = due_time;
-                       start_join(now, client);
+                       join_queue_.push_back(&client);
                      });
   issue_due_requests(
       run_.read_count, workload.read_rate, find_member, [&](Client& client, TimePoint due_time) {
@@ -155,6 +159,7 @@ void ClientPool::start_join(TimePoint now, Client& client) {
                    .expiry = io::read_wall_clock() + 1h});
   client.core = std::make_unique<membership::DirectoryClient>(config_, client, random_);
   client.core->join(now, {token, random_.draw_key(), {1, {RelayId{1}, RelayId{2}, RelayId{3}}}});
+  update_client(now, client);
 }
 
 void ClientPool::update_client(TimePoint now, Client& client) {
@@ -178,7 +183,7 @@ void ClientPool::handle_result(TimePoint now, Client& client,
   if (result.outcome == Outcome::kUnknown) return;
   if (result.operation == Operation::kJoin && result.outcome == Outcome::kRefused) {
     ++measurements.refused_join_count;
-    return start_join(now, client);
+    return join_queue_.push_back(&client);
   }
   --run_.open_count;
   const bool is_read =
@@ -197,7 +202,7 @@ void ClientPool::handle_result(TimePoint now, Client& client,
   if (result.operation == Operation::kLeave) {
     measurements.leave_latencies.push_back(latency);
     client.join_time = now;
-    return start_join(now, client);
+    return join_queue_.push_back(&client);
   }
   const membership::Member* member =
       client.core->get_roster().find_member(client.core->get_member_id());

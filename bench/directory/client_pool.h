@@ -97,6 +97,7 @@ class ClientPool {
   const lab::OpenSocket socket_;
   lab::DelayLine outbox_;
   std::deque<Client> clients_;
+  std::deque<Client*> join_queue_;
   size_t started_count_ = 0;
   std::atomic<uint64_t> sent_datagram_count_ = 0;
   directory::TimerQueue<size_t> timers_;

@@ -153,6 +153,28 @@ class RemoveSiteCommand final : public EditCommand {
   std::string site_;
 };
 
+class AddDirectoryCommand final : public EditCommand {
+  void add_edit_options(CLI::App& app) override {
+    app.add_option("site", site_, "Site name")->type_name("NAME")->required();
+    app.add_option("host", host_, "IP address of the new node")->type_name("IP")->required();
+    ports_.add_options(app);
+  }
+
+  Edit edit_config(ClusterConfig& config) override {
+    get_node(config.sites, "site", site_);
+    if (config.directory.replica_count == 1) {
+      throw cluster::ConfigError(
+          "directory.replica_count is 1, so a new node has no replica to copy from");
+    }
+    return {"added",
+            {cluster::add_directory(config, site_, ports_.make_allocator(config, host_)).name}};
+  }
+
+  std::string site_;
+  std::string host_;
+  PortOptions ports_;
+};
+
 class MoveDirectoryCommand final : public EditCommand {
   void add_edit_options(CLI::App& app) override {
     app.add_option("node", name_, "Directory node name")->type_name("NAME")->required();
@@ -177,6 +199,8 @@ const Registration<RemoveRelayCommand> kRemoveRelay("cluster remove-relay",
                                                     "Remove relays; drain them first");
 const Registration<RemoveSiteCommand> kRemoveSite("cluster remove-site",
                                                   "Remove a site and its relays; drain them first");
+const Registration<AddDirectoryCommand> kAddDirectory("cluster add-directory",
+                                                      "Add one directory node to a site");
 const Registration<MoveDirectoryCommand> kMoveDirectory("cluster move-directory",
                                                         "Move a directory node to another machine");
 

@@ -32,8 +32,11 @@ void check_reload(const ClusterConfig& previous, const ClusterConfig& next) {
                   next.directory.shard_count);
   check_unchanged("directory.replica_count", previous.directory.replica_count,
                   next.directory.replica_count);
-  check_unchanged("directories", previous.directories.size(), next.directories.size());
-  for (size_t index = 0; index < next.directories.size(); ++index) {
+  // An added node copies its shards from their other replicas.
+  if (next.directories.size() < previous.directories.size() || next.directory.replica_count == 1) {
+    check_unchanged("directories", previous.directories.size(), next.directories.size());
+  }
+  for (size_t index = 0; index < previous.directories.size(); ++index) {
     const std::string path = fmt::format("directories[{}]", index);
     const DirectoryNode& node = next.directories[index];
     check_unchanged(path + ".name", previous.directories[index].name, node.name);

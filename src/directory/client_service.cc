@@ -22,6 +22,11 @@ constexpr Duration kAuthorizationTimeout = 10s;
 constexpr Duration kSilenceTimeout = 3min;
 constexpr uint32_t kRetryAfterMilliseconds = 250;
 constexpr size_t kMaxPendingRequestCount = 128;
+// A node that is behind its socket drops handshakes, which cost as much as ten polls, before the
+// delay makes its established clients retransmit.
+constexpr Duration kMaxHandshakeQueueDelay = 100ms;
+// By then the client has repeated any request, so an answer would only prolong the backlog.
+constexpr Duration kMaxQueueDelay = 1500ms;
 
 std::string describe_refusal(RefusalReason reason) {
   switch (reason) {
@@ -53,7 +58,14 @@ void ClientService::handle_pause() {
   join_refusal_end_ = context_.now + kJoinRefusalAfterPause;
 }
 
-void ClientService::handle_datagram(const SocketAddress& source, MutableBytes datagram) {
+void ClientService::handle_datagram(const SocketAddress& source, MutableBytes datagram,
+                                    Duration queue_delay) {
+  const bool is_handshake = !datagram.empty() && link::get_datagram_type(datagram[0]) ==
+                                                     link::DatagramType::kHandshakeRequest;
+  if (queue_delay > (is_handshake ? kMaxHandshakeQueueDelay : kMaxQueueDelay)) {
+    ++context_.counters.shed_datagram_count;
+    return;
+  }
   endpoint_.handle_datagram(context_.now, source, datagram);
 }
 
@@ -141,7 +153,8 @@ std::optional<ClientService::Refusal> ClientService::authorize_session(ClientSes
   }
   Shard* shard = context_.find_call_shard(request.call_name());
   if (shard == nullptr) {
-    return Refusal{RefusalReason::kInvalidRequest,
+    // Transient, because the client's other replicas hold the call after a node was added.
+    return Refusal{RefusalReason::kNoMajority,
                    "this node does not hold the call: the client has another cluster file"};
   }
   // A member's token may have expired, or its key may have been retired, since it joined.

@@ -19,7 +19,7 @@ class ClientService final : private link::EndpointHandler {
   void handle_pause();
   size_t get_session_count() const { return clients_.size(); }
 
-  void handle_datagram(const SocketAddress& source, MutableBytes datagram);
+  void handle_datagram(const SocketAddress& source, MutableBytes datagram, Duration queue_delay);
   void handle_timeout();
   TimePoint get_next_deadline() const;
 

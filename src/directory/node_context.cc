@@ -13,6 +13,17 @@ namespace {
 
 constexpr int kReplicationVersion = 1;
 
+uint64_t hash_placement(const cluster::ClusterConfig& cluster) {
+  std::string description = fmt::format("version {}", kReplicationVersion);
+  for (uint32_t shard = 0; shard < cluster.directory.shard_count; ++shard) {
+    description += '\n';
+    for (const size_t index : membership::get_shard_nodes(cluster, shard)) {
+      description += cluster.directories[index].name + ' ';
+    }
+  }
+  return topology::hash_call_name(description);
+}
+
 }  // namespace
 
 Placement Placement::compute(const ReplicaOptions& options) {
@@ -33,16 +44,19 @@ Placement Placement::compute(const ReplicaOptions& options) {
                                          cluster.directory.replica_count, kMaxReplicaCount));
   }
 
-  std::string description = fmt::format("version {}", kReplicationVersion);
   for (uint32_t shard = 0; shard < cluster.directory.shard_count; ++shard) {
     std::vector<NodeIndex>& nodes = placement.shard_nodes.emplace_back();
-    description += '\n';
     for (const size_t index : membership::get_shard_nodes(cluster, shard)) {
       nodes.push_back(find_index(cluster.directories[index].name));
-      description += cluster.directories[index].name + ' ';
     }
   }
-  placement.hash = topology::hash_call_name(description);
+  placement.hash = hash_placement(cluster);
+  if (cluster.directories.size() > cluster.directory.replica_count &&
+      cluster.directory.replica_count > 1) {
+    cluster::ClusterConfig previous = cluster;
+    previous.directories.pop_back();
+    placement.previous_hash = hash_placement(previous);
+  }
   return placement;
 }
 

@@ -6,7 +6,8 @@
 
 namespace listcast::directory {
 
-// Which nodes hold which shards. It cannot change while a directory holds data.
+// Which nodes hold which shards. It changes only when a node is added, which replaces at most one
+// replica of each shard: the shard then recovers as from the loss of that replica's disk.
 struct Placement {
   // Throws std::runtime_error if `options` lacks the node or has too many replicas per shard.
   static Placement compute(const ReplicaOptions& options);
@@ -17,6 +18,8 @@ struct Placement {
   std::vector<std::vector<NodeIndex>> shard_nodes;
   // Equal on all nodes that agree on the placement and on the replication protocol's version.
   uint64_t hash = 0;
+  // The hash before the last node of the cluster file was added, or 0.
+  uint64_t previous_hash = 0;
 };
 
 // The state that all parts of a Replica share.

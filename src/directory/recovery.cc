@@ -31,6 +31,7 @@ Recovery::Recovery(NodeContext& context, RegisterStore& store, PeerNetwork& netw
 
 void Recovery::handle_copy_request(NodeIndex sender, const Shard& shard,
                                    const proto::CopyRequest& request) {
+  if (!store_.is_placement_durable()) return;
   proto::CopyChunk chunk;
   chunk.set_shard(shard.index);
   chunk.set_nonce(request.nonce());

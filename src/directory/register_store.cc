@@ -39,6 +39,7 @@ RegisterStore::RegisterStore(NodeContext& context, const StoredState& state, Sto
 
 void RegisterStore::load_state(const StoredState& state) {
   bool is_current = state.is_current;
+  bool has_previous_placement = false;
   const auto parse_entry = [&](const std::string& key, auto& message) {
     const auto entry = state.entries.find(key);
     const bool is_valid = entry != state.entries.end() && message.ParseFromString(entry->second);
@@ -51,10 +52,12 @@ void RegisterStore::load_state(const StoredState& state) {
       throw std::runtime_error(fmt::format("the data directory belongs to node '{}', not to '{}'",
                                            node.name(), context_.options.node_name));
     }
-    if (node.placement_hash() != context_.placement.hash) {
+    has_previous_placement = node.placement_hash() == context_.placement.previous_hash;
+    if (node.placement_hash() != context_.placement.hash && !has_previous_placement) {
       throw std::runtime_error(
           "the data directory was written under another shard placement: the directory nodes, "
-          "their sites, shard_count or replica_count in the cluster file have changed");
+          "their sites, shard_count or replica_count in the cluster file have changed by more than "
+          "one added node");
     }
     counter_ = node.counter_ceiling();
   }
@@ -65,10 +68,17 @@ void RegisterStore::load_state(const StoredState& state) {
       counter_ = std::max(counter_, shard.purge_floor);
     }
   }
+  for (uint32_t index = 0; has_previous_placement && index < context_.shard_table.size(); ++index) {
+    if (context_.find_shard(index) == nullptr) moved_keys_.push_back(make_shard_key(index));
+  }
   for (const auto& [key, bytes] : state.entries) {
     if (!key.starts_with(kCallKeyPrefix)) continue;
     const std::string call_name = key.substr(kCallKeyPrefix.size());
     Shard* shard = context_.find_call_shard(call_name);
+    if (shard == nullptr && has_previous_placement) {
+      moved_keys_.push_back(key);
+      continue;
+    }
     proto::StoredRegister stored;
     ValuePointer value = stored.ParseFromString(bytes) ? parse_value(stored.value()) : nullptr;
     if (shard == nullptr || value == nullptr) {
@@ -180,6 +190,7 @@ bool RegisterStore::has_startable_batch() const {
 void RegisterStore::start_batch() {
   if (!has_startable_batch()) return;
   std::vector<StorageWrite> writes;
+  for (std::string& key : std::exchange(moved_keys_, {})) writes.push_back({std::move(key)});
   if (std::exchange(is_node_dirty_, false)) {
     proto::StoredNode node;
     node.set_name(context_.options.node_name);

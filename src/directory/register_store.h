@@ -30,6 +30,8 @@ class RegisterStore {
   void sample_counter();
   // Whether a restart would keep a promise of `counter`, with no further write.
   bool is_promise_durable(uint64_t counter) const { return counter <= durable_ceiling_; }
+  // Whether a restart would refuse the previous placement.
+  bool is_placement_durable() const { return completed_sequence_ > 0; }
 
   Register& get_or_create_register(Shard& shard, const std::string& call_name);
   // Stores `value` unless the register has a later one or `ballot` is void.
@@ -62,6 +64,8 @@ class RegisterStore {
   // The value of is_recovered to store, by shard index.
   std::vector<bool> is_stored_as_recovered_;
 
+  // The keys of shards that an added node has taken. The first batch erases them.
+  std::vector<std::string> moved_keys_;
   bool is_node_dirty_ = true;
   std::set<uint32_t> dirty_shards_;
   std::set<std::pair<uint32_t, std::string>> dirty_registers_;

@@ -246,8 +246,8 @@ Replica::Replica(TimePoint now, WallTime wall_time, ReplicaOptions options,
 Replica::~Replica() = default;
 
 void Replica::handle_client_datagram(TimePoint now, const SocketAddress& source,
-                                     MutableBytes datagram) {
-  implementation_->advance_time(now).clients_.handle_datagram(source, datagram);
+                                     MutableBytes datagram, Duration queue_delay) {
+  implementation_->advance_time(now).clients_.handle_datagram(source, datagram, queue_delay);
 }
 
 void Replica::handle_peer_datagram(TimePoint now, const SocketAddress& source,

@@ -80,6 +80,8 @@ struct ReplicaCounters {
   uint64_t acknowledged_change_count = 0;
   uint64_t refused_request_count = 0;
   uint64_t overloaded_request_count = 0;
+  // Client datagrams that had waited too long in the socket.
+  uint64_t shed_datagram_count = 0;
   uint64_t malformed_message_count = 0;
   uint64_t ballot_conflict_count = 0;
   uint64_t pushed_roster_count = 0;
@@ -116,13 +118,14 @@ struct ReplicaStatus {
 class Replica {
  public:
   // Throws std::runtime_error if the node is not in the cluster, a key list is empty, or `state`
-  // belongs to another shard placement.
+  // belongs to a shard placement other than this one or the one without the cluster's last node.
   Replica(TimePoint now, WallTime wall_time, ReplicaOptions options, const StoredState& state,
           const ReplicaEnvironment& environment);
   ~Replica();
 
-  // Both decrypt `datagram` in place.
-  void handle_client_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  // Both decrypt `datagram` in place. `queue_delay` is how long it has waited in the socket.
+  void handle_client_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
+                              Duration queue_delay = 0s);
   void handle_peer_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
   // All batches up to `sequence` are durable.
   void handle_write_completion(TimePoint now, uint64_t sequence);

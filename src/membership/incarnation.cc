@@ -68,7 +68,7 @@ RequestId Incarnation::join(TimePoint now, JoinParameters parameters) {
   locators_ = parameters.locators;
   secret_id_ = random_() | 1;
   reconnect_datagram_ = make_reconnect_datagram(secret_id_);
-  connections_.open(now, claims_.call);
+  connections_.open_connections(now, claims_.call);
 
   proto::Request request = make_request(proto::Request::JOIN);
   request.set_token(token_);
@@ -263,7 +263,7 @@ void Incarnation::finish_membership(TimePoint now) {
   tracker_.remove_request(now, locator_request_id_);
   tracker_.remove_request(now, renewal_request_id_);
   locator_refresh_time_ = renewal_time_ = unreachable_report_time_ = kNever;
-  connections_.close(now);
+  connections_.close_connections(now);
 }
 
 void Incarnation::handle_removal(TimePoint now, RemovalReason reason, RosterVersion version) {

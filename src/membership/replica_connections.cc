@@ -41,8 +41,9 @@ ReplicaConnections::ReplicaConnections(std::shared_ptr<const cluster::ClusterCon
       random_(random),
       endpoint_(make_endpoint_options(), *this, sink, random) {}
 
-void ReplicaConnections::open(TimePoint now, const std::string& call_name) {
+void ReplicaConnections::open_connections(TimePoint now, const std::string& call_name) {
   if (cluster_->directory_keys.empty()) return;
+  call_name_ = call_name;
   for (const size_t index : get_call_nodes(*cluster_, call_name)) {
     const cluster::DirectoryNode& node = cluster_->directories[index];
     connections_.push_back({.node_name = node.name, .address = node.client_address.advertised});
@@ -63,7 +64,7 @@ void ReplicaConnections::start_watching(TimePoint now) {
   }
 }
 
-void ReplicaConnections::close(TimePoint now) {
+void ReplicaConnections::close_connections(TimePoint now) {
   for (Connection& connection : connections_) {
     if (connection.session != nullptr) endpoint_.close(now, *connection.session);
   }
@@ -74,7 +75,19 @@ void ReplicaConnections::close(TimePoint now) {
 void ReplicaConnections::set_cluster(TimePoint now,
                                      std::shared_ptr<const cluster::ClusterConfig> cluster) {
   if (cluster->directory_keys.empty()) return;
+  const bool has_new_node = cluster->directories.size() != cluster_->directories.size();
   cluster_ = std::move(cluster);
+  if (has_new_node && !connections_.empty() &&
+      !std::ranges::equal(
+          get_call_nodes(*cluster_, call_name_), connections_, {},
+          [&](size_t index) { return cluster_->directories[index].name; },
+          &Connection::node_name)) {
+    for (size_t rank = 0; rank < connections_.size(); ++rank) {
+      listener_.handle_session_loss(now, rank);
+    }
+    close_connections(now);
+    return open_connections(now, call_name_);
+  }
   const cluster::DirectoryPublicKey& key = cluster_->directory_keys.front();
   for (size_t rank = 0; rank < connections_.size(); ++rank) {
     Connection& connection = connections_[rank];

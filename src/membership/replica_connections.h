@@ -33,10 +33,10 @@ class ReplicaConnections final : private link::EndpointHandler {
   ReplicaConnections(std::shared_ptr<const cluster::ClusterConfig> cluster, Listener& listener,
                      DatagramSink& sink, Random& random);
 
-  void open(TimePoint now, const std::string& call_name);
+  void open_connections(TimePoint now, const std::string& call_name);
   // The join is saved. Starts the periodic polls, which keep the replicas pushing rosters.
   void start_watching(TimePoint now);
-  void close(TimePoint now);
+  void close_connections(TimePoint now);
   void set_cluster(TimePoint now, std::shared_ptr<const cluster::ClusterConfig> cluster);
   const cluster::ClusterConfig& get_cluster() const { return *cluster_; }
 
@@ -106,6 +106,7 @@ class ReplicaConnections final : private link::EndpointHandler {
   Listener& listener_;
   Random& random_;
   link::Endpoint endpoint_;
+  std::string call_name_;
   std::vector<Connection> connections_;
   bool is_watching_ = false;
   bool has_requests_ = false;

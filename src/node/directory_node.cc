@@ -20,8 +20,11 @@ namespace listcast::node {
 namespace {
 
 // Holds a second of a 100,000-request burst spread over five nodes, and a recovery's chunks.
-constexpr io::UdpSocketOptions kSocketOptions{.buffer_size = 32 * 1024 * 1024,
-                                              .receives_trains = true};
+constexpr int kSocketBufferSize = 32 * 1024 * 1024;
+constexpr io::UdpSocketOptions kPeerSocketOptions{.buffer_size = kSocketBufferSize,
+                                                  .receives_trains = true};
+constexpr io::UdpSocketOptions kClientSocketOptions{
+    .buffer_size = kSocketBufferSize, .receives_trains = true, .records_arrival_time = true};
 // Each socket is read for at most this long per iteration, so a flood on the client port leaves
 // half of the time to replica traffic, and the reverse.
 constexpr Duration kReadTimeLimit = 4ms;
@@ -67,17 +70,21 @@ class DirectoryNode {
         // data directory counts as an old disk.
         marker_path_(marker_directory / fmt::format("listcast-{}-{}-{}.marker", ::geteuid(),
                                                     config_.cluster->name, options.name)),
-        client_socket_(get_own_node(config_).client_address.get_listen_address(), kSocketOptions),
-        peer_socket_(get_own_node(config_).peer_address.get_listen_address(), kSocketOptions) {
+        client_socket_(get_own_node(config_).client_address.get_listen_address(),
+                       kClientSocketOptions),
+        peer_socket_(get_own_node(config_).peer_address.get_listen_address(), kPeerSocketOptions) {
     std::filesystem::create_directories(marker_directory);
     describe_config();
     start_replica();
     loop_.add_reader(signals_.get_descriptor(), [this] { handle_signal(); });
     loop_.add_reader(peer_socket_.get_descriptor(), [this] {
-      read_socket(peer_socket_, &directory::Replica::handle_peer_datagram);
+      read_socket(peer_socket_,
+                  [this](TimePoint now, const SocketAddress& source, MutableBytes datagram,
+                         Duration) { replica_->handle_peer_datagram(now, source, datagram); });
     });
     loop_.add_reader(client_socket_.get_descriptor(), [this] {
-      read_socket(client_socket_, &directory::Replica::handle_client_datagram);
+      read_socket(client_socket_,
+                  [this](auto... arguments) { replica_->handle_client_datagram(arguments...); });
     });
     api_ = start_directory_api(get_own_node(config_).admin_address.get_listen_address(),
                                config_.keys.admin,
@@ -123,9 +130,6 @@ class DirectoryNode {
   }
 
  private:
-  using DatagramHandler = void (directory::Replica::*)(TimePoint, const SocketAddress&,
-                                                       MutableBytes);
-
   void start_replica() {
     directory::StoredState state;
     auto database =
@@ -137,9 +141,9 @@ class DirectoryNode {
                  state.is_current ? "the disk matches the restart marker"
                                   : "the disk is not known to be current, so recovery follows");
     // Tasks of an earlier storage may still be queued.
-    const auto post = [this, generation = status_.storage_failure_count](auto task) {
+    const auto post = [this, generation = ++storage_generation_](auto task) {
       loop_.post([this, generation, task] {
-        if (replica_ && generation == status_.storage_failure_count) task();
+        if (replica_ && generation == storage_generation_) task();
       });
     };
     storage_ = std::make_unique<directory::DiskStorage>(
@@ -158,17 +162,21 @@ class DirectoryNode {
         directory::ReplicaEnvironment{client_socket_, peer_socket_, *storage_, random_});
   }
 
+  void stop_replica(Duration restart_delay) {
+    replica_.reset();
+    storage_.reset();
+    retry_time_ = io::read_clock() + restart_delay;
+  }
+
   // What a failed write left on the disk is unknown, so the node starts over as after a crash.
   void handle_storage_failure(const std::string& error) {
     if (error != status_.storage_error) {
       spdlog::error("storage failed, so the node is out of service until it works again: {}",
                     error);
     }
-    replica_.reset();
-    storage_.reset();
+    stop_replica(kStorageRetryInterval);
     status_.storage_error = error;
     ++status_.storage_failure_count;
-    retry_time_ = io::read_clock() + kStorageRetryInterval;
   }
 
   void retry_storage() {
@@ -179,14 +187,17 @@ class DirectoryNode {
     }
   }
 
-  void read_socket(io::UdpSocket& socket, DatagramHandler handle_datagram) {
+  // Calls `handle_datagram(now, source, datagram, queue_delay)` while there is a replica.
+  void read_socket(io::UdpSocket& socket, const auto& handle_datagram) {
     const TimePoint start_time = io::read_clock();
     for (TimePoint now = start_time; now < start_time + kReadTimeLimit; now = io::read_clock()) {
       const std::span<const ReceivedTrain> batch = socket.receive_batch();
-
+      const WallTime wall_time = io::read_wall_clock();
       for (const ReceivedTrain& train : batch) {
         split_train(train.bytes, train.datagram_size, [&](MutableBytes datagram) {
-          if (replica_) ((*replica_).*handle_datagram)(now, train.source, datagram);
+          // A batch can hold 2,000 handshakes, so the delay is taken anew for each datagram.
+          const Duration queue_delay = wall_time - train.arrival_time + (io::read_clock() - now);
+          if (replica_) handle_datagram(now, train.source, datagram, queue_delay);
         });
       }
       if (batch.size() < io::UdpSocket::kReceiveBatchSize) return;
@@ -211,7 +222,18 @@ class DirectoryNode {
           get_listen_addresses(get_own_node(config_))) {
         throw cluster::ConfigError("a change of this node's listen addresses needs a restart");
       }
-      if (replica_) replica_->reload_config(io::read_clock(), config);
+      const size_t added_count =
+          config.cluster->directories.size() - config_.cluster->directories.size();
+      if (added_count > 1) {
+        throw cluster::ConfigError(fmt::format(
+            "the cluster file adds {} directory nodes; add one at a time", added_count));
+      }
+      if (added_count == 1) {
+        // The next replica adopts the new placement when it loads the disk.
+        stop_replica(0s);
+      } else if (replica_) {
+        replica_->reload_config(io::read_clock(), config);
+      }
       api_->set_tokens(config.keys.admin);
       config_ = std::move(config);
       describe_config();
@@ -267,6 +289,7 @@ class DirectoryNode {
   io::UdpSocket client_socket_;
   io::UdpSocket peer_socket_;
   DirectoryNodeStatus status_;
+  uint64_t storage_generation_ = 0;
   bool is_running_ = true;
   bool has_unread_datagrams_ = false;
   TimePoint retry_time_;

@@ -80,6 +80,22 @@ def test_replace_a_directory_replica_with_an_empty_one_elsewhere(own_cluster):
         load.check_delivery()
 
 
+def test_add_directory_nodes(own_cluster):
+    cluster = own_cluster
+    with start_load(cluster) as load:
+        roster = cluster.run_json("call", "show", "load-0")
+        for site in ("site-0", "site-1", "site-2"):
+            cluster.run_command("cluster", "add-directory", site, *cluster.allocate_hosts(1))
+            distribute_files(cluster, load)
+            cluster.start_all()
+            check_new_call(cluster, f"after-{site}")
+        members = cluster.run_json("call", "show", "load-0")["members"]
+        assert [member["id"] for member in members] == [m["id"] for m in roster["members"]]
+        assert cluster.fetch_json("site-2-directory-1", "/v1/status")["shard_count"] > 0
+        load.members[0].client.read_membership().wait()
+        load.check_delivery()
+
+
 def test_rotate_every_key(own_cluster):
     cluster = own_cluster
     old_keys = cluster.read_keys()

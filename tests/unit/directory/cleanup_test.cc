@@ -1,13 +1,9 @@
 // Expiry of members and purging of ended calls.
-#include <gmock/gmock.h>
-
 #include "tests/unit/directory/test_directory.h"
 
 namespace listcast::directory {
 namespace {
 
-using ::testing::ElementsAre;
-using ::testing::IsEmpty;
 using CleanupTest = DirectoryTest;
 
 TEST_F(CleanupTest, SilentMemberExpiresAndLearnsWhy) {

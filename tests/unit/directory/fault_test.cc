@@ -1,13 +1,9 @@
 // The directory's promises while replicas crash, lose their disks and are partitioned.
-#include <gmock/gmock.h>
-
 #include "tests/unit/directory/test_directory.h"
 
 namespace listcast::directory {
 namespace {
 
-using ::testing::ElementsAre;
-using ::testing::IsEmpty;
 using Datagram = MemoryNetwork::Datagram;
 using FaultTest = DirectoryTest;
 
@@ -366,6 +362,36 @@ TEST_F(FaultTest, OutageOfALargeDirectoryCausesNoRetryStorm) {
   heal();
   run_for(20s);
   EXPECT_LE(count_client_datagrams(15s), 1.2 * normal_count);
+}
+
+TEST_F(FaultTest, BackloggedReplicaDropsHandshakesAndServesItsClients) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  TestNode& node = nodes[get_node(0)];
+  node.client_port->handle_datagram = [&](const SocketAddress& source, MutableBytes bytes) {
+    node.replica->handle_client_datagram(network.now, source, bytes, 120ms);
+  };
+  join("bob");
+  EXPECT_EQ(get_status(get_node(0)).client_session_count, 1);
+  leave(alice);
+  EXPECT_EQ(get_status(get_node(0)).counters.acknowledged_change_count, 2);
+}
+
+// 150 ms is the longest round trip at which a change is acknowledged before its commit has spread.
+TEST_F(FaultTest, CommitThatIsLostWithItsProposerIsRepairedWithinTwoSeconds) {
+  network.delay = 75ms;
+  start_cluster(5);
+  TestClient& alice = join("alice");
+  TestClient& bob = join("bob");
+  const TimePoint commit_time = network.now + 5 * network.delay;
+  should_drop = [&](const Datagram& datagram) {
+    return network.now >= commit_time && datagram.destination != bob.port->address &&
+           datagram.source.ip == nodes[get_node(0)].peer_port->address.ip;
+  };
+  leave(bob);
+  EXPECT_LT(network.now, commit_time + 2 * network.delay);
+  kill_node(get_node(0));
+  EXPECT_TRUE(wait_until([&] { return alice.list_identities().size() == 1; }, 1600ms));
 }
 
 TEST_F(FaultTest, ClientReturnsToThePreferredReplica) {

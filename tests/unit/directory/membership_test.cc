@@ -1,6 +1,4 @@
 // The directory's behavior without faults.
-#include <gmock/gmock.h>
-
 #include "cluster/key_roles.h"
 #include "membership/signed_roster.h"
 #include "tests/unit/directory/test_directory.h"
@@ -8,7 +6,6 @@
 namespace listcast::directory {
 namespace {
 
-using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using Action = AdminRequest::Action;
 using MembershipTest = DirectoryTest;
@@ -107,17 +104,17 @@ TEST_F(MembershipTest, LatestSourceFilterWins) {
 }
 
 TEST_F(MembershipTest, ChangeTakesThreeRoundTripsWhateverPhaseItsCallIsIn) {
-  network.delay = 50ms;
+  network.delay = 100ms;
   start_cluster(5);
   TestClient& alice = join("alice");
   TestClient& bob = join("bob");
-  for (Duration offset = 10ms; offset < 300ms; offset += 50ms) {
+  for (Duration offset = 10ms; offset < 600ms; offset += 50ms) {
     alice.core->set_source_filter(network.now, {});
     run_for(offset);
     const TimePoint start = network.now;
     wait_for_result(bob, bob.core->set_source_filter(network.now, {}));
     // The fourth is between the client and the proposer.
-    EXPECT_LE(network.now - start, 4 * 100ms + 10ms);
+    EXPECT_LE(network.now - start, 4 * 200ms + 10ms);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "tests/unit/directory/test_directory.h"
 
+#include "cluster/edit.h"
 #include "membership/placement.h"
 
 namespace listcast::directory {
@@ -43,40 +44,51 @@ void DirectoryTest::start_cluster(uint32_t node_count, uint32_t replica_count,
            !(should_drop && should_drop(datagram));
   };
 
-  for (const cluster::DirectoryNode& description : config->directories) {
-    TestNode& node = nodes.emplace_back();
-    node.now = &network.now;
-    node.client_port = &network.bind(description.client_address.advertised);
-    node.peer_port = &network.bind(description.peer_address.advertised);
-    node.client_port->handle_datagram = [&](const SocketAddress& source, MutableBytes bytes) {
-      node.replica->handle_client_datagram(network.now, source, bytes);
-    };
-    node.peer_port->handle_datagram = [&](const SocketAddress& source, MutableBytes bytes) {
-      node.replica->handle_peer_datagram(network.now, source, bytes);
-    };
-    node.peer_port->get_next_deadline = [&] {
-      return std::min(node.replica->get_next_deadline(),
-                      node.batches.empty() ? kNever : node.batches.front().completion_time);
-    };
-    node.peer_port->handle_timeout = [&] {
-      while (!node.batches.empty() && node.batches.front().completion_time <= network.now) {
-        const TestNode::Batch batch = std::move(node.batches.front());
-        node.batches.pop_front();
-        for (const auto& [key, value] : batch.writes) {
-          node.disk.entries.erase(key);
-          if (value) node.disk.entries[key] = *value;
-        }
-        node.disk.is_current = true;
-        node.replica->handle_write_completion(network.now, batch.sequence);
-      }
-      node.replica->handle_timeout(network.now);
-    };
-    start_node(nodes.size() - 1);
-  }
+  while (nodes.size() < config->directories.size()) create_node();
   for (size_t index = 0; index < nodes.size(); ++index) {
     ASSERT_TRUE(wait_until([&] { return is_available(index); }, 10s));
   }
   run_for(500ms);
+}
+
+void DirectoryTest::create_node() {
+  const cluster::DirectoryNode& description = config->directories[nodes.size()];
+  TestNode& node = nodes.emplace_back();
+  node.now = &network.now;
+  node.client_port = &network.bind(description.client_address.advertised);
+  node.peer_port = &network.bind(description.peer_address.advertised);
+  node.client_port->handle_datagram = [&](const SocketAddress& source, MutableBytes bytes) {
+    node.replica->handle_client_datagram(network.now, source, bytes);
+  };
+  node.peer_port->handle_datagram = [&](const SocketAddress& source, MutableBytes bytes) {
+    node.replica->handle_peer_datagram(network.now, source, bytes);
+  };
+  node.peer_port->get_next_deadline = [&] {
+    return std::min(node.replica->get_next_deadline(),
+                    node.batches.empty() ? kNever : node.batches.front().completion_time);
+  };
+  node.peer_port->handle_timeout = [&] {
+    while (!node.batches.empty() && node.batches.front().completion_time <= network.now) {
+      const TestNode::Batch batch = std::move(node.batches.front());
+      node.batches.pop_front();
+      for (const auto& [key, value] : batch.writes) {
+        node.disk.entries.erase(key);
+        if (value) node.disk.entries[key] = *value;
+      }
+      node.disk.is_current = true;
+      node.replica->handle_write_completion(network.now, batch.sequence);
+    }
+    node.replica->handle_timeout(network.now);
+  };
+  start_node(nodes.size() - 1);
+}
+
+void DirectoryTest::add_node(const std::string& site) {
+  auto next_config = std::make_shared<cluster::ClusterConfig>(*config);
+  cluster::add_directory(*next_config, site,
+                         cluster::make_host_per_node_allocator(0x0a020001 + (nodes.size() << 8)));
+  config = next_config;
+  create_node();
 }
 
 ReplicaOptions DirectoryTest::make_options(size_t index) const {

@@ -1,7 +1,7 @@
 // Real replicas and directory clients on an in-memory network, clock and disk.
 #pragma once
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <deque>
 #include <set>
@@ -18,6 +18,8 @@ using membership::RefusalReason;
 using membership::RemovalReason;
 using membership::RequestId;
 using membership::RequestResult;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
 using testing::MemoryNetwork;
 
 struct TestNode final : Storage {
@@ -58,6 +60,10 @@ class DirectoryTest : public ::testing::Test {
  protected:
   // Starts `node_count` nodes, each in its own site, and waits until all are available.
   void start_cluster(uint32_t node_count = 3, uint32_t replica_count = 0, uint32_t shard_count = 4);
+  // Creates and starts the first node of `config` that `nodes` lacks.
+  void create_node();
+  // Starts a new node. The others adopt the new cluster file when they restart.
+  void add_node(const std::string& site);
   void start_node(size_t index);
   // Loses the batches that are not durable yet. The restart marker stays.
   void kill_node(size_t index);
