@@ -69,6 +69,7 @@ RequestId ClientCore::Implementation::join(TimePoint now) {
   const membership::RequestId id = current_->directory.join(
       now, {options_.token, current_->incarnation->get_public_key(),
             current_->incarnation->get_locators(), settings.source_filter});
+  current_->join_id = id;
   return track_request(*current_, id, RequestKind::kJoin);
 }
 
@@ -244,8 +245,12 @@ void ClientCore::Implementation::erase_finished_memberships(TimePoint now) {
   });
   while (memberships_.size() > kMaxMembershipCount) {
     for (const OpenRequest& request : memberships_[0]->open_requests) {
-      if (request.kind != RequestKind::kLeave) continue;
-      transfer_leave(now, *memberships_[1], request.id, request.min_version);
+      if (request.kind == RequestKind::kLeave) {
+        transfer_leave(now, *memberships_[1], request.id, request.min_version);
+      } else if (request.directory_id != memberships_[0]->join_id) {
+        local_results_.push_back({request.id, request.kind, RequestOutcome::kRefused,
+                                  ErrorCode::kNotJoined, "the client has left"});
+      }
     }
     memberships_.erase(memberships_.begin());
   }

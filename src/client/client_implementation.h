@@ -59,6 +59,7 @@ class ClientCore::Implementation {
     membership::DirectoryClient directory;
     std::unique_ptr<Incarnation> incarnation;
     std::vector<OpenRequest> open_requests;
+    membership::RequestId join_id = 0;
     bool is_joined = false;
   };
 

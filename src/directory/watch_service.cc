@@ -31,6 +31,7 @@ constexpr Duration kReconnectInterval = 300ms;
 constexpr int kReconnectRequestCount = 3;
 // A quarter of a second of changes at the expected peak, and a third of a second of handshakes.
 constexpr size_t kRecentCallCount = 512;
+constexpr Duration kRecentCallSpacing = 1ms;
 // One token opens any number of sessions. This bounds their cost per commit.
 constexpr size_t kMaxWatcherCount = 256;
 
@@ -66,9 +67,11 @@ WatchService::WatchService(NodeContext& context, PeerNetwork& network, Proposer&
   }
   std::ranges::sort(calls, std::greater());
   calls.resize(std::min(calls.size(), kRecentCallCount));
+  TimePoint request_time = context.now;
   for (const auto& [version, shard_index, call_name] : calls) {
-    reconnect_timers_.schedule(context.now, {context.find_shard(shard_index),
-                                             std::string(call_name), kReconnectRequestCount});
+    reconnect_timers_.schedule(
+        request_time += kRecentCallSpacing,
+        {context.find_shard(shard_index), std::string(call_name), kReconnectRequestCount});
   }
 }
 

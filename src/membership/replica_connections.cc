@@ -170,6 +170,7 @@ void ReplicaConnections::handle_reconnect_request(TimePoint now, const SocketAdd
     }
     // The replica answers the poll with a reset, upon which the link reconnects.
     connection.reconnect_time = now;
+    if (connection.state == State::kSuspect) connection.state = State::kHealthy;
     renew_watch(now, connection);
   }
 }

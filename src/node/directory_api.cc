@@ -34,12 +34,14 @@ struct CounterField {
 };
 
 // /v1/status names each NAME_count, and /metrics listcast_directory_NAME_total.
-constexpr std::array<CounterField, 10> kCounterFields = {{
+constexpr std::array<CounterField, 11> kCounterFields = {{
     {"request", "Client requests, polls included.", &ReplicaCounters::request_count},
     {"poll", "Polls and roster acknowledgements.", &ReplicaCounters::poll_count},
     {"acknowledged_change", "Changes acknowledged.", &ReplicaCounters::acknowledged_change_count},
     {"refused_request", "Attempts refused.", &ReplicaCounters::refused_request_count},
     {"overloaded_request", "Attempts not admitted.", &ReplicaCounters::overloaded_request_count},
+    {"shed_datagram", "Client datagrams dropped because the node was behind.",
+     &ReplicaCounters::shed_datagram_count},
     {"malformed_message", "Messages dropped.", &ReplicaCounters::malformed_message_count},
     {"ballot_conflict", "Rounds aborted.", &ReplicaCounters::ballot_conflict_count},
     {"pushed_roster", "Rosters pushed to clients.", &ReplicaCounters::pushed_roster_count},

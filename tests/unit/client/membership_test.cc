@@ -92,6 +92,7 @@ TEST_P(MembershipTest, EveryLeaveOfALongDirectoryOutageIsSaved) {
   join_all();
   Participant& leaver = participants_[0];
   leaver.is_cut_off_from_directory = true;
+  const RequestId read_id = leaver.core.read_membership(now());
   leaver.core.leave(now());
   for (int index = 0; index < 11; ++index) {
     leaver.core.join(now());
@@ -107,6 +108,9 @@ TEST_P(MembershipTest, EveryLeaveOfALongDirectoryOutageIsSaved) {
   leaver.is_cut_off_from_directory = false;
   run_for(3s);
   EXPECT_EQ(count_saved_leaves(), 12);
+  EXPECT_THAT(leaver.results,
+              ::testing::Contains(AllOf(Field(&RequestResult::request_id, read_id),
+                                        Field(&RequestResult::outcome, RequestOutcome::kRefused))));
   EXPECT_THAT(participants_[1].core.get_roster().members, SizeIs(1));
 }
 
