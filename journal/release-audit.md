@@ -51,3 +51,9 @@ Each relay could report only its 34 worst home links, an equal share of the flee
 was the only source of verdicts. Reading everything until the budget runs out was rejected: if all links become lossy
 in the same second, one poll would read 400,000 verdicts. Half the budget now goes to the relays that exceeded their
 share in the previous poll. All status polls also fell into the same second of every six, and are now spread.
+
+## The slowest command
+
+`call list` took 2.1 s for 40,000 calls, because each of five replicas lists every call and all rows were kept as JSON
+values. Converting them as they arrive took 8,000 calls from 134 to 160 ms down to 109 to 131 ms (four alternating
+pairs). Asking only a majority of each shard would save more, but needs a second round whenever a node is down.

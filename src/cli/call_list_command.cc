@@ -1,3 +1,4 @@
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <CLI/App.hpp>
@@ -15,8 +16,17 @@ using nlohmann::json;
 
 constexpr int kPageSize = 1000;
 
+// Every replica lists a call, so a large cluster returns too many to keep as JSON values.
+struct Call {
+  std::string name;
+  std::string call_id;
+  uint64_t version = 0;
+  size_t member_count = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Call, name, call_id, version, member_count)
+
 struct Listing {
-  std::vector<json> calls;
+  std::vector<Call> calls;
   std::optional<admin::HttpError> error;
 };
 
@@ -26,7 +36,7 @@ Listing fetch_listing(const admin::AdminClient& client) {
   try {
     while (true) {
       json page = client.get_json("/v1/calls", query);
-      for (json& call : page.at("calls")) listing.calls.push_back(std::move(call));
+      for (const json& call : page.at("calls")) listing.calls.push_back(call.get<Call>());
       if (page.at("next_after").is_null()) return listing;
       query["after"] = page.at("next_after");
     }
@@ -48,18 +58,20 @@ size_t count_incomplete_shards(const cluster::ClusterConfig& config,
   return incomplete_count;
 }
 
-json merge_listings(std::vector<Listing>& listings) {
-  std::map<std::string, json> latest_calls;
-  for (Listing& listing : listings) {
-    for (json& call : listing.calls) {
-      json& latest = latest_calls[call.at("name")];
-      if (latest.is_null() || latest.at("version") < call.at("version")) latest = std::move(call);
+// Returns the latest version of each call that has members, in order of name.
+std::vector<Call> merge_listings(const std::vector<Listing>& listings) {
+  absl::flat_hash_map<std::string_view, const Call*> latest_calls;
+  for (const Listing& listing : listings) {
+    for (const Call& call : listing.calls) {
+      const Call*& latest = latest_calls[call.name];
+      if (latest == nullptr || latest->version < call.version) latest = &call;
     }
   }
-  json calls = json::array();
-  for (auto& [name, call] : latest_calls) {
-    if (call.at("member_count") > 0) calls.push_back(std::move(call));
+  std::vector<Call> calls;
+  for (const auto& [name, call] : latest_calls) {
+    if (call->member_count > 0) calls.push_back(*call);
   }
+  std::ranges::sort(calls, {}, &Call::name);
   return calls;
 }
 
@@ -77,10 +89,10 @@ class ListCommand final : public Command {
     });
 
     const size_t incomplete_count = count_incomplete_shards(config, listings);
-    const json calls = merge_listings(listings);
+    const std::vector<Call> calls = merge_listings(listings);
     std::vector<TableRow> rows = {{"CALL", "MEMBERS", "VERSION"}};
-    for (const json& call : calls) {
-      rows.push_back({call.at("name"), call.at("member_count").dump(), call.at("version").dump()});
+    for (const Call& call : calls) {
+      rows.push_back({call.name, std::to_string(call.member_count), std::to_string(call.version)});
     }
     options_.print_result({{"calls", calls}, {"complete", incomplete_count == 0}},
                           format_table(rows));
