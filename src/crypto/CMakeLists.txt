@@ -1,4 +1,4 @@
-listcast_add_library(crypto listcast_base PkgConfig::sodium)
+listcast_add_library(crypto listcast_base OpenSSL::Crypto PkgConfig::sodium)
 
 # Intel IPsec-MB exists only for x86-64, where it is the faster backend (journal/aead-backend.md).
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
@@ -12,6 +12,4 @@ target_sources(listcast_crypto PRIVATE backends/aead_${LISTCAST_AEAD_BACKEND}.cc
 if(LISTCAST_AEAD_BACKEND STREQUAL "ipsec_mb")
   find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
   target_link_libraries(listcast_crypto PRIVATE ${IPSEC_MB_LIBRARY})
-else()
-  target_link_libraries(listcast_crypto PRIVATE OpenSSL::Crypto)
 endif()

@@ -1,7 +1,9 @@
 #include "crypto/keys.h"
 
+#include <openssl/evp.h>
 #include <sodium.h>
 
+#include <memory>
 #include <stdexcept>
 
 namespace listcast::crypto {
@@ -11,6 +13,21 @@ namespace {
 void initialize_sodium() {
   static const int result = sodium_init();
   if (result < 0) throw std::runtime_error("sodium_init failed");
+}
+
+using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
+
+// A handshake computes about 20 HMACs. OpenSSL uses the SHA extensions, and libsodium does not.
+MacContext create_hmac_context() {
+  static EVP_MAC* const algorithm = EVP_MAC_fetch(nullptr, "HMAC", nullptr);
+  MacContext context(algorithm != nullptr ? EVP_MAC_CTX_new(algorithm) : nullptr, EVP_MAC_CTX_free);
+  char digest_name[] = "SHA256";
+  const OSSL_PARAM parameters[] = {OSSL_PARAM_construct_utf8_string("digest", digest_name, 0),
+                                   OSSL_PARAM_construct_end()};
+  if (!context || EVP_MAC_CTX_set_params(context.get(), parameters) != 1) {
+    throw std::runtime_error("OpenSSL provides no HMAC-SHA256");
+  }
+  return context;
 }
 
 }  // namespace
@@ -30,12 +47,15 @@ std::optional<Key> compute_shared_secret(const Key& secret, const Key& public_ke
 }
 
 Key compute_hmac(const Key& key, ByteView first, ByteView second) {
-  crypto_auth_hmacsha256_state state;
-  crypto_auth_hmacsha256_init(&state, key.data(), key.size());
-  crypto_auth_hmacsha256_update(&state, first.data(), first.size());
-  crypto_auth_hmacsha256_update(&state, second.data(), second.size());
+  thread_local const MacContext context = create_hmac_context();
   Key digest;
-  crypto_auth_hmacsha256_final(&state, digest.data());
+  size_t size = 0;
+  if (EVP_MAC_init(context.get(), key.data(), key.size(), nullptr) != 1 ||
+      EVP_MAC_update(context.get(), first.data(), first.size()) != 1 ||
+      EVP_MAC_update(context.get(), second.data(), second.size()) != 1 ||
+      EVP_MAC_final(context.get(), digest.data(), &size, digest.size()) != 1) {
+    throw std::runtime_error("HMAC-SHA256 failed");
+  }
   return digest;
 }
 
