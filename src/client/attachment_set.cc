@@ -33,6 +33,9 @@ constexpr Duration kSameSiteReturnDelay = 5s;
 constexpr Duration kOtherSiteReturnDelay = 1s;
 // Without media a detour costs nothing, so these clients spare a site that has just returned.
 constexpr Duration kTracklessReturnDelay = 15s;
+// While it has a working relay, a member without tracks replaces the others after one to two times
+// this delay, so that the handshakes after a site's failure do not compete with urgent ones.
+constexpr Duration kTracklessReplacementDelay = 10s;
 constexpr uint8_t kMaxFailureCount = 5;
 constexpr Duration kFailureMemory = 60s;
 // A standby that has restarted unnoticed costs two more round trips when it is needed.
@@ -288,13 +291,30 @@ std::vector<size_t> AttachmentSet::list_required_indexes() const {
   return indexes;
 }
 
+bool AttachmentSet::defer_replacements(TimePoint now, const std::vector<size_t>& required_indexes) {
+  const bool can_wait =
+      !call_has_tracks_ &&
+      std::ranges::any_of(required_indexes,
+                          [&](size_t index) { return attachments_[index].session == nullptr; }) &&
+      std::ranges::any_of(attachments_, [](const Attachment& attachment) {
+        return attachment.is_established() && !attachment.is_down && !attachment.is_avoided;
+      });
+  const Duration delay =
+      from_seconds(to_seconds(kTracklessReplacementDelay) * return_delay_factor_);
+  replacement_time_ =
+      can_wait && now < replacement_time_ ? std::min(replacement_time_, now + delay) : kNever;
+  next_deadline_ = std::min(next_deadline_, replacement_time_);
+  return replacement_time_ != kNever;
+}
+
 void AttachmentSet::update_sessions(TimePoint now) {
   const std::vector<size_t> required = list_required_indexes();
+  const bool defers_replacements = defer_replacements(now, required);
   for (size_t index = 0; index < attachments_.size(); ++index) {
     Attachment& attachment = attachments_[index];
     if (index == primary_index_ || std::ranges::binary_search(required, index)) {
       attachment.close_time = kNever;
-      connect_attachment(now, attachment);
+      if (!defers_replacements) connect_attachment(now, attachment);
     } else if (now >= attachment.close_time) {
       endpoint_.close(now, *attachment.session);
       attachment = {attachment.relay, attachment.site};

@@ -104,6 +104,8 @@ class AttachmentSet {
   void mark_up(TimePoint now, Attachment& attachment);
   // Returns the relays that should have a session, and among them the three to rely on.
   std::vector<size_t> list_required_indexes() const;
+  // Returns whether to wait before opening the missing sessions.
+  bool defer_replacements(TimePoint now, const std::vector<size_t>& required_indexes);
   void update_sessions(TimePoint now);
   bool is_eligible(const Attachment& attachment) const;
   TimePoint get_return_time(const Attachment& attachment) const;
@@ -122,6 +124,7 @@ class AttachmentSet {
   const double return_delay_factor_;
   bool is_measuring_sites_;
   bool has_backlog_ = false;
+  TimePoint replacement_time_ = kNever;
   bool call_has_tracks_ = true;
   std::optional<auth::Ticket> ticket_;
   std::vector<Attachment> attachments_;  // Best first

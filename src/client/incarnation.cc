@@ -389,9 +389,14 @@ void Incarnation::publish_locators(TimePoint now) {
   if (standby_publish_time_ != kNever) locators.relays = published_locators_.relays;
   locators.version = published_locators_.version;
   if (locators != published_locators_) {
+    const bool are_all_suspected = std::ranges::all_of(
+        published_locators_.relays,
+        [&](RelayId relay) { return relay == kNoRelay || attachments_.is_suspected(now, relay); });
     ++locators.version;
     published_locators_ = locators;
     dependencies_.directory.set_locators(now, locators);
+    // A peer in the same situation can learn the new locators only from the directory.
+    if (are_all_suspected) dependencies_.directory.expedite_locator_update(now);
     dependencies_.is_directory_changed = true;
   }
 

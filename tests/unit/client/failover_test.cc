@@ -137,6 +137,20 @@ TEST_P(FailoverTest, TracklessMemberAnnouncesNewStandbyLate) {
   EXPECT_GT(count_state_datagrams(), 0);
 }
 
+TEST_P(FailoverTest, TracklessMembersMeetAfterLosingEveryAnnouncedRelay) {
+  for (int i = 0; i < 2; ++i) add_participant(0, {.can_share_address = false});
+  join_all();
+  run_for(3s);
+  kill_site(0);
+  run_for(12s);
+  ASSERT_FALSE(participants_[0].core.get_relays().backup);
+  kill_relay(get_primary());
+  run_for(15s);
+  for (Participant& participant : participants_) participant.start_media({300e3});
+  run_for(2s);
+  expect_no_loss(1s);
+}
+
 TEST_P(FailoverTest, JoinerAndMemberMeetAlthoughAllTheirSavedLocatorsAreDead) {
   Participant& member = add_participant(0, {.can_share_address = false});
   start_call({});
