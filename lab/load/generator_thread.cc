@@ -127,21 +127,27 @@ void GeneratorThread::handle_due_datagram(TimePoint now, Datagram& datagram) {
 
 // A deadline that moved later is left in the heap; the early timeout does nothing.
 void GeneratorThread::advance_timer(Participant& participant, TimePoint deadline) {
-  if (deadline < timers_.get_deadline(participant)) timers_.schedule(participant, deadline);
+  link::TimerHeap<Participant>& timers = participant.has_media() ? timers_ : background_timers_;
+  if (deadline < timers.get_deadline(participant)) timers.schedule(participant, deadline);
 }
 
+// Timers get as much time as the datagrams of the same participants. With less, an overloaded
+// thread would receive but never answer, and its peers' retries would keep it overloaded.
 TimePoint GeneratorThread::run_timers() {
+  run_due_timers(timers_, Duration::max());
+  run_due_timers(background_timers_, kBackgroundTimeSlice);
+  if (context_.now >= directory_sample_time_) record_directory_load();
+  return std::min(timers_.get_earliest_deadline(), background_timers_.get_earliest_deadline());
+}
+
+void GeneratorThread::run_due_timers(link::TimerHeap<Participant>& timers, Duration time_slice) {
   const TimePoint start_time = context_.now = io::read_clock();
-  // Every due timer runs. With a time limit, an overloaded thread would receive but never answer,
-  // and its peers' retries would keep it overloaded.
-  while (timers_.get_earliest_deadline() <= start_time) {
-    Participant& participant = timers_.get_earliest_item();
+  while (timers.get_earliest_deadline() <= start_time && context_.now - start_time < time_slice) {
+    Participant& participant = timers.get_earliest_item();
     participant.handle_timeout();
-    timers_.schedule(participant, std::max(participant.get_next_deadline(), context_.now + 1ns));
+    timers.schedule(participant, std::max(participant.get_next_deadline(), context_.now + 1ns));
     context_.now = io::read_clock();
   }
-  if (context_.now >= directory_sample_time_) record_directory_load();
-  return timers_.get_earliest_deadline();
 }
 
 void GeneratorThread::record_directory_load() {

@@ -40,6 +40,7 @@ class GeneratorThread final : public EmulatorThread {
 
   void set_media_running(bool is_running);
   void advance_timer(Participant& participant, TimePoint deadline);
+  void run_due_timers(link::TimerHeap<Participant>& timers, Duration time_slice);
   void record_directory_load();
 
   size_t thread_count_;
@@ -47,6 +48,8 @@ class GeneratorThread final : public EmulatorThread {
   ThreadContext context_;
   std::deque<Participant> participants_;
   link::TimerHeap<Participant> timers_;
+  // Those of participants without media.
+  link::TimerHeap<Participant> background_timers_;
   TimePoint directory_sample_time_;
 };
 

@@ -18,12 +18,13 @@ HomeLink create_home_link(const Scenario& scenario, const PlannedParticipant& pl
 }  // namespace
 
 HomeNetwork::HomeNetwork(ThreadContext& context, const PlannedParticipant& plan,
-                         ParticipantSlot slot, uint32_t owner_index)
+                         ParticipantSlot slot, uint32_t owner_index, bool has_media)
     : context_(context),
       participant_(plan.index),
       site_(plan.site),
       slot_(slot),
       owner_index_(owner_index),
+      has_media_(has_media),
       uplink_{create_home_link(context.machine.scenario, plan, Direction::kUp)},
       downlink_{create_home_link(context.machine.scenario, plan, Direction::kDown)},
       nat_(context.machine.scenario.home_links.classes[plan.home_link_class].nat_filtering,
@@ -155,7 +156,9 @@ void HomeNetwork::enter_downlink(TimePoint time, const SocketAddress& source,
     count_drop(downlink_, time, bytes.size());
     return;
   }
-  Datagram& datagram = context_.thread.get_delay_line().add_datagram(*exit_time, bytes);
+  DelayLine& delay_line =
+      has_media_ ? context_.thread.get_delay_line() : context_.thread.get_background_delay_line();
+  Datagram& datagram = delay_line.add_datagram(*exit_time, bytes);
   datagram.stage = Datagram::Stage::kBeforeParticipant;
   datagram.owner_index = owner_index_;
   datagram.source = source;

@@ -15,7 +15,9 @@ class HomeNetwork final : public DatagramSink {
  public:
   // `owner_index` marks this participant's datagrams in the thread's delay line.
   HomeNetwork(ThreadContext& context, const PlannedParticipant& plan, ParticipantSlot slot,
-              uint32_t owner_index);
+              uint32_t owner_index, bool has_media);
+
+  bool has_media() const { return has_media_; }
 
   void send_train(const SocketAddress& destination, ByteView train, size_t datagram_size) override;
 
@@ -55,6 +57,7 @@ class HomeNetwork final : public DatagramSink {
   size_t site_;
   ParticipantSlot slot_;
   uint32_t owner_index_;
+  bool has_media_;
   DirectionState uplink_;
   DirectionState downlink_;
   Nat nat_;

@@ -12,7 +12,10 @@ constexpr size_t kSocketBufferDatagramCount = 256;
 
 Participant::Participant(ThreadContext& context, const PlannedParticipant& plan,
                          ParticipantSlot slot, uint32_t owner_index)
-    : context_(context), plan_(plan), network_(context, plan, slot, owner_index) {
+    : context_(context),
+      plan_(plan),
+      network_(context, plan, slot, owner_index,
+               estimate_packet_rate(context.machine.scenario.media[plan.media_profile]) > 0) {
   context.events.record_event(
       history::Participant{plan.index, plan.site, plan.media_profile, plan.home_link_class});
 }
@@ -58,11 +61,6 @@ void Participant::restart_process() {
   kill_process();
   network_.rebind_nat(/*changes_address=*/false);
   state_ = State::kRunning;
-}
-
-bool Participant::has_media() const {
-  const MediaProfile& profile = context_.machine.scenario.media[plan_.media_profile];
-  return profile.audio || profile.video;
 }
 
 void Participant::update_media() {

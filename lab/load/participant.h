@@ -29,7 +29,7 @@ class Participant {
   // Starts again on a new port, as a member of no call.
   void restart_process();
 
-  bool has_media() const;
+  bool has_media() const { return network_.has_media(); }
   void update_media();
   HomeNetwork& get_network() { return network_; }
 

@@ -113,11 +113,12 @@ void EmulatorThread::run_loop(const std::stop_token& stop_token) {
       run_tasks();
       poll_time = sockets_.poll_sockets(handler) ? tick_time + poll_interval_ : tick_time;
     }
-    process_due_datagrams(io::read_clock());
+    process_due_datagrams(delay_line_, Duration::max());
+    process_due_datagrams(background_delay_line_, kBackgroundTimeSlice);
     const TimePoint timer_deadline = run_timers();
     if (poll_time == tick_time) continue;
-    const TimePoint deadline =
-        std::min({timer_deadline, delay_line_.get_next_due_time(), poll_time});
+    const TimePoint deadline = std::min({timer_deadline, delay_line_.get_next_due_time(),
+                                         background_delay_line_.get_next_due_time(), poll_time});
     std::this_thread::sleep_until(std::max(deadline, tick_time + kMinTickInterval));
   }
   run_tasks();
@@ -133,20 +134,22 @@ void EmulatorThread::run_tasks() {
   for (const auto& task : tasks) task();
 }
 
-void EmulatorThread::process_due_datagrams(TimePoint limit) {
-  while (delay_line_.get_next_due_time() <= limit) {
-    Datagram& datagram = delay_line_.take_datagram();
+void EmulatorThread::process_due_datagrams(DelayLine& delay_line, Duration time_slice) {
+  const TimePoint start_time = io::read_clock();
+  for (TimePoint now = start_time;
+       delay_line.get_next_due_time() <= start_time && now - start_time < time_slice;) {
+    Datagram& datagram = delay_line.take_datagram();
     if (datagram.stage == Datagram::Stage::kBeforeSocket) {
       outgoing_.push_back(&datagram);
       continue;
     }
-    const TimePoint now = io::read_clock();
     record_lateness(now - datagram.due_time);
     handle_due_datagram(now, datagram);
-    delay_line_.release_datagram(datagram);
+    delay_line.release_datagram(datagram);
+    now = io::read_clock();
   }
   send_as_trains(outgoing_, statistics_);
-  for (Datagram* datagram : outgoing_) delay_line_.release_datagram(*datagram);
+  for (Datagram* datagram : outgoing_) delay_line.release_datagram(*datagram);
   outgoing_.clear();
 }
 

@@ -47,8 +47,14 @@ class EmulatorThread {
   // These functions are for the thread itself, or for its owner before start_thread.
   SocketGroup& get_sockets() { return sockets_; }
   DelayLine& get_delay_line() { return delay_line_; }
+  // For datagrams that are slow to handle. They get one time slice per tick, so that a burst of
+  // handshakes makes only themselves late.
+  DelayLine& get_background_delay_line() { return background_delay_line_; }
   LinkFaults& get_link_faults() { return link_faults_; }
   void record_lateness(Duration lateness) { statistics_.record_lateness(lateness); }
+
+ protected:
+  static constexpr Duration kBackgroundTimeSlice = 200us;
 
  private:
   virtual void handle_received_datagram(const ReceivedDatagram& datagram) = 0;
@@ -60,11 +66,12 @@ class EmulatorThread {
   void run_loop(const std::stop_token& stop_token);
   void run_tasks();
   EmulatorStatistics read_statistics() const;
-  void process_due_datagrams(TimePoint limit);
+  void process_due_datagrams(DelayLine& delay_line, Duration time_slice);
 
   Duration poll_interval_;
   SocketGroup sockets_;
   DelayLine delay_line_;
+  DelayLine background_delay_line_;
   LinkFaults link_faults_;
   std::vector<Datagram*> outgoing_;
   EmulatorStatistics statistics_;
