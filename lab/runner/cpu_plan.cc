@@ -16,10 +16,13 @@ namespace {
 constexpr double kGeneratorPacketsPerSecond = 110'000;
 constexpr double kGeneratorParticipantCount = 1000;
 constexpr double kGeneratorJoinsPerSecond = 150;
+constexpr double kProxyJoinsPerSecond = 500;
 constexpr double kProxyPacketsPerSecond = 200'000;
 // Lightly loaded relays send no trains and sleep, so each datagram costs the proxy a wakeup.
 constexpr double kUnbatchedProxyPacketsPerSecond = 10'000;
 
+// Without relays, the generator also encrypts and sends every copy that it receives.
+constexpr double kDirectPacketCost = 3;
 // A join's handshakes cost the client and the nodes a few milliseconds of CPU time together.
 constexpr double kJoinsPerCpuSecond = 80;
 // Relays send route advertisements and probes to all neighbors at once, and each wakes a process.
@@ -30,6 +33,28 @@ constexpr size_t kMinNodeCpuCount = 6;
 
 size_t round_thread_count(double needed_count, size_t limit) {
   return std::clamp<size_t>(std::ceil(needed_count), 1, std::max<size_t>(limit, 1));
+}
+
+bool affects_all_relays(const Fault& fault) {
+  return fault.target.type == TargetType::kAllRelays ||
+         std::ranges::count(fault.side_a, TargetType::kAllRelays, &Target::type) > 0 ||
+         std::ranges::count(fault.side_b, TargetType::kAllRelays, &Target::type) > 0;
+}
+
+double estimate_peak_join_rate(const Scenario& scenario, size_t participant_count) {
+  double join_rate = 0;
+  for (const ChurnPhase& phase : scenario.churn_phases) {
+    join_rate = std::max(join_rate, phase.joins_per_s);
+  }
+  for (const ChurnEvent& event : scenario.churn_events) {
+    if (event.operation == ChurnOperation::kLeaveAndRejoin ||
+        event.operation == ChurnOperation::kMoveToOtherCall) {
+      const double count =
+          event.target.count.value_or(event.target.share.value_or(1) * participant_count);
+      join_rate = std::max(join_rate, count / std::max(event.spread_s, 1.0));
+    }
+  }
+  return join_rate;
 }
 
 }  // namespace
@@ -51,9 +76,9 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
     relay_link_packet_rate += sent_packet_rate * (sites.size() - 1);
   }
 
-  double join_rate = 0;
-  for (const ChurnPhase& phase : scenario.churn_phases)
-    join_rate = std::max(join_rate, phase.joins_per_s);
+  if (std::ranges::any_of(scenario.faults, affects_all_relays))
+    home_link_packet_rate *= kDirectPacketCost;
+  const double join_rate = estimate_peak_join_rate(scenario, workload.get_participants().size());
 
   const Machines& machines = layout.machines;
   const double participant_share =
@@ -77,7 +102,8 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   const double proxy_packet_rate = node_share * relay_link_packet_rate;
   plan.proxy_thread_count = options.proxy_thread_count.value_or(round_thread_count(
       std::min(proxy_packet_rate / kUnbatchedProxyPacketsPerSecond, 1.0) +
-          proxy_packet_rate / kProxyPacketsPerSecond + local_node_count / kProxyNodeCount,
+          proxy_packet_rate / kProxyPacketsPerSecond + local_node_count / kProxyNodeCount +
+          node_share * join_rate / kProxyJoinsPerSecond,
       has_many_nodes(layout) ? cpu_count / 16 + 1 : cpu_count / 8 + 1));
   const size_t thread_count = plan.generator_thread_count + plan.proxy_thread_count;
   plan.initial_joins_per_second = std::min(

@@ -13,7 +13,7 @@ namespace listcast::lab {
 namespace {
 
 // A read takes a majority round trip, so reads overlap.
-constexpr size_t kMaxReaderCount = 64;
+constexpr size_t kReadersPerNode = 12;
 // Replicas that have just been restarted recover within a few of these.
 constexpr Duration kRetryInterval = 200ms;
 constexpr int kNotFoundStatus = 404;
@@ -37,9 +37,7 @@ history::FinalCall parse_call(uint32_t call, const nlohmann::json& record) {
 
 std::vector<history::FinalCall> read_final_calls(const std::vector<const PlannedCall*>& calls,
                                                  const cluster::ClusterConfig& config,
-                                                 const LocalCluster& cluster,
-
-                                                 TimePoint deadline) {
+                                                 const LocalCluster& cluster, TimePoint deadline) {
   // Trying the node with the fewest failures first avoids one that is down or recovering.
   std::vector<std::atomic<size_t>> failure_counts(config.directories.size());
   const auto read_call = [&](const PlannedCall& call) -> std::optional<history::FinalCall> {
@@ -62,7 +60,7 @@ std::vector<history::FinalCall> read_final_calls(const std::vector<const Planned
 
   std::atomic<size_t> next_index = 0;
   std::vector<std::future<std::vector<history::FinalCall>>> readers;
-  while (readers.size() < std::min(calls.size(), kMaxReaderCount)) {
+  while (readers.size() < std::min(calls.size(), kReadersPerNode * config.directories.size())) {
     readers.push_back(std::async(std::launch::async, [&] {
       std::vector<history::FinalCall> results;
       for (size_t i = next_index++; i < calls.size() && io::read_clock() < deadline;

@@ -12,8 +12,6 @@ namespace listcast::lab {
 // The result lacks the calls that could not be read by `deadline`.
 std::vector<history::FinalCall> read_final_calls(const std::vector<const PlannedCall*>& calls,
                                                  const cluster::ClusterConfig& config,
-                                                 const LocalCluster& cluster,
-
-                                                 TimePoint deadline);
+                                                 const LocalCluster& cluster, TimePoint deadline);
 
 }  // namespace listcast::lab
