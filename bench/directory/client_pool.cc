@@ -202,6 +202,7 @@ void ClientPool::handle_result(TimePoint now, Client& client,
   if (result.operation == Operation::kLeave) {
     measurements.leave_latencies.push_back(latency);
     client.join_time = now;
+    ++run_.open_count;
     return join_queue_.push_back(&client);
   }
   const membership::Member* member =
