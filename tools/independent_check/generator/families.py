@@ -32,6 +32,7 @@ def build_relay_failures(builder: ScenarioBuilder) -> None:
         faults.add_relay_failure(builder, start, start + builder.random.choice([0.1, 0.4, 2, 4, 4]))
         faults.add_request_burst(builder, start + builder.random.uniform(-3, 1))
     builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000)
+    builder.add_expectation("P4", "delivery_age_max_ms", "<=", 1000)
     expect_delivery(builder, 32)
 
 
@@ -210,7 +211,19 @@ def build_client_faults(builder: ScenarioBuilder) -> None:
     expect_delivery(builder, 22)
 
 
+def build_overlapping_faults(builder: ScenarioBuilder) -> None:
+    add_meetings(builder, 26, builder.random.choice([[1], [1, 2, 3]]))
+    for time in (3, 13):
+        for add_failure in (faults.add_relay_failure, builder.random.choice(
+                [faults.add_minority_failure, faults.add_majority_failure])):
+            add_failure(builder, time + builder.random.random(), time + 4)
+        builder.add_rebind(time + builder.random.random(), select_participants(share=0.3))
+        faults.add_request_burst(builder, time + builder.random.random())
+    expect_delivery(builder, 21)
+
+
 FAMILIES = {build.__name__.removeprefix("build_").replace("_", "-"): build for build in (
     build_relay_failures, build_successive_failures, build_site_failure, build_directory_faults,
     build_no_media, build_idle_site_failure, build_link_loss, build_small_losses, build_overload,
-    build_lossy_home_links, build_slow_home_links, build_fallback, build_client_faults)}
+    build_lossy_home_links, build_slow_home_links, build_fallback, build_client_faults,
+    build_overlapping_faults)}
