@@ -25,9 +25,11 @@ constexpr int kMaxDepartureCount = 180;
 bool has_joined_later(const proto::CallValue& value, MemberId id, const Operation& operation) {
   const auto member =
       std::ranges::find(value.members(), to_integer(id), &proto::MemberSecret::member_id);
-  if (member == value.members().end() || member->join_time_us() <= operation.join_time_us) {
+  if (member == value.members().end() || member->join_time_us() < operation.join_time_us) {
     return false;
   }
+  // Join, leave and join can share one clock reading.
+  if (member->join_time_us() == operation.join_time_us) return operation.kind == Kind::kLeave;
   const uint64_t lead_us = static_cast<uint64_t>(member->join_time_us()) - operation.send_time_us;
   return member->join_time_us() <= operation.send_time_us ||
          std::cmp_less(lead_us, to_microseconds(membership::kDepartureRetention));

@@ -10,12 +10,12 @@ TEST_F(CleanupTest, SilentMemberExpiresAndLearnsWhy) {
   start_cluster();
   TestClient& alice = join("alice");
   TestClient& bob = join("bob");
-  isolate(bob.port);
+  isolate_host(bob.port);
   run_for(59s);
   EXPECT_THAT(alice.list_identities(), ElementsAre("alice", "bob"));
   run_for(45s);
   EXPECT_THAT(alice.list_identities(), ElementsAre("alice"));
-  heal();
+  heal_network();
   EXPECT_TRUE(wait_until([&] { return bob.removal == RemovalReason::kExpired; }, 2s));
 }
 
@@ -26,7 +26,7 @@ TEST_F(CleanupTest, MemberThatAPeerHearsDoesNotExpire) {
   join("carol");
   alice.core->set_heard_member_source(
       [&](TimePoint) { return std::vector{bob.core->get_member_id()}; });
-  isolate(bob.port);
+  isolate_host(bob.port);
   run_for(10min);
   EXPECT_THAT(read_identities(0), ElementsAre("alice", "bob", "carol"));
 }
@@ -60,13 +60,13 @@ TEST_F(CleanupTest, NobodyExpiresBecauseTheDirectoryWasUnreachable) {
   start_cluster();
   TestClient& alice = join("alice");
   TestClient& bob = join("bob");
-  isolate(alice.port);
-  isolate(bob.port);
+  isolate_host(alice.port);
+  isolate_host(bob.port);
   run_for(10min);
-  heal();
-  isolate(bob.port);
+  heal_network();
+  isolate_host(bob.port);
   run_for(30s);
-  heal();
+  heal_network();
   run_for(2min);
   EXPECT_THAT(read_identities(0), ElementsAre("alice", "bob"));
 }
@@ -140,11 +140,11 @@ TEST_F(CleanupTest, MemberOfAPurgedCallLearnsOfItsRemoval) {
   purge_interval = 20s;
   start_cluster();
   TestClient& alice = join("alice");
-  isolate(alice.port);
+  isolate_host(alice.port);
   run_admin_request(0, {AdminRequest::Action::kEnd, "call"});
   run_for(5min);
   EXPECT_EQ(get_status(0).record_count, 0);
-  heal();
+  heal_network();
   EXPECT_TRUE(wait_until([&] { return alice.removal.has_value(); }, 2s));
 }
 

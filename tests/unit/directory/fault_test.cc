@@ -53,14 +53,16 @@ TEST_F(FaultTest, LeaveWithAnUnacceptableTokenRemovesNobody) {
 
 TEST_F(FaultTest, DelayedLeaveOfACancelledJoinDoesNotRemoveTheRejoin) {
   start_cluster();
-  TestClient& cancelled = start_join(make_token("alice"));
-  isolate(cancelled.port);
-  const RequestId leave_id = cancelled.core->leave(network.now);
-  run_for(1min);
-  join("alice");
-  heal();
-  EXPECT_EQ(wait_for_result(cancelled, leave_id, true).outcome, Outcome::kSaved);
-  EXPECT_THAT(read_identities(0), ElementsAre("alice"));
+  for (const Duration rejoin_delay : {0s, 60s}) {
+    TestClient& cancelled = start_join(make_token("alice"));
+    isolate_host(cancelled.port);
+    const RequestId leave_id = cancelled.core->leave(network.now);
+    run_for(rejoin_delay);
+    join("alice");
+    heal_network();
+    EXPECT_EQ(wait_for_result(cancelled, leave_id, true).outcome, Outcome::kSaved);
+    EXPECT_THAT(read_identities(0), ElementsAre("alice"));
+  }
 }
 
 TEST_F(FaultTest, ProposerThatIsCutFromItsPeersGivesWayQuickly) {
@@ -75,8 +77,8 @@ TEST_F(FaultTest, ProposerThatIsCutFromItsPeersGivesWayQuickly) {
 TEST_F(FaultTest, JoinWithoutMajorityIsRefusedAndNeverApplies) {
   start_cluster();
   TestClient& alice = join("alice");
-  isolate(nodes[get_node(1)].peer_port);
-  isolate(nodes[get_node(2)].peer_port);
+  isolate_host(nodes[get_node(1)].peer_port);
+  isolate_host(nodes[get_node(2)].peer_port);
   // The first join reaches a replica that still believes in its majority.
   for (const char* identity : {"bob", "carol"}) {
     TestClient& client = start_join(make_token(identity));
@@ -86,7 +88,7 @@ TEST_F(FaultTest, JoinWithoutMajorityIsRefusedAndNeverApplies) {
   }
   run_for(10min);
   EXPECT_TRUE(alice.core->is_member());
-  heal();
+  heal_network();
   run_for(2min);
   EXPECT_THAT(read_identities(0), ElementsAre("alice"));
   join("bob");
@@ -112,10 +114,10 @@ TEST_F(FaultTest, LeaveCancelsAJoinOfUnknownOutcome) {
   start_cluster();
   TestClient& alice = start_join(make_token("alice"));
   run_for(25ms);
-  isolate(alice.port);
+  isolate_host(alice.port);
   EXPECT_EQ(wait_for_result(alice, alice.join_id).outcome, Outcome::kUnknown);
   const RequestId leave_id = alice.core->leave(network.now);
-  heal();
+  heal_network();
   EXPECT_EQ(wait_for_result(alice, leave_id, true).outcome, Outcome::kSaved);
   EXPECT_EQ(wait_for_result(alice, alice.join_id, true).outcome, Outcome::kSaved);
   EXPECT_THAT(read_identities(0), IsEmpty());
@@ -125,9 +127,9 @@ TEST_F(FaultTest, UnknownJoinIsResolvedAfterItsTokenExpired) {
   start_cluster();
   TestClient& alice = start_join(make_token("alice", "call", 2s));
   run_for(25ms);
-  isolate(alice.port);
+  isolate_host(alice.port);
   run_for(5s);
-  heal();
+  heal_network();
   EXPECT_EQ(wait_for_result(alice, alice.join_id, true).outcome, Outcome::kSaved);
   EXPECT_TRUE(alice.core->is_member());
 }
@@ -144,9 +146,9 @@ TEST_F(FaultTest, DelayedJoinDoesNotUndoALeave) {
     return is_held;
   };
   TestClient& bob = join("bob");
-  isolate(nodes[get_node(0)].client_port);
+  isolate_host(nodes[get_node(0)].client_port);
   leave(bob);
-  heal();
+  heal_network();
   run_for(2s);
   should_drop = nullptr;
   ASSERT_FALSE(delayed.empty());
@@ -187,13 +189,13 @@ TEST_F(FaultTest, OldDiskDoesNotVoteUntilItHasCaughtUp) {
   join("alice");
   StoredState old_disk = nodes[0].disk;
   old_disk.is_current = false;
-  isolate(nodes[2].peer_port);
+  isolate_host(nodes[2].peer_port);
   join("bob");
   // Only nodes 0 and 1 have bob. Node 0 forgets him, and node 1 is unreachable.
   kill_node(0);
   nodes[0].disk = old_disk;
-  heal();
-  isolate(nodes[1].peer_port);
+  heal_network();
+  isolate_host(nodes[1].peer_port);
   start_node(0);
   run_for(5s);
   // A second restart finds the marker of the first, which must not count as recovered.
@@ -203,7 +205,7 @@ TEST_F(FaultTest, OldDiskDoesNotVoteUntilItHasCaughtUp) {
   EXPECT_EQ(get_status(0).recovered_shard_count, 0);
   EXPECT_EQ(run_admin_request(2, {AdminRequest::Action::kShow, "call"}).status,
             AdminResult::Status::kUnavailable);
-  heal();
+  heal_network();
   ASSERT_TRUE(wait_until([&] { return is_available(0); }, 3s));
   kill_node(1);
   EXPECT_THAT(read_identities(2), ElementsAre("alice", "bob"));
@@ -328,12 +330,12 @@ TEST_P(PartitionTest, PartitionedMemberCatchesUpWithinTwoSeconds) {
   start_cluster();
   TestClient& alice = join("alice");
   for (const Duration outage : {3s, 17s, 30s, 50s, 90s}) {
-    isolate(alice.port);
+    isolate_host(alice.port);
     TestClient& bob = join("bob");
     bob.core->set_heard_member_source(
         [&](TimePoint) { return std::vector{alice.core->get_member_id()}; });
     run_for(outage);
-    heal();
+    heal_network();
     EXPECT_TRUE(wait_until([&] { return alice.core->get_roster() == bob.core->get_roster(); }, 2s));
   }
 }
@@ -354,12 +356,12 @@ TEST_F(FaultTest, OutageOfALargeDirectoryCausesNoRetryStorm) {
   for (int index = 0; index < 100; ++index) join("alice", "call" + std::to_string(index));
   run_for(2min);
   const size_t normal_count = count_client_datagrams(15s);
-  for (const TestNode& node : nodes) isolate(node.client_port);
+  for (const TestNode& node : nodes) isolate_host(node.client_port);
   // Each client opens two more sessions, whose first handshake retries are quick.
   for (int period = 0; period < 4; ++period)
     EXPECT_LE(count_client_datagrams(15s), 5 * normal_count);
   EXPECT_LE(count_client_datagrams(15s), 2 * normal_count);
-  heal();
+  heal_network();
   run_for(20s);
   EXPECT_LE(count_client_datagrams(15s), 1.2 * normal_count);
 }

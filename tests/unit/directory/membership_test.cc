@@ -234,7 +234,7 @@ TEST_F(MembershipTest, GossipIsAcceptedOnlyIfAuthenticAndNewer) {
   TestClient& alice = join("alice");
   const ByteView view = alice.core->get_signed_roster();
   const Bytes old_roster(view.begin(), view.end());
-  isolate(alice.port);
+  isolate_host(alice.port);
   const ByteView new_roster = join("bob").core->get_signed_roster();
   EXPECT_FALSE(alice.core->accept_signed_roster(network.now,
                                                 join("eve", "other").core->get_signed_roster()));

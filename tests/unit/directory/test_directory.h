@@ -95,8 +95,10 @@ class DirectoryTest : public ::testing::Test {
   size_t count_client_datagrams(Duration duration);
   bool wait_until(const std::function<bool()>& condition, Duration timeout);
   // Drops all datagrams to and from the host of `port`.
-  void isolate(const MemoryNetwork::Port* port) { isolated_hosts.insert(port->address.get_ipv4()); }
-  void heal() { isolated_hosts.clear(); }
+  void isolate_host(const MemoryNetwork::Port* port) {
+    isolated_hosts.insert(port->address.get_ipv4());
+  }
+  void heal_network() { isolated_hosts.clear(); }
 
   MemoryNetwork network;
   SeededRandom random{1};
