@@ -111,9 +111,11 @@ std::optional<size_t> ReplicaConnections::select_replica(TimePoint now) {
     if (connection.state == State::kConnecting && !is_watching_) return std::nullopt;
     if (connection.state == State::kHealthy && now >= connection.avoidance_end) return rank;
   }
-  // No open replica is usable, so the suspects get another chance and one more is opened.
+  // No open replica is usable, so those that are polled slowly are retried, and one more is opened.
   for (Connection& connection : connections_) {
-    if (connection.state != State::kSuspect) continue;
+    const bool has_backed_off = connection.state == State::kFailed &&
+                                connection.deadline > now + 2 * get_retry_interval(now);
+    if (connection.state != State::kSuspect && !has_backed_off) continue;
     connection.state = State::kFailed;
     connection.deadline = now;
   }

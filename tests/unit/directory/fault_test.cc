@@ -340,6 +340,19 @@ TEST_P(PartitionTest, PartitionedMemberCatchesUpWithinTwoSeconds) {
   }
 }
 
+TEST_P(PartitionTest, RequestAfterAPartitionDoesNotWaitForTheNextPoll) {
+  backoff_call_count = GetParam();
+  start_cluster();
+  TestClient& alice = join("alice");
+  for (int iteration = 0; iteration < 5; ++iteration) {
+    isolate_host(alice.port);
+    run_for(90s);
+    heal_network();
+    const RequestId id = alice.core->set_source_filter(network.now, {});
+    EXPECT_TRUE(wait_until([&] { return alice.find_result(id).has_value(); }, 1300ms));
+  }
+}
+
 TEST_F(FaultTest, LossOfAReplicaCausesNoBurstOfDatagrams) {
   start_cluster(5);
   for (int index = 0; index < 200; ++index) join("alice", "call" + std::to_string(index));
