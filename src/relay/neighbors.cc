@@ -28,6 +28,8 @@ constexpr link::EndpointOptions kEndpointOptions{
 
 // A failed media link is advertised as a suspect for this long.
 constexpr Duration kSuspicionDuration = 500ms;
+// Exceeds the extra delay of a detour. Receivers wait for it only once it has begun to deliver.
+constexpr Duration kHoldDownDuration = 500ms;
 // The probes that a suspect causes end within this time.
 constexpr Duration kProbeDuration = 1s;
 // Lets the nearest neighbors answer a probe. Waiting for the farthest would add up to 500 ms to
@@ -251,7 +253,7 @@ void Neighbors::set_responsive(TimePoint now, RelayId neighbor, bool is_responsi
   LinkState& link = routes_.modify_link(neighbor);
   Peer& peer = peers_[to_integer(neighbor)];
   if (std::exchange(link.is_responsive, is_responsive) && !is_responsive) {
-    link.has_just_failed = true;
+    link.has_just_failed = link.is_held_down = true;
     peer.failure_time = now;
     if (peer.session != nullptr && peer.session->has_recent_media(now)) {
       peer.suspicion_end = now + kSuspicionDuration;
@@ -355,6 +357,9 @@ void Neighbors::sample_links(TimePoint now) {
         peer.session != nullptr ? peer.session->get_statistics() : link::SessionStatistics{};
     telemetry_.sample_link(now, telemetry::Hop::for_relay(link.neighbor), statistics,
                            link.is_responsive, get_peer_address(link.neighbor));
+    if (link.is_held_down && now >= peer.failure_time + kHoldDownDuration) {
+      routes_.modify_link(link.neighbor).is_held_down = false;
+    }
     if (link.has_just_failed && now >= peer.failure_time + settle_time) {
       routes_.modify_link(link.neighbor).has_just_failed = false;
     }

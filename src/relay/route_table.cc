@@ -77,7 +77,8 @@ Route RouteTable::compute_route(RelayId destination) const {
   const auto is_in_site = [&](RelayId relay) { return get_site(relay) == site; };
 
   const LinkState* direct = find_link(destination);
-  if (direct != nullptr && direct->is_responsive) {
+  const bool has_direct_link = direct != nullptr && direct->is_responsive;
+  if (has_direct_link && !direct->is_held_down) {
     const RelayId clean_detour =
         !direct->is_lossy ? kNoRelay : select_detour(destination, [&](const LinkState& link) {
           return !link.is_lossy && advertises_destination(link);
@@ -88,6 +89,7 @@ Route RouteTable::compute_route(RelayId destination) const {
       detour != kNoRelay) {
     return {detour, direct == nullptr || !direct->has_just_failed};
   }
+  if (has_direct_link) return {destination, false};
   if (site == get_site(self_)) return {};
   // No neighbor has a link to the destination. Its site knows best what to do.
   if (const RelayId entry = select_detour(

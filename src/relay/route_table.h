@@ -26,6 +26,8 @@ struct LinkState {
   bool is_lossy = false;
   // The link failed so recently that other relays may still advertise a dead neighbor.
   bool has_just_failed = false;
+  // The link failed so recently that it would overtake the first packets on the detour.
+  bool is_held_down = false;
   // The link was idle when another one failed, and has not answered the probe since.
   bool is_unverified = false;
   // The topology no longer has the link. It stays until its media ends.

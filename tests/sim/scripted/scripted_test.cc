@@ -157,6 +157,21 @@ TEST(ScriptedTest, LastRelayFailsWhileTheOtherIsDown) {
   });
 }
 
+TEST(ScriptedTest, BriefOneWayLinkFailureLosesNothingInTheOtherDirection) {
+  const auto edit_plan = [](Plan& plan) {
+    plan.scenario.sites = {{"s0", "a", 1}, {"s1", "b", 1}, {"s2", "b", 2}};
+    plan.scenario.inter_site_one_way_delay_ms = {{0.25, 20, 20}, {20, 0.25, 150}, {20, 150, 0.25}};
+    plan.scenario.replica_sites = {0, 1, 2};
+    plan.clients = {{.site = 0}, {.site = 1, .sends_audio = false}};
+  };
+  run_script(Profile::kDirectoryFaults, 20, edit_plan, [](Cluster& cluster, Faults& faults) {
+    cluster.world.schedule_at(1s, [&] {
+      faults.partition_network({&cluster.relays[1]}, {&cluster.relays[0]}, true,
+                               cluster.world.draw_duration(130ms, 300ms));
+    });
+  });
+}
+
 TEST(ScriptedTest, ClientsLeaveSiteWhoseOutboundLinksFail) {
   const auto edit_plan = [](Plan& plan) {
     plan.scenario.sites = {{"s0", "a", 2}, {"s1", "b", 2}, {"s2", "b", 1}, {"s3", "c", 2}};
