@@ -10,6 +10,7 @@ constexpr Duration kMaxQueueTime = 1500ms;
 constexpr size_t kMaxQueuedSize = 4 << 20;
 // Audio alone can exceed the rate. That debt must not delay video for long once the rate has risen.
 constexpr Duration kMaxDebtDuration = 750ms;
+constexpr Duration kMaxPauseDuration = 50ms;
 // Bounds the wakeups per second.
 constexpr Duration kMinInterval = 1ms;
 
@@ -59,7 +60,12 @@ Duration Pacer::get_backlog() const {
 void Pacer::handle_timeout(TimePoint now) {
   if (queue_.empty()) return;
   // The bucket is charged with the exact size once the link layer has sent the datagrams.
-  send_queued_packets(now, bucket_ ? bucket_->get_tokens(now) : kMaxQueuedSize);
+  const double allowance = bucket_ ? bucket_->get_tokens(now) : kMaxQueuedSize;
+  send_queued_packets(now, now >= get_pause_deadline() ? std::max(allowance, 1.0) : allowance);
+}
+
+TimePoint Pacer::get_pause_deadline() const {
+  return limits_pauses_ ? dequeue_time_ + kMaxPauseDuration : kNever;
 }
 
 double Pacer::send_queued_packets(TimePoint now, double allowance) {
@@ -71,6 +77,7 @@ double Pacer::send_queued_packets(TimePoint now, double allowance) {
     }
     queued_size_ -= entry.wire_size;
     queue_.pop_front();
+    dequeue_time_ = now;
   }
   return allowance;
 }
@@ -79,8 +86,9 @@ TimePoint Pacer::get_next_deadline() const {
   if (queue_.empty() || !can_send()) return kNever;
   const TimePoint enqueue_time = queue_.front().enqueue_time;
   if (!bucket_) return enqueue_time;
-  return std::max(enqueue_time,
-                  bucket_->get_available_time(bytes_per_second_ * to_seconds(kMinInterval)));
+  const TimePoint available_time =
+      bucket_->get_available_time(bytes_per_second_ * to_seconds(kMinInterval));
+  return std::max(enqueue_time, std::min(available_time, get_pause_deadline()));
 }
 
 }  // namespace listcast::client

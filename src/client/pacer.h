@@ -15,6 +15,8 @@ class Pacer {
   explicit Pacer(const Router& router) : router_(router) {}
 
   void set_rate(TimePoint now, std::optional<double> bits_per_second);
+  // If set, a queued packet leaves at least every 50 ms, whatever the rate.
+  void set_limits_pauses(bool limits_pauses) { limits_pauses_ = limits_pauses; }
   void set_holds_media(bool holds_media) { holds_media_ = holds_media; }
   // Accounts for bytes that left the socket, whether or not they came through the pacer.
   void consume(TimePoint now, double byte_count);
@@ -41,9 +43,12 @@ class Pacer {
   };
 
   bool can_send() const { return router_.is_ready() && !holds_media_; }
+  TimePoint get_pause_deadline() const;
 
   const Router& router_;
   bool holds_media_ = false;
+  bool limits_pauses_ = false;
+  TimePoint dequeue_time_;
   std::optional<TokenBucket> bucket_;
   double bytes_per_second_ = 0;
   std::deque<Entry> queue_;

@@ -329,6 +329,8 @@ void RateController::update_pacer(TimePoint now) {
       !uplink_.is_fast(uplink_demand_.bits_per_second);
   const double rate = uplink_.get_bits_per_second() * kUplinkPacingRatio;
   pacer_.set_rate(now, is_paced ? std::optional(rate) : std::nullopt);
+  // The relay may well work, and then the handshakes must not add to the video's delivery gap.
+  pacer_.set_limits_pauses(attachments_.has_relay() && attachments_.expects_relay_loss());
   if (!is_paced) prober_.stop_probe();
   // What was sent unpaced may still be queued.
   if (is_paced && !is_uplink_paced_) {
