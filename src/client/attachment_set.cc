@@ -212,8 +212,8 @@ bool AttachmentSet::has_lost_standbys() const {
 bool AttachmentSet::is_suspected(TimePoint now, RelayId relay) const {
   const auto found = std::ranges::find(attachments_, relay, &Attachment::relay);
   return found != attachments_.end() && relay != attachments_[primary_index_].relay &&
-         (found->is_down || found->is_isolated ||
-          (found->failure_count > 0 && now < found->recovery_time + wire::kRelayStartDuration));
+         (found->is_down || found->is_isolated || now < found->start_end_time ||
+          (found->failure_count > 0 && now < found->status_deadline));
 }
 
 void AttachmentSet::rank_attachments(topology::SiteIndex home_site) {
@@ -315,28 +315,28 @@ void AttachmentSet::update_sessions(TimePoint now) {
     if (index == primary_index_ || std::ranges::binary_search(required, index)) {
       attachment.close_time = kNever;
       if (!defers_replacements) connect_attachment(now, attachment);
+    } else if (attachment.session &&
+               (attachment.close_time == kNever || is_published(attachment))) {
+      attachment.close_time = now + kCloseDelay;
     } else if (now >= attachment.close_time) {
       endpoint_.close(now, *attachment.session);
       attachment = {attachment.relay, attachment.site};
-    } else if (attachment.session && attachment.close_time == kNever) {
-      attachment.close_time = now + kCloseDelay;
     }
   }
 }
 
 bool AttachmentSet::is_eligible(const Attachment& attachment) const {
   return !attachment.is_down && attachment.session != nullptr &&
-         (attachment.is_established() ||
-          std::ranges::find(locators_.relays, attachment.relay) != locators_.relays.end());
+         (attachment.is_established() || is_published(attachment));
+}
+
+bool AttachmentSet::is_published(const Attachment& attachment) const {
+  return std::ranges::find(locators_.relays, attachment.relay) != locators_.relays.end();
 }
 
 TimePoint AttachmentSet::get_return_time(const Attachment& attachment) const {
   const Attachment& primary = attachments_[primary_index_];
-  // A first alarm that ends before the new primary has answered was false.
-  if (attachment.failure_count == 0 || primary.is_avoided ||
-      (attachment.failure_count == 1 && attachment.relay == get_secondary_relay())) {
-    return attachment.status_deadline;
-  }
+  if (attachment.failure_count == 0 || primary.is_avoided) return attachment.status_deadline;
   Duration delay = attachment.site == primary.site ? kSameSiteReturnDelay : kOtherSiteReturnDelay;
   if (!call_has_tracks_) delay = kTracklessReturnDelay;
   return attachment.recovery_time + from_seconds(to_seconds(delay) * return_delay_factor_ *

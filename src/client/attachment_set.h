@@ -61,7 +61,7 @@ class AttachmentSet {
   bool expects_relay_loss() const;
   // Whether the client has standbys, and all of them have failed, drain or are isolated.
   bool has_lost_standbys() const;
-  // Whether `relay` is not the primary, and has failed, is isolated, or has recovered so recently
+  // Whether `relay` is not the primary, and has failed, is isolated, or has started so recently
   // that its links may still be down.
   bool is_suspected(TimePoint now, RelayId relay) const;
   // How much later than its successors a packet on the previous primary's path can arrive, and
@@ -108,6 +108,7 @@ class AttachmentSet {
   bool defer_replacements(TimePoint now, const std::vector<size_t>& required_indexes);
   void update_sessions(TimePoint now);
   bool is_eligible(const Attachment& attachment) const;
+  bool is_published(const Attachment& attachment) const;
   TimePoint get_return_time(const Attachment& attachment) const;
   bool leave_isolated_primary(TimePoint now);
   void select_primary(TimePoint now);
