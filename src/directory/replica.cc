@@ -9,6 +9,7 @@
 #include "directory/client_service.h"
 #include "directory/purger.h"
 #include "directory/recovery.h"
+#include "directory/restart_notifier.h"
 #include "membership/roster_codec.h"
 
 namespace listcast::directory {
@@ -58,7 +59,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         learner_(context_, store_, network_, *this),
         proposer_(context_, store_, network_, learner_),
         purger_(context_, store_, network_, acceptor_, proposer_, presence_),
-        watches_(context_, network_, proposer_, presence_, environment.client_sink),
+        watches_(context_, network_, proposer_, presence_),
+        restart_notifier_(context_, watches_, environment.client_sink),
         clients_(context_, proposer_, watches_, environment.client_sink) {}
 
   Implementation& advance_time(TimePoint now) {
@@ -74,6 +76,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     recovery_.handle_timeout();
     learner_.handle_timeout();
     watches_.handle_timeout();
+    restart_notifier_.handle_timeout();
     do {
       network_.deliver_local_messages();
       proposer_.handle_timeout();
@@ -88,7 +91,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     return std::min({purger_.get_next_deadline(), recovery_.get_next_deadline(),
                      learner_.get_next_deadline(), watches_.get_next_deadline(),
                      proposer_.get_next_deadline(), network_.get_next_deadline(),
-                     clients_.get_next_deadline()});
+                     restart_notifier_.get_next_deadline(), clients_.get_next_deadline()});
   }
 
   void reload_config(ReplicaOptions options) {
@@ -216,6 +219,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
 
   void handle_new_commit(Shard& shard, const std::string& call_name,
                          std::span<const uint64_t> served_incarnations) override {
+    restart_notifier_.handle_new_commit(shard, call_name);
     watches_.handle_new_commit(shard, call_name, served_incarnations);
   }
 
@@ -233,6 +237,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   Proposer proposer_;
   Purger purger_;
   WatchService watches_;
+  RestartNotifier restart_notifier_;
   ClientService clients_;
 };
 

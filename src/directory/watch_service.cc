@@ -4,7 +4,6 @@
 
 #include "directory/call_record.h"
 #include "membership/protocol.h"
-#include "membership/roster_codec.h"
 
 namespace listcast::directory {
 namespace {
@@ -25,13 +24,6 @@ constexpr double kMaxTimedPushBurst = 256;
 constexpr Duration kRepairDelay = 900ms;
 // A member expires when neither the directory nor any peer has heard it for this long: four polls.
 constexpr Duration kExpiryTimeout = 60s;
-// By then every client has noticed by polling that this replica restarted.
-constexpr Duration kReconnectPeriod = membership::kMaxPollGap;
-constexpr Duration kReconnectInterval = 300ms;
-constexpr int kReconnectRequestCount = 3;
-// A quarter of a second of changes at the expected peak, and a third of a second of handshakes.
-constexpr size_t kRecentCallCount = 512;
-constexpr Duration kRecentCallSpacing = 1ms;
 // One token opens any number of sessions. This bounds their cost per commit.
 constexpr size_t kMaxWatcherCount = 256;
 
@@ -52,28 +44,12 @@ bool is_behind(const ClientSession& client, uint64_t version) {
 }  // namespace
 
 WatchService::WatchService(NodeContext& context, PeerNetwork& network, Proposer& proposer,
-                           Presence& presence, DatagramSink& sink)
+                           Presence& presence)
     : context_(context),
       network_(network),
       proposer_(proposer),
       presence_(presence),
-      sink_(sink),
-      push_limiter_(kMaxTimedPushesPerSecond, kMaxTimedPushBurst) {
-  // The changes made just before the restart may not have reached their members.
-  std::vector<std::tuple<uint64_t, uint32_t, std::string_view>> calls;
-  for (const Shard& shard : context.shards) {
-    for (const auto& [call_name, entry] : shard.registers)
-      calls.emplace_back(entry.value->version(), shard.index, call_name);
-  }
-  std::ranges::sort(calls, std::greater());
-  calls.resize(std::min(calls.size(), kRecentCallCount));
-  TimePoint request_time = context.now;
-  for (const auto& [version, shard_index, call_name] : calls) {
-    reconnect_timers_.schedule(
-        request_time += kRecentCallSpacing,
-        {context.find_shard(shard_index), std::string(call_name), kReconnectRequestCount});
-  }
-}
+      push_limiter_(kMaxTimedPushesPerSecond, kMaxTimedPushBurst) {}
 
 void WatchService::handle_poll(ClientSession& client, const membership::proto::Request& request) {
   const TimePoint now = context_.now;
@@ -149,12 +125,6 @@ void WatchService::handle_new_commit(Shard& shard, const std::string& call_name,
                                      std::span<const uint64_t> served_incarnations) {
   const Commit& commit = *shard.find_register(call_name)->commit;
   const uint64_t version = commit.value->version();
-  if (context_.now < context_.start_time + 2 * membership::kEarlyWatchLifetime) {
-    early_join_version_ = std::max(early_join_version_, version);
-  }
-  if (context_.now < context_.start_time + kReconnectPeriod) {
-    request_reconnection({&shard, call_name, kReconnectRequestCount});
-  }
   const auto call = calls_.find(call_name);
   if (call == calls_.end()) return;
   for (ClientSession* client : call->second.watchers) {
@@ -205,16 +175,13 @@ void WatchService::handle_timeout() {
     }
   }
   while (const auto call_name = repair_timers_.pop_due(context_.now)) repair_commit(*call_name);
-  while (auto request = reconnect_timers_.pop_due(context_.now)) {
-    request_reconnection(std::move(*request));
-  }
 }
 
 TimePoint WatchService::get_next_deadline() const {
   const TimePoint push_time =
       std::min(push_timers_[0].get_next_deadline(), push_timers_[1].get_next_deadline());
-  return std::min({std::max(push_time, push_limiter_.get_available_time(1)),
-                   repair_timers_.get_next_deadline(), reconnect_timers_.get_next_deadline()});
+  return std::min(std::max(push_time, push_limiter_.get_available_time(1)),
+                  repair_timers_.get_next_deadline());
 }
 
 void WatchService::send_watch_response(ClientSession& client,
@@ -305,31 +272,6 @@ void WatchService::repair_commit(const std::string& call_name) {
     proposer_.submit_operation(shard, call_name, {.kind = Operation::Kind::kRewrite}, nullptr);
   }
   schedule_repair(call_name, call, context_.now + kRepairDelay / 2);
-}
-
-// Members that watched this replica before it restarted do not know that their watch is gone.
-void WatchService::request_reconnection(ReconnectRequest request) {
-  const Shard& shard = *request.shard;
-  const Register* entry = request.shard->find_register(request.call_name);
-  if (entry == nullptr || entry->value == nullptr) return;
-  const std::vector<uint64_t> watchers = list_watchers(request.call_name);
-  bool has_sent = false;
-  const auto notify_member = [&](const proto::MemberSecret& member) {
-    const std::optional<SocketAddress> address = membership::decode_address(member.address());
-    // A recovered shard has promised every counter from before the restart.
-    const bool is_new =
-        shard.is_recovered &&
-        member.join_version() > std::max(shard.promised_counter, early_join_version_);
-    if (!address || is_new || std::ranges::count(watchers, member.incarnation()) > 0) return;
-    sink_.send_datagram(*address, membership::make_reconnect_datagram(member.incarnation()));
-    has_sent = true;
-  };
-  std::ranges::for_each(entry->value->members(), notify_member);
-  for (const proto::Departure& departure : entry->value->departures())
-    notify_member(departure.removed_member());
-  if (has_sent && --request.remaining_count > 0) {
-    reconnect_timers_.schedule(context_.now + kReconnectInterval, std::move(request));
-  }
 }
 
 // Only a member that reached the directory throughout can testify that another one was silent. If

@@ -13,8 +13,7 @@ namespace listcast::directory {
 // it does not report success in time.
 class WatchService {
  public:
-  WatchService(NodeContext& context, PeerNetwork& network, Proposer& proposer, Presence& presence,
-               DatagramSink& sink);
+  WatchService(NodeContext& context, PeerNetwork& network, Proposer& proposer, Presence& presence);
 
   // Handles a POLL or an ACKNOWLEDGE of an authorized client.
   void handle_poll(ClientSession& client, const membership::proto::Request& request);
@@ -39,12 +38,6 @@ class WatchService {
     TimePoint next_expiry_time;
   };
 
-  struct ReconnectRequest {
-    Shard* shard = nullptr;
-    std::string call_name;
-    int remaining_count = 0;
-  };
-
   // Returns false if the call has too many watchers.
   bool add_watcher(Call& call, ClientSession& client, const Register* entry);
   void send_watch_response(ClientSession& client, membership::proto::Response response);
@@ -54,7 +47,6 @@ class WatchService {
   void report_delivery(const Shard& shard, const std::string& call_name, Call& call);
   void schedule_repair(const std::string& call_name, Call& call, TimePoint time);
   void repair_commit(const std::string& call_name);
-  void request_reconnection(ReconnectRequest request);
   void expire_silent_members(Call& call, const ClientSession& witness,
                              const proto::CallValue& value);
 
@@ -62,16 +54,12 @@ class WatchService {
   PeerNetwork& network_;
   Proposer& proposer_;
   Presence& presence_;
-  DatagramSink& sink_;
   absl::flat_hash_map<std::string, Call> calls_;
   absl::flat_hash_map<uint64_t, ClientSession*> watchers_;
   // Early attempts come first, because late ones mostly go to clients that are unreachable.
   std::array<TimerQueue<uint64_t>, 2> push_timers_;
   TokenBucket push_limiter_;
   TimerQueue<std::string> repair_timers_;
-  TimerQueue<ReconnectRequest> reconnect_timers_;
-  // Members that joined up to this version may have registered their watch before the restart.
-  uint64_t early_join_version_ = 0;
 };
 
 }  // namespace listcast::directory
