@@ -41,10 +41,9 @@ struct ContextOptions {
   std::string cluster_file;
   std::string cluster_text;
   Threading threading = Threading::kOwnThread;
-  // The least time between two wakeups of the Context's own thread, at most 10 ms. Wakeups are most
-  // of the SDK's CPU time, and 4 ms saves about a third of it in a 12-person call. It is off by
-  // default because it delays received packets by up to that long; set it on battery-powered
-  // devices. See journal/sdk-cpu.md.
+  // The least time between two socket reads of the Context's own thread, at most 10 ms. Wakeups are
+  // most of the SDK's CPU time. 0 is automatic: 4 ms, but only while over 250 bursts arrive per
+  // second, as in a large call on idle relays. 1 us never delays a packet. See journal/sdk-cpu.md.
   std::chrono::microseconds batch_interval{0};
 };
 

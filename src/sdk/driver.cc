@@ -12,6 +12,7 @@
 
 #include "cluster/reload.h"
 #include "io/clock.h"
+#include "link/types.h"
 
 namespace listcast::sdk {
 namespace {
@@ -20,6 +21,16 @@ namespace {
 constexpr Duration kShutdownTimeout = 1s;
 // How often a thread that waits for a request checks whether another thread has completed it.
 constexpr Duration kRequestPollInterval = 10ms;
+// Media this late is useless to a conversation. Delivering it would prolong an overload.
+constexpr Duration kMaxMediaAge = 400ms;
+// A mutex is not fair, so a busy event loop releases it this often, for as long as a waiting thread
+// needs to wake up and make its calls.
+constexpr Duration kMaxLockDuration = 2ms;
+constexpr Duration kLockReleaseDuration = 200us;
+// The default limit on wakeups for datagrams. A join, a small call and the trains of a loaded relay
+// stay within it, and are not delayed.
+constexpr Duration kDefaultBatchInterval = 4ms;
+constexpr double kDefaultWakeupBurst = 50;
 
 thread_local bool is_thread_dispatching = false;
 
@@ -31,6 +42,18 @@ TimePoint compute_deadline(std::chrono::milliseconds timeout) {
 
 timespec to_timespec(Duration duration) {
   return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
+}
+
+TokenBucket make_wakeup_limiter(Duration batch_interval) {
+  if (batch_interval > 0ns) return {1 / to_seconds(batch_interval), 1};
+  return {1 / to_seconds(kDefaultBatchInterval), kDefaultWakeupBurst};
+}
+
+// Returns whether `descriptor` has become readable before `deadline`.
+bool wait_until_readable(int descriptor, TimePoint deadline) {
+  pollfd entry{.fd = descriptor, .events = POLLIN};
+  const timespec timeout = to_timespec(std::max(Duration{}, deadline - io::read_clock()));
+  return ppoll(&entry, 1, &timeout, nullptr) > 0;
 }
 
 // A dual-stack socket needs IPv6 support in the kernel, so only a cluster with IPv6 gets one.
@@ -58,7 +81,7 @@ class ScopedSignalBlock {
 }  // namespace
 
 Driver::Access::Access(Driver& driver, HostedClient& hosted)
-    : lock_(driver.mutex_), driver_(driver), hosted_(hosted) {
+    : lock_(driver.acquire_lock()), driver_(driver), hosted_(hosted) {
   if (!driver_.is_dispatching_) driver_.now_ = io::read_clock();
 }
 
@@ -81,7 +104,7 @@ void Driver::Access::flush_packets() {
 
 Driver::Driver(cluster::ClusterConfig config, Threading threading, Duration batch_interval)
     : threading_(threading),
-      batch_interval_(batch_interval),
+      wakeup_limiter_(make_wakeup_limiter(batch_interval)),
       topology_(std::make_shared<topology::Topology>(std::move(config))),
       wildcard_address_(select_wildcard_address(topology_->get_config())),
       epoll_(io::check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
@@ -144,7 +167,7 @@ void Driver::update_cluster(cluster::ClusterConfig config) {
 }
 
 HostedClient& Driver::create_client(const ClientOptions& options, Listener& listener) {
-  const std::lock_guard lock(mutex_);
+  const auto lock = acquire_lock();
   const std::optional<SocketAddress> local_address =
       options.local_address.empty() ? wildcard_address_
                                     : SocketAddress::parse(options.local_address);
@@ -171,7 +194,7 @@ RequestResult Driver::wait_for_request(HostedClient& hosted, RequestId request_i
                                        std::chrono::milliseconds timeout) {
   check_outside_callback("wait_for_request");
   const TimePoint deadline = compute_deadline(timeout);
-  std::unique_lock lock(mutex_);
+  auto lock = acquire_lock();
   while (true) {
     std::optional<RequestResult> result = hosted.find_request_result(request_id);
     if (!result) {
@@ -192,6 +215,28 @@ RequestResult Driver::wait_for_request(HostedClient& hosted, RequestId request_i
   }
 }
 
+std::unique_lock<std::recursive_mutex> Driver::acquire_lock() {
+  ++waiting_thread_count_;
+  std::unique_lock lock(mutex_);
+  --waiting_thread_count_;
+  return lock;
+}
+
+void Driver::begin_core_call() {
+  now_ = io::read_clock();
+  // In an application's loop, another thread could dispatch meanwhile and destroy a client.
+  if (waiting_thread_count_ == 0 || now_ < lock_time_ + kMaxLockDuration || is_stopping_ ||
+      threading_ != Threading::kOwnThread) {
+    return;
+  }
+  is_dispatching_ = false;
+  mutex_.unlock();
+  std::this_thread::sleep_for(kLockReleaseDuration);
+  mutex_.lock();
+  is_dispatching_ = true;
+  lock_time_ = now_ = io::read_clock();
+}
+
 void Driver::watch_descriptor(int descriptor, HostedClient* hosted) {
   epoll_event event{.events = EPOLLIN, .data = {.ptr = hosted}};
   io::check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
@@ -210,20 +255,24 @@ void Driver::run_thread() {
     const std::span<const epoll_event> events = read_events(buffer, -1);
     const TimePoint wakeup_time = io::read_clock();
     std::unique_lock lock(mutex_);
+    lock_time_ = wakeup_time;
     dispatch_events(events);
     lock.unlock();
-    // A full buffer means that more events wait already.
-    if (events.size() < buffer.size()) std::this_thread::sleep_until(wakeup_time + batch_interval_);
+    if (std::ranges::any_of(events,
+                            [](const epoll_event& event) { return event.data.ptr != nullptr; })) {
+      wakeup_limiter_.consume(wakeup_time, std::min(1.0, wakeup_limiter_.get_tokens(wakeup_time)));
+    }
+    // A full buffer means that more events wait already. Timers are never delayed.
+    const TimePoint read_time = wakeup_limiter_.get_available_time(1);
+    if (events.size() < buffer.size() && read_time > io::read_clock()) {
+      wait_until_readable(timer_.get(), read_time);
+    }
   }
 }
 
 void Driver::run_once(TimePoint deadline) {
-  if (deadline != TimePoint{}) {
-    // Another thread may dispatch meanwhile and destroy a client, so this wait reads no event.
-    pollfd entry{.fd = epoll_.get(), .events = POLLIN};
-    const timespec timeout = to_timespec(std::max(Duration{}, deadline - io::read_clock()));
-    if (ppoll(&entry, 1, &timeout, nullptr) <= 0) return;
-  }
+  // Another thread may dispatch meanwhile and destroy a client, so this wait reads no event.
+  if (deadline != TimePoint{} && !wait_until_readable(epoll_.get(), deadline)) return;
   const std::lock_guard lock(mutex_);
   EventBuffer buffer;
   dispatch_events(read_events(buffer, 0));
@@ -250,11 +299,18 @@ bool Driver::has_leaving_client() {
 }
 
 void Driver::receive_datagrams(HostedClient& hosted) {
-  for (const ReceivedTrain& train : hosted.get_socket().receive_batch()) {
-    now_ = io::read_clock();
-    split_train(train.bytes, train.datagram_size, [&](MutableBytes datagram) {
-      hosted.get_core().handle_datagram(now_, train.source, datagram);
-    });
+  // A batch that ends with a discarded train has cost little, so the next one follows at once.
+  for (bool is_stale = true; std::exchange(is_stale, false);) {
+    const WallTime oldest_time = io::read_wall_clock() - kMaxMediaAge;
+    for (const ReceivedTrain& train : hosted.get_socket().receive_batch()) {
+      is_stale = train.arrival_time < oldest_time &&
+                 link::get_channel(train.bytes) == link::Channel::kMedia;
+      if (is_stale) continue;
+      begin_core_call();
+      split_train(train.bytes, train.datagram_size, [&](MutableBytes datagram) {
+        hosted.get_core().handle_datagram(now_, train.source, datagram);
+      });
+    }
   }
   deadlines_.schedule(hosted, hosted.get_next_deadline());
 }
@@ -268,7 +324,7 @@ void Driver::run_due_timers() {
     deadlines_.cancel(*due_clients_.back());
   }
   for (HostedClient* hosted : due_clients_) {
-    now_ = io::read_clock();
+    begin_core_call();
     hosted->get_core().handle_timeout(now_);
     if (hosted->is_finished(now_)) {
       deadlines_.cancel(*hosted);

@@ -9,6 +9,7 @@
 #include <thread>
 #include <unordered_map>
 
+#include "base/token_bucket.h"
 #include "io/file_descriptor.h"
 #include "listcast/client.h"
 #include "sdk/hosted_client.h"
@@ -35,7 +36,7 @@ class Driver {
     void flush_packets();
 
    private:
-    std::lock_guard<std::recursive_mutex> lock_;
+    std::unique_lock<std::recursive_mutex> lock_;
     Driver& driver_;
     HostedClient& hosted_;
     Duration allowed_delay_{};
@@ -62,6 +63,10 @@ class Driver {
  private:
   using EventBuffer = std::array<epoll_event, 256>;
 
+  // For application threads, which the event loop then lets in.
+  std::unique_lock<std::recursive_mutex> acquire_lock();
+  // Updates now_ during a dispatch, and may release the lock for a moment.
+  void begin_core_call();
   // A null `hosted` stands for the timer.
   void watch_descriptor(int descriptor, HostedClient* hosted);
   std::span<const epoll_event> read_events(EventBuffer& buffer, int timeout_ms) const;
@@ -76,11 +81,15 @@ class Driver {
   void set_timer(TimePoint deadline);
 
   const Threading threading_;
-  const Duration batch_interval_;
+  // Only the driver's thread uses it.
+  TokenBucket wakeup_limiter_;
   SystemRandom random_;
 
   // Recursive, because callbacks run with it held and call back into clients.
   std::recursive_mutex mutex_;
+  std::atomic<int> waiting_thread_count_ = 0;
+  // Since when the driver's thread has held the lock.
+  TimePoint lock_time_;
   std::condition_variable_any request_completed_;
   std::shared_ptr<const topology::Topology> topology_;
   SocketAddress wildcard_address_;

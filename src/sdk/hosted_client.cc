@@ -15,7 +15,7 @@ HostedClient::HostedClient(client::ClientOptions options, const SocketAddress& l
                            std::condition_variable_any& request_completed)
     : listener_(&listener),
       request_completed_(request_completed),
-      socket_(local_address, {.receives_trains = true}),
+      socket_(local_address, {.receives_trains = true, .records_arrival_time = true}),
       core_(std::move(options), socket_, random, *this) {}
 
 void HostedClient::track_request(RequestId request_id, RequestKind kind) {

@@ -241,5 +241,35 @@ TEST(Client, SharesOneThreadWithThousandsOfOthers) {
   }));
 }
 
+TEST(ClientTest, StalledContextDiscardsStaleMediaAndResumes) {
+  Context sender_context(make_options());
+  Context receiver_context(make_options());
+  Member sender(sender_context, "sender");
+  std::atomic<bool> is_stalled = false;
+  std::atomic<size_t> stale_count = 0;
+  std::atomic<bool> has_resumed = false;
+  Member receiver(receiver_context, "receiver");
+  receiver.handle_packet = [&](const PacketView& packet) {
+    const std::string_view text = as_text(packet.payload);
+    if (text == "stale") ++stale_count;
+    if (text == "resume") has_resumed = true;
+    if (text != "stall") return;
+    is_stalled = true;
+    wait_until([&] { return !is_stalled; });
+  };
+  ASSERT_TRUE(join_call(*sender.client) && join_call(*receiver.client));
+  ASSERT_TRUE(send_until_received(sender, receiver));
+  sender.send_text("stall");
+  ASSERT_TRUE(wait_until([&] { return is_stalled.load(); }));
+  for (int index = 0; index < 100; ++index) sender.send_text("stale");
+  std::this_thread::sleep_for(1s);
+  is_stalled = false;
+  EXPECT_TRUE(wait_until([&] {
+    sender.send_text("resume");
+    return has_resumed.load();
+  }));
+  EXPECT_EQ(stale_count, 0);
+}
+
 }  // namespace
 }  // namespace listcast::sdk

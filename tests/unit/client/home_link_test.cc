@@ -383,6 +383,23 @@ TEST_P(HomeLinkTest, JoinsAndLeavesWorkWithoutRelays) {
   EXPECT_EQ(count_complete_flows(nullptr, nullptr, kAudio), 2);
 }
 
+TEST_P(HomeLinkTest, JoinerWithoutRelaysStaysWithinItsUplink) {
+  add_participants_with_uplink(9, 5e6);
+  start_call();
+  run_fallback(1s);
+  const TimePoint join_time = now();
+  for (size_t site = 0; site < 3; ++site) {
+    Participant& joiner = add_participant(site);
+    joiner.uplink = {.bits_per_second = 5e6, .max_jitter = 2ms};
+    joiner.core.join(now());
+    joiner.start_media({1.5e6});
+  }
+  run_for(4s);
+  measure_for(2s);
+  expect_usable_audio();
+  expect_load_within_uplinks(join_time);
+}
+
 TEST_P(HomeLinkTest, AudioResumesAfterNatRebindingsWithoutRelays) {
   add_participants_with_uplink(6, 5e6);
   start_call();

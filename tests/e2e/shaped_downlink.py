@@ -1,0 +1,59 @@
+"""A UDP proxy between one client and the relays, whose downlink rate can change."""
+
+import asyncio
+import socket
+import threading
+
+from harness.local_cluster import Cluster
+
+RELAY_WORKER_COUNT = 4
+IP_AND_UDP_HEADER_SIZE = 28
+QUEUE_LIMIT_SECONDS = 0.2
+
+
+class ShapedDownlink:
+    """A client that uses `cluster_text` receives from the relays through one drop-tail queue."""
+
+    def __init__(self, cluster: Cluster, bits_per_second: float) -> None:
+        self.bits_per_second = bits_per_second
+        self.cluster_text = cluster.cluster_file.read_text()
+        self._loop = asyncio.new_event_loop()
+        self._sockets: list[socket.socket] = []
+        self._client_address = ("", 0)
+        self._queue_end_time = 0.0
+        for relay in cluster.read_nodes("relay").values():
+            host, first_port = relay["client_address"].split(":")
+            (proxy_host,) = cluster.allocate_hosts(1)
+            self.cluster_text = self.cluster_text.replace(
+                f'"{host}:{first_port}"', f'"{proxy_host}:{first_port}"'
+            )
+            for port in range(int(first_port), int(first_port) + RELAY_WORKER_COUNT):
+                proxy = socket.socket(type=socket.SOCK_DGRAM)
+                proxy.bind((proxy_host, port))
+                self._sockets.append(proxy)
+                self._loop.add_reader(proxy, self._forward_datagram, proxy, (host, port))
+        self._thread = threading.Thread(target=self._loop.run_forever)
+
+    def __enter__(self) -> "ShapedDownlink":
+        self._thread.start()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+        for proxy in self._sockets:
+            proxy.close()
+
+    def _forward_datagram(self, proxy: socket.socket, relay_address: tuple[str, int]) -> None:
+        datagram, source = proxy.recvfrom(2048)
+        if source != relay_address:
+            self._client_address = source
+            proxy.sendto(datagram, relay_address)
+            return
+        now = self._loop.time()
+        if self._queue_end_time - now > QUEUE_LIMIT_SECONDS:
+            return
+        duration = (len(datagram) + IP_AND_UDP_HEADER_SIZE) * 8 / self.bits_per_second
+        self._queue_end_time = max(self._queue_end_time, now) + duration
+        self._loop.call_at(self._queue_end_time, proxy.sendto, datagram, self._client_address)
