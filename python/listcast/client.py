@@ -2,7 +2,7 @@
 
 import ctypes
 import itertools
-from typing import Any, Callable, Iterable, NamedTuple, Optional, TypeVar, overload
+from typing import Any, Callable, Iterable, NamedTuple, Optional, TypeVar, overload, Union
 
 from . import _events, _native
 from ._event_queue import EventQueue
@@ -169,12 +169,14 @@ class Client:
     def send(
         self,
         track_id: int,
-        payload: bytes,
+        payload: Union[bytes, bytearray, memoryview],
         *,
         is_keyframe: bool = False,
         is_end_of_frame: bool = True,
     ) -> int:
         """Returns the packet's sequence number."""
+        if not isinstance(payload, bytes):
+            payload = memoryview(payload).tobytes()
         flags = _native.PACKET_KEYFRAME if is_keyframe else 0
         flags |= 0 if is_end_of_frame else _native.PACKET_FRAME_CONTINUES
         arguments = (check_range("track_id", track_id), payload, len(payload), flags)

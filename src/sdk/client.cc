@@ -10,6 +10,8 @@ using client::ClientCore;
 
 // How long a packet waits for the end of its frame. The frame then leaves in one system call.
 constexpr Duration kMaxFrameAssemblyDelay = 1ms;
+// A frame of several hundred packets would overflow the session's queue in that time.
+constexpr uint64_t kMaxAssembledPacketCount = 64;
 
 // Calls a method of the core that takes the current time first.
 template <typename Method, typename... Arguments>
@@ -88,7 +90,9 @@ ErrorCode Client::unpublish_track(uint8_t track_id) {
 SendResult Client::send(uint8_t track_id, std::span<const uint8_t> payload, PacketFlags flags) {
   Access access(*driver_, *hosted_);
   const SendResult result = access.get_core().send(access.get_time(), track_id, payload, flags);
-  flags.is_end_of_frame ? access.flush_packets() : access.allow_delay(kMaxFrameAssemblyDelay);
+  const bool is_batch_complete =
+      flags.is_end_of_frame || (result.sequence + 1) % kMaxAssembledPacketCount == 0;
+  is_batch_complete ? access.flush_packets() : access.allow_delay(kMaxFrameAssemblyDelay);
   return result;
 }
 

@@ -254,3 +254,13 @@ def test_library_exports_only_its_interface() -> None:
     methods = {name for name in symbols if re.match(r"listcast::(Client|Context)::", name)}
     header = (SOURCE_DIRECTORY / "include/listcast/listcast.h").read_text()
     assert methods and symbols - methods == set(re.findall(r"\b(listcast_\w+)\(", header))
+
+
+def test_send_accepts_any_buffer(context: listcast.Context, mint_token: MintToken) -> None:
+    client = join_call(context, mint_token("ann"))
+    track_id = client.publish_track(TrackKind.AUDIO)
+    client.send(track_id, bytearray(3))
+    client.send(track_id, memoryview(bytes(10))[2:7])
+    assert client.get_statistics().sent_payload_bytes == 8
+    with pytest.raises(TypeError, match="bytes-like"):
+        client.send(track_id, "text")  # type: ignore[arg-type]

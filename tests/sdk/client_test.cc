@@ -241,6 +241,34 @@ TEST(Client, SharesOneThreadWithThousandsOfOthers) {
   }));
 }
 
+TEST(ClientTest, FrameLargerThanTheSessionQueueIsSentCompletely) {
+  constexpr size_t kPacketCount = 500;
+  Context context(make_options(Threading::kApplicationLoop));
+  Member sender(context, "sender");
+  Member receiver(context, "receiver");
+  const uint8_t track_id = sender.client->publish_track({.kind = TrackKind::kVideo}).track_id;
+  ASSERT_TRUE(join_call(*receiver.client) && join_call(*sender.client));
+  ASSERT_TRUE(wait_until([&] {
+    sender.send_text("hello");
+    context.process_events();
+    return receiver.packet_count > 0;
+  }));
+  size_t video_count = 0;
+  receiver.handle_packet = [&](const PacketView& packet) {
+    video_count += packet.track_id == track_id;
+  };
+  const Bytes payload(1200);
+  for (size_t count = 1; count <= kPacketCount; ++count) {
+    sender.client->send(track_id, payload,
+                        {.is_keyframe = true, .is_end_of_frame = count == kPacketCount});
+  }
+  wait_until([&] {
+    context.process_events();
+    return video_count == kPacketCount;
+  });
+  EXPECT_EQ(video_count, kPacketCount);
+}
+
 TEST(ClientTest, StalledContextDiscardsStaleMediaAndResumes) {
   Context sender_context(make_options());
   Context receiver_context(make_options());
