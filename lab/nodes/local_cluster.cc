@@ -7,7 +7,7 @@ namespace listcast::lab {
 namespace {
 
 // With equal shares, hundreds of relays would starve the few directory nodes and the timeline.
-constexpr int kRelayNiceIncrement = 12;
+constexpr int kRelayNiceIncrement = 3;
 
 }  // namespace
 

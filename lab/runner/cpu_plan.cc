@@ -91,7 +91,7 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   const size_t cpu_count = cpus.size();
   // A dedicated participant machine runs no nodes.
   const size_t generator_limit =
-      machines.is_distributed() ? cpu_count - 1 : cpu_count * (has_many_nodes(layout) ? 8 : 9) / 16;
+      machines.is_distributed() ? cpu_count - 1 : cpu_count * (has_many_nodes(layout) ? 7 : 9) / 16;
   CpuPlan plan;
   plan.client_count = participant_share * workload.get_participants().size();
   plan.generator_thread_count = options.generator_thread_count.value_or(round_thread_count(
