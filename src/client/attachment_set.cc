@@ -44,6 +44,9 @@ constexpr Duration kStandbyKeepaliveInterval = 1500ms;
 constexpr Duration kRelayQueueAllowance = 100ms;
 // How often a client without any relay retries all of them.
 constexpr Duration kSearchInterval = 500ms;
+constexpr Duration kTracklessSearchInterval = 4s;
+// A site that returns meets its members without tracks over this time.
+constexpr Duration kTracklessRetryInterval = 30s;
 
 }  // namespace
 
@@ -180,18 +183,21 @@ void AttachmentSet::update_attachments(TimePoint now) {
   select_primary(now);
   update_locators();
   if (!has_relay()) {
-    if (now >= next_search_time_) {
+    const Duration interval = call_has_tracks_ ? kSearchInterval : kTracklessSearchInterval;
+    if (now - interval >= search_time_) {
       probe_all(now);
-      next_search_time_ = now + kSearchInterval;
+      search_time_ = now;
     }
-    schedule_update(next_search_time_);
+    schedule_update(search_time_ + interval);
   }
   for (const Attachment& attachment : attachments_) {
     schedule_update(std::min(attachment.answer_deadline, attachment.close_time));
     if (attachment.session == nullptr) continue;
     attachment.session->set_retries_slowly(now, !call_has_tracks_);
+    const Duration trackless_interval =
+        attachment.is_down ? kTracklessRetryInterval : link::EndpointOptions().idle_interval;
     attachment.session->set_idle_interval(
-        now, call_has_tracks_ ? kStandbyKeepaliveInterval : link::EndpointOptions().idle_interval);
+        now, call_has_tracks_ ? kStandbyKeepaliveInterval : trackless_interval);
   }
 }
 
@@ -241,6 +247,7 @@ void AttachmentSet::connect_attachment(TimePoint now, Attachment& attachment) {
   if (attachment.session || !address || !ticket_) return;
   attachment.session = &endpoint_.connect(now, *address, ticket_->credential, ticket_->secret);
   attachment.session->set_tag(kRelaySessionTag);
+  attachment.connect_time = now;
   attachment.answer_deadline = now + kHandshakeTimeout;
 }
 
@@ -336,6 +343,11 @@ bool AttachmentSet::is_published(const Attachment& attachment) const {
 
 TimePoint AttachmentSet::get_return_time(const Attachment& attachment) const {
   const Attachment& primary = attachments_[primary_index_];
+  // A replacement that outranks the primary is usually part of a site that has just returned.
+  if (!call_has_tracks_ && attachment.failure_count == 0 && !primary.is_avoided) {
+    return attachment.connect_time +
+           from_seconds(to_seconds(kTracklessReturnDelay) * return_delay_factor_);
+  }
   if (attachment.failure_count == 0 || primary.is_avoided) return attachment.status_deadline;
   Duration delay = attachment.site == primary.site ? kSameSiteReturnDelay : kOtherSiteReturnDelay;
   if (!call_has_tracks_) delay = kTracklessReturnDelay;

@@ -85,6 +85,7 @@ class AttachmentSet {
     TimePoint answer_time = TimePoint::min();
     // A relay that has just started may be isolated. Set until it has reported its status.
     TimePoint status_deadline = TimePoint::min();
+    TimePoint connect_time;
     // When it last recovered from a failure.
     TimePoint recovery_time;
     // Until then its isolation may only mean that it has just started.
@@ -134,7 +135,7 @@ class AttachmentSet {
   membership::Locators locators_;
   Duration reorder_hint_{};
   TimePoint switch_time_;
-  TimePoint next_search_time_;
+  TimePoint search_time_ = TimePoint::min();
   TimePoint next_deadline_ = kNever;
   uint64_t failover_count_ = 0;
 };

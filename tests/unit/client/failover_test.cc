@@ -151,6 +151,22 @@ TEST_P(FailoverTest, TracklessMembersMeetAfterLosingEveryAnnouncedRelay) {
   expect_no_loss(1s);
 }
 
+TEST_P(FailoverTest, TracklessMembersRetryRarelyAndReturnAtOnceWithTracks) {
+  add_participants(2, 1);
+  join_all();
+  kill_all_relays();
+  run_for(60s);
+  const size_t initial_count = participants_[0].uplink.offered.size();
+  run_for(60s);
+  EXPECT_LT(participants_[0].uplink.offered.size() - initial_count, 130);
+  for (Relay& relay : relays_) start_relay(relay);
+  run_for(2s);
+  for (Participant& participant : participants_) participant.start_media({300e3});
+  run_for(4s);
+  EXPECT_LE(participants_[0].core.get_relays().primary.value_or(3), 2);
+  expect_no_loss(1s);
+}
+
 TEST_P(FailoverTest, JoinerAndMemberMeetAlthoughAllTheirSavedLocatorsAreDead) {
   Participant& member = add_participant(0, {.can_share_address = false});
   start_call({});
