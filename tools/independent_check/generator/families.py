@@ -157,9 +157,12 @@ def build_lossy_home_links(builder: ScenarioBuilder) -> None:
     builder.add_home_link("clean", 0.6)
     builder.add_home_link(
         "lossy", 0.4, loss_percent=builder.random.choice([0.5, 2, 5]),
-        mean_burst_packets=builder.random.choice([1, 2, 3]),
+        mean_burst_packets=builder.random.choice([1, 2, 3]), mtu_bytes=1400,
         jitter_ms=builder.random.choice([0, 10, 30]), reorder_percent=builder.random.choice([0, 2]))
     add_meetings(builder, 26, [1, 2, 3])
+    # A payload that needs two datagrams is lost more often than `loss_percent` says.
+    for profile in ("camera", "muted"):
+        builder.scenario["media"][profile]["video"]["max_packet_bytes"] = 1200
     faults.add_relay_failure(builder, 19, 24)
     builder.add_expectation("main", "excess_loss_percent", "<=", 0.3, (0, 18))
     builder.add_expectation("main", "delivery_ratio", ">=", 0.999, (0, 18),
