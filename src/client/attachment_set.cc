@@ -42,6 +42,8 @@ constexpr Duration kFailureMemory = 60s;
 constexpr Duration kStandbyKeepaliveInterval = 1500ms;
 // A relay that is left, as in a drain, may still hold packets for this long.
 constexpr Duration kRelayQueueAllowance = 100ms;
+// By then the overlay and the peers know of a failure, unless it concerns only this client.
+constexpr Duration kSuspicionDuration = 1s;
 // How often a client without any relay retries all of them.
 constexpr Duration kSearchInterval = 500ms;
 constexpr Duration kTracklessSearchInterval = 4s;
@@ -218,8 +220,7 @@ bool AttachmentSet::has_lost_standbys() const {
 bool AttachmentSet::is_suspected(TimePoint now, RelayId relay) const {
   const auto found = std::ranges::find(attachments_, relay, &Attachment::relay);
   return found != attachments_.end() && relay != attachments_[primary_index_].relay &&
-         (found->is_down || found->is_isolated || now < found->start_end_time ||
-          (found->failure_count > 0 && now < found->status_deadline));
+         (found->is_isolated || now < std::max(found->suspicion_end_time, found->start_end_time));
 }
 
 void AttachmentSet::rank_attachments(topology::SiteIndex home_site) {
@@ -263,6 +264,7 @@ void AttachmentSet::probe_attachment(TimePoint now, Attachment& attachment) {
 void AttachmentSet::mark_down(TimePoint now, Attachment& attachment) {
   attachment.answer_deadline = kNever;
   if (std::exchange(attachment.is_down, true)) return;
+  attachment.suspicion_end_time = now + kSuspicionDuration;
   if (now - attachment.recovery_time > kFailureMemory) attachment.failure_count = 0;
   attachment.failure_count = std::min<uint8_t>(attachment.failure_count + 1, kMaxFailureCount);
   // All standbys are probed at once, so a failed site costs one timeout, not one per relay.

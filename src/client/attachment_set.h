@@ -61,8 +61,8 @@ class AttachmentSet {
   bool expects_relay_loss() const;
   // Whether the client has standbys, and all of them have failed, drain or are isolated.
   bool has_lost_standbys() const;
-  // Whether `relay` is not the primary, and has failed, is isolated, or has started so recently
-  // that its links may still be down.
+  // Whether `relay` is not the primary, and has just failed, is isolated, or has started so
+  // recently that its links may still be down.
   bool is_suspected(TimePoint now, RelayId relay) const;
   // How much later than its successors a packet on the previous primary's path can arrive, and
   // since when. The hint is zero if that relay failed or is isolated.
@@ -90,6 +90,7 @@ class AttachmentSet {
     TimePoint recovery_time;
     // Until then its isolation may only mean that it has just started.
     TimePoint start_end_time;
+    TimePoint suspicion_end_time;
     // Set while the attachment is surplus.
     TimePoint close_time = kNever;
 
