@@ -73,12 +73,58 @@ set to inject only this fault (534 seeds; a seed fails above 1,680 ms):
 | Withdrawing the last remote link is urgent | 28 | 445 ms | 2,160 ms |
 | A sibling's suspect makes a relay probe all remote links, not only that site's | 10 | 433 ms | 1,880 ms |
 
-The goal is still missed. The likely reason: a probe times out on silence, and the remote ends'
-keepalives still arrive. A timeout on the missing echo instead was not tried.
+A probe timed out on silence, and the remote ends' keepalives still arrived. Changes 12 to 14 below address that.
+
+## After 0.1.0
+
+Counting failures was too coarse at 4 in 100,000, so `--report-gap 750` listed the tail below the limit, and each
+kind in it was traced. Simulated, `relay_faults` seeds only; other parts of the product changed meanwhile.
+
+| State | Seeds | Above 780 ms | Above 1 s | Maximum |
+|---|---|---|---|---|
+| 0.1.0 | about 21,000 | not recorded | 4 | 1,132 ms |
+| 8 and 9 | 28,733 | about 12 | 2 | 1,160 ms |
+| 10 and 11 | about 55,000 | 9 | 2 | 1,056 ms |
+| 12 to 14 | 85,955 | about 6 | 2 | 1,080 ms |
+| 15 and 16 | about 16,000 | 1 | 0 | 860 ms |
+
+8. **The sender uses what it knows.** Two clients of a one-relay site both move 170 ms away. Their entries still
+   name the dead relay, and the new relay's link to it is idle, so it needs a round trip plus 150 ms to fail. A sender
+   now moves a relay that has just failed for it to the end of each receiver's locators, and a relay without a
+   confirmed route delivers to its own attachment of the member. These two alone took the seeds above 680 ms from 9
+   to 4 of 1,422.
+9. **On an isolated relay, also send through a peer's relay.** Members reach the common relay seconds apart.
+10. **Check standbys every 1.5 s** in a call with tracks. A standby that had restarted unnoticed cost a reset and
+    a handshake, 800 ms. Change 2 had rejected this for its count of 400,000 standbys. That was the wrong measure: it
+    is under 3 datagrams per second for a participant whose media is about 1,000.
+11. **A relay link's silence timeout is three times its longest recent pause**, from 75 to 150 ms. A false alarm there
+    only uses a detour for a while. Home links keep 150 ms, because a false alarm moves the client.
+12. **A relay link also fails after 220 ms without an echo.** A client could return to a relay whose idle outbound
+    links had died. The peer then began to send, so this end heard no silence, and the peer's own detection took
+    another 1.5 round trips. With 95% loss between two sites, the measured gap fell from 1,817 to 761 ms (one run each).
+13. **When only our own datagrams are lost, no link counts until it answers a new probe.** A distant link echoes
+    old frames for a round trip.
+14. **Failed links to two sites, and no verified one, mean isolation.** The one-way site cut of `site-flapping`
+    measured 1,556 ms before 11, 1,400 ms with 11 to 13, and 927 ms with this and the echo timeout for probes.
+15. **A relay that has just started is suspected too**, because its distant links need up to 1 s.
+16. **A client that has lost all standbys opens its direct sessions.** Both remaining failures had two relays, one
+    of which died within 200 ms of the other's restart after a drain.
+
+What went wrong:
+
+- **Returning at once after a false alarm** shortened the excursion, but overtook the packets that were on their way
+  through the distant relay, and in one seed split a call across a link that was not up yet (1,122 ms). Removed.
+- **The first measurement of change 11 showed half the expected gain** (median 294 to 259 ms, maximum 366 to 338). The worst
+  flows had become same-site ones. In a site of two relays, the survivor could report isolation until another site
+  answered, and reorder hints held packets back. The loss of a sibling no longer puts the other links in doubt.
+- **Pacing video while a standby is in doubt**, a change in rate control, let MTU probes and handshakes use up the
+  initial estimate of 1 Mbps. Video stood still for a round trip: 16 of about 18,000 seeds were above 780 ms, the
+  worst at 978. One packet now leaves every 50 ms in that state.
+- Change 8 exposed an old fault: a client closed a surplus attachment that its locators still named as the backup.
 
 ## What remains
 
-The seeds that still exceed 1 s mostly combine a site with one relay, a 340 ms round trip, and another
-relay that failed or restarted in the previous 10 s. One differs: in a cluster of two relays whose link
-is still reconnecting, two clients moved to the same relay and could not tell each other, because their
-locator updates name only the other relay.
+The longest gaps need a site of one relay whose standby is in a distant site. Standby sites are chosen by region and
+call, not by measured delay. A cut between two sites at 340 ms is slow because the detours through both sites' other
+relays are tried first, and their idle links need a round trip to fail. Preferring a third site would lengthen the gap
+of the far more common single failure.

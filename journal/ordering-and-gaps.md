@@ -46,6 +46,32 @@ Not waiting at all after an outage (six packets missing after 140 ms of silence)
 failover: 975 ms to 950 ms in the test above. Lowering the margin of a standby's probe from 70 to 50 ms
 took off about as much. Before both, that site failure took 1,011 ms.
 
+### Routes that shorten without notice
+
+Only a client's own move carried a hint. When a relay returned from a detour to its direct link, the
+packets on the detour were reported as lost: 10 of about 74,000 simulator seeds of 0.1.0 failed the recovery
+check with such a loss of a few packets (not all were traced).
+
+| Option | Verdict |
+|---|---|
+| A send time in every packet, and a wait until the usual transit time has passed | Exact, but 2 bytes per packet, and 0.1.0 drops a packet with an unknown flag |
+| Relays flag packets after a route change | Work on the forwarding path, and it misses a sender that reorders its list |
+| The receiver waits while the old route keeps delivering | Chosen. No change on the wire. |
+
+After a real loss, the missing packet's time has already passed when its successor arrives. After an
+overtaking it has not. So a hole is given up only when its first packet is 25 ms overdue, by the track's
+mean interval: one mean within frames, one between them. `StreamReceiverTest` shows no loss for a route that
+shortens by 380 ms, and still exactly 25 ms of delay after a loss.
+
+That is not enough for a link that flaps: if it is back before the detour has delivered anything, the receiver
+sees an ordinary loss. The independent check measured up to 3.6% loss in the lossless direction of a link
+with 30% loss. A failed link now stays unused for 500 ms. In
+`BriefOneWayLinkFailureLosesNothingInTheOtherDirection`, 17 of 20 seeds lost packets before, and none after.
+
+**Wrong guess.** A drained relay that was descheduled lost packets, so every move got a hint of a round trip plus
+100 ms. Each hole then waited that long, also for packets that a failure had destroyed: audio was held for about
+130 ms on real processes. A hint now only lets a packet be 100 ms more overdue.
+
 ## Control messages
 
 A reliable stream of events needs ordering, buffers and a reset after a rejoin. Instead each member
