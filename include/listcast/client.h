@@ -42,8 +42,8 @@ struct ContextOptions {
   std::string cluster_text;
   Threading threading = Threading::kOwnThread;
   // The least time between two socket reads of the Context's own thread, at most 10 ms. Wakeups are
-  // most of the SDK's CPU time. 0 is automatic: 4 ms, but only while over 250 bursts arrive per
-  // second, as in a large call on idle relays. 1 us never delays a packet. See journal/sdk-cpu.md.
+  // most of the SDK's CPU time. 0 is automatic: 6 ms while packets keep arriving more often than
+  // that and the relay does not batch them itself. 1 us never delays a packet (journal/sdk-cpu.md).
   std::chrono::microseconds batch_interval{0};
 };
 

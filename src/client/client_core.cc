@@ -103,6 +103,11 @@ void ClientCore::flush(TimePoint now) {
   if (Incarnation* incarnation = implementation_->find_incarnation()) incarnation->flush(now);
 }
 
+bool ClientCore::can_delay_reads() const {
+  const Incarnation* incarnation = implementation_->find_incarnation();
+  return incarnation != nullptr && !incarnation->may_relay_hold();
+}
+
 ErrorCode ClientCore::request_keyframe(TimePoint now, std::uint32_t sender_id,
                                        std::uint8_t track_id) {
   Incarnation* incarnation = implementation_->find_incarnation();

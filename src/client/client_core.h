@@ -85,6 +85,8 @@ class ClientCore {
   // Sends what send() has queued without waiting for handle_timeout, and calls no listener. Must
   // not be called from a listener callback.
   void flush(TimePoint now);
+  // Whether the relay leaves the delay budget unused, so that the driver may read in batches.
+  bool can_delay_reads() const;
 
   // Receiving. Every track of every sender that the source filter admits is delivered by default.
 

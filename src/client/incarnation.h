@@ -67,6 +67,7 @@ class Incarnation final : private link::EndpointHandler {
 
   // Sets the fields that describe the current state and are not counted in place.
   void fill_statistics(ClientStatistics& statistics) const;
+  bool may_relay_hold() const { return rate_controller_.may_relay_hold(); }
   uint64_t get_failover_count() const { return attachments_.get_failover_count(); }
 
  private:

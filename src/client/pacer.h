@@ -42,6 +42,7 @@ class Pacer {
     size_t wire_size = 0;
   };
 
+  void discard_video_before(TimePoint time);
   bool can_send() const { return router_.is_ready() && !holds_media_; }
   TimePoint get_pause_deadline() const;
 

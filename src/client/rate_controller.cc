@@ -101,6 +101,7 @@ bool RateController::handle_feedback(TimePoint now, link::Session& session,
                                      const link::FeedbackSample& sample) {
   const bool is_primary = &session == attachments_.get_primary_session();
   if (!is_primary && session.get_tag() == kRelaySessionTag) return false;
+  if (is_primary) may_relay_hold_ = sample.may_peer_hold;
   PathMonitor& path = get_path(now, session);
   path.feedback_time = now;
   path.downlink.add_sample(now, sample.inbound_delay);

@@ -40,6 +40,7 @@ class RateController final : public DatagramSink {
   // The capacity to allocate, or nothing for a link without a known limit.
   std::optional<double> get_uplink_capacity() const;
   std::optional<double> get_downlink_capacity() const;
+  bool may_relay_hold() const { return may_relay_hold_; }
 
   void handle_timeout(TimePoint now) { prober_.handle_timeout(now, sent_bytes_); }
   TimePoint get_next_deadline() const { return prober_.get_next_deadline(); }
@@ -64,6 +65,7 @@ class RateController final : public DatagramSink {
   const AttachmentSet& attachments_;
   UplinkProber prober_;
   std::vector<PathMonitor> paths_;
+  bool may_relay_hold_ = true;
   bool has_direct_receivers_ = false;
   TimePoint stall_end_time_ = TimePoint::min();
 

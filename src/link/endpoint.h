@@ -121,6 +121,8 @@ class Endpoint {
 
   // Tells peers until `end` not to take this process's own delay for congestion of their path.
   void report_backlog(TimePoint end) { backlog_end_ = end; }
+  // Tells peers whether this process spends the delay budget on batching. If not, they may.
+  void report_hold(bool holds_packets) { holds_packets_ = holds_packets; }
 
   size_t get_session_count() const { return sessions_.size(); }
   const EndpointStatistics& get_statistics() const { return statistics_; }
@@ -160,6 +162,7 @@ class Endpoint {
   // When this process last resumed from a pause. Silence before then says nothing about peers.
   TimePoint resume_time_ = TimePoint::min();
   TimePoint backlog_end_ = TimePoint::min();
+  bool holds_packets_ = true;
   EndpointStatistics statistics_;
 };
 

@@ -64,7 +64,8 @@ FeedbackSample FeedbackCodec::read_frame(TimePoint now, const FeedbackFrame& fra
       .inbound_delay = subtract_wire_times(receive_time_, frame.send_time - *clock_offset_),
       .peer_time = peer_time_,
       .outbound = outbound,
-      .is_peer_backlogged = (frame.flags & kBacklogFlag) != 0};
+      .is_peer_backlogged = (frame.flags & kBacklogFlag) != 0,
+      .may_peer_hold = (frame.flags & kNoHoldFlag) == 0};
   if ((frame.flags & kEchoFlag) != 0) {
     sample.outbound_delay =
         subtract_wire_times(frame.echoed_receive_time - *clock_offset_, frame.echoed_send_time);

@@ -85,6 +85,7 @@ inline constexpr uint8_t kAnswerRequestedFlag = 2;  // The sender expects feedba
 inline constexpr uint8_t kSilenceFlag = 4;          // The sender has stopped hearing the receiver
 inline constexpr uint8_t kEchoFlag = 8;             // The echo fields are new
 inline constexpr uint8_t kBacklogFlag = 16;         // The sender has been reading late
+inline constexpr uint8_t kNoHoldFlag = 32;  // The sender forwards packets without holding them
 
 // Times are in microseconds. Times and counters are truncated to 32 bits.
 struct [[gnu::packed]] FeedbackFrame {

@@ -113,8 +113,9 @@ void Session::flush(TimePoint now) {
   Packetizer& packetizer = begin_batch(now >= lossy_until_);
   FeedbackFrame feedback{};
   if (has_feedback) {
-    const uint8_t flags =
-        liveness_.begin_feedback(now) | (now < endpoint_.backlog_end_ ? kBacklogFlag : 0);
+    const uint8_t flags = liveness_.begin_feedback(now) |
+                          (now < endpoint_.backlog_end_ ? kBacklogFlag : 0) |
+                          (endpoint_.holds_packets_ ? 0 : kNoHoldFlag);
     feedback = epoch_->feedback.build_frame(now, flags, statistics_.inbound);
     packetizer.add_frame(kFeedbackFrame, as_frame_bytes(feedback));
   }

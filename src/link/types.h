@@ -79,6 +79,8 @@ struct FeedbackSample {
   DirectionCounters outbound;
   // The peer has been behind its socket, so outbound_delay may include its own queue.
   bool is_peer_backlogged = false;
+  // The peer may hold packets for batching. A peer of version 0.1 never denies it.
+  bool may_peer_hold = true;
 };
 
 }  // namespace listcast::link

@@ -50,6 +50,7 @@ void RelayCore::set_backlog(TimePoint now, Backlog backlog) {
 void RelayCore::handle_timeout(TimePoint now) {
   forward_waiting_video(now);
   hold_policy_.update_load(now);
+  attachments_.get_endpoint().report_hold(hold_policy_.get_tick() > 0ns);
   neighbors_.handle_timeout(now);
   attachments_.set_status(now, drain_deadline_ != kNever, neighbors_.is_isolated(now));
   attachments_.handle_timeout(now);

@@ -27,9 +27,9 @@ constexpr Duration kMaxMediaAge = 400ms;
 // needs to wake up and make its calls.
 constexpr Duration kMaxLockDuration = 2ms;
 constexpr Duration kLockReleaseDuration = 200us;
-// The default limit on wakeups for datagrams. A join, a small call and the trains of a loaded relay
-// stay within it, and are not delayed.
-constexpr Duration kDefaultBatchInterval = 4ms;
+// The default limit on wakeups for datagrams, which a join stays within. With the 2.5 ms that a
+// loaded ingress relay adds, the delay stays under 10 ms.
+constexpr Duration kDefaultBatchInterval = 6ms;
 constexpr double kDefaultWakeupBurst = 50;
 
 thread_local bool is_thread_dispatching = false;
@@ -104,6 +104,7 @@ void Driver::Access::flush_packets() {
 
 Driver::Driver(cluster::ClusterConfig config, Threading threading, Duration batch_interval)
     : threading_(threading),
+      has_fixed_batch_interval_(batch_interval > 0ns),
       wakeup_limiter_(make_wakeup_limiter(batch_interval)),
       topology_(std::make_shared<topology::Topology>(std::move(config))),
       wildcard_address_(select_wildcard_address(topology_->get_config())),
@@ -247,26 +248,37 @@ std::span<const epoll_event> Driver::read_events(EventBuffer& buffer, int timeou
   return std::span(buffer).first(std::max(count, 0));
 }
 
+bool Driver::can_delay_reads(std::span<const epoll_event> events) const {
+  bool has_datagrams = false;
+  for (const epoll_event& event : events) {
+    auto* hosted = static_cast<HostedClient*>(event.data.ptr);
+    if (hosted == nullptr) continue;
+    if (!has_fixed_batch_interval_ && !hosted->get_core().can_delay_reads()) return false;
+    has_datagrams = true;
+  }
+  return has_datagrams;
+}
+
 void Driver::run_thread() {
   pthread_setname_np(pthread_self(), "listcast");
   EventBuffer buffer;
+  TimePoint read_time;
   while (!is_stopping_) {
     // Only this thread destroys clients, so the events stay valid without the lock.
     const std::span<const epoll_event> events = read_events(buffer, -1);
     const TimePoint wakeup_time = io::read_clock();
     std::unique_lock lock(mutex_);
     lock_time_ = wakeup_time;
+    const bool can_batch = can_delay_reads(events);
     dispatch_events(events);
     lock.unlock();
-    if (std::ranges::any_of(events,
-                            [](const epoll_event& event) { return event.data.ptr != nullptr; })) {
+    // A full buffer means that more events wait already.
+    if (can_batch && events.size() < buffer.size()) {
       wakeup_limiter_.consume(wakeup_time, std::min(1.0, wakeup_limiter_.get_tokens(wakeup_time)));
+      read_time = wakeup_limiter_.get_available_time(1);
     }
-    // A full buffer means that more events wait already. Timers are never delayed.
-    const TimePoint read_time = wakeup_limiter_.get_available_time(1);
-    if (events.size() < buffer.size() && read_time > io::read_clock()) {
-      wait_until_readable(timer_.get(), read_time);
-    }
+    // Timers are never delayed.
+    if (read_time > io::read_clock()) wait_until_readable(timer_.get(), read_time);
   }
 }
 

@@ -70,6 +70,8 @@ class Driver {
   // A null `hosted` stands for the timer.
   void watch_descriptor(int descriptor, HostedClient* hosted);
   std::span<const epoll_event> read_events(EventBuffer& buffer, int timeout_ms) const;
+  // Whether `events` has datagrams, and only for clients that have delay to spare.
+  bool can_delay_reads(std::span<const epoll_event> events) const;
   void run_thread();
   // Waits until `deadline` for events, and dispatches them on the calling thread.
   void run_once(TimePoint deadline);
@@ -81,6 +83,7 @@ class Driver {
   void set_timer(TimePoint deadline);
 
   const Threading threading_;
+  const bool has_fixed_batch_interval_;
   // Only the driver's thread uses it.
   TokenBucket wakeup_limiter_;
   SystemRandom random_;
