@@ -69,7 +69,7 @@ void ClientCore::set_topology(TimePoint now, std::shared_ptr<const topology::Top
 }
 
 PublishResult ClientCore::publish_track(TimePoint now, TrackConfig config) {
-  const PublishResult result = implementation_->settings.tracks.publish(std::move(config));
+  const PublishResult result = implementation_->settings.tracks.publish_track(std::move(config));
   implementation_->apply_settings(now);
   return result;
 }
@@ -81,14 +81,14 @@ ErrorCode ClientCore::set_track_muted(TimePoint now, std::uint8_t track_id, bool
 }
 
 ErrorCode ClientCore::unpublish_track(TimePoint now, std::uint8_t track_id) {
-  const ErrorCode error = implementation_->settings.tracks.unpublish(track_id);
+  const ErrorCode error = implementation_->settings.tracks.unpublish_track(track_id);
   implementation_->apply_settings(now);
   return error;
 }
 
 SendResult ClientCore::send(TimePoint now, std::uint8_t track_id,
                             std::span<const std::uint8_t> payload, PacketFlags flags) {
-  const TrackCatalog::Entry* track = implementation_->settings.tracks.find(track_id);
+  const TrackCatalog::Entry* track = implementation_->settings.tracks.find_track(track_id);
   Incarnation* incarnation = implementation_->find_incarnation();
   if (track == nullptr) return {ErrorCode::kUnknownTrack};
   if (payload.empty()) return {ErrorCode::kInvalidArgument};

@@ -342,7 +342,7 @@ void Incarnation::update_state(TimePoint now) {
 bool Incarnation::may_call_have_tracks() {
   const TrackCatalog& catalog = dependencies_.settings.tracks;
   for (size_t id = 0; id < catalog.get_id_limit(); ++id) {
-    if (catalog.find(id) != nullptr) return true;
+    if (catalog.find_track(id) != nullptr) return true;
   }
   for (const Peer& peer : peers_.list()) {
     if (!peer.channel.has_peer_state() || !peer.remote_state.tracks().empty()) return true;
@@ -356,7 +356,7 @@ proto::PeerState Incarnation::describe_local_state() const {
   state.set_has_no_relay(!attachments_.has_relay());
   const TrackCatalog& catalog = dependencies_.settings.tracks;
   for (size_t id = 0; id < catalog.get_id_limit(); ++id) {
-    const TrackCatalog::Entry* entry = catalog.find(id);
+    const TrackCatalog::Entry* entry = catalog.find_track(id);
     if (entry == nullptr) continue;
     proto::Track& track = *state.add_tracks();
     track.set_id(id);

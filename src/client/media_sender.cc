@@ -18,7 +18,7 @@ void MediaSender::update_tracks(TimePoint now) {
   tracks_.resize(catalog_.get_id_limit());
   for (size_t id = 0; id < tracks_.size(); ++id) {
     Track& track = tracks_[id];
-    const TrackCatalog::Entry* entry = catalog_.find(id);
+    const TrackCatalog::Entry* entry = catalog_.find_track(id);
     if (entry == nullptr || entry->is_muted) {
       track.is_frame_open = false;
       track.last_send_time = TimePoint::min();
@@ -35,10 +35,10 @@ void MediaSender::update_tracks(TimePoint now) {
                .next_sequence = track.next_sequence,
                .skipped_ranges = track.skipped_ranges};
     }
-    if (is_active(now, id)) track.meter.update(now);
+    if (is_active(now, id)) track.meter.close_interval(now);
     track.sibling_tracks = 0;
     for (size_t other_id = 0; other_id < tracks_.size(); ++other_id) {
-      const TrackCatalog::Entry* other = catalog_.find(other_id);
+      const TrackCatalog::Entry* other = catalog_.find_track(other_id);
       if (other && other != entry && entry->config.simulcast_group != 0 &&
           other->config.simulcast_group == entry->config.simulcast_group) {
         track.sibling_tracks |= to_bit(other_id);
@@ -48,7 +48,7 @@ void MediaSender::update_tracks(TimePoint now) {
 }
 
 bool MediaSender::is_active(TimePoint now, uint8_t track_id) const {
-  const TrackCatalog::Entry* entry = catalog_.find(track_id);
+  const TrackCatalog::Entry* entry = catalog_.find_track(track_id);
   return entry && track_id < tracks_.size() && tracks_[track_id].generation == entry->generation &&
          tracks_[track_id].last_send_time > now - kActivityTimeout;
 }
@@ -82,7 +82,7 @@ void MediaSender::remove_receiver(size_t slot) {
 uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payload,
                                   PacketFlags flags, Duration reorder_hint) {
   Track& track = tracks_[track_id];
-  const bool is_video = catalog_.find(track_id)->config.kind == TrackKind::kVideo;
+  const bool is_video = catalog_.find_track(track_id)->config.kind == TrackKind::kVideo;
   if (!is_video) {
     set_listed(track, track.selected);
   } else if (!track.is_frame_open) {
@@ -113,7 +113,7 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
 }
 
 void MediaSender::request_keyframe(TimePoint now, uint8_t track_id) {
-  const TrackCatalog::Entry* entry = catalog_.find(track_id);
+  const TrackCatalog::Entry* entry = catalog_.find_track(track_id);
   if (!entry || entry->config.kind != TrackKind::kVideo || track_id >= tracks_.size()) return;
   Track& track = tracks_[track_id];
   track.needs_keyframe = true;
@@ -140,7 +140,7 @@ void MediaSender::handle_timeout(TimePoint now) {
 void MediaSender::begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe) {
   Track& track = tracks_[track_id];
   track.uses_keyframes |= is_keyframe;
-  if (pacer_.get_backlog() > kMaxVideoBacklog) {
+  if (pacer_.is_overloaded()) {
     // The following frames cannot be decoded without this one.
     track.awaiting_keyframe |= track.listed | track.selected;
     return set_listed(track, 0);

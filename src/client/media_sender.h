@@ -82,8 +82,4 @@ class MediaSender {
   TimePoint next_deadline_ = kNever;
 };
 
-// A frame is dropped rather than queued behind more video than this. It admits two keyframes of
-// 1.5 Mbps video on a 3 Mbps uplink.
-inline constexpr Duration kMaxVideoBacklog = 500ms;
-
 }  // namespace listcast::client

@@ -26,7 +26,7 @@ void Pacer::set_rate(TimePoint now, std::optional<double> bits_per_second) {
   bucket_->set_rate(now, bytes_per_second_, capacity);
 }
 
-void Pacer::consume(TimePoint now, double byte_count) {
+void Pacer::count_sent_bytes(TimePoint now, double byte_count) {
   if (!bucket_) return;
   const double max_debt = bytes_per_second_ * to_seconds(kMaxDebtDuration);
   bucket_->consume(now, std::min(byte_count, bucket_->get_tokens(now) + max_debt));
@@ -34,7 +34,8 @@ void Pacer::consume(TimePoint now, double byte_count) {
 
 void Pacer::delay_video(TimePoint now, Duration duration) {
   if (!bucket_) return;
-  consume(now, std::max(0.0, bucket_->get_tokens(now) + bytes_per_second_ * to_seconds(duration)));
+  count_sent_bytes(
+      now, std::max(0.0, bucket_->get_tokens(now) + bytes_per_second_ * to_seconds(duration)));
 }
 
 void Pacer::send_packet(TimePoint now, OutgoingPacket packet) {
@@ -67,6 +68,10 @@ bool Pacer::is_in_debt(TimePoint now) {
 
 Duration Pacer::get_backlog() const {
   return bucket_ ? from_seconds(queued_size_ / bytes_per_second_) : 0ns;
+}
+
+bool Pacer::is_overloaded() const {
+  return !is_rate_provisional_ && get_backlog() > kMaxVideoBacklog;
 }
 
 void Pacer::handle_timeout(TimePoint now) {

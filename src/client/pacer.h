@@ -8,6 +8,10 @@
 
 namespace listcast::client {
 
+// A frame is dropped rather than queued behind more video than this. It admits two keyframes of
+// 1.5 Mbps video on a 3 Mbps uplink.
+inline constexpr Duration kMaxVideoBacklog = 500ms;
+
 // Keeps the whole uplink, over all sessions, below a rate by delaying video. Without a rate it
 // passes every packet on at once. It also holds packets until the first relay has answered.
 class Pacer {
@@ -17,9 +21,11 @@ class Pacer {
   void set_rate(TimePoint now, std::optional<double> bits_per_second);
   // If set, a queued packet leaves at least every 50 ms, whatever the rate.
   void set_limits_pauses(bool limits_pauses) { limits_pauses_ = limits_pauses; }
+  // The rate is only a precaution for a moment, and no reason to drop frames.
+  void set_is_rate_provisional(bool is_provisional) { is_rate_provisional_ = is_provisional; }
   void set_holds_media(bool holds_media) { holds_media_ = holds_media; }
   // Accounts for bytes that left the socket, whether or not they came through the pacer.
-  void consume(TimePoint now, double byte_count);
+  void count_sent_bytes(TimePoint now, double byte_count);
   // Holds video for at least `duration` from `now`.
   void delay_video(TimePoint now, Duration duration);
 
@@ -31,6 +37,8 @@ class Pacer {
   bool is_in_debt(TimePoint now);
   // How long the waiting video needs to leave.
   Duration get_backlog() const;
+  // Whether a new frame should be dropped instead of queued.
+  bool is_overloaded() const;
 
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
@@ -47,6 +55,7 @@ class Pacer {
   TimePoint get_pause_deadline() const;
 
   const Router& router_;
+  bool is_rate_provisional_ = false;
   bool holds_media_ = false;
   bool limits_pauses_ = false;
   TimePoint dequeue_time_;

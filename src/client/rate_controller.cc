@@ -75,7 +75,7 @@ void RateController::commit_sent_bytes(TimePoint now) {
   // An idle client keeps no log.
   if (uplink_demand_.bits_per_second > 0) uplink_.add_arrival(now, committed_sent_bytes_);
   if (unreported_bytes_ > 0) uplink_.add_lost_bytes(std::exchange(unreported_bytes_, 0));
-  pacer_.consume(now, sent_bytes_ - committed_sent_bytes_);
+  pacer_.count_sent_bytes(now, sent_bytes_ - committed_sent_bytes_);
   committed_sent_bytes_ = sent_bytes_;
 }
 
@@ -332,6 +332,7 @@ void RateController::update_pacer(TimePoint now) {
   pacer_.set_rate(now, is_paced ? std::optional(rate) : std::nullopt);
   // The relay may well work, and then the handshakes must not add to the video's delivery gap.
   pacer_.set_limits_pauses(attachments_.has_relay() && attachments_.expects_relay_loss());
+  pacer_.set_is_rate_provisional(!get_uplink_capacity());
   if (!is_paced) prober_.stop_probe();
   // What was sent unpaced may still be queued.
   if (is_paced && !is_uplink_paced_) {

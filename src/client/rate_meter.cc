@@ -16,7 +16,7 @@ constexpr double kAnnouncementThreshold = 0.06;
 
 }  // namespace
 
-void RateMeter::update(TimePoint now) {
+void RateMeter::close_interval(TimePoint now) {
   const Duration interval = now - interval_start_;
   if (interval < kMinInterval || (interval_size_ == 0 && total_duration_ == 0ns)) return;
 

@@ -14,7 +14,7 @@ class RateMeter {
   }
 
   // Closes the current interval if it is long enough.
-  void update(TimePoint now);
+  void close_interval(TimePoint now);
 
   // Both are 0 until the first interval has closed.
   double get_bits_per_second() const { return to_rate(total_size_ * 8); }

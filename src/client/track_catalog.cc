@@ -4,7 +4,7 @@
 
 namespace listcast::client {
 
-PublishResult TrackCatalog::publish(TrackConfig config) {
+PublishResult TrackCatalog::publish_track(TrackConfig config) {
   const bool is_layer = config.simulcast_group != 0;
   if (config.codec.size() > kMaxTrackLabelBytes || config.label.size() > kMaxTrackLabelBytes ||
       (config.kind != TrackKind::kVideo && (config.kind != TrackKind::kAudio || is_layer))) {
@@ -32,13 +32,13 @@ PublishResult TrackCatalog::publish(TrackConfig config) {
 }
 
 ErrorCode TrackCatalog::set_muted(uint8_t track_id, bool is_muted) {
-  if (find(track_id) == nullptr) return ErrorCode::kUnknownTrack;
+  if (find_track(track_id) == nullptr) return ErrorCode::kUnknownTrack;
   entries_[track_id].is_muted = is_muted;
   return ErrorCode::kOk;
 }
 
-ErrorCode TrackCatalog::unpublish(uint8_t track_id) {
-  if (find(track_id) == nullptr) return ErrorCode::kUnknownTrack;
+ErrorCode TrackCatalog::unpublish_track(uint8_t track_id) {
+  if (find_track(track_id) == nullptr) return ErrorCode::kUnknownTrack;
   entries_[track_id].is_published = false;
   return ErrorCode::kOk;
 }

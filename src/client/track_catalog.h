@@ -17,12 +17,12 @@ class TrackCatalog {
     TrackConfig config;
   };
 
-  PublishResult publish(TrackConfig config);
+  PublishResult publish_track(TrackConfig config);
   ErrorCode set_muted(uint8_t track_id, bool is_muted);
-  ErrorCode unpublish(uint8_t track_id);
+  ErrorCode unpublish_track(uint8_t track_id);
 
   // Returns null unless the track is published.
-  const Entry* find(uint8_t track_id) const {
+  const Entry* find_track(uint8_t track_id) const {
     return track_id < entries_.size() && entries_[track_id].is_published ? &entries_[track_id]
                                                                          : nullptr;
   }

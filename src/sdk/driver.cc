@@ -188,7 +188,7 @@ HostedClient& Driver::create_client(const ClientOptions& options, Listener& list
 
 void Driver::release_client(HostedClient& hosted) {
   const Access access(*this, hosted);
-  hosted.release(access.get_time());
+  hosted.release_listener(access.get_time());
 }
 
 RequestResult Driver::wait_for_request(HostedClient& hosted, RequestId request_id,

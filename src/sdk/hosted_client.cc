@@ -36,7 +36,7 @@ void HostedClient::ensure_leave(TimePoint now) {
   if (state == MembershipState::kJoining || state == MembershipState::kJoined) core_.leave(now);
 }
 
-void HostedClient::release(TimePoint now) {
+void HostedClient::release_listener(TimePoint now) {
   listener_ = nullptr;
   release_deadline_ = now + kReleaseTimeout;
   ensure_leave(now);

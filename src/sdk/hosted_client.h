@@ -32,7 +32,7 @@ class HostedClient final : private Listener {
   // Starts a leave unless the client is idle or leaving already.
   void ensure_leave(TimePoint now);
   // Disconnects the listener. The client finishes when it has left, or after a timeout.
-  void release(TimePoint now);
+  void release_listener(TimePoint now);
   bool is_finished(TimePoint now) const;
   TimePoint get_next_deadline() const;
 
