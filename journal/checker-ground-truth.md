@@ -36,3 +36,8 @@ ratio went from 0.99886 to 0.99998.
 
 A call without a final record counted as having lost every change, so an overloaded run looked like a broken P1.
 It now makes the check `not_exercised`, which does not pass either.
+
+## Speed
+
+A synthetic history of 200,000 participants without media (291 MB of events) is checked in 2.7 s on 8 cores, so
+nothing was optimized.

@@ -11,6 +11,10 @@ it: 3 failures in 96 runs, with two causes.
 - In two, the cluster did not start; the one examined found its port in use. The harness drew ports from 10,000 to 30,000, and that machine's ephemeral
   range began at 16,384, so a client's wildcard socket could hold the port on every address.
 
+Every move off a live relay now allows 100 ms for its queue, and the ports are below 16,384. 300 of 300 such runs
+then passed. So did 192 with the port fix and a longer wait for route changes alone, so the count does not prove the
+first fix.
+
 ## The cluster fuzzer
 
 It made 382 runs in 10 minutes. The guess was the handshakes' public-key operations. The profile showed 42% in
