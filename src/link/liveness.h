@@ -88,9 +88,11 @@ class Liveness {
 
   TimePoint get_deadline(Duration rtt, TimePoint resume_time) const;
   bool is_responsive() const { return is_responsive_; }
+  bool carries_media(TimePoint now) const {
+    return now < active_until_ || (is_peer_active_ && !is_silent_);
+  }
   bool is_active(TimePoint now) const {
-    return now < std::max(active_until_, last_probe_time_ + kActiveDuration) ||
-           (is_peer_active_ && !is_silent_);
+    return carries_media(now) || now < last_probe_time_ + kActiveDuration;
   }
   TimePoint get_last_receive_time() const { return last_receive_time_; }
 

@@ -73,6 +73,8 @@ class Session {
   bool is_responsive() const { return is_established() && liveness_.is_responsive(); }
   // Whether either end sent media or called probe() in the last second.
   bool is_active(TimePoint now) const { return liveness_.is_active(now); }
+  // Whether either end sent media in the last second.
+  bool carries_media(TimePoint now) const { return liveness_.carries_media(now); }
   // Whether this end sent media in the last second.
   bool has_recent_media(TimePoint now) const { return now < last_media_time_ + 1s; }
   TimePoint get_last_receive_time() const { return liveness_.get_last_receive_time(); }

@@ -122,14 +122,13 @@ void Attachments::close_all(TimePoint now) {
 
 // An idle attachment hears of isolation when it next sends, so that a flapping status costs nothing
 // per idle client.
-void Attachments::set_status(TimePoint now, bool is_draining, bool is_isolated) {
-  if (is_draining == is_draining_ && is_isolated == is_isolated_) return;
-  const bool is_drain_change = std::exchange(is_draining_, is_draining) != is_draining;
-  is_isolated_ = is_isolated;
+void Attachments::set_status(TimePoint now, const WorkerStatus& status) {
+  if (std::exchange(status_, status) == status) return;
   for (Attachment& attachment : attachments_) {
-    const bool needs_status =
-        is_isolated ? attachment.session->is_active(now) : attachment.was_told_isolated;
-    if (is_drain_change || needs_status) {
+    WorkerStatus urgent_status = select_status(now, attachment);
+    urgent_status.is_isolated &=
+        attachment.sent_status.is_isolated || attachment.session->is_active(now);
+    if (urgent_status != attachment.sent_status) {
       attachment.remaining_status_count = kStatusRepetitionCount;
       send_status(now, attachment);
     }
@@ -139,25 +138,36 @@ void Attachments::set_status(TimePoint now, bool is_draining, bool is_isolated) 
 void Attachments::handle_feedback(TimePoint now, link::Session& session,
                                   const link::FeedbackSample& /*sample*/) {
   Attachment& attachment = attachments_[session.get_tag()];
-  if (attachment.was_told_isolated != is_isolated_) {
+  const WorkerStatus status = select_status(now, attachment);
+  if (status != attachment.sent_status) {
     attachment.remaining_status_count = kStatusRepetitionCount;
   } else {
     const Duration interval = kStatusInterval / (1 << attachment.remaining_status_count);
-    const bool is_needed = attachment.remaining_status_count > 0 || is_draining_ || is_isolated_;
+    const bool is_needed = attachment.remaining_status_count > 0 || status != WorkerStatus{};
     if (!is_needed || now < attachment.status_time + interval) return;
     if (attachment.remaining_status_count > 0) --attachment.remaining_status_count;
   }
   send_status(now, attachment);
 }
 
+// Saturation moves only clients with media. The handshakes of the others would add to the load.
+WorkerStatus Attachments::select_status(TimePoint now, const Attachment& attachment) const {
+  WorkerStatus status = status_;
+  status.is_saturated = status.is_saturated && (attachment.sent_status.is_saturated ||
+                                                attachment.session->carries_media(now));
+  return status;
+}
+
 void Attachments::send_status(TimePoint now, Attachment& attachment) const {
   link::Session& session = *attachment.session;
+  const WorkerStatus status = select_status(now, attachment);
   session.send_record(
       now, wire::kAttachmentStatusRecord,
-      wire::encode_attachment_status({is_draining_, is_isolated_, session.get_peer_address(),
+      wire::encode_attachment_status({status.is_draining || status.is_saturated, status.is_isolated,
+                                      session.get_peer_address(),
                                       now < start_time_ + wire::kRelayStartDuration}));
   attachment.status_time = now;
-  attachment.was_told_isolated = is_isolated_;
+  attachment.sent_status = status;
 }
 
 void Attachments::sample_links(TimePoint now) {

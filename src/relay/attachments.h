@@ -9,6 +9,15 @@
 
 namespace listcast::relay {
 
+// The reasons for a worker's clients to prefer another relay.
+struct WorkerStatus {
+  bool is_draining = false;
+  bool is_isolated = false;
+  bool is_saturated = false;
+
+  friend bool operator==(const WorkerStatus&, const WorkerStatus&) = default;
+};
+
 // The sessions of a worker's clients, one per (call, member). It is the only state that a relay
 // has about clients, and it says nothing about who else is in a call.
 class Attachments final : private link::EndpointHandler {
@@ -19,7 +28,7 @@ class Attachments final : private link::EndpointHandler {
 
   void reconfigure(const RelayConfig& config) { ticket_keys_ = config.keys.ticket; }
   // Tells the clients when a value changes, and repeats that while it matters.
-  void set_status(TimePoint now, bool is_draining, bool is_isolated);
+  void set_status(TimePoint now, const WorkerStatus& status);
   void close_all(TimePoint now);
 
   void handle_timeout(TimePoint now) { endpoint_.handle_timeout(now); }
@@ -42,7 +51,7 @@ class Attachments final : private link::EndpointHandler {
     link::Session* session = nullptr;
     // The last status record, and how often it is still to be repeated.
     TimePoint status_time;
-    bool was_told_isolated = false;
+    WorkerStatus sent_status;
     uint8_t remaining_status_count = 0;
   };
 
@@ -60,6 +69,7 @@ class Attachments final : private link::EndpointHandler {
   bool handle_uplink_media(TimePoint now, Attachment& attachment, ByteView record);
   bool handle_downlink_control(TimePoint now, Attachment& attachment, ByteView record);
   bool try_consume_budget(TimePoint now, Attachment& attachment, size_t size);
+  WorkerStatus select_status(TimePoint now, const Attachment& attachment) const;
   void send_status(TimePoint now, Attachment& attachment) const;
   void remove_attachment(const link::Session& session);
 
@@ -72,8 +82,7 @@ class Attachments final : private link::EndpointHandler {
   // A session's tag is its index here.
   std::vector<Attachment> attachments_;
   absl::flat_hash_map<std::pair<CallId, MemberId>, link::Session*> sessions_;
-  bool is_draining_ = false;
-  bool is_isolated_ = false;
+  WorkerStatus status_;
 };
 
 }  // namespace listcast::relay

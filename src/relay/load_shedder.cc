@@ -27,6 +27,10 @@ constexpr double kMaxLogError = 2;
 constexpr double kCriticalBufferFill = 0.5;
 // Only a severe overload fills a buffer, so the controller then starts from here.
 constexpr double kCriticalIntegralTerm = 0.4;
+// Twice the capacity sheds less than this. Moving those calls would only overload the next relay.
+constexpr double kSaturatedFraction = 0.85;
+constexpr Duration kSaturationDelay = 300ms;
+constexpr Duration kSaturationHoldTime = 5s;
 
 }  // namespace
 
@@ -43,6 +47,10 @@ void LoadShedder::set_backlog(TimePoint now, const Backlog& backlog) {
     integral_term_ = std::max(integral_term_, kCriticalIntegralTerm);
     shed_fraction_ = 1;
   }
+  saturation_start_ = shed_fraction_ >= kSaturatedFraction
+                          ? std::min(saturation_start_, now + kSaturationDelay)
+                          : kNever;
+  if (now >= saturation_start_) saturation_end_ = now + kSaturationHoldTime;
 }
 
 void LoadShedder::update_controller(Duration delay, Duration elapsed) {

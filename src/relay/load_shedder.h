@@ -39,6 +39,9 @@ class LoadShedder {
     return telemetry::DropReason::kOverload;
   }
 
+  // Whether the worker has recently had to shed nearly all video, so that its calls should leave.
+  bool is_saturated(TimePoint now) const { return now < saturation_end_; }
+
  private:
   void update_controller(Duration delay, Duration elapsed);
 
@@ -47,6 +50,8 @@ class LoadShedder {
   TimePoint window_start_;
   Duration max_window_age_{};
   Duration used_burst_allowance_{};
+  TimePoint saturation_start_ = kNever;
+  TimePoint saturation_end_ = TimePoint::min();
   // Fractions of the senders.
   double integral_term_ = 0;
   double shed_fraction_ = 0;

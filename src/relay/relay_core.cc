@@ -52,7 +52,9 @@ void RelayCore::handle_timeout(TimePoint now) {
   hold_policy_.update_load(now);
   attachments_.get_endpoint().report_hold(hold_policy_.get_tick() > 0ns);
   neighbors_.handle_timeout(now);
-  attachments_.set_status(now, drain_deadline_ != kNever, neighbors_.is_isolated(now));
+  attachments_.set_status(now, {.is_draining = drain_deadline_ != kNever,
+                                .is_isolated = neighbors_.is_isolated(now),
+                                .is_saturated = shedder_.is_saturated(now)});
   attachments_.handle_timeout(now);
   if (now >= sample_time_) sample_counters(now);
 }

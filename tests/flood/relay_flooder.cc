@@ -1,0 +1,162 @@
+// Saturates one relay of a loopback test cluster until it is killed (tests/e2e/test_flood.py).
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "auth/ticket.h"
+#include "cluster/cluster_file.h"
+#include "cluster/find_node.h"
+#include "cluster/keys_file.h"
+#include "io/clock.h"
+#include "io/udp_socket.h"
+#include "link/endpoint.h"
+#include "wire/records.h"
+
+namespace listcast {
+namespace {
+
+constexpr size_t kCallsPerWorker = 4;
+constexpr size_t kGarbageSize = 64;
+// More than the relay accepts while it remembers one, so that each costs it a key exchange.
+constexpr size_t kRequestCount = 200 * kMaxTrainDatagramCount;
+
+class Flooder final : private link::EndpointHandler {
+ public:
+  Flooder(const std::filesystem::path& directory, const std::string& relay_name)
+      : ticket_key_(cluster::load_cluster_keys(directory / "keys.toml").ticket.at(0)) {
+    const cluster::ClusterConfig config = cluster::load_cluster_config(directory / "cluster.toml");
+    const cluster::RelayNode* relay = cluster::find_node(config.relays, relay_name);
+    if (relay == nullptr) throw std::invalid_argument("no relay is named " + relay_name);
+    relay_ = relay->id;
+    client_addresses_ = list_ports(relay->client_address.advertised, config.relay.worker_count);
+    peer_addresses_ = list_ports(relay->peer_address.advertised, config.relay.worker_count);
+  }
+
+  // Random bytes behind every valid first byte, to the client and peer ports.
+  [[noreturn]] void send_garbage() {
+    Bytes datagrams(kMaxTrainDatagramCount * kGarbageSize);
+    random_.fill(datagrams);
+    for (size_t index = 0; index < kMaxTrainDatagramCount; ++index) {
+      datagrams[index * kGarbageSize] =
+          link::encode_first_byte(link::Channel::kMedia, link::DatagramType(index % 8));
+    }
+    std::vector<SocketAddress> addresses = client_addresses_;
+    addresses.insert(addresses.end(), peer_addresses_.begin(), peer_addresses_.end());
+    repeat_datagrams(datagrams, kGarbageSize, addresses);
+  }
+
+  // Distinct requests with one ticket, made with its secret if `is_authentic`.
+  [[noreturn]] void send_handshakes(bool is_authentic) {
+    const auth::Ticket ticket = issue_ticket(1, 1);
+    Bytes requests;
+    for (uint32_t index = 0; index < kRequestCount; ++index) {
+      const link::HandshakeInitiator handshake(
+          link::Channel::kMedia, link::HandshakePattern::kPreSharedKey, ticket.credential,
+          is_authentic ? ticket.secret : Key{}, index, random_);
+      std::ranges::copy(handshake.get_request(), std::back_inserter(requests));
+    }
+    repeat_datagrams(requests, requests.size() / kRequestCount, client_addresses_);
+  }
+
+  // Full calls whose members are all attached to the relay, and never read what it delivers.
+  [[noreturn]] void send_media(wire::MediaClass media_class, size_t payload_size) {
+    const std::vector<link::Session*> sessions = connect_calls();
+    wire::MediaHeader header{media_class};
+    for (uint32_t member = 1; member <= wire::kMaxReceiverCount; ++member) {
+      header.receivers.push_back({MemberId{member}, relay_, kNoRelay});
+    }
+    wire::MediaHeaderBuffer buffer;
+    const link::Payload record(wire::encode_media_header(wire::kUplinkMediaRecord, header, buffer),
+                               Bytes(payload_size));
+    while (true) {
+      for (link::Session* session : sessions) {
+        const TimePoint now = io::read_clock();
+        for (size_t size = 0; size < kMaxTrainSize / 2; size += record.get_bytes().size()) {
+          session->send_record(now, wire::kUplinkMediaRecord, {}, record, {.is_media = true});
+        }
+        endpoint_.handle_timeout(now);
+      }
+    }
+  }
+
+ private:
+  static std::vector<SocketAddress> list_ports(const SocketAddress& first, uint32_t count) {
+    if (!first.is_ipv4() || first.get_ipv4() >> 24 != 127) {
+      throw std::invalid_argument(first.to_string() + " is not a loopback address");
+    }
+    std::vector<SocketAddress> addresses(count, first);
+    for (uint32_t index = 0; index < count; ++index) addresses[index].port += index;
+    return addresses;
+  }
+
+  auth::Ticket issue_ticket(uint64_t call, uint32_t member) const {
+    return auth::issue_ticket(ticket_key_,
+                              {CallId{call}, MemberId{member}, io::read_wall_clock() + 1h});
+  }
+
+  [[noreturn]] void repeat_datagrams(ByteView datagrams, size_t datagram_size,
+                                     const std::vector<SocketAddress>& addresses) {
+    while (true) {
+      split_train(datagrams, kMaxTrainDatagramCount * datagram_size, [&](ByteView train) {
+        for (const SocketAddress& address : addresses)
+          socket_.send_train(address, train, datagram_size);
+      });
+    }
+  }
+
+  std::vector<link::Session*> connect_calls() {
+    std::vector<link::Session*> sessions;
+    for (size_t call = 0; call < kCallsPerWorker * client_addresses_.size(); ++call) {
+      for (uint32_t member = 1; member <= kMaxCallSize; ++member) {
+        const auth::Ticket ticket = issue_ticket(call, member);
+        sessions.push_back(&endpoint_.connect(io::read_clock(),
+                                              client_addresses_[call % client_addresses_.size()],
+                                              ticket.credential, ticket.secret));
+      }
+    }
+    while (!std::ranges::all_of(sessions, &link::Session::is_established)) {
+      endpoint_.handle_timeout(io::read_clock());
+      for (const auto& train : socket_.receive_batch()) {
+        endpoint_.handle_datagram(io::read_clock(), train.source, train.bytes);
+      }
+    }
+    return sessions;
+  }
+
+  void handle_established(TimePoint /*now*/, link::Session& /*session*/) override {}
+  void handle_record(TimePoint /*now*/, link::Session& /*session*/, uint8_t /*type*/,
+                     ByteView /*record*/) override {}
+
+  cluster::SecretKey ticket_key_;
+  RelayId relay_{};
+  std::vector<SocketAddress> client_addresses_;
+  std::vector<SocketAddress> peer_addresses_;
+  SystemRandom random_;
+  io::UdpSocket socket_{SocketAddress::from_ipv4(0x7f000001, 0)};
+  link::Endpoint endpoint_{{}, *this, socket_, random_};
+};
+
+}  // namespace
+}  // namespace listcast
+
+int main(int argc, char** argv) try {
+  using listcast::wire::MediaClass;
+  std::string directory;
+  std::string relay_name;
+  std::string kind;
+  CLI::App app("Saturates one relay of a loopback test cluster.");
+  app.add_option("directory", directory, "Has cluster.toml and keys.toml")->required();
+  app.add_option("relay", relay_name, "The relay's name")->required();
+  app.add_option("kind", kind)
+      ->required()
+      ->check(CLI::IsMember({"garbage", "forged_handshakes", "handshakes", "audio", "video"}));
+  CLI11_PARSE(app, argc, argv);
+  listcast::Flooder flooder(directory, relay_name);
+  if (kind == "garbage") flooder.send_garbage();
+  if (kind == "audio") flooder.send_media(MediaClass::kAudio, 160);
+  if (kind == "video") flooder.send_media(MediaClass::kVideo, 1100);
+  flooder.send_handshakes(kind == "handshakes");
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 1;
+}
