@@ -138,6 +138,7 @@ void Attachments::set_status(TimePoint now, const WorkerStatus& status) {
 void Attachments::handle_feedback(TimePoint now, link::Session& session,
                                   const link::FeedbackSample& /*sample*/) {
   Attachment& attachment = attachments_[session.get_tag()];
+  attachment.may_be_active = true;
   const WorkerStatus status = select_status(now, attachment);
   if (status != attachment.sent_status) {
     attachment.remaining_status_count = kStatusRepetitionCount;
@@ -171,9 +172,10 @@ void Attachments::send_status(TimePoint now, Attachment& attachment) const {
 }
 
 void Attachments::sample_links(TimePoint now) {
-  for (const Attachment& attachment : attachments_) {
+  for (Attachment& attachment : attachments_) {
     const link::Session& session = *attachment.session;
-    if (!session.is_active(now)) continue;
+    attachment.may_be_active = attachment.may_be_active && session.is_active(now);
+    if (!attachment.may_be_active) continue;
     telemetry_.sample_link(now, attachment.hop, session.get_statistics(), session.is_responsive(),
                            session.get_peer_address());
   }

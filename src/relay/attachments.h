@@ -53,6 +53,8 @@ class Attachments final : private link::EndpointHandler {
     TimePoint status_time;
     WorkerStatus sent_status;
     uint8_t remaining_status_count = 0;
+    // Spares sample_links a cache miss per idle session.
+    bool may_be_active = false;
   };
 
   std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;

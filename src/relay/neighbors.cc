@@ -11,9 +11,10 @@ namespace {
 constexpr int kKeepalivesPerSecond = 16;
 constexpr Duration kMinIdleInterval = 1s;
 constexpr Duration kMaxIdleInterval = 10s;
-// So do its probes, whatever fails. A burst covers every link this many times.
-constexpr double kProbesPerSecond = 16;
+// So do its probes, whatever fails. One that is answered late costs about twelve datagrams.
+constexpr double kProbesPerSecond = 4;
 constexpr double kProbeBurstsPerLink = 3;
+constexpr double kMinProbeBurstSize = 100;
 // Above the feedback interval, which is all that remains when a link's media ends.
 constexpr Duration kMinSilenceTimeout = 75ms;
 // The neighbor reports no silence if it believes the link idle, or still gets a few datagrams.
@@ -28,6 +29,8 @@ constexpr link::EndpointOptions kEndpointOptions{
 
 // A failed media link is advertised as a suspect for this long.
 constexpr Duration kSuspicionDuration = 500ms;
+// A suspect causes over a hundred probes in a large cluster, so a flapping link is reported once.
+constexpr Duration kFlapInterval = 5s;
 // Exceeds the extra delay of a detour. Receivers wait for it only once it has begun to deliver.
 constexpr Duration kHoldDownDuration = 500ms;
 // The probes that a suspect causes end within this time.
@@ -53,7 +56,7 @@ Duration get_idle_interval(const RouteTable& routes) {
 }
 
 double get_probe_burst_size(const RouteTable& routes) {
-  return kProbesPerSecond + kProbeBurstsPerLink * routes.get_links().size();
+  return std::max(kMinProbeBurstSize, kProbeBurstsPerLink * routes.get_links().size());
 }
 
 }  // namespace
@@ -254,8 +257,8 @@ void Neighbors::set_responsive(TimePoint now, RelayId neighbor, bool is_responsi
   Peer& peer = peers_[to_integer(neighbor)];
   if (std::exchange(link.is_responsive, is_responsive) && !is_responsive) {
     link.has_just_failed = link.is_held_down = true;
-    peer.failure_time = now;
-    if (peer.session != nullptr && peer.session->has_recent_media(now)) {
+    const bool is_flapping = now - kFlapInterval < std::exchange(peer.failure_time, now);
+    if (!is_flapping && peer.session != nullptr && peer.session->has_recent_media(now)) {
       peer.suspicion_end = now + kSuspicionDuration;
     }
     notify_subscribers(now);

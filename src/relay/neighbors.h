@@ -41,7 +41,7 @@ class Neighbors final : private link::EndpointHandler {
     Duration idle_interval{};
     AdvertisementSchedule schedule;
     uint32_t advertisement_version = 0;
-    TimePoint failure_time;
+    TimePoint failure_time = TimePoint::min();
     TimePoint probe_time;
     std::array<TimePoint, 2> echo_times;  // The older one first.
     TimePoint media_receive_time = TimePoint::min();
