@@ -36,6 +36,8 @@ constexpr Duration kTracklessReturnDelay = 15s;
 // While it has a working relay, a member without tracks replaces the others after one to two times
 // this delay, so that the handshakes after a site's failure do not compete with urgent ones.
 constexpr Duration kTracklessReplacementDelay = 10s;
+// After a longer outage, a site is at first busy with the handshakes of all its idle clients.
+constexpr Duration kLongOutageDuration = 10s;
 constexpr uint8_t kMaxFailureCount = 5;
 constexpr Duration kFailureMemory = 60s;
 // A standby that has restarted unnoticed costs two more round trips when it is needed.
@@ -265,6 +267,7 @@ void AttachmentSet::mark_down(TimePoint now, Attachment& attachment) {
   attachment.answer_deadline = kNever;
   if (std::exchange(attachment.is_down, true)) return;
   attachment.suspicion_end_time = now + kSuspicionDuration;
+  attachment.failure_time = now;
   if (now - attachment.recovery_time > kFailureMemory) attachment.failure_count = 0;
   attachment.failure_count = std::min<uint8_t>(attachment.failure_count + 1, kMaxFailureCount);
   // All standbys are probed at once, so a failed site costs one timeout, not one per relay.
@@ -351,7 +354,10 @@ TimePoint AttachmentSet::get_return_time(const Attachment& attachment) const {
            from_seconds(to_seconds(kTracklessReturnDelay) * return_delay_factor_);
   }
   if (attachment.failure_count == 0 || primary.is_avoided) return attachment.status_deadline;
-  Duration delay = attachment.site == primary.site ? kSameSiteReturnDelay : kOtherSiteReturnDelay;
+  const bool returns_soon =
+      attachment.site != primary.site &&
+      attachment.recovery_time - attachment.failure_time < kLongOutageDuration;
+  Duration delay = returns_soon ? kOtherSiteReturnDelay : kSameSiteReturnDelay;
   if (!call_has_tracks_) delay = kTracklessReturnDelay;
   return attachment.recovery_time + from_seconds(to_seconds(delay) * return_delay_factor_ *
                                                  (1 << (attachment.failure_count - 1)));

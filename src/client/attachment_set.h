@@ -86,7 +86,8 @@ class AttachmentSet {
     // A relay that has just started may be isolated. Set until it has reported its status.
     TimePoint status_deadline = TimePoint::min();
     TimePoint connect_time;
-    // When it last recovered from a failure.
+    // When it last failed, and when it last recovered.
+    TimePoint failure_time = kNever;
     TimePoint recovery_time;
     // Until then its isolation may only mean that it has just started.
     TimePoint start_end_time;

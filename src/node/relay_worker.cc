@@ -10,6 +10,8 @@ constexpr io::UdpSocketOptions kSocketOptions{.buffer_size = 16 * 1024 * 1024,
                                               .receives_trains = true};
 // Bounds the time between two flushes to a few milliseconds.
 constexpr int kMaxBatchCount = 32;
+// The same bound for long trains.
+constexpr uint64_t kMaxRoundDatagramCount = 8192;
 // Media that waited through a longer pause has been replaced by failover, and is discarded.
 constexpr Duration kStalePauseDuration = 400ms;
 // Feedback is sent once per round, so after a longer round clients fail over, and would discard the
@@ -93,7 +95,13 @@ RelayWorker::Schedule RelayWorker::run_once(TimePoint due_time) {
 bool RelayWorker::receive_datagrams() {
   bool has_client_input = true;
   bool has_peer_input = true;
-  for (int batch_index = 0; batch_index < kMaxBatchCount; ++batch_index) {
+  const auto count_datagrams = [this] {
+    return client_socket_.get_statistics().received_datagram_count +
+           peer_socket_.get_statistics().received_datagram_count;
+  };
+  const uint64_t datagram_limit = count_datagrams() + kMaxRoundDatagramCount;
+  for (int batch_index = 0; batch_index < kMaxBatchCount && count_datagrams() < datagram_limit;
+       ++batch_index) {
     const TimePoint now = io::read_clock();
     update_backlog(now, batch_index > 0);
     const auto receive_batch = [&](io::UdpSocket& socket, auto handle_trains) {

@@ -31,6 +31,8 @@ constexpr double kCriticalIntegralTerm = 0.4;
 constexpr double kSaturatedFraction = 0.85;
 constexpr Duration kSaturationDelay = 300ms;
 constexpr Duration kSaturationHoldTime = 5s;
+// Invalid datagrams do not follow the calls to another relay.
+constexpr uint64_t kFloodDatagramsPerWindow = 250;
 
 }  // namespace
 
@@ -41,6 +43,10 @@ void LoadShedder::set_backlog(TimePoint now, const Backlog& backlog) {
   if (now >= window_start_ + kWindow) {
     update_controller(std::exchange(max_window_age_, 0ns),
                       std::min(now - std::exchange(window_start_, now), kMaxWindow));
+    const uint64_t invalid_count =
+        backlog.invalid_datagram_count -
+        std::exchange(invalid_datagram_count_, backlog.invalid_datagram_count);
+    is_flooded_ = invalid_count > kFloodDatagramsPerWindow;
   }
   if (backlog.buffer_fill > kCriticalBufferFill) {
     used_burst_allowance_ = kBurstAllowance;
@@ -50,7 +56,9 @@ void LoadShedder::set_backlog(TimePoint now, const Backlog& backlog) {
   saturation_start_ = shed_fraction_ >= kSaturatedFraction
                           ? std::min(saturation_start_, now + kSaturationDelay)
                           : kNever;
-  if (now >= saturation_start_) saturation_end_ = now + kSaturationHoldTime;
+  if (now >= saturation_start_ || (is_flooded_ && (shed_fraction_ > 0 || is_starved_))) {
+    saturation_end_ = now + kSaturationHoldTime;
+  }
 }
 
 void LoadShedder::update_controller(Duration delay, Duration elapsed) {

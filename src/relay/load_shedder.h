@@ -18,6 +18,8 @@ struct Backlog {
   bool is_stale = false;
   // They arrived while the worker sent nothing for so long that its clients may have failed over.
   bool is_starved = false;
+  // Cumulative: datagrams that were malformed or not authentic.
+  uint64_t invalid_datagram_count = 0;
 };
 
 // Drops video under overload, so that audio, control and liveness survive. It sheds whole tracks,
@@ -39,7 +41,8 @@ class LoadShedder {
     return telemetry::DropReason::kOverload;
   }
 
-  // Whether the worker has recently had to shed nearly all video, so that its calls should leave.
+  // Whether the worker has recently shed nearly all video, or any because of a flood of invalid
+  // datagrams. Its calls should then leave.
   bool is_saturated(TimePoint now) const { return now < saturation_end_; }
 
  private:
@@ -47,9 +50,11 @@ class LoadShedder {
 
   bool is_stale_ = false;
   bool is_starved_ = false;
+  bool is_flooded_ = false;
   TimePoint window_start_;
   Duration max_window_age_{};
   Duration used_burst_allowance_{};
+  uint64_t invalid_datagram_count_ = 0;  // At window_start_
   TimePoint saturation_start_ = kNever;
   TimePoint saturation_end_ = TimePoint::min();
   // Fractions of the senders.

@@ -44,6 +44,7 @@ void RelayCore::set_backlog(TimePoint now, Backlog backlog) {
   }
   if (has_waiting_video()) backlog.age += now - video_queue_.get_oldest_read_time();
   backlog.buffer_fill = std::max(backlog.buffer_fill, video_queue_.get_fill());
+  for (const uint64_t count : count_invalid_datagrams()) backlog.invalid_datagram_count += count;
   shedder_.set_backlog(now, backlog);
 }
 
@@ -64,11 +65,8 @@ TimePoint RelayCore::get_next_deadline() const {
                    neighbors_.get_next_deadline(), attachments_.get_next_deadline()});
 }
 
-void RelayCore::sample_counters(TimePoint now) {
-  using telemetry::DropReason;
-  constexpr std::array kReasons{DropReason::kMalformed, DropReason::kUnauthenticated,
-                                DropReason::kReplayed};
-  std::array<uint64_t, kReasons.size()> counts{};
+RelayCore::InvalidDatagramCounts RelayCore::count_invalid_datagrams() {
+  InvalidDatagramCounts counts{};
   for (const link::Endpoint* endpoint :
        {&attachments_.get_endpoint(), &neighbors_.get_endpoint()}) {
     const link::EndpointStatistics& statistics = endpoint->get_statistics();
@@ -77,6 +75,14 @@ void RelayCore::sample_counters(TimePoint now) {
                  statistics.refused_handshake_count + statistics.rate_limited_handshake_count;
     counts[2] += statistics.replayed_count;
   }
+  return counts;
+}
+
+void RelayCore::sample_counters(TimePoint now) {
+  using telemetry::DropReason;
+  constexpr std::array kReasons{DropReason::kMalformed, DropReason::kUnauthenticated,
+                                DropReason::kReplayed};
+  const InvalidDatagramCounts counts = count_invalid_datagrams();
   for (size_t index = 0; index < kReasons.size(); ++index) {
     telemetry_.count_dropped(kReasons[index], counts[index] - reported_drop_counts_[index]);
   }

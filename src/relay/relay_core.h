@@ -66,6 +66,8 @@ class RelayCore final : private MediaHandler {
  private:
   // What ListSplit asks about the packet that is being forwarded.
   struct Network;
+  // Malformed, unauthenticated and replayed.
+  using InvalidDatagramCounts = std::array<uint64_t, 3>;
 
   void handle_media(TimePoint now, const telemetry::Hop& from,
                     const wire::MediaRecord& record) override;
@@ -76,6 +78,7 @@ class RelayCore final : private MediaHandler {
   void forward_probe(TimePoint now, const Packet& packet);
   bool send_branch(TimePoint now, const telemetry::Hop& from, wire::MediaHeader header,
                    const Branch& branch, ByteView payload);
+  InvalidDatagramCounts count_invalid_datagrams();
   void sample_counters(TimePoint now);
 
   RelayId self_;
@@ -93,7 +96,7 @@ class RelayCore final : private MediaHandler {
   TimePoint drain_deadline_ = kNever;
   TimePoint last_track_packet_time_ = TimePoint::min();
   // The endpoints' drop counts that telemetry already has.
-  std::array<uint64_t, 3> reported_drop_counts_{};
+  InvalidDatagramCounts reported_drop_counts_{};
 };
 
 }  // namespace listcast::relay

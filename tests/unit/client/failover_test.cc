@@ -50,6 +50,18 @@ TEST_P(FailoverTest, SiteFailureAt340MillisecondRoundTrips) {
   EXPECT_LE(participants_[0].core.get_relays().primary, 2);
 }
 
+TEST_P(FailoverTest, ReturnWaitsAfterALongSiteOutage) {
+  start_without_directory();
+  kill_site(0);
+  run_for(11s);
+  start_relay(relays_[0]);
+  start_relay(relays_[1]);
+  run_for(5s);
+  EXPECT_GT(participants_[0].core.get_relays().primary, 2);
+  run_for(10s);
+  EXPECT_LE(participants_[0].core.get_relays().primary, 2);
+}
+
 TEST_P(FailoverTest, SurvivesConsecutiveFailuresDownToOneRelay) {
   start_without_directory();
   for (size_t failure = 1; failure < relays_.size(); ++failure) {

@@ -100,6 +100,17 @@ TEST_F(FailoverTest, SaturatedRelayMovesOnlyItsClientsWithMedia) {
   EXPECT_FALSE(sender->primary_status.is_draining);
 }
 
+TEST_F(FailoverTest, AnySheddingDuringAFloodOfGarbageMovesTheClients) {
+  RelayCore& core = *get_relay(1).core;
+  Bytes garbage(64);
+  for (int index = 0; index < 1000; ++index) {
+    core.handle_client_datagram(network.now, sender->port.address, garbage);
+  }
+  core.set_backlog(network.now, {.buffer_fill = 1});
+  run_stream(40ms);
+  EXPECT_TRUE(sender->primary_status.is_draining);
+}
+
 TEST_F(FailoverTest, DrainEndsSoonAfterTheLastMedia) {
   get_relay(3).core->start_drain(network.now);
   run_stream(2s);
