@@ -23,6 +23,8 @@ constexpr Duration kShutdownTimeout = 1s;
 constexpr Duration kRequestPollInterval = 10ms;
 // Media this late is useless to a conversation. Delivering it would prolong an overload.
 constexpr Duration kMaxMediaAge = 400ms;
+// After a dispatch has run this long, an answer may wait in a socket whose timer has expired.
+constexpr Duration kMaxEventAge = 2ms;
 // A mutex is not fair, so a busy event loop releases it this often, for as long as a waiting thread
 // needs to wake up and make its calls.
 constexpr Duration kMaxLockDuration = 2ms;
@@ -293,12 +295,13 @@ void Driver::run_once(TimePoint deadline) {
 void Driver::dispatch_events(std::span<const epoll_event> events) {
   is_dispatching_ = is_thread_dispatching = true;
   const absl::Cleanup end_dispatch = [this] { is_dispatching_ = is_thread_dispatching = false; };
+  const TimePoint event_time = io::read_clock();
   bool has_timer_expired = false;
   for (const epoll_event& event : events) {
     has_timer_expired |= event.data.ptr == nullptr;
     if (event.data.ptr != nullptr) receive_datagrams(*static_cast<HostedClient*>(event.data.ptr));
   }
-  run_due_timers();
+  run_due_timers(event_time);
   // Setting the timer also resets its descriptor, which saves reading it.
   has_timer_expired ? set_timer(deadlines_.get_earliest_deadline()) : arm_timer();
 }
@@ -327,7 +330,7 @@ void Driver::receive_datagrams(HostedClient& hosted) {
   deadlines_.schedule(hosted, hosted.get_next_deadline());
 }
 
-void Driver::run_due_timers() {
+void Driver::run_due_timers(TimePoint event_time) {
   // Each client runs at most once, so that a callback that always sends cannot hold the lock.
   const TimePoint start_time = io::read_clock();
   due_clients_.clear();
@@ -336,6 +339,7 @@ void Driver::run_due_timers() {
     deadlines_.cancel(*due_clients_.back());
   }
   for (HostedClient* hosted : due_clients_) {
+    if (now_ > event_time + kMaxEventAge) receive_datagrams(*hosted);
     begin_core_call();
     hosted->get_core().handle_timeout(now_);
     if (hosted->is_finished(now_)) {

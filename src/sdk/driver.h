@@ -78,7 +78,7 @@ class Driver {
   void dispatch_events(std::span<const epoll_event> events);
   bool has_leaving_client();
   void receive_datagrams(HostedClient& hosted);
-  void run_due_timers();
+  void run_due_timers(TimePoint event_time);
   void arm_timer();
   void set_timer(TimePoint deadline);
 
