@@ -256,7 +256,7 @@ void AttachmentSet::connect_attachment(TimePoint now, Attachment& attachment) {
 
 void AttachmentSet::probe_attachment(TimePoint now, Attachment& attachment) {
   if (!attachment.session) return;
-  attachment.session->probe(now);
+  attachment.session->probe_peer(now);
   if (attachment.is_down || attachment.answer_deadline != kNever) return;
   attachment.answer_deadline = now + attachment.session->get_statistics().smoothed_rtt * 9 / 8 +
                                (call_has_tracks_ ? kProbeMargin : kTracklessProbeMargin);

@@ -29,7 +29,7 @@ void NatKeepalive::update_tracks(TimePoint now, bool has_local_tracks) {
   link::Session* primary = attachments_.get_primary_session();
   if (!has_tracks || primary == nullptr || !primary->is_responsive()) return;
   if (now - primary->get_last_receive_time() > kKeepaliveInterval) {
-    primary->probe(now);
+    primary->probe_peer(now);
     hold_end_time_ = now + kAddressCheckTimeout;
   } else if (now < roster_refresh_time_) {
     hold_end_time_ = roster_refresh_time_;

@@ -24,7 +24,7 @@ void UplinkProber::handle_timeout(TimePoint now, uint64_t sent_bytes) {
   link::Session* session = select_session();
   if (session == nullptr) return stop_probe();
   const bool is_burst = step_count_++ == 0;
-  if (!is_burst) session->probe(now);
+  if (!is_burst) session->probe_peer(now);
   if (!is_burst && now >= start_time_ + probe_.duration) return stop_probe();
   next_deadline_ = now + (is_burst ? kFirstStepInterval : kStepInterval);
 

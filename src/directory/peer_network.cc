@@ -264,7 +264,7 @@ void PeerNetwork::send_challenge(NodeIndex node) {
   Peer& peer = peers_[node];
   peer.challenge_time = context_.now;
   // Keeps the handshake from backing off, so that a peer that returns is found at once.
-  if (!peer.session->is_established()) return peer.session->probe(context_.now);
+  if (!peer.session->is_established()) return peer.session->probe_peer(context_.now);
   proto::Challenge challenge;
   challenge.set_nonce(peer.nonce);
   challenge.set_send_time_ns(Duration(context_.now - context_.start_time).count());

@@ -76,7 +76,7 @@ void Session::begin_probe(TimePoint now, bool is_urgent) {
 }
 
 void Session::set_retries_slowly(TimePoint now, bool retries_slowly) {
-  if (liveness_.retries_slowly() && !retries_slowly && !is_responsive()) probe(now);
+  if (liveness_.retries_slowly() && !retries_slowly && !is_responsive()) probe_peer(now);
   liveness_.set_retries_slowly(retries_slowly);
 }
 

@@ -43,7 +43,7 @@ class Session {
 
   // Requests feedback, or retries the handshake, at the next handle_timeout. The session counts as
   // active for a second. Use it to learn quickly whether an idle peer is alive.
-  void probe(TimePoint now) { begin_probe(now, /*is_urgent=*/true); }
+  void probe_peer(TimePoint now) { begin_probe(now, /*is_urgent=*/true); }
   // Sends one feedback frame at the next handle_timeout, without asking for an answer.
   void send_feedback(TimePoint now);
   // Replaces EndpointOptions::idle_interval for this session. The initiator's value is at most the
@@ -71,7 +71,7 @@ class Session {
   // failure within 150 ms, plus one round trip if it was idle. An idle one needs up to
   // idle_interval + 1 s.
   bool is_responsive() const { return is_established() && liveness_.is_responsive(); }
-  // Whether either end sent media or called probe() in the last second.
+  // Whether either end sent media or called probe_peer() in the last second.
   bool is_active(TimePoint now) const { return liveness_.is_active(now); }
   // Whether either end sent media in the last second.
   bool carries_media(TimePoint now) const { return liveness_.carries_media(now); }

@@ -317,7 +317,7 @@ void ReplicaConnections::run_timer(TimePoint now, size_t rank) {
   if (connection.session->is_established()) {
     send_poll(now, rank);
   } else {
-    connection.session->probe(now);
+    connection.session->probe_peer(now);
   }
 }
 

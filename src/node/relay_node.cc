@@ -100,7 +100,7 @@ class RelayNode {
     try {
       relay::RelayConfig config = load_config(options_);
       check_reloadable(config);
-      for (const auto& worker : workers_) worker->reconfigure(config);
+      for (const auto& worker : workers_) worker->apply_config(config);
       pool_->wake_threads();
       api_->set_tokens(config.keys.admin);
       const std::lock_guard lock(config_mutex_);

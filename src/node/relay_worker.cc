@@ -49,9 +49,9 @@ std::unique_lock<std::mutex> RelayWorker::lock_core() {
   return std::unique_lock(core_mutex_);
 }
 
-void RelayWorker::reconfigure(const relay::RelayConfig& config) {
+void RelayWorker::apply_config(const relay::RelayConfig& config) {
   const std::unique_lock lock = lock_core();
-  core_.reconfigure(io::read_clock(), config);
+  core_.apply_config(io::read_clock(), config);
 }
 
 void RelayWorker::start_drain() {

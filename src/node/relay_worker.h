@@ -34,7 +34,7 @@ class RelayWorker {
   Schedule run_once(TimePoint due_time);
 
   // After these two, the last Schedule is out of date.
-  void reconfigure(const relay::RelayConfig& config);
+  void apply_config(const relay::RelayConfig& config);
   void start_drain();
 
   void visit_core(const RelayWorkerVisitor& visitor);

@@ -26,7 +26,7 @@ class Attachments final : private link::EndpointHandler {
               MediaHandler& media_handler, telemetry::RelayTelemetry& telemetry, DatagramSink& sink,
               Random& random);
 
-  void reconfigure(const RelayConfig& config) { ticket_keys_ = config.keys.ticket; }
+  void apply_config(const RelayConfig& config) { ticket_keys_ = config.keys.ticket; }
   // Tells the clients when a value changes, and repeats that while it matters.
   void set_status(TimePoint now, const WorkerStatus& status);
   void close_all(TimePoint now);

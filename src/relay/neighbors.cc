@@ -1,3 +1,4 @@
+// The sessions to a worker's neighbors, and their timers.
 #include "relay/neighbors.h"
 
 #include <algorithm>
@@ -9,14 +10,13 @@ namespace {
 
 // A worker's keepalives have a fixed rate, so their interval grows with its link count.
 constexpr int kKeepalivesPerSecond = 16;
-constexpr Duration kMinIdleInterval = 1s;
 constexpr Duration kMaxIdleInterval = 10s;
 // So do its probes, whatever fails. One that is answered late costs about twelve datagrams.
 constexpr double kProbesPerSecond = 4;
 constexpr double kProbeBurstsPerLink = 3;
 constexpr double kMinProbeBurstSize = 100;
-// Above the feedback interval, which is all that remains when a link's media ends.
-constexpr Duration kMinSilenceTimeout = 75ms;
+// A link that fails this soon after delivering media was in use.
+constexpr Duration kRecentMediaDuration = 1s;
 // The neighbor reports no silence if it believes the link idle, or still gets a few datagrams.
 constexpr Duration kEchoTimeout = 220ms;
 
@@ -27,28 +27,8 @@ constexpr link::EndpointOptions kEndpointOptions{
     .max_queue_size = 8 * 1024 * 1024,
     .max_session_count = 2 * kMaxRelayId};
 
-// A failed media link is advertised as a suspect for this long.
-constexpr Duration kSuspicionDuration = 500ms;
-// A suspect causes over a hundred probes in a large cluster, so a flapping link is reported once.
-constexpr Duration kFlapInterval = 5s;
 // Exceeds the extra delay of a detour. Receivers wait for it only once it has begun to deliver.
 constexpr Duration kHoldDownDuration = 500ms;
-// The probes that a suspect causes end within this time.
-constexpr Duration kProbeDuration = 1s;
-// Lets the nearest neighbors answer a probe. Waiting for the farthest would add up to 500 ms to
-// the outage of an isolated relay's clients, and a false alarm only moves them for a while.
-constexpr Duration kIsolationDelay = 50ms;
-// An active link that works in both directions echoes two frames within this time. A single echo
-// may answer a keepalive from before the failure.
-constexpr Duration kMaxEchoAge = 185ms;
-// A link that fails this soon after delivering media was in use.
-constexpr Duration kRecentMediaDuration = 1s;
-// A relay that loses more media links than this at once is itself failing.
-constexpr size_t kMaxSuspectCount = 8;
-
-RelayId get_neighbor(const link::Session& session) {
-  return RelayId(session.get_tag());
-}
 
 Duration get_idle_interval(const RouteTable& routes) {
   return std::clamp<Duration>(1000ms * routes.get_links().size() / kKeepalivesPerSecond,
@@ -72,13 +52,13 @@ Neighbors::Neighbors(TimePoint now, RelayId self, uint16_t worker_index, const R
       endpoint_(kEndpointOptions, *this, sink, random),
       routes_(config.topology, self),
       probe_budget_(kProbesPerSecond, get_probe_burst_size(routes_)) {
-  reconfigure(now, config);
+  apply_config(now, config);
   for (const LinkState& link : routes_.get_links()) {
     if (link.neighbor < self_) endpoint_.announce_start(get_peer_address(link.neighbor));
   }
 }
 
-void Neighbors::reconfigure(TimePoint now, const RelayConfig& config) {
+void Neighbors::apply_config(TimePoint now, const RelayConfig& config) {
   RouteTable routes(config.topology, self_);
   for (const LinkState& link : routes_.get_links()) {
     const RelayId neighbor = link.neighbor;
@@ -207,137 +187,9 @@ void Neighbors::handle_record(TimePoint now, link::Session& session, uint8_t typ
   telemetry_.count_dropped(telemetry::DropReason::kMalformed);
 }
 
-void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& session) {
-  set_responsive(now, get_neighbor(session), session.is_responsive());
-  if (session.is_responsive() || !has_recent_media(now, get_neighbor(session))) return;
-  // The failure may be wider. Test the idle links now rather than one by one as detours fail. The
-  // probes carry the suspect, and their answers carry current advertisements.
-  // If only our own datagrams are lost, distant links keep echoing old ones for a round trip.
-  const bool is_outbound_failure = now < session.get_last_receive_time() + kMinSilenceTimeout;
-  for (const LinkState& link : routes_.get_links()) {
-    if (!link.is_responsive || link.is_unverified) continue;
-    // A neighbor's own probe makes a link active without showing that our datagrams arrive.
-    Peer& peer = peers_[to_integer(link.neighbor)];
-    if (!is_outbound_failure && has_recent_media(now, link.neighbor) &&
-        now <= peer.echo_times[0] + kMaxEchoAge) {
-      continue;
-    }
-    // The loss of a sibling says little about the other sites, whose answers take long.
-    if (!probe_link(now, link.neighbor) || !routes_.is_remote(get_neighbor(session))) continue;
-    routes_.modify_link(link.neighbor).is_unverified = true;
-    peer.probe_time = now;
-  }
-  update_isolation(now);
-}
-
-void Neighbors::handle_feedback(TimePoint now, link::Session& session,
-                                const link::FeedbackSample& sample) {
-  const RelayId neighbor = get_neighbor(session);
-  auto& echo_times = peers_[to_integer(neighbor)].echo_times;
-  if (sample.rtt) echo_times = {echo_times[1], now};
-  if (routes_.find_link(neighbor)->is_unverified && sample.rtt &&
-      sample.outbound_send_time >= peers_[to_integer(neighbor)].probe_time) {
-    routes_.modify_link(neighbor).is_unverified = false;
-    update_isolation(now);
-  }
-}
-
-void Neighbors::update_isolation(TimePoint now) {
-  isolation_time_ =
-      routes_.is_isolated() ? std::min(isolation_time_, now + kIsolationDelay) : kNever;
-}
-
 void Neighbors::handle_closed(TimePoint now, link::Session& session) {
   peers_[to_integer(get_neighbor(session))].session = nullptr;
   set_responsive(now, get_neighbor(session), false);
-}
-
-void Neighbors::set_responsive(TimePoint now, RelayId neighbor, bool is_responsive) {
-  LinkState& link = routes_.modify_link(neighbor);
-  Peer& peer = peers_[to_integer(neighbor)];
-  if (std::exchange(link.is_responsive, is_responsive) && !is_responsive) {
-    link.has_just_failed = link.is_held_down = true;
-    const bool is_flapping = now - kFlapInterval < std::exchange(peer.failure_time, now);
-    if (!is_flapping && peer.session != nullptr && peer.session->has_recent_media(now)) {
-      peer.suspicion_end = now + kSuspicionDuration;
-    }
-    notify_subscribers(now);
-  }
-  handle_link_change(now);
-}
-
-void Neighbors::notify_subscribers(TimePoint now) {
-  for (const LinkState& link : routes_.get_links()) {
-    const Peer& peer = peers_[to_integer(link.neighbor)];
-    if (link.is_responsive && now < peer.subscription_end && probe_budget_.try_consume(now)) {
-      peer.session->send_feedback(now);
-    }
-  }
-}
-
-void Neighbors::handle_advertisement(TimePoint now, RelayId neighbor,
-                                     wire::RouteAdvertisement advertisement) {
-  Peer& peer = peers_[to_integer(neighbor)];
-  if (advertisement.version <= peer.advertisement_version) return;
-  peer.advertisement_version = advertisement.version;
-  peer.session->set_idle_interval(now, std::clamp<Duration>(advertisement.idle_interval_ms * 1ms,
-                                                            kMinIdleInterval, peer.idle_interval));
-  std::ranges::sort(advertisement.neighbors);
-  if (routes_.find_link(neighbor)->advertised_relays != advertisement.neighbors) {
-    routes_.modify_link(neighbor).advertised_relays = std::move(advertisement.neighbors);
-  }
-  if (advertisement.suspects.empty() || advertisement.suspects.size() > kMaxSuspectCount) return;
-
-  // The neighbor may detour through this relay now, so find out whether our own links work. A
-  // relay of the same site probably shares its path to the suspect's whole site.
-  peer.subscription_end = now + kProbeDuration;
-  const topology::Topology& topology = *config_.topology;
-  const bool is_local = topology.find_site(neighbor) == topology.find_site(self_);
-  for (const LinkState& link : routes_.get_links()) {
-    const auto is_affected = [&](RelayId suspect) {
-      return link.neighbor == suspect ||
-             (is_local && topology.find_site(suspect) != topology.find_site(self_) &&
-              topology.find_site(suspect) == topology.find_site(link.neighbor));
-    };
-    if (link.is_responsive && std::ranges::any_of(advertisement.suspects, is_affected) &&
-        now >= peers_[to_integer(link.neighbor)].suspect_probe_end &&
-        probe_link(now, link.neighbor)) {
-      peers_[to_integer(link.neighbor)].suspect_probe_end = now + kProbeDuration;
-    }
-  }
-}
-
-bool Neighbors::probe_link(TimePoint now, RelayId neighbor) {
-  if (!probe_budget_.try_consume(now)) return false;
-  get_session(neighbor).probe(now);
-  return true;
-}
-
-void Neighbors::start_drain(TimePoint now) {
-  is_draining_ = true;
-  handle_link_change(now);
-}
-
-void Neighbors::handle_link_change(TimePoint now) {
-  update_isolation(now);
-  ++advertisement_version_;
-}
-
-void Neighbors::prepare_feedback(TimePoint now, link::Session& session) {
-  Peer& peer = peers_[session.get_tag()];
-  if (peer.session != &session || !peer.schedule.select_frame(now, advertisement_version_)) return;
-  wire::RouteAdvertisement advertisement{
-      .version = advertisement_version_,
-      .idle_interval_ms = static_cast<uint16_t>(peer.idle_interval / 1ms)};
-  for (const LinkState& link : routes_.get_links()) {
-    if (link.is_responsive && !link.is_lossy && !is_draining_) {
-      advertisement.neighbors.push_back(link.neighbor);
-    } else if (!link.is_responsive && now < peers_[to_integer(link.neighbor)].suspicion_end) {
-      advertisement.suspects.push_back(link.neighbor);
-    }
-  }
-  session.send_record(now, wire::kRouteAdvertisementRecord,
-                      wire::encode_route_advertisement(advertisement));
 }
 
 void Neighbors::handle_timeout(TimePoint now) {

@@ -9,6 +9,10 @@
 
 namespace listcast::relay {
 
+inline constexpr Duration kMinIdleInterval = 1s;
+// Above the feedback interval, which is all that remains when a link's media ends.
+inline constexpr Duration kMinSilenceTimeout = 75ms;
+
 // A worker's links to the same worker of its neighbor relays, and the routes over them. Of two
 // neighbors, the one with the lower id connects.
 class Neighbors final : private link::EndpointHandler {
@@ -18,7 +22,7 @@ class Neighbors final : private link::EndpointHandler {
             Random& random);
 
   // Opens and closes links as needed, and those that carry media only once it has ended.
-  void reconfigure(TimePoint now, const RelayConfig& config);
+  void apply_config(TimePoint now, const RelayConfig& config);
   // Withdraws this relay's advertisement, so that no other relay's traffic transits it.
   void start_drain(TimePoint now);
   void close_all(TimePoint now);
@@ -61,6 +65,7 @@ class Neighbors final : private link::EndpointHandler {
                        const link::FeedbackSample& sample) override;
   void prepare_feedback(TimePoint now, link::Session& session) override;
 
+  static RelayId get_neighbor(const link::Session& session) { return RelayId(session.get_tag()); }
   // Whether the link has carried media in either direction in the last second.
   bool has_recent_media(TimePoint now, RelayId neighbor) const;
   void remove_obsolete_links(TimePoint now);

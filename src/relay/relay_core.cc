@@ -5,7 +5,7 @@ namespace listcast::relay {
 namespace {
 
 // Senders stop listing a drained relay within one inter-site round trip.
-constexpr Duration kDrainQuietTime = 500ms;
+constexpr Duration kDrainIdleTimeout = 500ms;
 // Lets clients that carry no media hear of the drain, despite some loss, and attach elsewhere.
 constexpr Duration kMinDrainDuration = 1500ms;
 // A client's rate control ignores less delay than this.
@@ -28,11 +28,11 @@ RelayCore::RelayCore(TimePoint now, const RelayOptions& options, const RelayConf
   hold_policy_.set_max_hold_time(settings_.max_hold_time);
 }
 
-void RelayCore::reconfigure(TimePoint now, const RelayConfig& config) {
+void RelayCore::apply_config(TimePoint now, const RelayConfig& config) {
   settings_ = config.topology->get_config().relay;
   hold_policy_.set_max_hold_time(settings_.max_hold_time);
-  attachments_.reconfigure(config);
-  neighbors_.reconfigure(now, config);
+  attachments_.apply_config(config);
+  neighbors_.apply_config(now, config);
 }
 
 void RelayCore::set_backlog(TimePoint now, Backlog backlog) {
@@ -103,7 +103,7 @@ void RelayCore::start_drain(TimePoint now) {
 
 bool RelayCore::is_drained(TimePoint now) const {
   return now >= std::min(drain_deadline_,
-                         std::max(earliest_drain_end_, last_media_time_ + kDrainQuietTime));
+                         std::max(earliest_drain_end_, last_media_time_ + kDrainIdleTimeout));
 }
 
 void RelayCore::close_sessions(TimePoint now) {

@@ -44,7 +44,7 @@ class RelayCore final : private MediaHandler {
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 
-  void reconfigure(TimePoint now, const RelayConfig& config);
+  void apply_config(TimePoint now, const RelayConfig& config);
 
   // Asks the clients to move. Forwarding continues.
   void start_drain(TimePoint now);

@@ -175,7 +175,7 @@ TEST_F(LinkTest, AnsweredProbeCostsOneExchange) {
   connect();
   network.run_for(1s);
   const size_t initial_count = client.port.datagram_count + server.port.datagram_count;
-  client.session->probe(network.now);
+  client.session->probe_peer(network.now);
   network.run_for(5s);
   EXPECT_EQ(client.port.datagram_count + server.port.datagram_count - initial_count, 2);
 }
@@ -185,7 +185,7 @@ TEST_F(LinkTest, LateAnswerDoesNotMultiplyAProbe) {
   network.run_for(1s);
   const size_t initial_count = client.port.datagram_count;
   network.delay = 300ms;
-  client.session->probe(network.now);
+  client.session->probe_peer(network.now);
   network.run_for(590ms);
   EXPECT_LE(client.port.datagram_count - initial_count, 5);
 }
@@ -217,7 +217,7 @@ TEST_F(LinkTest, SlowProbeUsesTheIdleTimeout) {
   client.session->set_retries_slowly(network.now, true);
   server.port.is_stopped = true;
   const size_t initial_count = client.port.datagram_count;
-  client.session->probe(network.now);
+  client.session->probe_peer(network.now);
   network.run_for(900ms);
   EXPECT_TRUE(client.session->is_responsive());
   EXPECT_LE(client.port.datagram_count - initial_count, 5);

@@ -130,7 +130,7 @@ TEST_F(FailoverTest, ReloadThatRemovesARelayDisturbsNoOtherLink) {
   cluster::ClusterConfig reduced = config.topology->get_config();
   reduced.relays.pop_back();
   config.topology = std::make_shared<topology::Topology>(reduced);
-  for (int relay = 1; relay <= 5; ++relay) get_relay(relay).core->reconfigure(network.now, config);
+  for (int relay = 1; relay <= 5; ++relay) get_relay(relay).core->apply_config(network.now, config);
   EXPECT_LE(run_stream(2s), 20ms);
 }
 
@@ -152,7 +152,7 @@ TEST_F(OverlayTest, ReloadClosesAnObsoleteLinkOnlyAfterItsMedia) {
       sender.send({&receiver});
       network.run_for(network.delay / 2);
     }
-    get_relay(id).core->reconfigure(network.now, config);
+    get_relay(id).core->apply_config(network.now, config);
   }
   network.run_for(3s);
   EXPECT_EQ(receiver.deliveries.size(), sent_count);
