@@ -24,7 +24,15 @@ overlap the longest of the three timeouts, and audio takes both paths as soon as
 At a round trip of 340 ms the gap is then about 900 ms (simulated). With 2% loss the worst flow took up to
 1,139 ms, and up to 1,078 ms after adding an early handshake retry and the second audio path. Starting the
 handshakes at the first relay failure would save another 85 ms, but would put eleven key exchanges into
-every ordinary failover. That miss stands.
+every ordinary failover. Three other causes
+explained the miss (seeds over 1 s, with 2% loss throughout):
+
+| Change | Seeds |
+|---|---|
+| None: the request is repeated after 100 ms | About 12 of 30 |
+| Three more copies, 20 ms apart | About 10 of 60 |
+| A standby's first round-trip sample replaces the estimate that a repeated handshake had inflated by 250 ms | 4 of 100 |
+| Pacing while the last relay is in doubt, because duplicated keyframes queued handshakes for 100 ms | 0 of 100 |
 
 ## Against naive fan-out
 

@@ -110,3 +110,32 @@ A third test, the fallback at 340 ms, now starts its 2% loss after the gap. With
 The closer estimates have a cost, measured in the lab over five seeds. On small downlinks the worst audio p99
 rose from 33 to 80 ms while a 6 Mbps link went from 2.2-2.9 to 2.6-3.0 videos, and in small fallback calls the
 longer probes raised it from 12 to 23 ms.
+
+## Second pass: causes instead of margins
+
+Thirty seeds showed 10 failing cases, and three new tests failed on 7 to 30 of 30 seeds. Traces of the failing
+seeds gave these causes (simulated; the first four changes were made together).
+
+| Symptom | Cause | Change |
+|---|---|---|
+| One video too few at 5 Mbps, and audio p99 up to 113 ms at 2 Mbps; 3 of 30 seeds each | A burst proves about 90% of the capacity, so it had been made as long as audio allows, and a bit longer | A 40 ms burst, then 130 ms at the estimated rate. The queue stays short and the margins spread over 170 ms. |
+| 3.5 Mbps "proved" on a 3 Mbps link with a shallow queue | Loss entered as a smoothed ratio | Each lost datagram is subtracted |
+| Audio p99 112 ms after a downlink shrank | The relay paced at 97%, so the modem's queue stood for seconds | The pacing rate falls with the queue |
+| 1.04 times the uplink when a fallback ends | The pacer's backlog left at once | Pacing lasts one more second |
+| 1.15 times when a 2 Mbps client starts (measured) | Its flooded downlink lost the feedback, and only the queue was repaid, not its overflow | The pacer repays everything sent above the new rate. Seeds that fail: 20 of 30, then 1 of 50 (1.003). |
+| 2.08 Mbps "proved" on 2 Mbps | Probably MTU probes that overflowed the queue, whose loss nobody reports | They count as lost. I first blamed the base delay; stricter calibration did not remove the case. |
+
+With all of them, 1 case of 50 seeds of every test fails (`LISTCAST_SEED_COUNT=50`).
+
+**The 1.5 s video gaps.** I expected hard stalls of 200 to 400 ms to cause them, but those cost at most a frame. The
+trigger is a delay that rises and falls gradually, as behind a busy thread: 30 of 30 seeds then withheld video. While
+it rises it is a bottleneck, so no test can tell the two apart. The costs differ, though: a wrong verdict waits for a
+keyframe, and a late one only delays. A verdict that would stop flowing video now needs 5% loss, 350 ms of queue, or
+1.2 s. Eight seeds still failed because the fixture reordered datagrams as the delay fell, which reads as loss; a
+path that stalls and reorders can still cause the gap.
+
+**Precautionary pacing must not drop.** Pacing at an unproven 1 Mbps while a relay was in doubt overran the backlog
+limit in 7 of 20 joins with dead local relays. Only a measured or budgeted rate drops frames now.
+
+**Two videos on 4 Mbps** were not achieved. With headers they take 3.18 Mbps and eleven audio tracks 0.69, or 97% of
+the link, which equals the pacing rate. Holding audio to share datagrams with video would give about 91% (computed).

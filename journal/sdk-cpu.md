@@ -1,6 +1,6 @@
 # The SDK's CPU time in a 12-person call
 
-Goal: under 3% of a core. Result: missed by default (4.2%), and met with a 4 ms batch interval (2.7%).
+Goal: under 3% of a core. [docs/sdk.md](../docs/sdk.md#cost) has the result.
 Unless marked quiet, figures are measured on a shared 32-core AMD EPYC VM that other jobs kept busy. There
 the final code gave medians from 4.3% to 5.1% within half an hour, so only figures from one interleaved
 series are comparable.
@@ -42,7 +42,7 @@ extra `PyGILState_Ensure` per thread keeps it, at the price of one leaked state 
 access was expected to be the main cost; bypassing it gained 4%, which does not pay for reading raw
 addresses.
 
-## Why `batch_interval` is off by default
+## Why a fixed `batch_interval` is not the default
 
 | Interval | C++ CPU, quiet 8-core VM | Busy VM | Join to first packet, quiet |
 |---|---|---|---|
@@ -54,10 +54,24 @@ It adds up to its value to every packet's delay, and the overlay's whole budget 
 which a loaded relay already spends on batching. That batching should also reduce a client's wakeups;
 this was not measured. Nor was the interval's effect on the delay-based bandwidth estimator.
 
+## Automatic batching
+
+The profile stays flat: 63% kernel, 23% in `finish_task_switch`, and no SDK function above 3%. Only fewer wakeups help.
+An idle relay spends none of the delay budget and causes the most wakeups, so the SDK spends it there.
+
+| Variant | C++ CPU against no batching, same series | Verdict |
+|---|---|---|
+| At most 250 reads per second, in bursts of 50 | 4.8% against 6.8% (3 runs, partly disturbed) | I expected a loaded relay's trains to stay under that rate. A real downlink spreads a train over many wakeups, so both delays would add up (reasoned, not measured). |
+| 167 per second, only while the relay's feedback says that it holds nothing | 3.8% against 6.6% (5 runs) | Chosen |
+
+The burst allowance keeps joins fast (15 ms either way). The thread waits on the timer descriptor, so pacing and
+frame assembly are not delayed, as they were by the sleep. No batching took 4.2% on this kind of VM a day earlier and
+6.6% in these series; the old build was not run beside them.
+
 ## Thousands of clients
 
 2,000 clients in one context, driven from Python, hold 89 MiB and idle at 6% to 9% of a core. Joining
 all at once takes under 4 s. A join costs about 2.7 ms of CPU with a site and 5.6 ms without, when the
 client first measures every site. With the cluster and all 2,000 clients confined to one contended core,
-182 joins were refused and 411 of the joined pairs exchanged nothing for two minutes: the overload does
-not clear by itself.
+182 joins were refused and 411 of the joined pairs exchanged nothing for two minutes: the overload did
+not clear by itself. [sdk-threading.md](sdk-threading.md#recovery-from-overload) has a cause.

@@ -48,5 +48,31 @@ Two runs of each, measured:
 The guesses were that a late timer takes unread datagrams for a silent relay, and that the loop starves
 other threads by retaking the lock. Neither is the cause. One pass over the sockets takes hundreds of
 milliseconds, during which the clients really are silent and the lock is held. Both changes were
-removed. A saturated context misbehaves, and the remedy is more contexts. A lock per client would
+removed. A lock per client would
 shorten the wait, but callbacks that call other clients would then need a lock order.
+
+## Recovery from overload
+
+That experiment asked whether an overload can be harmless. The better question was whether it ends. Measured on a
+busy 32-core VM:
+
+| Experiment | Before | Change | After |
+|---|---|---|---|
+| 100 receivers at 75% of a core, with 5 s at 450% (one run each) | Packets up to 4.2 s old for 7 more seconds | Discard media that waited 400 ms in the socket | Under 100 ms within 2 s |
+| The same: a sending thread | Sent 1 to 13% of its packets; waited up to 979 ms | Release the lock for 0.2 ms every 2 ms, between trains | At least 93%; 15 ms |
+| 4,000 clients with a track join at once (three alternated runs) | Still saturated after 18 s; 3,037 to 5,468 failovers | Read a client's socket before its timers once a pass is 2 ms old | Settled after 5 s; 15 to 173 |
+
+The last change is the one rejected above. It matters only beyond 256 clients: a pass read 256 sockets but ran every
+due timer, so probes timed out with their answers unread, and the failovers sustained the load. A first attempt to
+reproduce this had the senders in the same context, where the lock throttled them and everything recovered.
+
+## Use as a newcomer
+
+| Packets of 1,200 bytes in one frame | 1 | 50 | About 500 | About 2,000 |
+|---|---|---|---|---|
+| Python to Python, ms | 0.5 | 1.0 | 3.9 (400) | 19.5 (2,000) |
+| Through two RTP bridges, ms | 0.7 | 1.7 | 6.5 (500) | 21.0 (1,500) |
+
+These medians of five are linear and mostly the test script's. The worst gap was not speed: a sender that was faster
+than the 1 ms assembly timer, or ran the event loop itself, silently lost a frame's packets beyond the session queue's
+448 KB (377 of 500 arrived). A frame now leaves every 64 packets. Python also refused `bytearray` and `memoryview`.
