@@ -111,6 +111,8 @@ def build_idle_site_failure(builder: ScenarioBuilder) -> None:
 
 def build_link_loss(builder: ScenarioBuilder) -> None:
     add_meetings(builder, 26, [1, 2, 3])
+    # A leave could end the only flow on a faulted link, which leaves nothing to attribute.
+    builder.scenario["churn"]["phases"][0]["from_s"] = 20
     first, second, third = builder.random.sample(builder.sites, 3)
     for target in (
             faults.select_site_link(first, second) | {
