@@ -17,6 +17,13 @@ def add_meetings(builder: ScenarioBuilder, duration_s: float, relay_counts: list
     builder.add_expectation("P2", "membership_apply_max_ms", "<=", 2000)
 
 
+def draw_communicating_sites(builder: ScenarioBuilder, count: int) -> list[str]:
+    """Makes the sites' weights equal, because two small sites may exchange no media."""
+    for site in builder.scenario["sites"]:
+        site["participant_weight"] = 1
+    return builder.random.sample(builder.sites, count)
+
+
 def expect_delivery(builder: ScenarioBuilder, start: float) -> None:
     window = start, builder.scenario["duration_s"]
     builder.add_expectation("main", "delivery_ratio", ">=", 0.999, window)
@@ -113,7 +120,7 @@ def build_link_loss(builder: ScenarioBuilder) -> None:
     add_meetings(builder, 26, [1, 2, 3])
     # A leave could end the only flow on a faulted link, which leaves nothing to attribute.
     builder.scenario["churn"]["phases"][0]["from_s"] = 20
-    first, second, third = builder.random.sample(builder.sites, 3)
+    first, second, third = draw_communicating_sites(builder, 3)
     for target in (
             faults.select_site_link(first, second) | {
                 "type": "relay_link",
@@ -133,7 +140,7 @@ def build_link_loss(builder: ScenarioBuilder) -> None:
 def build_small_losses(builder: ScenarioBuilder) -> None:
     """Three hops of a path each lose less than 1%, and a relay fails meanwhile."""
     add_meetings(builder, 24, [2, 3])
-    source, destination = builder.random.sample(builder.sites, 2)
+    source, destination = draw_communicating_sites(builder, 2)
     fault_ids = [builder.add_fault(2, 22, "link_loss", target,
                                    loss_percent=builder.random.choice([0.5, 0.8])) for target in (
         faults.select_home_links("up", site=source),
