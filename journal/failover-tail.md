@@ -109,6 +109,9 @@ kind in it was traced. Simulated, `relay_faults` seeds only; other parts of the 
 15. **A relay that has just started is suspected too**, because its distant links need up to 1 s.
 16. **A client that has lost all standbys opens its direct sessions.** Both remaining failures had two relays, one
     of which died within 200 ms of the other's restart after a drain.
+17. **Every session needs a first echo of its media.** A client returned to a relay 50 ms after its uplink to it was
+    cut. The relay thought the session idle, and the peers' control messages kept it from falling silent (858 ms).
+    The general echo timeout stays off on home links, whose queues can delay echoes.
 
 What went wrong:
 

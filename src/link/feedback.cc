@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kMaxRtt = 1s;
 // With rarer samples, smoothing would keep the delay of one busy moment in the timeouts for
 // minutes.
-constexpr Duration kMaxRttSampleAge = 2s;
+constexpr Duration kMaxRttSampleAge = 1200ms;
 
 uint32_t to_wire_time(TimePoint time) {
   return to_microseconds(time.time_since_epoch());
@@ -72,7 +72,9 @@ FeedbackSample FeedbackCodec::read_frame(TimePoint now, const FeedbackFrame& fra
     const Duration rtt =
         std::clamp<Duration>(sample.inbound_delay + *sample.outbound_delay, 0ns, kMaxRtt);
     sample.rtt = rtt;
-    sample.outbound_send_time = now - subtract_wire_times(receive_time_, frame.echoed_send_time);
+    // Rounded up, so that a frame never seems older than the probe that it carried.
+    sample.outbound_send_time =
+        now + 1us - subtract_wire_times(receive_time_, frame.echoed_send_time);
     if (now - kMaxRttSampleAge > std::exchange(rtt_sample_time_, now)) {
       statistics.smoothed_rtt = std::min(statistics.smoothed_rtt, rtt);
     }

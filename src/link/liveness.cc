@@ -92,7 +92,14 @@ TimePoint Liveness::get_silence_time(Duration rtt, TimePoint resume_time) const 
 }
 
 TimePoint Liveness::get_echo_deadline(Duration rtt, TimePoint resume_time) const {
-  if (!timeouts_.echo || !is_responsive_) return kNever;
+  if (!is_responsive_) return kNever;
+  // A peer that has not seen the active flag does not detect silence, but may be heard.
+  const TimePoint first_echo_deadline =
+      std::max(active_since_ + rtt, resume_time) + kActiveSilenceTimeout;
+  if (echoed_send_time_ < active_since_ && first_echo_deadline < active_until_) {
+    return first_echo_deadline;
+  }
+  if (!timeouts_.echo) return kNever;
   return get_answer_deadline(rtt, std::max(last_echo_time_, resume_time) + *timeouts_.echo);
 }
 

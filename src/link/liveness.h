@@ -54,7 +54,10 @@ class Liveness {
     request_feedback();
   }
   // The peer has received a feedback frame that this end sent at `send_time`.
-  void handle_echo(TimePoint send_time) { is_probe_answered_ |= send_time >= last_probe_time_; }
+  void handle_echo(TimePoint send_time) {
+    echoed_send_time_ = send_time;
+    is_probe_answered_ |= send_time >= last_probe_time_;
+  }
 
   void set_retries_slowly(bool retries_slowly) { retries_slowly_ = retries_slowly; }
   bool retries_slowly() const { return retries_slowly_; }
@@ -130,6 +133,7 @@ class Liveness {
   Duration max_retry_interval_ = 2s;
   TimePoint last_receive_time_;
   TimePoint last_echo_time_;
+  TimePoint echoed_send_time_ = TimePoint::min();
   TimePoint last_feedback_time_;
   // When the oldest unanswered request for feedback was sent.
   TimePoint request_time_ = TimePoint::min();

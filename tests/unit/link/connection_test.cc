@@ -116,6 +116,16 @@ INSTANTIATE_TEST_SUITE_P(Directions, FailureTest,
                          ::testing::Combine(::testing::Bool(), ::testing::Bool(),
                                             ::testing::Values(1, 170)));
 
+TEST_F(LinkTest, ControlRecordsOfAnIdlePeerDoNotHideTheLossOfAllMedia) {
+  connect();
+  block_from(client);
+  for (int round = 0; round < 2; ++round) {
+    server.send(Bytes(10), {.probes_peer = true});
+    run_stream(client, 100ms);
+  }
+  EXPECT_FALSE(client.session->is_responsive());
+}
+
 class FastDetectionTest : public LinkTest {
  protected:
   FastDetectionTest() : LinkTest({.failure_timeouts = {75ms, 220ms}}) { connect(); }
