@@ -42,6 +42,7 @@ wrong order more than as duplicates, because each link already drops replays.
 | 2 in 2,000 | A live member was removed as "replaced" | join, leave, join: the first join was applied after the second. A join now carries its start time, and an earlier one never replaces a later one. |
 | 1 in 1,600 | A join that had taken effect was finally reported as refused | Its departure record had expired, at once if the wall clock stepped. Departures now age without the wall clock, and such a join stays unknown. |
 | 1 in 4,000 | A removed member learned of it after 12 to 15 s | Both replicas that it watched had restarted, and they asked only the remaining members to reconnect. |
+| 1 in 50,000 | A removed member learned of it after 14 s | Its NAT had rebound between its join and its first attachment. The first status of a relay now reveals that, and members answer a removed member's control messages too. |
 | 1 in 160 relay seeds | Gaps above 1 s, up to the whole fault | Several causes: see [failover-tail.md](failover-tail.md). |
 
 No seed has shown a lost acknowledged change, a duplicate or a delivery after a leave.

@@ -91,7 +91,10 @@ bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes
     }
   }
   Peer* peer = peers_.find(sender);
-  if (peer == nullptr) return false;
+  if (peer == nullptr) {
+    if (message.needs_reply()) notify_departed_member(now, sender);
+    return false;
+  }
   peer->last_receive_time = now;
   const bool awaited_forwarder_acknowledgement =
       peer->channel.get_acknowledged_version() < peer->forwarder_state_version;

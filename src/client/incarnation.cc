@@ -233,6 +233,12 @@ void Incarnation::handle_record(TimePoint now, link::Session& session, uint8_t t
     handle_media_record(now, media->header.sender, *media);
   } else if (type == wire::kAttachmentStatusRecord) {
     if (const auto status = wire::parse_attachment_status(record)) {
+      // A handshake, unlike a migration, does not reveal that the address has changed.
+      const std::optional<SocketAddress>& address = published_locators_.reflexive_address;
+      if (!std::exchange(is_address_confirmed_, true) && address &&
+          address != status->reflexive_address) {
+        handle_address_change(now);
+      }
       attachments_.handle_status(now, session, *status);
     }
   }
@@ -301,6 +307,7 @@ void Incarnation::update_state(TimePoint now) {
   const bool has_tracks = may_call_have_tracks();
   attachments_.set_call_has_tracks(has_tracks);
   attachments_.update_attachments(now);
+  is_address_confirmed_ &= attachments_.has_relay();
   publish_locators(now);
   sender_.update_tracks(now);
   proto::PeerState state = describe_local_state();

@@ -114,6 +114,8 @@ class Incarnation final : private link::EndpointHandler {
 
   TimePoint update_time_ = kNever;
   TimePoint migration_time_ = TimePoint::min();
+  // Whether a relay has reported the address since the client was last without one.
+  bool is_address_confirmed_ = false;
   // What the peers and the directory are told. It starts as the roster's copy.
   membership::Locators published_locators_;
   // Since when a peer has not been heard although the roster's locators are stale.

@@ -189,6 +189,23 @@ TEST(ScriptedTest, ClientsLeaveSiteWhoseOutboundLinksFail) {
   });
 }
 
+TEST(ScriptedTest, JoinerWhoseNatRebindsBeforeItAttachesLearnsThatTheCallHasEnded) {
+  const auto edit_plan = [](Plan& plan) {
+    use_two_sites(plan, 5, 1, 1);
+    plan.set_fault_end(1s);
+  };
+  run_script(Profile::kMixedFaults, 10, edit_plan, [](Cluster& cluster, Faults& faults) {
+    cluster.world.schedule_at(0s, [&] {
+      faults.partition_network({&cluster.clients[0]}, list_processes(cluster.relays), false, 500ms);
+      faults.kill_process(cluster.clients[0], 1ms);
+    });
+    cluster.world.schedule_at(400ms, [&] {
+      cluster.clients[0].rebind_nat();
+      cluster.submit_admin_request(cluster.replicas[0], directory::AdminRequest::Action::kEnd, 0);
+    });
+  });
+}
+
 TEST(ScriptedTest, RemovedMemberNeitherSendsNorReceivesAfterTwoSeconds) {
   run_script(
       Profile::kMixedFaults, 5, [](Plan&) {},
