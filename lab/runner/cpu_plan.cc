@@ -108,8 +108,12 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   const size_t thread_count = plan.generator_thread_count + plan.proxy_thread_count;
   plan.initial_joins_per_second = std::min(
       cpu_count * kJoinsPerCpuSecond, plan.generator_thread_count * kGeneratorJoinsPerSecond * 1.5);
+  // A few dozen busy nodes need most of the machine at times, which a fixed division would deny
+  // them. Hundreds would starve the emulators without one.
+  const size_t min_node_cpu_count =
+      std::max<size_t>(has_many_nodes(layout) ? 0 : local_node_count / 2, kMinNodeCpuCount);
   if (options.pins_threads && thread_count >= kMinPinnedThreadCount &&
-      thread_count + kMinNodeCpuCount <= cpu_count) {
+      thread_count + min_node_cpu_count <= cpu_count) {
     plan.node_cpus.assign(cpus.begin(), cpus.end() - thread_count);
     plan.emulator_cpus.assign(cpus.end() - thread_count, cpus.end());
   }
