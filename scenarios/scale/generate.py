@@ -184,6 +184,7 @@ def create_throughput(machine_count: int, call_count: int) -> JsonObject:
         create_check("main", "flow_delivery_ratio_p1", ">=", 0.995),
         create_check("main", "added_delay_p99_ms", filter={"home_link_classes": ["fast"]}),
         create_check("main", "delivered_pps_per_relay_core"),
+        create_check("P5", "delivery_gap_max_ms", "<=", 1000, filter={"stream": "audio"}),
         create_check("P5", "delivery_gap_max_ms", "<=", 1000)]
     return scenario
 
