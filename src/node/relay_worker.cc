@@ -72,8 +72,9 @@ void RelayWorker::visit_core(const RelayWorkerVisitor& visitor) {
   visitor(core_.get_telemetry(), status);
 }
 
-RelayWorker::Schedule RelayWorker::run_once(TimePoint due_time) {
+RelayWorker::Schedule RelayWorker::run_once(TimePoint due_time, bool is_thread_busy) {
   const std::unique_lock lock = lock_core();
+  core_.set_thread_busy(is_thread_busy);
   read_time_ = std::max(read_time_, due_time);
   round_start_ = read_time_;
   if (!has_unread_input_) backlog_start_ = read_time_;

@@ -31,7 +31,7 @@ class RelayWorker {
 
   // Reads the sockets and sends what is due. `due_time` is when the caller's last wait for a
   // readable socket should have ended: the time before it counts neither as backlog nor as a pause.
-  Schedule run_once(TimePoint due_time);
+  Schedule run_once(TimePoint due_time, bool is_thread_busy);
 
   // After these two, the last Schedule is out of date.
   void apply_config(const relay::RelayConfig& config);

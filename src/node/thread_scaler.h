@@ -14,6 +14,10 @@ class ThreadScaler {
   explicit ThreadScaler(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
 
   size_t get_thread_count() const { return loads_.size(); }
+  // Whether the thread has spent little of the last few hundred milliseconds asleep.
+  bool is_busy(size_t thread_index) const {
+    return thread_index < loads_.size() && loads_[thread_index].average > kMergedFraction;
+  }
 
   // Takes the fraction of the last kReportInterval in which thread `thread_index` did not sleep.
   void report_load(TimePoint now, size_t thread_index, double busy_fraction) {

@@ -99,7 +99,7 @@ class WorkerPool::Thread {
       return std::nullopt;
     }
     const TimePoint start_time = io::read_clock();
-    const RelayWorker::Schedule schedule = pool_.workers_[index]->run_once(due_time_);
+    const RelayWorker::Schedule schedule = pool_.workers_[index]->run_once(due_time_, is_busy_);
     last_start_time = schedule.has_unread_input ? TimePoint::min() : start_time;
     return schedule;
   }
@@ -109,7 +109,7 @@ class WorkerPool::Thread {
     for (Assignment& assignment : assignments_) {
       RelayWorker::Schedule& schedule = assignment.schedule;
       if (assignment.is_ready || schedule.has_unread_input || schedule.deadline <= now) {
-        schedule = pool_.workers_[assignment.worker_index]->run_once(due_time_);
+        schedule = pool_.workers_[assignment.worker_index]->run_once(due_time_, is_busy_);
       }
       assignment.is_ready = true;
     }
@@ -133,8 +133,8 @@ class WorkerPool::Thread {
   void report_load() {
     const TimePoint now = io::read_clock();
     if (assignments_.empty() || now < report_time_ + ThreadScaler::kReportInterval) return;
-    pool_.report_load(now, index_,
-                      1 - to_seconds(sleep_duration_) / to_seconds(now - report_time_));
+    is_busy_ = pool_.report_load(now, index_,
+                                 1 - to_seconds(sleep_duration_) / to_seconds(now - report_time_));
     report_time_ = now;
     sleep_duration_ = 0ns;
   }
@@ -175,6 +175,7 @@ class WorkerPool::Thread {
   TimePoint due_time_;
   TimePoint report_time_;
   Duration sleep_duration_{};
+  bool is_busy_ = false;
   TokenBucket idle_wakeup_limit_{kIdleWakeupsPerSecond, kIdleWakeupBurstSize};
 };
 
@@ -203,11 +204,12 @@ void WorkerPool::wake_threads() const {
 }
 
 // For a moment after a change two threads may run one worker, which its lock makes harmless.
-void WorkerPool::report_load(TimePoint now, size_t thread_index, double busy_fraction) {
+bool WorkerPool::report_load(TimePoint now, size_t thread_index, double busy_fraction) {
   const std::lock_guard lock(scaler_mutex_);
   scaler_.report_load(now, thread_index, busy_fraction);
   if (thread_count_.exchange(scaler_.get_thread_count()) != scaler_.get_thread_count())
     wake_threads();
+  return scaler_.is_busy(thread_index);
 }
 
 }  // namespace listcast::node

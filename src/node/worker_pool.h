@@ -24,7 +24,8 @@ class WorkerPool {
  private:
   class Thread;
 
-  void report_load(TimePoint now, size_t thread_index, double busy_fraction);
+  // Returns ThreadScaler::is_busy.
+  bool report_load(TimePoint now, size_t thread_index, double busy_fraction);
 
   std::span<const std::unique_ptr<RelayWorker>> workers_;
   // The origin of the ticks.

@@ -7,8 +7,8 @@ constexpr Duration kWindow = 50ms;
 // The relay's copies per second. Unbatched, the lower rate takes about a third of a core.
 constexpr double kLowRate = 55'000;
 constexpr double kHighRate = 75'000;
-// Shorter ticks cost more wakeups than they save sends.
-constexpr Duration kMinTick = 100us;
+// The ticks of a shorter hold cost more wakeups than they save sends.
+constexpr Duration kMinHoldTime = 500us;
 
 }  // namespace
 
@@ -23,8 +23,8 @@ void HoldPolicy::update_load(TimePoint now) {
 
   const double relay_rate = exchange_ ? exchange_(rate_) : rate_;
   const double fraction = std::clamp((relay_rate - kLowRate) / (kHighRate - kLowRate), 0.0, 1.0);
-  tick_ = from_seconds(fraction * to_seconds(max_hold_time_)) / kTickCount;
-  if (tick_ < kMinTick) tick_ = 0ns;
+  hold_time_ = from_seconds(fraction * to_seconds(max_hold_time_));
+  if (hold_time_ < kMinHoldTime) hold_time_ = 0ns;
 }
 
 }  // namespace listcast::relay

@@ -58,6 +58,7 @@ class RelayCore final : private MediaHandler {
   Duration get_tick() const { return hold_policy_.get_tick(); }
   // Whether the worker has forwarded audio or video in the last second.
   bool has_live_tracks(TimePoint now) const { return now - 1s < last_track_packet_time_; }
+  void set_thread_busy(bool is_busy) { hold_policy_.set_thread_busy(is_busy); }
   // If so, the driver should read and call handle_timeout again without waiting for the tick.
   bool has_waiting_video() const { return video_queue_.get_oldest_read_time() != kNever; }
   size_t get_attachment_count() const { return attachments_.get_count(); }

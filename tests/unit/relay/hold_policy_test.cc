@@ -22,7 +22,9 @@ TEST(HoldPolicyTest, AddsNoDelayAtLowLoad) {
 
 TEST(HoldPolicyTest, FollowsTheLoadOfAllWorkersAndSharesOneBudget) {
   HoldPolicy policy([](double own_rate) { return 4 * own_rate; });
-  EXPECT_EQ(measure_tick(policy, 50), 1ms);
+  EXPECT_EQ(measure_tick(policy, 50), 2ms);
+  policy.set_thread_busy(true);
+  EXPECT_EQ(policy.get_tick(), 1ms);
   // One tick passes before the read, and one in the previous relay.
   EXPECT_LE(policy.get_downlink_deadline(TimePoint{1s}, policy.get_read_delay()),
             TimePoint{1s + 4ms});
