@@ -35,3 +35,11 @@ memory that the queue needs is now the process's and not the kernel's; it is bou
 
 A target delay of 15 ms shed up to 12% at 460 participants, a load that the relay can carry whole at about 20 ms because
 its trains get longer. The target is 25 ms.
+
+## Windup under a CPU quota
+
+The independent check gave a relay half a core, which was enough for nearly all its load. Its shedding still rose from
+7,000 to 52,000 packets per second over 12 s. A quota stops the process for 50 ms in every 100 ms, however little it
+does, and the controller integrated the longest delay of each window. It now takes the shortest, and ignores a
+delay above the target until it has stood for 100 ms. With that last rule, the same scenario's worst gap was 265 ms instead
+of 13.9 s. The cost is a longer queue in real overload: audio's p99 at 800 participants is 35 ms instead of 30.

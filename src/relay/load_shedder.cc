@@ -11,11 +11,14 @@ constexpr Duration kWindow = 25ms;
 // A longer gap between two batches is idle time or a pause, about which the delay says nothing.
 constexpr Duration kMaxWindow = 100ms;
 constexpr Duration kTargetDelay = 25ms;
+// As in CoDel, only a delay that stands above the target counts. A CPU quota stops the process once
+// per period however much it sheds.
+constexpr Duration kStandingDuration = 100ms;
 // When media starts or a neighbor fails, every sender emits a keyframe at once, which takes up to
 // about 250 ms to forward. Shedding then would only cause more keyframe requests.
 constexpr Duration kBurstDelay = 50ms;
-constexpr Duration kBurstAllowance = 500ms;
-// The whole allowance returns after 1 s without shedding.
+constexpr Duration kBurstAllowance = 400ms;
+// The whole allowance returns after 0.8 s without shedding.
 constexpr int kAllowanceRefillDivisor = 2;
 // The excess delay at which the proportional term alone sheds all video.
 constexpr Duration kProportionalRange = 150ms;
@@ -39,9 +42,12 @@ constexpr uint64_t kFloodDatagramsPerWindow = 250;
 void LoadShedder::set_backlog(TimePoint now, const Backlog& backlog) {
   is_stale_ = backlog.is_stale;
   is_starved_ = backlog.is_starved;
-  max_window_age_ = std::max(max_window_age_, backlog.age);
+  if (backlog.age < kTargetDelay) below_target_time_ = now;
+  const bool is_standing = now > below_target_time_ + kStandingDuration;
+  min_window_age_ =
+      std::min(min_window_age_, is_standing ? backlog.age : std::min(backlog.age, kTargetDelay));
   if (now >= window_start_ + kWindow) {
-    update_controller(std::exchange(max_window_age_, 0ns),
+    update_controller(std::exchange(min_window_age_, Duration::max()),
                       std::min(now - std::exchange(window_start_, now), kMaxWindow));
     const uint64_t invalid_count =
         backlog.invalid_datagram_count -

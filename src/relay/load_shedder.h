@@ -51,8 +51,9 @@ class LoadShedder {
   bool is_stale_ = false;
   bool is_starved_ = false;
   bool is_flooded_ = false;
+  TimePoint below_target_time_;
   TimePoint window_start_;
-  Duration max_window_age_{};
+  Duration min_window_age_{};
   Duration used_burst_allowance_{};
   uint64_t invalid_datagram_count_ = 0;  // At window_start_
   TimePoint saturation_start_ = kNever;

@@ -48,6 +48,22 @@ TEST(LoadShedderTest, BoundsTheDelayKeepsTheWorkerBusyAndRecoversWithinOneSecond
   }
 }
 
+TEST(LoadShedderTest, ShedsNothingUnderACpuQuotaThatSuffices) {
+  QueueModel model;
+  model.apply_load(2, 3s);
+  for (int period = 0; period < 100; ++period) {
+    if (period == 50) model.min_forwarded_fraction = 1;
+    model.now += 55ms;
+    model.delay += 55ms;
+    // While it runs, the worker catches up at three times real time.
+    for (int step = 0; step < 9; ++step) {
+      model.apply_load(0, 5ms);
+      model.delay -= std::min<Duration>(model.delay, 10ms);
+    }
+  }
+  EXPECT_EQ(model.min_forwarded_fraction, 1);
+}
+
 TEST(LoadShedderTest, ShedsNothingInPeriodicWavesOfKeyframes) {
   QueueModel model;
   for (int wave = 0; wave < 10; ++wave) {
