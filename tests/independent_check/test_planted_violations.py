@@ -110,12 +110,12 @@ def revert_roster(builder):
     builder.add_roster(5, 0, 1, [0])
 
 
-@expect_failures("P2 sender applies in 2 s")
+@expect_failures("P2 applied in 2 s, calls with media")
 def apply_late(builder):
     save_change(builder, "source_leave", apply_times=(32.2, 30.05))
 
 
-@expect_failures("P2 sender applies in 2 s")
+@expect_failures("P2 applied in 2 s, calls with media")
 def ignore_updated_peer(builder):
     builder.add_fault(1, "partition", ["d0", "d1", "d2"], side_b=[0])
     apply_late(builder)
@@ -127,9 +127,15 @@ def apply_late_while_isolated(builder):
     apply_late(builder)
 
 
-@expect_failures("P2 silent member applies in 2 s")
+@expect_failures("P2 applied in 2 s, calls with media")
 def apply_late_at_silent_member(builder):
     save_change(builder, "source_leave", apply_times=(30.05, 32.2))
+
+
+@expect_failures("P2 applied in 2 s, calls without media")
+def apply_late_without_media(builder):
+    builder.scenario["media"]["audio"]["audio"] = None
+    apply_late(builder)
 
 
 @expect_failures("P3 no delivery after a leave")

@@ -166,26 +166,28 @@ def measure_reachable_wait(timeline: Timeline, member: Incarnation, peers: list[
 
 
 def check_propagation(history: History, timeline: Timeline) -> list[Check]:
-    senders, others = Check("P2 sender applies in 2 s"), Check("P2 silent member applies in 2 s")
+    with_media = Check("P2 applied in 2 s, calls with media")
+    without_media = Check("P2 applied in 2 s, calls without media")
     run_end = history.scenario["duration_s"] + DRAIN_S
     for requester, request, outcome in iterate_saved(history):
         if request.kind in ("read", "repeat_join"):
             continue
         peers, start = history.calls[requester.call], outcome["time"]
-        for member in peers:
-            if not member.join or not member.join["time"] <= start < member.get_last_time():
-                continue
+        members = [each for each in peers
+                   if each.join and each.join["time"] <= start < each.get_last_time()]
+        has_media = any(history.get_media_profile(each.participant)[stream]
+                        for each in members for stream in ("audio", "video"))
+        for member in members:
             end = min(get_apply_time(member, outcome["version"]), member.get_last_time(), run_end)
             wait = end - start
             if wait > APPLY_LIMIT_S:
                 wait = measure_reachable_wait(
                     timeline, member, peers, outcome["version"], start, end)
-            profile = history.get_media_profile(member.participant)
-            (senders if profile["audio"] or profile["video"] else others).add_case(
+            (with_media if has_media else without_media).add_case(
                 wait <= APPLY_LIMIT_S,
                 f"{member} lacked version {outcome['version']} from {start:.3f} to {end:.3f} s, "
                 f"{wait:.2f} s of it reachable", wait)
-    return [senders, others]
+    return [with_media, without_media]
 
 
 def check_refusals(history: History, rosters: dict[int, list[Json]]) -> Check:
