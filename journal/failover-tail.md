@@ -123,6 +123,8 @@ What went wrong:
 - **Pacing video while a standby is in doubt**, a change in rate control, let MTU probes and handshakes use up the
   initial estimate of 1 Mbps. Video stood still for a round trip: 16 of about 18,000 seeds were above 780 ms, the
   worst at 978. One packet now leaves every 50 ms in that state.
+- On the return to a relay, rate control took the datagrams lost in the outage for an overflow of the uplink, and held
+  video for over 500 ms (a gap of 937 ms). It now ignores what a path lost while it gave no feedback.
 - Change 8 exposed an old fault: a client closed a surplus attachment that its locators still named as the backup.
 
 ## What remains

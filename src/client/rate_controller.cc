@@ -16,6 +16,8 @@ constexpr Duration kMaxFeedbackAge = 150ms;
 // a longer silence, a process or the path has stalled, and its backlog says nothing about capacity.
 constexpr Duration kMinStallDuration = 65ms;
 constexpr Duration kStallRecoveryTime = 100ms;
+// What a path lost while it gave no feedback for this long says nothing about the home link.
+constexpr Duration kMinOutageDuration = 500ms;
 constexpr Duration kPathExpiry = 10s;
 constexpr double kReallocationThreshold = 0.03;
 
@@ -103,7 +105,10 @@ bool RateController::handle_feedback(TimePoint now, link::Session& session,
   if (!is_primary && session.get_tag() == kRelaySessionTag) return false;
   if (is_primary) may_relay_hold_ = sample.may_peer_hold;
   PathMonitor& path = get_path(now, session);
-  path.feedback_time = now;
+  if (now - std::exchange(path.feedback_time, now) > kMinOutageDuration) {
+    path.outbound = sample.outbound;
+    path.inbound = session.get_statistics().inbound;
+  }
   path.downlink.add_sample(now, sample.inbound_delay);
   if (sample.outbound_delay) {
     // After a failure, paths start in a burst of control traffic, when the queue is rarely empty.

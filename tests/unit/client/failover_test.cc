@@ -71,6 +71,17 @@ TEST_P(FailoverTest, SurvivesConsecutiveFailuresDownToOneRelay) {
   expect_no_loss(1s);
 }
 
+TEST_P(FailoverTest, LossDuringAnOutageDoesNotLimitTheUplinkAfterTheReturn) {
+  start_without_directory();
+  const testing::MemoryNetwork::Port& primary_port = *get_primary().client_port;
+  for (const bool is_stopped : {true, false}) {
+    relays_[0].client_port->is_stopped = relays_[1].client_port->is_stopped = is_stopped;
+    run_for(3s);
+  }
+  ASSERT_EQ(get_primary().client_port, &primary_port);
+  EXPECT_EQ(participants_[0].core.get_statistics().uplink_estimate_bps, std::nullopt);
+}
+
 TEST_P(FailoverTest, QuickRestart) {
   start_without_directory();
   start_relay(get_primary());
