@@ -100,7 +100,8 @@ SendResult ClientCore::send(TimePoint now, std::uint8_t track_id,
 }
 
 void ClientCore::flush(TimePoint now) {
-  if (Incarnation* incarnation = implementation_->find_incarnation()) incarnation->flush(now);
+  if (Incarnation* incarnation = implementation_->find_incarnation())
+    incarnation->flush_sessions(now);
 }
 
 bool ClientCore::can_delay_reads() const {

@@ -194,7 +194,7 @@ void ClientCore::Implementation::transfer_leave(TimePoint now, Membership& membe
 
 void ClientCore::Implementation::end_membership() {
   Incarnation& incarnation = *std::exchange(current_, nullptr)->incarnation;
-  incarnation.stop();
+  incarnation.stop_media();
   statistics.failover_count += incarnation.get_failover_count();
   roster = {};
   settings.source_filter = {};

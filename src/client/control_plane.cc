@@ -90,7 +90,7 @@ bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes
       directory_.accept_signed_roster(now, as_bytes(*roster));
     }
   }
-  Peer* peer = peers_.find(sender);
+  Peer* peer = peers_.find_peer(sender);
   if (peer == nullptr) {
     if (message.needs_reply()) notify_departed_member(now, sender);
     return false;
@@ -112,7 +112,7 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state,
       !published_relays_.empty() && published_relays_[0] != state.relays(0) &&
       (call_has_tracks || std::ranges::count(state.relays(), published_relays_[0]) == 0);
   published_relays_.assign(state.relays().begin(), state.relays().end());
-  for (Peer& peer : peers_.list()) {
+  for (Peer& peer : peers_.list_peers()) {
     state.set_withheld_tracks(peer.withheld_tracks);
     state.set_declined_tracks(peer.declined_tracks);
     state.set_forwarding_offer_kbps(peer.forwarding_offer_kbps);
@@ -125,7 +125,7 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state,
 }
 
 void ControlPlane::resend_state(TimePoint now) {
-  for (Peer& peer : peers_.list()) peer.channel.resend_state(now);
+  for (Peer& peer : peers_.list_peers()) peer.channel.resend_state(now);
   next_deadline_ = now;
 }
 
@@ -151,7 +151,7 @@ void ControlPlane::notify_departed_member(TimePoint now, MemberId member) {
 void ControlPlane::handle_timeout(TimePoint now) {
   if (now < next_deadline_) return;
   next_deadline_ = kNever;
-  for (Peer& peer : peers_.list()) {
+  for (Peer& peer : peers_.list_peers()) {
     if (const auto transmission = peer.channel.poll_transmission(now)) {
       link::Session* direct_session = peer.find_direct_session();
       if (transmission->needs_roster) send_roster(now, peer.member, direct_session);

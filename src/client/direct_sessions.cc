@@ -51,7 +51,7 @@ void DirectSessions::handle_closed(link::Session& session) {
 }
 
 Peer& DirectSessions::get_peer(const link::Session& session) const {
-  return peers_.get(session.get_tag() - kFirstDirectSessionTag);
+  return peers_.get_peer(session.get_tag() - kFirstDirectSessionTag);
 }
 
 void DirectSessions::close_sessions(TimePoint now, Peer& peer) {
@@ -61,12 +61,12 @@ void DirectSessions::close_sessions(TimePoint now, Peer& peer) {
 }
 
 void DirectSessions::expire_pinholes() {
-  for (Peer& peer : peers_.list()) peer.punched_address.reset();
+  for (Peer& peer : peers_.list_peers()) peer.punched_address.reset();
 }
 
 void DirectSessions::update_sessions(TimePoint now, bool needs_sessions, bool has_tracks) {
   next_deadline_ = kNever;
-  for (Peer& peer : peers_.list()) {
+  for (Peer& peer : peers_.list_peers()) {
     const std::optional<SocketAddress>& address = peer.member.locators.reflexive_address;
     if (!may_share_addresses(peer)) {
       close_sessions(now, peer);
@@ -94,7 +94,7 @@ Peer* DirectSessions::find_initiator(ByteView credential) const {
   if (credential.size() != sizeof(Credential)) return nullptr;
   const auto claims = ByteReader(credential).read<Credential>();
   if (claims.call != call_ || claims.responder != member_id_) return nullptr;
-  Peer* peer = peers_.find(claims.initiator);
+  Peer* peer = peers_.find_peer(claims.initiator);
   return peer && may_share_addresses(*peer) ? peer : nullptr;
 }
 

@@ -72,7 +72,7 @@ RateController::Demand allocate_downlink(const PeerTable& peers, MemberId member
       demand.is_restricted |= choice.chosen_count < choice.layers.size();
       // The lower layers stay acceptable, because the sender's uplink may not carry the chosen one.
       for (const Layer& layer : std::span(choice.layers).first(choice.chosen_count)) {
-        peers.get(choice.slot).declined_tracks &= ~to_bit(layer.track_id);
+        peers.get_peer(choice.slot).declined_tracks &= ~to_bit(layer.track_id);
       }
     }
   }

@@ -51,13 +51,13 @@ void Incarnation::apply_roster(TimePoint now) {
   direct_sessions_.set_member(roster.call_id, *member);
   receiver_.set_member(member->id);
 
-  for (Peer& peer : peers_.list()) {
+  for (Peer& peer : peers_.list_peers()) {
     if (roster.find_member(peer.member.id) == nullptr) remove_peer(now, peer);
   }
   for (const membership::Member& other : roster.members) {
-    Peer* peer = peers_.find(other.id);
+    Peer* peer = peers_.find_peer(other.id);
     if (peer == nullptr && other.id != member->id) {
-      peer = peers_.add(other, dependencies_.listener, dependencies_.statistics);
+      peer = peers_.add_peer(other, dependencies_.listener, dependencies_.statistics);
       if (peer) receiver_.handle_new_peer(*peer);
     }
     if (peer == nullptr) continue;
@@ -98,17 +98,17 @@ void Incarnation::apply_settings(TimePoint now) {
   if (!member_ || is_stopped_) return;
   // The local filter counts from the request on, whatever the roster says.
   member_->filter = dependencies_.settings.source_filter;
-  for (Peer& peer : peers_.list()) {
+  for (Peer& peer : peers_.list_peers()) {
     peer.receiver.set_accepted(membership::is_subscribed(*member_, peer.member));
   }
   sender_.update_tracks(now);
   request_update(now);
 }
 
-void Incarnation::stop() {
+void Incarnation::stop_media() {
   is_stopped_ = true;
   dependencies_.directory.set_heard_member_source(nullptr);
-  for (Peer& peer : peers_.list()) peer.receiver.set_accepted(false);
+  for (Peer& peer : peers_.list_peers()) peer.receiver.set_accepted(false);
 }
 
 uint64_t Incarnation::send_packet(TimePoint now, uint8_t track_id, ByteView payload,
@@ -122,7 +122,7 @@ uint64_t Incarnation::send_packet(TimePoint now, uint8_t track_id, ByteView payl
 }
 
 ErrorCode Incarnation::request_keyframe(TimePoint now, MemberId sender, uint8_t track_id) {
-  Peer* peer = peers_.find(sender);
+  Peer* peer = peers_.find_peer(sender);
   if (peer == nullptr || track_id >= kMaxTracksPerMember) return ErrorCode::kUnknownTrack;
   auto& counts = peer->keyframe_request_counts;
   counts.resize(std::max<size_t>(counts.size(), track_id + 1));
@@ -133,7 +133,7 @@ ErrorCode Incarnation::request_keyframe(TimePoint now, MemberId sender, uint8_t 
 
 void Incarnation::close_sessions(TimePoint now) {
   pacer_.handle_timeout(now);
-  for (Peer& peer : peers_.list()) direct_sessions_.close_sessions(now, peer);
+  for (Peer& peer : peers_.list_peers()) direct_sessions_.close_sessions(now, peer);
   attachments_.close_sessions(now);
 }
 
@@ -156,10 +156,10 @@ void Incarnation::handle_timeout(TimePoint now) {
   if (std::exchange(has_unreported_update_, false)) report_events();
   control_.handle_timeout(now);
   keepalive_.handle_timeout(now);
-  flush(now);
+  flush_sessions(now);
 }
 
-void Incarnation::flush(TimePoint now) {
+void Incarnation::flush_sessions(TimePoint now) {
   pacer_.handle_timeout(now);
   endpoint_.handle_timeout(now);
   rate_controller_.commit_sent_bytes(now);
@@ -205,7 +205,7 @@ void Incarnation::handle_established(TimePoint now, link::Session& session) {
   }
   attachments_.handle_established(now, session);
   if (&session != attachments_.get_primary_session()) return;
-  for (Peer& peer : peers_.list()) peer.channel.restart_retransmission(now);
+  for (Peer& peer : peers_.list_peers()) peer.channel.restart_retransmission(now);
 }
 
 void Incarnation::handle_record(TimePoint now, link::Session& session, uint8_t type,
@@ -297,7 +297,7 @@ void Incarnation::remove_peer(TimePoint now, Peer& peer) {
   control_.handle_departure(peer);
   direct_sessions_.close_sessions(now, peer);
   sender_.remove_receiver(peer.slot);
-  peers_.remove(peer.slot);
+  peers_.remove_peer(peer.slot);
 }
 
 void Incarnation::update_state(TimePoint now) {
@@ -322,7 +322,7 @@ void Incarnation::update_state(TimePoint now) {
   const PeerMask rerouted_peers = router_.update_routes(now);
   // Video that was queued as one copy for the relay would now cost one per receiver.
   for_each_slot(rerouted_peers, [&](size_t slot) {
-    if (peers_.get(slot).route == Route::kDirect) pacer_.remove_receiver(slot);
+    if (peers_.get_peer(slot).route == Route::kDirect) pacer_.remove_receiver(slot);
   });
   sender_.resume_immediately(router_.get_mode() != previous_mode ? ~0 : rerouted_peers);
 
@@ -351,7 +351,7 @@ bool Incarnation::may_call_have_tracks() {
   for (size_t id = 0; id < catalog.get_id_limit(); ++id) {
     if (catalog.find_track(id) != nullptr) return true;
   }
-  for (const Peer& peer : peers_.list()) {
+  for (const Peer& peer : peers_.list_peers()) {
     if (!peer.channel.has_peer_state() || !peer.remote_state.tracks().empty()) return true;
   }
   return false;
@@ -411,7 +411,7 @@ void Incarnation::publish_locators(TimePoint now) {
   const auto& saved_relays = member_->locators.relays;
   const bool needs_introduction =
       std::ranges::find(saved_relays, locators.relays[0]) == saved_relays.end() &&
-      std::ranges::any_of(peers_.list(),
+      std::ranges::any_of(peers_.list_peers(),
                           [](const Peer& peer) { return !peer.channel.has_peer_state(); });
   introduction_time_ =
       needs_introduction ? std::min(introduction_time_, now + kIntroductionDelay) : kNever;
@@ -423,7 +423,7 @@ void Incarnation::publish_locators(TimePoint now) {
 
 std::vector<MemberId> Incarnation::list_heard_members(TimePoint start_time) {
   std::vector<MemberId> heard_members;
-  for (const Peer& peer : peers_.list()) {
+  for (const Peer& peer : peers_.list_peers()) {
     if (peer.last_receive_time > start_time) heard_members.push_back(peer.member.id);
   }
   return heard_members;

@@ -52,7 +52,7 @@ class Incarnation final : private link::EndpointHandler {
   // The next three may be called from a listener callback.
   void apply_settings(TimePoint now);
   // Ends all delivery and all events.
-  void stop();
+  void stop_media();
   // `track_id` is published and not muted.
   uint64_t send_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
   ErrorCode request_keyframe(TimePoint now, MemberId sender, uint8_t track_id);
@@ -62,7 +62,7 @@ class Incarnation final : private link::EndpointHandler {
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
   void handle_timeout(TimePoint now);
   // The part of handle_timeout that sends. It calls no listener.
-  void flush(TimePoint now);
+  void flush_sessions(TimePoint now);
   TimePoint get_next_deadline() const;
 
   // Sets the fields that describe the current state and are not counted in place.

@@ -45,7 +45,7 @@ std::vector<std::vector<const proto::Track*>> list_video_sources(
 
 std::vector<Peer*> list_peers_after(const PeerTable& peers, MemberId member) {
   std::vector<Peer*> ordered;
-  for (Peer& peer : peers.list()) ordered.push_back(&peer);
+  for (Peer& peer : peers.list_peers()) ordered.push_back(&peer);
   std::ranges::sort(ordered, {}, [&](const Peer* peer) -> uint32_t {
     return to_integer(peer->member.id) - to_integer(member);
   });

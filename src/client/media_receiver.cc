@@ -41,7 +41,7 @@ void MediaReceiver::handle_forwarding_request(TimePoint now, Peer& origin,
   bool is_listed = false;
   for (const wire::Receiver& receiver : record.header.receivers) {
     is_listed |= receiver.member == member_;
-    if (const Peer* peer = peers_.find(receiver.member)) receivers |= to_bit(peer->slot);
+    if (const Peer* peer = peers_.find_peer(receiver.member)) receivers |= to_bit(peer->slot);
   }
   // The last quarter of the backlog limit is kept for this member's own video.
   if (receivers != 0 && origin.forwarding_offer_kbps > 0 &&
@@ -59,7 +59,7 @@ void MediaReceiver::handle_forwarding_request(TimePoint now, Peer& origin,
 void MediaReceiver::handle_timeout(TimePoint now) {
   if (now < next_deadline_) return;
   next_deadline_ = kNever;
-  for (Peer& peer : peers_.list()) {
+  for (Peer& peer : peers_.list_peers()) {
     peer.receiver.handle_timeout(now);
     next_deadline_ = std::min(next_deadline_, peer.receiver.get_next_deadline());
   }
@@ -72,7 +72,7 @@ void MediaReceiver::handle_packet(TimePoint now, MemberId sender, uint8_t track_
     ++statistics_.malformed_record_count;
     return;
   }
-  Peer* peer = peers_.find(sender);
+  Peer* peer = peers_.find_peer(sender);
   if (peer == nullptr) {
     ++statistics_.filtered_packet_count;
     record_unknown_stream(sender, track_id, packet->header.sequence);
@@ -89,7 +89,7 @@ void MediaReceiver::handle_packet(TimePoint now, MemberId sender, uint8_t track_
 void MediaReceiver::handle_forwarded_packet(TimePoint now, MemberId forwarder, uint8_t track_id,
                                             ByteView bytes) {
   ByteReader reader(bytes);
-  const Peer* origin = peers_.find(reader.read<MemberId>());
+  const Peer* origin = peers_.find_peer(reader.read<MemberId>());
   // Without this check, any member could send in another's name.
   if (origin == nullptr || !origin->remote_state.has_forwarder() ||
       origin->remote_state.forwarder() != to_integer(forwarder)) {

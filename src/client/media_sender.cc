@@ -185,7 +185,7 @@ ByteView MediaSender::encode_header(const Track& track, const PacketHeader& head
   for_each_slot(track.listed, [&](size_t slot) {
     const SequenceRange& range = track.skipped_ranges[slot];
     if (!range.is_empty() && header.sequence < range.end + kNoticePacketCount) {
-      notices[notice_count++] = {peers_.get(slot).member.id, range};
+      notices[notice_count++] = {peers_.get_peer(slot).member.id, range};
     }
   });
   return encode_packet_header(header, std::span(notices).first(notice_count), buffer);

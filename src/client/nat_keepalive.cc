@@ -21,7 +21,7 @@ TimePoint compute_keepalive_time(TimePoint now, RelayId relay) {
 
 void NatKeepalive::update_tracks(TimePoint now, bool has_local_tracks) {
   const bool has_tracks =
-      has_local_tracks || std::ranges::any_of(peers_.list(), [](const Peer& peer) {
+      has_local_tracks || std::ranges::any_of(peers_.list_peers(), [](const Peer& peer) {
         return !peer.remote_state.tracks().empty();
       });
   if (has_tracks == (keepalive_time_ != kNever)) return;
@@ -68,7 +68,7 @@ void NatKeepalive::handle_timeout(TimePoint now) {
 }
 
 bool NatKeepalive::has_active_direct_session(TimePoint now) const {
-  return std::ranges::any_of(peers_.list(), [&](const Peer& peer) {
+  return std::ranges::any_of(peers_.list_peers(), [&](const Peer& peer) {
     const link::Session* session = peer.find_direct_session();
     return session != nullptr && session->is_responsive() && session->is_active(now);
   });

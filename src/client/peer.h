@@ -78,7 +78,7 @@ struct Peer {
 class PeerTable {
  public:
   // Returns the peers in slot order. The result stays valid while other peers are removed.
-  absl::InlinedVector<std::reference_wrapper<Peer>, kMaxPeerCount> list() const {
+  absl::InlinedVector<std::reference_wrapper<Peer>, kMaxPeerCount> list_peers() const {
     absl::InlinedVector<std::reference_wrapper<Peer>, kMaxPeerCount> peers;
     for (const auto& peer : slots_) {
       if (peer) peers.emplace_back(*peer);
@@ -86,17 +86,18 @@ class PeerTable {
     return peers;
   }
 
-  Peer* find(MemberId id) const {
+  Peer* find_peer(MemberId id) const {
     for (size_t slot = 0; slot < kMaxPeerCount; ++slot) {
       if (ids_[slot] == id && slots_[slot]) return slots_[slot].get();
     }
     return nullptr;
   }
 
-  Peer& get(size_t slot) const { return *slots_[slot]; }
+  Peer& get_peer(size_t slot) const { return *slots_[slot]; }
 
   // Returns null if every slot is in use.
-  Peer* add(const membership::Member& member, Listener& listener, ClientStatistics& statistics) {
+  Peer* add_peer(const membership::Member& member, Listener& listener,
+                 ClientStatistics& statistics) {
     for (size_t slot = 0; slot < kMaxPeerCount; ++slot) {
       if (slots_[slot]) continue;
       ids_[slot] = member.id;
@@ -106,7 +107,7 @@ class PeerTable {
     return nullptr;
   }
 
-  void remove(size_t slot) { slots_[slot].reset(); }
+  void remove_peer(size_t slot) { slots_[slot].reset(); }
 
  private:
   // A copy of the member ids, so that the lookup for a packet reads one cache line.

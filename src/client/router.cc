@@ -22,7 +22,7 @@ PeerMask Router::update_routes(TimePoint now) {
   const link::Session* primary = attachments_.get_primary_session();
 
   relayed_peers_ = direct_peers_ = duplicated_peers_ = forwarded_peers_ = 0;
-  for (const Peer& peer : peers_.list()) {
+  for (const Peer& peer : peers_.list_peers()) {
     if (peer.find_direct_session() == nullptr) continue;
     if (!has_relay || peer.remote_state.has_no_relay()) {
       direct_peers_ |= to_bit(peer.slot);
@@ -38,7 +38,7 @@ PeerMask Router::update_routes(TimePoint now) {
 
   secondary_relay_ = select_secondary_relay();
   PeerMask changed_peers = 0;
-  for (Peer& peer : peers_.list()) {
+  for (Peer& peer : peers_.list_peers()) {
     const auto& relays = peer.member.locators.relays;
     list_entries_[peer.slot] = make_list_entry(now, peer.member);
     Route route = Route::kNone;
@@ -68,7 +68,7 @@ RelayId Router::select_secondary_relay() const {
   const RelayId secondary = attachments_.get_secondary_relay();
   if (secondary != kNoRelay || !attachments_.is_primary_isolated()) return secondary;
   // Every relay is isolated, and the members reach their common one at different times.
-  for (const Peer& peer : peers_.list()) {
+  for (const Peer& peer : peers_.list_peers()) {
     const auto& relays = peer.member.locators.relays;
     if (relays[0] == attachments_.get_locators().relays[0]) continue;
     for (const RelayId relay : relays) {
@@ -118,11 +118,11 @@ void Router::send_packet(TimePoint now, const OutgoingPacket& packet) const {
     }
   }
   if (forwarded != 0) {
-    send_with_list(peers_.get(forwarder_slot_).find_direct_session(), kForwardingRequestRecord,
+    send_with_list(peers_.get_peer(forwarder_slot_).find_direct_session(), kForwardingRequestRecord,
                    forwarded);
   }
   for_each_slot(direct, [&](size_t slot) {
-    send_media_record(now, peers_.get(slot).find_direct_session(), kDirectMediaRecord,
+    send_media_record(now, peers_.get_peer(slot).find_direct_session(), kDirectMediaRecord,
                       wire::kDownlinkMediaRecord, header, packet.payload);
   });
 }

@@ -78,7 +78,7 @@ UplinkTrack UplinkPlanner::describe_track(uint8_t track_id, bool is_video) const
   if (track.bits_per_second == 0) {
     track.bits_per_second = is_video ? kAssumedVideoBitsPerSecond : kAssumedAudioBitsPerSecond;
   }
-  for (const Peer& peer : peers_.list()) {
+  for (const Peer& peer : peers_.list_peers()) {
     if (is_video && (peer.remote_state.declined_tracks() & to_bit(track_id)) != 0) {
       track.declining_receivers |= to_bit(peer.slot);
     }
@@ -96,7 +96,7 @@ void UplinkPlanner::select_forwarder(const UplinkRequest& request,
   UplinkRequest forwarded = request;
   forwarded.direct_receivers.clear();
   for (const size_t slot : request.direct_receivers) {
-    if (peers_.get(slot).remote_state.has_no_relay()) {
+    if (peers_.get_peer(slot).remote_state.has_no_relay()) {
       forwarded.direct_receivers.push_back(slot);
     } else {
       forwarded.listed_receivers |= to_bit(slot);
@@ -125,7 +125,7 @@ void UplinkPlanner::select_forwarder(const UplinkRequest& request,
   const double kbps = best_allocation.listed_bits_per_second / 1000;
   forwarded_kbps_ = std::abs(kbps - previous_kbps) < kAnnouncedStepKbps ? previous_kbps : kbps + 1;
   // A receiver accepts forwarded packets only after this member has named the forwarder to it.
-  for (Peer& peer : peers_.list()) {
+  for (Peer& peer : peers_.list_peers()) {
     if (forwarder_ != previous || peer.forwarder_state_version == 0) {
       peer.forwarder_state_version = peer.channel.get_state_version() + 1;
     }
@@ -165,7 +165,7 @@ void UplinkPlanner::offer_forwarding(MemberId member, const std::vector<Peer*>& 
 void UplinkPlanner::apply_allocation(TimePoint now, const Tracks& tracks,
                                      const UplinkAllocation& allocation) {
   PeerMask reachable = 0;
-  for (const Peer& peer : peers_.list()) {
+  for (const Peer& peer : peers_.list_peers()) {
     if (peer.is_subscribed && peer.route != Route::kNone) reachable |= to_bit(peer.slot);
   }
   for (const proto::Track& track : tracks) {
@@ -177,7 +177,7 @@ void UplinkPlanner::apply_allocation(TimePoint now, const Tracks& tracks,
 void UplinkPlanner::list_withheld_tracks(const UplinkRequest& request,
                                          const UplinkAllocation& allocation) {
   withheld_tracks_.clear();
-  for (Peer& peer : peers_.list()) {
+  for (Peer& peer : peers_.list_peers()) {
     peer.withheld_tracks = 0;
     if (!peer.is_subscribed) continue;
     const auto check_source = [&](std::span<const UplinkTrack> layers) {

@@ -43,7 +43,7 @@ void UplinkProber::handle_timeout(TimePoint now, uint64_t sent_bytes) {
 link::Session* UplinkProber::select_session() {
   absl::InlinedVector<link::Session*, kMaxPeerCount + 1> sessions;
   if (attachments_.has_relay()) sessions.push_back(attachments_.get_primary_session());
-  for (const Peer& peer : peers_.list()) {
+  for (const Peer& peer : peers_.list_peers()) {
     link::Session* session = peer.route == Route::kDirect ? peer.find_direct_session() : nullptr;
     if (session && session->is_responsive()) sessions.push_back(session);
   }
