@@ -1,6 +1,6 @@
 # What the lab's checker counts as a real drop
 
-Four readings of `lab/check` failed correct runs. Each correction had to keep failing the wrong ones.
+Several readings of `lab/check` failed correct runs. Each correction had to keep failing the wrong ones.
 
 ## A relay's own drops
 
@@ -23,6 +23,9 @@ when every home link is lossy, everything is explained, and a verdict on a shedd
 The checker accepted any traffic on a faulted link, because routes leave a link that loses 5% within 3 s. It
 therefore demanded a verdict on 3 lost keepalives. A minimum over 10 s would have excused the rerouted audio
 link too. The rule is now one second in which the link dropped something and carried 25 datagrams.
+
+A link of a site fault that was idle for 12 s, until a detour moved onto it, was timed from the fault and failed at
+16.1 s. Each link now counts from its own first drop, and the first verdict on any of them still from the fault.
 
 ## Detours
 

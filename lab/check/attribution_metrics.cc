@@ -25,8 +25,11 @@ class AttributionTimer {
     }
   }
 
-  // Requires a verdict on `hop` if it lost media for long enough, and returns whether it did.
-  bool require_if_lossy(const Hop& hop, const Interval& interval) {
+  // Requires a verdict on `hop` if it lost media for long enough, and returns whether it did. One
+  // of several `faulted_hops` between relays may be idle at first. It is timed from its own first
+  // drop, and the first verdict on any of them from the start.
+  bool require_if_lossy(const Hop& hop, const Interval& interval,
+                        const std::set<Hop>& faulted_hops = {}) {
     // No path uses a link while one of its ends is down.
     IntervalSet usable(interval);
     if (hop.kind == HopKind::kRelayLink) {
@@ -36,10 +39,16 @@ class AttributionTimer {
       usable.subtract(faults_.get_downtime(hop.participant));
     }
     for (const Interval& part : usable) {
-      if (drops_.get_sustained_loss(hop, part, kMinMediaPacketCount) > kSustainedLossRatio) {
-        require_any({hop}, part.from);
-        return true;
+      if (drops_.get_sustained_loss(hop, part, kMinMediaPacketCount) <= kSustainedLossRatio) {
+        continue;
       }
+      if (hop.kind == HopKind::kRelayLink) {
+        require_any({hop}, drops_.find_first_drop(hop, part));
+        require_any(faulted_hops, part.from);
+      } else {
+        require_any({hop}, part.from);
+      }
+      return true;
     }
     return false;
   }
@@ -159,8 +168,8 @@ Measurement measure_attribution_delay(const RunModel& model, const Expectation& 
   }
   for (const FaultSpan* span : spans) {
     bool has_lossy_hop = false;
-    for (const Hop& hop : AttributionTimer::get_hops(*span)) {
-      if (hop.kind != HopKind::kRelay) has_lossy_hop |= timer.require_if_lossy(hop, span->interval);
+    for (const Hop& hop : span->hops) {
+      has_lossy_hop |= timer.require_if_lossy(hop, span->interval, span->hops);
     }
     if (!has_lossy_hop) timer.require_any_of_spans({&span, 1}, flow_losses);
   }

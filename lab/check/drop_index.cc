@@ -43,6 +43,11 @@ bool DropIndex::has_media_drop(const Hop& link, const Interval& interval) const 
   return get_drops(link).media_drop_time.overlaps(interval);
 }
 
+int64_t DropIndex::find_first_drop(const Hop& hop, const Interval& interval) const {
+  const IntervalSet time = get_drops(hop).drop_time.intersect(interval);
+  return time.is_empty() ? kNever : time.begin()->from;
+}
+
 bool DropIndex::is_mostly_dropping(const Hop& hop, int64_t time_ns) const {
   return get_drops(hop).heavy_drop_time.overlaps({time_ns - kSettleNs, time_ns});
 }

@@ -26,6 +26,8 @@ class DropIndex {
   bool has_relay_link_drop(const std::string& relay, const Interval& interval) const;
   // Whether `link` dropped something while it carried media.
   bool has_media_drop(const history::Hop& link, const Interval& interval) const;
+  // The start of the first sample in `interval` that has a drop. kNever if there is none.
+  int64_t find_first_drop(const history::Hop& hop, const Interval& interval) const;
   // Whether a recent sample lost over half, so that "unreachable" names the hop correctly.
   bool is_mostly_dropping(const history::Hop& hop, int64_t time_ns) const;
   // The highest loss ratio of any kSustainedLossNs in `interval` with at least `min_packet_count`.

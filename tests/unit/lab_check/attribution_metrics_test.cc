@@ -74,6 +74,18 @@ TEST_F(AttributionMetricsTest, NeedsEachLinkOfSiteFaultUnlessItsRelayIsDead) {
   EXPECT_EQ(measure_metric(kAttributionDelayMaxS), 4);
 }
 
+TEST_F(AttributionMetricsTest, TimesIdleLinkOfSiteFaultFromItsFirstDrop) {
+  const Hop idle_link{HopKind::kRelayLink, 0, "r0", "r2"};
+  add_drops(link, 6, 30, 20);
+  add_drops(idle_link, 15, 30, 20);
+  add_fault(5, {.action = FaultAction::kLinkLoss}, {.hops = {link, idle_link}});
+  add_verdict(9, link);
+  add_verdict(22, idle_link);
+  EXPECT_EQ(measure_metric(kAttributionDelayMaxS), 7);
+  add_verdict(16, idle_link);
+  EXPECT_EQ(measure_metric(kAttributionDelayMaxS), 4);
+}
+
 TEST_F(AttributionMetricsTest, NeedsEveryLossyHomeLink) {
   const Filter filter{.lossy_home_link_class = 1};
   add_drops({HopKind::kUplink, 2}, 0, 30, 30);
