@@ -26,6 +26,10 @@ static_assert(offsetof(ListcastStatistics, remote_relay) == 140);
 static_assert(offsetof(ListcastCallbacks, on_transport_changed) == 80);
 #endif
 
+TEST(CApiVersion, HasMajorMinorAndPatchNumbers) {
+  EXPECT_THAT(listcast_get_version(), testing::MatchesRegex("[0-9]+[.][0-9]+[.][0-9]+"));
+}
+
 class CApi : public testing::Test {
  protected:
   void SetUp() override {
