@@ -125,14 +125,17 @@ seeds gave these causes (simulated; the first four changes were made together).
 | 1.15 times when a 2 Mbps client starts (measured) | Its flooded downlink lost the feedback, and only the queue was repaid, not its overflow | The pacer repays everything sent above the new rate. Seeds that fail: 20 of 30, then 1 of 50 (1.003). |
 | 2.08 Mbps "proved" on 2 Mbps | Probably MTU probes that overflowed the queue, whose loss nobody reports | They count as lost. I first blamed the base delay; stricter calibration did not remove the case. |
 
-With all of them, 1 case of 50 seeds of every test fails (`LISTCAST_SEED_COUNT=50`).
+With `LISTCAST_SEED_COUNT=50`, two nearby commits had 1 and 6 failing cases of about 1,300. Of the six, two offered
+1.004 and 1.010 times the uplink, two lost a second keyframe to a shallow queue because the first had lost too little to
+start the pacer, and two started the last video that fits too late.
 
 **The 1.5 s video gaps.** I expected hard stalls of 200 to 400 ms to cause them, but those cost at most a frame. The
 trigger is a delay that rises and falls gradually, as behind a busy thread: 30 of 30 seeds then withheld video. While
 it rises it is a bottleneck, so no test can tell the two apart. The costs differ, though: a wrong verdict waits for a
 keyframe, and a late one only delays. A verdict that would stop flowing video now needs 5% loss, 350 ms of queue, or
 1.2 s. Eight seeds still failed because the fixture reordered datagrams as the delay fell, which reads as loss; a
-path that stalls and reorders can still cause the gap.
+path that stalls and reorders can still cause the gap. On real machines a 125 ms stall that also dropped its last
+100 ms still caused it (3 of 30 simulated seeds), so the largest loss burst no longer counts towards the 5% (0 of 30).
 
 **Precautionary pacing must not drop.** Pacing at an unproven 1 Mbps while a relay was in doubt overran the backlog
 limit in 7 of 20 joins with dead local relays. Only a measured or budgeted rate drops frames now.

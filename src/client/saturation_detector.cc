@@ -14,8 +14,9 @@ constexpr Duration kSaturatedQueueDelay = 70ms;
 // suddenly lost a third of its capacity.
 constexpr double kSuspiciousRateRatio = 0.7;
 constexpr Duration kSuspiciousQueueDelay = 140ms;
-// A capacity below this multiple of the load stops video until the next keyframe. Without loss,
-// that needs a longer or longer-lasting queue than a transient overload of a host or path causes.
+// A capacity below this multiple of the load stops video until the next keyframe. Without repeated
+// loss, that needs a longer or longer-lasting queue than a transient overload of a host or path
+// causes.
 constexpr double kDisruptiveRateRatio = 1.3;
 constexpr Duration kMaxTransientQueueDelay = 350ms;
 constexpr Duration kMaxTransientDuration = 1200ms;
@@ -29,6 +30,11 @@ constexpr uint64_t kMinLossSampleSize = 20;
 constexpr Duration kMinBusyDuration = 80ms;
 constexpr Duration kMaxBusyDuration = 500ms;
 constexpr double kBurstAllowanceBytes = 3000;
+
+double count_lost_datagrams(const DeliverySample& before, const DeliverySample& after) {
+  return static_cast<double>(after.expected_count - before.expected_count) -
+         (after.received_count - before.received_count);
+}
 
 }  // namespace
 
@@ -49,12 +55,6 @@ std::optional<double> SaturationDetector::add_sample(const DeliverySample& sampl
 
   const double byte_count = sample.received_bytes - first.received_bytes;
   const double bytes_per_second = byte_count / to_seconds(sample.time - first.time);
-  const uint64_t expected_count = sample.expected_count - first.expected_count;
-  const uint64_t received_count = sample.received_count - first.received_count;
-  const double loss_ratio = expected_count >= kMinLossSampleSize
-                                ? 1 - static_cast<double>(received_count) / expected_count
-                                : 0;
-  if (loss_ratio > kMinCongestionLossRatio) return bytes_per_second * 8;
 
   const auto [shortest, longest] =
       std::ranges::minmax(busy_samples_, {}, &DeliverySample::queue_delay);
@@ -62,9 +62,12 @@ std::optional<double> SaturationDetector::add_sample(const DeliverySample& sampl
   const Duration threshold = is_suspicious ? kSuspiciousQueueDelay : kSaturatedQueueDelay;
   const bool may_be_transient =
       bytes_per_second * 8 < load_bits_per_second_ * kDisruptiveRateRatio &&
-      loss_ratio <= kMaxTransientLossRatio && longest.queue_delay < kMaxTransientQueueDelay &&
+      compute_loss_ratio(find_largest_loss_burst()) <= kMaxTransientLossRatio &&
+      longest.queue_delay < kMaxTransientQueueDelay &&
       sample.time - busy_start_time_ < kMaxTransientDuration;
-  if (may_be_transient || longest.queue_delay < threshold ||
+  if (may_be_transient) return std::nullopt;
+  if (compute_loss_ratio(0) > kMinCongestionLossRatio) return bytes_per_second * 8;
+  if (longest.queue_delay < threshold ||
       longest.queue_delay - shortest.queue_delay < kMinQueueDelayRange ||
       !is_delivery_even(bytes_per_second)) {
     return std::nullopt;
@@ -87,6 +90,23 @@ void SaturationDetector::measure_load(const DeliverySample& sample) {
         (sample.received_bytes - load_sample_->received_bytes) * 8 / to_seconds(interval);
   }
   load_sample_ = sample;
+}
+
+double SaturationDetector::compute_loss_ratio(double ignored_loss_count) const {
+  const DeliverySample& first = busy_samples_.front();
+  const DeliverySample& last = busy_samples_.back();
+  const double expected_count = last.expected_count - first.expected_count - ignored_loss_count;
+  if (expected_count < kMinLossSampleSize) return 0;
+  return (count_lost_datagrams(first, last) - ignored_loss_count) / expected_count;
+}
+
+double SaturationDetector::find_largest_loss_burst() const {
+  double lost_count = 0;
+  for (size_t index = 1; index < busy_samples_.size(); ++index) {
+    lost_count =
+        std::max(lost_count, count_lost_datagrams(busy_samples_[index - 1], busy_samples_[index]));
+  }
+  return lost_count;
 }
 
 // A bottleneck delivers evenly. A stalled process delivers its backlog at once.

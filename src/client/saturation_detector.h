@@ -28,6 +28,9 @@ class SaturationDetector {
 
  private:
   void measure_load(const DeliverySample& sample);
+  double compute_loss_ratio(double ignored_loss_count) const;
+  // Returns the most datagrams lost between two consecutive samples.
+  double find_largest_loss_burst() const;
   bool is_delivery_even(double bytes_per_second) const;
 
   // The mean delivery rate between two recent samples without a queue, and the later of them.

@@ -222,6 +222,33 @@ TEST_P(HomeLinkTest, QueueThatBuildsAndDrainsWithoutLossCostsNoVideo) {
   }
 }
 
+TEST_P(HomeLinkTest, StallWithOneLossBurstWithholdsNoVideo) {
+  add_participants_with_uplink(2 + GetParam() % 3, 150e6);
+  start_call();
+  for (int iteration = 0; iteration < 15; ++iteration) {
+    SCOPED_TRACE(iteration);
+    Participant& participant = participants_[random_.draw_below(participants_.size())];
+    std::vector<LinkDirection*> directions;
+    if (iteration % 3 != 0) directions.push_back(&participant.uplink);
+    if (iteration % 3 != 1) directions.push_back(&participant.downlink);
+    const auto run_phase = [&](Duration delay, double loss_ratio, Duration duration) {
+      for (LinkDirection* direction : directions) {
+        direction->added_delay = delay;
+        direction->loss_ratio = loss_ratio;
+      }
+      run_for(duration);
+    };
+    run_phase(125ms, 0, random_.draw_duration(20ms, 100ms));
+    run_phase(125ms, 1, 100ms);
+    const Duration interval = random_.draw_duration(0ms, 10ms);
+    for (Duration delay = 120ms; delay > 0ms; delay -= 5ms) run_phase(delay, 0, interval);
+    run_phase(0ms, 0, 3s);
+    for (const Participant& member : participants_) {
+      ASSERT_EQ(member.core.get_statistics().withheld_packet_count, 0);
+    }
+  }
+}
+
 TEST_P(HomeLinkTest, JoinerWithDeadLocalRelaysSendsNoStaleVideo) {
   add_participant(1);
   start_call();
