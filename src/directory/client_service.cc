@@ -306,6 +306,11 @@ void ClientService::handle_result(uint64_t client_id, uint64_t request_id, Reque
                                       kind == Request::JOIN ? 0 : client.roster_version);
   response.set_request_id(request_id);
   response.set_ticket_key_id(ticket_key.id);
+  if (const proto::MemberSecret* member = find_member(*result.commit->value, client.incarnation);
+      member != nullptr && kind == Request::JOIN) {
+    response.set_has_stale_address(member->address() !=
+                                   membership::encode_address(client.link->get_peer_address()));
+  }
   if (response.member_id() != 0 &&
       (kind == Request::JOIN || kind == Request::RENEW || kind == Request::REFRESH_TOKEN)) {
     const auth::Ticket ticket = auth::issue_ticket(

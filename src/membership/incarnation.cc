@@ -355,6 +355,7 @@ void Incarnation::handle_saved_join(TimePoint now, const proto::Response& respon
   report_saved(now, join_id_, roster->version);
   tracker_.release_held_requests(now);
   connections_.start_watching(now);
+  if (response.has_stale_address()) locator_refresh_time_ = now;
   adopt_roster(now, std::move(*roster), signed_roster);
 }
 

@@ -282,6 +282,18 @@ TEST_F(FaultTest, MembersLearnOfAChangeRightAfterPowerLossOnAllReplicas) {
   EXPECT_TRUE(wait_until([&] { return alice.list_identities().size() == 1; }, 500ms));
 }
 
+TEST_F(FaultTest, RestartedReplicasReachAMemberWhoseAddressChangedDuringItsJoin) {
+  start_cluster();
+  TestClient& alice = start_join(make_token("alice"));
+  run_for(25ms);
+  alice.port->address.port = 2;
+  run_for(2s);
+  for (size_t index = 0; index < nodes.size(); ++index) kill_node(index);
+  for (size_t index = 0; index < nodes.size(); ++index) start_node(index);
+  join("bob");
+  EXPECT_TRUE(wait_until([&] { return alice.list_identities().size() == 2; }, 2s));
+}
+
 TEST_F(FaultTest, MembersLearnOfAnEndThatWasAcceptedJustBeforeAllReplicasRestarted) {
   start_cluster();
   TestClient& alice = join("alice");
