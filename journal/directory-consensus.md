@@ -54,11 +54,38 @@ proves that commit current.
 after the commit. The pushes are then already under way: in the benchmark every member had the roster
 before the acknowledgement (measured apply delay 0 ms).
 
-## Not built: skipping the prepare phase
+## Join latency with a dead replica
 
-An accept can carry the next ballot's prepare, which would cut a change from three round trips to two. But
-a join would then be accepted locally before the proposer knows that it still has a majority, and would
-be unknown instead of refused for the whole outage. Applied to leaves alone, it leaves the p99 to the joins.
+`directory-power-loss.json` missed its 1,000 ms join limit on two of six seeds (1,025 and 1,085 ms). With the
+preferred replica dead and the other two 110 ms apart, a join took the 450 ms connect timeout, 134 ms for the
+request and 330 ms for three round trips (arithmetic), and 110 ms more behind another change of its call.
+
+| Option | Finding |
+|---|---|
+| A shorter connect timeout | A live replica can be 340 ms away. Its calls would get two competing proposers. |
+| Send the join to every replica | Several open attempts turn refusals into unknown outcomes. |
+| **Poll with the datagram that completes the handshake** | The answer names the dead replicas. It also registers the watch, which saves 6 of a join's 19 datagrams. |
+| Keep an accept's promise of the next ballot for any later change | A join would be accepted before the proposer knows that it has a majority, and stay unknown for the whole outage. An old counter as a version also makes a departure look expired. |
+| **Use that promise only for changes that arrived during the accept** | No change takes a fourth round trip. It is an accept followed by a prepare, so the model needs no new step. |
+| Always acknowledge at the commit | At 340 ms, the repair of a commit lost with its proposer ends 1.4 s after the acknowledgement, and one conflict exceeds 2 s (arithmetic). |
+| **Acknowledge at the commit up to a 150 ms round trip** | The slowest member now applies a change about 100 ms after the acknowledgement instead of 50 ms. |
+
+| Join p99 in that window, measured (runs over the lateness limit) | Seed 4 | Seed 11 | Seed 1 |
+|---|---|---|---|
+| Early poll and next ballot | 878 ms | 772 ms | 951 ms |
+| And the early acknowledgement | 661 ms | 812 ms | 602 ms |
+
+## Adding a node
+
+Joint quorums would keep every shard available throughout, but need a configuration per shard that is itself
+agreed on, and a second kind of quorum. Rendezvous hashing gives a cheaper way: one added node replaces at most
+one replica of a shard, which is the loss of one disk. Nodes with different placements already ignored each other,
+so the new node can recover only after a majority has left the old placement, and no old quorum can form after
+that. The price is a pause while the nodes reload, and the loss of their sessions. `models/placement_change.pml`
+has 2,002,023 states and no counterexample, and one with each of three conditions removed.
+
+Removing a node is symmetric, but the disk stores only the placement's hash, from which a node cannot check that
+just one is missing. It was not built, nor was a change of `shard_count`.
 
 ## The model
 

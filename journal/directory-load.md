@@ -68,6 +68,43 @@ The first fix for the second hole stored the counter of 2 s ago and woke every c
 was killed right after its recovery had no such sample and woke all its calls: its restart took 2.9 s
 instead of 0.5 s. It now wakes the 512 calls that changed last, which needs nothing stored.
 
+## Retries that outlast the overload
+
+A client without a majority retried five replicas every 750 ms, to apply changes within 2 s after a partition.
+200,000 clients then sent 700,000 datagrams per second, which kept the directory silent ([scale.md](scale.md)).
+
+| Option | Finding |
+|---|---|
+| An overload flag in answers | The clients that retry are those that get no answer. |
+| Always back off, and rely on pushes | Misses 2 s after some double faults, also where retries cost nothing. |
+| **A node with 2,000 calls permits backoff in advance** | Only the replica knows which clients lack a roster, so its pushes keep the bound at a cost in proportion to the changes. |
+
+With backoff forced on, 10,011 `directory_faults` seeds of the simulator pass, P2 included. *Missed at first:* a
+request made after an outage waited for the next slow retry, up to 12.7 s in the benchmark.
+
+A second loop is in the socket. It holds seconds of handshakes, which a node answered after their clients had given
+up. The node now drops by queue delay, handshakes first.
+
+A load generator can collapse in the same way by itself. At 3,000 joins per second on three threads, the benchmark
+had not finished a 67 s phase after 140 s: late joins timed out and repeated five handshakes each. Real clients
+have a processor each, so the benchmark now starts joins only while it keeps up with its socket, and counts that wait
+as latency.
+
+## CPU per join and per change
+
+Measured on an 8-vCPU virtual machine whose host withheld up to a fifth of the time. libsodium, mostly key exchanges, is 24% of a
+node's time under leaves and joins; the profile of changes is flat, and mostly cache misses.
+
+| Option | Result | Kept |
+|---|---|---|
+| At most 250 iterations per second; receipts wait 40 ms for a datagram; prepared SQL statements | With the early poll, against nodes of 0.1.0 in three alternating runs: 1.40 to 1.49 cores against 2.48 to 2.57 at 750 joins per second, and 0.18 to 0.24 against 0.41 to 0.48 idle. Not measured separately. Without link delay, the median join rose from 11-16 ms to 21-23 ms. | Yes |
+| Huge pages for glibc's heap (cores at 4,000 changes per second, against 3.96 and 3.88) | 3.56, 3.72 | No |
+| mimalloc; with huge pages | 3.82, 3.88; 3.32, 3.41 | No: the relays share the program |
+| jemalloc with huge pages | 3.57, 3.28, and 60% more memory | No |
+| OpenSSL's X25519 | 59 µs against libsodium's 53 µs. Debian 12 has no lib25519. | No |
+| One handshake request for all replicas | Saves 4 of 18 multiplications, but a replayed answer would give two sessions one key | Not built |
+| Standby sessions from a secret in the join's answer | Saves 12 of 18, but loses forward secrecy and the early poll | Not built |
+
 ## Storage and tokens
 
 SQLite was chosen over RocksDB for its single file and small size, and over LMDB, which persists through

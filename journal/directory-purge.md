@@ -39,9 +39,31 @@ departed incarnations for 20 s.
   came later and removed the live member. Joins now carry the client's monotonic start time, which also
   orders the joins of a restarted process.
 
+## Leaving before the join is saved
+
+A restarted client that left before its join was sent reported "saved" locally, and the crashed process's member
+stayed. Letting the join run and then leaving would show the peers a member for an instant, and does nothing if
+the join is refused. The leave now carries the join's token and removes whom the join would have replaced. It can be
+retried for minutes, so it spares any member that joined between the cancelled join and 20 s after this attempt.
+
+*Wrong guess:* that two joins never share a clock reading. One simulator seed in 28,000 resumed a paused client into
+join, leave and join, and the leave removed the second join. A tie now spares the member.
+
+The client keeps at most eight unsaved leaves, and used to drop the oldest with its requests unanswered. Since a
+later leave now removes the earlier member, the oldest is merged into the next.
+
 ## Expiry
 
 Silence at the directory proves nothing, because the directory may be the one that is cut off. A member
 expires only when a peer that polled without a gap for 60 s does not hear it either, and no voter of the
 prepare quorum has heard it. When all members of a call crash there is no witness, and the call stays
 until their tickets have expired. A shorter limit would end running calls during a long outage.
+
+A running member expired 2.1 s after a long pause. There were three causes of this kind:
+
+- The list of heard peers was refreshed every 10 s. It is now computed for each poll.
+- A member without media sent its peers nothing, so being cut from the directory alone expired it. It now resends
+  its state after 25 s without an answer from a replica that has a majority. Requiring answers from a majority
+  instead would make 60% of all clients do so after the loss of one replica in five.
+- The prepare quorum could omit the only replica that heard the member. An expiry now waits for every reachable
+  replica, for one retransmission timeout.
