@@ -75,6 +75,13 @@ request and 330 ms for three round trips (arithmetic), and 110 ms more behind an
 | Early poll and next ballot | 878 ms | 772 ms | 951 ms |
 | And the early acknowledgement | 661 ms | 812 ms | 602 ms |
 
+Two runs of the first row also missed the delivery ratio; the cause was not traced.
+
+At 961e831, the five `directory-*` scenarios ran on seeds 1 to 7 and 11, on 8-vCPU machines. That p99 was 602 to
+669 ms. 16 of the 40 runs were valid and passed. The others were over 2 ms late, and passed every check except the
+delivery ratio of one that was 27 ms late. `participant-outages` and `membership-races` had no violation in either
+checker on seeds 1, 2 and 202; the runs of seed 202 were invalid. 37,638 directory and mixed simulator seeds passed.
+
 ## Adding a node
 
 Joint quorums would keep every shard available throughout, but need a configuration per shard that is itself
