@@ -82,6 +82,12 @@ A client without a majority retried five replicas every 750 ms, to apply changes
 With backoff forced on, 10,011 `directory_faults` seeds of the simulator pass, P2 included. *Missed at first:* a
 request made after an outage waited for the next slow retry, up to 12.7 s in the benchmark.
 
+That choice broke P2 for senders after a partition of over 3 minutes, or one in which their replicas restarted: up
+to 19 s. A promise outranks the load goal, so only calls without tracks now back off. For the others, the defense is the
+next paragraph's, and the benchmark's `outage` phase measures it with every client as a sender.
+The new test also found an older miss: with restarted replicas 340 ms away, a sender needed up to 2,072 ms. The retry
+interval is now 500 to 600 ms instead of 600 to 900.
+
 A second loop is in the socket. It holds seconds of handshakes, which a node answered after their clients had given
 up. The node now drops by queue delay, handshakes first.
 

@@ -306,6 +306,7 @@ void Incarnation::update_state(TimePoint now) {
   attachments_.set_has_backlog(pacer_.get_backlog() > 0ns);
   const bool has_tracks = may_call_have_tracks();
   attachments_.set_call_has_tracks(has_tracks);
+  dependencies_.directory.set_call_has_senders(now, has_tracks);
   attachments_.update_attachments(now);
   is_address_confirmed_ &= attachments_.has_relay();
   publish_locators(now);

@@ -55,6 +55,10 @@ void DirectoryClient::send_keepalive(TimePoint now) {
   incarnation_->connections_.send_keepalive(now);
 }
 
+void DirectoryClient::set_call_has_senders(TimePoint now, bool has_senders) {
+  incarnation_->connections_.set_may_back_off(now, !has_senders);
+}
+
 void DirectoryClient::set_cluster(TimePoint now,
                                   std::shared_ptr<const cluster::ClusterConfig> cluster) {
   incarnation_->connections_.set_cluster(now, std::move(cluster));

@@ -88,6 +88,8 @@ class DirectoryClient {
   void handle_address_change(TimePoint now);
   // Sends one unanswered datagram, which causes AddressChanged after a NAT rebinding.
   void send_keepalive(TimePoint now);
+  // Without senders, the client of a large directory retries silent replicas less often.
+  void set_call_has_senders(TimePoint now, bool has_senders);
   // Replaces node addresses and directory keys.
   void set_cluster(TimePoint now, std::shared_ptr<const cluster::ClusterConfig> cluster);
 

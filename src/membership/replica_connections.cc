@@ -13,11 +13,11 @@ namespace {
 // requests go to the next rank, and another replica is tried.
 constexpr Duration kConnectTimeout = 450ms;
 // A client without a majority applies changes within 2 s of regaining one: one retry interval and
-// up to three round trips (reset, handshake, poll).
+// up to four round trips (reset, handshake, poll, and a restarted replica's read of the call).
 constexpr Duration kMinRetryInterval = 600ms;
-// In a large directory those retries would sustain any overload that they follow. There the
-// interval is this fraction of the time since the client last needed an answer, and the repeated
-// pushes of its watched replicas keep the 2 s.
+// In a large directory those retries are a heavy load. There, in a call without senders, the
+// interval is this fraction of the time since the client last needed an answer. Senders never back
+// off, because pushes alone miss the 2 s after a long partition or a restart of the replicas.
 constexpr int kBackoffDivisor = 4;
 // How long a handshake keeps retrying in the background once a majority is healthy without it.
 constexpr Duration kSurplusGracePeriod = 1s;
@@ -113,9 +113,7 @@ std::optional<size_t> ReplicaConnections::select_replica(TimePoint now) {
   }
   // No open replica is usable, so those that are polled slowly are retried, and one more is opened.
   for (Connection& connection : connections_) {
-    const bool has_backed_off = connection.state == State::kFailed &&
-                                connection.deadline > now + 2 * get_retry_interval(now);
-    if (connection.state != State::kSuspect && !has_backed_off) continue;
+    if (connection.state != State::kSuspect && !has_backed_off(now, connection)) continue;
     connection.state = State::kFailed;
     connection.deadline = now;
   }
@@ -163,6 +161,13 @@ void ReplicaConnections::poll_all(TimePoint now) {
 void ReplicaConnections::send_keepalive(TimePoint now) {
   const auto preferred = std::ranges::find(connections_, State::kHealthy, &Connection::state);
   if (preferred != connections_.end()) preferred->session->send_keepalive(now);
+}
+
+void ReplicaConnections::set_may_back_off(TimePoint now, bool may_back_off) {
+  if (std::exchange(may_back_off_, may_back_off) == may_back_off) return;
+  for (Connection& connection : connections_) {
+    if (has_backed_off(now, connection)) connection.deadline = now;
+  }
 }
 
 void ReplicaConnections::handle_reconnect_request(TimePoint now, const SocketAddress& source) {
@@ -307,7 +312,7 @@ void ReplicaConnections::run_timer(TimePoint now, size_t rank) {
   }
   const Duration interval = get_retry_interval(now);
   connection.deadline =
-      std::min(now + random_.draw_duration(interval, interval * 3 / 2), draw_poll_time(now));
+      std::min(now + random_.draw_duration(interval * 5 / 6, interval), draw_poll_time(now));
   review_time_ = now;
   if (std::exchange(connection.state, State::kFailed) == State::kConnecting) {
     return listener_.handle_connection_change(now);
@@ -339,8 +344,14 @@ void ReplicaConnections::handle_silence(TimePoint now, size_t rank) {
 }
 
 Duration ReplicaConnections::get_retry_interval(TimePoint now) const {
+  if (!may_back_off_) return kMinRetryInterval;
   return std::max(kMinRetryInterval,
                   std::min((now - backoff_start_) / kBackoffDivisor, max_retry_interval_));
+}
+
+bool ReplicaConnections::has_backed_off(TimePoint now, const Connection& connection) const {
+  return connection.state == State::kFailed &&
+         connection.deadline > now + 2 * get_retry_interval(now);
 }
 
 TimePoint ReplicaConnections::draw_poll_time(TimePoint now) {

@@ -56,6 +56,7 @@ class ReplicaConnections final : private link::EndpointHandler {
   void poll_all(TimePoint now);
   // Sends a link keepalive to the healthy replica of the lowest rank.
   void send_keepalive(TimePoint now);
+  void set_may_back_off(TimePoint now, bool may_back_off);
   // The replica at `source` says that it has restarted.
   void handle_reconnect_request(TimePoint now, const SocketAddress& source);
 
@@ -99,6 +100,7 @@ class ReplicaConnections final : private link::EndpointHandler {
   void open_needed_connections(TimePoint now);
   void close_surplus_connections(TimePoint now);
   Duration get_retry_interval(TimePoint now) const;
+  bool has_backed_off(TimePoint now, const Connection& connection) const;
   TimePoint draw_poll_time(TimePoint now);
   size_t count_connections(State state) const;
 
@@ -110,6 +112,7 @@ class ReplicaConnections final : private link::EndpointHandler {
   std::vector<Connection> connections_;
   bool is_watching_ = false;
   bool has_requests_ = false;
+  bool may_back_off_ = true;
   // When the set of open connections is next reviewed.
   TimePoint review_time_ = kNever;
   // When the client last began a request or had to register a watch.

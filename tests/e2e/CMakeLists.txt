@@ -11,3 +11,5 @@ foreach(test_file IN LISTS test_files)
   set_tests_properties(${name} PROPERTIES
     LABELS e2e PROCESSORS 4 TIMEOUT 600 ENVIRONMENT LISTCAST_BUILD_DIRECTORY=${PROJECT_BINARY_DIR})
 endforeach()
+# If its Python proxy stalls for 75 ms, the relays reroute the stream that it measures.
+set_tests_properties(e2e.copy_count PROPERTIES RUN_SERIAL TRUE)

@@ -352,6 +352,28 @@ TEST_P(PartitionTest, PartitionedMemberCatchesUpWithinTwoSeconds) {
   }
 }
 
+TEST_P(PartitionTest, SenderCatchesUpWithinTwoSecondsWithoutPushes) {
+  backoff_call_count = GetParam();
+  network.delay = 170ms;
+  start_cluster();
+  TestClient& alice = join("alice");
+  alice.core->set_call_has_senders(network.now, true);
+  for (const Duration outage : {50s, 70s, 200s, 310s}) {
+    isolate_host(alice.port);
+    TestClient& bob = join("bob");
+    bob.core->set_heard_member_source(
+        [&](TimePoint) { return std::vector{alice.core->get_member_id()}; });
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      kill_node(index);
+      start_node(index);
+    }
+    run_for(outage);
+    heal_network();
+    EXPECT_TRUE(wait_until([&] { return alice.core->get_roster() == bob.core->get_roster(); }, 2s));
+    run_for(20s);
+  }
+}
+
 TEST_P(PartitionTest, RequestAfterAPartitionDoesNotWaitForTheNextPoll) {
   backoff_call_count = GetParam();
   start_cluster();
