@@ -35,7 +35,7 @@ was not built. The full size moved to 100 machines instead.
 
 Members without media notice a dead relay at their next keepalive, so their reaction is spread over 10 s.
 
-## 4. Site return, not solved
+## 4. Site return, first attempts
 
 | Version | Directory datagrams/s 15 s after the return | Delivery in unaffected canary flows | Worst gap |
 |---|---|---|---|
@@ -71,3 +71,38 @@ nothing was changed.
 Two throughput runs each had a 1.5 s video gap at second 7 of a minute, which looked like a periodic job. A run timed
 to avoid that second had its gap at 11 s. They were random 250 ms stalls, which the SDK's rate control read as
 congestion; [rate-control.md](rate-control.md) has that controller.
+
+## 7. Site return, solved
+
+[relay-control-traffic.md](relay-control-traffic.md) has the redesign. With it the return settled on 100 machines, but
+flows lost about 1% during ten seconds, and delivery over the run was 99.88%. The guess was flapping links. The histories showed
+otherwise: every client examined had gone back to the restarted site after 2 to 4 s, while its three machines were
+saturated by 110,000 handshakes of idle clients.
+
+13 machines with the same load per relay reproduced it (99.53%). After an outage of over 10 s, clients with media now
+return after 5 to 10 s instead of 1 to 2 s. Delivery was then 100%, on 13 machines and in two runs on 100. Slowing the
+relays' handshakes instead was not built: it would also slow the clients with media after a quick restart.
+
+Sections 2 and 5 were overturned too: [one-machine.md](one-machine.md), [directory-load.md](directory-load.md).
+
+## 8. What bounds the load balance
+
+The 1.55 of the first runs counted primaries in a site with 70 clients per relay, and was 1.67 before the loss. It is the
+variance of hashing a few calls of uneven size, not an effect of failover. An idle client costs each of its three relays
+the same, so the runs now count attachments: at most 1.36 in the outage and 1.46 before it. **Placement did not change.** With full
+media the model gives 1.70 for one such site, where the busiest relay needs 0.4 cores. With relays in proportion to participants it
+gives 1.06 to 1.48.
+
+Moving calls off a busy relay was designed and not built. Siblings' loads would be up to 5 s old, so after a site loss
+every relay would believe itself above the mean. A call of twelve is also a third of such a relay's load, so it
+could move on from relay to relay.
+
+## 9. What bounds validity and throughput on separate machines
+
+- **Lateness follows steal time.** In one 10-machine run, machines that lost under 0.12 cores were 0.4 to 1.1 ms late at p99, and those
+  that lost 0.2 to 0.7 were 1.5 to 4.5 ms late. One late machine in a hundred makes a run invalid.
+- **Idle-priority spinners**, meant to keep the virtual CPUs scheduled, made it worse: the median generator was 13 to 14 ms late in three
+  runs, against 0.9 to 4.0 ms in four simultaneous runs without them.
+- **Eight cores per participant machine** went with a fall of the median generator's lateness from 3.6 to 1.7 ms. The lab changed as well.
+- **The tunnels drop.** During a run at the higher load, plain UDP echoes between the same machines took up to 180 ms and lost up to
+  9 of 1,000, only between pairs that carried media. The SDK takes that for congestion, which it is.
