@@ -50,6 +50,7 @@ Each row adds to the previous one, and also includes other work on [relays](scal
 | Relays at nice +4 on their own CPUs | 14, 3, 15 | 1.1, 1.6 | Valid; gap 1.3 s at the return |
 | Return spread over 30 s, nice +3 | 14, 3, 15 | 2.6, 3.0 | Every check passes. 8% steal. |
 | The same with the default four workers | 14, 3, 15 | 1.0, 12 | One more relay core and 50% more proxy datagrams; gap 1.4 s. So relays keep one worker. |
+| One worker; calls with media also return later. Three runs. | 14, 3, 15 | 0.7 to 0.9, 0.6 to 0.8 | Valid, and every check passes. At most 2% steal. |
 
 ## The lab
 
@@ -89,5 +90,8 @@ slower than libsodium's (50 against 40 µs).
 ## What still fails
 
 - The machine is 80% busy at the peak, so a host that withholds CPU time makes the run invalid.
-- `--reduced` keeps 600 relays and every canary call, and needs 14 cores. On 8 it collapses.
+- `--reduced` keeps 600 relays and every canary call, and needs 13 cores. On 8 it collapses.
 - A direct fallback of 176 participants is 3.9 ms late on 8 vCPUs, with the four threads that the generator may use.
+  On 32 it is 0.4 ms late.
+- Members without tracks move back 15 to 60 s after a restart, which is after the scenario ends. That load was not
+  measured on one machine.

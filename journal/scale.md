@@ -24,7 +24,7 @@ costs about 110 datagrams, where the trace had suggested over 1,000, and 5,000 m
 A keepalive wakes a sleeping relay, and a wakeup costs tens of microseconds in these machines. A quarter of the
 target (160 relays, 50,000 clients, 375 joins per second) overloaded 8 cores before the site was killed. Letting
 idle relays read on a 20 ms tick would save most wakeups, but only helps a test, since real relays are not idle. It
-was not built. The full size moved to 100 machines instead.
+was not built at first, and the full size moved to 100 machines. [one-machine.md](one-machine.md) has how it came to fit.
 
 ## 3. Site loss
 
