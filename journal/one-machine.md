@@ -90,6 +90,7 @@ slower than libsodium's (50 against 40 µs).
 ## What still fails
 
 - The machine is 80% busy at the peak, so a host that withholds CPU time makes the run invalid.
+- The quarter scale no longer collapses on 8 vCPUs, but is invalid at 7.4 ms.
 - `--reduced` keeps 600 relays and every canary call, and needs 13 cores. On 8 it collapses.
 - A direct fallback of 176 participants is 3.9 ms late on 8 vCPUs, with the four threads that the generator may use.
   On 32 it is 0.4 ms late.
