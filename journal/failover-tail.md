@@ -87,6 +87,17 @@ kind in it was traced. Simulated, `relay_faults` seeds only; other parts of the 
 | 10 and 11 | about 55,000 | 9 | 2 | 1,056 ms |
 | 12 to 14 | 85,955 | about 6 | 2 | 1,080 ms |
 | 15 and 16 | about 16,000 | 1 | 0 | 860 ms |
+| 17, and the corrections below (`0bd0c92`) | 28,733 | 1 | 0 | 792 ms |
+
+Measured with `relay-series-peak` at 40 calls on 8 cores, the two versions alternated on seeds 1 to 3. Each cell is the
+worst flow's gap over 20 faults, in ms: median / p90 / maximum.
+
+| Version | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| 0.1.0 | 280 / 303 / 369 | 285 / 332 / 362 | 268 / 325 / 365 |
+| `602809f` | 231 / 235 / 267 | 232 / 237 / 297 | 229 / 234 / 262 |
+
+The remaining 230 ms are the client's 150 ms timeout, two frame intervals and its home link.
 
 8. **The sender uses what it knows.** Two clients of a one-relay site both move 170 ms away. Their entries still
    name the dead relay, and the new relay's link to it is idle, so it needs a round trip plus 150 ms to fail. A sender
@@ -133,3 +144,6 @@ The longest gaps need a site of one relay whose standby is in a distant site. St
 call, not by measured delay. A cut between two sites at 340 ms is slow because the detours through both sites' other
 relays are tried first, and their idle links need a round trip to fail. Preferring a third site would lengthen the gap
 of the far more common single failure.
+
+The maximum of `site-cut` rose from 558 to 685 ms since 0.1.0, while its median fell from 526 to 488 ms. The cause is
+not known.
