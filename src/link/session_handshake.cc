@@ -64,9 +64,11 @@ void Session::handle_handshake_response(TimePoint now, ByteView datagram) {
     ++endpoint_.statistics_.authentication_failure_count;
     return;
   }
+  // repeat_handshake_request can precede the first scheduled request, which sets send_time.
+  const TimePoint send_time = attempt_->send_count == 0 ? now : attempt_->send_time;
   // After a repetition it is unknown which request was answered, so allow for the previous one.
   const Duration rtt =
-      now - attempt_->send_time + (attempt_->send_count > 1 ? kFirstRetryInterval * 5 / 4 : 0ns);
+      now - send_time + (attempt_->send_count > 1 ? kFirstRetryInterval * 5 / 4 : 0ns);
   attempt_.reset();
   begin_epoch(*result);
   statistics_.smoothed_rtt = std::clamp(rtt, 0ns, kMaxInitialRtt);
