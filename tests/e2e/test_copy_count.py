@@ -36,8 +36,9 @@ def test_sender_uploads_one_copy_and_one_crosses_each_branch(
             request.wait()
         for receiver in receivers:
             receiver.read_event(listcast.Track, timeout=30)
-        # Lets the members finish exchanging their in-band state and probing their paths.
-        time.sleep(1)
+        # Lets the members finish exchanging their in-band state and probing their paths. Also
+        # outlasts the time for which a sender avoids a standby relay that has just started.
+        time.sleep(4)
 
         initial_counts = home_links.byte_counts.copy(), relay_links.byte_counts.copy()
         for _ in range(PACKET_COUNT):
