@@ -27,6 +27,9 @@ over 9.5 simulated seconds of up to 15 relays.
 | `-entropic=0` | 103 | |
 | Also 3 relays, 3 clients and 2.8 s | 179 | 22,361 |
 
+The faster target found an overflow after about 1,800 runs: a handshake response that arrived before the first
+scheduled request subtracted an unset send time. Only the fuzzer covers that case.
+
 ## systemd
 
 The packages were installed in a minimal Debian 12 virtual machine (QEMU, systemd 252, no network). Seven units
