@@ -221,6 +221,18 @@ def blame_link_of_dead_relay(builder):
     builder.add_verdicts(RELAY_LINK, 12)
 
 
+@expect_failures()
+def blame_downlink_of_paused_client(builder, kind="downlink"):
+    builder.add_fault(10, "pause", participants=[0])
+    builder.add_fault(12, "resume", participants=[0])
+    builder.add_verdicts({**UPLINK, "kind": kind}, 13)
+
+
+@expect_failures("P7 blamed hop has drops")
+def blame_uplink_of_paused_client(builder):
+    blame_downlink_of_paused_client(builder, kind="uplink")
+
+
 @expect_failures("P8 refused join never applies")
 def apply_refused_join(builder):
     builder.add_request(5, 2, "join", "refused")

@@ -48,6 +48,8 @@ def check_blame(history: History, timeline: Timeline) -> Check:
     for hop, verdicts in group_by_hop(history.events["verdict"]).items():
         drops = [(sample["from_ns"] / 1e9, sample["time"]) for sample in samples[hop]
                  if sample["dropped_count"]]
+        if hop[0] == "downlink":  # The history lacks the drops at a paused client's socket.
+            drops += timeline.downtime[hop[1]]
         times = [verdict["time"] for verdict in verdicts if verdict["is_loss"]]
         wrong = [time for time in times if not has_overlap(drops, time - BLAME_MEMORY_S, time)
                  and not (hop[0] == "relay"
