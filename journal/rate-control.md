@@ -142,3 +142,7 @@ limit in 7 of 20 joins with dead local relays. Only a measured or budgeted rate 
 
 **Two videos on 4 Mbps** were not achieved. With headers they take 3.18 Mbps and eleven audio tracks 0.69, or 97% of
 the link, which equals the pacing rate. Holding audio to share datagrams with video would give about 91% (computed).
+
+**Still open.** `degraded-relays` offered 0.99 times the uplink in my one run after these changes, but 1.69 times in a
+later valid run of the independent check, which is worse than any run before them. The simulated joiner therefore misses
+a cause, and a regression is not excluded. That check also saw 1.23 times once in a mixed call. Neither is diagnosed.
