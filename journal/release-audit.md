@@ -28,7 +28,9 @@ over 9.5 simulated seconds of up to 15 relays.
 | Also 3 relays, 3 clients and 2.8 s | 179 | 22,361 |
 
 The faster target found an overflow after about 1,800 runs: a handshake response that arrived before the first
-scheduled request subtracted an unset send time. Only the fuzzer covers that case.
+scheduled request subtracted an unset send time. Only the fuzzer covers that case. Two of seven further
+8-minute runs stopped on the simulated client's own assertion that a send succeeds: its roster lacked the publish grant,
+which the null cipher lets a mutation alter. That error now fails a simulation, but not the fuzzer.
 
 ## systemd
 

@@ -241,6 +241,10 @@ void ClientProcess::send_packet(uint8_t track, bool is_video, size_t size, Packe
                      core_->get_member_id().value_or(0), track, sequence},
                     payload);
   const SendResult result = core_->send(read_clock(), track, payload, flags);
+  // Fails a simulation but not the fuzzer, which can alter a grant on its way between replicas.
+  if (result.error == ErrorCode::kPermissionDenied) {
+    return get_world().add_failure(fmt::format("{} lost its publish grant", get_name()));
+  }
   if (result.error != ErrorCode::kOk || result.sequence != sequence) {
     throw std::runtime_error(fmt::format("{} sent sequence {}, expected {}, with error {}",
                                          get_name(), result.sequence, sequence,
