@@ -243,6 +243,7 @@ void ClientProcess::send_packet(uint8_t track, bool is_video, size_t size, Packe
   const SendResult result = core_->send(read_clock(), track, payload, flags);
   // Fails a simulation but not the fuzzer, which can alter a grant on its way between replicas.
   if (result.error == ErrorCode::kPermissionDenied) {
+    --next_sequences_[{incarnation_, track}];
     return get_world().add_failure(fmt::format("{} lost its publish grant", get_name()));
   }
   if (result.error != ErrorCode::kOk || result.sequence != sequence) {
