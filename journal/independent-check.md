@@ -1,65 +1,74 @@
 # Independent check
 
-The product, its tests and `lab/check` share authors, so they can share a wrong assumption. A second
-author wrote [another checker](../docs/independent-check.md) and eleven scenarios from the requirements
-and documents alone. All figures are measured on real processes, on 8-core VMs. The host took about a tenth
-of their busy time, so many runs were over the 2 ms lateness limit. Such a run still counts for safety, but
-not for timing.
+The product, its tests and `lab/check` share authors, so they can share a wrong assumption. Two other authors, one
+for 0.1.0 and one after it, wrote [another checker](../docs/independent-check.md), thirteen scenarios and a
+generator of random ones from the requirements and documents. The second also read the changes to `lab/` and the
+tests, to review them. All figures are measured on real processes, mostly with 150 to 400 participants, nearly
+all on 8-core VMs. Their host withheld about 7% of their busy time, so many runs were over the 2 ms lateness limit.
+Such a run still counts for safety, but not for timing.
 
 ## Final runs
 
-Commit 1c3c05c, each of the eleven scenarios once with its own seed. Nine runs are valid; `quiet-members` and
-`site-flapping` were 2.04 and 3.28 ms late. **Five scenarios pass both checkers**: `failover-without-directory`,
-`participant-outages`, `rolling-failures`, `single-relay-sites` and `unusual-media`. The other six show the
-findings below, and are kept as they are.
+| Commit | Scenarios | Runs | Valid | Pass both checkers | Failed |
+|---|---|---|---|---|---|
+| 676ff90 | Random seeds 2000 to 2055 | 56 | 25 | 55 | `fallback-2041` |
+| 676ff90 | `scenarios/independent` | 13 | 4 | 10 | `quiet-members`, `fallback-during-outages`, `site-flapping` |
+| 676ff90 | Five of the invalid ones again, on a larger machine | 5 | 4 | 3 | `quiet-members`, `fallback-during-outages` |
+| d28bfaf | `scenarios/independent` | 13 | 11 | 10 | `quiet-members`, `fallback-during-outages`, `degraded-relays` |
+| 3188dca | `scenarios/independent` | 13 | 6 | 10 | The same three |
+
+The totals of the first two rows:
 
 | Check | Cases | Violations |
 |---|---|---|
-| P1: majority; linearizability | 16,511 acknowledgements | 0 |
-| P1: saved change persists | 159,872 pairs of change and roster | 8, in `membership-races` |
-| P1: one roster per version; no unrequested removal | 53,274 rosters; 6,759 incarnations | 0 |
-| P2: senders apply in 2 s; no roster reverts | 54,913; 46,536 | 0 |
-| P2: members that send nothing | 12,360 | 68, in `quiet-members` |
-| P3 | 21,461 pairs of leave and flow | 0 |
-| P4 | 45,497 flows | 0 |
-| P5 | 51,732 periods of a flow | 0. The worst gap after one relay died, paused or was cut off was 759 ms. |
-| P6: by hop; by flow | 216; 2,744 | 0 |
-| P7 | 713 blamed hops | 0 |
-| P8: refusals; outcome in 3 s; delivery | 6,281 members; 7,361 joins; 27.9 million packets | 0 |
-| C5: uplink load | 526 participants | 5, in `fallback-during-outages` and `degraded-relays` |
+| P1: majority; linearizability | 105,460 acknowledgements | 0 |
+| P1: saved change persists | 929,288 pairs of change and roster | 0 |
+| P1: one roster per version; no unrequested removal | 307,986 rosters; 46,674 incarnations | 0 |
+| P2: applied in 2 s in calls with media; no roster reverts | 177,745; 258,364 | 0 |
+| P2: calls without media | 248,866 | 29, in `quiet-members` |
+| P3 | 52,687 pairs of leave and flow | 0 |
+| P4 | 142,594 flows | 0 |
+| P5 | 143,921 periods of a flow | 0 |
+| P6: by hop; by flow | 490; 6,645 | 0 |
+| P7 | 2,800 blamed hops | 0, after the last [correction](#corrections-to-this-checker-and-its-scenarios); 4 before it |
+| P8: refusals; outcome in 3 s; delivery | 45,153 members; 46,643 joins; 58.3 million packets | 0 |
+| C2: delivery beside a failure | 23.9 million packets | 0 |
+| C4: no directory burst | 4 site failures, with about 1,600 clients each | 0 |
+| C5: audio without relays; uplink load | 19,621 periods; 1,584 participants | 1; 1 |
 
-## Earlier runs
+The lab's worst gap over these rows and d28bfaf's was 700 ms after one relay died, paused or was cut off, and 893 ms
+for a site. The 20 random attribution checks took 1.3 to 13.4 s, with a median of 2.2 s.
 
-| Commit | Scenarios | Runs | Valid |
-|---|---|---|---|
-| 3ae6182 to 1a44f5a | `scenarios/independent` | 24 | 13 |
-| f37228b | Random: one relay, site or client fault every 10 to 13 s, most with a directory fault, and bursts of requests | 36 | 26 |
-| 1a44f5a and 186b7c1 | Random: a fault every 8 s, some with clients cut from all relays | 54 | 42 |
+## Open findings
 
-Two or three random runs shared a VM. Their generator was a throwaway script and is not kept. About 65
-variants of the scenario keys were also parsed or run: none that the format clearly allows was rejected.
+| Finding | Evidence |
+|---|---|
+| In a call without any track, a member misses P2's 2 s after a NAT rebinding | `quiet-members`, every run: 5.9 to 9.2 s. It is documented, and P2 says "sender", but `membership_apply_max_ms` counts every member. |
+| The load offered can exceed a 5 Mbps uplink while other members have no relay | `fallback-2041`, one of two valid runs: 1.23 times for 2 s, and 307 datagrams dropped. That member kept its relay and has only 0.3 Mbps of its own, so it was presumably forwarding. |
+| The same on a 2 Mbps uplink with a 1.5 Mbps downlink | `degraded-relays`: 1.69 times in the first 4 s of video in the valid run of d28bfaf, while the downlink dropped over 80%. 1.11 on 3188dca. The worst run before 0.1.0 had 1.10. |
+| A NAT rebinding during a full fallback interrupts audio for just over 1 s | `fallback-during-outages`, every run: 1.002 s on one flow. C5 names no time; the 1 s limit is this checker's, and stays. |
+| A bursty 2% uplink whose owner changes relays twice is named late | `site-flapping`, two invalid runs: 21 s after the join and 15 to 16 s after the first drop. It carries only audio. |
+| An overloaded relay can shed one video track for over 1 s | 2.2 s in one of seven runs just after 9dd53ab, at a quota of 0.8; none in the final runs. P5 does not name overload. |
+| 95% loss between two sites can cause a gap above 1 s | `degraded-relays`: 1.02 s in an invalid run |
+| A client that joins while its only local relay is paused delivers its first audio packet 1 s late | 1.35 s from API to API, in two of two runs at 340 ms round trips |
+| A join can take 3.2 s while one replica cannot send to clients | `directory-faults-1221`, two of two runs. The 3 s limit is the generator's, not a promise. |
 
-## Findings
+## Fixed findings
 
-| Finding | Evidence | State |
+Before the final runs, 308 runs (182 valid) followed the changes after 0.1.0. Most were random.
+
+| Finding | Evidence | Fix |
 |---|---|---|
-| After leave, join and leave in quick succession, the second leave is reported as saved while the first is pending and the participant is still in the roster | `membership-races`. In the two cases traced, the first leave was saved 2.1 and 5.2 s later. | Fixed after these runs: the second leave now waits for the first. A unit test and 4,000 simulator seeds cover the fix; this scenario was not repeated. |
-| A NAT rebinding during a full fallback stops that client's audio until a relay returns | `fallback-during-outages`, every run | Open; a documented limit of C5 |
-| A member that neither sends nor receives misses P2's 2 s after a NAT rebinding | `quiet-members`: 7.8 to 9.2 s | Open; documented. P2 says "sender", but `membership_apply_max_ms` counts every member. |
-| A site that is cut off one way fails over slowly | `site-flapping`: 1.2 to 1.9 s in five runs, of which one is valid (1.2 s) | Open. 1 s is a goal, not a promise. |
-| A running member expired 2.1 s after a pause of 96 s | `participant-outages`, seed 202 | Open; now documented |
-| The load offered exceeds the uplink by up to 10% for 2 s: when a fallback starts or ends, and when a 2 Mbps client starts video | `fallback-during-outages`, `degraded-relays` | Open |
-| A relay with 5% of its CPU, or 95% loss between two sites, can cause a gap above 1 s | Audio 1.08 s and video 1.001 s in two random runs; 1.6 s in `degraded-relays`. Video stopped for 4.8 s at a 30% quota in an invalid run. | Open. P5 does not name overload. |
-| A join that a leave had cancelled was reported as saved with a member id that was never its own | Join, leave and join within 250 ms, one random run | Fixed in d1e0fee |
-| A restarted client that leaves before its join is sent gets "saved", but its previous incarnation stays in the call | One random run; media went to the dead address for over 25 s | Open |
-| The return to a shorter route drops the packets in flight (inferred: 110 packets sent at one instant, with no fault) | One random run | Open; documented |
-| The lab recorded rosters without filters, and counted path MTU probes as drops, so a reverted filter or false blame on a home link could not fail | Every history | Fixed |
-| `lab/check` failed correct runs: a directory still dead at the end, a fully lossy link named as unreachable, a repeated join after a refusal | Three runs | Fixed |
-| `lab/check` demands a verdict on a faulted link that carries only keepalives | `loss-without-directory`: 4 datagrams per second, 3 drops in all | Open |
-| `exclude_faulted_flows` misses a detour through the faulted link | `loss-without-directory`: ratio 0.9989 | Open; documented |
-
-`site-flapping` can also fail its 15 s attribution check through no fault of the product: with bursty 2% loss,
-an audio uplink once dropped a single packet in 18 s, and the format counts from time 0.
+| Of three overlapping leaves, the third was reported as saved with the first one's version, while the participant was still a member | `membership-races`: 8 violations of P1, which `lab/check` did not report. 0.1.0 has the same membership code: its fix for two leaves had passed a unit test and 4,000 simulator seeds, and the scenario had not been repeated. | fb3f9cc |
+| 30% loss in one direction cost flows in the other direction up to 3.6%, with no verdict | `lossy-feedback`: 56 cases. Lost feedback made the route flap. | ee5c283 |
+| Under a CPU quota, a relay shed ever more video | `overloaded-single-relay`: gaps of 4 to 16 s | 9dd53ab |
+| Video queued before the first attachment arrived 1 s late, and the next second was lost | A join during a relay pause | 9f2f163 |
+| A NAT rebinding during a full fallback stopped audio until a relay returned; the end of a fallback exceeded the uplink | `fallback-during-outages`: 1.17 times | 20ac546 |
+| A site that was cut off one way failed over in 1.2 to 1.9 s | `site-flapping` | ffe8620 |
+| A running member expired 2.1 s after a long pause; a restarted client's early leave left its previous member | Seen before 0.1.0, and in no later run. Those two runs were not repeated. | fb3f9cc |
+| `lab/check` timed an idle link of a lossy site pair from the start of the fault | 16.1 s, of which 13 s passed before any drop | 5352872 |
+| `lab/check` demanded a verdict on a link with only keepalives, and missed detours in `exclude_faulted_flows` | `loss-without-directory` | 94e1071 |
+| A cancelled join was reported as saved with another member id; the lab recorded rosters without filters, and MTU probes as drops; `lab/check` failed three correct runs | 114 runs | Before 0.1.0 |
 
 ## Corrections to this checker and its scenarios
 
@@ -76,7 +85,39 @@ Each followed a reported violation that the history showed to be none.
 One correction made it stricter. Any earlier 60 s of silence excused a removal, so `lab/check` found the
 late expiry above and this checker did not.
 
+After 0.1.0, no existing scenario changed. The checks of C2, C4 and fallback audio are new, and silent members of a
+call with media are now held to P2 with the senders. These were mistakes of the new generator and of the checker:
+
+- 5,000 to 8,000 idle clients saturated the four cores of a run, with the lab over 100 ms late. Those families now
+  have 300 calls, so this check says nothing about larger clusters.
+- 1,472-byte payloads over a lossy link with an MTU of 1,280 gave 0.33% excess loss, and 0.04% with an MTU of 1,500.
+  That family now uses payloads that fit one datagram.
+- A faulted link had no media, because two small sites shared no call or a leave ended its only flow.
+- Seed 2042 blamed four downlinks without recorded drops. Their owners had been paused, and the history lacks the
+  drops at a paused client's socket. The format accepts drops "at a failed endpoint", and now this checker does.
+
 ## Review of changed tests
+
+The review after 0.1.0 read every changed or deleted line of `tests/`, `scenarios/`, `tools/` and `lab/check`.
+
+| Commit | Change | As strict? |
+|---|---|---|
+| 5cbe4ce | `test_copy_count` measures after 4 s instead of 1 s | No. It failed because a new rule sends media to the backup relay for about 1 s after the relays start, and it now skips that time. Its assertions are unchanged. |
+| d28bfaf | The 1.5 load goal of [scale](../docs/scale.md) counts attachments instead of primaries | No. Standbys carry no media, and placement did not change. The goal is still reported as missed by media load. |
+| 94e1071, 5745435 | Loss that no link explains justifies a verdict on a relay | Yes: the format says "real drop", and no product counter is read. This checker has no such allowance, and needed none in the final runs. |
+| 94e1071 | `exclude_faulted_flows` covers possible detours; a link with only keepalives needs no verdict | Yes by the format. It can exclude a flow that did not take the detour, because routes are not recorded. |
+| 5352872 | Each link of a site pair is timed from its first drop | Yes: one of them must still be named from the fault's start. |
+| 5eb9c0f | An unread call is `not_exercised` instead of a lost change | Yes: neither passes. |
+| e4647ff, 20ac546 | Lossy fallback: 95.5% over 18 s instead of 95% over 6 s | Yes, with its new 200 ms gap limit and loss throughout. |
+| f6cbbee | Advertisement schedule tests replaced | Yes: the mechanism is gone, its traffic is bounded end to end, and the failover limits are unchanged. |
+| d45f14f | The three-round-trip test runs at 200 ms instead of 100 ms | Yes: the old version also passes. |
+| 9caf802 | The soak limits write-ahead logs separately | Yes |
+| ce84be5 | The cluster fuzzer has 3 relays and 3 clients | Narrower topologies; equal edge coverage by its author's measurement |
+| f01d6b2 | A lost publish grant fails a simulation, but no longer aborts the fuzzer | Yes for the simulator. The fuzzer runs without authentication, so by its author's analysis a mutation can alter the grant. |
+| 753d99e, 6bb30fe, 6b4a388 | The splitter's reference model and the hold times follow new designs | Yes |
+| 94e1071 | `all-lossy` has its 200 calls again | Restored |
+
+Before 0.1.0:
 
 | Commit | Change | As strict? |
 |---|---|---|
@@ -84,7 +125,7 @@ late expiry above and this checker did not.
 | 1daf509 | Fallback of 12 members: at least 22 video flows instead of exactly 24 | No. Restored in a3f0ec2, after a fix of the estimator. |
 | 680b845 | Size-selective loss of 2% instead of 1.5% | No. Restored, and passes. |
 | f646b96 | `many-faults` with 45 calls instead of 75 | No. Restored, and passes. |
-| 12fde57 | `all-lossy` with 80 calls instead of 200 | No. The old load is too much for 8 cores, and is [unverified](loss-attribution.md#earlier-settings-run-again). |
+| 12fde57 | `all-lossy` with 80 calls instead of 200 | No. Restored in 94e1071. |
 | f1f714a | Two delivery windows end 0.5 s earlier | Yes: they counted packets in flight at the next fault, and the gap check still covers that time. |
 | 755305d | A client returns to its preferred replica in 310 s instead of 130 s | Looser, with a change of design. No promise depends on it. |
 | 025a4bc | No P2 limit in the new seeds with lossy home links | Yes for the existing seeds. P2 under loss is not simulated. |
