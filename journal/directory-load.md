@@ -88,6 +88,10 @@ next paragraph's, and the benchmark's `outage` phase measures it with every clie
 The new test also found an older miss: with restarted replicas 340 ms away, a sender needed up to 2,072 ms. The retry
 interval is now 500 to 600 ms instead of 600 to 900.
 
+The price, in one run with 200,000 senders: 1.7 million datagrams per second during a 30 s pause of all nodes, and up to
+15.8 s for a change after it. Every request finished within the 20 s phase, and saved changes were applied within 866 ms.
+Not tried: letting the members of a call that hear each other take turns to poll.
+
 A second loop is in the socket. It holds seconds of handshakes, which a node answered after their clients had given
 up. The node now drops by queue delay, handshakes first.
 

@@ -44,3 +44,21 @@ The first rule shed video when the sockets had not been empty for 5 ms throughou
 87% utilization, in the wave of keyframes at the start of a run, and whenever the host stalled: 5,000 to
 24,000 packets lost on healthy relays. The rule is now 50 ms throughout 500 ms (`batching.md`), or a receive buffer that
 is half full. Delay above the 10 ms limit for a moment is better than loss.
+
+## Sharing workers between threads
+
+Four cores carried only 2.5 times one. A call's cost grows with the square of its size, so 150 calls hash unevenly onto
+four workers, and at capacity the relay used just 2.4 of its cores. With one worker per thread nothing can move.
+
+I first planned to measure each worker and repack them periodically. Letting a thread with spare time run any worker that
+is overdue in the current tick needs no measurement, and also covers a stalled thread. The thread count now changes by one.
+
+| Measured on one machine, one search each | Participants | Cores used |
+|---|---|---|
+| One core | 308 | 0.78 |
+| Four cores, 4 workers | 757 | 2.4 |
+| Four cores, 16 workers | 1,164 | 3.5 |
+
+At 1,100 participants and 16 workers, alternated with 0.1.0, the p99 was 8.6, 8.3 and 9.1 ms against 10.0, 22.9 and 9.3. That
+includes the [prefetching](cache-misses.md). The default stays at four, because each worker adds ports, keepalives and
+thinner relay links: four already cost 2 to 4% more than two.
