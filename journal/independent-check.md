@@ -135,3 +135,16 @@ Before 0.1.0:
 The review searched the changes to `scenarios/` and `tests/` for altered numbers and assertions. It missed a
 second loosened home-link test, which its author reported and restored in a3f0ec2. It cannot see a test that
 was adjusted before its first commit, such as the [fallback at 340 ms](rate-control.md).
+
+## Repetition on the last product commit
+
+At 8e5dbfd, the 13 scenarios and 14 new random ones (seeds 5000 to 5013) ran eight at a time on 32 cores. 17 runs
+were valid. This checker found only the known faults: P2 in calls without media (45 of 75,625) and uplink load (3 of
+711, at most 1.09 times). Four further expectations failed in `listcast-lab`:
+
+| Run | Failure | Cause |
+|---|---|---|
+| `site-flapping`, invalid | An uplink was named after 19.3 s | It had dropped 4 of about 900 datagrams until second 22, so its loss was under 1%. |
+| Seed 5002 | Joins were still refused at the end | Inferred: seven calls took 100 leaves per second, above the limit of 180 departures per call in 20 s. |
+| Seed 5001 | A join took 3,138 ms, against the scenario's 3,000 | Not traced. Two replicas were cut off during the join, with round trips up to 340 ms. |
+| Seed 5012 | An audio packet arrived 1,253 ms old | Inferred: it waited for a joiner's first attachment while a relay was paused. |
