@@ -9,16 +9,22 @@ function(listcast_add_subdirectories)
 endfunction()
 
 # Defines the static library listcast_<name> from the .cc and .proto files of the current directory,
-# apart from main.cc. The remaining arguments are the libraries it links.
+# apart from main.cc. RECURSIVE includes subdirectories. The remaining arguments are the libraries it
+# links.
 function(listcast_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  cmake_parse_arguments(PARSE_ARGV 1 library RECURSIVE "" "")
+  set(glob_mode GLOB)
+  if(library_RECURSIVE)
+    set(glob_mode GLOB_RECURSE)
+  endif()
+  file(${glob_mode} sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(listcast_${name} STATIC ${sources})
   target_include_directories(listcast_${name} PUBLIC
     ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR})
-  target_link_libraries(listcast_${name} PUBLIC ${ARGN})
+  target_link_libraries(listcast_${name} PUBLIC ${library_UNPARSED_ARGUMENTS})
 
-  file(GLOB proto_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src *.proto)
+  file(${glob_mode} proto_files CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src *.proto)
   set(output_directory ${PROJECT_BINARY_DIR}/generated)
   foreach(proto_file IN LISTS proto_files)
     string(REGEX REPLACE "\\.proto$" ".pb" stem ${output_directory}/${proto_file})

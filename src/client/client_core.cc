@@ -89,31 +89,31 @@ ErrorCode ClientCore::unpublish_track(TimePoint now, std::uint8_t track_id) {
 SendResult ClientCore::send(TimePoint now, std::uint8_t track_id,
                             std::span<const std::uint8_t> payload, PacketFlags flags) {
   const TrackCatalog::Entry* track = implementation_->settings.tracks.find_track(track_id);
-  Incarnation* incarnation = implementation_->find_incarnation();
+  MediaSession* media_session = implementation_->find_media_session();
   if (track == nullptr) return {ErrorCode::kUnknownTrack};
   if (payload.empty()) return {ErrorCode::kInvalidArgument};
   if (payload.size() > kMaxPayloadBytes) return {ErrorCode::kPayloadTooLarge};
   if (track->is_muted) return {ErrorCode::kTrackMuted};
-  if (incarnation == nullptr) return {ErrorCode::kNotJoined};
-  if (!incarnation->can_publish()) return {ErrorCode::kPermissionDenied};
-  return {ErrorCode::kOk, incarnation->send_packet(now, track_id, payload, flags)};
+  if (media_session == nullptr) return {ErrorCode::kNotJoined};
+  if (!media_session->can_publish()) return {ErrorCode::kPermissionDenied};
+  return {ErrorCode::kOk, media_session->send_packet(now, track_id, payload, flags)};
 }
 
 void ClientCore::flush(TimePoint now) {
-  if (Incarnation* incarnation = implementation_->find_incarnation())
-    incarnation->flush_sessions(now);
+  if (MediaSession* media_session = implementation_->find_media_session())
+    media_session->flush_sessions(now);
 }
 
 bool ClientCore::can_delay_reads() const {
-  const Incarnation* incarnation = implementation_->find_incarnation();
-  return incarnation != nullptr && !incarnation->may_relay_hold();
+  const MediaSession* media_session = implementation_->find_media_session();
+  return media_session != nullptr && !media_session->may_relay_hold();
 }
 
 ErrorCode ClientCore::request_keyframe(TimePoint now, std::uint32_t sender_id,
                                        std::uint8_t track_id) {
-  Incarnation* incarnation = implementation_->find_incarnation();
-  if (incarnation == nullptr) return ErrorCode::kNotJoined;
-  return incarnation->request_keyframe(now, MemberId{sender_id}, track_id);
+  MediaSession* media_session = implementation_->find_media_session();
+  if (media_session == nullptr) return ErrorCode::kNotJoined;
+  return media_session->request_keyframe(now, MemberId{sender_id}, track_id);
 }
 
 void ClientCore::set_video_preference(TimePoint now, std::string_view identity,
@@ -158,8 +158,8 @@ RelaySelection ClientCore::get_relays() const {
 
 ClientStatistics ClientCore::get_statistics() const {
   ClientStatistics statistics = implementation_->statistics;
-  if (const Incarnation* incarnation = implementation_->find_incarnation()) {
-    incarnation->fill_statistics(statistics);
+  if (const MediaSession* media_session = implementation_->find_media_session()) {
+    media_session->fill_statistics(statistics);
   }
   return statistics;
 }

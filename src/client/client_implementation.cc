@@ -31,7 +31,7 @@ ClientCore::Implementation::Implementation(ClientOptions options, DatagramSink& 
 void ClientCore::Implementation::handle_datagram(TimePoint now, const SocketAddress& source,
                                                  MutableBytes datagram) {
   if (link::get_channel(datagram) == link::Channel::kMedia) {
-    if (current_) current_->incarnation->handle_datagram(now, source, datagram);
+    if (current_) current_->media_session->handle_datagram(now, source, datagram);
     return;
   }
   for (const auto& membership : memberships_) {
@@ -45,13 +45,13 @@ void ClientCore::Implementation::handle_timeout(TimePoint now) {
     for (const auto& membership : memberships_) membership->directory.handle_timeout(now);
     process_events(now);
   }
-  if (current_) current_->incarnation->handle_timeout(now);
+  if (current_) current_->media_session->handle_timeout(now);
 }
 
 TimePoint ClientCore::Implementation::get_next_deadline() const {
   if (has_pending_events_) return TimePoint{};
   return std::min(directory_deadline_,
-                  current_ ? current_->incarnation->get_next_deadline() : kNever);
+                  current_ ? current_->media_session->get_next_deadline() : kNever);
 }
 
 RequestId ClientCore::Implementation::join(TimePoint now) {
@@ -60,15 +60,15 @@ RequestId ClientCore::Implementation::join(TimePoint now) {
   }
   const topology::Topology& topology = *options_.topology;
   auto membership = std::make_unique<Membership>(get_cluster(), sink_, random_);
-  membership->incarnation = std::make_unique<Incarnation>(
-      Incarnation::Dependencies{settings, membership->directory, has_pending_events_, sink_,
-                                random_, listener_, statistics},
+  membership->media_session = std::make_unique<MediaSession>(
+      MediaSession::Dependencies{settings, membership->directory, has_pending_events_, sink_,
+                                 random_, listener_, statistics},
       topology, topology::hash_call_name(claims.call),
       options_.site ? topology.find_site(*options_.site) : std::nullopt);
   current_ = memberships_.emplace_back(std::move(membership)).get();
   const membership::RequestId id = current_->directory.join(
-      now, {options_.token, current_->incarnation->get_public_key(),
-            current_->incarnation->get_locators(), settings.source_filter});
+      now, {options_.token, current_->media_session->get_public_key(),
+            current_->media_session->get_locators(), settings.source_filter});
   current_->join_id = id;
   return track_request(*current_, id, RequestKind::kJoin);
 }
@@ -127,14 +127,14 @@ ErrorCode ClientCore::Implementation::refresh_token(TimePoint now, std::string t
 void ClientCore::Implementation::set_topology(TimePoint now,
                                               std::shared_ptr<const topology::Topology> topology) {
   if (!topology) throw std::invalid_argument("topology is null");
-  if (current_) current_->incarnation->set_topology(now, *topology);
+  if (current_) current_->media_session->set_topology(now, *topology);
   options_.topology = std::move(topology);
   for (const auto& membership : memberships_) membership->directory.set_cluster(now, get_cluster());
   has_pending_events_ = true;
 }
 
 void ClientCore::Implementation::apply_settings(TimePoint now) {
-  if (current_) current_->incarnation->apply_settings(now);
+  if (current_) current_->media_session->apply_settings(now);
 }
 
 MembershipState ClientCore::Implementation::get_state() const {
@@ -142,8 +142,8 @@ MembershipState ClientCore::Implementation::get_state() const {
   return find_leaving_membership() ? MembershipState::kLeaving : MembershipState::kIdle;
 }
 
-Incarnation* ClientCore::Implementation::find_incarnation() const {
-  return current_ && current_->is_joined ? current_->incarnation.get() : nullptr;
+MediaSession* ClientCore::Implementation::find_media_session() const {
+  return current_ && current_->is_joined ? current_->media_session.get() : nullptr;
 }
 
 const membership::DirectoryClient* ClientCore::Implementation::find_directory_client() const {
@@ -193,9 +193,9 @@ void ClientCore::Implementation::transfer_leave(TimePoint now, Membership& membe
 }
 
 void ClientCore::Implementation::end_membership() {
-  Incarnation& incarnation = *std::exchange(current_, nullptr)->incarnation;
-  incarnation.stop_media();
-  statistics.failover_count += incarnation.get_failover_count();
+  MediaSession& media_session = *std::exchange(current_, nullptr)->media_session;
+  media_session.stop_media();
+  statistics.failover_count += media_session.get_failover_count();
   roster = {};
   settings.source_filter = {};
   public_source_filter = {};
@@ -219,11 +219,11 @@ void ClientCore::Implementation::process_events(TimePoint now) {
         end_membership();
         listener_.on_removed(to_public_reason(removal->reason));
       } else if (std::holds_alternative<membership::DirectoryUnreachable>(*event)) {
-        membership.incarnation->resend_state(now);
+        membership.media_session->resend_state(now);
       } else if (std::holds_alternative<membership::TicketChanged>(*event)) {
-        if (membership.is_joined) membership.incarnation->apply_ticket(now);
+        if (membership.is_joined) membership.media_session->apply_ticket(now);
       } else if (std::holds_alternative<membership::AddressChanged>(*event)) {
-        if (membership.is_joined) membership.incarnation->publish_new_address(now);
+        if (membership.is_joined) membership.media_session->publish_new_address(now);
       } else if (adopt_roster(now)) {
         // A copy, because a leave from within the callback clears the roster.
         listener_.on_roster_changed(RosterInfo(roster));
@@ -240,7 +240,8 @@ void ClientCore::Implementation::process_events(TimePoint now) {
 void ClientCore::Implementation::erase_finished_memberships(TimePoint now) {
   std::erase_if(memberships_, [&](const std::unique_ptr<Membership>& membership) {
     if (membership.get() == current_) return false;
-    if (membership->incarnation) std::exchange(membership->incarnation, {})->close_sessions(now);
+    if (membership->media_session)
+      std::exchange(membership->media_session, {})->close_sessions(now);
     return membership->open_requests.empty();
   });
   while (memberships_.size() > kMaxMembershipCount) {
@@ -293,7 +294,7 @@ bool ClientCore::Implementation::adopt_roster(TimePoint now) {
   const membership::DirectoryClient& directory = current_->directory;
   if (!directory.is_member() || directory.get_roster().version <= roster.version) return false;
   current_->is_joined = true;
-  current_->incarnation->apply_roster(now);
+  current_->media_session->apply_roster(now);
   roster = to_public_roster(directory.get_roster());
   return true;
 }

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "client/client_core.h"
-#include "client/incarnation.h"
+#include "client/media_session.h"
 
 namespace listcast::client {
 
@@ -28,7 +28,7 @@ class ClientCore::Implementation {
 
   MembershipState get_state() const;
   // Both return null unless the state is kJoined.
-  Incarnation* find_incarnation() const;
+  MediaSession* find_media_session() const;
   const membership::DirectoryClient* find_directory_client() const;
 
   auth::TokenClaims claims;
@@ -57,7 +57,7 @@ class ClientCore::Implementation {
     }
 
     membership::DirectoryClient directory;
-    std::unique_ptr<Incarnation> incarnation;
+    std::unique_ptr<MediaSession> media_session;
     std::vector<OpenRequest> open_requests;
     membership::RequestId join_id = 0;
     bool is_joined = false;

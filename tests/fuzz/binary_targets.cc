@@ -4,7 +4,7 @@
 #include "auth/ticket.h"
 #include "bridge/frame_marker.h"
 #include "bridge/rtp.h"
-#include "client/reorder_buffer.h"
+#include "client/receive/reorder_buffer.h"
 #include "link/handshake.h"
 #include "link/reassembler.h"
 #include "membership/roster_codec.h"

@@ -34,10 +34,10 @@ function(listcast_add_patched_simulator name source old_text new_text)
   listcast_add_simulator(${name} ${CMAKE_CURRENT_BINARY_DIR}/${name}.cc)
 endfunction()
 
-listcast_add_patched_simulator(sim_no_duplicate_filter reorder_buffer.cc
+listcast_add_patched_simulator(sim_no_duplicate_filter receive/reorder_buffer.cc
   "if (header.sequence < next_sequence_) return false"
   "if (header.sequence < next_sequence_) return output.deliver_packet(header.sequence, header.flags, payload), true")
-listcast_add_patched_simulator(sim_no_leave_filter stream_receiver.cc
+listcast_add_patched_simulator(sim_no_leave_filter receive/stream_receiver.cc
   "return is_accepted_" "return true")
 listcast_add_planted_bug_test(no_duplicate_filter P4 sim_no_duplicate_filter)
 listcast_add_planted_bug_test(no_leave_filter "P3 delivery_after_leave" sim_no_leave_filter)

@@ -1,4 +1,4 @@
-#include "client/media_header.h"
+#include "client/common/media_header.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/reorder_buffer.h"
+#include "client/receive/reorder_buffer.h"
 
 #include <gmock/gmock.h>
 

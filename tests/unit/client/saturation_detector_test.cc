@@ -1,4 +1,4 @@
-#include "client/saturation_detector.h"
+#include "client/rate/saturation_detector.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/stream_receiver.h"
+#include "client/receive/stream_receiver.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/uplink_allocation.h"
+#include "client/send/uplink_allocation.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,124 @@
+// What a client knows about the other members of its call.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <functional>
+#include <memory>
+
+#include "client/control/control_channel.h"
+#include "client/receive/stream_receiver.h"
+#include "link/session.h"
+#include "membership/roster.h"
+#include "wire/records.h"
+
+namespace listcast::client {
+
+inline constexpr size_t kMaxPeerCount = wire::kMaxReceiverCount;
+// Bit i stands for the peer in slot i.
+using PeerMask = uint16_t;
+// Bit i stands for track id i.
+using TrackMask = uint16_t;
+static_assert(kMaxPeerCount <= 16 && kMaxTracksPerMember <= 16);
+
+constexpr uint16_t to_bit(size_t index) {
+  return 1 << index;
+}
+
+// How media reaches a peer.
+enum class Route : uint8_t { kNone, kRelay, kDirect };
+
+struct Peer {
+  Peer(size_t slot_index, const membership::Member& roster_member, Listener& listener,
+       ClientStatistics& statistics)
+      : slot(slot_index),
+        member(roster_member),
+        receiver(roster_member.id, roster_member.identity, listener, statistics) {}
+
+  // Returns the established direct session that both ends prefer, or null.
+  link::Session* find_direct_session() const {
+    for (link::Session* session : direct_sessions) {
+      if (session != nullptr && session->is_established()) return session;
+    }
+    return nullptr;
+  }
+
+  const size_t slot;
+  // As in the roster, except that the locators are the newest from any source.
+  membership::Member member;
+  // Whether the roster lets it receive this client's media.
+  bool is_subscribed = false;
+  Route route = Route::kNone;
+  TimePoint last_receive_time = TimePoint::min();
+  StreamReceiver receiver;
+
+  ControlChannel channel;
+  // What the peer last told this client.
+  proto::PeerState remote_state;
+  // What this client tells the peer; see proto::PeerState.
+  TrackMask withheld_tracks = 0;
+  TrackMask declined_tracks = 0;
+  uint32_t forwarding_offer_kbps = 0;
+  std::vector<uint32_t> keyframe_request_counts;
+  // The state version that first named the current forwarder.
+  uint64_t forwarder_state_version = 0;
+
+  // The session that the lower member id initiated, then the one that the higher initiated.
+  std::array<link::Session*, 2> direct_sessions{};
+  TimePoint direct_retry_time = kNever;
+  uint8_t direct_retry_count = 0;
+  TimePoint direct_close_time = kNever;
+  std::optional<Key> shared_secret;
+  std::optional<SocketAddress> punched_address;
+  TimePoint punch_time;
+};
+
+// Holds each peer in a slot that does not change while it is a member.
+class PeerTable {
+ public:
+  // Returns the peers in slot order. The result stays valid while other peers are removed.
+  absl::InlinedVector<std::reference_wrapper<Peer>, kMaxPeerCount> list_peers() const {
+    absl::InlinedVector<std::reference_wrapper<Peer>, kMaxPeerCount> peers;
+    for (const auto& peer : slots_) {
+      if (peer) peers.emplace_back(*peer);
+    }
+    return peers;
+  }
+
+  Peer* find_peer(MemberId id) const {
+    for (size_t slot = 0; slot < kMaxPeerCount; ++slot) {
+      if (ids_[slot] == id && slots_[slot]) return slots_[slot].get();
+    }
+    return nullptr;
+  }
+
+  Peer& get_peer(size_t slot) const { return *slots_[slot]; }
+
+  // Returns null if every slot is in use.
+  Peer* add_peer(const membership::Member& member, Listener& listener,
+                 ClientStatistics& statistics) {
+    for (size_t slot = 0; slot < kMaxPeerCount; ++slot) {
+      if (slots_[slot]) continue;
+      ids_[slot] = member.id;
+      slots_[slot] = std::make_unique<Peer>(slot, member, listener, statistics);
+      return slots_[slot].get();
+    }
+    return nullptr;
+  }
+
+  void remove_peer(size_t slot) { slots_[slot].reset(); }
+
+ private:
+  // A copy of the member ids, so that the lookup for a packet reads one cache line.
+  std::array<MemberId, kMaxPeerCount> ids_{};
+  std::array<std::unique_ptr<Peer>, kMaxPeerCount> slots_;
+};
+
+// Calls `handle_slot` with the index of each set bit of `mask`.
+template <typename Handler>
+void for_each_slot(PeerMask mask, Handler&& handle_slot) {
+  for (; mask != 0; mask &= mask - 1) handle_slot(static_cast<size_t>(std::countr_zero(mask)));
+}
+
+}  // namespace listcast::client

@@ -1,0 +1,113 @@
+#include "client/control/control_channel.h"
+
+#include <algorithm>
+
+namespace listcast::client {
+namespace {
+
+// A lost locator update prolongs a delivery gap, so it is repeated after the minimum, without
+// waiting for a round trip. The timeout doubles up to a maximum that still applies a roster within
+// 2 s of a healed partition.
+constexpr Duration kMinRetransmissionTimeout = 100ms;
+constexpr Duration kMaxRetransmissionTimeout = 800ms;
+constexpr Duration kMaxTracklessRetransmissionTimeout = 5s;
+constexpr uint32_t kMaxDoublingCount = 6;
+// The directory normally pushes a roster to every member within this time, so that comparing
+// versions finds no difference.
+constexpr Duration kRosterComparisonDelay = 300ms;
+// A peer that has not confirmed the roster by now gets a copy.
+constexpr Duration kRosterGossipDelay = 550ms;
+
+// A peer that has been silent for two round trips and this long may be idle behind a failed relay.
+// A message through its standbys makes it check.
+constexpr Duration kAllLocatorsDelay = 200ms;
+
+}  // namespace
+
+void ControlChannel::set_state(TimePoint now, std::string state, bool reports_failover) {
+  if (state_version_ > 0 && state == state_) return;
+  state_ = std::move(state);
+  ++state_version_;
+  if (reports_failover) failover_state_version_ = state_version_;
+  restart_retransmission(now);
+}
+
+void ControlChannel::resend_state(TimePoint now) {
+  ++state_version_;
+  restart_retransmission(now);
+}
+
+void ControlChannel::set_roster_version(TimePoint now, uint64_t version) {
+  if (peer_roster_version_ >= roster_version_) roster_lag_time_ = now;
+  if (is_synchronized()) {
+    attempt_count_ = 0;
+    send_time_ = kNever;
+  }
+  roster_version_ = version;
+  send_time_ = std::min(send_time_, now + kRosterComparisonDelay);
+}
+
+void ControlChannel::restart_retransmission(TimePoint now) {
+  attempt_count_ = 0;
+  send_time_ = now;
+}
+
+bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& message) {
+  acknowledged_version_ =
+      std::clamp(message.acknowledged_version(), acknowledged_version_, state_version_);
+  peer_roster_version_ = std::max(peer_roster_version_, message.roster_version());
+  if (!message.needs_reply() && timed_send_time_) {
+    round_trip_time_ = std::min(now - *timed_send_time_, kMaxRetransmissionTimeout);
+    timed_send_time_.reset();
+  }
+  unanswered_time_ = kNever;
+  if (message.needs_reply()) reply_time_ = now;
+  if (!message.has_state() || message.state_version() <= peer_state_version_) return false;
+  peer_state_version_ = message.state_version();
+  return true;
+}
+
+std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(TimePoint now) {
+  if (now < get_next_deadline()) return std::nullopt;
+  reply_time_ = kNever;
+  Transmission transmission;
+  proto::ControlMessage& message = transmission.message;
+  message.set_roster_version(roster_version_);
+  message.set_acknowledged_version(peer_state_version_);
+  if (is_synchronized() || now < send_time_) return transmission;
+
+  message.set_needs_reply(true);
+  timed_send_time_ =
+      unanswered_time_ == kNever && !timed_send_time_ ? std::optional(now) : std::nullopt;
+  unanswered_time_ = std::min(unanswered_time_, now);
+  if (acknowledged_version_ < state_version_) {
+    message.set_state_version(state_version_);
+    message.set_state(state_);
+  }
+  transmission.is_for_all_locators =
+      now - unanswered_time_ >= 2 * round_trip_time_ + kAllLocatorsDelay ||
+      acknowledged_version_ < failover_state_version_;
+  transmission.needs_roster =
+      peer_roster_version_ < roster_version_ && now >= roster_lag_time_ + kRosterGossipDelay;
+  send_time_ = now + get_retransmission_timeout();
+  ++attempt_count_;
+  return transmission;
+}
+
+TimePoint ControlChannel::get_next_deadline() const {
+  return is_synchronized() ? reply_time_ : std::min(reply_time_, send_time_);
+}
+
+Duration ControlChannel::get_retransmission_timeout() const {
+  const bool ends_gap = call_has_tracks_ && acknowledged_version_ < failover_state_version_;
+  const bool has_time_limit = call_has_tracks_ || peer_roster_version_ < roster_version_;
+  const Duration timeout = kMinRetransmissionTimeout + (ends_gap ? 0ns : round_trip_time_);
+  return std::min(timeout * (1 << std::min(attempt_count_, kMaxDoublingCount)),
+                  has_time_limit ? kMaxRetransmissionTimeout : kMaxTracklessRetransmissionTimeout);
+}
+
+bool ControlChannel::is_synchronized() const {
+  return acknowledged_version_ == state_version_ && peer_roster_version_ >= roster_version_;
+}
+
+}  // namespace listcast::client

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "client/control/control.pb.h"
+
+namespace listcast::client {
+
+// Keeps one peer's copy of this member's state, and the peer's roster version, up to date over an
+// unreliable path.
+class ControlChannel {
+ public:
+  struct Transmission {
+    proto::ControlMessage message;
+    // The peer's primary relay may be the reason why it has not answered.
+    bool is_for_all_locators = false;
+    // The peer has not got this member's roster from the directory in time.
+    bool needs_roster = false;
+  };
+
+  // Starts a new version if `state` differs from the current one. `reports_failover`: the peer may
+  // be unable to reach this member without it, and may have lost its own primary.
+  void set_state(TimePoint now, std::string state, bool reports_failover);
+  // Starts a new version with the same state.
+  void resend_state(TimePoint now);
+  // In a call without tracks, only a roster is urgent.
+  void set_call_has_tracks(bool has_tracks) { call_has_tracks_ = has_tracks; }
+  void set_roster_version(TimePoint now, uint64_t version);
+  // Sends what is unacknowledged at once, because a new path has become available.
+  void restart_retransmission(TimePoint now);
+
+  // Returns whether `message` carries a newer state of the peer.
+  bool handle_message(TimePoint now, const proto::ControlMessage& message);
+  std::optional<Transmission> poll_transmission(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+  uint64_t get_state_version() const { return state_version_; }
+  uint64_t get_acknowledged_version() const { return acknowledged_version_; }
+  bool has_peer_state() const { return peer_state_version_ > 0; }
+
+ private:
+  bool is_synchronized() const;
+  Duration get_retransmission_timeout() const;
+
+  std::string state_;
+  uint64_t state_version_ = 0;
+  uint64_t acknowledged_version_ = 0;
+  // The state version that last reported a failover.
+  uint64_t failover_state_version_ = 0;
+  uint64_t peer_state_version_ = 0;
+  uint64_t roster_version_ = 0;
+  uint64_t peer_roster_version_ = 0;
+  // Since when the peer's roster is not known to be as new as this member's.
+  TimePoint roster_lag_time_;
+  // When the oldest message that the peer has not answered was sent.
+  TimePoint unanswered_time_ = kNever;
+  TimePoint send_time_ = kNever;
+  TimePoint reply_time_ = kNever;
+  uint32_t attempt_count_ = 0;
+  bool call_has_tracks_ = true;
+  // Set while exactly one message is unanswered, so that its answer measures the round trip.
+  std::optional<TimePoint> timed_send_time_;
+  // Until it is measured, the longest that the promises cover.
+  Duration round_trip_time_ = 400ms;
+};
+
+}  // namespace listcast::client

@@ -1,0 +1,212 @@
+#include "client/control/control_plane.h"
+
+#include <algorithm>
+
+namespace listcast::client {
+namespace {
+
+// Media from a removed member is normal for this long, while packets and rosters are in flight.
+constexpr Duration kDepartureNotificationInterval = 600ms;
+constexpr size_t kMaxDepartedMemberCount = 4;
+
+bool is_valid_state(const proto::PeerState& state) {
+  TrackMask track_ids = 0;
+  for (const proto::Track& track : state.tracks()) {
+    if (track.id() >= kMaxTracksPerMember || (track_ids & to_bit(track.id())) != 0 ||
+        track.codec().size() > kMaxTrackLabelBytes || track.label().size() > kMaxTrackLabelBytes) {
+      return false;
+    }
+    track_ids |= to_bit(track.id());
+  }
+  return std::cmp_equal(state.relays_size(), membership::Locators{}.relays.size()) &&
+         std::ranges::all_of(state.relays(), [](uint32_t id) { return id <= kMaxRelayId; }) &&
+         std::cmp_less_equal(state.keyframe_request_counts_size(), kMaxTracksPerMember);
+}
+
+membership::Locators decode_locators(const proto::PeerState& state) {
+  membership::Locators locators{.version = state.locator_version()};
+  std::ranges::transform(state.relays(), locators.relays.begin(),
+                         [](uint32_t id) { return static_cast<RelayId>(id); });
+  SocketAddress address{.port = static_cast<uint16_t>(state.reflexive_port())};
+  if (state.reflexive_ip().size() == address.ip.size()) {
+    std::ranges::copy(state.reflexive_ip(), address.ip.begin());
+    locators.reflexive_address = address;
+  }
+  return locators;
+}
+
+TrackInfo describe_track(const Peer& peer, const proto::Track& track) {
+  return {to_integer(peer.member.id),
+          static_cast<uint8_t>(track.id()),
+          {track.is_video() ? TrackKind::kVideo : TrackKind::kAudio, track.codec(), track.label(),
+           static_cast<uint8_t>(track.simulcast_group()), static_cast<uint8_t>(track.layer())},
+          track.is_muted()};
+}
+
+const proto::Track* find_same_track(const proto::PeerState& state, const proto::Track& track) {
+  const auto found = std::ranges::find_if(state.tracks(), [&](const proto::Track& other) {
+    return other.id() == track.id() && other.generation() == track.generation();
+  });
+  return found != state.tracks().end() ? &*found : nullptr;
+}
+
+uint32_t get_keyframe_request_count(const proto::PeerState& state, int track_id) {
+  return track_id < state.keyframe_request_counts_size() ? state.keyframe_request_counts(track_id)
+                                                         : 0;
+}
+
+}  // namespace
+
+void encode_locators(const membership::Locators& locators, proto::PeerState& state) {
+  state.set_locator_version(locators.version);
+  for (const RelayId relay : locators.relays) state.add_relays(to_integer(relay));
+  if (!locators.reflexive_address) return;
+  state.set_reflexive_ip(std::string(as_text(locators.reflexive_address->ip)));
+  state.set_reflexive_port(locators.reflexive_address->port);
+}
+
+void merge_locators(const membership::Locators& update, membership::Locators& locators) {
+  const bool is_newer = update.version >= locators.version;
+  if (update.reflexive_address && (is_newer || !locators.reflexive_address)) {
+    locators.reflexive_address = update.reflexive_address;
+  }
+  if (!is_newer) return;
+  locators.version = update.version;
+  locators.relays = update.relays;
+}
+
+bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes) {
+  proto::ControlMessage message;
+  proto::PeerState state;
+  if (!message.ParseFromArray(bytes.data(), bytes.size()) ||
+      (message.has_state() && !(state.ParseFromString(message.state()) && is_valid_state(state)))) {
+    ++statistics_.malformed_record_count;
+    return false;
+  }
+  // The sender need not be known: the roster may be the one that introduces it.
+  if (message.has_roster_chunk() && message.roster_version() > directory_.get_roster().version) {
+    if (const auto roster =
+            roster_assembler_.add_chunk(sender, message.roster_version(), message.roster_chunk())) {
+      directory_.accept_signed_roster(now, as_bytes(*roster));
+    }
+  }
+  Peer* peer = peers_.find_peer(sender);
+  if (peer == nullptr) {
+    if (message.needs_reply()) notify_departed_member(now, sender);
+    return false;
+  }
+  peer->last_receive_time = now;
+  const bool awaited_forwarder_acknowledgement =
+      peer->channel.get_acknowledged_version() < peer->forwarder_state_version;
+  const bool has_new_state = peer->channel.handle_message(now, message);
+  if (has_new_state) apply_state(now, *peer, std::move(state));
+  next_deadline_ = std::min(next_deadline_, peer->channel.get_next_deadline());
+  return has_new_state || awaited_forwarder_acknowledgement;
+}
+
+void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state,
+                                 bool call_has_tracks) {
+  proto::PeerState& state = shared_state;
+  // A previous primary that is still listed works, although it may be isolated.
+  const bool reports_failover =
+      !published_relays_.empty() && published_relays_[0] != state.relays(0) &&
+      (call_has_tracks || std::ranges::count(state.relays(), published_relays_[0]) == 0);
+  published_relays_.assign(state.relays().begin(), state.relays().end());
+  for (Peer& peer : peers_.list_peers()) {
+    state.set_withheld_tracks(peer.withheld_tracks);
+    state.set_declined_tracks(peer.declined_tracks);
+    state.set_forwarding_offer_kbps(peer.forwarding_offer_kbps);
+    state.mutable_keyframe_request_counts()->Assign(peer.keyframe_request_counts.begin(),
+                                                    peer.keyframe_request_counts.end());
+    peer.channel.set_call_has_tracks(call_has_tracks);
+    peer.channel.set_state(now, state.SerializeAsString(), reports_failover);
+    next_deadline_ = std::min(next_deadline_, peer.channel.get_next_deadline());
+  }
+}
+
+void ControlPlane::resend_state(TimePoint now) {
+  for (Peer& peer : peers_.list_peers()) peer.channel.resend_state(now);
+  next_deadline_ = now;
+}
+
+void ControlPlane::handle_departure(const Peer& peer) {
+  compare_tracks(peer, {});
+  if (departed_members_.size() == kMaxDepartedMemberCount) {
+    departed_members_.erase(departed_members_.begin());
+  }
+  departed_members_.push_back({{.id = peer.member.id, .locators = peer.member.locators}});
+}
+
+void ControlPlane::notify_departed_member(TimePoint now, MemberId member) {
+  for (DepartedMember& departed : departed_members_) {
+    if (departed.member.id != member) continue;
+    if (departed.notification_time) {
+      if (now < *departed.notification_time) return;
+      send_roster(now, departed.member, nullptr);
+    }
+    departed.notification_time = now + kDepartureNotificationInterval;
+  }
+}
+
+void ControlPlane::handle_timeout(TimePoint now) {
+  if (now < next_deadline_) return;
+  next_deadline_ = kNever;
+  for (Peer& peer : peers_.list_peers()) {
+    if (const auto transmission = peer.channel.poll_transmission(now)) {
+      link::Session* direct_session = peer.find_direct_session();
+      if (transmission->needs_roster) send_roster(now, peer.member, direct_session);
+      router_.send_control(now, peer.member, direct_session,
+                           as_bytes(transmission->message.SerializeAsString()),
+                           transmission->is_for_all_locators);
+    }
+    next_deadline_ = std::min(next_deadline_, peer.channel.get_next_deadline());
+  }
+}
+
+void ControlPlane::apply_state(TimePoint now, Peer& peer, proto::PeerState state) {
+  const membership::Locators previous_locators = peer.member.locators;
+  merge_locators(decode_locators(state), peer.member.locators);
+  // What was sent to the old locators, or before the peer was attached, may be lost.
+  const bool is_first_state = peer.remote_state.relays().empty();
+  if (is_first_state || previous_locators.relays[0] != peer.member.locators.relays[0]) {
+    peer.channel.restart_retransmission(now);
+  }
+  compare_tracks(peer, state);
+  for (size_t id = 0; id < kMaxTracksPerMember; ++id) {
+    // A new receiver may have been listed, and sent a keyframe, before it was attached.
+    if ((is_first_state && peer.is_subscribed) ||
+        get_keyframe_request_count(state, id) !=
+            get_keyframe_request_count(peer.remote_state, id)) {
+      sender_.request_keyframe(now, id);
+    }
+  }
+  peer.remote_state = std::move(state);
+}
+
+void ControlPlane::compare_tracks(const Peer& peer, const proto::PeerState& state) {
+  for (const proto::Track& track : peer.remote_state.tracks()) {
+    if (find_same_track(state, track) == nullptr) {
+      track_events_.emplace_back(TrackEvent::kUnpublished, describe_track(peer, track));
+    }
+  }
+  for (const proto::Track& track : state.tracks()) {
+    const proto::Track* known = find_same_track(peer.remote_state, track);
+    if (known == nullptr || known->is_muted() != track.is_muted()) {
+      track_events_.emplace_back(known ? TrackEvent::kMuteChanged : TrackEvent::kPublished,
+                                 describe_track(peer, track));
+    }
+  }
+}
+
+void ControlPlane::send_roster(TimePoint now, const membership::Member& receiver,
+                               link::Session* direct_session) const {
+  proto::ControlMessage message;
+  message.set_roster_version(directory_.get_roster().version);
+  for (proto::RosterChunk& chunk : split_roster(directory_.get_signed_roster())) {
+    *message.mutable_roster_chunk() = std::move(chunk);
+    router_.send_control(now, receiver, direct_session, as_bytes(message.SerializeAsString()),
+                         false);
+  }
+}
+
+}  // namespace listcast::client

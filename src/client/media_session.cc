@@ -1,0 +1,450 @@
+#include "client/media_session.h"
+
+#include "client/paths/direct_records.h"
+
+namespace listcast::client {
+namespace {
+
+// While a local track is active, its rate is measured and the uplink reallocated this often.
+constexpr Duration kActiveUpdateInterval = 500ms;
+// A peer with usable locators has answered by then, in all but the most distant sites.
+constexpr Duration kIntroductionDelay = 400ms;
+// A failed site changes a member's standbys several times. Without tracks, one update to every peer
+// covers them all, about as late as a failed standby is noticed.
+constexpr Duration kTracklessStandbyDelay = 10s;
+// Every session reports the same rebinding, each after its own round trip.
+constexpr Duration kMigrationSettleTime = 500ms;
+
+// Only the other members of the call ever connect to a client.
+constexpr link::EndpointOptions kEndpointOptions{.max_session_count = 128,
+                                                 .max_handshakes_per_second = 100};
+
+}  // namespace
+
+MediaSession::MediaSession(const Dependencies& dependencies, const topology::Topology& topology,
+                           uint64_t call_hash, std::optional<topology::SiteIndex> home_site)
+    : dependencies_(dependencies),
+      key_pair_(crypto::KeyPair::generate(dependencies.random)),
+      rate_controller_(dependencies.sink, pacer_, peers_, attachments_),
+      endpoint_(kEndpointOptions, *this, rate_controller_, dependencies.random),
+      attachments_(topology, call_hash, home_site, endpoint_, dependencies.random),
+      direct_sessions_(key_pair_, peers_, endpoint_, rate_controller_),
+      router_(peers_, attachments_),
+      pacer_(router_),
+      sender_(dependencies.settings.tracks, peers_, pacer_, dependencies.listener,
+              dependencies.statistics, topology.get_config().relay.telemetry),
+      uplink_planner_(peers_, sender_, router_),
+      control_(peers_, router_, sender_, dependencies.directory, dependencies.statistics),
+      receiver_(peers_, attachments_, pacer_, control_, dependencies.statistics),
+      keepalive_(attachments_, peers_, pacer_, dependencies.directory) {}
+
+void MediaSession::apply_roster(TimePoint now) {
+  const membership::Roster& roster = dependencies_.directory.get_roster();
+  const membership::Member* member = roster.find_member(dependencies_.directory.get_member_id());
+  if (member == nullptr) return;
+  if (!std::exchange(member_, *member)) {
+    dependencies_.directory.set_heard_member_source(
+        [this](TimePoint start_time) { return list_heard_members(start_time); });
+    published_locators_ = member->locators;
+    apply_ticket(now);
+  }
+  direct_sessions_.set_member(roster.call_id, *member);
+  receiver_.set_member(member->id);
+
+  for (Peer& peer : peers_.list_peers()) {
+    if (roster.find_member(peer.member.id) == nullptr) remove_peer(now, peer);
+  }
+  for (const membership::Member& other : roster.members) {
+    Peer* peer = peers_.find_peer(other.id);
+    if (peer == nullptr && other.id != member->id) {
+      peer = peers_.add_peer(other, dependencies_.listener, dependencies_.statistics);
+      if (peer) receiver_.handle_new_peer(*peer);
+    }
+    if (peer == nullptr) continue;
+    membership::Locators locators = peer->member.locators;
+    merge_locators(other.locators, locators);
+    peer->member = other;
+    peer->member.locators = locators;
+    peer->is_subscribed = membership::is_subscribed(other, *member);
+    if (!peer->is_subscribed) pacer_.remove_receiver(peer->slot);
+    peer->channel.set_roster_version(now, roster.version);
+  }
+  apply_settings(now);
+  update_state(now);
+}
+
+void MediaSession::apply_ticket(TimePoint now) {
+  attachments_.set_ticket(now, dependencies_.directory.get_ticket());
+  request_update(now);
+}
+
+void MediaSession::publish_new_address(TimePoint now) {
+  if (attachments_.has_relay()) return;
+  // The directory completes locators without an address with the request's source address.
+  attachments_.clear_reflexive_address();
+  published_locators_.reflexive_address.reset();
+  ++published_locators_.version;
+  dependencies_.directory.set_locators(now, published_locators_);
+  dependencies_.directory.expedite_locator_update(now);
+  handle_address_change(now);
+}
+
+void MediaSession::set_topology(TimePoint now, const topology::Topology& topology) {
+  attachments_.set_topology(now, topology);
+  if (member_) request_update(now);
+}
+
+void MediaSession::apply_settings(TimePoint now) {
+  if (!member_ || is_stopped_) return;
+  // The local filter counts from the request on, whatever the roster says.
+  member_->filter = dependencies_.settings.source_filter;
+  for (Peer& peer : peers_.list_peers()) {
+    peer.receiver.set_accepted(membership::is_subscribed(*member_, peer.member));
+  }
+  sender_.update_tracks(now);
+  request_update(now);
+}
+
+void MediaSession::stop_media() {
+  is_stopped_ = true;
+  dependencies_.directory.set_heard_member_source(nullptr);
+  for (Peer& peer : peers_.list_peers()) peer.receiver.set_accepted(false);
+}
+
+uint64_t MediaSession::send_packet(TimePoint now, uint8_t track_id, ByteView payload,
+                                   PacketFlags flags) {
+  if (!sender_.is_active(now, track_id)) {
+    sender_.activate_track(now, track_id);
+    update_state(now);
+  }
+  const Duration hint = attachments_.get_reorder_hint() - (now - attachments_.get_switch_time());
+  return sender_.send_packet(now, track_id, payload, flags, std::max(hint, 0ns));
+}
+
+ErrorCode MediaSession::request_keyframe(TimePoint now, MemberId sender, uint8_t track_id) {
+  Peer* peer = peers_.find_peer(sender);
+  if (peer == nullptr || track_id >= kMaxTracksPerMember) return ErrorCode::kUnknownTrack;
+  auto& counts = peer->keyframe_request_counts;
+  counts.resize(std::max<size_t>(counts.size(), track_id + 1));
+  ++counts[track_id];
+  request_update(now);
+  return ErrorCode::kOk;
+}
+
+void MediaSession::close_sessions(TimePoint now) {
+  pacer_.handle_timeout(now);
+  for (Peer& peer : peers_.list_peers()) direct_sessions_.close_sessions(now, peer);
+  attachments_.close_sessions(now);
+}
+
+void MediaSession::handle_datagram(TimePoint now, const SocketAddress& source,
+                                   MutableBytes datagram) {
+  if (!member_) return;
+  rate_controller_.count_received_datagram(now, source, datagram.size());
+  endpoint_.handle_datagram(now, source, datagram);
+}
+
+void MediaSession::handle_timeout(TimePoint now) {
+  if (!member_) return;
+  rate_controller_.handle_timeout(now);
+  receiver_.handle_timeout(now);
+  if (!is_stopped_) sender_.handle_timeout(now);
+  if (now >= std::min({update_time_, attachments_.get_next_deadline(),
+                       direct_sessions_.get_next_deadline()})) {
+    update_state(now);
+  }
+  if (std::exchange(has_unreported_update_, false)) report_events();
+  control_.handle_timeout(now);
+  keepalive_.handle_timeout(now);
+  flush_sessions(now);
+}
+
+void MediaSession::flush_sessions(TimePoint now) {
+  pacer_.handle_timeout(now);
+  endpoint_.handle_timeout(now);
+  rate_controller_.commit_sent_bytes(now);
+}
+
+TimePoint MediaSession::get_next_deadline() const {
+  if (has_unreported_update_) return TimePoint{};
+  return std::min({update_time_, endpoint_.get_next_deadline(), attachments_.get_next_deadline(),
+                   direct_sessions_.get_next_deadline(), rate_controller_.get_next_deadline(),
+                   receiver_.get_next_deadline(), sender_.get_next_deadline(),
+                   control_.get_next_deadline(), pacer_.get_next_deadline(),
+                   keepalive_.get_next_deadline()});
+}
+
+void MediaSession::fill_statistics(ClientStatistics& statistics) const {
+  statistics.failover_count += get_failover_count();
+  statistics.uplink_estimate_bps = rate_controller_.get_uplink_capacity();
+  statistics.downlink_estimate_bps = rate_controller_.get_downlink_capacity();
+  statistics.mode = router_.get_mode();
+  const link::Session* primary = attachments_.get_primary_session();
+  if (primary == nullptr || !attachments_.has_relay()) return;
+  statistics.round_trip_time =
+      std::chrono::microseconds(to_microseconds(primary->get_statistics().smoothed_rtt));
+  const auto find_relay = [&](size_t index) -> std::optional<uint16_t> {
+    const RelayId relay = get_locators().relays[index];
+    return relay != kNoRelay ? std::optional(to_integer(relay)) : std::nullopt;
+  };
+  statistics.relays = {find_relay(0), find_relay(1), find_relay(2)};
+}
+
+std::optional<Key> MediaSession::find_handshake_key(TimePoint /*now*/, ByteView credential) {
+  return direct_sessions_.find_handshake_key(credential);
+}
+
+void MediaSession::handle_established(TimePoint now, link::Session& session) {
+  rate_controller_.handle_established(session);
+  request_update(now);
+  if (session.get_tag() != kRelaySessionTag) {
+    if (Peer* peer = direct_sessions_.handle_established(now, session)) {
+      peer->channel.restart_retransmission(now);
+    }
+    return;
+  }
+  attachments_.handle_established(now, session);
+  if (&session != attachments_.get_primary_session()) return;
+  for (Peer& peer : peers_.list_peers()) peer.channel.restart_retransmission(now);
+}
+
+void MediaSession::handle_record(TimePoint now, link::Session& session, uint8_t type,
+                                 ByteView record) {
+  if (session.get_tag() != kRelaySessionTag) {
+    Peer& peer = direct_sessions_.get_peer(session);
+    const bool is_request = type == kForwardingRequestRecord;
+    if (!is_request && type != kDirectMediaRecord) return;
+    const auto media = wire::parse_media_record(
+        is_request ? wire::kUplinkMediaRecord : wire::kDownlinkMediaRecord, record);
+    if (!media) {
+      ++dependencies_.statistics.malformed_record_count;
+    } else if (is_request) {
+      receiver_.handle_forwarding_request(now, peer, *media);
+    } else {
+      handle_media_record(now, peer.member.id, *media);
+    }
+  } else if (type == wire::kDownlinkMediaRecord) {
+    const auto media = wire::parse_media_record(type, record);
+    if (!media) {
+      ++dependencies_.statistics.malformed_record_count;
+      return;
+    }
+    if (&session != attachments_.get_primary_session()) attachments_.probe_idle_primary(now);
+    handle_media_record(now, media->header.sender, *media);
+  } else if (type == wire::kAttachmentStatusRecord) {
+    if (const auto status = wire::parse_attachment_status(record)) {
+      // A handshake, unlike a migration, does not reveal that the address has changed.
+      const std::optional<SocketAddress>& address = published_locators_.reflexive_address;
+      if (!std::exchange(is_address_confirmed_, true) && address &&
+          address != status->reflexive_address) {
+        handle_address_change(now);
+      }
+      attachments_.handle_status(now, session, *status);
+    }
+  }
+}
+
+void MediaSession::handle_responsiveness_change(TimePoint now, link::Session& session) {
+  if (session.get_tag() == kRelaySessionTag) {
+    attachments_.handle_responsiveness_change(now, session);
+  } else if (!session.is_responsive()) {
+    keepalive_.request_keepalive(now);
+  }
+  request_update(now);
+}
+
+void MediaSession::handle_closed(TimePoint now, link::Session& session) {
+  direct_sessions_.handle_closed(session);
+  request_update(now);
+}
+
+void MediaSession::handle_feedback(TimePoint now, link::Session& session,
+                                   const link::FeedbackSample& sample) {
+  if (session.get_tag() == kRelaySessionTag && sample.rtt) {
+    attachments_.handle_acknowledgement(now, session);
+    keepalive_.handle_acknowledgement(now);
+  }
+  if (rate_controller_.handle_feedback(now, session, sample)) request_update(now);
+}
+
+void MediaSession::handle_local_migration(TimePoint now, link::Session& /*session*/) {
+  handle_address_change(now);
+}
+
+void MediaSession::handle_address_change(TimePoint now) {
+  if (now - kMigrationSettleTime < migration_time_) return;
+  migration_time_ = now;
+  keepalive_.handle_address_change(now);
+  // Idle sessions would otherwise send to the old address until their next keepalive.
+  attachments_.probe_all(now);
+  direct_sessions_.expire_pinholes();
+  dependencies_.directory.handle_address_change(now);
+  dependencies_.is_directory_changed = true;
+  request_update(now);
+}
+
+void MediaSession::handle_media_record(TimePoint now, MemberId sender,
+                                       const wire::MediaRecord& record) {
+  if (record.header.media_class != wire::MediaClass::kControl) {
+    return receiver_.handle_media(now, sender, record);
+  }
+  const membership::RosterVersion version = dependencies_.directory.get_roster().version;
+  if (control_.handle_message(now, sender, record.payload)) request_update(now);
+  dependencies_.is_directory_changed |= dependencies_.directory.get_roster().version != version;
+}
+
+void MediaSession::remove_peer(TimePoint now, Peer& peer) {
+  control_.handle_departure(peer);
+  direct_sessions_.close_sessions(now, peer);
+  sender_.remove_receiver(peer.slot);
+  peers_.remove_peer(peer.slot);
+}
+
+void MediaSession::update_state(TimePoint now) {
+  if (!member_) return;
+  const ClientSettings& settings = dependencies_.settings;
+  attachments_.set_has_backlog(pacer_.get_backlog() > 0ns);
+  const bool has_tracks = may_call_have_tracks();
+  attachments_.set_call_has_tracks(has_tracks);
+  dependencies_.directory.set_call_has_senders(now, has_tracks);
+  attachments_.update_attachments(now);
+  is_address_confirmed_ &= attachments_.has_relay();
+  publish_locators(now);
+  sender_.update_tracks(now);
+  proto::PeerState state = describe_local_state();
+  keepalive_.update_tracks(now, !state.tracks().empty());
+  // Without media, direct sessions carry only control, and need not be ready in advance.
+  direct_sessions_.update_sessions(
+      now,
+      has_tracks ? attachments_.expects_relay_loss() || attachments_.has_lost_standbys()
+                 : !attachments_.has_relay(),
+      !state.tracks().empty());
+  const TransportMode previous_mode = router_.get_mode();
+  const PeerMask rerouted_peers = router_.update_routes(now);
+  // Video that was queued as one copy for the relay would now cost one per receiver.
+  for_each_slot(rerouted_peers, [&](size_t slot) {
+    if (peers_.get_peer(slot).route == Route::kDirect) pacer_.remove_receiver(slot);
+  });
+  sender_.resume_immediately(router_.get_mode() != previous_mode ? ~0 : rerouted_peers);
+
+  rate_controller_.set_mode(now, router_.get_mode());
+  const auto uplink_demand = uplink_planner_.update_plan(now, member_->id, state.tracks(),
+                                                         rate_controller_.get_uplink_capacity());
+  const auto downlink_demand = allocate_downlink(peers_, member_->id, settings.video_preferences,
+                                                 rate_controller_.get_downlink_capacity());
+  rate_controller_.set_demand(now, uplink_demand, downlink_demand);
+
+  if (const auto forwarder = uplink_planner_.get_forwarder()) {
+    state.set_forwarder(to_integer(*forwarder));
+    state.set_forwarded_kbps(uplink_planner_.get_forwarded_kbps());
+  }
+  const bool is_sending = std::ranges::any_of(state.tracks(), [&](const proto::Track& track) {
+    return sender_.is_active(now, track.id());
+  });
+  control_.publish_state(now, std::move(state), has_tracks);
+  update_time_ = std::min({introduction_time_, standby_publish_time_,
+                           is_sending ? now + kActiveUpdateInterval : kNever});
+  has_unreported_update_ = true;
+}
+
+bool MediaSession::may_call_have_tracks() {
+  const TrackCatalog& catalog = dependencies_.settings.tracks;
+  for (size_t id = 0; id < catalog.get_id_limit(); ++id) {
+    if (catalog.find_track(id) != nullptr) return true;
+  }
+  for (const Peer& peer : peers_.list_peers()) {
+    if (!peer.channel.has_peer_state() || !peer.remote_state.tracks().empty()) return true;
+  }
+  return false;
+}
+
+proto::PeerState MediaSession::describe_local_state() const {
+  proto::PeerState state;
+  encode_locators(published_locators_, state);
+  state.set_has_no_relay(!attachments_.has_relay());
+  const TrackCatalog& catalog = dependencies_.settings.tracks;
+  for (size_t id = 0; id < catalog.get_id_limit(); ++id) {
+    const TrackCatalog::Entry* entry = catalog.find_track(id);
+    if (entry == nullptr) continue;
+    proto::Track& track = *state.add_tracks();
+    track.set_id(id);
+    track.set_generation(entry->generation);
+    track.set_is_video(entry->config.kind == TrackKind::kVideo);
+    track.set_codec(entry->config.codec);
+    track.set_label(entry->config.label);
+    track.set_simulcast_group(entry->config.simulcast_group);
+    track.set_layer(entry->config.layer);
+    track.set_is_muted(entry->is_muted);
+    track.set_rate_kbps(sender_.get_track(id).meter.get_announced_kbps());
+  }
+  return state;
+}
+
+void MediaSession::publish_locators(TimePoint now) {
+  if (!member_) return;
+  membership::Locators locators = get_locators();
+  if (!member_->grants.can_share_address) {
+    locators.reflexive_address.reset();
+  } else if (!locators.reflexive_address) {
+    locators.reflexive_address = published_locators_.reflexive_address;
+  }
+  const bool defers_standbys = locators.relays != published_locators_.relays &&
+                               locators.relays[0] == published_locators_.relays[0] &&
+                               !may_call_have_tracks();
+  standby_publish_time_ =
+      defers_standbys ? std::min(standby_publish_time_, now + kTracklessStandbyDelay) : kNever;
+  if (now >= standby_publish_time_) standby_publish_time_ = kNever;
+  if (standby_publish_time_ != kNever) locators.relays = published_locators_.relays;
+  locators.version = published_locators_.version;
+  if (locators != published_locators_) {
+    const bool are_all_suspected = std::ranges::all_of(
+        published_locators_.relays,
+        [&](RelayId relay) { return relay == kNoRelay || attachments_.is_suspected(now, relay); });
+    ++locators.version;
+    published_locators_ = locators;
+    dependencies_.directory.set_locators(now, locators);
+    // A peer in the same situation can learn the new locators only from the directory.
+    if (are_all_suspected) dependencies_.directory.expedite_locator_update(now);
+    dependencies_.is_directory_changed = true;
+  }
+
+  // Two members that have only stale locators of each other cannot meet in-band.
+  const auto& saved_relays = member_->locators.relays;
+  const bool needs_introduction =
+      std::ranges::find(saved_relays, locators.relays[0]) == saved_relays.end() &&
+      std::ranges::any_of(peers_.list_peers(),
+                          [](const Peer& peer) { return !peer.channel.has_peer_state(); });
+  introduction_time_ =
+      needs_introduction ? std::min(introduction_time_, now + kIntroductionDelay) : kNever;
+  if (now < introduction_time_) return;
+  introduction_time_ = kNever;
+  dependencies_.directory.expedite_locator_update(now);
+  dependencies_.is_directory_changed = true;
+}
+
+std::vector<MemberId> MediaSession::list_heard_members(TimePoint start_time) {
+  std::vector<MemberId> heard_members;
+  for (const Peer& peer : peers_.list_peers()) {
+    if (peer.last_receive_time > start_time) heard_members.push_back(peer.member.id);
+  }
+  return heard_members;
+}
+
+void MediaSession::report_events() {
+  Listener& listener = dependencies_.listener;
+  for (const auto& [event, track] : control_.take_track_events()) {
+    if (!is_stopped_) listener.on_track_event(event, track);
+  }
+  if (!is_stopped_ && (reported_status_.mode != router_.get_mode() ||
+                       reported_status_.withheld_tracks != uplink_planner_.get_withheld_tracks())) {
+    reported_status_ = {router_.get_mode(), uplink_planner_.get_withheld_tracks()};
+    listener.on_transport_changed(reported_status_);
+  }
+  const uint64_t target_bit_rate = uplink_planner_.get_target_bit_rate();
+  if (!is_stopped_ &&
+      std::exchange(reported_target_bit_rate_, target_bit_rate) != target_bit_rate) {
+    listener.on_target_bit_rate(target_bit_rate);
+  }
+}
+
+}  // namespace listcast::client

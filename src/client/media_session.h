@@ -1,0 +1,130 @@
+#pragma once
+
+#include "client/paths/direct_sessions.h"
+#include "client/paths/nat_keepalive.h"
+#include "client/receive/downlink_allocation.h"
+#include "client/receive/media_receiver.h"
+#include "client/send/uplink_planner.h"
+
+namespace listcast::client {
+
+// The application's choices, which outlive an incarnation.
+struct ClientSettings {
+  TrackCatalog tracks;
+  membership::SourceFilter source_filter;
+  VideoPreferences video_preferences;
+};
+
+// The media plane of one membership, from its join request until its leave or removal.
+//
+// Events only record facts and request an update. The update derives routes, allocations and the
+// state for each peer from those facts, so no transition has a code path of its own.
+class MediaSession final : private link::EndpointHandler {
+ public:
+  // All references outlive the incarnation.
+  struct Dependencies {
+    const ClientSettings& settings;
+    membership::DirectoryClient& directory;
+    // Set after each use of `directory` that may have queued an event or moved its deadline.
+    bool& is_directory_changed;
+    DatagramSink& sink;
+    Random& random;
+    Listener& listener;
+    ClientStatistics& statistics;
+  };
+
+  MediaSession(const Dependencies& dependencies, const topology::Topology& topology,
+               uint64_t call_hash, std::optional<topology::SiteIndex> home_site);
+
+  const Key& get_public_key() const { return key_pair_.public_key; }
+  const membership::Locators& get_locators() const { return attachments_.get_locators(); }
+  bool can_publish() const { return member_ && member_->grants.can_publish; }
+
+  // Both read the directory client, whose join is saved. The first apply_roster starts the media.
+  void apply_roster(TimePoint now);
+  void apply_ticket(TimePoint now);
+  // The directory sees this client at a new address. Without a relay, only it can tell the peers.
+  void publish_new_address(TimePoint now);
+  // `topology`, like the constructor's, stays alive until the next call has returned.
+  void set_topology(TimePoint now, const topology::Topology& topology);
+  // Makes every other member hear this one.
+  void resend_state(TimePoint now) { control_.resend_state(now); }
+  // The next three may be called from a listener callback.
+  void apply_settings(TimePoint now);
+  // Ends all delivery and all events.
+  void stop_media();
+  // `track_id` is published and not muted.
+  uint64_t send_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
+  ErrorCode request_keyframe(TimePoint now, MemberId sender, uint8_t track_id);
+  // Sends what is queued and tells the relays and peers. Only the destructor may follow.
+  void close_sessions(TimePoint now);
+
+  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void handle_timeout(TimePoint now);
+  // The part of handle_timeout that sends. It calls no listener.
+  void flush_sessions(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+  // Sets the fields that describe the current state and are not counted in place.
+  void fill_statistics(ClientStatistics& statistics) const;
+  bool may_relay_hold() const { return rate_controller_.may_relay_hold(); }
+  uint64_t get_failover_count() const { return attachments_.get_failover_count(); }
+
+ private:
+  std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;
+  void handle_established(TimePoint now, link::Session& session) override;
+  void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
+  void handle_responsiveness_change(TimePoint now, link::Session& session) override;
+  void handle_closed(TimePoint now, link::Session& session) override;
+  void handle_feedback(TimePoint now, link::Session& session,
+                       const link::FeedbackSample& sample) override;
+  void handle_local_migration(TimePoint now, link::Session& session) override;
+
+  void handle_address_change(TimePoint now);
+  void handle_media_record(TimePoint now, MemberId sender, const wire::MediaRecord& record);
+  void remove_peer(TimePoint now, Peer& peer);
+  void request_update(TimePoint now) { update_time_ = std::min(update_time_, now); }
+  void update_state(TimePoint now);
+  // True also while a peer's tracks are unknown.
+  bool may_call_have_tracks();
+  proto::PeerState describe_local_state() const;
+  void publish_locators(TimePoint now);
+  std::vector<MemberId> list_heard_members(TimePoint start_time);
+  void report_events();
+
+  const Dependencies dependencies_;
+  const crypto::KeyPair key_pair_;
+  // This member's roster entry, once the join is saved.
+  std::optional<membership::Member> member_;
+  bool is_stopped_ = false;
+
+  PeerTable peers_;
+  // The members below refer to each other, and use those references only after construction.
+  RateController rate_controller_;
+  link::Endpoint endpoint_;
+  AttachmentSet attachments_;
+  DirectSessions direct_sessions_;
+  Router router_;
+  Pacer pacer_;
+  MediaSender sender_;
+  UplinkPlanner uplink_planner_;
+  ControlPlane control_;
+  MediaReceiver receiver_;
+  NatKeepalive keepalive_;
+
+  TimePoint update_time_ = kNever;
+  TimePoint migration_time_ = TimePoint::min();
+  // Whether a relay has reported the address since the client was last without one.
+  bool is_address_confirmed_ = false;
+  // What the peers and the directory are told. It starts as the roster's copy.
+  membership::Locators published_locators_;
+  // Since when a peer has not been heard although the roster's locators are stale.
+  TimePoint introduction_time_ = kNever;
+  // Set while a change of standbys is unpublished.
+  TimePoint standby_publish_time_ = kNever;
+  bool has_unreported_update_ = false;
+  TransportStatus reported_status_;
+  uint64_t reported_target_bit_rate_ = kUnlimitedBitRate;
+};
+
+}  // namespace listcast::client

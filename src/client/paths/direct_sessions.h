@@ -1,0 +1,56 @@
+#pragma once
+
+#include "client/common/peer.h"
+#include "crypto/keys.h"
+#include "link/endpoint.h"
+
+namespace listcast::client {
+
+// Opens and accepts the sessions between two members, which carry media while either of them
+// reaches no relay. The member without a relay initiates. Its handshake passes the other member's
+// NAT because members with tracks keep a pinhole open to each other at all times.
+class DirectSessions {
+ public:
+  DirectSessions(const crypto::KeyPair& key_pair, PeerTable& peers, link::Endpoint& endpoint,
+                 DatagramSink& sink)
+      : key_pair_(key_pair), peers_(peers), endpoint_(endpoint), sink_(sink) {}
+
+  void set_member(CallId call, const membership::Member& member);
+
+  std::optional<Key> find_handshake_key(ByteView credential);
+  // Returns the peer of `session`, or closes it and returns null if that member has gone.
+  Peer* handle_established(TimePoint now, link::Session& session);
+  void handle_closed(link::Session& session);
+  Peer& get_peer(const link::Session& session) const;
+  void close_sessions(TimePoint now, Peer& peer);
+  // Reopens every pinhole at the next update, because the local NAT mapping has changed.
+  void expire_pinholes();
+
+  // `needs_sessions`: this member reaches no relay, or probably will not.
+  void update_sessions(TimePoint now, bool needs_sessions, bool has_tracks);
+  TimePoint get_next_deadline() const { return next_deadline_; }
+
+ private:
+  struct [[gnu::packed]] Credential {
+    CallId call;
+    MemberId initiator;
+    MemberId responder;
+  };
+
+  bool may_share_addresses(const Peer& peer) const;
+  Peer* find_initiator(ByteView credential) const;
+  std::optional<Key> derive_session_key(Peer& peer, ByteView credential) const;
+  link::Session*& get_session_slot(Peer& peer, bool is_initiated_here) const;
+  void update_session(TimePoint now, Peer& peer, const SocketAddress& address, bool is_needed);
+
+  const crypto::KeyPair& key_pair_;
+  PeerTable& peers_;
+  link::Endpoint& endpoint_;
+  DatagramSink& sink_;
+  CallId call_{};
+  MemberId member_id_{};
+  bool can_share_address_ = false;
+  TimePoint next_deadline_ = kNever;
+};
+
+}  // namespace listcast::client

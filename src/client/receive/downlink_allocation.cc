@@ -1,0 +1,82 @@
+#include "client/receive/downlink_allocation.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "client/rate/layer_fitting.h"
+
+namespace listcast::client {
+namespace {
+
+VideoPreference find_preference(const VideoPreferences& preferences, const Peer& peer) {
+  const auto found = preferences.find(peer.member.identity);
+  return found != preferences.end() ? found->second : VideoPreference{};
+}
+
+// Appends a choice for each of the peer's video sources.
+void append_choices(const Peer& peer, VideoPreference preference, bool is_limited,
+                    std::vector<LayerChoice>& choices) {
+  for (const auto& source : list_video_sources(peer.remote_state.tracks())) {
+    LayerChoice choice{peer.slot};
+    for (const proto::Track* track : source) {
+      // A limit below the lowest layer still admits that layer.
+      if (track->layer() > preference.max_layer && track != source.front()) break;
+      const TrackMask bit = to_bit(track->id());
+      const bool is_accepted = (peer.declined_tracks & bit) == 0;
+      // A limited link admits another track only once its rate is known.
+      if (is_limited && !is_accepted && track->rate_kbps() == 0) continue;
+      double rate =
+          track->rate_kbps() > 0 ? track->rate_kbps() * 1000.0 : kAssumedVideoBitsPerSecond;
+      if ((peer.remote_state.withheld_tracks() & bit) != 0) rate = 0;
+      choice.layers.push_back({static_cast<uint8_t>(track->id()), rate});
+      if (is_accepted) choice.current_count = choice.layers.size();
+    }
+    if (choice.current_count > 0) choice.layers[choice.current_count - 1].is_current = true;
+    if (!choice.layers.empty()) choices.push_back(std::move(choice));
+  }
+}
+
+}  // namespace
+
+RateController::Demand allocate_downlink(const PeerTable& peers, MemberId member,
+                                         const VideoPreferences& preferences,
+                                         std::optional<double> capacity) {
+  RateController::Demand demand;
+  double budget = capacity ? *capacity * kFillRatio : std::numeric_limits<double>::infinity();
+  std::map<uint8_t, std::vector<LayerChoice>, std::greater<>> choices_by_priority;
+  for (Peer* peer : list_peers_after(peers, member)) {
+    const VideoPreference preference = find_preference(preferences, *peer);
+    if (peer->receiver.is_accepted()) {
+      for (const proto::Track& track : peer->remote_state.tracks()) {
+        if (track.is_video() || track.is_muted()) continue;
+        budget -= track.rate_kbps() * 1000.0;
+        demand.bits_per_second += track.rate_kbps() * 1000.0;
+      }
+      if (preference.is_enabled) {
+        append_choices(*peer, preference, capacity.has_value(),
+                       choices_by_priority[preference.priority]);
+      }
+    }
+    // A restricted receiver also declines the tracks that it does not know of yet.
+    const bool is_restricted =
+        capacity || !preference.is_enabled || preference.max_layer != VideoPreference{}.max_layer;
+    peer->declined_tracks = is_restricted ? std::numeric_limits<TrackMask>::max() : 0;
+  }
+
+  for (auto& [priority, choices] : choices_by_priority) {
+    // Video that is flowing keeps its share, because every switch costs a keyframe.
+    std::ranges::stable_sort(choices, std::greater{}, &LayerChoice::current_count);
+    budget = fit_layers(choices, std::max(budget, 0.0));
+    for (const LayerChoice& choice : choices) {
+      demand.bits_per_second += choice.layers.back().bits_per_second;
+      demand.is_restricted |= choice.chosen_count < choice.layers.size();
+      // The lower layers stay acceptable, because the sender's uplink may not carry the chosen one.
+      for (const Layer& layer : std::span(choice.layers).first(choice.chosen_count)) {
+        peers.get_peer(choice.slot).declined_tracks &= ~to_bit(layer.track_id);
+      }
+    }
+  }
+  return demand;
+}
+
+}  // namespace listcast::client

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "client/rate/rate_controller.h"
+
+namespace listcast::client {
+
+// By sender identity.
+using VideoPreferences = std::map<std::string, VideoPreference, std::less<>>;
+
+// Sets Peer::declined_tracks so that all audio, and the video that `preferences` allow, fit
+// `capacity`. Without a capacity, only the preferences decline anything.
+RateController::Demand allocate_downlink(const PeerTable& peers, MemberId member,
+                                         const VideoPreferences& preferences,
+                                         std::optional<double> capacity);
+
+}  // namespace listcast::client

@@ -1,0 +1,194 @@
+#include "client/send/media_sender.h"
+
+#include "telemetry/probe.h"
+
+namespace listcast::client {
+namespace {
+
+// A track without a packet for this long gives up its share of the uplink.
+constexpr Duration kActivityTimeout = 2s;
+// A skip notice is repeated in this many packets. If all are lost, the range is reported as lost.
+constexpr uint64_t kNoticePacketCount = 32;
+// Keyframes are several times larger than other frames, so requests from all receivers are merged.
+constexpr Duration kMinKeyframeRequestInterval = 500ms;
+
+}  // namespace
+
+void MediaSender::update_tracks(TimePoint now) {
+  tracks_.resize(catalog_.get_id_limit());
+  for (size_t id = 0; id < tracks_.size(); ++id) {
+    Track& track = tracks_[id];
+    const TrackCatalog::Entry* entry = catalog_.find_track(id);
+    if (entry == nullptr || entry->is_muted) {
+      track.is_frame_open = false;
+      track.last_send_time = TimePoint::min();
+      track.meter = {};
+    }
+    if (entry == nullptr) {
+      select_receivers(id, 0, 0);
+      continue;
+    }
+    if (track.generation != entry->generation) {
+      // The sequence numbers continue, so receivers need not know that the id was reused.
+      set_listed(track, 0);
+      track = {.generation = entry->generation,
+               .next_sequence = track.next_sequence,
+               .skipped_ranges = track.skipped_ranges};
+    }
+    if (is_active(now, id)) track.meter.close_interval(now);
+    track.sibling_tracks = 0;
+    for (size_t other_id = 0; other_id < tracks_.size(); ++other_id) {
+      const TrackCatalog::Entry* other = catalog_.find_track(other_id);
+      if (other && other != entry && entry->config.simulcast_group != 0 &&
+          other->config.simulcast_group == entry->config.simulcast_group) {
+        track.sibling_tracks |= to_bit(other_id);
+      }
+    }
+  }
+}
+
+bool MediaSender::is_active(TimePoint now, uint8_t track_id) const {
+  const TrackCatalog::Entry* entry = catalog_.find_track(track_id);
+  return entry && track_id < tracks_.size() && tracks_[track_id].generation == entry->generation &&
+         tracks_[track_id].last_send_time > now - kActivityTimeout;
+}
+
+void MediaSender::activate_track(TimePoint now, uint8_t track_id) {
+  update_tracks(now);
+  tracks_[track_id].last_send_time = now;
+}
+
+void MediaSender::select_receivers(uint8_t track_id, PeerMask selected, PeerMask candidates) {
+  Track& track = tracks_[track_id];
+  track.selected = selected;
+  track.awaiting_keyframe = (track.awaiting_keyframe | ~selected) & candidates;
+  set_listed(track, track.listed & candidates);
+}
+
+void MediaSender::resume_immediately(PeerMask peers) {
+  for (Track& track : tracks_) track.awaiting_keyframe &= ~peers;
+}
+
+void MediaSender::remove_receiver(size_t slot) {
+  for (Track& track : tracks_) {
+    track.selected &= ~to_bit(slot);
+    track.listed &= ~to_bit(slot);
+    track.awaiting_keyframe &= ~to_bit(slot);
+    track.skipped_ranges[slot] = {};
+  }
+  pacer_.remove_receiver(slot);
+}
+
+uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payload,
+                                  PacketFlags flags, Duration reorder_hint) {
+  Track& track = tracks_[track_id];
+  const bool is_video = catalog_.find_track(track_id)->config.kind == TrackKind::kVideo;
+  if (!is_video) {
+    set_listed(track, track.selected);
+  } else if (!track.is_frame_open) {
+    begin_frame(now, track_id, flags.is_keyframe);
+  }
+  track.is_frame_open = !flags.is_end_of_frame;
+  track.last_send_time = now;
+  track.meter.count_packet(now, payload.size() + kPacketOverhead);
+  ++statistics_.sent_packet_count;
+  statistics_.sent_payload_bytes += payload.size();
+
+  const PacketHeader header{track.next_sequence++, flags, reorder_hint};
+  if (track.listed == 0) {
+    if (track.awaiting_keyframe != 0 && track.sibling_tracks == 0) {
+      ++statistics_.withheld_packet_count;
+    }
+    return header.sequence;
+  }
+  const auto media_class = is_video ? wire::MediaClass::kVideo : wire::MediaClass::kAudio;
+  PacketHeaderBuffer buffer;
+  pacer_.send_packet(now, {media_class, false, TrackId{track_id}, track.listed,
+                           link::Payload(encode_header(track, header, buffer), payload)});
+  if (sends_probes_ && now >= track.probe_time) {
+    track.probe_time = now + telemetry::get_probe_interval(is_video);
+    pacer_.send_packet(now, {media_class, true, TrackId{track_id}, track.listed, {}});
+  }
+  return header.sequence;
+}
+
+void MediaSender::request_keyframe(TimePoint now, uint8_t track_id) {
+  const TrackCatalog::Entry* entry = catalog_.find_track(track_id);
+  if (!entry || entry->config.kind != TrackKind::kVideo || track_id >= tracks_.size()) return;
+  Track& track = tracks_[track_id];
+  track.needs_keyframe = true;
+  next_deadline_ = std::min(next_deadline_, std::max(now, track.keyframe_request_time));
+}
+
+void MediaSender::handle_timeout(TimePoint now) {
+  if (now < next_deadline_) return;
+  next_deadline_ = kNever;
+  // The callback may publish a track and send on it, which resizes tracks_.
+  for (size_t id = 0; id < tracks_.size(); ++id) {
+    Track& track = tracks_[id];
+    if (!track.needs_keyframe) continue;
+    if (now < track.keyframe_request_time) {
+      next_deadline_ = std::min(next_deadline_, track.keyframe_request_time);
+      continue;
+    }
+    track.needs_keyframe = false;
+    track.keyframe_request_time = now + kMinKeyframeRequestInterval;
+    if (is_active(now, id)) listener_.on_keyframe_request(id);
+  }
+}
+
+void MediaSender::begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe) {
+  Track& track = tracks_[track_id];
+  track.uses_keyframes |= is_keyframe;
+  if (pacer_.is_overloaded()) {
+    // The following frames cannot be decoded without this one.
+    track.awaiting_keyframe |= track.listed | track.selected;
+    return set_listed(track, 0);
+  }
+  if (is_keyframe) track.needs_keyframe = false;
+  if (track.listed == track.selected) return;
+
+  PeerMask on_other_layer = 0;
+  PeerMask moving_to_other_layer = 0;
+  for_each_slot(track.sibling_tracks, [&](size_t id) {
+    on_other_layer |= tracks_[id].listed;
+    moving_to_other_layer |= tracks_[id].selected & ~tracks_[id].listed;
+  });
+  PeerMask added = track.selected & ~track.listed;
+  if (track.uses_keyframes && !is_keyframe) {
+    if (added != 0) request_keyframe(now, track_id);
+    added &= ~(track.awaiting_keyframe | on_other_layer);
+  }
+  track.awaiting_keyframe &= ~added;
+  // A peer keeps its old layer until the new one starts.
+  set_listed(track, (track.listed & (track.selected | moving_to_other_layer)) | added);
+}
+
+void MediaSender::set_listed(Track& track, PeerMask listed) {
+  for_each_slot(track.listed ^ listed, [&](size_t slot) {
+    SequenceRange& range = track.skipped_ranges[slot];
+    range.end = track.next_sequence;
+    if ((listed & to_bit(slot)) == 0) {
+      range.begin = range.end;
+    } else if (!range.is_empty()) {
+      track.notice_end_sequence = range.end + kNoticePacketCount;
+    }
+  });
+  track.listed = listed;
+}
+
+ByteView MediaSender::encode_header(const Track& track, const PacketHeader& header,
+                                    PacketHeaderBuffer& buffer) const {
+  if (header.sequence >= track.notice_end_sequence) return encode_packet_header(header, {}, buffer);
+  std::array<SkipNotice, kMaxPeerCount> notices;
+  size_t notice_count = 0;
+  for_each_slot(track.listed, [&](size_t slot) {
+    const SequenceRange& range = track.skipped_ranges[slot];
+    if (!range.is_empty() && header.sequence < range.end + kNoticePacketCount) {
+      notices[notice_count++] = {peers_.get_peer(slot).member.id, range};
+    }
+  });
+  return encode_packet_header(header, std::span(notices).first(notice_count), buffer);
+}
+
+}  // namespace listcast::client

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "client/common/track_catalog.h"
+#include "client/rate/pacer.h"
+#include "client/send/rate_meter.h"
+
+namespace listcast::client {
+
+// Numbers the packets of the local tracks and chooses each frame's receivers. A receiver is added
+// or removed between frames only, and is told which sequence numbers it was not sent.
+class MediaSender {
+ public:
+  struct Track {
+    uint32_t generation = 0;
+    uint64_t next_sequence = 0;
+    bool is_frame_open = false;
+    bool uses_keyframes = false;
+    // The peers that the uplink allocation selects, and those that get the current frame.
+    PeerMask selected = 0;
+    PeerMask listed = 0;
+    // Peers that are listed again only with a keyframe.
+    PeerMask awaiting_keyframe = 0;
+    // The other layers of the simulcast group.
+    TrackMask sibling_tracks = 0;
+    // Per slot, the last range for which the peer was not listed.
+    std::array<SequenceRange, kMaxPeerCount> skipped_ranges{};
+    // Packets from this sequence number on carry no skip notice.
+    uint64_t notice_end_sequence = 0;
+
+    RateMeter meter;
+    TimePoint last_send_time = TimePoint::min();
+    TimePoint probe_time = TimePoint::min();
+    bool needs_keyframe = false;
+    TimePoint keyframe_request_time = TimePoint::min();
+  };
+
+  MediaSender(const TrackCatalog& catalog, const PeerTable& peers, Pacer& pacer, Listener& listener,
+              ClientStatistics& statistics, bool sends_probes)
+      : catalog_(catalog),
+        peers_(peers),
+        pacer_(pacer),
+        listener_(listener),
+        statistics_(statistics),
+        sends_probes_(sends_probes) {}
+
+  // Follows the catalog and advances the rate meters. The other methods see tracks after this.
+  void update_tracks(TimePoint now);
+  const Track& get_track(uint8_t track_id) const { return tracks_[track_id]; }
+  // Whether the track is published and has carried a packet lately.
+  bool is_active(TimePoint now, uint8_t track_id) const;
+  // Makes a track active ahead of its first packet, so that it gets receivers.
+  void activate_track(TimePoint now, uint8_t track_id);
+
+  // `selected` is a subset of `candidates`, the subscribed and reachable peers. Other peers are
+  // removed at once. Candidates that are not selected resume only with a keyframe.
+  void select_receivers(uint8_t track_id, PeerMask selected, PeerMask candidates);
+  // Lets `peers` resume without a keyframe: a changed route must not prolong their delivery gap.
+  void resume_immediately(PeerMask peers);
+  void remove_receiver(size_t slot);
+
+  uint64_t send_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags,
+                       Duration reorder_hint);
+
+  void request_keyframe(TimePoint now, uint8_t track_id);
+  // Reports the keyframe requests that are due.
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const { return next_deadline_; }
+
+ private:
+  void begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe);
+  static void set_listed(Track& track, PeerMask listed);
+  ByteView encode_header(const Track& track, const PacketHeader& header,
+                         PacketHeaderBuffer& buffer) const;
+
+  const TrackCatalog& catalog_;
+  const PeerTable& peers_;
+  Pacer& pacer_;
+  Listener& listener_;
+  ClientStatistics& statistics_;
+  const bool sends_probes_;
+  std::vector<Track> tracks_;  // Indexed by track id
+  TimePoint next_deadline_ = kNever;
+};
+
+}  // namespace listcast::client

@@ -1,0 +1,218 @@
+#include "client/send/uplink_planner.h"
+
+#include <cmath>
+
+namespace listcast::client {
+namespace {
+
+// Rates in control messages are multiples of this, so that small changes cause no message.
+constexpr double kAnnouncedStepKbps = 100;
+constexpr double kMaxOfferKbps = 20'000;
+// The payload's share of a full video packet with a list.
+constexpr double kPayloadRatio = 0.9;
+constexpr double kMinTargetBitRate = 100e3;
+constexpr double kTargetChangeThreshold = 0.05;
+
+bool is_forwarded_here(const Peer& peer, MemberId member) {
+  return peer.route == Route::kDirect && peer.remote_state.has_forwarder() &&
+         peer.remote_state.forwarder() == to_integer(member);
+}
+
+size_t count_video_copies(const UplinkRequest& request, const UplinkAllocation& allocation) {
+  size_t count = 0;
+  for (const auto& source : request.video_sources) {
+    for (const UplinkTrack& track : source) count += std::popcount(allocation.receivers[track.id]);
+  }
+  return count;
+}
+
+}  // namespace
+
+RateController::Demand UplinkPlanner::update_plan(TimePoint now, MemberId member,
+                                                  const Tracks& tracks,
+                                                  std::optional<double> capacity) {
+  const std::vector<Peer*> ordered_peers = list_peers_after(peers_, member);
+  UplinkRequest request = build_request(now, tracks, ordered_peers);
+  request.capacity = capacity;
+  for (const Peer* peer : ordered_peers) {
+    if (!is_forwarded_here(*peer, member)) continue;
+    request.forwarded_bits_per_second +=
+        1000.0 * std::min(peer->remote_state.forwarded_kbps(), peer->forwarding_offer_kbps);
+  }
+  UplinkAllocation allocation = allocate_uplink(request);
+  select_forwarder(request, ordered_peers, allocation);
+  offer_forwarding(member, ordered_peers, allocation.forwarding_budget);
+  apply_allocation(now, tracks, allocation);
+  list_withheld_tracks(request, allocation);
+  update_target_bit_rate(request, allocation);
+  return {allocation.demand, allocation.is_restricted};
+}
+
+UplinkRequest UplinkPlanner::build_request(TimePoint now, const Tracks& tracks,
+                                           const std::vector<Peer*>& ordered_peers) const {
+  UplinkRequest request;
+  for (const proto::Track& track : tracks) {
+    if (!track.is_video() && sender_.is_active(now, track.id())) {
+      request.audio_tracks.push_back(describe_track(track.id(), false));
+    }
+  }
+  for (const auto& source : list_video_sources(tracks)) {
+    std::vector<UplinkTrack> layers;
+    for (const proto::Track* track : source) {
+      if (sender_.is_active(now, track->id())) layers.push_back(describe_track(track->id(), true));
+    }
+    if (!layers.empty()) request.video_sources.push_back(std::move(layers));
+  }
+  for (const Peer* peer : ordered_peers) {
+    if (!peer->is_subscribed) continue;
+    if (peer->route == Route::kRelay) request.listed_receivers |= to_bit(peer->slot);
+    if (peer->route == Route::kDirect) request.direct_receivers.push_back(peer->slot);
+  }
+  return request;
+}
+
+UplinkTrack UplinkPlanner::describe_track(uint8_t track_id, bool is_video) const {
+  const MediaSender::Track& state = sender_.get_track(track_id);
+  UplinkTrack track{track_id, state.meter.get_bits_per_second(),
+                    state.meter.get_packets_per_second(), state.selected};
+  if (track.bits_per_second == 0) {
+    track.bits_per_second = is_video ? kAssumedVideoBitsPerSecond : kAssumedAudioBitsPerSecond;
+  }
+  for (const Peer& peer : peers_.list_peers()) {
+    if (is_video && (peer.remote_state.declined_tracks() & to_bit(track_id)) != 0) {
+      track.declining_receivers |= to_bit(peer.slot);
+    }
+  }
+  return track;
+}
+
+void UplinkPlanner::select_forwarder(const UplinkRequest& request,
+                                     const std::vector<Peer*>& ordered_peers,
+                                     UplinkAllocation& allocation) {
+  const std::optional<MemberId> previous = std::exchange(forwarder_, std::nullopt);
+  const uint32_t previous_kbps = std::exchange(forwarded_kbps_, 0);
+  if (router_.get_mode() != TransportMode::kDirect || !allocation.is_restricted) return;
+
+  UplinkRequest forwarded = request;
+  forwarded.direct_receivers.clear();
+  for (const size_t slot : request.direct_receivers) {
+    if (peers_.get_peer(slot).remote_state.has_no_relay()) {
+      forwarded.direct_receivers.push_back(slot);
+    } else {
+      forwarded.listed_receivers |= to_bit(slot);
+    }
+  }
+  const Peer* best = nullptr;
+  UplinkAllocation best_allocation = allocation;
+  for (const Peer* peer : ordered_peers) {
+    const link::Session* session = peer->find_direct_session();
+    forwarded.forwarder_capacity = peer->remote_state.forwarding_offer_kbps() * 1000.0;
+    if (!session || !session->is_responsive() || *forwarded.forwarder_capacity == 0) continue;
+    const UplinkAllocation candidate = allocate_uplink(forwarded);
+    const auto get_score = [&](const UplinkAllocation& scored, const Peer* forwarder) {
+      return std::tuple(count_video_copies(request, scored), !scored.is_restricted,
+                        forwarder && forwarder->member.id == previous);
+    };
+    if (candidate.listed_bits_per_second > 0 &&
+        get_score(candidate, peer) > get_score(best_allocation, best)) {
+      best = peer;
+      best_allocation = candidate;
+    }
+  }
+  if (best == nullptr) return;
+
+  forwarder_ = best->member.id;
+  const double kbps = best_allocation.listed_bits_per_second / 1000;
+  forwarded_kbps_ = std::abs(kbps - previous_kbps) < kAnnouncedStepKbps ? previous_kbps : kbps + 1;
+  // A receiver accepts forwarded packets only after this member has named the forwarder to it.
+  for (Peer& peer : peers_.list_peers()) {
+    if (forwarder_ != previous || peer.forwarder_state_version == 0) {
+      peer.forwarder_state_version = peer.channel.get_state_version() + 1;
+    }
+    if ((forwarded.listed_receivers & to_bit(peer.slot)) == 0 ||
+        (peer.channel.get_acknowledged_version() >= peer.forwarder_state_version &&
+         best->channel.get_acknowledged_version() >= best->forwarder_state_version)) {
+      continue;
+    }
+    for (const auto& source : request.video_sources) {
+      for (const UplinkTrack& track : source) {
+        best_allocation.receivers[track.id] &= ~to_bit(peer.slot);
+      }
+    }
+  }
+  router_.set_forwarder(best, forwarded.listed_receivers);
+  allocation = best_allocation;
+}
+
+void UplinkPlanner::offer_forwarding(MemberId member, const std::vector<Peer*>& ordered_peers,
+                                     double budget) {
+  double kbps = router_.get_mode() == TransportMode::kMixed ? budget / 1000 : 0;
+  // Members that already forward here keep their share. The others all see what is left.
+  for (const bool is_served : {true, false}) {
+    for (Peer* peer : ordered_peers) {
+      if (is_forwarded_here(*peer, member) != is_served) continue;
+      const double offer = peer->route == Route::kDirect ? std::clamp(kbps, 0.0, kMaxOfferKbps) : 0;
+      if (offer < kAnnouncedStepKbps) {
+        peer->forwarding_offer_kbps = 0;
+      } else if (std::abs(offer - peer->forwarding_offer_kbps) >= kAnnouncedStepKbps) {
+        peer->forwarding_offer_kbps = offer;
+      }
+      if (is_served) kbps -= peer->remote_state.forwarded_kbps();
+    }
+  }
+}
+
+void UplinkPlanner::apply_allocation(TimePoint now, const Tracks& tracks,
+                                     const UplinkAllocation& allocation) {
+  PeerMask reachable = 0;
+  for (const Peer& peer : peers_.list_peers()) {
+    if (peer.is_subscribed && peer.route != Route::kNone) reachable |= to_bit(peer.slot);
+  }
+  for (const proto::Track& track : tracks) {
+    const PeerMask candidates = sender_.is_active(now, track.id()) ? reachable : 0;
+    sender_.select_receivers(track.id(), allocation.receivers[track.id()], candidates);
+  }
+}
+
+void UplinkPlanner::list_withheld_tracks(const UplinkRequest& request,
+                                         const UplinkAllocation& allocation) {
+  withheld_tracks_.clear();
+  for (Peer& peer : peers_.list_peers()) {
+    peer.withheld_tracks = 0;
+    if (!peer.is_subscribed) continue;
+    const auto check_source = [&](std::span<const UplinkTrack> layers) {
+      const PeerMask bit = to_bit(peer.slot);
+      const auto is_sent = [&](const auto& track) { return allocation.receivers[track.id] & bit; };
+      if (std::ranges::any_of(layers, is_sent)) return;
+      WithholdReason reason = WithholdReason::kReceiverRequest;
+      for (const UplinkTrack& track : layers) {
+        if ((track.declining_receivers & bit) != 0) continue;
+        reason = WithholdReason::kUplinkCapacity;
+        peer.withheld_tracks |= to_bit(track.id);
+      }
+      if (peer.route == Route::kNone) reason = WithholdReason::kUnreachable;
+      withheld_tracks_.push_back({to_integer(peer.member.id), layers.front().id, reason});
+    };
+    for (const UplinkTrack& track : request.audio_tracks) check_source({&track, 1});
+    for (const auto& source : request.video_sources) check_source(source);
+  }
+}
+
+void UplinkPlanner::update_target_bit_rate(const UplinkRequest& request,
+                                           const UplinkAllocation& allocation) {
+  // In a mixed call the direct copies must not lower the quality that the other members get.
+  const bool is_direct = router_.get_mode() == TransportMode::kDirect;
+  const size_t copy_count =
+      is_direct && !forwarder_ ? std::max<size_t>(request.direct_receivers.size(), 1) : 1;
+  if (!request.capacity) {
+    target_bit_rate_ = kUnlimitedBitRate;
+    return;
+  }
+  const double target =
+      std::max(kMinTargetBitRate, allocation.video_budget * kPayloadRatio / copy_count);
+  if (std::abs(target - static_cast<double>(target_bit_rate_)) > target * kTargetChangeThreshold) {
+    target_bit_rate_ = target;
+  }
+}
+
+}  // namespace listcast::client
