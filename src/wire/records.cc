@@ -7,11 +7,30 @@ namespace {
 
 constexpr uint8_t kClassMask = 0x03;
 constexpr uint8_t kProbeFlag = 0x04;
+constexpr uint8_t kKeyframeFlag = 0x08;
+constexpr uint8_t kEndOfFrameFlag = 0x10;
+constexpr uint8_t kDroppedCountFlag = 0x20;
 constexpr uint8_t kDrainingFlag = 0x01;
 constexpr uint8_t kIsolatedFlag = 0x02;
 constexpr uint8_t kStartingFlag = 0x04;
 constexpr Duration kHeldTimeUnit = 100us;
 static_assert(sizeof(Receiver) == 8, "a list entry is copied to the wire as it is");
+
+void write_sequence(ByteWriter& writer, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) writer.write<uint8_t>(value | 0x80);
+  writer.write<uint8_t>(value);
+}
+
+// Returns a value above kMaxSequence if the varint has more than nine bytes.
+uint64_t read_sequence(ByteReader& reader) {
+  uint64_t value = 0;
+  for (int shift = 0; shift < 63; shift += 7) {
+    const auto byte = reader.read<uint8_t>();
+    value |= uint64_t{byte & 0x7fU} << shift;
+    if (byte < 0x80) return value;
+  }
+  return UINT64_MAX;
+}
 
 bool read_receivers(ByteReader& reader, ReceiverList& receivers) {
   const auto count = reader.read<uint8_t>();
@@ -21,6 +40,21 @@ bool read_receivers(ByteReader& reader, ReceiverList& receivers) {
     if (std::ranges::count(receivers, receiver.member, &Receiver::member) > 0) return false;
     receivers.push_back(receiver);
   }
+  return true;
+}
+
+template <typename Value>
+void write_list(ByteWriter& writer, const std::vector<Value>& values) {
+  writer.write<uint16_t>(values.size());
+  for (const Value value : values) writer.write(value);
+}
+
+template <typename Value>
+bool read_list(ByteReader& reader, std::vector<Value>& values) {
+  const size_t count = reader.read<uint16_t>();
+  if (!reader.is_valid() || count * sizeof(Value) > reader.get_remaining_size()) return false;
+  values.resize(count);
+  for (Value& value : values) value = reader.read<Value>();
   return true;
 }
 
@@ -37,8 +71,13 @@ Bytes encode_values(const Values&... values) {
 ByteView encode_media_header(uint8_t record_type, const MediaHeader& header,
                              MediaHeaderBuffer& buffer) {
   ByteWriter writer(buffer);
-  writer.write<uint8_t>(to_integer(header.media_class) | (header.is_probe ? kProbeFlag : 0));
+  writer.write<uint8_t>(to_integer(header.media_class) | (header.is_probe ? kProbeFlag : 0) |
+                        (header.is_keyframe ? kKeyframeFlag : 0) |
+                        (header.is_end_of_frame ? kEndOfFrameFlag : 0) |
+                        (header.dropped_count != 1 ? kDroppedCountFlag : 0));
   writer.write(header.track);
+  write_sequence(writer, header.sequence);
+  if (header.dropped_count != 1) writer.write(header.dropped_count);
   if (record_type != kUplinkMediaRecord) writer.write(header.sender);
   if (record_type == kTransitMediaRecord) {
     writer.write(header.call);
@@ -61,7 +100,11 @@ std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView reco
   const auto flags = reader.read<uint8_t>();
   header.media_class = MediaClass(flags & kClassMask);
   header.is_probe = (flags & kProbeFlag) != 0;
+  header.is_keyframe = (flags & kKeyframeFlag) != 0;
+  header.is_end_of_frame = (flags & kEndOfFrameFlag) != 0;
   header.track = reader.read<TrackId>();
+  header.sequence = read_sequence(reader);
+  if ((flags & kDroppedCountFlag) != 0) header.dropped_count = reader.read<uint8_t>();
   if (record_type != kUplinkMediaRecord) header.sender = reader.read<MemberId>();
   if (record_type == kTransitMediaRecord) {
     header.call = reader.read<CallId>();
@@ -72,6 +115,7 @@ std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView reco
       record_type == kDownlinkMediaRecord || read_receivers(reader, header.receivers);
   result->payload = reader.read_remainder();
   if (!has_valid_list || !reader.is_valid() || header.media_class > MediaClass::kVideo ||
+      header.sequence > kMaxSequence || header.dropped_count == 0 ||
       result->payload.size() > kMaxMediaPayloadSize) {
     result.reset();
   }
@@ -84,7 +128,8 @@ Bytes encode_attachment_status(const AttachmentStatus& status) {
   return encode_values<uint8_t>((status.is_draining ? kDrainingFlag : 0) |
                                     (status.is_isolated ? kIsolatedFlag : 0) |
                                     (status.is_starting ? kStartingFlag : 0),
-                                status.reflexive_address.ip, status.reflexive_address.port);
+                                status.reflexive_address.ip, status.reflexive_address.port,
+                                status.load_percent, status.move_to);
 }
 
 std::optional<AttachmentStatus> parse_attachment_status(ByteView record) {
@@ -93,7 +138,9 @@ std::optional<AttachmentStatus> parse_attachment_status(ByteView record) {
   const AttachmentStatus status{(flags & kDrainingFlag) != 0,
                                 (flags & kIsolatedFlag) != 0,
                                 {reader.read<std::array<uint8_t, 16>>(), reader.read<uint16_t>()},
-                                (flags & kStartingFlag) != 0};
+                                (flags & kStartingFlag) != 0,
+                                reader.read<uint8_t>(),
+                                reader.read<RelayId>()};
   return reader.is_valid() ? std::optional(status) : std::nullopt;
 }
 
@@ -107,15 +154,44 @@ std::optional<DownlinkControl> parse_downlink_control(ByteView record) {
   return reader.is_valid() ? std::optional(control) : std::nullopt;
 }
 
+Bytes encode_denied_senders(const DeniedSenders& denied) {
+  Bytes bytes(sizeof(uint16_t) + denied.members.size() * sizeof(MemberId));
+  ByteWriter writer(bytes);
+  write_list(writer, denied.members);
+  return bytes;
+}
+
+std::optional<DeniedSenders> parse_denied_senders(ByteView record) {
+  ByteReader reader(record);
+  DeniedSenders denied;
+  if (!read_list(reader, denied.members) || denied.members.size() > kMaxDeniedSenderCount)
+    return {};
+  return denied;
+}
+
+Bytes encode_ticket_renewal(const TicketRenewal& renewal) {
+  Bytes bytes(sizeof(Key) + renewal.credential.size());
+  ByteWriter writer(bytes);
+  writer.write(renewal.secret);
+  writer.write_bytes(renewal.credential);
+  return bytes;
+}
+
+std::optional<TicketRenewal> parse_ticket_renewal(ByteView record) {
+  ByteReader reader(record);
+  const auto secret = reader.read<Key>();
+  const ByteView credential = reader.read_remainder();
+  if (credential.empty()) return std::nullopt;
+  return TicketRenewal{{credential.begin(), credential.end()}, secret};
+}
+
 Bytes encode_route_advertisement(const RouteAdvertisement& advertisement) {
   const size_t count = advertisement.neighbors.size() + advertisement.suspects.size();
   Bytes bytes(sizeof(uint32_t) + 3 * sizeof(uint16_t) + count * sizeof(RelayId));
   ByteWriter writer(bytes);
   writer.write(advertisement.version);
-  for (const auto* relays : {&advertisement.neighbors, &advertisement.suspects}) {
-    writer.write<uint16_t>(relays->size());
-    for (const RelayId relay : *relays) writer.write(relay);
-  }
+  write_list(writer, advertisement.neighbors);
+  write_list(writer, advertisement.suspects);
   writer.write(advertisement.idle_interval_ms);
   return bytes;
 }
@@ -123,13 +199,10 @@ Bytes encode_route_advertisement(const RouteAdvertisement& advertisement) {
 std::optional<RouteAdvertisement> parse_route_advertisement(ByteView record) {
   ByteReader reader(record);
   RouteAdvertisement advertisement{.version = reader.read<uint32_t>()};
-  for (auto* relays : {&advertisement.neighbors, &advertisement.suspects}) {
-    const size_t count = reader.read<uint16_t>();
-    if (!reader.is_valid() || count * sizeof(RelayId) > reader.get_remaining_size()) return {};
-    relays->resize(count);
-    for (RelayId& relay : *relays) relay = reader.read<RelayId>();
+  if (!read_list(reader, advertisement.neighbors) || !read_list(reader, advertisement.suspects)) {
+    return {};
   }
-  if (reader.get_remaining_size() > 0) advertisement.idle_interval_ms = reader.read<uint16_t>();
+  advertisement.idle_interval_ms = reader.read<uint16_t>();
   if (!reader.is_valid()) return {};
   return advertisement;
 }

@@ -11,18 +11,23 @@
 
 namespace listcast::wire {
 
-// Link record types of the media channel. 11 to 15 are for sessions between two clients.
+// Link record types of the media channel. 11 to 14 are for sessions between two clients.
 inline constexpr uint8_t kUplinkMediaRecord = 4;         // Client to relay
 inline constexpr uint8_t kTransitMediaRecord = 5;        // Relay to relay
 inline constexpr uint8_t kDownlinkMediaRecord = 6;       // Relay to client
 inline constexpr uint8_t kAttachmentStatusRecord = 7;    // Relay to client
 inline constexpr uint8_t kDownlinkControlRecord = 8;     // Client to relay
 inline constexpr uint8_t kRouteAdvertisementRecord = 9;  // Relay to relay
+inline constexpr uint8_t kDeniedSendersRecord = 10;      // Client to relay
+inline constexpr uint8_t kTicketRenewalRecord = 15;      // Client to relay
 
 inline constexpr size_t kMaxReceiverCount = kMaxCallSize - 1;
 // The opaque payload: 2,048 bytes of application data and the SDK's end-to-end header.
 inline constexpr size_t kMaxMediaPayloadSize = 2048 + 128;
-inline constexpr size_t kMaxMediaHeaderSize = 17 + 8 * kMaxReceiverCount;
+inline constexpr size_t kMaxMediaHeaderSize = 27 + 8 * kMaxReceiverCount;
+// Adding a count to a sequence number cannot overflow.
+inline constexpr uint64_t kMaxSequence = (uint64_t{1} << 62) - 1;
+inline constexpr size_t kMaxDeniedSenderCount = 256;
 
 // Control and audio overtake video in every queue, and video is shed first.
 enum class MediaClass : uint8_t { kControl, kAudio, kVideo };
@@ -63,11 +68,20 @@ struct MediaHeader {
   uint8_t hop_limit = 0;   // Transit: relay-to-relay hops left
   Duration held_time{};    // Transit: how long earlier relays may have held the packet
   ReceiverList receivers;  // Uplink, transit: at least one, and no member twice
+  uint64_t sequence = 0;   // In the track, at most kMaxSequence
+  bool is_keyframe = false;
+  bool is_end_of_frame = false;
+  // A drop notice covers [sequence, sequence + dropped_count). At least 1.
+  uint8_t dropped_count = 1;
 };
 
 struct MediaRecord {
   MediaHeader header;
   ByteView payload;
+
+  // The packets that the header names were dropped on purpose, so nobody should wait for them. A
+  // notice keeps its track's class, and is forwarded with the priority of audio.
+  bool is_drop_notice() const { return payload.empty() && !header.is_probe; }
 };
 
 using MediaHeaderBuffer = std::array<uint8_t, kMaxMediaHeaderSize>;
@@ -90,6 +104,13 @@ struct AttachmentStatus {
   SocketAddress reflexive_address;
   // The relay has just started, so its isolation may only mean that its links are not up yet.
   bool is_starting = false;
+  // The larger of the relay's CPU and interface utilization, 0 to 100.
+  uint8_t load_percent = 0;
+  // A less loaded relay that has accepted this call. A client whose primary sends this makes
+  // `move_to` its primary, as in a drain, and does not return while that relay works.
+  RelayId move_to = kNoRelay;
+
+  friend bool operator==(const AttachmentStatus&, const AttachmentStatus&) = default;
 };
 
 // Two round trips of 340 ms and some retries bring up the links of a relay that has started.
@@ -109,6 +130,24 @@ struct DownlinkControl {
 Bytes encode_downlink_control(const DownlinkControl& control);
 std::optional<DownlinkControl> parse_downlink_control(ByteView record);
 
+// The senders from which the relay delivers nothing to this attachment. Each record replaces the
+// previous one, and a new handshake starts with an empty list.
+struct DeniedSenders {
+  std::vector<MemberId> members;  // At most kMaxDeniedSenderCount
+};
+
+Bytes encode_denied_senders(const DeniedSenders& denied);
+std::optional<DeniedSenders> parse_denied_senders(ByteView record);
+
+// A newer ticket of the same member, which extends a running attachment without a handshake.
+struct TicketRenewal {
+  Bytes credential;
+  Key secret{};
+};
+
+Bytes encode_ticket_renewal(const TicketRenewal& renewal);
+std::optional<TicketRenewal> parse_ticket_renewal(ByteView record);
+
 // The sender's own direct links that work in both directions.
 struct RouteAdvertisement {
   // Increases with every change, so that a reordered advertisement is ignored.
@@ -116,7 +155,7 @@ struct RouteAdvertisement {
   std::vector<RelayId> neighbors;
   // Links that have just failed while they carried media. Others should test their own to these.
   std::vector<RelayId> suspects;
-  // The longest keepalive interval that the sender accepts on this link. Version 0.1.0 omits it.
+  // The longest keepalive interval that the sender accepts on this link.
   uint16_t idle_interval_ms = 1000;
 };
 

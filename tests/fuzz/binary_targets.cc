@@ -39,7 +39,8 @@ std::vector<Bytes> make_records() {
   header.receivers.push_back({MemberId{70000}, RelayId{4095}, kNoRelay});
   std::vector<Bytes> records = {
       wire::encode_attachment_status({.reflexive_address = SocketAddress::from_ipv4(1, 2)}),
-      wire::encode_downlink_control({1000, 1200}),
+      wire::encode_downlink_control({1000, 1200}), wire::encode_denied_senders({{MemberId{3}}}),
+      wire::encode_ticket_renewal({{1, 2, 3}}),
       wire::encode_route_advertisement({1, {RelayId{1}, RelayId{9}}})};
   for (const uint8_t type : kMediaRecordTypes) {
     wire::MediaHeaderBuffer buffer;
@@ -52,6 +53,8 @@ std::vector<Bytes> make_records() {
 void parse_records(ByteView input) {
   wire::parse_attachment_status(input);
   wire::parse_downlink_control(input);
+  wire::parse_denied_senders(input);
+  wire::parse_ticket_renewal(input);
   wire::parse_route_advertisement(input);
   for (const uint8_t type : kMediaRecordTypes) {
     const auto record = wire::parse_media_record(type, input);

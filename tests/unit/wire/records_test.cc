@@ -20,6 +20,10 @@ MediaHeader draw_header(Random& random, size_t receiver_count) {
   for (size_t index = 0; index < receiver_count; ++index) {
     header.receivers.push_back({MemberId(index), RelayId(random()), RelayId(random())});
   }
+  header.sequence = random() >> (2 + random.draw_below(62));
+  header.is_keyframe = random.draw_below(2) == 1;
+  header.is_end_of_frame = random.draw_below(2) == 1;
+  header.dropped_count = 1 + random.draw_below(3);
   return header;
 }
 
@@ -40,7 +44,8 @@ TEST(MediaRecordTest, TransitRecordsRoundTrip) {
     const MediaRecord parsed = parse_media_record(kTransitMediaRecord, record).value();
     const auto get_fields = [](const MediaHeader& source) {
       return std::tie(source.media_class, source.is_probe, source.track, source.sender, source.call,
-                      source.hop_limit, source.held_time);
+                      source.hop_limit, source.held_time, source.sequence, source.is_keyframe,
+                      source.is_end_of_frame, source.dropped_count);
     };
     ASSERT_EQ(get_fields(parsed.header), get_fields(header));
     ASSERT_TRUE(std::ranges::equal(parsed.header.receivers, header.receivers));
@@ -50,10 +55,15 @@ TEST(MediaRecordTest, TransitRecordsRoundTrip) {
 
 TEST(MediaRecordTest, HeaderSizesMatchTheProtocolDocument) {
   SeededRandom random(1);
-  const MediaHeader header = draw_header(random, kMaxReceiverCount);
-  EXPECT_EQ(encode_record(kUplinkMediaRecord, header, 0).size(), 91);
+  MediaHeader header = draw_header(random, kMaxReceiverCount);
+  header.sequence = 10'000;
+  header.dropped_count = 1;
+  EXPECT_EQ(encode_record(kUplinkMediaRecord, header, 0).size(), 93);
+  EXPECT_EQ(encode_record(kTransitMediaRecord, header, 0).size(), 107);
+  EXPECT_EQ(encode_record(kDownlinkMediaRecord, header, 0).size(), 8);
+  header.sequence = kMaxSequence;
+  header.dropped_count = 2;
   EXPECT_EQ(encode_record(kTransitMediaRecord, header, 0).size(), kMaxMediaHeaderSize);
-  EXPECT_EQ(encode_record(kDownlinkMediaRecord, header, 0).size(), 6);
 }
 
 TEST(MediaRecordTest, RejectsInvalidRecords) {
@@ -70,16 +80,27 @@ TEST(MediaRecordTest, RejectsInvalidRecords) {
   }
   EXPECT_FALSE(parses(encode_record(kUplinkMediaRecord, header, kMaxMediaPayloadSize + 1)));
   EXPECT_FALSE(parses(encode_record(kUplinkMediaRecord, draw_header(random, 0), 10)));
+  header.sequence = kMaxSequence + 1;
+  EXPECT_FALSE(parses(encode_record(kUplinkMediaRecord, header, 10)));
+  header.sequence = kMaxSequence;
+  header.dropped_count = 0;
+  EXPECT_FALSE(parses(encode_record(kUplinkMediaRecord, header, 0)));
+  header.dropped_count = 1;
+  EXPECT_TRUE(parses(encode_record(kUplinkMediaRecord, header, 0)));
   header.receivers.push_back({MemberId{0}, RelayId{9}, kNoRelay});
   EXPECT_FALSE(parses(encode_record(kUplinkMediaRecord, header, 10))) << "member listed twice";
 }
 
 TEST(ControlRecordTest, RoundTrips) {
   const SocketAddress address = SocketAddress::parse("[2001:db8::1]:9").value();
-  const auto status =
-      parse_attachment_status(encode_attachment_status({false, true, address})).value();
-  EXPECT_EQ(std::tie(status.is_draining, status.is_isolated, status.reflexive_address),
-            std::tuple(false, true, address));
+  const AttachmentStatus status{false, true, address, true, 42, RelayId{7}};
+  EXPECT_EQ(parse_attachment_status(encode_attachment_status(status)), status);
+  DeniedSenders denied{std::vector(kMaxDeniedSenderCount, MemberId{70000})};
+  EXPECT_EQ(parse_denied_senders(encode_denied_senders(denied)).value().members, denied.members);
+  denied.members.push_back(MemberId{1});
+  EXPECT_FALSE(parse_denied_senders(encode_denied_senders(denied)));
+  const auto renewal = parse_ticket_renewal(encode_ticket_renewal({{1, 2}, {3}})).value();
+  EXPECT_EQ(std::pair(renewal.credential, renewal.secret), (std::pair(Bytes{1, 2}, Key{3})));
   const auto control = parse_downlink_control(encode_downlink_control({4000, 9000})).value();
   EXPECT_EQ(std::pair(control.pacing_rate_kbps, control.padding_size),
             std::pair(4000U, uint16_t{9000}));
@@ -90,10 +111,6 @@ TEST(ControlRecordTest, RoundTrips) {
   EXPECT_THAT(parse_route_advertisement(record).value().neighbors,
               ElementsAreArray(advertisement.neighbors));
   EXPECT_EQ(parse_route_advertisement(record).value().idle_interval_ms, 5000);
-  record.pop_back();
-  EXPECT_FALSE(parse_route_advertisement(record));
-  record.pop_back();  // The format of version 0.1.0
-  EXPECT_EQ(parse_route_advertisement(record).value().idle_interval_ms, 1000);
   record.pop_back();
   EXPECT_FALSE(parse_route_advertisement(record));
 }
