@@ -16,7 +16,7 @@ option(BUILD_TESTING "Build the tests" ON)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
-listcast_add_subdirectories(src/* lab)
+listcast_add_subdirectories(src/* emulation lab)
 if(BUILD_TESTING)
   enable_testing()
   listcast_add_subdirectories(tests/unit/* tests/* examples bench bench/*)

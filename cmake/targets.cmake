@@ -48,7 +48,8 @@ function(listcast_add_unit_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   target_compile_options(${name}_test PRIVATE -O1)
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main ${RAPIDCHECK_LIBRARY})
+  target_link_libraries(${name}_test PRIVATE
+    ${ARGN} listcast_emulation GTest::gmock_main ${RAPIDCHECK_LIBRARY})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   add_dependencies(unit_tests ${name}_test)
   # One CTest test per case, so that the slow cases of one program run in parallel.

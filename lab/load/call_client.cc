@@ -44,7 +44,7 @@ CallClient::CallClient(ThreadContext& context, const PlannedParticipant& plan,
       call_index_(call.index),
       profile_(context.machine.scenario.media[plan.media_profile]),
       core_(create_client_options(context.machine, plan, call), sink, context.random, *this),
-      source_(profile_, plan.frame_phase, FastRandom(plan.seed, kMediaRandomStream)) {
+      source_(profile_, plan.frame_phase, emulation::FastRandom(plan.seed, kMediaRandomStream)) {
   if (profile_.audio) {
     track_ids_[0] = core_.publish_track(context.now, {TrackKind::kAudio, "opus"}).track_id;
   }

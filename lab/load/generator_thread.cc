@@ -23,8 +23,8 @@ Duration get_poll_interval(const Scenario& scenario) {
 }
 
 uint64_t get_thread_seed(const MachineContext& machine, size_t thread_index) {
-  return FastRandom(machine.scenario.seed,
-                    machine.layout.machines.own_index << 16 | thread_index)();
+  return emulation::FastRandom(machine.scenario.seed,
+                               machine.layout.machines.own_index << 16 | thread_index)();
 }
 
 std::string get_file_name(const MachineContext& machine, size_t thread_index) {
@@ -37,7 +37,7 @@ std::string get_file_name(const MachineContext& machine, size_t thread_index) {
 GeneratorThread::GeneratorThread(MachineContext& machine, const GeneratorOptions& options,
                                  size_t thread_index)
     : EmulatorThread(get_poll_interval(machine.scenario), options.uses_gro,
-                     FastRandom(get_thread_seed(machine, thread_index), 0)),
+                     emulation::FastRandom(get_thread_seed(machine, thread_index), 0)),
       thread_count_(options.thread_count),
       thread_index_(thread_index),
       context_{machine,

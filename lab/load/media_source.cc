@@ -22,7 +22,7 @@ int64_t get_next_tick_index(TimePoint origin, Duration interval, TimePoint now) 
 
 }  // namespace
 
-MediaSource::MediaSource(const MediaProfile& profile, double phase, FastRandom random)
+MediaSource::MediaSource(const MediaProfile& profile, double phase, emulation::FastRandom random)
     : profile_(profile), phase_(phase), random_(random) {
   if (profile.video) {
     frames_per_keyframe_ = std::llround(profile.video->keyframe_interval_s * profile.video->fps);

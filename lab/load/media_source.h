@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "lab/network/fast_random.h"
+#include "emulation/fast_random.h"
 #include "lab/scenario/scenario.h"
 #include "listcast/types.h"
 
@@ -19,7 +19,7 @@ struct MediaPacket {
 class MediaSource {
  public:
   // `profile` must outlive the source. `phase` is PlannedParticipant::frame_phase.
-  MediaSource(const MediaProfile& profile, double phase, FastRandom random);
+  MediaSource(const MediaProfile& profile, double phase, emulation::FastRandom random);
 
   // Continues at the first frame after `now`. Sources with equal `origin` and phase are in step.
   void start_source(TimePoint origin, TimePoint now);
@@ -40,7 +40,7 @@ class MediaSource {
 
   const MediaProfile& profile_;
   double phase_;
-  FastRandom random_;
+  emulation::FastRandom random_;
 
   TimePoint next_audio_time_ = kNever;
 

@@ -1,6 +1,6 @@
 #include "lab/load/payload.h"
 
-#include "lab/network/fast_random.h"
+#include "emulation/fast_random.h"
 #include "listcast/types.h"
 
 namespace listcast::lab {

@@ -32,7 +32,7 @@ void set_thread_affinity(pthread_t thread, const std::vector<int>& cpus) {
   pthread_setaffinity_np(thread, sizeof(mask), &mask);
 }
 
-EmulatorThread::EmulatorThread(Duration poll_interval, bool uses_gro, FastRandom random)
+EmulatorThread::EmulatorThread(Duration poll_interval, bool uses_gro, emulation::FastRandom random)
     : poll_interval_(poll_interval), sockets_(uses_gro), link_faults_(random) {}
 
 void EmulatorThread::start_thread(const std::string& name) {

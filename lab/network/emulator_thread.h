@@ -22,7 +22,7 @@ class EmulatorThread {
  public:
   // The thread polls at least every `poll_interval`. Datagrams are not late as long as that is
   // below the smallest delay that it adds to a received datagram.
-  EmulatorThread(Duration poll_interval, bool uses_gro, FastRandom random);
+  EmulatorThread(Duration poll_interval, bool uses_gro, emulation::FastRandom random);
   virtual ~EmulatorThread() = default;
 
   void start_thread(const std::string& name);

@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "base/time.h"
-#include "lab/network/fast_random.h"
-#include "lab/network/loss_model.h"
+#include "emulation/fast_random.h"
+#include "emulation/loss_model.h"
 #include "lab/scenario/scenario.h"
 
 namespace listcast::lab {
@@ -31,8 +31,8 @@ class HomeLink {
   Duration queue_limit_;
   Duration delay_;
   Duration jitter_;
-  LossModel loss_;
-  FastRandom random_;
+  emulation::LossModel loss_;
+  emulation::FastRandom random_;
   TimePoint queue_empty_time_;
   TimePoint last_exit_time_;
 };

@@ -33,7 +33,7 @@ std::optional<Duration> LinkFaults::apply_rules(EndpointIndex source, EndpointIn
     if (udp_payload_size + kIpAndUdpHeaderSize < rule->min_packet_bytes) continue;
     if (rule->loss_percent >= 100) return {};
     if (rule->loss_percent == 0) continue;
-    LossModel& loss =
+    emulation::LossModel& loss =
         loss_models.try_emplace({source, destination}, rule->loss_percent, rule->mean_burst_packets)
             .first->second;
     if (loss.draw_loss(random_)) return {};

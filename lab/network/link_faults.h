@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "base/time.h"
+#include "emulation/fast_random.h"
+#include "emulation/loss_model.h"
 #include "lab/layout/cluster_layout.h"
-#include "lab/network/fast_random.h"
-#include "lab/network/loss_model.h"
 
 namespace listcast::lab {
 
@@ -42,7 +42,7 @@ struct LinkRule {
 // The link faults in force, as one emulator thread applies them.
 class LinkFaults {
  public:
-  explicit LinkFaults(FastRandom random) : random_(random) {}
+  explicit LinkFaults(emulation::FastRandom random) : random_(random) {}
 
   void add_rule(std::shared_ptr<const LinkRule> rule);
   void remove_rules(size_t fault_index);
@@ -55,10 +55,10 @@ class LinkFaults {
   struct ActiveRule {
     std::shared_ptr<const LinkRule> rule;
     // The burst state of each (source, destination) pair.
-    absl::flat_hash_map<std::pair<EndpointIndex, EndpointIndex>, LossModel> loss_models;
+    absl::flat_hash_map<std::pair<EndpointIndex, EndpointIndex>, emulation::LossModel> loss_models;
   };
 
-  FastRandom random_;
+  emulation::FastRandom random_;
   std::vector<ActiveRule> rules_;
 };
 

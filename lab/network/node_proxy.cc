@@ -12,7 +12,7 @@ constexpr size_t kMinMediaDatagramSize = 96;
 
 class NodeProxy::Worker final : public EmulatorThread {
  public:
-  Worker(NodeProxy& proxy, FastRandom random)
+  Worker(NodeProxy& proxy, emulation::FastRandom random)
       : EmulatorThread(kPollInterval, /*uses_gro=*/true, random), proxy_(proxy) {}
 
  private:
@@ -26,7 +26,7 @@ class NodeProxy::Worker final : public EmulatorThread {
 NodeProxy::NodeProxy(const ClusterLayout& layout, size_t thread_count, uint64_t seed)
     : layout_(layout), counters_(layout.nodes.size() * layout.nodes.size()) {
   for (size_t i = 0; i < thread_count; ++i) {
-    threads_.push_back(std::make_unique<Worker>(*this, FastRandom(~seed, i)));
+    threads_.push_back(std::make_unique<Worker>(*this, emulation::FastRandom(~seed, i)));
   }
   for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {
     const NodeLayout& node = layout.nodes[index];

@@ -27,7 +27,7 @@ class ChurnEvents {
   ParticipantDriver& driver_;
   TargetResolver& resolver_;
   Timeline& timeline_;
-  FastRandom random_;
+  emulation::FastRandom random_;
 };
 
 }  // namespace listcast::lab

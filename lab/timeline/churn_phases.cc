@@ -44,7 +44,7 @@ double get_mean_call_size(const Scenario& scenario, const std::vector<size_t>& g
 
 std::vector<ChurnArrival> draw_churn_arrivals(const Scenario& scenario) {
   using Kind = ChurnArrival::Kind;
-  FastRandom random(scenario.seed, kArrivalRandomStream);
+  emulation::FastRandom random(scenario.seed, kArrivalRandomStream);
   std::vector<ChurnArrival> arrivals;
   for (const ChurnPhase& phase : scenario.churn_phases) {
     const std::vector<size_t> groups = list_groups(scenario, phase);

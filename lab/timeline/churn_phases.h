@@ -44,7 +44,7 @@ class ChurnPhases {
   Population& population_;
   ParticipantDriver& driver_;
   Timeline& timeline_;
-  FastRandom random_;
+  emulation::FastRandom random_;
 };
 
 }  // namespace listcast::lab

@@ -49,7 +49,7 @@ void Population::remove_member(uint32_t participant) {
 }
 
 std::optional<uint32_t> Population::draw_call(
-    const std::vector<size_t>& groups, FastRandom& random,
+    const std::vector<size_t>& groups, emulation::FastRandom& random,
     const std::function<bool(uint32_t)>& is_suitable) const {
   size_t call_count = 0;
   for (const size_t group : groups) call_count += calls_by_group_[group].size();
@@ -78,7 +78,8 @@ std::vector<uint32_t> Population::list_sources(uint32_t participant) const {
   return sources;
 }
 
-void keep_random_sample(std::vector<uint32_t>& values, size_t count, FastRandom& random) {
+void keep_random_sample(std::vector<uint32_t>& values, size_t count,
+                        emulation::FastRandom& random) {
   count = std::min(count, values.size());
   for (size_t i = 0; i < count; ++i) {
     std::swap(values[i], values[i + random.draw_below(values.size() - i)]);

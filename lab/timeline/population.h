@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "lab/network/fast_random.h"
+#include "emulation/fast_random.h"
 #include "lab/scenario/workload.h"
 
 namespace listcast::lab {
@@ -35,7 +35,8 @@ class Population {
   void remove_member(uint32_t participant);
 
   // Returns a random established call of `groups` that satisfies `is_suitable`.
-  std::optional<uint32_t> draw_call(const std::vector<size_t>& groups, FastRandom& random,
+  std::optional<uint32_t> draw_call(const std::vector<size_t>& groups,
+                                    emulation::FastRandom& random,
                                     const std::function<bool(uint32_t)>& is_suitable) const;
   // Returns the other members of the participant's call that it has not excluded.
   std::vector<uint32_t> list_sources(uint32_t participant) const;
@@ -54,6 +55,6 @@ class Population {
 };
 
 // Keeps `count` random elements of `values`, or all if there are fewer.
-void keep_random_sample(std::vector<uint32_t>& values, size_t count, FastRandom& random);
+void keep_random_sample(std::vector<uint32_t>& values, size_t count, emulation::FastRandom& random);
 
 }  // namespace listcast::lab

@@ -50,7 +50,7 @@ class TargetResolver {
   const ClusterLayout& layout_;
   const Population& population_;
   const TrafficView& traffic_;
-  FastRandom random_;
+  emulation::FastRandom random_;
   std::map<std::string, const Target*> definitions_;
   std::map<std::string, ResolvedTarget> results_;
   // Aliases that were used before their defining step ran. That step reuses the result.

@@ -7,6 +7,7 @@
 
 #include "base/datagram_sink.h"
 #include "base/time.h"
+#include "emulation/link.h"
 
 namespace listcast::testing {
 
@@ -30,11 +31,15 @@ class MemoryNetwork {
       split_train(train, datagram_size, [&](ByteView bytes) {
         ++datagram_count;
         sent_size += bytes.size();
-        network_.transmit({address, destination, {bytes.begin(), bytes.end()}});
+        network_.transmit(*this, {address, destination, {bytes.begin(), bytes.end()}});
       });
     }
 
     SocketAddress address;
+    // Optional access links. A datagram crosses its sender's uplink, `filter`, `delay` and its
+    // receiver's downlink, in this order.
+    std::optional<emulation::Link> uplink;
+    std::optional<emulation::Link> downlink;
     // A stopped port receives nothing and runs no timer.
     bool is_stopped = false;
     std::function<void(const SocketAddress&, MutableBytes)> handle_datagram;
@@ -65,20 +70,25 @@ class MemoryNetwork {
   }
 
   void deliver_after(Duration duration, Datagram datagram) {
-    in_flight_.emplace(now + duration, std::move(datagram));
+    in_flight_.emplace(now + duration, InFlight{Stage::kNetwork, std::move(datagram)});
   }
 
   void run_for(Duration duration) {
     const TimePoint end = now + duration;
     while (true) {
       TimePoint next = in_flight_.empty() ? kNever : in_flight_.begin()->first;
-      for (Port& port : ports_) next = std::min(next, get_deadline(port));
+      for (Port& port : ports_) {
+        next = std::min(
+            {next, get_deadline(port), get_deadline(port.uplink), get_deadline(port.downlink)});
+      }
       if (next > end) break;
       now = std::max(now, next);
       while (!in_flight_.empty() && in_flight_.begin()->first <= now) {
-        deliver(std::move(in_flight_.extract(in_flight_.begin()).mapped()));
+        advance_datagram(std::move(in_flight_.extract(in_flight_.begin()).mapped()));
       }
       for (Port& port : ports_) {
+        if (port.uplink) port.uplink->handle_timeout(now, LinkOutput{*this, Stage::kUplink});
+        if (port.downlink) port.downlink->handle_timeout(now, LinkOutput{*this, Stage::kDownlink});
         if (get_deadline(port) <= now) port.handle_timeout();
       }
     }
@@ -91,24 +101,62 @@ class MemoryNetwork {
   std::function<bool(const Datagram&)> filter;
 
  private:
+  enum class Stage : uint8_t { kUplink, kNetwork, kDownlink };
+
+  struct InFlight {
+    Stage stage;
+    Datagram datagram;
+  };
+
+  struct LinkOutput {
+    void operator()(const emulation::Packet& packet, std::optional<TimePoint> arrival_time) const {
+      if (!arrival_time) return;
+      network.in_flight_.emplace(
+          *arrival_time,
+          InFlight{
+              stage,
+              {packet.source, packet.destination, {packet.bytes.begin(), packet.bytes.end()}}});
+    }
+
+    MemoryNetwork& network;
+    Stage stage;
+  };
+
+  static TimePoint get_deadline(const std::optional<emulation::Link>& link) {
+    return link ? link->get_next_deadline() : kNever;
+  }
+
   static TimePoint get_deadline(const Port& port) {
     return port.is_stopped || !port.get_next_deadline ? kNever : port.get_next_deadline();
   }
 
-  void transmit(Datagram datagram) {
-    if (!filter || filter(datagram)) deliver_after(delay, std::move(datagram));
+  void transmit(Port& port, Datagram datagram) {
+    if (!port.uplink) return advance_datagram({Stage::kUplink, std::move(datagram)});
+    port.uplink->send_packet(now, {datagram.source, datagram.destination, datagram.bytes},
+                             LinkOutput{*this, Stage::kUplink});
   }
 
-  void deliver(Datagram datagram) {
+  // Takes a datagram that has reached the end of its stage.
+  void advance_datagram(InFlight in_flight) {
+    Datagram& datagram = in_flight.datagram;
+    if (in_flight.stage == Stage::kUplink) {
+      if (!filter || filter(datagram)) deliver_after(delay, std::move(datagram));
+      return;
+    }
     for (Port& port : ports_) {
-      if (port.address == datagram.destination && !port.is_stopped && port.handle_datagram) {
+      if (port.address != datagram.destination || port.is_stopped || !port.handle_datagram)
+        continue;
+      if (in_flight.stage == Stage::kNetwork && port.downlink) {
+        port.downlink->send_packet(now, {datagram.source, datagram.destination, datagram.bytes},
+                                   LinkOutput{*this, Stage::kDownlink});
+      } else {
         port.handle_datagram(datagram.source, datagram.bytes);
       }
     }
   }
 
   std::list<Port> ports_;
-  std::multimap<TimePoint, Datagram> in_flight_;
+  std::multimap<TimePoint, InFlight> in_flight_;
 };
 
 }  // namespace listcast::testing

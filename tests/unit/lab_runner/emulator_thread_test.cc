@@ -15,7 +15,7 @@ constexpr uint32_t kForegroundIndex = 100;
 // Each background datagram outlasts the time slice, and the first makes a foreground one due.
 class RecordingThread final : public EmulatorThread {
  public:
-  RecordingThread() : EmulatorThread(1ms, /*uses_gro=*/false, FastRandom(1, 0)) {
+  RecordingThread() : EmulatorThread(1ms, /*uses_gro=*/false, emulation::FastRandom(1, 0)) {
     for (uint32_t index = 0; index < kBackgroundCount; ++index) {
       add_due_datagram(get_background_delay_line(), index);
     }

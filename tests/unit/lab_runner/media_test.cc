@@ -13,7 +13,7 @@ constexpr TimePoint kOrigin{1h};
 
 TEST(MediaSourceTest, KeepsTheRatesOfTheProfile) {
   for (const MediaProfile& profile : load_reference_scenario().media) {
-    MediaSource source(profile, 0.3, FastRandom(1, 0));
+    MediaSource source(profile, 0.3, emulation::FastRandom(1, 0));
     source.start_source(kOrigin, kOrigin);
     double audio_count = 0;
     std::array<double, 2> frame_counts{};
@@ -41,7 +41,7 @@ TEST(MediaSourceTest, PacesPacketsAndLimitsRequestedKeyframes) {
   const MediaProfile profile{
       .video = VideoProfile{
           .bit_rate_mbps = 0.8, .fps = 10, .max_packet_bytes = 1000, .pacing_rate_multiple = 2}};
-  MediaSource source(profile, 0, FastRandom(1, 0));
+  MediaSource source(profile, 0, emulation::FastRandom(1, 0));
   source.start_source(kOrigin, kOrigin);
   source.take_packet();
   EXPECT_EQ(source.get_next_time(), kOrigin + 5ms);

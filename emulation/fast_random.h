@@ -5,7 +5,7 @@
 
 #include "base/mix_bits.h"
 
-namespace listcast::lab {
+namespace listcast::emulation {
 
 // A seeded generator with 8 bytes of state, so that each of 200,000 participants can own several.
 // Satisfies UniformRandomBitGenerator.
@@ -29,4 +29,4 @@ class FastRandom {
   uint64_t state_;
 };
 
-}  // namespace listcast::lab
+}  // namespace listcast::emulation

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "lab/network/fast_random.h"
+#include "emulation/fast_random.h"
 
-namespace listcast::lab {
+namespace listcast::emulation {
 
 // Random loss in bursts of geometrically distributed length (the Gilbert model). A mean burst
 // length of 1 selects independent loss.
@@ -34,4 +34,4 @@ class LossModel {
   bool is_in_burst_ = false;
 };
 
-}  // namespace listcast::lab
+}  // namespace listcast::emulation
