@@ -1,4 +1,2 @@
 find_package(prometheus-cpp REQUIRED)
-listcast_add_library(admin
-  fmt::fmt nlohmann_json::nlohmann_json PkgConfig::httplib PkgConfig::sodium prometheus-cpp::core
-  Threads::Threads absl::strings)
+listcast_add_library(admin listcast_http PkgConfig::sodium prometheus-cpp::core)

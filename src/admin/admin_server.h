@@ -3,17 +3,16 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "admin/http.h"
 #include "admin/metrics_writer.h"
+#include "http/server.h"
 
 namespace listcast::admin {
-
-inline constexpr size_t kMaxRequestBodyBytes = 64 * 1024;
 
 struct AdminServerOptions {
   std::string host = "127.0.0.1";  // An IP address, without brackets.
@@ -32,11 +31,10 @@ struct AdminServerOptions {
 // status; any other exception becomes 500. Declare the server after everything its callbacks use.
 class AdminServer {
  public:
-  using Handler = std::function<HttpResponse(const HttpRequest&)>;
+  using Handler = http::RequestHandler;
 
   // Binds the address, or throws std::runtime_error.
   explicit AdminServer(AdminServerOptions options);
-  ~AdminServer();
 
   // Adds a route that requires a bearer token. `pattern` is a regular expression that must match
   // the whole percent-decoded path, such as "/v1/calls/(.+)". The first match wins. Add all routes
@@ -46,17 +44,20 @@ class AdminServer {
   void add_public_route(const std::string& pattern, Handler handler);
 
   // Starts the threads. They inherit the caller's signal mask.
-  void start();
+  void start() { server_.start(); }
   // Waits for running handlers. Idempotent; the destructor calls it.
-  void stop();
+  void stop() { server_.stop(); }
 
   // Thread-safe.
   void set_tokens(std::vector<std::string> tokens);
-  uint16_t get_port() const;
+  uint16_t get_port() const { return server_.get_port(); }
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  void check_token(const HttpRequest& request);
+
+  std::mutex tokens_mutex_;
+  std::vector<std::string> tokens_;
+  http::Server server_;
 };
 
 }  // namespace listcast::admin

@@ -1,57 +1,17 @@
+// The parts of src/http that the handlers and clients of the admin API use.
 #pragma once
 
-#include <cstdint>
-#include <map>
-#include <nlohmann/json_fwd.hpp>
-#include <optional>
-#include <stdexcept>
-#include <string>
-#include <string_view>
-#include <vector>
+#include "http/message.h"
 
 namespace listcast::admin {
 
-enum class Method { kGet, kPost, kDelete };
-
-using QueryParameters = std::map<std::string, std::string>;
-
-// An error with an HTTP status. A handler throws it to answer {"error": message}; the client throws
-// it for such an answer, or with status 0 when the server did not answer.
-class HttpError : public std::runtime_error {
- public:
-  HttpError(int status, const std::string& message)
-      : std::runtime_error(message), status_(status) {}
-  int get_status() const { return status_; }
-
- private:
-  int status_;
-};
-
-struct HttpRequest {
-  // The capture groups of the route's pattern, percent-decoded.
-  std::vector<std::string> path_parameters;
-  QueryParameters query;
-  std::string body;
-
-  // These throw HttpError 400 if the parameter is empty, malformed, or absent with no default.
-  const std::string& get_parameter(const std::string& name) const;
-  uint64_t get_integer_parameter(const std::string& name, uint64_t maximum,
-                                 std::optional<uint64_t> default_value = std::nullopt) const;
-  double get_time_parameter(const std::string& name, double default_value) const;
-};
-
-struct HttpResponse {
-  int status = 200;
-  std::string body;
-  std::string content_type = "application/json; charset=utf-8";
-};
-
-// Serializes `value`, replacing invalid UTF-8 instead of throwing.
-std::string serialize_json(const nlohmann::json& value, int indent = -1);
-
-HttpResponse make_json_response(const nlohmann::json& value, int status = 200);
-
-// Percent-encodes `text` for use as one path segment or query value.
-std::string encode_url_component(std::string_view text);
+using http::encode_url_component;
+using http::HttpError;
+using http::HttpRequest;
+using http::HttpResponse;
+using http::make_json_response;
+using http::Method;
+using http::QueryParameters;
+using http::serialize_json;
 
 }  // namespace listcast::admin

@@ -8,6 +8,7 @@
 #include "cluster/cluster_file.h"
 #include "cluster/keys_file.h"
 #include "io/event_loop.h"
+#include "io/process_resources.h"
 #include "io/signal_reader.h"
 #include "monitor/monitor.h"
 
@@ -49,6 +50,7 @@ class MonitorCommand final : public Command {
     const SocketAddress address =
         get_node(config.monitors, "monitor", options.name).admin_address.get_listen_address();
 
+    io::raise_descriptor_limit();  // Each pending poll of a relay has four descriptors.
     io::SignalReader signals{SIGHUP, SIGINT, SIGTERM};
     monitor::Monitor monitor({.name = options.name,
                               .listen_address = address,

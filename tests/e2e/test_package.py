@@ -46,7 +46,7 @@ def test_packages_declare_dependencies(packages: dict[str, Path]) -> None:
     assert set(packages) == PACKAGE_NAMES
     fields = {name: run_tool("dpkg-deb", "-f", path, "Depends") for name, path in packages.items()}
     assert "libsodium" in fields["listcast"] and "libsodium" in fields["liblistcast0"]
-    assert "sqlite" not in fields["liblistcast0"] and "httplib" not in fields["liblistcast0"]
+    assert "sqlite" not in fields["liblistcast0"] and "boost" not in fields["liblistcast0"]
     assert "liblistcast0" in fields["liblistcast-dev"]
     assert "liblistcast0" in fields["python3-listcast"]
 

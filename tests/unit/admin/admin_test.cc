@@ -1,13 +1,13 @@
 #include <gmock/gmock.h>
-#include <netinet/in.h>
-#include <sys/socket.h>
 
 #include <atomic>
+#include <deque>
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_client.h"
 #include "admin/admin_server.h"
-#include "io/file_descriptor.h"
+#include "tests/unit/http/raw_connection.h"
 
 namespace listcast::admin {
 namespace {
@@ -33,14 +33,9 @@ class AdminTest : public testing::Test {
 
   // Sends `request` unchanged and returns the start of the response.
   std::string send_raw_request(const std::string& request) const {
-    const io::FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
-    const sockaddr_in address{AF_INET, htons(server.get_port()), {htonl(INADDR_LOOPBACK)}};
-    EXPECT_EQ(
-        connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
-    send(connection.get(), request.data(), request.size(), MSG_NOSIGNAL);
-    std::string response(12, '\0');
-    recv(connection.get(), response.data(), response.size(), MSG_WAITALL);
-    return response;
+    const http::RawConnection connection(server.get_port());
+    connection.send_text(request);
+    return connection.receive_text(12);
   }
 
   std::atomic<bool> is_ready = false;
@@ -117,6 +112,45 @@ TEST_F(AdminTest, RefusesOversizedRequestsBeforeReadingTheBody) {
   EXPECT_THAT(send_raw_request(start + "Transfer-Encoding: chunked\r\n\r\n"),
               StartsWith("HTTP/1.1 411"));
   EXPECT_EQ(client.send_request(Method::kGet, "/v1/echo/" + std::string(2000, 'x')).status, 414);
+}
+
+TEST_F(AdminTest, RefusesAnEndlessRequestLineOrHeader) {
+  EXPECT_EQ(send_raw_request("GET /" + std::string(100'000, 'x')), "HTTP/1.1 414");
+  std::string header = "GET /healthz HTTP/1.1\r\n";
+  while (header.size() < 100'000) header += "X-Header: 1\r\n";
+  EXPECT_EQ(send_raw_request(header), "HTTP/1.1 431");
+
+  const http::RawConnection connection(server.get_port());
+  const std::string mebibyte(1024 * 1024, 'x');
+  int sent_count = 0;
+  while (sent_count < 100 && connection.send_text(mebibyte)) ++sent_count;
+  EXPECT_LT(sent_count, 100);
+}
+
+TEST_F(AdminTest, AnswersBesideSlowConnections) {
+  std::deque<http::RawConnection> connections;
+  for (int index = 0; index < 100; ++index) {
+    connections.emplace_back(server.get_port()).send_text("GET /metrics HTTP/1.1\r\nX: ");
+  }
+  client.timeout = std::chrono::seconds(8);
+  EXPECT_EQ(client.send_request(Method::kGet, "/v1/echo/x").status, 200);
+}
+
+TEST_F(AdminTest, AnswersHealthChecksWhileEveryThreadIsBlocked) {
+  std::promise<void> start_event;
+  std::promise<void> release_event;
+  AdminServer blocked_server({.thread_count = 1, .collect_metrics = [&](MetricsWriter&) {
+                                start_event.set_value();
+                                release_event.get_future().wait();
+                              }});
+  blocked_server.start();
+  client.port = blocked_server.get_port();
+  const http::RawConnection connection(client.port);
+  connection.send_text("GET /metrics HTTP/1.1\r\n\r\n");
+  start_event.get_future().wait();
+  EXPECT_NO_THROW(client.get_json("/healthz"));
+  release_event.set_value();
+  EXPECT_EQ(connection.receive_status(), 200);
 }
 
 TEST_F(AdminTest, RefusesAPortInUse) {

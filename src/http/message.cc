@@ -1,13 +1,19 @@
-#include "admin/http.h"
+#include "http/message.h"
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
-#include <cctype>
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
 #include <charconv>
 #include <nlohmann/json.hpp>
 
-namespace listcast::admin {
+namespace listcast::http {
+
+std::string_view HttpRequest::get_header_field(const std::string& name) const {
+  const auto entry = header_fields.find(name);
+  return entry == header_fields.end() ? std::string_view() : entry->second;
+}
 
 const std::string& HttpRequest::get_parameter(const std::string& name) const {
   const auto entry = query.find(name);
@@ -48,16 +54,12 @@ HttpResponse make_json_response(const nlohmann::json& value, int status) {
   return {.status = status, .body = serialize_json(value) + "\n"};
 }
 
-std::string encode_url_component(std::string_view text) {
-  std::string encoded;
-  for (const unsigned char character : text) {
-    if (std::isalnum(character) || character == '-' || character == '_' || character == '.') {
-      encoded += static_cast<char>(character);
-    } else {
-      encoded += fmt::format("%{:02X}", character);
-    }
-  }
-  return encoded;
+std::string_view get_method_name(Method method) {
+  return method == Method::kGet ? "GET" : method == Method::kPost ? "POST" : "DELETE";
 }
 
-}  // namespace listcast::admin
+std::string encode_url_component(std::string_view text) {
+  return boost::urls::encode(text, boost::urls::unreserved_chars);
+}
+
+}  // namespace listcast::http

@@ -1,0 +1,280 @@
+#include "http/server.h"
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/write.hpp>
+#include <list>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "http/router.h"
+#include "http/websocket_session.h"
+
+namespace listcast::http {
+namespace {
+
+using asio::awaitable;
+using asio::use_awaitable;
+
+constexpr size_t kResponseBytesPerTimeout = 1024 * 1024;
+// Keeps the event loop from spinning while the process has no free file descriptor.
+constexpr std::chrono::milliseconds kAcceptRetryDelay{10};
+// For the response of a handler that was running when the server was stopped.
+constexpr std::chrono::milliseconds kFinalResponseTimeout{200};
+
+// A connection is in at most one list, so that the server can count and close it.
+class Connection {
+ public:
+  using List = std::list<Connection*>;  // The oldest entry first
+
+  explicit Connection(Stream accepted_stream) : stream(std::move(accepted_stream)) {}
+  Connection(const Connection&) = delete;
+  ~Connection() { leave_list(); }
+
+  void join_list(List& list) {
+    leave_list();
+    list_ = &list;
+    position_ = list.insert(list.end(), this);
+  }
+
+  void leave_list() {
+    if (list_ != nullptr) std::exchange(list_, nullptr)->erase(position_);
+  }
+
+  void close() {
+    leave_list();
+    stream.close();
+  }
+
+  Stream stream;
+  std::string input;  // Received and not yet parsed
+
+ private:
+  List* list_ = nullptr;
+  List::iterator position_;
+};
+
+HttpResponse make_error_response(const std::exception& error) {
+  const auto* http_error = dynamic_cast<const HttpError*>(&error);
+  const int status = http_error != nullptr ? http_error->get_status() : 500;
+  // Status 0 comes from a request that the handler made to another server.
+  return make_json_response({{"error", error.what()}}, status == 0 ? 502 : status);
+}
+
+// Returns the size of the header, or of as much as is allowed of it. Returns 0 if the connection
+// ended or timed out first.
+awaitable<size_t> read_header(Connection& connection) {
+  ErrorCode error;
+  const size_t size = co_await asio::async_read_until(
+      connection.stream, asio::dynamic_buffer(connection.input, kMaxHeaderBytes), kHeaderTerminator,
+      asio::redirect_error(use_awaitable, error));
+  co_return error == asio::error::not_found ? kMaxHeaderBytes : size;
+}
+
+awaitable<std::string> read_body(Connection& connection, size_t size) {
+  std::string body = connection.input.substr(0, size);
+  const size_t buffered_size = body.size();
+  connection.input.erase(0, buffered_size);
+  if (buffered_size < size) {
+    body.resize(size);
+    co_await asio::async_read(connection.stream, asio::buffer(body) + buffered_size, use_awaitable);
+  }
+  co_return body;
+}
+
+}  // namespace
+
+// All but the constructor, start, stop and call_handler run on the event loop.
+class Server::Implementation {
+ public:
+  explicit Implementation(const ServerOptions& options)
+      : options_(options), tls_context_(options.tls ? create_tls_context(*options.tls) : nullptr) {
+    try {
+      acceptor_ = Acceptor(context_, {asio::ip::make_address(options.host), options.port});
+    } catch (const boost::system::system_error& error) {
+      throw std::system_error(
+          error.code().value(), std::generic_category(),
+          fmt::format("cannot listen for HTTP on {} port {}", options.host, options.port));
+    }
+    port = acceptor_.local_endpoint().port();
+  }
+
+  void start() {
+    pool_ = std::make_unique<asio::thread_pool>(options_.thread_count);
+    asio::co_spawn(context_, accept_connections(), asio::detached);
+    thread_ = std::thread([this] { context_.run(); });
+  }
+
+  void stop() {
+    if (!thread_.joinable()) return;
+    asio::post(context_, [this] {
+      is_stopping_ = true;
+      acceptor_.close();
+      while (!waiting_connections_.empty()) waiting_connections_.front()->close();
+      while (!websockets_.empty()) websockets_.front()->close();
+    });
+    thread_.join();
+    pool_->join();
+  }
+
+  Router router;
+  uint16_t port = 0;
+
+ private:
+  using Acceptor = asio::basic_socket_acceptor<asio::ip::tcp, Executor>;
+
+  awaitable<void> accept_connections() {
+    asio::steady_timer retry_timer(context_);
+    while (!is_stopping_) {
+      ErrorCode error;
+      Socket socket = co_await acceptor_.async_accept(asio::redirect_error(use_awaitable, error));
+      const size_t limit = error == asio::error::no_descriptors ? 0 : options_.max_connection_count;
+      if (!waiting_connections_.empty() && waiting_connections_.size() >= limit) {
+        waiting_connections_.front()->close();
+      }
+      if (error) {
+        retry_timer.expires_after(kAcceptRetryDelay);
+        co_await retry_timer.async_wait(use_awaitable);
+      } else {
+        asio::co_spawn(context_, serve_connection(std::move(socket)), asio::detached);
+      }
+    }
+  }
+
+  // A network error or a timeout throws, which closes the connection.
+  awaitable<void> serve_connection(Socket socket) {
+    if (is_stopping_) co_return;
+    const auto connection =
+        std::make_shared<Connection>(Stream(std::move(socket), tls_context_.get()));
+    wait_for_peer(*connection);
+    co_await connection->stream.async_handshake(use_awaitable);
+    while (co_await serve_request(connection)) wait_for_peer(*connection);
+  }
+
+  void wait_for_peer(Connection& connection) {
+    connection.join_list(waiting_connections_);
+    connection.stream.set_timeout(is_stopping_ ? kFinalResponseTimeout : options_.request_timeout);
+  }
+
+  // Returns whether another request may follow.
+  awaitable<bool> serve_request(const std::shared_ptr<Connection>& connection) {
+    const size_t header_size = co_await read_header(*connection);
+    if (header_size == 0) co_return false;
+    RequestHeader header;
+    HttpResponse response;
+    try {
+      header = parse_request_header(std::string_view(connection->input).substr(0, header_size));
+      connection->input.erase(0, header_size);
+      RouteEntry& entry = router.match_request(header);
+      if (const auto* handler = std::get_if<WebSocketHandler>(&entry.handler)) {
+        upgrade_connection(connection, header, *handler);
+        co_return false;
+      }
+      header.request.body = co_await read_body(*connection, header.body_size);
+      connection->leave_list();
+      response = co_await dispatch_request(entry, header.request);
+    } catch (const std::exception& error) {
+      response = make_error_response(error);
+      header.is_keep_alive = false;  // The body may be unread.
+    }
+    const std::string output = serialize_response(header, response);
+    for (asio::const_buffer rest = asio::buffer(output); rest.size() > 0;) {
+      wait_for_peer(*connection);
+      rest += co_await asio::async_write(
+          connection->stream, asio::buffer(rest, kResponseBytesPerTimeout), use_awaitable);
+    }
+    if (is_stopping_) co_return false;
+    if (!header.is_keep_alive) co_await connection->stream.async_shutdown(use_awaitable);
+    co_return header.is_keep_alive;
+  }
+
+  awaitable<HttpResponse> dispatch_request(RouteEntry& entry, const HttpRequest& request) {
+    const RequestHandler& handler = std::get<RequestHandler>(entry.handler);
+    if (entry.execution == Execution::kEventLoop) co_return handler(request);
+    if (entry.pending_request_count >= options_.max_pending_request_count) {
+      throw HttpError(503, fmt::format("{} requests for {} are already pending",
+                                       entry.pending_request_count, entry.route.pattern));
+    }
+    ++entry.pending_request_count;
+    const auto deadline = std::chrono::steady_clock::now() + options_.request_timeout;
+    HttpResponse response =
+        co_await asio::co_spawn(*pool_, call_handler(handler, request, deadline), use_awaitable);
+    --entry.pending_request_count;
+    co_return response;
+  }
+
+  awaitable<HttpResponse> call_handler(const RequestHandler& handler, const HttpRequest& request,
+                                       std::chrono::steady_clock::time_point deadline) const {
+    try {
+      if (is_stopping_) throw HttpError(503, "the server is stopping");
+      if (std::chrono::steady_clock::now() > deadline) {
+        throw HttpError(503, fmt::format("no thread was free for the request within {} ms",
+                                         options_.request_timeout.count()));
+      }
+      co_return handler(request);
+    } catch (const std::exception& error) {
+      co_return make_error_response(error);
+    }
+  }
+
+  void upgrade_connection(const std::shared_ptr<Connection>& connection,
+                          const RequestHeader& header, const WebSocketHandler& handler) {
+    if (!header.is_websocket_upgrade || header.body_size > 0 || !connection->input.empty()) {
+      throw HttpError(400, fmt::format("{} accepts only a WebSocket upgrade", header.path));
+    }
+    if (is_stopping_ || websockets_.size() >= options_.max_websocket_count) {
+      throw HttpError(503, fmt::format("{} WebSockets are already open", websockets_.size()));
+    }
+    connection->join_list(websockets_);
+    start_websocket_session({connection, &connection->stream}, header.request, handler,
+                            options_.websocket_idle_timeout);
+  }
+
+  ServerOptions options_;
+  std::shared_ptr<asio::ssl::context> tls_context_;
+  Connection::List waiting_connections_;
+  Connection::List websockets_;
+  std::atomic<bool> is_stopping_ = false;
+  asio::io_context context_{1};
+  Acceptor acceptor_{context_};
+  std::unique_ptr<asio::thread_pool> pool_;
+  std::thread thread_;
+};
+
+Server::Server(const ServerOptions& options)
+    : implementation_(std::make_unique<Implementation>(options)) {}
+
+Server::~Server() {
+  stop();
+}
+
+void Server::add_route(Route route, RequestHandler handler, Execution execution) {
+  implementation_->router.add_entry({std::move(route), std::move(handler), execution});
+}
+
+void Server::add_websocket_route(Route route, WebSocketHandler handler) {
+  implementation_->router.add_entry({std::move(route), std::move(handler)});
+}
+
+void Server::start() {
+  implementation_->start();
+}
+
+void Server::stop() {
+  implementation_->stop();
+}
+
+uint16_t Server::get_port() const {
+  return implementation_->port;
+}
+
+}  // namespace listcast::http

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "http/message.h"
+#include "http/tls_options.h"
+#include "http/websocket.h"
+
+namespace listcast::http {
+
+// The size limits are in http/codec.h and http/websocket.h.
+struct ServerOptions {
+  std::string host = "127.0.0.1";  // An IP address, without brackets.
+  uint16_t port = 0;               // 0 picks a free port.
+  std::optional<TlsOptions> tls;
+  // The threads for handlers. One more runs the event loop.
+  size_t thread_count = 2;
+  // Applies separately to receiving a whole request, to its wait for a thread (503), and to sending
+  // each MiB of its response.
+  std::chrono::milliseconds request_timeout{10'000};
+  // Of the connections that wait for their peer. A further one closes the one that has waited
+  // longest, so slow peers cannot keep others out.
+  size_t max_connection_count = 256;
+  // Of the requests that run or wait for a thread, per route. Further ones get 503.
+  size_t max_pending_request_count = 128;
+  // Further upgrade requests get 503.
+  size_t max_websocket_count = 4096;
+  // A WebSocket is pinged after half of this silence, and closed after all of it.
+  std::chrono::milliseconds websocket_idle_timeout{30'000};
+};
+
+// Selects the requests of one handler. The first matching route wins.
+struct Route {
+  Method method = Method::kGet;  // kGet includes HEAD.
+  // A regular expression for the whole percent-decoded path, such as "/v1/calls/(.+)".
+  std::string pattern;
+  // May throw HttpError to refuse the request. It runs on the event loop, before the body is read.
+  std::function<void(const HttpRequest&)> check_access;
+};
+
+// An HttpError that it throws becomes that status; any other exception becomes 500.
+using RequestHandler = std::function<HttpResponse(const HttpRequest&)>;
+
+enum class Execution : uint8_t {
+  kThreadPool,  // The handler may block, and runs concurrently with others.
+  kEventLoop,   // The handler must not block, and never waits for another.
+};
+
+// An event-driven HTTP/1.1 server. Declare it after everything that its handlers use.
+class Server {
+ public:
+  // Binds the address and loads the TLS files, or throws std::runtime_error.
+  explicit Server(const ServerOptions& options);
+  ~Server();
+
+  // Add all routes before start().
+  void add_route(Route route, RequestHandler handler, Execution execution = Execution::kThreadPool);
+  void add_websocket_route(Route route, WebSocketHandler handler);
+
+  // Starts the threads, once. They inherit the caller's signal mask.
+  void start();
+  // Waits for the running handlers, and closes all connections. Idempotent; the destructor calls
+  // it.
+  void stop();
+
+  uint16_t get_port() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace listcast::http

@@ -1,0 +1,125 @@
+#include "http/stream.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core/basic_stream.hpp>
+#include <optional>
+
+namespace listcast::http {
+namespace {
+
+constexpr std::chrono::seconds kShutdownTimeout{1};
+constexpr size_t kMaxDiscardedBytes = 1024 * 1024;
+
+}  // namespace
+
+std::shared_ptr<asio::ssl::context> create_tls_context(const TlsOptions& options) {
+  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
+  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  context->set_options(SSL_OP_NO_RENEGOTIATION);
+  // OpenSSL would otherwise prompt on the terminal for the password of an encrypted key.
+  context->set_password_callback([](size_t, auto) { return std::string(); });
+  try {
+    context->use_certificate_chain_file(options.certificate_chain_file);
+    context->use_private_key_file(options.private_key_file, asio::ssl::context::pem);
+    if (SSL_CTX_check_private_key(context->native_handle()) != 1) {
+      throw std::runtime_error("the key does not match the certificate");
+    }
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("cannot load TLS certificate {} with private key {}: {}",
+                                         options.certificate_chain_file.string(),
+                                         options.private_key_file.string(), error.what()));
+  }
+  return context;
+}
+
+struct Stream::Layers {
+  using TcpStream = beast::basic_stream<asio::ip::tcp, Executor>;
+
+  explicit Layers(Socket socket) : tcp(std::move(socket)) {}
+
+  void discard_input(size_t remaining_size, Completion completion) {
+    thread_local std::array<char, 16 * 1024> buffer;
+    tcp.async_read_some(asio::buffer(buffer), [=, this, completion = std::move(completion)](
+                                                  ErrorCode error, size_t size) mutable {
+      if (!error && size < remaining_size) {
+        return discard_input(remaining_size - size, std::move(completion));
+      }
+      tcp.close();
+      completion({}, 0);
+    });
+  }
+
+  TcpStream tcp;
+  std::optional<asio::ssl::stream<TcpStream&>> tls;
+};
+
+Stream::Stream(Socket socket, asio::ssl::context* tls_context)
+    : layers_(std::make_unique<Layers>(std::move(socket))) {
+  ErrorCode ignored_error;
+  layers_->tcp.socket().set_option(asio::ip::tcp::no_delay(true), ignored_error);
+  if (tls_context != nullptr) layers_->tls.emplace(layers_->tcp, *tls_context);
+}
+
+Stream::Stream(Stream&&) noexcept = default;
+Stream::~Stream() = default;
+
+Executor Stream::get_executor() {
+  return layers_->tcp.get_executor();
+}
+
+void Stream::set_timeout(std::chrono::milliseconds timeout) {
+  layers_->tcp.expires_after(timeout);
+}
+
+void Stream::clear_timeout() {
+  layers_->tcp.expires_never();
+}
+
+void Stream::close() {
+  layers_->tcp.close();
+}
+
+void Stream::start_connect(const asio::ip::tcp::endpoint& endpoint, Completion completion) {
+  layers_->tcp.async_connect(endpoint, [completion = std::move(completion)](
+                                           ErrorCode error) mutable { completion(error, 0); });
+}
+
+void Stream::start_handshake(Completion completion) {
+  auto finish_handshake = [completion = std::move(completion)](ErrorCode error = {}) mutable {
+    completion(error, 0);
+  };
+  if (auto& tls = layers_->tls) {
+    tls->async_handshake(asio::ssl::stream_base::server, std::move(finish_handshake));
+  } else {
+    asio::post(get_executor(), std::move(finish_handshake));
+  }
+}
+
+void Stream::start_shutdown(Completion completion) {
+  set_timeout(kShutdownTimeout);
+  auto shut_down_tcp = [&layers = *layers_,
+                        completion = std::move(completion)](ErrorCode error = {}) mutable {
+    layers.tcp.socket().shutdown(Socket::shutdown_send, error);
+    layers.discard_input(kMaxDiscardedBytes, std::move(completion));
+  };
+  if (auto& tls = layers_->tls) {
+    tls->async_shutdown(std::move(shut_down_tcp));
+  } else {
+    shut_down_tcp();
+  }
+}
+
+void Stream::start_read(const std::vector<asio::mutable_buffer>& buffers, Completion completion) {
+  if (auto& tls = layers_->tls) return tls->async_read_some(buffers, std::move(completion));
+  layers_->tcp.async_read_some(buffers, std::move(completion));
+}
+
+void Stream::start_write(const std::vector<asio::const_buffer>& buffers, Completion completion) {
+  if (auto& tls = layers_->tls) return tls->async_write_some(buffers, std::move(completion));
+  layers_->tcp.async_write_some(buffers, std::move(completion));
+}
+
+}  // namespace listcast::http

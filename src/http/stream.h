@@ -1,0 +1,96 @@
+// Internal to src/http.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/beast/core/buffers_range.hpp>
+#include <boost/beast/core/role.hpp>
+#include <chrono>
+#include <memory>
+#include <vector>
+
+#include "http/tls_options.h"
+
+namespace boost::asio::ssl {
+class context;  // NOLINT(readability-identifier-naming)
+}
+
+namespace listcast::http {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+using ErrorCode = boost::system::error_code;
+using Executor = asio::io_context::executor_type;
+using Socket = asio::basic_stream_socket<asio::ip::tcp, Executor>;
+
+// Throws std::runtime_error, which names the file.
+std::shared_ptr<asio::ssl::context> create_tls_context(const TlsOptions& options);
+
+// A TCP connection, with or without server-side TLS, as an Asio stream. It erases the types of its
+// completion handlers, so that the socket and TLS templates are compiled only once.
+class Stream {
+ public:
+  using executor_type = Executor;
+  using Completion = absl::AnyInvocable<void(ErrorCode, size_t)>;
+
+  // `tls_context` is null for plain TCP.
+  Stream(Socket socket, asio::ssl::context* tls_context);
+  Stream(Stream&&) noexcept;
+  ~Stream();
+
+  executor_type get_executor();
+  // Later operations fail, and close the socket, unless they all complete within `timeout`.
+  void set_timeout(std::chrono::milliseconds timeout);
+  void clear_timeout();
+  // Pending and later operations fail.
+  void close();
+
+  void start_connect(const asio::ip::tcp::endpoint& endpoint, Completion completion);
+
+  // Does nothing without TLS.
+  auto async_handshake(auto&& token) { return initiate(&Stream::start_handshake, token); }
+  // Ends the output, and discards a bounded amount of input until the peer ends its own. Closing
+  // with unread input would reset the connection, and the peer could lose the last output.
+  auto async_shutdown(auto&& token) { return initiate(&Stream::start_shutdown, token); }
+  auto async_read_some(const auto& buffers, auto&& token) {
+    return initiate(&Stream::start_read, token, list_buffers<asio::mutable_buffer>(buffers));
+  }
+  auto async_write_some(const auto& buffers, auto&& token) {
+    return initiate(&Stream::start_write, token, list_buffers<asio::const_buffer>(buffers));
+  }
+
+  // Beast's customization points.
+  friend void beast_close_socket(Stream& stream) { stream.close(); }
+  friend void async_teardown(beast::role_type, Stream& stream, auto&& handler) {
+    stream.start_shutdown([handler = std::forward<decltype(handler)>(handler)](
+                              ErrorCode, size_t) mutable { handler(ErrorCode()); });
+  }
+
+ private:
+  struct Layers;
+
+  template <typename Buffer>
+  static std::vector<Buffer> list_buffers(const auto& buffers) {
+    std::vector<Buffer> list;
+    for (const Buffer buffer : beast::buffers_range_ref(buffers)) list.push_back(buffer);
+    return list;
+  }
+
+  template <typename Token>
+  auto initiate(auto start_operation, Token& token, auto... arguments) {
+    return asio::async_initiate<Token, void(ErrorCode, size_t)>(
+        [=, this](auto handler) { (this->*start_operation)(arguments..., std::move(handler)); },
+        token);
+  }
+
+  void start_handshake(Completion completion);
+  void start_shutdown(Completion completion);
+  void start_read(const std::vector<asio::mutable_buffer>& buffers, Completion completion);
+  void start_write(const std::vector<asio::const_buffer>& buffers, Completion completion);
+
+  std::unique_ptr<Layers> layers_;
+};
+
+}  // namespace listcast::http

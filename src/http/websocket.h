@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "http/message.h"
+
+namespace listcast::http {
+
+// A larger message from the peer closes the connection with status 1009.
+inline constexpr size_t kMaxWebSocketMessageBytes = 64 * 1024;
+// A peer that leaves more than this unread is disconnected.
+inline constexpr size_t kMaxWebSocketQueueBytes = 1024 * 1024;
+
+// The server's end of a WebSocket connection. Thread-safe. It may outlive its connection and its
+// server, and then does nothing.
+class WebSocket {
+ public:
+  virtual ~WebSocket() = default;
+
+  // Queues a text message, which must be valid UTF-8.
+  virtual void send_text(std::string message) = 0;
+  // Closes the connection after the queued messages.
+  virtual void close() = 0;
+};
+
+// Both run on the server's event loop, so they must not block.
+struct WebSocketCallbacks {
+  // Gets text and binary messages. An exception closes the connection with status 1011.
+  std::function<void(std::string_view message)> handle_message;
+  // Runs once, whichever end closed the connection. It must not throw.
+  std::function<void()> handle_close;
+};
+
+// Runs on the server's event loop after the opening handshake. An exception closes the connection
+// with status 1011.
+using WebSocketHandler =
+    std::function<WebSocketCallbacks(const HttpRequest&, const std::shared_ptr<WebSocket>&)>;
+
+}  // namespace listcast::http

@@ -1,0 +1,173 @@
+#include "http/websocket_session.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/websocket/stream.hpp>
+#include <deque>
+#include <mutex>
+#include <optional>
+
+namespace listcast::http {
+namespace {
+
+namespace websocket = beast::websocket;
+
+// The messages from the application's threads to the event loop.
+class SendQueue final : public WebSocket {
+ public:
+  enum class State : uint8_t { kOpen, kClosing, kFailing, kOverflowed };
+
+  // `wake_session` is called, under the lock, after each change by the application.
+  explicit SendQueue(std::function<void()> wake_session) : wake_session_(std::move(wake_session)) {}
+
+  void send_text(std::string message) override {
+    const std::lock_guard lock(mutex_);
+    if (state_ != State::kOpen) return;
+    size_ += get_cost(message);
+    if (size_ > kMaxWebSocketQueueBytes) {
+      state_ = State::kOverflowed;
+    } else {
+      messages_.push_back(std::move(message));
+    }
+    wake_session_();
+  }
+
+  void close() override { leave_open_state(State::kClosing); }
+
+  void leave_open_state(State state) {
+    const std::lock_guard lock(mutex_);
+    if (state_ != State::kOpen) return;
+    state_ = state;
+    wake_session_();
+  }
+
+  State get_state() const {
+    const std::lock_guard lock(mutex_);
+    return state_;
+  }
+
+  bool pop_message(std::string& message) {
+    const std::lock_guard lock(mutex_);
+    if (messages_.empty()) return false;
+    message = std::move(messages_.front());
+    messages_.pop_front();
+    size_ -= get_cost(message);
+    return true;
+  }
+
+ private:
+  static size_t get_cost(const std::string& message) {
+    return sizeof(std::string) + message.size();
+  }
+
+  mutable std::mutex mutex_;
+  std::function<void()> wake_session_;
+  std::deque<std::string> messages_;
+  size_t size_ = 0;
+  State state_ = State::kOpen;
+};
+
+// Its pending operations own it.
+class Session : public std::enable_shared_from_this<Session> {
+ public:
+  Session(std::shared_ptr<Stream> stream, std::chrono::milliseconds idle_timeout)
+      : stream_(std::move(stream)), websocket_(*stream_) {
+    stream_->clear_timeout();
+    websocket_.set_option(websocket::stream_base::timeout{idle_timeout, idle_timeout, true});
+    websocket_.set_option(websocket::stream_base::decorator(
+        [](websocket::response_type& response) { response.set("Server", "Listcast"); }));
+    websocket_.read_message_max(kMaxWebSocketMessageBytes);
+  }
+
+  void accept_upgrade(HttpRequest request, WebSocketHandler handler) {
+    websocket::request_type upgrade(beast::http::verb::get, "/", 11);
+    for (const auto& [name, value] : request.header_fields) upgrade.set(name, value);
+    websocket_.async_accept(upgrade, [self = shared_from_this(), request = std::move(request),
+                                      handler = std::move(handler)](ErrorCode error) {
+      if (!error) self->open_session(request, handler);
+    });
+  }
+
+ private:
+  void open_session(const HttpRequest& request, const WebSocketHandler& handler) {
+    queue_ = std::make_shared<SendQueue>(
+        [executor = stream_->get_executor(), session = weak_from_this()] {
+          asio::post(executor, [session] {
+            if (const auto self = session.lock()) self->write_next_message();
+          });
+        });
+    call_application([&] { callbacks_ = handler(request, queue_); });
+    read_next_message();
+  }
+
+  void call_application(const auto& callback) {
+    try {
+      callback();
+    } catch (const std::exception&) {
+      queue_->leave_open_state(SendQueue::State::kFailing);
+    }
+  }
+
+  void read_next_message() {
+    websocket_.async_read(input_, std::bind_front(&Session::handle_read, shared_from_this()));
+  }
+
+  void handle_read(ErrorCode error, size_t size) {
+    if (error) {
+      // A queue that is not open never uses the executor again.
+      queue_->close();
+      stream_->close();
+      if (callbacks_.handle_close) callbacks_.handle_close();
+      callbacks_ = {};
+      return;
+    }
+    if (callbacks_.handle_message && queue_->get_state() == SendQueue::State::kOpen) {
+      call_application([&] {
+        callbacks_.handle_message({static_cast<const char*>(input_.data().data()), size});
+      });
+    }
+    input_.clear();
+    read_next_message();
+  }
+
+  void write_next_message() {
+    const SendQueue::State state = queue_->get_state();
+    if (state == SendQueue::State::kOverflowed) return stream_->close();
+    if (std::exchange(is_writing_, true)) return;
+    if (queue_->pop_message(output_)) {
+      websocket_.async_write(asio::buffer(output_),
+                             std::bind_front(&Session::handle_write, shared_from_this()));
+    } else if (state != SendQueue::State::kOpen && websocket_.is_open()) {
+      websocket_.async_close(state == SendQueue::State::kFailing
+                                 ? websocket::close_code::internal_error
+                                 : websocket::close_code::normal,
+                             [self = shared_from_this()](ErrorCode) {});
+    } else {
+      is_writing_ = false;
+    }
+  }
+
+  void handle_write(ErrorCode error, size_t) {
+    if (error) return stream_->close();
+    is_writing_ = false;
+    write_next_message();
+  }
+
+  std::shared_ptr<Stream> stream_;
+  websocket::stream<Stream&, /*deflateSupported=*/false> websocket_;
+  std::shared_ptr<SendQueue> queue_;
+  WebSocketCallbacks callbacks_;
+  beast::flat_buffer input_;
+  std::string output_;
+  bool is_writing_ = false;
+};
+
+}  // namespace
+
+void start_websocket_session(std::shared_ptr<Stream> stream, HttpRequest request,
+                             WebSocketHandler handler, std::chrono::milliseconds idle_timeout) {
+  std::make_shared<Session>(std::move(stream), idle_timeout)
+      ->accept_upgrade(std::move(request), std::move(handler));
+}
+
+}  // namespace listcast::http

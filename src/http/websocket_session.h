@@ -1,0 +1,14 @@
+// Internal to src/http.
+#pragma once
+
+#include "http/stream.h"
+#include "http/websocket.h"
+
+namespace listcast::http {
+
+// Answers the upgrade `request`, and serves the connection until it is closed or has been silent
+// for `idle_timeout` despite a ping. It then releases `stream`.
+void start_websocket_session(std::shared_ptr<Stream> stream, HttpRequest request,
+                             WebSocketHandler handler, std::chrono::milliseconds idle_timeout);
+
+}  // namespace listcast::http

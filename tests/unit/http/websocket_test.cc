@@ -1,0 +1,209 @@
+// TLS and WebSocket routes, with Beast's own client.
+#include <gmock/gmock.h>
+#include <openssl/pem.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/websocket/ssl.hpp>
+#include <boost/beast/websocket/stream.hpp>
+#include <future>
+
+#include "http/server.h"
+#include "io/temporary_directory.h"
+#include "tests/unit/http/raw_connection.h"
+
+namespace listcast::http {
+namespace {
+
+namespace asio = boost::asio;
+namespace websocket = boost::beast::websocket;
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using Client = websocket::stream<asio::ssl::stream<asio::ip::tcp::socket>, false>;
+
+constexpr auto kUpgradeRequest =
+    "GET /rooms/a?token=1 HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
+    "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n";
+
+// Writes a self-signed certificate and its key to one file.
+std::filesystem::path write_certificate(const std::filesystem::path& path) {
+  const std::shared_ptr<EVP_PKEY> key(EVP_EC_gen("P-256"), EVP_PKEY_free);
+  const std::shared_ptr<X509> certificate(X509_new(), X509_free);
+  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -3600);
+  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 3600);
+  X509_NAME* name = X509_get_subject_name(certificate.get());
+  X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC,
+                             reinterpret_cast<const uint8_t*>("localhost"), -1, -1, 0);
+  X509_set_issuer_name(certificate.get(), name);
+  X509_set_pubkey(certificate.get(), key.get());
+  X509_sign(certificate.get(), key.get(), EVP_sha256());
+  const std::shared_ptr<BIO> file(BIO_new_file(path.c_str(), "w"), BIO_free);
+  PEM_write_bio_X509(file.get(), certificate.get());
+  PEM_write_bio_PrivateKey(file.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  return path;
+}
+
+// Returns "closed" and the status if the connection ends instead.
+std::string read_message(Client& client) {
+  std::string message;
+  auto buffer = asio::dynamic_buffer(message);
+  boost::system::error_code error;
+  client.read(buffer, error);
+  return error ? "closed " + std::to_string(client.reason().code) : message;
+}
+
+std::string exchange_messages(Client& client, const std::string& message) {
+  client.write(asio::buffer(message));
+  return read_message(client);
+}
+
+class WebSocketTest : public testing::Test {
+ protected:
+  void start_server(const ServerOptions& options) {
+    server = std::make_unique<Server>(options);
+    server->add_route({.pattern = "/"}, [](const auto&) { return HttpResponse{.body = "page"}; });
+    server->add_websocket_route(
+        {.pattern = "/rooms/(.+)",
+         .check_access = [](const HttpRequest& request) { request.get_parameter("token"); }},
+        std::bind_front(&WebSocketTest::open_room, this));
+    server->start();
+  }
+
+  // Echoes each message after the room's name. The promises are about room "a".
+  WebSocketCallbacks open_room(const HttpRequest& request,
+                               const std::shared_ptr<WebSocket>& socket) {
+    const std::string room = request.path_parameters[0];
+    if (room == "a") opened_socket.set_value(socket);
+    return {[=](std::string_view message) {
+              if (message == "throw") throw std::runtime_error("requested by the test");
+              socket->send_text(room + ":" + std::string(message));
+            },
+            [=, this] {
+              if (room == "a") close_event.set_value();
+            }};
+  }
+
+  Client connect_tls() {
+    tls_context.load_verify_file(certificate_file);
+    tls_context.set_verify_mode(asio::ssl::verify_peer);
+    Client client(context, tls_context);
+    client.next_layer().next_layer().connect(
+        {asio::ip::address_v4::loopback(), server->get_port()});
+    client.next_layer().handshake(asio::ssl::stream_base::client);
+    return client;
+  }
+
+  Client open_websocket(const std::string& target = "/rooms/a?token=1") {
+    Client client = connect_tls();
+    client.handshake("localhost", target);
+    return client;
+  }
+
+  bool wait_for_close_callback() {
+    return close_event.get_future().wait_for(20s) == std::future_status::ready;
+  }
+
+  io::TemporaryDirectory directory;
+  std::filesystem::path certificate_file = write_certificate(directory.get_path() / "a.pem");
+  TlsOptions tls{certificate_file, certificate_file};
+  asio::io_context context;
+  asio::ssl::context tls_context{asio::ssl::context::tls_client};
+  std::promise<std::shared_ptr<WebSocket>> opened_socket;
+  std::promise<void> close_event;
+  std::unique_ptr<Server> server;
+};
+using TlsTest = WebSocketTest;
+
+TEST_F(TlsTest, ServesRequestsBesideStalledAndInvalidHandshakes) {
+  start_server({.tls = tls, .request_timeout = 1h});
+  const RawConnection stalled(server->get_port());
+  stalled.send_text("\x16\x03");
+  const RawConnection plain(server->get_port());
+  plain.send_text("GET / HTTP/1.1\r\n\r\n");
+  EXPECT_EQ(plain.receive_status(), 0);
+
+  Client client = connect_tls();
+  asio::write(client.next_layer(), asio::buffer(std::string("GET / HTTP/1.0\r\n\r\n")));
+  std::string response;
+  boost::system::error_code error;
+  asio::read(client.next_layer(), asio::dynamic_buffer(response), error);
+  EXPECT_EQ(error, asio::error::eof);
+  EXPECT_THAT(response, testing::EndsWith("\r\n\r\npage"));
+}
+
+TEST_F(TlsTest, ClosesAStalledHandshake) {
+  start_server({.tls = tls, .request_timeout = 100ms});
+  EXPECT_TRUE(RawConnection(server->get_port()).wait_for_close());
+}
+
+TEST_F(TlsTest, NamesAnUnusableKeyFile) {
+  for (const auto& key_file :
+       {directory.get_path() / "absent.pem", write_certificate(directory.get_path() / "b.pem")}) {
+    tls.private_key_file = key_file;
+    EXPECT_THAT([&] { Server({.tls = tls}); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr(key_file)));
+  }
+}
+
+TEST_F(WebSocketTest, ExchangesMessagesInOrderAndClosesAfterTheLast) {
+  start_server({.tls = tls});
+  Client client = open_websocket();
+  EXPECT_EQ(exchange_messages(client, "offer"), "a:offer");
+  const std::shared_ptr<WebSocket> socket = opened_socket.get_future().get();
+  for (int index = 0; index < 100; ++index) socket->send_text(std::to_string(index));
+  socket->close();
+  for (int index = 0; index < 100; ++index) EXPECT_EQ(read_message(client), std::to_string(index));
+  EXPECT_EQ(read_message(client), "closed 1000");
+  EXPECT_TRUE(wait_for_close_callback());
+}
+
+TEST_F(WebSocketTest, ChecksAccessAndTheConnectionLimitBeforeTheUpgrade) {
+  start_server({.tls = tls, .max_connection_count = 1, .max_websocket_count = 1});
+  EXPECT_THROW(open_websocket("/rooms/b"), boost::system::system_error);
+  Client client = open_websocket();
+  EXPECT_THROW(open_websocket("/rooms/b?token=1"), boost::system::system_error);
+  EXPECT_EQ(exchange_messages(client, "open"), "a:open");
+}
+
+TEST_F(WebSocketTest, ClosesOnAnOversizedMessageOrAnException) {
+  start_server({.tls = tls});
+  Client client = open_websocket();
+  const std::string largest_message(kMaxWebSocketMessageBytes, 'x');
+  EXPECT_EQ(exchange_messages(client, largest_message), "a:" + largest_message);
+  EXPECT_EQ(exchange_messages(client, largest_message + 'x'), "closed 1009");
+  Client second_client = open_websocket("/rooms/b?token=1");
+  EXPECT_EQ(exchange_messages(second_client, "throw"), "closed 1011");
+}
+
+TEST_F(WebSocketTest, DisconnectsAPeerThatAnswersNoPing) {
+  start_server({.websocket_idle_timeout = 500ms});
+  const RawConnection connection(server->get_port());
+  connection.send_text(kUpgradeRequest);
+  EXPECT_EQ(connection.receive_status(), 101);
+  EXPECT_TRUE(connection.wait_for_close());
+  EXPECT_TRUE(wait_for_close_callback());
+}
+
+TEST_F(WebSocketTest, DisconnectsAPeerThatDoesNotRead) {
+  start_server({.websocket_idle_timeout = 1h});
+  const RawConnection connection(server->get_port());
+  connection.send_text(kUpgradeRequest);
+  const std::shared_ptr<WebSocket> socket = opened_socket.get_future().get();
+  for (int index = 0; index < 1000; ++index) socket->send_text(std::string(60'000, 'x'));
+  EXPECT_TRUE(wait_for_close_callback());
+}
+
+TEST_F(WebSocketTest, SocketOutlivesItsServer) {
+  start_server({.tls = tls, .websocket_idle_timeout = 1h});
+  Client client = open_websocket();
+  const std::shared_ptr<WebSocket> socket = opened_socket.get_future().get();
+  server.reset();
+  EXPECT_TRUE(wait_for_close_callback());
+  socket->send_text("late");
+  socket->close();
+  EXPECT_THAT(read_message(client), testing::StartsWith("closed"));
+}
+
+}  // namespace
+}  // namespace listcast::http
