@@ -19,8 +19,7 @@ constexpr std::string_view kSite = "site";
 class ClientTransport final : public Transport, private Listener {
  public:
   ClientTransport(TransportOptions options, client::ClientOptions client_options)
-      : options_(std::move(options)),
-        core_(std::move(client_options), options_.sink, random_, *this) {
+      : options_(std::move(options)), core_(std::move(client_options), options_.sink, random_) {
     const TimePoint now = io::read_clock();
     core_.join(now);
     audio_track_ = core_.publish_track(now, {TrackKind::kAudio, "opus"}).track_id;
@@ -42,12 +41,14 @@ class ClientTransport final : public Transport, private Listener {
 
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram) override {
     core_.handle_datagram(now, source, datagram);
+    client::dispatch_events(core_, *this);
   }
 
   uint64_t get_failover_count() const override { return core_.get_statistics().failover_count; }
 
   void run_timers(TimePoint now) override {
     if (core_.get_next_deadline() <= now) core_.handle_timeout(now);
+    client::dispatch_events(core_, *this);
   }
 
  private:

@@ -43,7 +43,7 @@ CallClient::CallClient(ThreadContext& context, const PlannedParticipant& plan,
       participant_(plan.index),
       call_index_(call.index),
       profile_(context.machine.scenario.media[plan.media_profile]),
-      core_(create_client_options(context.machine, plan, call), sink, context.random, *this),
+      core_(create_client_options(context.machine, plan, call), sink, context.random),
       source_(profile_, plan.frame_phase, emulation::FastRandom(plan.seed, kMediaRandomStream)) {
   if (profile_.audio) {
     track_ids_[0] = core_.publish_track(context.now, {TrackKind::kAudio, "opus"}).track_id;
@@ -242,12 +242,14 @@ void CallClient::send_due_media() {
 
 void CallClient::handle_datagram(const SocketAddress& source, MutableBytes datagram) {
   core_.handle_datagram(context_.now, source, datagram);
+  client::dispatch_events(core_, *this);
 }
 
 void CallClient::handle_timeout() {
   if (context_.now >= retry_time_) retry_requests();
   send_due_media();
   if (core_.get_next_deadline() <= context_.now) core_.handle_timeout(context_.now);
+  client::dispatch_events(core_, *this);
   if (!should_be_member_) return;
   const uint16_t primary = core_.get_relays().primary.value_or(0);
   const EndpointIndex relay = primary == 0 ? kNoEndpoint : primary - 1;

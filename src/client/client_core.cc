@@ -14,10 +14,8 @@ membership::SourceFilter change_filter(membership::SourceFilter filter, std::str
 
 }  // namespace
 
-ClientCore::ClientCore(ClientOptions options, DatagramSink& sink, Random& random,
-                       Listener& listener)
-    : implementation_(
-          std::make_unique<Implementation>(std::move(options), sink, random, listener)) {}
+ClientCore::ClientCore(ClientOptions options, DatagramSink& sink, Random& random)
+    : implementation_(std::make_unique<Implementation>(std::move(options), sink, random)) {}
 
 ClientCore::~ClientCore() = default;
 
@@ -32,6 +30,10 @@ void ClientCore::handle_timeout(TimePoint now) {
 
 TimePoint ClientCore::get_next_deadline() const {
   return implementation_->get_next_deadline();
+}
+
+std::optional<Event> ClientCore::poll_event() {
+  return implementation_->poll_event();
 }
 
 RequestId ClientCore::join(TimePoint now) {
@@ -162,6 +164,10 @@ ClientStatistics ClientCore::get_statistics() const {
     media_session->fill_statistics(statistics);
   }
   return statistics;
+}
+
+void dispatch_events(ClientCore& core, Listener& listener) {
+  while (const std::optional<Event> event = core.poll_event()) dispatch_event(*event, listener);
 }
 
 }  // namespace listcast::client

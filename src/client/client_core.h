@@ -11,7 +11,7 @@
 #include "base/random.h"
 #include "base/socket_address.h"
 #include "base/time.h"
-#include "listcast/listener.h"
+#include "client/common/event.h"
 #include "listcast/types.h"
 
 namespace listcast::topology {
@@ -34,22 +34,26 @@ struct ClientOptions {
 // The driver passes every received datagram to handle_datagram, calls handle_timeout when
 // get_next_deadline has passed, and reads get_next_deadline again after every call into the core.
 // Datagrams of unknown sessions are ignored, so two cores can share a socket while one of them
-// finishes its leave. The listener is called only from handle_datagram and handle_timeout, and may
-// call any other method. Not thread-safe. `sink`, `random` and `listener` must outlive the core.
+// finishes its leave. Not thread-safe. `sink` and `random` must outlive the core.
 class ClientCore {
  public:
   // Throws std::invalid_argument for an unknown site or a token that is not a Listcast JWT.
-  ClientCore(ClientOptions options, DatagramSink& sink, Random& random, Listener& listener);
+  ClientCore(ClientOptions options, DatagramSink& sink, Random& random);
   ~ClientCore();
   ClientCore(const ClientCore&) = delete;
   ClientCore& operator=(const ClientCore&) = delete;
 
-  // `datagram` may be decrypted in place.
+  // `datagram` may be decrypted in place, and must stay valid until poll_event has returned
+  // nothing.
   void handle_datagram(TimePoint now, const SocketAddress& source,
                        std::span<std::uint8_t> datagram);
   void handle_timeout(TimePoint now);
   // TimePoint::max() when nothing is scheduled. A value in the past means "now".
   TimePoint get_next_deadline() const;
+  // Returns the next event. Call it until it returns nothing after each handle_datagram and
+  // handle_timeout. The event's views stay valid until the next call of those two; all other
+  // methods may be called in between.
+  std::optional<Event> poll_event();
 
   // Membership. Every request ends in Listener::on_request_completed.
 
@@ -67,8 +71,7 @@ class ClientCore {
   RequestId join_source(TimePoint now, std::string_view identity);
   // `token` must name the same call and identity; otherwise returns kInvalidToken.
   ErrorCode refresh_token(TimePoint now, std::string token);
-  // Adopts a newer cluster file without a rejoin, and leaves relays that it no longer lists. Must
-  // not be called from a listener callback.
+  // Adopts a newer cluster file without a rejoin, and leaves relays that it no longer lists.
   void set_topology(TimePoint now, std::shared_ptr<const topology::Topology> topology);
 
   // Sending. Tracks can be published in any state and persist across incarnations, with sequence
@@ -82,8 +85,7 @@ class ClientCore {
   SendResult send(TimePoint now, std::uint8_t track_id, std::span<const std::uint8_t> payload,
                   PacketFlags flags = {});
 
-  // Sends what send() has queued without waiting for handle_timeout, and calls no listener. Must
-  // not be called from a listener callback.
+  // Sends what send() has queued without waiting for handle_timeout.
   void flush(TimePoint now);
   // Whether the relay leaves the delay budget unused, so that the driver may read in batches.
   bool can_delay_reads() const;
@@ -108,5 +110,8 @@ class ClientCore {
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
+
+// Passes all waiting events of `core` to `listener`.
+void dispatch_events(ClientCore& core, Listener& listener);
 
 }  // namespace listcast::client

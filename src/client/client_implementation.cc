@@ -4,6 +4,7 @@
 
 #include <stdexcept>
 
+#include "client/delivery_filter.h"
 #include "client/public_types.h"
 
 namespace listcast::client {
@@ -16,8 +17,8 @@ constexpr size_t kMaxMembershipCount = 8;
 }  // namespace
 
 ClientCore::Implementation::Implementation(ClientOptions options, DatagramSink& sink,
-                                           Random& random, Listener& listener)
-    : options_(std::move(options)), sink_(sink), random_(random), listener_(listener) {
+                                           Random& random)
+    : options_(std::move(options)), sink_(sink), random_(random) {
   if (!options_.topology) throw std::invalid_argument("topology is null");
   auth::TokenResult token = auth::parse_token(options_.token);
   if (!token.claims) throw std::invalid_argument(token.error);
@@ -31,7 +32,9 @@ ClientCore::Implementation::Implementation(ClientOptions options, DatagramSink& 
 void ClientCore::Implementation::handle_datagram(TimePoint now, const SocketAddress& source,
                                                  MutableBytes datagram) {
   if (link::get_channel(datagram) == link::Channel::kMedia) {
+    events_.set_borrowed_datagram(datagram);
     if (current_) current_->media_session->handle_datagram(now, source, datagram);
+    events_.set_borrowed_datagram({});
     return;
   }
   for (const auto& membership : memberships_) {
@@ -49,9 +52,15 @@ void ClientCore::Implementation::handle_timeout(TimePoint now) {
 }
 
 TimePoint ClientCore::Implementation::get_next_deadline() const {
-  if (has_pending_events_) return TimePoint{};
+  if (has_pending_events_ || !events_.is_empty()) return TimePoint{};
   return std::min(directory_deadline_,
                   current_ ? current_->media_session->get_next_deadline() : kNever);
+}
+
+std::optional<Event> ClientCore::Implementation::poll_event() {
+  if (events_.is_empty()) return std::nullopt;
+  if (current_ == nullptr) return events_.pop_event();
+  return poll_deliverable_event(events_, current_->media_session->get_peers(), statistics);
 }
 
 RequestId ClientCore::Implementation::join(TimePoint now) {
@@ -62,7 +71,7 @@ RequestId ClientCore::Implementation::join(TimePoint now) {
   auto membership = std::make_unique<Membership>(get_cluster(), sink_, random_);
   membership->media_session = std::make_unique<MediaSession>(
       MediaSession::Dependencies{settings, membership->directory, has_pending_events_, sink_,
-                                 random_, listener_, statistics},
+                                 random_, events_, statistics},
       topology, topology::hash_call_name(claims.call),
       options_.site ? topology.find_site(*options_.site) : std::nullopt);
   current_ = memberships_.emplace_back(std::move(membership)).get();
@@ -164,9 +173,8 @@ RequestId ClientCore::Implementation::track_request(Membership& membership,
 
 RequestId ClientCore::Implementation::complete_locally(RequestKind kind, ErrorCode error,
                                                        std::string message) {
-  local_results_.push_back(
-      {++last_request_id_, kind, RequestOutcome::kRefused, error, std::move(message)});
-  has_pending_events_ = true;
+  events_.push_event(
+      RequestResult{++last_request_id_, kind, RequestOutcome::kRefused, error, std::move(message)});
   return last_request_id_;
 }
 
@@ -195,6 +203,7 @@ void ClientCore::Implementation::transfer_leave(TimePoint now, Membership& membe
 void ClientCore::Implementation::end_membership() {
   MediaSession& media_session = *std::exchange(current_, nullptr)->media_session;
   media_session.stop_media();
+  events_.discard_call_events();
   statistics.failover_count += media_session.get_failover_count();
   roster = {};
   settings.source_filter = {};
@@ -204,12 +213,8 @@ void ClientCore::Implementation::end_membership() {
 
 void ClientCore::Implementation::process_events(TimePoint now) {
   has_pending_events_ = false;
-  for (const RequestResult& result : std::exchange(local_results_, {})) {
-    listener_.on_request_completed(result);
-  }
-  // A callback may append to memberships_.
-  for (size_t index = 0; index < memberships_.size(); ++index) {
-    Membership& membership = *memberships_[index];
+  for (const auto& entry : memberships_) {
+    Membership& membership = *entry;
     while (const auto event = membership.directory.poll_event()) {
       if (const auto* result = std::get_if<membership::RequestResult>(&*event)) {
         handle_result(now, membership, *result);
@@ -217,7 +222,7 @@ void ClientCore::Implementation::process_events(TimePoint now) {
         continue;
       } else if (const auto* removal = std::get_if<membership::MemberRemoved>(&*event)) {
         end_membership();
-        listener_.on_removed(to_public_reason(removal->reason));
+        events_.push_event(to_public_reason(removal->reason));
       } else if (std::holds_alternative<membership::DirectoryUnreachable>(*event)) {
         membership.media_session->resend_state(now);
       } else if (std::holds_alternative<membership::TicketChanged>(*event)) {
@@ -225,8 +230,7 @@ void ClientCore::Implementation::process_events(TimePoint now) {
       } else if (std::holds_alternative<membership::AddressChanged>(*event)) {
         if (membership.is_joined) membership.media_session->publish_new_address(now);
       } else if (adopt_roster(now)) {
-        // A copy, because a leave from within the callback clears the roster.
-        listener_.on_roster_changed(RosterInfo(roster));
+        events_.push_event(roster);
       }
     }
   }
@@ -249,8 +253,8 @@ void ClientCore::Implementation::erase_finished_memberships(TimePoint now) {
       if (request.kind == RequestKind::kLeave) {
         transfer_leave(now, *memberships_[1], request.id, request.min_version);
       } else if (request.directory_id != memberships_[0]->join_id) {
-        local_results_.push_back({request.id, request.kind, RequestOutcome::kRefused,
-                                  ErrorCode::kNotJoined, "the client has left"});
+        events_.push_event(RequestResult{request.id, request.kind, RequestOutcome::kRefused,
+                                         ErrorCode::kNotJoined, "the client has left"});
       }
     }
     memberships_.erase(memberships_.begin());
@@ -286,8 +290,8 @@ void ClientCore::Implementation::handle_result(TimePoint now, Membership& member
   }
   // The application may send, or read the roster, as soon as it sees the result.
   const bool has_new_roster = is_current && is_saved && adopt_roster(now);
-  listener_.on_request_completed(report);
-  if (has_new_roster && &membership == current_) listener_.on_roster_changed(RosterInfo(roster));
+  events_.push_event(std::move(report));
+  if (has_new_roster) events_.push_event(roster);
 }
 
 bool ClientCore::Implementation::adopt_roster(TimePoint now) {

@@ -11,11 +11,12 @@ namespace listcast::client {
 // The membership life cycle behind ClientCore: requests, their results, and the incarnations.
 class ClientCore::Implementation {
  public:
-  Implementation(ClientOptions options, DatagramSink& sink, Random& random, Listener& listener);
+  Implementation(ClientOptions options, DatagramSink& sink, Random& random);
 
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
+  std::optional<Event> poll_event();
 
   RequestId join(TimePoint now);
   RequestId leave(TimePoint now);
@@ -84,12 +85,11 @@ class ClientCore::Implementation {
   ClientOptions options_;
   DatagramSink& sink_;
   Random& random_;
-  Listener& listener_;
-  // Oldest first. A listener callback may append, so nothing is erased during one.
+  EventQueue events_;
+  // Oldest first.
   std::vector<std::unique_ptr<Membership>> memberships_;
   // The last membership, unless it has ended.
   Membership* current_ = nullptr;
-  std::vector<RequestResult> local_results_;
   RequestId last_request_id_ = 0;
   bool has_pending_events_ = false;
   // The earliest deadline of the directory clients, which changes far less often than it is read.

@@ -31,7 +31,7 @@ MediaSession::MediaSession(const Dependencies& dependencies, const topology::Top
       direct_sessions_(key_pair_, peers_, endpoint_, rate_controller_),
       router_(peers_, attachments_),
       pacer_(router_),
-      sender_(dependencies.settings.tracks, peers_, pacer_, dependencies.listener,
+      sender_(dependencies.settings.tracks, peers_, pacer_, dependencies.events,
               dependencies.statistics, topology.get_config().relay.telemetry),
       uplink_planner_(peers_, sender_, router_),
       control_(peers_, router_, sender_, dependencies.directory, dependencies.statistics),
@@ -57,7 +57,7 @@ void MediaSession::apply_roster(TimePoint now) {
   for (const membership::Member& other : roster.members) {
     Peer* peer = peers_.find_peer(other.id);
     if (peer == nullptr && other.id != member->id) {
-      peer = peers_.add_peer(other, dependencies_.listener, dependencies_.statistics);
+      peer = peers_.add_peer(other, dependencies_.events, dependencies_.statistics);
       if (peer) receiver_.handle_new_peer(*peer);
     }
     if (peer == nullptr) continue;
@@ -95,20 +95,18 @@ void MediaSession::set_topology(TimePoint now, const topology::Topology& topolog
 }
 
 void MediaSession::apply_settings(TimePoint now) {
-  if (!member_ || is_stopped_) return;
+  if (!member_) return;
   // The local filter counts from the request on, whatever the roster says.
   member_->filter = dependencies_.settings.source_filter;
   for (Peer& peer : peers_.list_peers()) {
-    peer.receiver.set_accepted(membership::is_subscribed(*member_, peer.member));
+    peer.is_accepted = membership::is_subscribed(*member_, peer.member);
   }
   sender_.update_tracks(now);
   request_update(now);
 }
 
 void MediaSession::stop_media() {
-  is_stopped_ = true;
   dependencies_.directory.set_heard_member_source(nullptr);
-  for (Peer& peer : peers_.list_peers()) peer.receiver.set_accepted(false);
 }
 
 uint64_t MediaSession::send_packet(TimePoint now, uint8_t track_id, ByteView payload,
@@ -148,7 +146,7 @@ void MediaSession::handle_timeout(TimePoint now) {
   if (!member_) return;
   rate_controller_.handle_timeout(now);
   receiver_.handle_timeout(now);
-  if (!is_stopped_) sender_.handle_timeout(now);
+  sender_.handle_timeout(now);
   if (now >= std::min({update_time_, attachments_.get_next_deadline(),
                        direct_sessions_.get_next_deadline()})) {
     update_state(now);
@@ -431,19 +429,18 @@ std::vector<MemberId> MediaSession::list_heard_members(TimePoint start_time) {
 }
 
 void MediaSession::report_events() {
-  Listener& listener = dependencies_.listener;
+  EventQueue& events = dependencies_.events;
   for (const auto& [event, track] : control_.take_track_events()) {
-    if (!is_stopped_) listener.on_track_event(event, track);
+    events.push_event(TrackChange{event, track});
   }
-  if (!is_stopped_ && (reported_status_.mode != router_.get_mode() ||
-                       reported_status_.withheld_tracks != uplink_planner_.get_withheld_tracks())) {
+  if (reported_status_.mode != router_.get_mode() ||
+      reported_status_.withheld_tracks != uplink_planner_.get_withheld_tracks()) {
     reported_status_ = {router_.get_mode(), uplink_planner_.get_withheld_tracks()};
-    listener.on_transport_changed(reported_status_);
+    events.push_event(reported_status_);
   }
   const uint64_t target_bit_rate = uplink_planner_.get_target_bit_rate();
-  if (!is_stopped_ &&
-      std::exchange(reported_target_bit_rate_, target_bit_rate) != target_bit_rate) {
-    listener.on_target_bit_rate(target_bit_rate);
+  if (std::exchange(reported_target_bit_rate_, target_bit_rate) != target_bit_rate) {
+    events.push_event(TargetBitRate{target_bit_rate});
   }
 }
 

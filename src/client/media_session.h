@@ -29,7 +29,7 @@ class MediaSession final : private link::EndpointHandler {
     bool& is_directory_changed;
     DatagramSink& sink;
     Random& random;
-    Listener& listener;
+    EventQueue& events;
     ClientStatistics& statistics;
   };
 
@@ -38,6 +38,7 @@ class MediaSession final : private link::EndpointHandler {
 
   const Key& get_public_key() const { return key_pair_.public_key; }
   const membership::Locators& get_locators() const { return attachments_.get_locators(); }
+  const PeerTable& get_peers() const { return peers_; }
   bool can_publish() const { return member_ && member_->grants.can_publish; }
 
   // Both read the directory client, whose join is saved. The first apply_roster starts the media.
@@ -49,9 +50,8 @@ class MediaSession final : private link::EndpointHandler {
   void set_topology(TimePoint now, const topology::Topology& topology);
   // Makes every other member hear this one.
   void resend_state(TimePoint now) { control_.resend_state(now); }
-  // The next three may be called from a listener callback.
   void apply_settings(TimePoint now);
-  // Ends all delivery and all events.
+  // Only close_sessions and the destructor may follow.
   void stop_media();
   // `track_id` is published and not muted.
   uint64_t send_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
@@ -61,7 +61,7 @@ class MediaSession final : private link::EndpointHandler {
 
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
   void handle_timeout(TimePoint now);
-  // The part of handle_timeout that sends. It calls no listener.
+  // The part of handle_timeout that sends.
   void flush_sessions(TimePoint now);
   TimePoint get_next_deadline() const;
 
@@ -96,7 +96,6 @@ class MediaSession final : private link::EndpointHandler {
   const crypto::KeyPair key_pair_;
   // This member's roster entry, once the join is saved.
   std::optional<membership::Member> member_;
-  bool is_stopped_ = false;
 
   PeerTable peers_;
   // The members below refer to each other, and use those references only after construction.

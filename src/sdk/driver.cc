@@ -324,6 +324,7 @@ void Driver::receive_datagrams(HostedClient& hosted) {
       begin_core_call();
       split_train(train.bytes, train.datagram_size, [&](MutableBytes datagram) {
         hosted.get_core().handle_datagram(now_, train.source, datagram);
+        client::dispatch_events(hosted.get_core(), hosted);
       });
     }
   }
@@ -342,6 +343,7 @@ void Driver::run_due_timers(TimePoint event_time) {
     if (now_ > event_time + kMaxEventAge) receive_datagrams(*hosted);
     begin_core_call();
     hosted->get_core().handle_timeout(now_);
+    client::dispatch_events(hosted->get_core(), *hosted);
     if (hosted->is_finished(now_)) {
       deadlines_.cancel(*hosted);
       // Closing is not enough while a forked process still holds the socket.

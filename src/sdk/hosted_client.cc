@@ -16,7 +16,7 @@ HostedClient::HostedClient(client::ClientOptions options, const SocketAddress& l
     : listener_(&listener),
       request_completed_(request_completed),
       socket_(local_address, {.receives_trains = true, .records_arrival_time = true}),
-      core_(std::move(options), socket_, random, *this) {}
+      core_(std::move(options), socket_, random) {}
 
 void HostedClient::track_request(RequestId request_id, RequestKind kind) {
   request_results_.try_emplace(request_id, RequestResult{.request_id = request_id, .kind = kind});

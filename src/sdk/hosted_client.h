@@ -12,7 +12,7 @@ namespace listcast::sdk {
 
 // One client core with its socket. It passes events to the application's listener until the
 // application releases it, and retains request results for Client::wait_for_request.
-class HostedClient final : private Listener {
+class HostedClient final : public Listener {
  public:
   // `request_completed` is notified of each request result.
   HostedClient(client::ClientOptions options, const SocketAddress& local_address, Random& random,

@@ -37,8 +37,8 @@ endfunction()
 listcast_add_patched_simulator(sim_no_duplicate_filter receive/reorder_buffer.cc
   "if (header.sequence < next_sequence_) return false"
   "if (header.sequence < next_sequence_) return output.deliver_packet(header.sequence, header.flags, payload), true")
-listcast_add_patched_simulator(sim_no_leave_filter receive/stream_receiver.cc
-  "return is_accepted_" "return true")
+listcast_add_patched_simulator(sim_no_leave_filter delivery_filter.cc
+  " && peer->is_accepted" "")
 listcast_add_planted_bug_test(no_duplicate_filter P4 sim_no_duplicate_filter)
 listcast_add_planted_bug_test(no_leave_filter "P3 delivery_after_leave" sim_no_leave_filter)
 listcast_add_planted_bug_test(ack_before_fsync P1 listcast-sim --disk-defect early_completion)

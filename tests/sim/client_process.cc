@@ -47,8 +47,7 @@ ClientProcess::ClientProcess(World& world, Network& network, const Plan& plan, u
 
 void ClientProcess::create_core() {
   rebind_nat();
-  core_ = std::make_unique<client::ClientCore>(options_, socket_, get_world().get_random(),
-                                               static_cast<Listener&>(*this));
+  core_ = std::make_unique<client::ClientCore>(options_, socket_, get_world().get_random());
   if (plan_.clients[participant_].sends_audio) {
     send_frames(core_->publish_track(read_clock(), {TrackKind::kAudio, "opus"}).track_id, false);
   }
@@ -87,6 +86,7 @@ void ClientProcess::receive_datagram(Datagram datagram) {
 
 void ClientProcess::handle_datagram(Datagram& datagram) {
   core_->handle_datagram(read_clock(), datagram.source, datagram.bytes);
+  client::dispatch_events(*core_, *this);
 }
 
 void ClientProcess::join_call() {

@@ -41,7 +41,10 @@ class ClientProcess final : public Process, private Listener {
   void create_core() override;
   void destroy_core() override;
   void handle_datagram(Datagram& datagram) override;
-  void handle_timeout() override { core_->handle_timeout(read_clock()); }
+  void handle_timeout() override {
+    core_->handle_timeout(read_clock());
+    client::dispatch_events(*core_, *this);
+  }
   TimePoint get_next_deadline() const override { return core_->get_next_deadline(); }
   void send_datagram(uint16_t port, const SocketAddress& destination, ByteView bytes) override;
 

@@ -30,11 +30,9 @@ constexpr uint16_t to_bit(size_t index) {
 enum class Route : uint8_t { kNone, kRelay, kDirect };
 
 struct Peer {
-  Peer(size_t slot_index, const membership::Member& roster_member, Listener& listener,
+  Peer(size_t slot_index, const membership::Member& roster_member, EventQueue& events,
        ClientStatistics& statistics)
-      : slot(slot_index),
-        member(roster_member),
-        receiver(roster_member.id, roster_member.identity, listener, statistics) {}
+      : slot(slot_index), member(roster_member), receiver(roster_member.id, events, statistics) {}
 
   // Returns the established direct session that both ends prefer, or null.
   link::Session* find_direct_session() const {
@@ -49,6 +47,10 @@ struct Peer {
   membership::Member member;
   // Whether the roster lets it receive this client's media.
   bool is_subscribed = false;
+  // Whether this client's source filter admits its media.
+  bool is_accepted = false;
+  // Per track, the first sequence number that the application has not heard of.
+  std::array<uint64_t, kMaxTracksPerMember> unreported_sequences{};
   Route route = Route::kNone;
   TimePoint last_receive_time = TimePoint::min();
   StreamReceiver receiver;
@@ -96,12 +98,12 @@ class PeerTable {
   Peer& get_peer(size_t slot) const { return *slots_[slot]; }
 
   // Returns null if every slot is in use.
-  Peer* add_peer(const membership::Member& member, Listener& listener,
+  Peer* add_peer(const membership::Member& member, EventQueue& events,
                  ClientStatistics& statistics) {
     for (size_t slot = 0; slot < kMaxPeerCount; ++slot) {
       if (slots_[slot]) continue;
       ids_[slot] = member.id;
-      slots_[slot] = std::make_unique<Peer>(slot, member, listener, statistics);
+      slots_[slot] = std::make_unique<Peer>(slot, member, events, statistics);
       return slots_[slot].get();
     }
     return nullptr;

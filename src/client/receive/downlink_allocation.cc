@@ -46,7 +46,7 @@ RateController::Demand allocate_downlink(const PeerTable& peers, MemberId member
   std::map<uint8_t, std::vector<LayerChoice>, std::greater<>> choices_by_priority;
   for (Peer* peer : list_peers_after(peers, member)) {
     const VideoPreference preference = find_preference(preferences, *peer);
-    if (peer->receiver.is_accepted()) {
+    if (peer->is_accepted) {
       for (const proto::Track& track : peer->remote_state.tracks()) {
         if (track.is_video() || track.is_muted()) continue;
         budget -= track.rate_kbps() * 1000.0;

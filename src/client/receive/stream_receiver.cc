@@ -26,12 +26,8 @@ constexpr uint64_t kMinOutagePacketCount = 6;
 
 }  // namespace
 
-StreamReceiver::StreamReceiver(MemberId sender, std::string identity, Listener& listener,
-                               ClientStatistics& statistics)
-    : sender_(sender),
-      identity_(std::move(identity)),
-      listener_(listener),
-      statistics_(statistics) {}
+StreamReceiver::StreamReceiver(MemberId sender, EventQueue& events, ClientStatistics& statistics)
+    : sender_(sender), events_(events), statistics_(statistics) {}
 
 void StreamReceiver::skip_until(uint8_t track_id, uint64_t sequence) {
   select_track(now_, track_id).buffer.add_skipped_range({0, sequence});
@@ -108,35 +104,10 @@ void StreamReceiver::adapt_to_late_packet(Track& track, uint64_t sequence) {
   raised_wait_expiry_ = now_ + kRaisedWaitDuration;
 }
 
-bool StreamReceiver::admit_range(SequenceRange range) {
-  Track& track = tracks_[track_id_];
-  if (is_accepted_ && track.unreported_sequence < range.begin) {
-    emit_gap({track.unreported_sequence, range.begin}, GapReason::kSkipped);
-  }
-  // The callback above may have changed the filter.
-  return is_accepted_;
-}
-
-void StreamReceiver::emit_gap(SequenceRange range, GapReason reason) {
-  const uint64_t count = range.end - range.begin;
-  tracks_[track_id_].unreported_sequence = range.end;
-  (reason == GapReason::kLost ? statistics_.lost_packet_count : statistics_.skipped_packet_count) +=
-      count;
-  listener_.on_gap({to_integer(sender_), identity_, track_id_, range.begin, count, reason});
-}
-
 void StreamReceiver::deliver_packet(uint64_t sequence, PacketFlags flags, ByteView payload) {
   tracks_[track_id_].delivery_time = now_;
-  if (!admit_range({sequence, sequence + 1})) {
-    ++statistics_.filtered_packet_count;
-    return;
-  }
-  Track& track = tracks_[track_id_];
-  track.unreported_sequence = sequence + 1;
-  ++statistics_.delivered_packet_count;
-  statistics_.delivered_payload_bytes += payload.size();
-  listener_.on_packet(
-      {to_integer(sender_), identity_, track_id_, track.kind, sequence, flags, payload});
+  events_.push_packet(
+      {to_integer(sender_), {}, track_id_, tracks_[track_id_].kind, sequence, flags, payload});
 }
 
 void StreamReceiver::report_gap(SequenceRange range, GapReason reason) {
@@ -144,7 +115,8 @@ void StreamReceiver::report_gap(SequenceRange range, GapReason reason) {
     tracks_[track_id_].last_loss = range;
     tracks_[track_id_].last_loss_time = now_;
   }
-  if (admit_range(range)) emit_gap(range, reason);
+  events_.push_event(
+      Gap{to_integer(sender_), {}, track_id_, range.begin, range.end - range.begin, reason});
 }
 
 }  // namespace listcast::client

@@ -1,25 +1,18 @@
 #pragma once
 
 #include <array>
-#include <string>
 #include <vector>
 
+#include "client/common/event_queue.h"
 #include "client/receive/reorder_buffer.h"
-#include "listcast/listener.h"
 
 namespace listcast::client {
 
 // Delivers the tracks of one remote sender to the application.
 class StreamReceiver final : private ReorderBuffer::Output {
  public:
-  // `listener` and `statistics` outlive the receiver.
-  StreamReceiver(MemberId sender, std::string identity, Listener& listener,
-                 ClientStatistics& statistics);
-
-  // The receiver-side leave filter. It applies at the point of delivery, so it also covers packets
-  // that are waiting for their predecessors. May be called from a listener callback.
-  void set_accepted(bool is_accepted) { is_accepted_ = is_accepted; }
-  bool is_accepted() const { return is_accepted_; }
+  // `events` and `statistics` outlive the receiver.
+  StreamReceiver(MemberId sender, EventQueue& events, ClientStatistics& statistics);
 
   // `track_id` is below kMaxTracksPerMember in both methods.
   void skip_until(uint8_t track_id, uint64_t sequence);
@@ -33,9 +26,6 @@ class StreamReceiver final : private ReorderBuffer::Output {
   struct Track {
     ReorderBuffer buffer;
     TrackKind kind = TrackKind::kAudio;
-    // The first sequence number that the application has not heard of. It lags behind the buffer
-    // while the filter excludes the sender.
-    uint64_t unreported_sequence = 0;
     TimePoint last_arrival_time;
     PacketHeader last_header;
     // The mean time from a packet to its successor, indexed by PacketFlags::is_end_of_frame.
@@ -50,18 +40,13 @@ class StreamReceiver final : private ReorderBuffer::Output {
   Track& select_track(TimePoint now, uint8_t track_id);
   Duration get_reorder_wait() const;
   void adapt_to_late_packet(Track& track, uint64_t sequence);
-  // Returns whether the filter admits an event for `range`, after reporting what it has hidden.
-  bool admit_range(SequenceRange range);
-  void emit_gap(SequenceRange range, GapReason reason);
 
   void deliver_packet(uint64_t sequence, PacketFlags flags, ByteView payload) override;
   void report_gap(SequenceRange range, GapReason reason) override;
 
   const MemberId sender_;
-  const std::string identity_;
-  Listener& listener_;
+  EventQueue& events_;
   ClientStatistics& statistics_;
-  bool is_accepted_ = false;
   // The track and the time that the ReorderBuffer::Output calls refer to.
   uint8_t track_id_ = 0;
   TimePoint now_;

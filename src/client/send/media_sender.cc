@@ -123,7 +123,6 @@ void MediaSender::request_keyframe(TimePoint now, uint8_t track_id) {
 void MediaSender::handle_timeout(TimePoint now) {
   if (now < next_deadline_) return;
   next_deadline_ = kNever;
-  // The callback may publish a track and send on it, which resizes tracks_.
   for (size_t id = 0; id < tracks_.size(); ++id) {
     Track& track = tracks_[id];
     if (!track.needs_keyframe) continue;
@@ -133,7 +132,7 @@ void MediaSender::handle_timeout(TimePoint now) {
     }
     track.needs_keyframe = false;
     track.keyframe_request_time = now + kMinKeyframeRequestInterval;
-    if (is_active(now, id)) listener_.on_keyframe_request(id);
+    if (is_active(now, id)) events_.push_event(KeyframeRequest{static_cast<uint8_t>(id)});
   }
 }
 

@@ -34,12 +34,12 @@ class MediaSender {
     TimePoint keyframe_request_time = TimePoint::min();
   };
 
-  MediaSender(const TrackCatalog& catalog, const PeerTable& peers, Pacer& pacer, Listener& listener,
+  MediaSender(const TrackCatalog& catalog, const PeerTable& peers, Pacer& pacer, EventQueue& events,
               ClientStatistics& statistics, bool sends_probes)
       : catalog_(catalog),
         peers_(peers),
         pacer_(pacer),
-        listener_(listener),
+        events_(events),
         statistics_(statistics),
         sends_probes_(sends_probes) {}
 
@@ -75,7 +75,7 @@ class MediaSender {
   const TrackCatalog& catalog_;
   const PeerTable& peers_;
   Pacer& pacer_;
-  Listener& listener_;
+  EventQueue& events_;
   ClientStatistics& statistics_;
   const bool sends_probes_;
   std::vector<Track> tracks_;  // Indexed by track id

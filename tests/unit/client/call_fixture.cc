@@ -233,6 +233,7 @@ void CallFixture::receive_at_home(Participant& participant, const SocketAddress&
         now() + *queue_delay + kHomeDelay,
         [&, source, bytes = Bytes(datagram.begin(), datagram.end())]() mutable {
           participant.core.handle_datagram(now(), source, bytes);
+          dispatch_events(participant.core, participant);
         });
   }
 }

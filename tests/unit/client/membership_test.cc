@@ -242,11 +242,10 @@ TEST_P(MembershipTest, RejectsInvalidCalls) {
   EXPECT_EQ(participant.send_packet(track_id, kMaxPayloadBytes + 1).error,
             ErrorCode::kPayloadTooLarge);
   EXPECT_EQ(core.refresh_token(now(), create_token("another identity")), ErrorCode::kInvalidToken);
-  EXPECT_THROW(ClientCore({topology_, "not a token"}, participant.port, random_, participant),
+  EXPECT_THROW(ClientCore({topology_, "not a token"}, participant.port, random_),
                std::invalid_argument);
-  EXPECT_THROW(
-      ClientCore({topology_, create_token("x"), "z"}, participant.port, random_, participant),
-      std::invalid_argument);
+  EXPECT_THROW(ClientCore({topology_, create_token("x"), "z"}, participant.port, random_),
+               std::invalid_argument);
   join_all();
   EXPECT_EQ(participant.send_packet(track_id, 100).error, ErrorCode::kPermissionDenied);
   EXPECT_EQ(core.refresh_token(now(), create_token(core.get_identity())), ErrorCode::kOk);

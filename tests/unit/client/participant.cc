@@ -44,7 +44,7 @@ Participant::Participant(testing::MemoryNetwork& memory_network, const SocketAdd
     : network(memory_network),
       port(network.bind(address)),
       random(random_source),
-      core(std::move(options), port, random, *this) {
+      core(std::move(options), port, random) {
   port.get_next_deadline = [this] {
     const TimePoint timer = timers.empty() ? kNever : timers.begin()->first;
     return std::max(stall_end_time, std::min(core.get_next_deadline(), timer));
@@ -54,6 +54,7 @@ Participant::Participant(testing::MemoryNetwork& memory_network, const SocketAdd
       timers.extract(timers.begin()).mapped()();
     }
     if (core.get_next_deadline() <= network.now) core.handle_timeout(network.now);
+    dispatch_events(core, *this);
   };
 }
 

@@ -26,15 +26,18 @@ class StreamReceiverTest : public ::testing::TestWithParam<TrackShape>, private 
                                 sequence % packets_per_frame * 2ms);
       if (const auto delay = get_delay(sequence)) arrivals.emplace(send_time + *delay, sequence);
     }
-    StreamReceiver receiver(MemberId{1}, "sender", *this, statistics_);
-    receiver.set_accepted(true);
+    StreamReceiver receiver(MemberId{1}, events_, statistics_);
     for (const auto& [time, sequence] : arrivals) {
-      while ((now_ = receiver.get_next_deadline()) <= time) receiver.handle_timeout(now_);
+      while ((now_ = receiver.get_next_deadline()) <= time) {
+        receiver.handle_timeout(now_);
+        dispatch_events();
+      }
       arrival_times_[sequence] = now_ = time;
       const PacketFlags flags{.is_end_of_frame = (sequence + 1) % packets_per_frame == 0};
       receiver.handle_packet(now_, 0, TrackKind::kVideo,
                              {.header = {sequence, flags}, .payload = as_bytes("x")},
                              reorder_hint_);
+      dispatch_events();
     }
   }
 
@@ -43,10 +46,16 @@ class StreamReceiverTest : public ::testing::TestWithParam<TrackShape>, private 
   Duration longest_wait_{};
 
  private:
+  void dispatch_events() {
+    while (!events_.is_empty()) dispatch_event(events_.pop_event(), *this);
+  }
+  void on_gap(const Gap& gap) override { statistics_.lost_packet_count += gap.count; }
   void on_packet(const PacketView& packet) override {
+    ++statistics_.delivered_packet_count;
     longest_wait_ = std::max(longest_wait_, now_ - arrival_times_[packet.sequence]);
   }
 
+  EventQueue events_;
   TimePoint now_;
   std::map<uint64_t, TimePoint> arrival_times_;
 };

@@ -1,0 +1,28 @@
+#include "client/common/event.h"
+
+namespace listcast::client {
+namespace {
+
+struct EventDispatcher {
+  void operator()(const PacketEvent& event) const { listener.on_packet(event.packet); }
+  void operator()(const Gap& gap) const { listener.on_gap(gap); }
+  void operator()(const RequestResult& result) const { listener.on_request_completed(result); }
+  void operator()(const RosterInfo& roster) const { listener.on_roster_changed(roster); }
+  void operator()(RemovalReason reason) const { listener.on_removed(reason); }
+  void operator()(const TrackChange& change) const {
+    listener.on_track_event(change.event, change.track);
+  }
+  void operator()(KeyframeRequest request) const { listener.on_keyframe_request(request.track_id); }
+  void operator()(TargetBitRate rate) const { listener.on_target_bit_rate(rate.bits_per_second); }
+  void operator()(const TransportStatus& status) const { listener.on_transport_changed(status); }
+
+  Listener& listener;
+};
+
+}  // namespace
+
+void dispatch_event(const Event& event, Listener& listener) {
+  std::visit(EventDispatcher{listener}, event);
+}
+
+}  // namespace listcast::client

@@ -1,0 +1,36 @@
+// What a client reports to its application. Each type corresponds to one method of Listener.
+#pragma once
+
+#include <variant>
+
+#include "link/payload.h"
+#include "listcast/listener.h"
+
+namespace listcast::client {
+
+struct PacketEvent {
+  PacketView packet;
+  // Owns packet.payload, unless that is part of the datagram passed to handle_datagram.
+  link::Payload storage;
+};
+
+struct TrackChange {
+  TrackEvent event = TrackEvent::kPublished;
+  TrackInfo track;
+};
+
+struct KeyframeRequest {
+  uint8_t track_id = 0;
+};
+
+struct TargetBitRate {
+  uint64_t bits_per_second = 0;
+};
+
+using Event = std::variant<PacketEvent, Gap, RequestResult, RosterInfo, RemovalReason, TrackChange,
+                           KeyframeRequest, TargetBitRate, TransportStatus>;
+
+// Calls the method of `listener` that corresponds to `event`.
+void dispatch_event(const Event& event, Listener& listener);
+
+}  // namespace listcast::client

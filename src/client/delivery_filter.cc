@@ -1,0 +1,55 @@
+#include "client/delivery_filter.h"
+
+namespace listcast::client {
+namespace {
+
+Peer* find_accepted_peer(const PeerTable& peers, uint32_t sender_id) {
+  Peer* peer = peers.find_peer(MemberId{sender_id});
+  return peer != nullptr && peer->is_accepted ? peer : nullptr;
+}
+
+Gap report_gap(Peer& peer, uint8_t track_id, uint64_t end_sequence, GapReason reason,
+               ClientStatistics& statistics) {
+  const uint64_t first_sequence = std::exchange(peer.unreported_sequences[track_id], end_sequence);
+  const uint64_t count = end_sequence - first_sequence;
+  (reason == GapReason::kLost ? statistics.lost_packet_count : statistics.skipped_packet_count) +=
+      count;
+  return {
+      to_integer(peer.member.id), peer.member.identity, track_id, first_sequence, count, reason};
+}
+
+}  // namespace
+
+std::optional<Event> poll_deliverable_event(EventQueue& events, const PeerTable& peers,
+                                            ClientStatistics& statistics) {
+  for (; !events.is_empty(); events.pop_event()) {
+    if (auto* event = std::get_if<PacketEvent>(&events.get_front())) {
+      PacketView& packet = event->packet;
+      Peer* peer = find_accepted_peer(peers, packet.sender_id);
+      if (peer == nullptr) {
+        ++statistics.filtered_packet_count;
+        continue;
+      }
+      if (peer->unreported_sequences[packet.track_id] < packet.sequence) {
+        return report_gap(*peer, packet.track_id, packet.sequence, GapReason::kSkipped, statistics);
+      }
+      peer->unreported_sequences[packet.track_id] = packet.sequence + 1;
+      packet.sender_identity = peer->member.identity;
+      ++statistics.delivered_packet_count;
+      statistics.delivered_payload_bytes += packet.payload.size();
+      return events.pop_event();
+    }
+    if (!std::holds_alternative<Gap>(events.get_front())) return events.pop_event();
+    const Gap gap = std::get<Gap>(events.get_front());
+    Peer* peer = find_accepted_peer(peers, gap.sender_id);
+    if (peer == nullptr) continue;
+    if (peer->unreported_sequences[gap.track_id] < gap.first_sequence) {
+      return report_gap(*peer, gap.track_id, gap.first_sequence, GapReason::kSkipped, statistics);
+    }
+    events.pop_event();
+    return report_gap(*peer, gap.track_id, gap.first_sequence + gap.count, gap.reason, statistics);
+  }
+  return std::nullopt;
+}
+
+}  // namespace listcast::client
