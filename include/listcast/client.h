@@ -1,13 +1,16 @@
 // The C++ interface of the Listcast SDK. It depends on the standard library only.
 //
-// Threads. Every method may be called from any thread. One lock per Context serializes the methods
-// and callbacks of all its clients, and is held during callbacks. A callback must therefore not
-// wait for a thread that calls into the same Context.
+// Threads. Every method may be called from any thread. The callbacks of a Context run one at a
+// time, on the thread that processes its events, with no lock held. They may call any method of any
+// Client of any Context, and create and destroy clients, their own included. They must not destroy
+// a Context, and process_events, update_cluster and wait_for_request throw std::logic_error there.
 //
-// Callbacks run on the thread that processes the Context's events. They may call any method of any
-// Client of that Context, and create and destroy such clients, their own included. They must not
-// destroy a Context, and process_events, update_cluster and wait_for_request throw
-// std::logic_error there.
+// A Client's destructor waits for a callback of that client that another thread is running. Outside
+// callbacks, so do leave and the source filter methods. That callback must not wait for their
+// caller.
+//
+// After fork, the child's copies of a Context and its clients are inert: their methods throw
+// std::logic_error, and their destructors do nothing. The child can create a Context of its own.
 #pragma once
 
 #include <chrono>
@@ -42,8 +45,8 @@ struct ContextOptions {
   std::string cluster_text;
   Threading threading = Threading::kOwnThread;
   // The least time between two socket reads of the Context's own thread, at most 10 ms. Wakeups are
-  // most of the SDK's CPU time. 0 is automatic: 6 ms while packets keep arriving more often than
-  // that and the relay does not batch them itself. 1 us never delays a packet (journal/sdk-cpu.md).
+  // most of the SDK's CPU time. Set it where CPU time matters more than delay; it is off by default
+  // because it delays each packet by up to its value (journal/sdk-cpu.md).
   std::chrono::microseconds batch_interval{0};
 };
 
@@ -114,7 +117,13 @@ class LISTCAST_EXPORT Client {
   // std::invalid_argument for any other `request_id`.
   RequestResult wait_for_request(RequestId request_id, std::chrono::milliseconds timeout);
 
-  // `token` must name the same call and identity; otherwise returns kInvalidToken.
+  // Presents a new token for the same call and identity to the directory. If that refuses it, the
+  // previous token stays in use. A client that is not joined keeps it for its next join, and
+  // reports kNotJoined.
+  RequestId request_token_refresh(std::string_view token);
+  // The same without a request id. Returns kInvalidToken unless `token` is a JWT for the same call
+  // and identity. Only the directory can check the signature and the expiry, so its verdict arrives
+  // in on_request_completed.
   ErrorCode refresh_token(std::string_view token);
 
   // Sending. Tracks can be published in any state and persist across incarnations.

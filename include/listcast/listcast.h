@@ -37,7 +37,7 @@ enum {
   LISTCAST_SUPERSEDED = 12,
   // The request is neither saved nor refused yet, and may still take effect.
   LISTCAST_TIMEOUT = 256,
-  // The function is not allowed in a callback, or with the context's threading mode.
+  // The function is not allowed in a callback, with the context's threading mode, or after fork.
   LISTCAST_INVALID_STATE = 257,
   LISTCAST_SYSTEM_ERROR = 258,
 };
@@ -48,11 +48,18 @@ enum {
   LISTCAST_REQUEST_LEAVE,
   LISTCAST_REQUEST_SOURCE_FILTER,
   LISTCAST_REQUEST_READ_MEMBERSHIP,
+  LISTCAST_REQUEST_REFRESH_TOKEN,
 };
 enum { LISTCAST_OUTCOME_SAVED, LISTCAST_OUTCOME_REFUSED, LISTCAST_OUTCOME_UNKNOWN };
 enum { LISTCAST_FILTER_EXCLUDE, LISTCAST_FILTER_INCLUDE };
 enum { LISTCAST_STATE_IDLE, LISTCAST_STATE_JOINING, LISTCAST_STATE_JOINED, LISTCAST_STATE_LEAVING };
-enum { LISTCAST_REMOVAL_REMOVED, LISTCAST_REMOVAL_REPLACED };
+enum { LISTCAST_REMOVAL_REMOVED, LISTCAST_REMOVAL_REPLACED, LISTCAST_REMOVAL_FAILED };
+enum {
+  LISTCAST_DIAGNOSTIC_RECEIVE_BUFFER_OVERFLOW,
+  LISTCAST_DIAGNOSTIC_SEND_FAILURE,
+  LISTCAST_DIAGNOSTIC_CALLBACK_EXCEPTION,
+  LISTCAST_DIAGNOSTIC_CLIENT_FAILURE,
+};
 enum { LISTCAST_TRACK_AUDIO, LISTCAST_TRACK_VIDEO };
 enum { LISTCAST_TRACK_PUBLISHED, LISTCAST_TRACK_MUTE_CHANGED, LISTCAST_TRACK_UNPUBLISHED };
 enum { LISTCAST_GAP_LOST, LISTCAST_GAP_SKIPPED };
@@ -199,6 +206,8 @@ typedef struct ListcastCallbacks {
   void (*on_keyframe_request)(void* user_data, uint8_t track_id);
   void (*on_target_bit_rate)(void* user_data, uint64_t bits_per_second);
   void (*on_transport_changed)(void* user_data, const ListcastTransport* transport);
+  // `kind` is a LISTCAST_DIAGNOSTIC_* value. Without this callback, `message` goes to stderr.
+  void (*on_diagnostic)(void* user_data, uint32_t kind, const char* message);
 } ListcastCallbacks;
 
 // Returns the library's version, such as "0.1.0".
@@ -244,6 +253,9 @@ LISTCAST_EXPORT ListcastStatus listcast_join_source(ListcastClient* client, cons
 LISTCAST_EXPORT ListcastStatus listcast_wait_for_request(ListcastClient* client,
                                                          uint64_t request_id, uint32_t timeout_ms);
 LISTCAST_EXPORT ListcastStatus listcast_refresh_token(ListcastClient* client, const char* token);
+LISTCAST_EXPORT ListcastStatus listcast_request_token_refresh(ListcastClient* client,
+                                                              const char* token,
+                                                              uint64_t* request_id);
 
 LISTCAST_EXPORT ListcastStatus listcast_publish_track(ListcastClient* client,
                                                       const ListcastTrackConfig* config,

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <cstdio>
 
 #include "listcast/types.h"
 
 namespace listcast {
 
-// Receives the events of one client. A callback may call any method of that client, and must not
-// throw. Arguments are valid only during the callback.
+// Receives the events of one client. A callback may call any method of any client.
+// Arguments are valid only during the callback.
 class Listener {
  public:
   virtual ~Listener() = default;
@@ -30,6 +31,10 @@ class Listener {
   // kUnlimitedBitRate, and returns to that when the uplink no longer shows a limit.
   virtual void on_target_bit_rate(std::uint64_t /*bits_per_second*/) {}
   virtual void on_transport_changed(const TransportStatus& /*status*/) {}
+
+  virtual void on_diagnostic(const Diagnostic& diagnostic) {
+    std::fprintf(stderr, "listcast: %s\n", diagnostic.message.c_str());
+  }
 };
 
 }  // namespace listcast

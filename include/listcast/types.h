@@ -61,7 +61,13 @@ constexpr std::string_view to_string(ErrorCode code) {
 // Identifies one directory request of one client. The first value is 1.
 using RequestId = std::uint64_t;
 
-enum class RequestKind : std::uint8_t { kJoin, kLeave, kSourceFilter, kReadMembership };
+enum class RequestKind : std::uint8_t {
+  kJoin,
+  kLeave,
+  kSourceFilter,
+  kReadMembership,
+  kRefreshToken
+};
 
 enum class RequestOutcome : std::uint8_t {
   // A majority of directory replicas stored the change, or answered the read.
@@ -120,6 +126,8 @@ enum class RemovalReason : std::uint8_t {
   kRemoved,
   // Another client joined with the same identity.
   kReplaced,
+  // The client has stopped after DiagnosticKind::kClientFailure. Destroy it and create another.
+  kFailed,
 };
 
 // Tracks and media
@@ -253,6 +261,23 @@ struct RelaySelection {
   std::optional<std::uint16_t> remote;
 
   bool operator==(const RelaySelection&) const = default;
+};
+
+enum class DiagnosticKind : std::uint8_t {
+  // This host's kernel has dropped received datagrams, usually because net.core.rmem_max is small.
+  kReceiveBufferOverflow,
+  // This host's kernel has refused to send datagrams.
+  kSendFailure,
+  // A callback has thrown an exception. The client continues with the next event.
+  kCallbackException,
+  // The SDK has hit an internal error, such as a failed allocation, and has stopped this client.
+  kClientFailure,
+};
+
+// A local problem that no method call could report.
+struct Diagnostic {
+  DiagnosticKind kind = DiagnosticKind::kReceiveBufferOverflow;
+  std::string message;
 };
 
 struct ClientStatistics {

@@ -1,6 +1,7 @@
 """Converts the arguments of C callbacks to events."""
 
 import ctypes
+import logging
 import threading
 from typing import Any, Callable
 
@@ -134,4 +135,9 @@ def _create_callback(name: str) -> Any:
     return _native.CALLBACK_TYPES[name](dispatch_event)
 
 
+def _log_diagnostic(_key: int, _kind: int, message: bytes) -> None:
+    logging.getLogger("listcast").warning("%s", decode_text(message))
+
+
 CALLBACKS = {name: _create_callback(name) for name in _CONVERTERS}
+CALLBACKS["on_diagnostic"] = _native.CALLBACK_TYPES["on_diagnostic"](_log_diagnostic)

@@ -1,5 +1,6 @@
 """Ownership of a C object that several threads use."""
 
+import os
 import threading
 from typing import Any, Callable
 
@@ -8,7 +9,10 @@ from .types import ErrorCode, ListcastError
 
 
 class Handle:
-    """Destroys its object once it is closed and no call is in progress."""
+    """Destroys its object once it is closed and no call is in progress.
+
+    In a forked process the object is inert, and the lock may belong to a thread of the parent.
+    """
 
     def __init__(
         self,
@@ -19,6 +23,7 @@ class Handle:
     ) -> None:
         self._on_close = on_close
         self._name = name
+        self._process_id = os.getpid()
         self._pointer = pointer
         self._destroy = destroy
         # Reentrant, because a signal handler may use the object.
@@ -28,6 +33,7 @@ class Handle:
 
     def call(self, function: Callable[..., int], *arguments: Any) -> None:
         """Calls `function` with the object first, and raises ListcastError for a failure."""
+        self.check_process()
         with self._lock:
             if self._is_closed:
                 raise ListcastError(ErrorCode.INVALID_STATE, f"the {self._name} is closed")
@@ -37,7 +43,17 @@ class Handle:
         finally:
             self._release_reference()
 
+    def check_process(self) -> None:
+        if os.getpid() != self._process_id:
+            raise ListcastError(
+                ErrorCode.INVALID_STATE,
+                f"the {self._name} belongs to process {self._process_id}; "
+                f"process {os.getpid()} must create its own after fork",
+            )
+
     def close(self) -> None:
+        if os.getpid() != self._process_id:
+            return
         with self._lock:
             was_closed, self._is_closed = self._is_closed, True
         if not was_closed:

@@ -150,6 +150,7 @@ CALLBACK_TYPES = {
     "on_keyframe_request": CFUNCTYPE(None, c_void_p, c_uint8),
     "on_target_bit_rate": CFUNCTYPE(None, c_void_p, c_uint64),
     "on_transport_changed": CFUNCTYPE(None, c_void_p, POINTER(Transport)),
+    "on_diagnostic": CFUNCTYPE(None, c_void_p, c_uint32, c_char_p),
 }
 
 
@@ -174,6 +175,7 @@ _PARAMETER_TYPES: dict[str, list[Any]] = {
     "join_source": [c_void_p, c_char_p, _REQUEST_ID],
     "wait_for_request": [c_void_p, c_uint64, c_uint32],
     "refresh_token": [c_void_p, c_char_p],
+    "request_token_refresh": [c_void_p, c_char_p, _REQUEST_ID],
     "publish_track": [c_void_p, POINTER(TrackConfig), POINTER(c_uint8)],
     "set_track_muted": [c_void_p, c_uint8, c_bool],
     "unpublish_track": [c_void_p, c_uint8],
@@ -190,8 +192,7 @@ _PARAMETER_TYPES: dict[str, list[Any]] = {
 
 
 def _load_library() -> ctypes.CDLL:
-    # CDLL releases the GIL during each call. That prevents a deadlock with a callback, which
-    # takes the GIL while it holds the context's lock.
+    # CDLL releases the GIL during each call. Some calls wait for a callback, which needs it.
     loaded = ctypes.CDLL(os.environ.get("LISTCAST_LIBRARY", "liblistcast.so.0"))
     for name, parameter_types in _PARAMETER_TYPES.items():
         getattr(loaded, f"listcast_{name}").argtypes = parameter_types

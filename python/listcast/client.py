@@ -100,6 +100,7 @@ class Client:
 
         Raises TimeoutError after `timeout` seconds.
         """
+        self._handle.check_process()
         return self._queue.pop_event(event_type, timeout)
 
     def join(self) -> Request:
@@ -137,7 +138,13 @@ class Client:
         return self._start_request(library.listcast_join_source, encode_text("identity", identity))
 
     def refresh_token(self, token: str) -> None:
+        """The directory's verdict on `token` arrives as a RequestResult."""
         self._handle.call(library.listcast_refresh_token, encode_text("token", token))
+
+    def request_token_refresh(self, token: str) -> Request:
+        """If the directory refuses `token`, the previous one stays in use."""
+        encoded = encode_text("token", token)
+        return self._start_request(library.listcast_request_token_refresh, encoded)
 
     def publish_track(
         self,

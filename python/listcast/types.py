@@ -39,6 +39,7 @@ class RequestKind(IntEnum):
     LEAVE = 1
     SOURCE_FILTER = 2
     READ_MEMBERSHIP = 3
+    REFRESH_TOKEN = 4
 
 
 class RequestOutcome(IntEnum):
@@ -57,6 +58,7 @@ class MembershipState(IntEnum):
 class RemovalReason(IntEnum):
     REMOVED = 0
     REPLACED = 1
+    FAILED = 2
 
 
 class TrackKind(IntEnum):

@@ -62,6 +62,10 @@ RequestId ClientCore::join_source(TimePoint now, std::string_view identity) {
       now, change_filter(implementation_->settings.source_filter, identity, true));
 }
 
+RequestId ClientCore::request_token_refresh(TimePoint now, std::string token) {
+  return implementation_->request_token_refresh(now, std::move(token));
+}
+
 ErrorCode ClientCore::refresh_token(TimePoint now, std::string token) {
   return implementation_->refresh_token(now, std::move(token));
 }

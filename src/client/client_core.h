@@ -69,7 +69,8 @@ class ClientCore {
   RequestId set_source_filter(TimePoint now, SourceFilter filter);
   RequestId leave_source(TimePoint now, std::string_view identity);
   RequestId join_source(TimePoint now, std::string_view identity);
-  // `token` must name the same call and identity; otherwise returns kInvalidToken.
+  // See Client::request_token_refresh and Client::refresh_token.
+  RequestId request_token_refresh(TimePoint now, std::string token);
   ErrorCode refresh_token(TimePoint now, std::string token);
   // Adopts a newer cluster file without a rejoin, and leaves relays that it no longer lists.
   void set_topology(TimePoint now, std::shared_ptr<const topology::Topology> topology);

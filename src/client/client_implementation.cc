@@ -79,7 +79,7 @@ RequestId ClientCore::Implementation::join(TimePoint now) {
       now, {options_.token, current_->media_session->get_public_key(),
             current_->media_session->get_locators(), settings.source_filter});
   current_->join_id = id;
-  return track_request(*current_, id, RequestKind::kJoin);
+  return track_request(*current_, id, RequestKind::kJoin, options_.token);
 }
 
 RequestId ClientCore::Implementation::leave(TimePoint now) {
@@ -128,9 +128,31 @@ ErrorCode ClientCore::Implementation::refresh_token(TimePoint now, std::string t
     return ErrorCode::kInvalidToken;
   }
   options_.token = std::move(token);
-  if (current_) current_->directory.refresh_token(now, options_.token);
-  has_pending_events_ = true;
+  if (current_) {
+    track_request(*current_, current_->directory.refresh_token(now, options_.token),
+                  RequestKind::kRefreshToken, options_.token);
+  }
   return ErrorCode::kOk;
+}
+
+RequestId ClientCore::Implementation::request_token_refresh(TimePoint now, std::string token) {
+  if (refresh_token(now, std::move(token)) != ErrorCode::kOk) {
+    return complete_locally(RequestKind::kRefreshToken, ErrorCode::kInvalidToken,
+                            "token must be a JWT for the client's call and identity");
+  }
+  if (current_) return last_request_id_;
+  return complete_locally(RequestKind::kRefreshToken, ErrorCode::kNotJoined,
+                          "the client is not joined; its next join presents the token");
+}
+
+void ClientCore::Implementation::apply_token_verdict(const std::string& token,
+                                                     const RequestResult& result) {
+  if (token.empty()) return;
+  if (result.outcome == RequestOutcome::kSaved) accepted_token_ = token;
+  const bool is_rejected = result.error == ErrorCode::kInvalidToken ||
+                           result.error == ErrorCode::kTokenExpired ||
+                           result.error == ErrorCode::kPermissionDenied;
+  if (is_rejected && options_.token == token) options_.token = accepted_token_;
 }
 
 void ClientCore::Implementation::set_topology(TimePoint now,
@@ -165,8 +187,11 @@ std::shared_ptr<const cluster::ClusterConfig> ClientCore::Implementation::get_cl
 
 RequestId ClientCore::Implementation::track_request(Membership& membership,
                                                     membership::RequestId directory_id,
-                                                    RequestKind kind) {
-  membership.open_requests.push_back({directory_id, ++last_request_id_, kind});
+                                                    RequestKind kind, std::string token) {
+  membership.open_requests.push_back({.directory_id = directory_id,
+                                      .id = ++last_request_id_,
+                                      .kind = kind,
+                                      .token = std::move(token)});
   has_pending_events_ = true;
   return last_request_id_;
 }
@@ -271,6 +296,7 @@ void ClientCore::Implementation::handle_result(TimePoint now, Membership& member
   RequestResult report{request->id, request->kind, to_public_outcome(result.outcome),
                        to_error_code(result.reason), result.message};
   const membership::RosterVersion version = std::max(result.version, request->min_version);
+  apply_token_verdict(request->token, report);
   if (is_final) membership.open_requests.erase(request);
   if (is_saved && report.kind == RequestKind::kLeave && !membership.is_joined) {
     // The cancelled join may not have replaced the previous member, whose leave must be saved too.

@@ -22,6 +22,7 @@ class ClientCore::Implementation {
   RequestId leave(TimePoint now);
   RequestId read_membership(TimePoint now);
   RequestId set_source_filter(TimePoint now, const membership::SourceFilter& filter);
+  RequestId request_token_refresh(TimePoint now, std::string token);
   ErrorCode refresh_token(TimePoint now, std::string token);
   void set_topology(TimePoint now, std::shared_ptr<const topology::Topology> topology);
   // Call it after changing `settings`.
@@ -45,6 +46,8 @@ class ClientCore::Implementation {
     RequestKind kind{};
     // For a leave: the version at which a later membership's part of it was saved.
     membership::RosterVersion min_version = 0;
+    // For a join or a refresh: the token that it presents.
+    std::string token;
   };
 
   // One join and what follows from it. After its end it stays until its requests have completed.
@@ -66,7 +69,8 @@ class ClientCore::Implementation {
 
   std::shared_ptr<const cluster::ClusterConfig> get_cluster() const;
   RequestId track_request(Membership& membership, membership::RequestId directory_id,
-                          RequestKind kind);
+                          RequestKind kind, std::string token = {});
+  void apply_token_verdict(const std::string& token, const RequestResult& result);
   RequestId complete_locally(RequestKind kind, ErrorCode error, std::string message);
   Membership* find_leaving_membership() const;
   Membership* find_leaving_predecessor(const Membership& membership) const;
@@ -82,7 +86,10 @@ class ClientCore::Implementation {
   // Returns whether the current membership has a new roster.
   bool adopt_roster(TimePoint now);
 
+  // Its token is the one that the next join presents.
   ClientOptions options_;
+  // The last token that the directory accepted, or the initial one.
+  std::string accepted_token_ = options_.token;
   DatagramSink& sink_;
   Random& random_;
   EventQueue events_;

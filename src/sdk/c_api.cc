@@ -30,11 +30,12 @@ static_assert(LISTCAST_MAX_PAYLOAD_BYTES == kMaxPayloadBytes);
 static_assert(LISTCAST_UNLIMITED_BIT_RATE == kUnlimitedBitRate);
 static_assert(LISTCAST_SUPERSEDED == to_integer(ErrorCode::kSuperseded));
 static_assert(LISTCAST_THREADING_APPLICATION_LOOP == to_integer(Threading::kApplicationLoop));
-static_assert(LISTCAST_REQUEST_READ_MEMBERSHIP == to_integer(RequestKind::kReadMembership));
+static_assert(LISTCAST_REQUEST_REFRESH_TOKEN == to_integer(RequestKind::kRefreshToken));
+static_assert(LISTCAST_DIAGNOSTIC_CLIENT_FAILURE == to_integer(DiagnosticKind::kClientFailure));
 static_assert(LISTCAST_OUTCOME_UNKNOWN == to_integer(RequestOutcome::kUnknown));
 static_assert(LISTCAST_FILTER_INCLUDE == to_integer(SourceFilter::Mode::kInclude));
 static_assert(LISTCAST_STATE_LEAVING == to_integer(MembershipState::kLeaving));
-static_assert(LISTCAST_REMOVAL_REPLACED == to_integer(RemovalReason::kReplaced));
+static_assert(LISTCAST_REMOVAL_FAILED == to_integer(RemovalReason::kFailed));
 static_assert(LISTCAST_TRACK_VIDEO == to_integer(TrackKind::kVideo));
 static_assert(LISTCAST_TRACK_UNPUBLISHED == to_integer(TrackEvent::kUnpublished));
 static_assert(LISTCAST_GAP_SKIPPED == to_integer(GapReason::kSkipped));
@@ -261,6 +262,14 @@ ListcastStatus listcast_refresh_token(ListcastClient* client, const char* token)
   return convert_exceptions([&] {
     return convert_error(get_client(client).refresh_token(require_pointer(token, "token")),
                          "token must be a JWT for the client's call and identity");
+  });
+}
+
+ListcastStatus listcast_request_token_refresh(ListcastClient* client, const char* token,
+                                              uint64_t* request_id) {
+  return convert_exceptions([&] {
+    write_optional_output(
+        request_id, get_client(client).request_token_refresh(require_pointer(token, "token")));
   });
 }
 

@@ -128,4 +128,10 @@ void CListener::on_transport_changed(const TransportStatus& status) {
   callbacks_.on_transport_changed(callbacks_.user_data, &converted);
 }
 
+void CListener::on_diagnostic(const Diagnostic& diagnostic) {
+  if (!callbacks_.on_diagnostic) return Listener::on_diagnostic(diagnostic);
+  callbacks_.on_diagnostic(callbacks_.user_data, to_integer(diagnostic.kind),
+                           diagnostic.message.c_str());
+}
+
 }  // namespace listcast::sdk

@@ -24,9 +24,10 @@ auto call_core(sdk::Driver& driver, sdk::HostedClient& hosted, Method method,
 template <typename Method, typename... Arguments>
 RequestId start_request(sdk::Driver& driver, sdk::HostedClient& hosted, RequestKind kind,
                         Method method, const Arguments&... arguments) {
-  const Access access(driver, hosted);
+  Access access(driver, hosted);
   const RequestId request_id = (access.get_core().*method)(access.get_time(), arguments...);
   hosted.track_request(request_id, kind);
+  if (kind == RequestKind::kLeave || kind == RequestKind::kSourceFilter) access.wait_for_delivery();
   return request_id;
 }
 
@@ -75,6 +76,11 @@ ErrorCode Client::refresh_token(std::string_view token) {
   return call_core(*driver_, *hosted_, &ClientCore::refresh_token, std::string(token));
 }
 
+RequestId Client::request_token_refresh(std::string_view token) {
+  return start_request(*driver_, *hosted_, RequestKind::kRefreshToken,
+                       &ClientCore::request_token_refresh, std::string(token));
+}
+
 PublishResult Client::publish_track(const TrackConfig& config) {
   return call_core(*driver_, *hosted_, &ClientCore::publish_track, config);
 }
@@ -92,7 +98,8 @@ SendResult Client::send(uint8_t track_id, std::span<const uint8_t> payload, Pack
   const SendResult result = access.get_core().send(access.get_time(), track_id, payload, flags);
   const bool is_batch_complete =
       flags.is_end_of_frame || (result.sequence + 1) % kMaxAssembledPacketCount == 0;
-  is_batch_complete ? access.flush_packets() : access.allow_delay(kMaxFrameAssemblyDelay);
+  is_batch_complete ? access.get_core().flush(access.get_time())
+                    : access.allow_delay(kMaxFrameAssemblyDelay);
   return result;
 }
 

@@ -46,8 +46,8 @@ Duration validate_batch_interval(const ContextOptions& options) {
 }  // namespace
 
 Context::Context(const ContextOptions& options)
-    : driver_(std::make_shared<sdk::Driver>(load_config(options), options.threading,
-                                            validate_batch_interval(options))) {}
+    : driver_(sdk::Driver::create_driver(load_config(options), options.threading,
+                                         validate_batch_interval(options))) {}
 
 Context::~Context() {
   driver_->shut_down();

@@ -1,6 +1,5 @@
 #include "sdk/driver.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <pthread.h>
@@ -12,7 +11,6 @@
 
 #include "cluster/reload.h"
 #include "io/clock.h"
-#include "link/types.h"
 
 namespace listcast::sdk {
 namespace {
@@ -21,20 +19,8 @@ namespace {
 constexpr Duration kShutdownTimeout = 1s;
 // How often a thread that waits for a request checks whether another thread has completed it.
 constexpr Duration kRequestPollInterval = 10ms;
-// Media this late is useless to a conversation. Delivering it would prolong an overload.
-constexpr Duration kMaxMediaAge = 400ms;
 // After a dispatch has run this long, an answer may wait in a socket whose timer has expired.
 constexpr Duration kMaxEventAge = 2ms;
-// A mutex is not fair, so a busy event loop releases it this often, for as long as a waiting thread
-// needs to wake up and make its calls.
-constexpr Duration kMaxLockDuration = 2ms;
-constexpr Duration kLockReleaseDuration = 200us;
-// The default limit on wakeups for datagrams, which a join stays within. With the 2.5 ms that a
-// loaded ingress relay adds, the delay stays under 10 ms.
-constexpr Duration kDefaultBatchInterval = 6ms;
-constexpr double kDefaultWakeupBurst = 50;
-
-thread_local bool is_thread_dispatching = false;
 
 // Clamps `timeout`, because milliseconds::max() overflows a TimePoint.
 TimePoint compute_deadline(std::chrono::milliseconds timeout) {
@@ -44,11 +30,6 @@ TimePoint compute_deadline(std::chrono::milliseconds timeout) {
 
 timespec to_timespec(Duration duration) {
   return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
-}
-
-TokenBucket make_wakeup_limiter(Duration batch_interval) {
-  if (batch_interval > 0ns) return {1 / to_seconds(batch_interval), 1};
-  return {1 / to_seconds(kDefaultBatchInterval), kDefaultWakeupBurst};
 }
 
 // Returns whether `descriptor` has become readable before `deadline`.
@@ -82,37 +63,35 @@ class ScopedSignalBlock {
 
 }  // namespace
 
-Driver::Access::Access(Driver& driver, HostedClient& hosted)
-    : lock_(driver.acquire_lock()), driver_(driver), hosted_(hosted) {
-  if (!driver_.is_dispatching_) driver_.now_ = io::read_clock();
+Driver::Access::Access(Driver& driver, HostedClient& hosted) : driver_(driver), hosted_(hosted) {
+  driver.check_process();
+  lock_ = hosted.acquire_lock();
+  now_ = io::read_clock();
 }
 
 Driver::Access::~Access() {
-  const TimePoint deadline = std::max(hosted_.get_next_deadline(), driver_.now_ + allowed_delay_);
-  if (deadline >= driver_.deadlines_.get_deadline(hosted_)) return;
-  driver_.deadlines_.schedule(hosted_, deadline);
-  if (!driver_.is_dispatching_) driver_.arm_timer();
+  driver_.schedule_client(hosted_, std::max(hosted_.get_next_deadline(), now_ + allowed_delay_),
+                          /*keeps_earlier_deadline=*/allowed_delay_ > 0ns);
 }
 
-void Driver::Access::flush_packets() {
-  // After a callback, the timers run anyway.
-  if (driver_.is_dispatching_ || driver_.is_stopping_) return;
-  hosted_.get_core().flush(driver_.now_);
-  // Cancels the wakeup that earlier packets of the frame have scheduled.
-  driver_.deadlines_.schedule(hosted_, hosted_.get_next_deadline());
-  const TimePoint deadline = driver_.deadlines_.get_earliest_deadline();
-  if (deadline != driver_.armed_deadline_) driver_.set_timer(deadline);
+void Driver::Access::wait_for_delivery() {
+  if (!is_in_callback()) hosted_.wait_for_callback(lock_);
+}
+
+std::shared_ptr<Driver> Driver::create_driver(cluster::ClusterConfig config, Threading threading,
+                                              Duration batch_interval) {
+  return {new Driver(std::move(config), threading, batch_interval), [](Driver* driver) {
+            if (!driver->is_forked()) delete driver;
+          }};
 }
 
 Driver::Driver(cluster::ClusterConfig config, Threading threading, Duration batch_interval)
     : threading_(threading),
-      has_fixed_batch_interval_(batch_interval > 0ns),
-      wakeup_limiter_(make_wakeup_limiter(batch_interval)),
-      topology_(std::make_shared<topology::Topology>(std::move(config))),
-      wildcard_address_(select_wildcard_address(topology_->get_config())),
+      batch_interval_(batch_interval),
       epoll_(io::check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       timer_(io::check_system_call(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC),
-                                   "timerfd_create")) {
+                                   "timerfd_create")),
+      topology_(std::make_shared<topology::Topology>(std::move(config))) {
   watch_descriptor(timer_.get(), nullptr);
   if (threading_ == Threading::kOwnThread) {
     const ScopedSignalBlock signal_block;
@@ -121,12 +100,18 @@ Driver::Driver(cluster::ClusterConfig config, Threading threading, Duration batc
 }
 
 void Driver::check_outside_callback(std::string_view function_name) {
-  if (is_thread_dispatching) {
+  if (is_in_callback()) {
     throw std::logic_error(fmt::format("{} must not be called from a callback", function_name));
   }
 }
 
+int Driver::get_descriptor() const {
+  check_process();
+  return epoll_.get();
+}
+
 void Driver::process_events(std::chrono::milliseconds timeout) {
+  check_process();
   check_outside_callback("process_events");
   if (threading_ != Threading::kApplicationLoop) {
     throw std::logic_error("process_events needs a context with application-loop threading");
@@ -135,44 +120,51 @@ void Driver::process_events(std::chrono::milliseconds timeout) {
 }
 
 void Driver::shut_down() {
+  if (is_forked()) return;
   check_outside_callback("The destructor of Context");
   {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
     set_timer(TimePoint{});  // Wakes the thread.
-    request_completed_.notify_all();
   }
   if (thread_.joinable()) thread_.join();
-  {
-    const std::lock_guard lock(mutex_);
-    for (const auto& [key, hosted] : clients_) {
-      const Access access(*this, *hosted);
-      hosted->ensure_leave(access.get_time());
-    }
+  const auto clients = list_clients();
+  for (const auto& hosted : clients) {
+    const Access access(*this, *hosted);
+    hosted->cancel_waits();
+    hosted->ensure_leave(access.get_time());
   }
+  const auto is_leaving = [](const auto& hosted) {
+    const auto lock = hosted->acquire_lock();
+    return hosted->is_leaving();
+  };
   const TimePoint deadline = io::read_clock() + kShutdownTimeout;
-  while (has_leaving_client() && io::read_clock() < deadline) run_once(deadline);
+  while (std::ranges::any_of(clients, is_leaving) && io::read_clock() < deadline)
+    run_once(deadline);
   // Sends what the completed leaves queued, such as the closing of sessions.
   run_once(TimePoint{});
 }
 
 void Driver::update_cluster(cluster::ClusterConfig config) {
+  check_process();
   check_outside_callback("update_cluster");
   auto topology = std::make_shared<topology::Topology>(std::move(config));
-  const std::lock_guard lock(mutex_);
-  cluster::check_reload(topology_->get_config(), topology->get_config());
-  topology_ = std::move(topology);
-  wildcard_address_ = select_wildcard_address(topology_->get_config());
-  for (const auto& [key, hosted] : clients_) {
+  {
+    const std::lock_guard lock(mutex_);
+    cluster::check_reload(topology_->get_config(), topology->get_config());
+    topology_ = std::move(topology);
+  }
+  for (const auto& hosted : list_clients()) {
     const Access access(*this, *hosted);
-    access.get_core().set_topology(access.get_time(), topology_);
+    if (!hosted->has_failed()) access.get_core().set_topology(access.get_time(), get_topology());
   }
 }
 
 HostedClient& Driver::create_client(const ClientOptions& options, Listener& listener) {
-  const auto lock = acquire_lock();
+  check_process();
+  const std::lock_guard lock(mutex_);
   const std::optional<SocketAddress> local_address =
-      options.local_address.empty() ? wildcard_address_
+      options.local_address.empty() ? select_wildcard_address(topology_->get_config())
                                     : SocketAddress::parse(options.local_address);
   if (!local_address) {
     throw std::invalid_argument(
@@ -180,64 +172,55 @@ HostedClient& Driver::create_client(const ClientOptions& options, Listener& list
   }
   client::ClientOptions core_options{.topology = topology_, .token = options.token};
   if (!options.site.empty()) core_options.site = options.site;
-  auto owner = std::make_unique<HostedClient>(std::move(core_options), *local_address, random_,
-                                              listener, request_completed_);
-  HostedClient& hosted = *owner;
-  watch_descriptor(hosted.get_socket().get_descriptor(), &hosted);
-  clients_.emplace(&hosted, std::move(owner));
-  return hosted;
+  const auto hosted =
+      std::make_shared<HostedClient>(std::move(core_options), *local_address, listener);
+  watch_descriptor(hosted->get_descriptor(), hosted.get());
+  clients_.emplace(hosted.get(), hosted);
+  return *hosted;
 }
 
 void Driver::release_client(HostedClient& hosted) {
-  const Access access(*this, hosted);
-  hosted.release_listener(access.get_time());
+  if (is_forked()) return;
+  Access access(*this, hosted);
+  hosted.release_listener(access.lock_);
 }
 
 RequestResult Driver::wait_for_request(HostedClient& hosted, RequestId request_id,
                                        std::chrono::milliseconds timeout) {
+  check_process();
   check_outside_callback("wait_for_request");
   const TimePoint deadline = compute_deadline(timeout);
-  auto lock = acquire_lock();
   while (true) {
-    std::optional<RequestResult> result = hosted.find_request_result(request_id);
-    if (!result) {
-      throw std::invalid_argument(
-          fmt::format("request_id {} is not a recent request of this client", request_id));
-    }
+    auto lock = hosted.acquire_lock();
+    if (threading_ == Threading::kOwnThread)
+      return hosted.wait_for_request(lock, request_id, deadline);
+    RequestResult result = hosted.wait_for_request(lock, request_id, TimePoint{});
+    lock.unlock();
     const TimePoint now = io::read_clock();
-    if (result->outcome != RequestOutcome::kUnknown || now >= deadline || is_stopping_) {
-      return *std::move(result);
-    }
-    if (threading_ == Threading::kOwnThread) {
-      request_completed_.wait_until(lock, deadline);
-    } else {
-      lock.unlock();
-      run_once(std::min(deadline, now + kRequestPollInterval));
-      lock.lock();
-    }
+    if (result.outcome != RequestOutcome::kUnknown || now >= deadline || is_stopping_)
+      return result;
+    run_once(std::min(deadline, now + kRequestPollInterval));
   }
 }
 
-std::unique_lock<std::recursive_mutex> Driver::acquire_lock() {
-  ++waiting_thread_count_;
-  std::unique_lock lock(mutex_);
-  --waiting_thread_count_;
-  return lock;
+void Driver::check_process() const {
+  if (!is_forked()) return;
+  throw std::logic_error(
+      fmt::format("the context belongs to process {}; process {} must create its own after fork",
+                  process_id_, getpid()));
 }
 
-void Driver::begin_core_call() {
-  now_ = io::read_clock();
-  // In an application's loop, another thread could dispatch meanwhile and destroy a client.
-  if (waiting_thread_count_ == 0 || now_ < lock_time_ + kMaxLockDuration || is_stopping_ ||
-      threading_ != Threading::kOwnThread) {
-    return;
-  }
-  is_dispatching_ = false;
-  mutex_.unlock();
-  std::this_thread::sleep_for(kLockReleaseDuration);
-  mutex_.lock();
-  is_dispatching_ = true;
-  lock_time_ = now_ = io::read_clock();
+std::vector<std::shared_ptr<HostedClient>> Driver::list_clients() {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<HostedClient>> clients;
+  clients.reserve(clients_.size());
+  for (const auto& [key, hosted] : clients_) clients.push_back(hosted);
+  return clients;
+}
+
+std::shared_ptr<const topology::Topology> Driver::get_topology() {
+  const std::lock_guard lock(mutex_);
+  return topology_;
 }
 
 void Driver::watch_descriptor(int descriptor, HostedClient* hosted) {
@@ -250,115 +233,91 @@ std::span<const epoll_event> Driver::read_events(EventBuffer& buffer, int timeou
   return std::span(buffer).first(std::max(count, 0));
 }
 
-bool Driver::can_delay_reads(std::span<const epoll_event> events) const {
-  bool has_datagrams = false;
-  for (const epoll_event& event : events) {
-    auto* hosted = static_cast<HostedClient*>(event.data.ptr);
-    if (hosted == nullptr) continue;
-    if (!has_fixed_batch_interval_ && !hosted->get_core().can_delay_reads()) return false;
-    has_datagrams = true;
-  }
-  return has_datagrams;
-}
-
 void Driver::run_thread() {
   pthread_setname_np(pthread_self(), "listcast");
   EventBuffer buffer;
   TimePoint read_time;
   while (!is_stopping_) {
-    // Only this thread destroys clients, so the events stay valid without the lock.
+    // Only this thread destroys clients, so the events stay valid without a lock.
     const std::span<const epoll_event> events = read_events(buffer, -1);
-    const TimePoint wakeup_time = io::read_clock();
-    std::unique_lock lock(mutex_);
-    lock_time_ = wakeup_time;
-    const bool can_batch = can_delay_reads(events);
+    if (batch_interval_ > 0ns) read_time = io::read_clock() + batch_interval_;
     dispatch_events(events);
-    lock.unlock();
-    // A full buffer means that more events wait already.
-    if (can_batch && events.size() < buffer.size()) {
-      wakeup_limiter_.consume(wakeup_time, std::min(1.0, wakeup_limiter_.get_tokens(wakeup_time)));
-      read_time = wakeup_limiter_.get_available_time(1);
-    }
     // Timers are never delayed.
-    if (read_time > io::read_clock()) wait_until_readable(timer_.get(), read_time);
+    if (batch_interval_ > 0ns && read_time > io::read_clock())
+      wait_until_readable(timer_.get(), read_time);
   }
 }
 
 void Driver::run_once(TimePoint deadline) {
   // Another thread may dispatch meanwhile and destroy a client, so this wait reads no event.
   if (deadline != TimePoint{} && !wait_until_readable(epoll_.get(), deadline)) return;
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(event_loop_mutex_);
   EventBuffer buffer;
   dispatch_events(read_events(buffer, 0));
 }
 
 void Driver::dispatch_events(std::span<const epoll_event> events) {
-  is_dispatching_ = is_thread_dispatching = true;
-  const absl::Cleanup end_dispatch = [this] { is_dispatching_ = is_thread_dispatching = false; };
   const TimePoint event_time = io::read_clock();
-  bool has_timer_expired = false;
+  std::unique_lock lock(mutex_);
+  is_dispatching_ = true;
+  lock.unlock();
   for (const epoll_event& event : events) {
-    has_timer_expired |= event.data.ptr == nullptr;
-    if (event.data.ptr != nullptr) receive_datagrams(*static_cast<HostedClient*>(event.data.ptr));
+    if (event.data.ptr != nullptr)
+      run_client(*static_cast<HostedClient*>(event.data.ptr), /*is_readable=*/true);
   }
-  run_due_timers(event_time);
-  // Setting the timer also resets its descriptor, which saves reading it.
-  has_timer_expired ? set_timer(deadlines_.get_earliest_deadline()) : arm_timer();
-}
 
-bool Driver::has_leaving_client() {
-  const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(clients_, [](const auto& entry) {
-    return entry.second->get_core().get_state() == MembershipState::kLeaving;
-  });
-}
-
-void Driver::receive_datagrams(HostedClient& hosted) {
-  // A batch that ends with a discarded train has cost little, so the next one follows at once.
-  for (bool is_stale = true; std::exchange(is_stale, false);) {
-    const WallTime oldest_time = io::read_wall_clock() - kMaxMediaAge;
-    for (const ReceivedTrain& train : hosted.get_socket().receive_batch()) {
-      is_stale = train.arrival_time < oldest_time &&
-                 link::get_channel(train.bytes) == link::Channel::kMedia;
-      if (is_stale) continue;
-      begin_core_call();
-      split_train(train.bytes, train.datagram_size, [&](MutableBytes datagram) {
-        hosted.get_core().handle_datagram(now_, train.source, datagram);
-        client::dispatch_events(hosted.get_core(), hosted);
-      });
-    }
-  }
-  deadlines_.schedule(hosted, hosted.get_next_deadline());
-}
-
-void Driver::run_due_timers(TimePoint event_time) {
-  // Each client runs at most once, so that a callback that always sends cannot hold the lock.
-  const TimePoint start_time = io::read_clock();
+  // Each client runs at most once more, so that a callback that always sends cannot starve others.
+  lock.lock();
+  const TimePoint now = io::read_clock();
   due_clients_.clear();
-  while (deadlines_.get_earliest_deadline() <= start_time) {
+  while (deadlines_.get_earliest_deadline() <= now) {
     due_clients_.push_back(&deadlines_.get_earliest_item());
     deadlines_.cancel(*due_clients_.back());
   }
+  lock.unlock();
   for (HostedClient* hosted : due_clients_) {
-    if (now_ > event_time + kMaxEventAge) receive_datagrams(*hosted);
-    begin_core_call();
-    hosted->get_core().handle_timeout(now_);
-    client::dispatch_events(hosted->get_core(), *hosted);
-    if (hosted->is_finished(now_)) {
-      deadlines_.cancel(*hosted);
-      // Closing is not enough while a forked process still holds the socket.
-      epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, hosted->get_socket().get_descriptor(), nullptr);
-      clients_.erase(hosted);
-    } else {
-      deadlines_.schedule(*hosted, hosted->get_next_deadline());
-    }
+    run_client(*hosted, /*is_readable=*/io::read_clock() > event_time + kMaxEventAge);
   }
+
+  lock.lock();
+  is_dispatching_ = false;
+  // Setting the timer also resets its descriptor. A timer that fires early only costs a wakeup, so
+  // a deadline that has moved later is left alone.
+  const TimePoint deadline = deadlines_.get_earliest_deadline();
+  if (armed_deadline_ <= now || deadline < armed_deadline_) set_timer(deadline);
 }
 
-void Driver::arm_timer() {
-  // A timer that fires early only costs a wakeup, so a deadline that moved later is left alone.
-  const TimePoint deadline = deadlines_.get_earliest_deadline();
-  if (deadline < armed_deadline_) set_timer(deadline);
+void Driver::run_client(HostedClient& hosted, bool is_readable) {
+  auto lock = hosted.acquire_lock();
+  if (is_readable) hosted.receive_datagrams(lock);
+  const TimePoint now = io::read_clock();
+  TimePoint deadline = hosted.get_next_deadline();
+  if (deadline <= now) {
+    hosted.run_timers(lock);
+    deadline = hosted.get_next_deadline();
+  }
+  const bool is_finished = hosted.is_finished(now);
+  // Closing the socket is not enough while a forked process still holds it.
+  if (is_finished || hosted.has_failed())
+    epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, hosted.get_descriptor(), nullptr);
+  if (!is_finished) return schedule_client(hosted, deadline, /*keeps_earlier_deadline=*/false);
+  lock.unlock();
+  const std::lock_guard driver_lock(mutex_);
+  deadlines_.cancel(hosted);
+  clients_.erase(&hosted);
+}
+
+void Driver::schedule_client(HostedClient& hosted, TimePoint deadline,
+                             bool keeps_earlier_deadline) {
+  const std::lock_guard lock(mutex_);
+  // A client in the result of list_clients may have finished since.
+  if (!clients_.contains(&hosted)) return;
+  if (keeps_earlier_deadline && deadline >= deadlines_.get_deadline(hosted)) return;
+  deadlines_.schedule(hosted, deadline);
+  // This also cancels the wakeup for a frame that its last packet has just flushed.
+  if (!is_dispatching_ && deadlines_.get_earliest_deadline() != armed_deadline_) {
+    set_timer(is_stopping_ ? TimePoint{} : deadlines_.get_earliest_deadline());
+  }
 }
 
 void Driver::set_timer(TimePoint deadline) {

@@ -1,15 +1,14 @@
 #pragma once
 
 #include <sys/epoll.h>
+#include <unistd.h>
 
 #include <atomic>
-#include <condition_variable>
 #include <memory>
 #include <mutex>
 #include <thread>
 #include <unordered_map>
 
-#include "base/token_bucket.h"
 #include "io/file_descriptor.h"
 #include "listcast/client.h"
 #include "sdk/hosted_client.h"
@@ -17,37 +16,45 @@
 
 namespace listcast::sdk {
 
-// Runs client cores on real sockets and the real clock. All public methods are thread-safe.
+// Runs client cores on real sockets and the real clock. All public methods are thread-safe. A
+// thread takes a client's lock before the driver's, and never the locks of two clients.
 class Driver {
  public:
-  // Holds the lock for one application call into a client, and then reschedules that client.
+  // Holds a client's lock for one application call, and then reschedules that client.
   class Access {
    public:
+    // Throws std::logic_error in a forked process.
     Access(Driver& driver, HostedClient& hosted);
     ~Access();
     Access(const Access&) = delete;
     Access& operator=(const Access&) = delete;
 
     client::ClientCore& get_core() const { return hosted_.get_core(); }
-    TimePoint get_time() const { return driver_.now_; }
+    TimePoint get_time() const { return now_; }
     // Lets the work that this call caused wait for up to `delay`.
     void allow_delay(Duration delay) { allowed_delay_ = delay; }
-    // Sends the queued packets from the calling thread, which saves waking the event loop.
-    void flush_packets();
+    // Waits for a packet that passed the source filter before this call. A callback does not wait,
+    // because the other callback might be waiting for it.
+    void wait_for_delivery();
 
    private:
-    std::unique_lock<std::recursive_mutex> lock_;
+    friend class Driver;
+
     Driver& driver_;
     HostedClient& hosted_;
+    HostedClient::Lock lock_;
+    TimePoint now_;
     Duration allowed_delay_{};
   };
 
-  Driver(cluster::ClusterConfig config, Threading threading, Duration batch_interval);
+  // A forked process never destroys the driver, whose descriptors it shares with its parent.
+  static std::shared_ptr<Driver> create_driver(cluster::ClusterConfig config, Threading threading,
+                                               Duration batch_interval);
 
   // Throws std::logic_error if the calling thread is inside a callback of any driver.
   static void check_outside_callback(std::string_view function_name);
 
-  int get_descriptor() const { return epoll_.get(); }
+  int get_descriptor() const;
   void process_events(std::chrono::milliseconds timeout);
   // Stops the thread, makes every client leave and waits briefly for that. Call it once.
   void shut_down();
@@ -63,50 +70,46 @@ class Driver {
  private:
   using EventBuffer = std::array<epoll_event, 256>;
 
-  // For application threads, which the event loop then lets in.
-  std::unique_lock<std::recursive_mutex> acquire_lock();
-  // Updates now_ during a dispatch, and may release the lock for a moment.
-  void begin_core_call();
+  Driver(cluster::ClusterConfig config, Threading threading, Duration batch_interval);
+
+  // A child process has copies of its parent's keys and counters, so any datagram that it sent
+  // would repeat a nonce. The locks may also belong to threads that it does not have.
+  bool is_forked() const { return getpid() != process_id_; }
+  void check_process() const;
+  std::vector<std::shared_ptr<HostedClient>> list_clients();
+  std::shared_ptr<const topology::Topology> get_topology();
   // A null `hosted` stands for the timer.
   void watch_descriptor(int descriptor, HostedClient* hosted);
   std::span<const epoll_event> read_events(EventBuffer& buffer, int timeout_ms) const;
-  // Whether `events` has datagrams, and only for clients that have delay to spare.
-  bool can_delay_reads(std::span<const epoll_event> events) const;
   void run_thread();
   // Waits until `deadline` for events, and dispatches them on the calling thread.
   void run_once(TimePoint deadline);
   void dispatch_events(std::span<const epoll_event> events);
-  bool has_leaving_client();
-  void receive_datagrams(HostedClient& hosted);
-  void run_due_timers(TimePoint event_time);
-  void arm_timer();
+  void run_client(HostedClient& hosted, bool is_readable);
+  // The caller holds the lock of `hosted`. An earlier deadline stays if `keeps_earlier_deadline`.
+  void schedule_client(HostedClient& hosted, TimePoint deadline, bool keeps_earlier_deadline);
+  // The caller holds mutex_.
   void set_timer(TimePoint deadline);
 
+  const pid_t process_id_ = getpid();
   const Threading threading_;
-  const bool has_fixed_batch_interval_;
-  // Only the driver's thread uses it.
-  TokenBucket wakeup_limiter_;
-  SystemRandom random_;
-
-  // Recursive, because callbacks run with it held and call back into clients.
-  std::recursive_mutex mutex_;
-  std::atomic<int> waiting_thread_count_ = 0;
-  // Since when the driver's thread has held the lock.
-  TimePoint lock_time_;
-  std::condition_variable_any request_completed_;
-  std::shared_ptr<const topology::Topology> topology_;
-  SocketAddress wildcard_address_;
+  const Duration batch_interval_;
   // Not an io::EventLoop, because other threads add sockets while the driver's thread waits.
-  io::FileDescriptor epoll_;
+  const io::FileDescriptor epoll_;
   // Makes epoll_ readable at the earliest deadline of all clients.
-  io::FileDescriptor timer_;
+  const io::FileDescriptor timer_;
+
+  // Makes application threads take turns at processing events. No call that a callback may make
+  // takes it.
+  std::mutex event_loop_mutex_;
+  std::vector<HostedClient*> due_clients_;
+
+  // Guards the members below.
+  std::mutex mutex_;
+  std::shared_ptr<const topology::Topology> topology_;
   TimePoint armed_deadline_ = kNever;
   link::TimerHeap<HostedClient> deadlines_;
-  std::vector<HostedClient*> due_clients_;
-  std::unordered_map<HostedClient*, std::unique_ptr<HostedClient>> clients_;
-  // The time passed to the cores. It stands still during a callback, so that a core never sees it
-  // go backwards when the callback returns.
-  TimePoint now_;
+  std::unordered_map<HostedClient*, std::shared_ptr<HostedClient>> clients_;
   bool is_dispatching_ = false;
 
   std::atomic<bool> is_stopping_ = false;

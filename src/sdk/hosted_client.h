@@ -2,59 +2,86 @@
 
 #include <condition_variable>
 #include <map>
+#include <mutex>
+#include <thread>
 
 #include "client/client_core.h"
 #include "io/udp_socket.h"
 #include "link/timer_heap.h"
 #include "listcast/listener.h"
+#include "sdk/socket_monitor.h"
 
 namespace listcast::sdk {
 
-// One client core with its socket. It passes events to the application's listener until the
-// application releases it, and retains request results for Client::wait_for_request.
-class HostedClient final : public Listener {
- public:
-  // `request_completed` is notified of each request result.
-  HostedClient(client::ClientOptions options, const SocketAddress& local_address, Random& random,
-               Listener& listener, std::condition_variable_any& request_completed);
+// Returns whether the calling thread is inside a callback of any client.
+bool is_in_callback();
 
-  client::ClientCore& get_core() { return core_; }
-  io::UdpSocket& get_socket() { return socket_; }
-  // Unlike the core's strings, these can be read without the driver's lock.
+// One client core with its socket and its lock. It passes events to the application's listener,
+// with the lock released, and retains request results for Client::wait_for_request.
+class HostedClient {
+ public:
+  using Lock = std::unique_lock<std::mutex>;
+
+  HostedClient(client::ClientOptions options, const SocketAddress& local_address,
+               Listener& listener);
+
+  Lock acquire_lock() { return Lock(mutex_); }
+  int get_descriptor() const { return socket_.get_descriptor(); }
   const std::string& get_call_name() const { return call_name_; }
   const std::string& get_identity() const { return identity_; }
 
+  // The caller of the methods below holds the lock. Those that take it release it temporarily.
+
+  // Throws std::runtime_error if the client has failed.
+  client::ClientCore& get_core();
+
+  // For the thread that processes events. An exception of the core makes the client fail.
+  void receive_datagrams(Lock& lock);
+  void run_timers(Lock& lock);
+
   // Starts retaining the result of `request_id`, and forgets the oldest request past the limit.
   void track_request(RequestId request_id, RequestKind kind);
-  // Returns the latest result of a tracked request. Its outcome is kUnknown while it is pending.
-  std::optional<RequestResult> find_request_result(RequestId request_id) const;
+  // Returns the result of a tracked request once it is final, or its state at `deadline`.
+  RequestResult wait_for_request(Lock& lock, RequestId request_id, TimePoint deadline);
+  // Makes wait_for_request return at once from now on.
+  void cancel_waits();
+  // Returns once the callback that another thread is running, if any, has returned.
+  void wait_for_callback(Lock& lock);
 
-  // Starts a leave unless the client is idle or leaving already.
+  // Starts a leave unless the client is idle, leaving or has failed.
   void ensure_leave(TimePoint now);
   // Disconnects the listener. The client finishes when it has left, or after a timeout.
-  void release_listener(TimePoint now);
+  void release_listener(Lock& lock);
+  bool has_failed() const { return failure_message_.has_value(); }
+  bool is_leaving() const;
   bool is_finished(TimePoint now) const;
   TimePoint get_next_deadline() const;
 
  private:
   friend class link::TimerHeap<HostedClient>;
 
-  void on_request_completed(const RequestResult& result) noexcept override;
-  void on_roster_changed(const RosterInfo& roster) noexcept override;
-  void on_removed(RemovalReason reason) noexcept override;
-  void on_packet(const PacketView& packet) noexcept override;
-  void on_gap(const Gap& gap) noexcept override;
-  void on_track_event(TrackEvent event, const TrackInfo& track) noexcept override;
-  void on_keyframe_request(uint8_t track_id) noexcept override;
-  void on_target_bit_rate(uint64_t bits_per_second) noexcept override;
-  void on_transport_changed(const TransportStatus& status) noexcept override;
+  void read_socket(Lock& lock);
+  void dispatch_events(Lock& lock);
+  void handle_failure(Lock& lock, const std::exception& error);
+  template <typename Callback>
+  void invoke_listener(Lock& lock, const Callback& callback);
 
+  std::mutex mutex_;
+  std::condition_variable request_completed_;
+  std::condition_variable callback_returned_;
   Listener* listener_;  // Null after release
-  std::condition_variable_any& request_completed_;
+  // The thread that is running a callback, if any.
+  std::thread::id callback_thread_;
+  uint64_t returned_callback_count_ = 0;
   std::map<RequestId, RequestResult> request_results_;
+  bool are_waits_cancelled_ = false;
+  std::optional<std::string> failure_message_;
   TimePoint release_deadline_ = kNever;
+  // Guarded by the driver's lock.
   uint32_t timer_index_ = link::kNotScheduled;
+  SystemRandom random_;
   io::UdpSocket socket_;
+  SocketMonitor socket_monitor_;
   client::ClientCore core_;
   const std::string call_name_ = core_.get_call_name();
   const std::string identity_ = core_.get_identity();

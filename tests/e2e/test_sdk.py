@@ -264,3 +264,36 @@ def test_send_accepts_any_buffer(context: listcast.Context, mint_token: MintToke
     assert client.get_statistics().sent_payload_bytes == 8
     with pytest.raises(TypeError, match="bytes-like"):
         client.send(track_id, "text")  # type: ignore[arg-type]
+
+
+FORKING_PROGRAM = """
+import os, sys, listcast
+context = listcast.Context(sys.argv[1])
+client = listcast.Client(context, sys.argv[2])
+client.join().wait()
+if os.fork() == 0:
+    try:
+        client.leave()
+    except listcast.ListcastError as error:
+        print(error.code.name)
+    sys.exit(0)
+os.wait()
+client.read_membership().wait()
+print(*client.get_roster().members)
+"""
+
+
+def test_forked_process_leaves_its_parent_in_the_call(
+    cluster: Cluster, mint_token: MintToken
+) -> None:
+    command = [sys.executable, "-c", FORKING_PROGRAM, str(cluster.cluster_file), mint_token("ann")]
+    output = subprocess.check_output(command, text=True, timeout=TIMEOUT_SECONDS)
+    assert output.split() == ["INVALID_STATE", "ann"]
+
+
+def test_refused_token_refresh(context: listcast.Context, mint_token: MintToken) -> None:
+    client = join_call(context, mint_token("ann"))
+    request = client.request_token_refresh(mint_token("ann", secret="x" * 40))
+    assert get_error_code(request.wait) == ErrorCode.INVALID_TOKEN
+    client.leave().wait(TIMEOUT_SECONDS)
+    client.join().wait(TIMEOUT_SECONDS)

@@ -10,51 +10,13 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "io/process_resources.h"
-#include "test_cluster.h"
+#include "member.h"
 
 namespace listcast::sdk {
 namespace {
 
 using testing::HasSubstr;
 using testing::ThrowsMessage;
-
-// A client with one audio track.
-struct Member final : Listener {
-  Member(Context& context, const std::string& identity, size_t call_index = 0,
-         const TestCluster& cluster = get_shared_cluster())
-      : client(std::make_unique<Client>(
-            context,
-            ClientOptions{.token = cluster.create_token(identity, call_index),
-                          .site = "site-" + std::to_string(call_index % 2)},
-            *this)),
-        track_id(client->publish_track({}).track_id) {}
-
-  void on_packet(const PacketView& packet) override {
-    if (handle_packet) handle_packet(packet);
-    ++packet_count;
-  }
-  SendResult send_text(std::string_view text) const {
-    return client->send(track_id, as_bytes(text));
-  }
-
-  std::function<void(const PacketView&)> handle_packet;
-  std::atomic<size_t> packet_count = 0;
-  std::unique_ptr<Client> client;
-  uint8_t track_id;
-};
-
-ContextOptions make_options(Threading threading = Threading::kOwnThread) {
-  return {.cluster_file = get_shared_cluster().get_cluster_file(), .threading = threading};
-}
-
-// Sends until `receiver` has one more packet. The first ones can precede the sender's roster.
-bool send_until_received(const Member& sender, const Member& receiver) {
-  const size_t initial_count = receiver.packet_count;
-  return wait_until([&] {
-    sender.send_text("hello");
-    return receiver.packet_count > initial_count;
-  });
-}
 
 size_t count_descriptors() {
   return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));

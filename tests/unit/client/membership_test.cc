@@ -253,6 +253,26 @@ TEST_P(MembershipTest, RejectsInvalidCalls) {
   EXPECT_EQ(participant.send_packet(track_id, 100).error, ErrorCode::kOk);
 }
 
+TEST_P(MembershipTest, ReportsRejectedTokenAndKeepsThePreviousOne) {
+  Participant& participant = add_participant(0);
+  join_all();
+  const cluster::TokenKey& key = cluster_.keys.token.front();
+  const std::string expired_token = auth::create_token(
+      key, {participant.core.get_call_name(), participant.core.get_identity(), {}, WallTime(1s)});
+  std::string forged_token = create_token(participant.core.get_identity());
+  forged_token.replace(forged_token.size() - 10, 5, "AAAAA");
+  for (const auto& [token, expected_error] : {std::pair(expired_token, ErrorCode::kTokenExpired),
+                                              std::pair(forged_token, ErrorCode::kInvalidToken)}) {
+    participant.core.refresh_token(now(), token);
+    run_for(1s);
+    EXPECT_EQ(participant.results.back().error, expected_error);
+    participant.core.leave(now());
+    participant.core.join(now());
+    run_for(2s);
+    EXPECT_EQ(participant.core.get_state(), MembershipState::kJoined);
+  }
+}
+
 TEST_P(MembershipTest, IdleClientAppliesChangeWithinTwoSecondsOfNatRebinding) {
   site_delay_ = 170ms;
   Participant& idle = add_participant(0);
