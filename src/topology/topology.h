@@ -15,10 +15,10 @@ using SiteIndex = uint16_t;
 // Returns the hash of a call name that selects relays, worker and shard. Stable across versions.
 uint64_t hash_call_name(std::string_view call_name);
 
-// Returns the slot of the call's sessions, by which a relay assigns them to a thread. It is
-// independent of the bits of `call_hash` that select the relay.
-constexpr uint8_t get_call_slot(uint64_t call_hash) {
-  return static_cast<uint8_t>(call_hash);
+// Returns the slot of the call's sessions, by which a relay assigns the call to a thread. Call ids
+// are random, so the slot is independent of the hash that selects the relay.
+constexpr uint8_t get_call_slot(CallId call) {
+  return static_cast<uint8_t>(to_integer(call));
 }
 
 // The overlay that a cluster file implies. Every site divides the call-hash interval among its
