@@ -1,48 +1,72 @@
-"""The files that release 0.1.0 wrote open whole.
+"""The files that each earlier release wrote open whole. Never regenerate them.
 
-release-0.1.0/ holds a cluster that was killed during two calls and a key rotation, after a relay
+Each release-*/ holds a cluster that was killed during two calls and a key rotation, after a relay
 failure. expected.json is what that release's own API returned just before.
 """
 
 import json
 import shutil
 import tarfile
+import tomllib
 from pathlib import Path
+from typing import Any, Iterator
 
 import pytest
 
-from harness.local_cluster import Cluster
+from harness.local_cluster import Cluster, run_listcast
 
-RELEASE_DIRECTORY = Path(__file__).with_name("release-0.1.0")
-EXPECTED = json.loads((RELEASE_DIRECTORY / "expected.json").read_bytes())
+TEST_DIRECTORY = Path(__file__).parent
+
+
+@pytest.fixture(scope="module", params=["0.1.0", "0.2.0"])
+def release_directory(request: pytest.FixtureRequest) -> Path:
+    return TEST_DIRECTORY / f"release-{request.param}"
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def expected(release_directory: Path) -> Any:
+    return json.loads((release_directory / "expected.json").read_bytes())
+
+
+@pytest.fixture(scope="module")
+def cluster(release_directory: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     with Cluster(tmp_path_factory.mktemp("cluster")) as restored:
         # Overwriting keeps the mode of the keys file.
-        shutil.copyfile(RELEASE_DIRECTORY / "cluster.toml", restored.cluster_file)
-        shutil.copyfile(RELEASE_DIRECTORY / "keys.toml", restored.keys_file)
-        with tarfile.open(RELEASE_DIRECTORY / "data.tar.xz") as archive:
+        shutil.copyfile(release_directory / "cluster.toml", restored.cluster_file)
+        shutil.copyfile(release_directory / "keys.toml", restored.keys_file)
+        with tarfile.open(release_directory / "data.tar.xz") as archive:
             archive.extractall(restored.directory)
         restored.start_node("monitor-0", "--retention-days", 3650)
         restored.start_all()
         yield restored
 
 
-def test_files_keep_their_fingerprints(cluster):
+def test_files_keep_their_fingerprints(cluster: Cluster, expected: Any) -> None:
     """Otherwise `status` would call the nodes of the other version stale during an upgrade."""
-    for name, fingerprints in EXPECTED["fingerprints"].items():
+    for name, fingerprints in expected["fingerprints"].items():
         status = cluster.fetch_json(name, "/v1/status")
         assert {key: status[key] for key in fingerprints} == fingerprints
 
 
-def test_directory_keeps_every_call(cluster):
+def test_directory_keeps_every_call(cluster: Cluster, expected: Any) -> None:
     names = [call["name"] for call in cluster.run_json("call", "list")["calls"]]
-    assert {name: cluster.run_json("call", "show", name) for name in names} == EXPECTED["calls"]
+    assert {name: cluster.run_json("call", "show", name) for name in names} == expected["calls"]
     cluster.run_command("call", "kick", "réunion-1", "viewer")
 
 
-def test_monitor_keeps_every_event(cluster):
-    last_time = max(event["last_seen_at"] for event in EXPECTED["history"]["events"])
-    assert cluster.fetch_json("monitor-0", f"/v1/history?until={last_time}") == EXPECTED["history"]
+def test_monitor_keeps_every_event(cluster: Cluster, expected: Any) -> None:
+    last_time = max(event["last_seen_at"] for event in expected["history"]["events"])
+    assert cluster.fetch_json("monitor-0", f"/v1/history?until={last_time}") == expected["history"]
+
+
+def test_hosts_file_generates_the_same_nodes(tmp_path: Path) -> None:
+    release_directory = TEST_DIRECTORY / "release-0.2.0"
+    run_listcast("cluster", "generate", release_directory / "hosts.toml", cwd=tmp_path)
+    actual, expected = (
+        tomllib.loads((directory / "cluster.toml").read_text())
+        for directory in (tmp_path, release_directory)
+    )
+    for key in ["name", "directory", "sites", "relays", "directories", "monitors"]:
+        assert actual[key] == expected[key]
+    for key in ["max_hold_time_ms", "drain_timeout_s", "telemetry"]:
+        assert actual["relay"][key] == expected["relay"][key]
