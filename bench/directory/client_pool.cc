@@ -5,7 +5,7 @@
 #include <cmath>
 
 #include "io/clock.h"
-#include "lab/network/train_sender.h"
+#include "lab/network/batch_sender.h"
 
 namespace listcast::bench {
 namespace {
@@ -44,9 +44,9 @@ std::future<Measurements> ClientPool::start_workload(const Workload& workload) {
   return next_run_.emplace(Run{workload, io::read_clock()}).result.get_future();
 }
 
-void ClientPool::Client::send_train(const SocketAddress& destination, ByteView train,
-                                    size_t datagram_size) {
-  split_train(train, datagram_size, [&](ByteView bytes) {
+void ClientPool::Client::send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                                             size_t datagram_size) {
+  split_datagram_batch(batch, datagram_size, [&](ByteView bytes) {
     if (bytes.size() > lab::kMaxDatagramSize) return;
     lab::Datagram& datagram = pool->outbox_.add_datagram({}, bytes);
     datagram.source = SocketAddress::from_ipv4(kFirstClientAddress + index, pool->socket_.port);
@@ -87,7 +87,7 @@ void ClientPool::run_loop(const std::stop_token& stop_token) {
     std::vector<lab::Datagram*> datagrams;
     while (outbox_.get_next_due_time() != kNever) datagrams.push_back(&outbox_.take_datagram());
     sent_datagram_count_ += datagrams.size();
-    lab::send_as_trains(datagrams, emulator_statistics);
+    lab::send_as_batches(datagrams, emulator_statistics);
     for (lab::Datagram* datagram : datagrams) outbox_.release_datagram(*datagram);
     if (is_drained && join_queue_.empty()) std::this_thread::sleep_for(200us);
   }
@@ -159,7 +159,8 @@ void ClientPool::start_join(TimePoint now, Client& client) {
                    .expiry = io::read_wall_clock() + 1h});
   client.core = std::make_unique<membership::DirectoryClient>(config_, client, random_);
   client.core->set_call_has_senders(now, true);
-  client.core->join(now, {token, random_.draw_key(), {1, {RelayId{1}, RelayId{2}, RelayId{3}}}});
+  client.core->join(now,
+                    {token, random_.generate_key(), {1, {RelayId{1}, RelayId{2}, RelayId{3}}}});
   update_client(now, client);
 }
 

@@ -54,8 +54,8 @@ class ClientPool {
 
  private:
   struct Client final : DatagramSink {
-    void send_train(const SocketAddress& destination, ByteView train,
-                    size_t datagram_size) override;
+    void send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                             size_t datagram_size) override;
 
     ClientPool* pool = nullptr;
     size_t index = 0;

@@ -14,10 +14,10 @@ namespace {
 
 using membership::proto::Request;
 
-constexpr size_t kTrainLength = 60;
+constexpr size_t kBatchLength = 60;
 constexpr size_t kGarbageSize = 200;
 // More requests than a node keeps pending, so that a repeated one costs it a key exchange again.
-constexpr size_t kHandshakeTrainCount = 400;
+constexpr size_t kHandshakeBatchCount = 400;
 constexpr size_t kSessionCount = 1000;
 
 class Flood final : link::EndpointHandler {
@@ -37,22 +37,22 @@ class Flood final : link::EndpointHandler {
   uint64_t get_datagram_count() const { return socket_.get_statistics().sent_datagram_count; }
 
   void send_garbage() {
-    Bytes train(kTrainLength * kGarbageSize);
-    random_.fill(train);
-    socket_.send_train(node_.client_address.get_listen_address(), train, kGarbageSize);
-    socket_.send_train(node_.peer_address.get_listen_address(), train, kGarbageSize);
+    Bytes batch(kBatchLength * kGarbageSize);
+    random_.fill(batch);
+    socket_.send_datagram_batch(node_.client_address.get_listen_address(), batch, kGarbageSize);
+    socket_.send_datagram_batch(node_.peer_address.get_listen_address(), batch, kGarbageSize);
   }
 
   void send_handshakes() {
-    Bytes& train = handshake_trains_[sequence_++ % kHandshakeTrainCount];
-    for (size_t count = train.empty() ? kTrainLength : 0; count > 0; --count) {
+    Bytes& batch = handshake_batches_[sequence_++ % kHandshakeBatchCount];
+    for (size_t count = batch.empty() ? kBatchLength : 0; count > 0; --count) {
       const link::HandshakeInitiator initiator(link::Channel::kDirectory,
                                                link::HandshakePattern::kServerKey, {&key_.id, 1},
                                                key_.exchange_key, 1, random_);
-      std::ranges::copy(initiator.get_request(), std::back_inserter(train));
+      std::ranges::copy(initiator.get_request(), std::back_inserter(batch));
     }
-    socket_.send_train(node_.client_address.get_listen_address(), train,
-                       train.size() / kTrainLength);
+    socket_.send_datagram_batch(node_.client_address.get_listen_address(), batch,
+                                batch.size() / kBatchLength);
   }
 
   void send_requests() {
@@ -74,8 +74,8 @@ class Flood final : link::EndpointHandler {
                            as_bytes(request_.SerializeAsString()));
     }
     endpoint_.handle_timeout(now);
-    for (const ReceivedTrain& train : socket_.receive_batch()) {
-      endpoint_.handle_datagram(now, train.source, train.bytes);
+    for (const ReceivedBatch& batch : socket_.receive_batch()) {
+      endpoint_.handle_datagram(now, batch.source, batch.bytes);
     }
   }
 
@@ -90,7 +90,7 @@ class Flood final : link::EndpointHandler {
   io::UdpSocket socket_{node_.client_address.get_listen_address().with_port(0)};
   link::Endpoint endpoint_{membership::make_endpoint_options(), *this, socket_, random_};
   std::array<link::Session*, kSessionCount> sessions_{};
-  std::array<Bytes, kHandshakeTrainCount> handshake_trains_;
+  std::array<Bytes, kHandshakeBatchCount> handshake_batches_;
   Request request_;
   std::string token_;
   uint32_t sequence_ = 0;

@@ -9,8 +9,8 @@
 #include "cluster/keys_file.h"
 #include "io/clock.h"
 #include "io/process_resources.h"
+#include "lab/network/batch_sender.h"
 #include "lab/network/socket_group.h"
-#include "lab/network/train_sender.h"
 #include "lab/nodes/process_cpu.h"
 
 namespace listcast::bench {
@@ -136,7 +136,7 @@ void NodeGroup::forward_peer_traffic(const std::stop_token& stop_token, Duration
     for (const TimePoint now = io::read_clock(); delay_line.get_next_due_time() <= now;) {
       due.push_back(&delay_line.take_datagram());
     }
-    lab::send_as_trains(due, emulator_statistics);
+    lab::send_as_batches(due, emulator_statistics);
     for (lab::Datagram* datagram : due) delay_line.release_datagram(*datagram);
     if (is_drained) std::this_thread::sleep_for(100us);
   }

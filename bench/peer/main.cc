@@ -134,8 +134,8 @@ int run_main(int argument_count, char** arguments) {
   app.add_option("--max-hold-time-ms", options.max_hold_time_ms);
   app.add_flag("--audio-only", options.is_audio_only);
   app.add_flag("--simultaneous-keyframes", options.has_simultaneous_keyframes);
-  app.add_flag("--receiver-gro", options.receives_trains);
-  app.add_flag("!--no-sender-gso", options.sends_trains);
+  app.add_flag("--receiver-gro", options.receives_batches);
+  app.add_flag("!--no-sender-gso", options.sends_batches);
   app.add_flag("!--no-telemetry", options.has_telemetry);
   const CLI::App* trial = app.add_subcommand("trial", "Run one trial");
   const CLI::App* search = app.add_subcommand("search", "Find one forwarder's capacity");

@@ -57,7 +57,7 @@ Participant::Participant(const TrialOptions& options, size_t call_index, size_t 
       member_index_(member_index),
       measurements_(measurements),
       socket_(SocketAddress::from_ipv4(0x7f000001, 0),
-              {.receives_trains = options.receives_trains, .records_arrival_time = true}),
+              {.receives_batches = options.receives_batches, .records_arrival_time = true}),
       is_received_(2 * options.get_call_size(call_index)) {}
 
 void Participant::connect(Forwarder& forwarder,
@@ -66,11 +66,11 @@ void Participant::connect(Forwarder& forwarder,
                                           [this](ByteView payload) { check_packet(payload); }});
 }
 
-void Participant::send_train(const SocketAddress& destination, ByteView train,
-                             size_t datagram_size) {
-  if (options_.sends_trains) return socket_.send_train(destination, train, datagram_size);
-  split_train(train, datagram_size,
-              [&](ByteView datagram) { socket_.send_datagram(destination, datagram); });
+void Participant::send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                                      size_t datagram_size) {
+  if (options_.sends_batches) return socket_.send_datagram_batch(destination, batch, datagram_size);
+  split_datagram_batch(batch, datagram_size,
+                       [&](ByteView datagram) { socket_.send_datagram(destination, datagram); });
 }
 
 void Participant::send_frame(bool is_video, bool is_keyframe, size_t frame_size) {
@@ -98,23 +98,23 @@ void Participant::send_frame(bool is_video, bool is_keyframe, size_t frame_size)
 }
 
 void Participant::poll() {
-  std::span<const ReceivedTrain> trains;
+  std::span<const ReceivedBatch> batches;
   do {
-    trains = socket_.receive_batch();
+    batches = socket_.receive_batch();
     const TimePoint now = io::read_clock();
-    for (const ReceivedTrain& train : trains) {
-      arrival_time_ = train.arrival_time;
-      split_train(train.bytes, train.datagram_size, [&](MutableBytes datagram) {
-        if (measurements_.contains(train.arrival_time)) {
+    for (const ReceivedBatch& batch : batches) {
+      arrival_time_ = batch.arrival_time;
+      split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
+        if (measurements_.contains(batch.arrival_time)) {
           ++measurements_.received_datagram_count;
           measurements_.received_bytes += datagram.size() + kIpAndUdpHeaderSize;
         }
-        transport_->handle_datagram(now, train.source, datagram);
+        transport_->handle_datagram(now, batch.source, datagram);
       });
     }
     arrival_time_.reset();
     transport_->run_timers(now);
-  } while (trains.size() == io::UdpSocket::kReceiveBatchSize);
+  } while (batches.size() == io::UdpSocket::kReceiveBatchSize);
 }
 
 void Participant::check_packet(ByteView payload) {

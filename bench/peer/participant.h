@@ -42,7 +42,8 @@ class Participant final : private DatagramSink {
   const io::UdpSocket& get_socket() const { return socket_; }
 
  private:
-  void send_train(const SocketAddress& destination, ByteView train, size_t datagram_size) override;
+  void send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                           size_t datagram_size) override;
   void check_packet(ByteView payload);
 
   const TrialOptions& options_;

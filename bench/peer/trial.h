@@ -25,10 +25,10 @@ struct TrialOptions {
   std::vector<int> forwarder_cpus;
   std::vector<int> generator_cpus;
   // Receivers use UDP GRO.
-  bool receives_trains = false;
-  // The SDK's trains reach the relay whole, as they do on loopback. Otherwise they arrive datagram
+  bool receives_batches = false;
+  // The SDK's batches reach the relay whole, as they do on loopback. Otherwise they arrive datagram
   // by datagram, as they do after crossing a slow home link.
-  bool sends_trains = true;
+  bool sends_batches = true;
   std::optional<double> max_hold_time_ms;
   bool has_telemetry = true;
   std::filesystem::path scratch_directory;

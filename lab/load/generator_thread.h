@@ -8,7 +8,7 @@ namespace listcast::lab {
 
 struct GeneratorOptions {
   size_t thread_count = 1;
-  // Receives with UDP GRO, which makes a relay's trains cheaper than plain sockets do.
+  // Receives with UDP GRO, which makes a relay's batches cheaper than plain sockets do.
   bool uses_gro = false;
   std::filesystem::path history_directory;
   // An estimate for this machine over the whole run.

@@ -70,8 +70,8 @@ Duration HomeNetwork::get_site_delay(size_t source_site, size_t destination_site
   return context_.machine.layout.site_delays[source_site][destination_site];
 }
 
-void HomeNetwork::send_train(const SocketAddress& destination, ByteView train,
-                             size_t datagram_size) {
+void HomeNetwork::send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                                      size_t datagram_size) {
   // Only the scenario's nodes and participants exist; nothing else is ever sent to.
   const std::optional<Remote> remote = find_remote(destination);
   if (!remote) return;
@@ -82,7 +82,7 @@ void HomeNetwork::send_train(const SocketAddress& destination, ByteView train,
   const bool is_directory =
       remote->endpoint >= layout.relay_count && remote->endpoint < layout.nodes.size();
 
-  split_train(train, datagram_size, [&](ByteView bytes) {
+  split_datagram_batch(batch, datagram_size, [&](ByteView bytes) {
     ++uplink_.packet_count;
     context_.directory_request_count += is_directory;
     if (context_.machine.records_uplink_bytes && context_.is_media_running) {

@@ -19,7 +19,8 @@ class HomeNetwork final : public DatagramSink {
 
   bool has_media() const { return has_media_; }
 
-  void send_train(const SocketAddress& destination, ByteView train, size_t datagram_size) override;
+  void send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                           size_t datagram_size) override;
 
   void handle_received_datagram(const ReceivedDatagram& received);
   // Takes a datagram of the stage kBeforeHomeLink.

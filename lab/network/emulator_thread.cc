@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 #include "io/clock.h"
-#include "lab/network/train_sender.h"
+#include "lab/network/batch_sender.h"
 
 namespace listcast::lab {
 namespace {
@@ -148,7 +148,7 @@ void EmulatorThread::process_due_datagrams(DelayLine& delay_line, Duration time_
     delay_line.release_datagram(datagram);
     now = io::read_clock();
   }
-  send_as_trains(outgoing_, statistics_);
+  send_as_batches(outgoing_, statistics_);
   for (Datagram* datagram : outgoing_) delay_line.release_datagram(*datagram);
   outgoing_.clear();
 }

@@ -16,7 +16,7 @@ constexpr size_t kMaxBatchCount = 8;
 // Up to this many sockets are read in turn. More need epoll, whose callback costs the sender time.
 constexpr size_t kMaxDirectlyPolledCount = 24;
 constexpr int kSocketBufferSize = 16 * 1024 * 1024;
-constexpr size_t kTrainBufferSize = 65536;
+constexpr size_t kBatchBufferSize = 65536;
 constexpr size_t kDatagramBufferSize = 2048;
 
 }  // namespace
@@ -50,14 +50,14 @@ SocketGroup::SocketGroup(bool uses_gro)
     : uses_gro_(uses_gro),
       epoll_(io::check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       buffers_(
-          std::make_unique<ReceiveBuffers>(uses_gro ? kTrainBufferSize : kDatagramBufferSize)) {}
+          std::make_unique<ReceiveBuffers>(uses_gro ? kBatchBufferSize : kDatagramBufferSize)) {}
 
 SocketGroup::~SocketGroup() = default;
 
 OpenSocket SocketGroup::open_socket(const SocketAddress& address, uint32_t tag) {
   auto socket = std::make_unique<io::UdpSocket>(
       address, io::UdpSocketOptions{.buffer_size = kSocketBufferSize,
-                                    .receives_trains = uses_gro_,
+                                    .receives_batches = uses_gro_,
                                     .records_arrival_time = true});
   const int descriptor = socket->get_descriptor();
   const int enabled = 1;
@@ -95,7 +95,7 @@ bool SocketGroup::poll_sockets(const Handler& handle_datagram) {
 }
 
 bool SocketGroup::read_socket(const Socket& socket, const Handler& handle_datagram) {
-  for (size_t batch = 0; batch < kMaxBatchCount; ++batch) {
+  for (size_t read_count = 0; read_count < kMaxBatchCount; ++read_count) {
     const int count = recvmmsg(socket.descriptor, buffers_->messages, kBatchSize, 0, nullptr);
     if (count <= 0) return true;
     // Kernel timestamps are on the wall clock. Only their age is used. The order of the two reads
@@ -105,9 +105,9 @@ bool SocketGroup::read_socket(const Socket& socket, const Handler& handle_datagr
     for (int i = 0; i < count; ++i) {
       msghdr& header = buffers_->messages[i].msg_hdr;
       const sockaddr_in& source = buffers_->sources[i];
-      const ByteView train(static_cast<uint8_t*>(header.msg_iov->iov_base),
+      const ByteView batch(static_cast<uint8_t*>(header.msg_iov->iov_base),
                            buffers_->messages[i].msg_len);
-      size_t datagram_size = train.size();
+      size_t datagram_size = batch.size();
       ReceivedDatagram datagram{
           .socket_tag = socket.tag,
           .source = SocketAddress::from_ipv4(ntohl(source.sin_addr.s_addr), ntohs(source.sin_port)),
@@ -125,7 +125,7 @@ bool SocketGroup::read_socket(const Socket& socket, const Handler& handle_datagr
           datagram.arrival_time -= std::max(age, 0ns);
         }
       }
-      split_train(train, datagram_size, [&](ByteView bytes) {
+      split_datagram_batch(batch, datagram_size, [&](ByteView bytes) {
         datagram.bytes = bytes;
         handle_datagram(datagram);
       });

@@ -18,7 +18,7 @@ constexpr double kGeneratorParticipantCount = 1000;
 constexpr double kGeneratorJoinsPerSecond = 150;
 constexpr double kProxyJoinsPerSecond = 500;
 constexpr double kProxyPacketsPerSecond = 200'000;
-// Lightly loaded relays send no trains and sleep, so each datagram costs the proxy a wakeup.
+// Lightly loaded relays send no batches and sleep, so each datagram costs the proxy a wakeup.
 constexpr double kUnbatchedProxyPacketsPerSecond = 10'000;
 
 // Without relays, the generator also encrypts and sends every copy that it receives.

@@ -9,39 +9,39 @@
 namespace listcast {
 
 // The kernel's limits for one UDP GSO send.
-inline constexpr size_t kMaxTrainDatagramCount = 64;
-inline constexpr size_t kMaxTrainSize = 65000;
+inline constexpr size_t kMaxBatchDatagramCount = 64;
+inline constexpr size_t kMaxBatchSize = 65000;
 
 // Where a sans-I/O core sends datagrams: a socket, an emulator or the simulated network.
 class DatagramSink {
  public:
   virtual ~DatagramSink() = default;
 
-  // Sends a train: consecutive datagrams of `datagram_size` bytes, of which the last may be
-  // shorter. `train` is valid only during the call. The sink must not call back into the core.
-  virtual void send_train(const SocketAddress& destination, ByteView train,
-                          size_t datagram_size) = 0;
+  // Sends a batch: consecutive datagrams of `datagram_size` bytes, of which the last may be
+  // shorter. `batch` is valid only during the call. The sink must not call back into the core.
+  virtual void send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                                   size_t datagram_size) = 0;
 
   void send_datagram(const SocketAddress& destination, ByteView datagram) {
-    send_train(destination, datagram, datagram.size());
+    send_datagram_batch(destination, datagram, datagram.size());
   }
 };
 
 // Consecutive datagrams of one sender.
-struct ReceivedTrain {
+struct ReceivedBatch {
   SocketAddress source;
-  // Pass both to split_train.
+  // Pass both to split_datagram_batch.
   MutableBytes bytes;
   size_t datagram_size = 0;
   // When the kernel received it, on the wall clock, if the socket records that.
   WallTime arrival_time;
 };
 
-// Calls `handle_datagram` with each datagram of `train`.
+// Calls `handle_datagram` with each datagram of `batch`.
 template <typename Span, typename Handler>
-void split_train(Span train, size_t datagram_size, Handler&& handle_datagram) {
-  for (size_t offset = 0; offset < train.size(); offset += datagram_size) {
-    handle_datagram(train.subspan(offset, std::min(datagram_size, train.size() - offset)));
+void split_datagram_batch(Span batch, size_t datagram_size, Handler&& handle_datagram) {
+  for (size_t offset = 0; offset < batch.size(); offset += datagram_size) {
+    handle_datagram(batch.subspan(offset, std::min(datagram_size, batch.size() - offset)));
   }
 }
 

@@ -13,7 +13,7 @@ uint64_t Random::operator()() {
   return value;
 }
 
-Key Random::draw_key() {
+Key Random::generate_key() {
   Key key;
   fill(key);
   return key;

@@ -21,7 +21,7 @@ class Random {
   static constexpr uint64_t max() { return std::numeric_limits<uint64_t>::max(); }
   uint64_t operator()();
 
-  Key draw_key();
+  Key generate_key();
   // Returns an integer in [0, bound). `bound` is positive.
   uint64_t draw_below(uint64_t bound);
   // Returns a duration in [low, high].

@@ -37,12 +37,12 @@ RtpInput::~RtpInput() {
 }
 
 void RtpInput::receive_datagrams(io::UdpSocket& socket) {
-  for (const ReceivedTrain& train : socket.receive_batch()) {
-    if (train.bytes.size() > kMaxPayloadBytes) {
-      count_drop(statistics_.oversized_packet_count, train.bytes.size(),
+  for (const ReceivedBatch& batch : socket.receive_batch()) {
+    if (batch.bytes.size() > kMaxPayloadBytes) {
+      count_drop(statistics_.oversized_packet_count, batch.bytes.size(),
                  fmt::format("the limit is {} bytes", kMaxPayloadBytes));
-    } else if (!marker_.add_datagram(train.bytes) && &socket == &rtp_socket_) {
-      count_drop(statistics_.malformed_packet_count, train.bytes.size(), "it is not RTP");
+    } else if (!marker_.add_datagram(batch.bytes) && &socket == &rtp_socket_) {
+      count_drop(statistics_.malformed_packet_count, batch.bytes.size(), "it is not RTP");
     }
   }
 }

@@ -10,17 +10,17 @@ namespace listcast::cluster {
 namespace {
 
 std::string draw_text_secret(Random& random) {
-  return fmt::format("{:02x}", fmt::join(random.draw_key(), ""));
+  return fmt::format("{:02x}", fmt::join(random.generate_key(), ""));
 }
 
 }  // namespace
 
 ClusterKeys generate_keys(Random& random) {
   return {.token = {{"1", draw_text_secret(random)}},
-          .ticket = {{1, random.draw_key()}},
-          .relay_link = {{1, random.draw_key()}},
-          .directory_link = {{1, random.draw_key()}},
-          .directory = {{1, random.draw_key(), random.draw_key()}},
+          .ticket = {{1, random.generate_key()}},
+          .relay_link = {{1, random.generate_key()}},
+          .directory_link = {{1, random.generate_key()}},
+          .directory = {{1, random.generate_key(), random.generate_key()}},
           .admin = {draw_text_secret(random)}};
 }
 

@@ -14,7 +14,7 @@ struct KeyPair {
   Key public_key{};
 
   static KeyPair from_secret(const Key& secret);
-  static KeyPair generate(Random& random) { return from_secret(random.draw_key()); }
+  static KeyPair generate(Random& random) { return from_secret(random.generate_key()); }
 };
 
 // Returns X25519(secret, public_key), or nothing if `public_key` has low order.

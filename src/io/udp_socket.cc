@@ -9,11 +9,11 @@
 namespace listcast::io {
 namespace {
 
-constexpr size_t kMaxReceivedTrainSize = 65536;
+constexpr size_t kMaxReceivedBatchSize = 65536;
 // Keeps the buffers' first lines out of the same cache sets.
-constexpr size_t kReceiveBufferStride = kMaxReceivedTrainSize + 1536;
+constexpr size_t kReceiveBufferStride = kMaxReceivedBatchSize + 1536;
 
-// One thread's recvmmsg arguments. Pages of `data` that no train has reached stay unmapped.
+// One thread's recvmmsg arguments. Pages of `data` that no batch has reached stay unmapped.
 struct ReceiveBuffers {
   struct Slot {
     sockaddr_storage source;
@@ -28,7 +28,7 @@ struct ReceiveBuffers {
 
   void reset_slot(size_t index) {
     Slot& slot = slots[index];
-    slot.vector = {&data[index * kReceiveBufferStride], kMaxReceivedTrainSize};
+    slot.vector = {&data[index * kReceiveBufferStride], kMaxReceivedBatchSize};
     messages[index].msg_hdr = {.msg_name = &slot.source,
                                .msg_namelen = sizeof(slot.source),
                                .msg_iov = &slot.vector,
@@ -39,25 +39,25 @@ struct ReceiveBuffers {
 
   std::array<Slot, UdpSocket::kReceiveBatchSize> slots;
   std::array<mmsghdr, UdpSocket::kReceiveBatchSize> messages;
-  std::array<ReceivedTrain, UdpSocket::kReceiveBatchSize> trains;
+  std::array<ReceivedBatch, UdpSocket::kReceiveBatchSize> batches;
   std::array<uint8_t, UdpSocket::kReceiveBatchSize * kReceiveBufferStride> data;
 };
 
-ReceivedTrain parse_message(mmsghdr& message) {
+ReceivedBatch parse_message(mmsghdr& message) {
   msghdr& header = message.msg_hdr;
-  ReceivedTrain train{from_native_address(*static_cast<sockaddr_storage*>(header.msg_name)),
+  ReceivedBatch batch{from_native_address(*static_cast<sockaddr_storage*>(header.msg_name)),
                       {static_cast<uint8_t*>(header.msg_iov->iov_base), message.msg_len},
                       std::max(message.msg_len, 1U)};
   for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
        control = CMSG_NXTHDR(&header, control)) {
     if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
-      train.datagram_size = read_control_value<int>(*control);
+      batch.datagram_size = read_control_value<int>(*control);
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
       const auto time = read_control_value<timespec>(*control);
-      train.arrival_time = WallTime(time.tv_sec * 1s + time.tv_nsec * 1ns);
+      batch.arrival_time = WallTime(time.tv_sec * 1s + time.tv_nsec * 1ns);
     }
   }
-  return train;
+  return batch;
 }
 
 int set_option(int descriptor, int level, int name, int value) {
@@ -112,7 +112,7 @@ UdpSocket::UdpSocket(const SocketAddress& address, const UdpSocketOptions& optio
   }
   set_buffer_size(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, options.buffer_size);
   set_buffer_size(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, options.buffer_size);
-  if (options.receives_trains) {
+  if (options.receives_batches) {
     check_system_call(set_option(descriptor, SOL_UDP, UDP_GRO, 1), "UDP_GRO");
   }
   if (options.records_arrival_time) {
@@ -124,16 +124,17 @@ UdpSocket::UdpSocket(const SocketAddress& address, const UdpSocketOptions& optio
                     "bind UDP address " + address.to_string());
 }
 
-void UdpSocket::send_train(const SocketAddress& destination, ByteView train, size_t datagram_size) {
-  const size_t datagram_count = (train.size() + datagram_size - 1) / datagram_size;
-  const int error = send_message(destination, train, datagram_size);
+void UdpSocket::send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                                    size_t datagram_size) {
+  const size_t datagram_count = (batch.size() + datagram_size - 1) / datagram_size;
+  const int error = send_message(destination, batch, datagram_size);
   if (error == 0) {
     statistics_.sent_datagram_count += datagram_count;
   } else if (datagram_count > 1 && (error == EIO || error == EINVAL || error == EMSGSIZE)) {
     // Whether segmentation works depends on the route's device, so it is tried again next time.
     ++statistics_.segmentation_fallback_count;
-    split_train(train, datagram_size,
-                [&](ByteView datagram) { send_datagram(destination, datagram); });
+    split_datagram_batch(batch, datagram_size,
+                         [&](ByteView datagram) { send_datagram(destination, datagram); });
   } else if (error == EMSGSIZE) {
     ++statistics_.oversized_datagram_count;
   } else {
@@ -141,16 +142,16 @@ void UdpSocket::send_train(const SocketAddress& destination, ByteView train, siz
   }
 }
 
-int UdpSocket::send_message(const SocketAddress& destination, ByteView train,
+int UdpSocket::send_message(const SocketAddress& destination, ByteView batch,
                             size_t datagram_size) {
   sockaddr_storage native;
-  iovec vector{const_cast<uint8_t*>(train.data()), train.size()};
+  iovec vector{const_cast<uint8_t*>(batch.data()), batch.size()};
   msghdr message{.msg_name = &native,
                  .msg_namelen = to_native_address(destination, family_, native),
                  .msg_iov = &vector,
                  .msg_iovlen = 1};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(uint16_t))> control{};
-  if (train.size() > datagram_size) {
+  if (batch.size() > datagram_size) {
     message.msg_control = control.data();
     message.msg_controllen = control.size();
     cmsghdr* header = CMSG_FIRSTHDR(&message);
@@ -164,17 +165,17 @@ int UdpSocket::send_message(const SocketAddress& destination, ByteView train,
   return sendmsg(descriptor_.get(), &message, 0) < 0 ? errno : 0;
 }
 
-std::span<const ReceivedTrain> UdpSocket::receive_batch() {
+std::span<const ReceivedBatch> UdpSocket::receive_batch() {
   thread_local const auto buffers = std::make_unique_for_overwrite<ReceiveBuffers>();
   const size_t count = std::max(
       0, recvmmsg(descriptor_.get(), buffers->messages.data(), kReceiveBatchSize, 0, nullptr));
   for (size_t index = 0; index < count; ++index) {
-    const ReceivedTrain& train = buffers->trains[index] = parse_message(buffers->messages[index]);
+    const ReceivedBatch& batch = buffers->batches[index] = parse_message(buffers->messages[index]);
     statistics_.received_datagram_count +=
-        (train.bytes.size() + train.datagram_size - 1) / train.datagram_size;
+        (batch.bytes.size() + batch.datagram_size - 1) / batch.datagram_size;
     buffers->reset_slot(index);
   }
-  return {buffers->trains.data(), count};
+  return {buffers->batches.data(), count};
 }
 
 ReceiveBufferState UdpSocket::read_receive_buffer() const {

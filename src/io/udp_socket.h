@@ -26,9 +26,9 @@ Value read_control_value(const cmsghdr& control) {
 struct UdpSocketOptions {
   // Requested size of each kernel buffer. Above net.core.rmem_max it needs CAP_NET_ADMIN.
   int buffer_size = 4 * 1024 * 1024;
-  // Lets the kernel deliver consecutive datagrams of one sender as one train (UDP GRO).
-  bool receives_trains = false;
-  // Fills ReceivedTrain::arrival_time.
+  // Lets the kernel deliver consecutive datagrams of one sender as one batch (UDP GRO).
+  bool receives_batches = false;
+  // Fills ReceivedBatch::arrival_time.
   bool records_arrival_time = false;
 };
 
@@ -39,7 +39,7 @@ struct UdpSocketStatistics {
   uint64_t send_failure_count = 0;
   // Datagrams larger than the local MTU. Path MTU probes cause these.
   uint64_t oversized_datagram_count = 0;
-  // Trains resent datagram by datagram because the kernel refused segmentation (UDP GSO).
+  // Batches resent datagram by datagram because the kernel refused segmentation (UDP GSO).
   uint64_t segmentation_fallback_count = 0;
   uint64_t received_datagram_count = 0;
 };
@@ -47,7 +47,7 @@ struct UdpSocketStatistics {
 struct ReceiveBufferState {
   // The used fraction.
   double fill = 0;
-  // How many trains the kernel has dropped because the buffer was full.
+  // How many batches the kernel has dropped because the buffer was full.
   uint32_t overflow_count = 0;
 };
 
@@ -59,11 +59,12 @@ class UdpSocket final : public DatagramSink {
   // Throws std::system_error that names `address`.
   explicit UdpSocket(const SocketAddress& address, const UdpSocketOptions& options = {});
 
-  void send_train(const SocketAddress& destination, ByteView train, size_t datagram_size) override;
+  void send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                           size_t datagram_size) override;
 
-  // Returns up to kReceiveBatchSize waiting trains; fewer means that the socket is empty. They
+  // Returns up to kReceiveBatchSize waiting batches; fewer means that the socket is empty. They
   // stay valid until this thread calls receive_batch again, on any socket.
-  std::span<const ReceivedTrain> receive_batch();
+  std::span<const ReceivedBatch> receive_batch();
 
   ReceiveBufferState read_receive_buffer() const;
 
@@ -73,7 +74,7 @@ class UdpSocket final : public DatagramSink {
 
  private:
   // Returns 0 or an errno value.
-  int send_message(const SocketAddress& destination, ByteView train, size_t datagram_size);
+  int send_message(const SocketAddress& destination, ByteView batch, size_t datagram_size);
 
   int family_;
   FileDescriptor descriptor_;

@@ -85,11 +85,12 @@ void Endpoint::handle_datagram(TimePoint now, const SocketAddress& source, Mutab
   ++statistics_.malformed_count;
 }
 
-void Endpoint::handle_trains(TimePoint now, std::span<const ReceivedTrain> trains) {
-  prefetch_senders(trains);
-  for (const ReceivedTrain& train : trains) {
-    split_train(train.bytes, train.datagram_size,
-                [&](MutableBytes datagram) { handle_datagram(now, train.source, datagram); });
+void Endpoint::handle_batches(TimePoint now, std::span<const ReceivedBatch> batches) {
+  prefetch_senders(batches);
+  for (const ReceivedBatch& batch : batches) {
+    split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
+      handle_datagram(now, batch.source, datagram);
+    });
   }
 }
 

@@ -111,8 +111,8 @@ class Endpoint {
 
   // Decrypts `datagram` in place.
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
-  // The same for each datagram of `trains`, with fewer cache misses.
-  void handle_trains(TimePoint now, std::span<const ReceivedTrain> trains);
+  // The same for each datagram of `batches`, with fewer cache misses.
+  void handle_batches(TimePoint now, std::span<const ReceivedBatch> batches);
 
   // Sends due records and runs timers. Call it at get_next_deadline(), which any other call on
   // the endpoint or its sessions may move, and after reading the datagrams that have arrived.
@@ -143,7 +143,7 @@ class Endpoint {
   void detect_pause(TimePoint now);
 
   // prefetch.cc
-  void prefetch_senders(std::span<const ReceivedTrain> trains);
+  void prefetch_senders(std::span<const ReceivedBatch> batches);
   void prefetch_due_sessions(TimePoint now) const;
 
   const EndpointOptions options_;

@@ -6,7 +6,7 @@ namespace {
 constexpr size_t kFragmentOverhead = kFrameHeaderSize + sizeof(FragmentHeader);
 // Less free space than this is padded rather than filled with a fragment.
 constexpr size_t kMinFragmentFrameSize = 32;
-// A train may hold this much padding per byte. It keeps a home downlink within 10% of its payload.
+// A batch may hold this much padding per byte. It keeps a home downlink within 10% of its payload.
 constexpr double kMaxPaddingRatio = 0.07;
 
 }  // namespace
@@ -18,10 +18,10 @@ void seal_datagram(const crypto::Aead& cipher, DataHeader header, uint64_t nonce
   cipher.seal(nonce, datagram.first(kDataHeaderSize), datagram.subspan(kDataHeaderSize));
 }
 
-void Packetizer::begin(SendState& state, size_t max_datagram_size, bool cuts_records) {
+void Packetizer::begin(SendState& state, size_t max_datagram_size, bool allows_fragmentation) {
   state_ = &state;
   max_datagram_size_ = max_datagram_size;
-  cuts_records_ = cuts_records;
+  allows_fragmentation_ = allows_fragmentation;
   current_size_ = kDatagramOverhead;
   pieces_.clear();
   datagrams_.clear();
@@ -31,7 +31,7 @@ void Packetizer::add_frame(uint8_t type, ByteView body) {
   const size_t frame_size = kFrameHeaderSize + body.size();
   const size_t free_size = max_datagram_size_ - current_size_;
   if (frame_size > free_size &&
-      (!cuts_records_ || free_size < kMinFragmentFrameSize || type < kFirstRecordType)) {
+      (!allows_fragmentation_ || free_size < kMinFragmentFrameSize || type < kFirstRecordType)) {
     finish_datagram();
   }
   if (current_size_ + frame_size <= max_datagram_size_) {
@@ -72,12 +72,12 @@ void Packetizer::finish_datagram() {
   current_size_ = kDatagramOverhead;
 }
 
-// Returns the end of the longest train from `begin` that is within the padding limit, and sets
-// `datagram_size`. The last datagram of a train needs no padding.
-size_t Packetizer::find_train_end(size_t begin, size_t& datagram_size) const {
+// Returns the end of the longest batch from `begin` that is within the padding limit, and sets
+// `datagram_size`. The last datagram of a batch needs no padding.
+size_t Packetizer::find_batch_end(size_t begin, size_t& datagram_size) const {
   const size_t limit =
       std::min(datagrams_.size(),
-               begin + std::min(kMaxTrainDatagramCount, kMaxTrainSize / max_datagram_size_));
+               begin + std::min(kMaxBatchDatagramCount, kMaxBatchSize / max_datagram_size_));
   size_t end = begin;
   size_t largest_size = 0;
   size_t preceding_size = 0;
@@ -117,19 +117,19 @@ Packetizer::Totals Packetizer::send(DatagramSink& sink, const SocketAddress& des
   Totals totals{.datagram_count = datagrams_.size()};
   for (size_t index = 0; index < datagrams_.size();) {
     size_t datagram_size = 0;
-    const size_t end = find_train_end(index, datagram_size);
-    size_t train_size = 0;
+    const size_t end = find_batch_end(index, datagram_size);
+    size_t batch_size = 0;
     for (; index < end; ++index) {
       const size_t size = index + 1 < end ? datagram_size : datagrams_[index].size;
-      write_datagram(index, {&train_[train_size], size});
-      train_size += size;
+      write_datagram(index, {&batch_[batch_size], size});
+      batch_size += size;
     }
-    const MutableBytes train(train_.data(), train_size);
-    split_train(train, datagram_size, [&](MutableBytes datagram) {
+    const MutableBytes batch(batch_.data(), batch_size);
+    split_datagram_batch(batch, datagram_size, [&](MutableBytes datagram) {
       seal_datagram(state_->cipher, state_->header, state_->next_counter++, datagram);
     });
-    sink.send_train(destination, train, datagram_size);
-    totals.size += train_size;
+    sink.send_datagram_batch(destination, batch, datagram_size);
+    totals.size += batch_size;
   }
   return totals;
 }

@@ -20,8 +20,8 @@ struct SendState {
 void seal_datagram(const crypto::Aead& cipher, DataHeader header, uint64_t nonce,
                    MutableBytes datagram);
 
-// Packs frames into datagrams, and datagrams into as few equal-sized trains as it can. A trip
-// through the kernel costs several times as much as one more datagram in a train.
+// Packs frames into datagrams, and datagrams into as few equal-sized batches as it can. A trip
+// through the kernel costs several times as much as one more datagram in a batch.
 class Packetizer {
  public:
   struct Totals {
@@ -29,10 +29,10 @@ class Packetizer {
     size_t size = 0;
   };
 
-  // Starts a batch. With `cuts_records`, records are cut to fill every datagram, which gives one
-  // train without padding but lets one lost datagram damage two more records. Otherwise only a
-  // record that exceeds a datagram is cut.
-  void begin(SendState& state, size_t max_datagram_size, bool cuts_records);
+  // Starts a batch. With `allows_fragmentation`, records are cut to fill every datagram, which
+  // gives one batch without padding but lets one lost datagram damage two more records. Otherwise
+  // only a record that exceeds a datagram is cut.
+  void begin(SendState& state, size_t max_datagram_size, bool allows_fragmentation);
   // `body` stays valid until send().
   void add_frame(uint8_t type, ByteView body);
   // Adds full datagrams of padding, at least `size` bytes in all.
@@ -53,16 +53,16 @@ class Packetizer {
 
   Piece& add_piece(uint8_t frame_type, ByteView data, size_t frame_size);
   void finish_datagram();
-  size_t find_train_end(size_t begin, size_t& datagram_size) const;
+  size_t find_batch_end(size_t begin, size_t& datagram_size) const;
   void write_datagram(size_t index, MutableBytes output);
 
   SendState* state_ = nullptr;
   size_t max_datagram_size_ = 0;
-  bool cuts_records_ = false;
+  bool allows_fragmentation_ = false;
   size_t current_size_ = 0;
   std::vector<Piece> pieces_;
   std::vector<Datagram> datagrams_;
-  alignas(64) std::array<uint8_t, kMaxTrainSize> train_;
+  alignas(64) std::array<uint8_t, kMaxBatchSize> batch_;
 };
 
 }  // namespace listcast::link

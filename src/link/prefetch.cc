@@ -18,15 +18,15 @@ void Session::prefetch_for_flush() const {
   queue_.prefetch_records();
 }
 
-void Endpoint::prefetch_senders(std::span<const ReceivedTrain> trains) {
+void Endpoint::prefetch_senders(std::span<const ReceivedBatch> batches) {
   absl::InlinedVector<const Session*, 64> senders;
-  for (const ReceivedTrain& train : trains) {
-    const uint32_t id = ByteReader(train.bytes).read<DataHeader>().session_id;
+  for (const ReceivedBatch& batch : batches) {
+    const uint32_t id = ByteReader(batch.bytes).read<DataHeader>().session_id;
     sessions_.prefetch(id);
   }
-  for (const ReceivedTrain& train : trains) {
+  for (const ReceivedBatch& batch : batches) {
     if (const Session* session =
-            find_session(ByteReader(train.bytes).read<DataHeader>().session_id)) {
+            find_session(ByteReader(batch.bytes).read<DataHeader>().session_id)) {
       prefetch_object(*session);
       senders.push_back(session);
     }

@@ -5,7 +5,7 @@ namespace {
 
 // Video this late is useless to a conversation, and would delay everything behind it.
 constexpr Duration kMaxQueueDelay = 400ms;
-// The pacer's burst: long enough to form trains, short against a home router's queue.
+// The pacer's burst: long enough to form batches, short against a home router's queue.
 constexpr Duration kPacingBurstDuration = 10ms;
 // Per priority. More records would evict each other from the cache before they are sent.
 constexpr size_t kMaxPrefetchedRecordCount = 64;

@@ -131,11 +131,11 @@ void Session::send_control(const SocketAddress& destination, ControlType type, u
   send_batch(packetizer, destination);
 }
 
-Packetizer& Session::begin_batch(bool cuts_records) {
+Packetizer& Session::begin_batch(bool allows_fragmentation) {
   // All sessions of a thread share one, so that its buffer stays in the cache.
   thread_local const auto packetizer = std::make_unique<Packetizer>();
   statistics_.max_datagram_size = path_mtu_.get_mtu() - get_header_overhead(peer_address_);
-  packetizer->begin(epoch_->send, statistics_.max_datagram_size, cuts_records);
+  packetizer->begin(epoch_->send, statistics_.max_datagram_size, allows_fragmentation);
   return *packetizer;
 }
 

@@ -158,7 +158,7 @@ class Session {
   void flush(TimePoint now);
   void send_control(const SocketAddress& destination, ControlType type, uint64_t value);
   void send_mtu_probes(TimePoint now);
-  Packetizer& begin_batch(bool cuts_records);
+  Packetizer& begin_batch(bool allows_fragmentation);
   size_t send_batch(Packetizer& packetizer, const SocketAddress& destination);
   void update_timer(TimePoint now);
   void advance_timer(TimePoint deadline);

@@ -22,9 +22,9 @@ namespace {
 // Holds a second of a 100,000-request burst spread over five nodes, and a recovery's chunks.
 constexpr int kSocketBufferSize = 32 * 1024 * 1024;
 constexpr io::UdpSocketOptions kPeerSocketOptions{.buffer_size = kSocketBufferSize,
-                                                  .receives_trains = true};
+                                                  .receives_batches = true};
 constexpr io::UdpSocketOptions kClientSocketOptions{
-    .buffer_size = kSocketBufferSize, .receives_trains = true, .records_arrival_time = true};
+    .buffer_size = kSocketBufferSize, .receives_batches = true, .records_arrival_time = true};
 // Each socket is read for at most this long per iteration, so a flood on the client port leaves
 // half of the time to replica traffic, and the reverse.
 constexpr Duration kReadTimeLimit = 4ms;
@@ -191,16 +191,16 @@ class DirectoryNode {
   void read_socket(io::UdpSocket& socket, const auto& handle_datagram) {
     const TimePoint start_time = io::read_clock();
     for (TimePoint now = start_time; now < start_time + kReadTimeLimit; now = io::read_clock()) {
-      const std::span<const ReceivedTrain> batch = socket.receive_batch();
+      const std::span<const ReceivedBatch> batches = socket.receive_batch();
       const WallTime wall_time = io::read_wall_clock();
-      for (const ReceivedTrain& train : batch) {
-        split_train(train.bytes, train.datagram_size, [&](MutableBytes datagram) {
-          // A batch can hold 2,000 handshakes, so the delay is taken anew for each datagram.
-          const Duration queue_delay = wall_time - train.arrival_time + (io::read_clock() - now);
-          if (replica_) handle_datagram(now, train.source, datagram, queue_delay);
+      for (const ReceivedBatch& batch : batches) {
+        split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
+          // A batches can hold 2,000 handshakes, so the delay is taken anew for each datagram.
+          const Duration queue_delay = wall_time - batch.arrival_time + (io::read_clock() - now);
+          if (replica_) handle_datagram(now, batch.source, datagram, queue_delay);
         });
       }
-      if (batch.size() < io::UdpSocket::kReceiveBatchSize) return;
+      if (batches.size() < io::UdpSocket::kReceiveBatchSize) return;
     }
     has_unread_datagrams_ = true;
   }

@@ -32,7 +32,7 @@ void write_totals(const RelayState& state, const Labels& labels, MetricsWriter& 
               state.workers.received_datagram_count);
   add_counter("sent_datagrams", "UDP datagrams sent.", state.workers.sent_datagram_count);
   add_counter("send_calls", "Send system calls.", state.workers.send_call_count);
-  add_counter("segmentation_fallbacks", "Trains resent one by one because UDP GSO failed.",
+  add_counter("segmentation_fallbacks", "Batches resent one by one because UDP GSO failed.",
               state.workers.segmentation_fallback_count);
   writer.add_gauge("listcast_relay_attachments", "Client attachments, standby ones included.",
                    state.workers.attachment_count, labels);

@@ -7,10 +7,10 @@ namespace {
 
 // Holds simultaneous keyframes of every sender, or 100 ms of a saturated worker's input.
 constexpr io::UdpSocketOptions kSocketOptions{.buffer_size = 16 * 1024 * 1024,
-                                              .receives_trains = true};
+                                              .receives_batches = true};
 // Bounds the time between two flushes to a few milliseconds.
 constexpr int kMaxBatchCount = 32;
-// The same bound for long trains.
+// The same bound for long batches.
 constexpr uint64_t kMaxRoundDatagramCount = 8192;
 // Media that waited through a longer pause has been replaced by failover, and is discarded.
 constexpr Duration kStalePauseDuration = 400ms;
@@ -105,15 +105,15 @@ bool RelayWorker::receive_datagrams() {
        ++batch_index) {
     const TimePoint now = io::read_clock();
     update_backlog(now, batch_index > 0);
-    const auto receive_batch = [&](io::UdpSocket& socket, auto handle_trains) {
-      const std::span<const ReceivedTrain> trains = socket.receive_batch();
-      (core_.*handle_trains)(now, trains);
-      return trains.size() == io::UdpSocket::kReceiveBatchSize;
+    const auto receive_batch = [&](io::UdpSocket& socket, auto handle_batches) {
+      const std::span<const ReceivedBatch> batches = socket.receive_batch();
+      (core_.*handle_batches)(now, batches);
+      return batches.size() == io::UdpSocket::kReceiveBatchSize;
     };
     has_client_input =
-        has_client_input && receive_batch(client_socket_, &relay::RelayCore::handle_client_trains);
+        has_client_input && receive_batch(client_socket_, &relay::RelayCore::handle_client_batches);
     has_peer_input =
-        has_peer_input && receive_batch(peer_socket_, &relay::RelayCore::handle_peer_trains);
+        has_peer_input && receive_batch(peer_socket_, &relay::RelayCore::handle_peer_batches);
     if (!has_client_input && !has_peer_input) return true;
   }
   return false;

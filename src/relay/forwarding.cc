@@ -50,13 +50,13 @@ struct RelayCore::Network {
   }
 };
 
-void RelayCore::handle_client_trains(TimePoint now, std::span<const ReceivedTrain> trains) {
-  attachments_.get_endpoint().handle_trains(now, trains);
+void RelayCore::handle_client_batches(TimePoint now, std::span<const ReceivedBatch> batches) {
+  attachments_.get_endpoint().handle_batches(now, batches);
   forward_batch(now);
 }
 
-void RelayCore::handle_peer_trains(TimePoint now, std::span<const ReceivedTrain> trains) {
-  neighbors_.get_endpoint().handle_trains(now, trains);
+void RelayCore::handle_peer_batches(TimePoint now, std::span<const ReceivedBatch> batches) {
+  neighbors_.get_endpoint().handle_batches(now, batches);
   forward_batch(now);
 }
 

@@ -10,7 +10,7 @@ namespace listcast::relay {
 // Takes one worker's copies per second and returns the sum over all workers of its relay.
 using CopyRateExchange = std::function<double(double)>;
 
-// Decides how long a worker holds packets in order to send them as trains. Delay is spent only
+// Decides how long a worker holds packets in order to send them as batches. Delay is spent only
 // when it saves much CPU: none at low load, and the whole budget well before saturation.
 //
 // The budget is divided into ticks. The driver reads its sockets and flushes once per tick, so a
@@ -32,7 +32,7 @@ class HoldPolicy {
   Duration get_tick() const { return hold_time_ / tick_count_; }
 
   // A copy for a relay link is not held beyond its tick, because such a link is busy enough to form
-  // trains. The rest of the budget is worth more on the last hop. The deadline lies most of a tick
+  // batches. The rest of the budget is worth more on the last hop. The deadline lies most of a tick
   // early, since a worker's turn within the tick varies.
   TimePoint get_downlink_deadline(TimePoint now, Duration held_time) const {
     return now + hold_time_ - get_read_delay() - held_time - get_tick() * 3 / 4;

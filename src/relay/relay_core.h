@@ -28,14 +28,14 @@ class RelayCore final : private MediaHandler {
   RelayCore(TimePoint now, const RelayOptions& options, const RelayConfig& config,
             DatagramSink& client_sink, DatagramSink& peer_sink, Random& random);
 
-  // These decrypt in place. A batch of trains costs much less than its datagrams one by one.
-  void handle_client_trains(TimePoint now, std::span<const ReceivedTrain> trains);
-  void handle_peer_trains(TimePoint now, std::span<const ReceivedTrain> trains);
+  // These decrypt in place. Batches cost much less than their datagrams one by one.
+  void handle_client_batches(TimePoint now, std::span<const ReceivedBatch> batches);
+  void handle_peer_batches(TimePoint now, std::span<const ReceivedBatch> batches);
   void handle_client_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram) {
-    handle_client_trains(now, {{{source, datagram, datagram.size()}}});
+    handle_client_batches(now, {{{source, datagram, datagram.size()}}});
   }
   void handle_peer_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram) {
-    handle_peer_trains(now, {{{source, datagram, datagram.size()}}});
+    handle_peer_batches(now, {{{source, datagram, datagram.size()}}});
   }
   // Applies to the datagrams that follow.
   void set_backlog(TimePoint now, Backlog backlog);

@@ -44,7 +44,7 @@ bool is_in_callback() {
 HostedClient::HostedClient(client::ClientOptions options, const SocketAddress& local_address,
                            Listener& listener)
     : listener_(&listener),
-      socket_(local_address, {.receives_trains = true, .records_arrival_time = true}),
+      socket_(local_address, {.receives_batches = true, .records_arrival_time = true}),
       core_(std::move(options), socket_, random_) {}
 
 client::ClientCore& HostedClient::get_core() {
@@ -148,7 +148,7 @@ void HostedClient::read_socket(Lock& lock) {
       is_stale = batch.arrival_time < oldest_time &&
                  link::get_channel(batch.bytes) == link::Channel::kMedia;
       if (is_stale) continue;
-      split_train(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
+      split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
         // Another thread may have passed a later time to the core during the last callback.
         core_.handle_datagram(io::read_clock(), batch.source, datagram);
         dispatch_events(lock);

@@ -11,8 +11,8 @@ constexpr double kHopLossRatio = 0.002;
 // One stream's loss on a hop whose average hides it. Higher, because a busy hop has many streams.
 constexpr double kStreamLossRatio = 0.005;
 
-// The kernel counts a dropped train (UDP GRO) once, whatever its length.
-constexpr uint64_t kMaxTrainLength = 64;
+// The kernel counts a dropped batch (UDP GRO) once, whatever its length.
+constexpr uint64_t kMaxBatchLength = 64;
 // A drop shows as link loss only after the socket's backlog has drained and the loss has settled.
 constexpr int64_t kDropVisibilitySeconds = 6;
 // A verdict survives one late sampling round.
@@ -107,7 +107,7 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay,
   if (now < neighbor.send_failure_end_time) neighbor.meter.discard_pending_loss();
   const LinkIncrement increment = neighbor.meter.add_sample(
       now, statistics,
-      {kMaxTrainLength * count_recent_drops(now, DropReason::kPeerSocketOverflow),
+      {kMaxBatchLength * count_recent_drops(now, DropReason::kPeerSocketOverflow),
        count_recent_send_failures(now)});
   // A session that is down refuses records; that is the neighbor's failure, not this relay's.
   const bool is_working = is_responsive && neighbor.is_responsive;
@@ -137,7 +137,7 @@ void Attribution::sample_client(TimePoint now, const Hop& hop,
   if (client == nullptr) client = std::make_unique<Client>();
   const LinkIncrement increment = client->meter.add_sample(
       now, statistics,
-      {kMaxTrainLength * count_recent_drops(now, DropReason::kClientSocketOverflow),
+      {kMaxBatchLength * count_recent_drops(now, DropReason::kClientSocketOverflow),
        count_recent_send_failures(now)});
   // Total silence is an outage of unknown location, not evidence against the home link.
   if (!is_responsive && increment.inbound.sent == 0) client->meter.discard_pending_loss();
@@ -185,15 +185,15 @@ void Attribution::finish_round(TimePoint now, const RelayCounters& counters) {
   for (size_t index = 0; index < kRelayFaultCount; ++index) {
     drop_count += evidence.drop_counts[index] = drop_windows_[index].get_sum(now).lost;
   }
-  const uint64_t train_count = evidence.drop_counts[to_integer(DropReason::kClientSocketOverflow)] +
+  const uint64_t batch_count = evidence.drop_counts[to_integer(DropReason::kClientSocketOverflow)] +
                                evidence.drop_counts[to_integer(DropReason::kPeerSocketOverflow)];
-  // The kernel's count of trains and the links' count of datagrams describe the same drops.
-  const uint64_t unread_count = std::max(train_count, evidence.overflow_loss_count);
+  // The kernel's count of batches and the links' count of datagrams describe the same drops.
+  const uint64_t unread_count = std::max(batch_count, evidence.overflow_loss_count);
   const uint64_t read_count = received_window_.get_sum(now).sent;
-  evidence.count = {read_count + unread_count, drop_count - train_count + unread_count};
+  evidence.count = {read_count + unread_count, drop_count - batch_count + unread_count};
 
   const VerdictKey key{VerdictKind::kLoss, {HopType::kRelay, relay_}};
-  if (std::exchange(has_significant_overflow_loss_, false) && train_count > 0) {
+  if (std::exchange(has_significant_overflow_loss_, false) && batch_count > 0) {
     raise_verdict(now, key, evidence);
   } else if (drop_count > 0 && read_count > 0) {
     evaluate_hop(now, key, evidence);

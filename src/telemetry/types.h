@@ -41,7 +41,7 @@ struct StreamId {
 
 enum class DropReason : uint8_t {
   // The relay's own fault.
-  kClientSocketOverflow,  // Counted in trains by the kernel
+  kClientSocketOverflow,  // Counted in batches by the kernel
   kPeerSocketOverflow,
   kSendFailure,    // The kernel refused a datagram.
   kQueueOverflow,  // The queue to a responsive neighbor dropped a record. sample_link counts these.

@@ -39,24 +39,24 @@ void abort_unless(bool condition, const char* message) {
   std::abort();
 }
 
-// Returns whether to refuse `message`. Aborts unless the thread resends each refused train exactly
+// Returns whether to refuse `message`. Aborts unless the thread resends each refused batch exactly
 // once, before anything else.
 bool check_segmented_send(const msghdr& message) {
-  thread_local std::string refused_train;
+  thread_local std::string refused_batch;
   thread_local size_t resent_size = 0;
   const std::string_view bytes(static_cast<char*>(message.msg_iov->iov_base),
                                message.msg_iov->iov_len);
   const cmsghdr* control = CMSG_FIRSTHDR(&message);
-  if (resent_size < refused_train.size()) {
-    abort_unless(control == nullptr && refused_train.compare(resent_size, bytes.size(), bytes) == 0,
-                 "interposer: a refused train was not resent\n");
+  if (resent_size < refused_batch.size()) {
+    abort_unless(control == nullptr && refused_batch.compare(resent_size, bytes.size(), bytes) == 0,
+                 "interposer: a refused batch was not resent\n");
     resent_size += bytes.size();
     return false;
   }
-  abort_unless(refused_train.find(bytes) == std::string::npos,
-               "interposer: a refused train was resent twice\n");
+  abort_unless(refused_batch.find(bytes) == std::string::npos,
+               "interposer: a refused batch was resent twice\n");
   if (control == nullptr || control->cmsg_type != UDP_SEGMENT) return false;
-  refused_train = bytes;
+  refused_batch = bytes;
   resent_size = 0;
   return true;
 }

@@ -18,7 +18,7 @@ namespace {
 constexpr size_t kCallsPerWorker = 4;
 constexpr size_t kGarbageSize = 64;
 // More than the relay accepts while it remembers one, so that each costs it a key exchange.
-constexpr size_t kRequestCount = 200 * kMaxTrainDatagramCount;
+constexpr size_t kRequestCount = 200 * kMaxBatchDatagramCount;
 
 class Flooder final : private link::EndpointHandler {
  public:
@@ -34,9 +34,9 @@ class Flooder final : private link::EndpointHandler {
 
   // Random bytes behind every valid first byte, to the client and peer ports.
   [[noreturn]] void send_garbage() {
-    Bytes datagrams(kMaxTrainDatagramCount * kGarbageSize);
+    Bytes datagrams(kMaxBatchDatagramCount * kGarbageSize);
     random_.fill(datagrams);
-    for (size_t index = 0; index < kMaxTrainDatagramCount; ++index) {
+    for (size_t index = 0; index < kMaxBatchDatagramCount; ++index) {
       datagrams[index * kGarbageSize] =
           link::encode_first_byte(link::Channel::kMedia, link::DatagramType(index % 8));
     }
@@ -71,7 +71,7 @@ class Flooder final : private link::EndpointHandler {
     while (true) {
       for (link::Session* session : sessions) {
         const TimePoint now = io::read_clock();
-        for (size_t size = 0; size < kMaxTrainSize / 2; size += record.get_bytes().size()) {
+        for (size_t size = 0; size < kMaxBatchSize / 2; size += record.get_bytes().size()) {
           session->send_record(now, wire::kUplinkMediaRecord, {}, record, {.is_media = true});
         }
         endpoint_.handle_timeout(now);
@@ -97,9 +97,9 @@ class Flooder final : private link::EndpointHandler {
   [[noreturn]] void repeat_datagrams(ByteView datagrams, size_t datagram_size,
                                      const std::vector<SocketAddress>& addresses) {
     while (true) {
-      split_train(datagrams, kMaxTrainDatagramCount * datagram_size, [&](ByteView train) {
+      split_datagram_batch(datagrams, kMaxBatchDatagramCount * datagram_size, [&](ByteView batch) {
         for (const SocketAddress& address : addresses)
-          socket_.send_train(address, train, datagram_size);
+          socket_.send_datagram_batch(address, batch, datagram_size);
       });
     }
   }
@@ -116,8 +116,8 @@ class Flooder final : private link::EndpointHandler {
     }
     while (!std::ranges::all_of(sessions, &link::Session::is_established)) {
       endpoint_.handle_timeout(io::read_clock());
-      for (const auto& train : socket_.receive_batch()) {
-        endpoint_.handle_datagram(io::read_clock(), train.source, train.bytes);
+      for (const auto& batch : socket_.receive_batch()) {
+        endpoint_.handle_datagram(io::read_clock(), batch.source, batch.bytes);
       }
     }
     return sessions;

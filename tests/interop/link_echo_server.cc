@@ -32,8 +32,8 @@ void run_server(link::HandshakePattern pattern) {
   bool is_running = true;
   loop.add_reader(STDIN_FILENO, [&] { is_running = false; });
   loop.add_reader(socket.get_descriptor(), [&] {
-    for (const ReceivedTrain& train : socket.receive_batch()) {
-      endpoint.handle_datagram(io::read_clock(), train.source, train.bytes);
+    for (const ReceivedBatch& batch : socket.receive_batch()) {
+      endpoint.handle_datagram(io::read_clock(), batch.source, batch.bytes);
     }
   });
   std::cout << socket.get_local_address().port << std::endl;

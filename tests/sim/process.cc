@@ -113,10 +113,10 @@ void Process::send_datagram(uint16_t port, const SocketAddress& destination, Byt
   network_.send_datagram(network_.get_address(host_, port), destination, bytes);
 }
 
-void Process::Socket::send_train(const SocketAddress& destination, ByteView train,
-                                 size_t datagram_size) {
-  split_train(train, datagram_size,
-              [&](ByteView bytes) { process_.send_datagram(port_, destination, bytes); });
+void Process::Socket::send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                                          size_t datagram_size) {
+  split_datagram_batch(batch, datagram_size,
+                       [&](ByteView bytes) { process_.send_datagram(port_, destination, bytes); });
 }
 
 }  // namespace listcast::sim

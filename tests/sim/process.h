@@ -43,8 +43,8 @@ class Process {
   class Socket final : public DatagramSink {
    public:
     Socket(Process& process, uint16_t port) : process_(process), port_(port) {}
-    void send_train(const SocketAddress& destination, ByteView train,
-                    size_t datagram_size) override;
+    void send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                             size_t datagram_size) override;
     uint16_t get_port() const { return port_; }
 
    private:

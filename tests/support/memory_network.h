@@ -25,10 +25,10 @@ class MemoryNetwork {
     Port(MemoryNetwork& network, const SocketAddress& local_address)
         : address(local_address), network_(network) {}
 
-    void send_train(const SocketAddress& destination, ByteView train,
-                    size_t datagram_size) override {
-      ++train_count;
-      split_train(train, datagram_size, [&](ByteView bytes) {
+    void send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                             size_t datagram_size) override {
+      ++batch_count;
+      split_datagram_batch(batch, datagram_size, [&](ByteView bytes) {
         ++datagram_count;
         sent_size += bytes.size();
         network_.transmit(*this, {address, destination, {bytes.begin(), bytes.end()}});
@@ -45,7 +45,7 @@ class MemoryNetwork {
     std::function<void(const SocketAddress&, MutableBytes)> handle_datagram;
     std::function<void()> handle_timeout;
     std::function<TimePoint()> get_next_deadline;
-    size_t train_count = 0;
+    size_t batch_count = 0;
     size_t datagram_count = 0;
     size_t sent_size = 0;
 

@@ -62,7 +62,7 @@ void Pacer::remove_receiver(size_t slot) {
   for (Entry& entry : queue_) entry.packet.receivers &= ~to_bit(slot);
 }
 
-bool Pacer::is_in_debt(TimePoint now) {
+bool Pacer::has_token_deficit(TimePoint now) {
   return bucket_ && -bucket_->get_tokens(now) > wire::kMaxMediaPayloadSize;
 }
 

@@ -34,7 +34,7 @@ class Pacer {
   double send_queued_packets(TimePoint now, double allowance);
   void remove_receiver(size_t slot);
   // Whether more than a packet's worth has been sent ahead of the rate.
-  bool is_in_debt(TimePoint now);
+  bool has_token_deficit(TimePoint now);
   // How long the waiting video needs to leave.
   Duration get_backlog() const;
   // Whether a new frame should be dropped instead of queued.

@@ -62,14 +62,14 @@ bool differs_significantly(double value, double reference) {
 
 }  // namespace
 
-void RateController::send_train(const SocketAddress& destination, ByteView train,
-                                size_t datagram_size) {
-  const size_t datagram_count = (train.size() + datagram_size - 1) / datagram_size;
-  const size_t wire_size = train.size() + datagram_count * link::get_header_overhead(destination);
+void RateController::send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                                         size_t datagram_size) {
+  const size_t datagram_count = (batch.size() + datagram_size - 1) / datagram_size;
+  const size_t wire_size = batch.size() + datagram_count * link::get_header_overhead(destination);
   sent_bytes_ += wire_size;
-  if (link::get_datagram_type(train[0]) != link::DatagramType::kData)
+  if (link::get_datagram_type(batch[0]) != link::DatagramType::kData)
     unreported_bytes_ += wire_size;
-  sink_.send_train(destination, train, datagram_size);
+  sink_.send_datagram_batch(destination, batch, datagram_size);
 }
 
 void RateController::commit_sent_bytes(TimePoint now) {
@@ -290,7 +290,7 @@ void RateController::estimate_downlink(TimePoint now, PathMonitor& path,
 }
 
 void RateController::probe_uplink(TimePoint now) {
-  if (!is_uplink_paced_ || prober_.is_probing() || pacer_.is_in_debt(now) ||
+  if (!is_uplink_paced_ || prober_.is_probing() || pacer_.has_token_deficit(now) ||
       uplink_demand_.bits_per_second == 0 ||
       find_shared_queue_delay(now, &PathMonitor::uplink) > kMaxQueueDelayForProbe) {
     return;

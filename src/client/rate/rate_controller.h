@@ -24,7 +24,8 @@ class RateController final : public DatagramSink {
                  const AttachmentSet& attachments)
       : sink_(sink), pacer_(pacer), attachments_(attachments), prober_(pacer, peers, attachments) {}
 
-  void send_train(const SocketAddress& destination, ByteView train, size_t datagram_size) override;
+  void send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                           size_t datagram_size) override;
   // Dates what has been sent since the previous call.
   void commit_sent_bytes(TimePoint now);
   void count_received_datagram(TimePoint now, const SocketAddress& source, size_t size);

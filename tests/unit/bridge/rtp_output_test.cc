@@ -18,8 +18,8 @@ using testing::HasSubstr;
 using testing::Pair;
 
 struct RecordingSink final : DatagramSink {
-  void send_train(const SocketAddress& destination, ByteView train, size_t) override {
-    datagrams.emplace_back(destination.port, Bytes(train.begin(), train.end()));
+  void send_datagram_batch(const SocketAddress& destination, ByteView batch, size_t) override {
+    datagrams.emplace_back(destination.port, Bytes(batch.begin(), batch.end()));
   }
   std::vector<std::pair<uint16_t, Bytes>> datagrams;
 };

@@ -159,7 +159,8 @@ TestClient& DirectoryTest::start_join(const std::string& token) {
   client.core = std::make_unique<membership::DirectoryClient>(config, *client.port, random);
   network.connect(*client.port, *client.core);
   client.join_id = client.core->join(
-      network.now, {token, random.draw_key(), {.version = 1, .relays = {RelayId{1}, RelayId{2}}}});
+      network.now,
+      {token, random.generate_key(), {.version = 1, .relays = {RelayId{1}, RelayId{2}}}});
   return client;
 }
 

@@ -12,7 +12,7 @@ namespace {
 // Only bounds a failing test.
 constexpr Duration kReceiveTimeout = 10s;
 
-TEST(NodeProxyTest, DelaysATrainAndForwardsItFromTheAdvertisedAddress) {
+TEST(NodeProxyTest, DelaysABatchAndForwardsItFromTheAdvertisedAddress) {
   const LoopbackBlock block;
   const ClusterLayout layout =
       create_cluster_layout(load_reference_scenario(), {}, block.get_first_address(), 1, 1);
@@ -22,14 +22,14 @@ TEST(NodeProxyTest, DelaysATrainAndForwardsItFromTheAdvertisedAddress) {
   io::UdpSocket sender(source.peer_listen_address);
   io::UdpSocket receiver(destination.peer_listen_address);
 
-  Bytes train(100 * 10 + 30);
-  std::iota(train.begin(), train.end(), 0);
+  Bytes batch(100 * 10 + 30);
+  std::iota(batch.begin(), batch.end(), 0);
   const TimePoint send_time = io::read_clock();
-  sender.send_train(destination.peer_advertised_address, train, 100);
+  sender.send_datagram_batch(destination.peer_advertised_address, batch, 100);
   Bytes received;
   size_t datagram_count = 0;
-  while (received.size() < train.size() && io::read_clock() < send_time + kReceiveTimeout) {
-    for (const ReceivedTrain& datagram : receiver.receive_batch()) {
+  while (received.size() < batch.size() && io::read_clock() < send_time + kReceiveTimeout) {
+    for (const ReceivedBatch& datagram : receiver.receive_batch()) {
       EXPECT_GE(io::read_clock() - send_time, 46ms);
       EXPECT_EQ(datagram.source, source.peer_advertised_address);
       received.insert(received.end(), datagram.bytes.begin(), datagram.bytes.end());
@@ -37,7 +37,7 @@ TEST(NodeProxyTest, DelaysATrainAndForwardsItFromTheAdvertisedAddress) {
     }
     std::this_thread::sleep_for(1ms);
   }
-  EXPECT_EQ(received, train);
+  EXPECT_EQ(received, batch);
   EXPECT_EQ(datagram_count, 11);
   EXPECT_EQ(proxy.get_counters(0, 4).packet_count.get_value(), 11);
   EXPECT_EQ(proxy.get_counters(4, 0).packet_count.get_value(), 0);

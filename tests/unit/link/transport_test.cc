@@ -64,17 +64,17 @@ TEST_F(LinkTest, CountsLossExactlyAndIgnoresReordering) {
   EXPECT_EQ(client.session->get_statistics().outbound.lost_count, dropped_count);
 }
 
-TEST_F(LinkTest, SendsHeldRecordsAsOneTrainAtTheEarliestDeadline) {
+TEST_F(LinkTest, SendsHeldRecordsAsOneBatchAtTheEarliestDeadline) {
   connect();
   run_stream(client, 200ms);
-  const size_t train_count = client.port.train_count;
+  const size_t batch_count = client.port.batch_count;
   for (const size_t size : {1200, 90, 700, 1200, 160, 1100}) {
     client.send(Bytes(size), {.is_media = true, .deadline = network.now + size * 10us});
   }
   network.run_for(899us);
-  EXPECT_EQ(client.port.train_count, train_count);
+  EXPECT_EQ(client.port.batch_count, batch_count);
   network.run_for(1us);
-  EXPECT_EQ(client.port.train_count, train_count + 1);
+  EXPECT_EQ(client.port.batch_count, batch_count + 1);
 }
 
 TEST_F(LinkTest, LosesOneRecordPerDatagramOnALossyLink) {

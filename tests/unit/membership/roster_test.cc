@@ -18,7 +18,7 @@ Roster draw_roster(Random& random) {
                        {RelayId(random.draw_below(kMaxRelayId + 1))}};
     member.locators.reflexive_address = SocketAddress::parse(
         std::array{"192.0.2.1:9", "[2001:db8::1]:9", "none"}[random.draw_below(3)]);
-    member.public_key = random.draw_key();
+    member.public_key = random.generate_key();
     member.grants = {random() % 2 == 0, random() % 2 == 0, random() % 2 == 0};
     member.filter.mode = SourceFilter::Mode(random() % 2);
     member.filter.set_sender_accepted("ann", random() % 2 == 0);

@@ -32,9 +32,10 @@ class UncountedSink final : public DatagramSink {
  public:
   explicit UncountedSink(DatagramSink& sink) : sink_(sink) {}
 
-  void send_train(const SocketAddress& destination, ByteView train, size_t datagram_size) override {
+  void send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                           size_t datagram_size) override {
     const bool was_counting = std::exchange(is_counting, false);
-    sink_.send_train(destination, train, datagram_size);
+    sink_.send_datagram_batch(destination, batch, datagram_size);
     is_counting = was_counting;
   }
 

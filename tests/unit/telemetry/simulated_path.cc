@@ -3,7 +3,7 @@
 namespace listcast::telemetry {
 namespace {
 
-constexpr int kTrainLength = 8;
+constexpr int kBatchLength = 8;
 
 Hop get_sender(size_t index) {
   return Hop::for_client(SimulatedPath::get_stream_id(index).call, MemberId{1});
@@ -69,12 +69,12 @@ void SimulatedPath::transmit(Wire& wire, const Impairment& impairment, size_t in
     return;
   }
   if (&wire == &link_) {
-    if (overflow_train_remainder_ == 0 &&
-        std::bernoulli_distribution(egress_overflow_ratio / kTrainLength)(random_)) {
-      overflow_train_remainder_ = kTrainLength;
+    if (overflow_batch_remainder_ == 0 &&
+        std::bernoulli_distribution(egress_overflow_ratio / kBatchLength)(random_)) {
+      overflow_batch_remainder_ = kBatchLength;
       egress_.count_dropped(DropReason::kPeerSocketOverflow);
     }
-    if (overflow_train_remainder_ > 0 && overflow_train_remainder_--) return;
+    if (overflow_batch_remainder_ > 0 && overflow_batch_remainder_--) return;
   }
   const bool is_reordered = std::bernoulli_distribution(impairment.reorder_ratio)(random_);
   timers_.emplace(now_ + impairment.delay + (is_reordered ? impairment.reorder_delay : 0ms),

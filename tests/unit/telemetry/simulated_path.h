@@ -54,7 +54,7 @@ class SimulatedPath {
   Impairment uplink;
   Impairment relay_link;
   Impairment downlink;
-  // The share of the relay link's datagrams that the egress socket drops, in trains of 8.
+  // The share of the relay link's datagrams that the egress socket drops, in batches of 8.
   double egress_overflow_ratio = 0;
   // The share of packets that the egress relay sheds.
   double egress_shed_ratio = 0;
@@ -89,7 +89,7 @@ class SimulatedPath {
   std::vector<Wire> uplinks_;
   Wire link_;
   std::vector<Wire> downlinks_;
-  int overflow_train_remainder_ = 0;
+  int overflow_batch_remainder_ = 0;
   std::set<PathHop> blamed_hops_;
 };
 
