@@ -14,12 +14,6 @@ constexpr double kHandshakeBurstSeconds = 0.25;
 // A client needs one. The limit keeps one ticket from using up the handshake limiter.
 constexpr size_t kMaxPendingSessionsPerCredential = 8;
 
-struct [[gnu::packed]] ResetDatagram {
-  uint8_t first_byte;
-  // The id in the datagram that caused the reset.
-  uint32_t session_id;
-};
-
 }  // namespace
 
 Channel get_channel(ByteView datagram) {
@@ -39,12 +33,16 @@ Endpoint::Endpoint(const EndpointOptions& options, EndpointHandler& handler, Dat
 Endpoint::~Endpoint() = default;
 
 Session& Endpoint::connect(TimePoint now, const SocketAddress& address, ByteView credential,
-                           const Key& key) {
-  Session& session = add_session(draw_session_id(), address, /*is_initiator=*/true);
+                           const Key& key, uint8_t slot) {
+  Session& session = add_session(generate_session_id(slot), address, /*is_initiator=*/true);
   initiated_sessions_.push_back(&session);
   session.set_credential(credential, key);
   session.begin_attempt(now);
   return session;
+}
+
+void Endpoint::set_pacing_rate(TimePoint now, double bits_per_second) {
+  for (const auto& [id, session] : sessions_) session->queue_.set_pacing_rate(now, bits_per_second);
 }
 
 void Endpoint::close(TimePoint now, Session& session) {
@@ -125,12 +123,12 @@ void Endpoint::dispatch_data(TimePoint now, const SocketAddress& source, Mutable
 }
 
 void Endpoint::send_reset(const SocketAddress& destination, uint32_t session_id) {
-  const ResetDatagram reset{encode_first_byte(options_.channel, DatagramType::kReset), session_id};
+  const DataHeader reset{encode_first_byte(options_.channel, DatagramType::kReset), 0, session_id};
   sink_.send_datagram(destination, as_frame_bytes(reset));
 }
 
 void Endpoint::dispatch_reset(TimePoint now, const SocketAddress& source, ByteView datagram) {
-  const uint32_t peer_session_id = ByteReader(datagram).read<ResetDatagram>().session_id;
+  const uint32_t peer_session_id = ByteReader(datagram).read<DataHeader>().session_id;
   for (Session* session : initiated_sessions_) {
     if (session->peer_address_ == source) session->handle_reset(now, peer_session_id);
   }
@@ -168,7 +166,7 @@ void Endpoint::accept_handshake(TimePoint now, const SocketAddress& source, Byte
       key ? HandshakeResponder::authenticate(options_.pattern, *request, *key) : std::nullopt;
   if (responder || (key && is_anonymous)) handshake_limiter_.consume(now, 1);
 
-  const uint32_t id = responder ? draw_session_id() : 0;
+  const uint32_t id = responder ? generate_session_id(get_slot(request->session_id)) : 0;
   Bytes response;
   const auto result =
       responder ? responder->write_response(options_.channel, id, random_, response) : std::nullopt;
@@ -202,9 +200,10 @@ void Endpoint::remove_pending_session(const Session& session) {
   if (pending->second.empty()) pending_sessions_.erase(pending);
 }
 
-uint32_t Endpoint::draw_session_id() {
+uint32_t Endpoint::generate_session_id(uint8_t slot) {
   while (true) {
-    if (const auto id = static_cast<uint32_t>(random_()); !sessions_.contains(id)) return id;
+    const uint32_t id = make_session_id(slot, random_());
+    if (id != make_session_id(slot, kStartAnnouncementId) && !sessions_.contains(id)) return id;
   }
 }
 

@@ -37,6 +37,24 @@ class EndpointHandler {
   // Session::is_responsive changed, other than by handle_established.
   virtual void handle_responsiveness_change(TimePoint /*now*/, Session& /*session*/) {}
 
+  // The state of Session::get_health changed, other than by handle_established. It follows
+  // handle_responsiveness_change, and also reports the start and the end of a suspicion.
+  virtual void handle_health_change(TimePoint /*now*/, Session& /*session*/) {}
+
+  // With EndpointOptions::reports_packet_results: the final results of sent datagrams, in the order
+  // of sending. Those that the peer does not report within 3 s get none.
+  virtual void handle_acknowledgements(TimePoint /*now*/, Session& /*session*/,
+                                       std::span<const PacketResult> /*results*/) {}
+  // The same for the peer's datagrams, in the order of arrival, at least every 45 ms while the
+  // session is active.
+  virtual void handle_arrivals(TimePoint /*now*/, Session& /*session*/,
+                               std::span<const PacketResult> /*results*/) {}
+
+  // An accepted record expired in the queue, or the peer reported a part of a kRetransmit record
+  // lost and it is not sent again. It may be reported more than once.
+  virtual void handle_record_expired(TimePoint /*now*/, Session& /*session*/, uint8_t /*type*/,
+                                     ByteView /*record*/) {}
+
   // An accepted session timed out or its peer closed it, and is destroyed after the call. Never
   // called for a session from connect(), which reconnects instead, nor after Endpoint::close.
   virtual void handle_closed(TimePoint /*now*/, Session& /*session*/) {}
@@ -72,6 +90,11 @@ struct EndpointOptions {
   // Limits on the responder. A handshake costs it about 0.1 ms of CPU.
   size_t max_session_count = 100'000;
   double max_handshakes_per_second = 2000;
+  // Turns on handle_acknowledgements and handle_arrivals. Peers then report arrival times.
+  bool reports_packet_results = false;
+  // A peer that fails may not have forwarded what it acknowledged last. get_unacknowledged_records
+  // includes the records that were acknowledged within this time of the latest acknowledgement.
+  Duration acknowledged_retention{};
 };
 
 // Dropped datagrams and other events, cumulative.
@@ -98,13 +121,15 @@ class Endpoint {
 
   // Opens a session that keeps itself connected, with backoff, until close(). `key` is the
   // pre-shared key, or with kServerKey the responder's public key. `credential` has at most
-  // kMaxCredentialSize bytes and travels in the clear.
-  Session& connect(TimePoint now, const SocketAddress& address, ByteView credential,
-                   const Key& key);
+  // kMaxCredentialSize bytes and travels in the clear. Both ends put `slot` at kSlotOffset.
+  Session& connect(TimePoint now, const SocketAddress& address, ByteView credential, const Key& key,
+                   uint8_t slot = 0);
 
   // Makes the initiator at `address` test its session, or repeat its handshake, without waiting for
   // its timer.
-  void announce_start(const SocketAddress& address) { send_reset(address, kStartAnnouncementId); }
+  void announce_start(const SocketAddress& address, uint8_t slot = 0) {
+    send_reset(address, make_session_id(slot, kStartAnnouncementId));
+  }
 
   // Sends what is queued, tells the peer, and invalidates `session`.
   void close(TimePoint now, Session& session);
@@ -119,6 +144,13 @@ class Endpoint {
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const { return timers_.get_earliest_deadline(); }
 
+  // Paces all sessions without a rate of their own together, like Session::set_pacing_rate. They
+  // take turns.
+  void set_pacing_rate(TimePoint now, double bits_per_second);
+
+  // For an overload: until `end`, records without priority are not repaired in either direction.
+  void suspend_bulk_repair(TimePoint end) { bulk_repair_suspension_end_ = end; }
+
   // Tells peers until `end` not to take this process's own delay for congestion of their path.
   void report_backlog(TimePoint end) { backlog_end_ = end; }
   // Tells peers whether this process spends the delay budget on batching. If not, they may.
@@ -130,7 +162,7 @@ class Endpoint {
  private:
   friend class Session;
 
-  uint32_t draw_session_id();
+  uint32_t generate_session_id(uint8_t slot);
   Session& add_session(uint32_t id, const SocketAddress& address, bool is_initiator);
   void destroy_session(Session& session);
   void accept_handshake(TimePoint now, const SocketAddress& source, ByteView datagram);
@@ -162,6 +194,7 @@ class Endpoint {
   // When this process last resumed from a pause. Silence before then says nothing about peers.
   TimePoint resume_time_ = TimePoint::min();
   TimePoint backlog_end_ = TimePoint::min();
+  TimePoint bulk_repair_suspension_end_ = TimePoint::min();
   bool holds_packets_ = true;
   EndpointStatistics statistics_;
 };

@@ -22,6 +22,14 @@ enum class DatagramType : uint8_t {
 // A reset with this session id says that its sender has just started.
 inline constexpr uint32_t kStartAnnouncementId = 0;
 
+// The top byte of a session id is the slot.
+constexpr uint32_t make_session_id(uint8_t slot, uint32_t index) {
+  return uint32_t{slot} << 24 | (index & 0xffffff);
+}
+constexpr uint8_t get_slot(uint32_t session_id) {
+  return session_id >> 24;
+}
+
 // Every datagram starts with: version (4 bits), channel (1 bit), type (3 bits).
 constexpr uint8_t encode_first_byte(Channel channel, DatagramType type) {
   return kProtocolVersion << 4 | static_cast<uint8_t>(channel) << 3 | static_cast<uint8_t>(type);

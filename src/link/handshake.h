@@ -33,6 +33,7 @@ struct HandshakeRequest {
   ByteView credential;
   ByteView noise_message;
   Key ephemeral_key{};
+  uint32_t session_id = 0;
 };
 
 std::optional<HandshakeRequest> parse_handshake_request(ByteView datagram);

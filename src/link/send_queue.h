@@ -27,6 +27,9 @@ class SendQueue {
                     pacer_ && !bulk_entries_.empty() ? get_paced_deadline() : bulk_deadline_);
   }
   size_t get_size() const { return size_; }
+  Duration get_delay(TimePoint now) const {
+    return bulk_entries_.empty() ? 0ns : now - bulk_entries_[0].enqueue_time;
+  }
 
   // Start loading the queue's entries, and later the records that they point to, into the cache.
   void prefetch_entries() const;

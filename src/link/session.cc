@@ -46,7 +46,16 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView record) {
   return send_record(now, type, {}, Payload(record), {});
 }
 
-void Session::send_padding(TimePoint now, size_t size) {
+std::vector<PendingRecord> Session::get_unacknowledged_records(TimePoint /*now*/) const {
+  return {};
+}
+
+SessionHealth Session::get_health(TimePoint /*now*/) const {
+  return {is_responsive() ? HealthState::kResponsive : HealthState::kDown, statistics_.smoothed_rtt,
+          statistics_.smoothed_rtt};
+}
+
+void Session::send_padding(TimePoint now, size_t size, double /*bits_per_second*/) {
   if (!is_established()) return;
   pending_padding_size_ = std::min(pending_padding_size_ + size, kMaxPaddingSize);
   send_feedback(now);

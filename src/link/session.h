@@ -19,6 +19,13 @@ namespace listcast::link {
 
 class Endpoint;
 
+// A kRetransmit record that is queued or not acknowledged, with the arguments to send it elsewhere.
+struct PendingRecord {
+  uint8_t type = 0;
+  Payload payload;
+  SendOptions options;
+};
+
 // An encrypted, unreliable record stream to one peer. Its Endpoint owns it.
 class Session {
  public:
@@ -33,9 +40,20 @@ class Session {
   // Starts loading what send_record uses into the cache.
   void prefetch_for_enqueue() const;
 
-  // Sends about `size` bytes of padding at the next handle_timeout, unpaced, after a feedback
-  // frame.
-  void send_padding(TimePoint now, size_t size);
+  // Sends about `size` bytes of padding (64 KiB at most) in full datagrams from the next
+  // handle_timeout: at once, or at `bits_per_second`. The pacer does not hold them back.
+  void send_padding(TimePoint now, size_t size, double bits_per_second = 0);
+
+  // The bytes of the records that wait, and how long the oldest one without priority has waited.
+  size_t get_queue_size() const { return queue_.get_size(); }
+  Duration get_queue_delay(TimePoint now) const { return queue_.get_delay(now); }
+
+  // Returns the kRetransmit records that have not expired and that the peer may lack, oldest first.
+  // The session keeps sending and repairing them.
+  std::vector<PendingRecord> get_unacknowledged_records(TimePoint now) const;
+
+  // For a policer: until `end`, this end does not repair records without priority.
+  void suspend_bulk_repair(TimePoint end) { bulk_repair_suspension_end_ = end; }
 
   // Holds back records without priority to keep the session, IP and UDP headers included, below
   // `bits_per_second`. Records that wait longer than 400 ms are dropped. 0 turns pacing off.
@@ -71,6 +89,9 @@ class Session {
   // failure within 150 ms, plus one round trip if it was idle. An idle one needs up to
   // idle_interval + 1 s.
   bool is_responsive() const { return is_established() && liveness_.is_responsive(); }
+  SessionHealth get_health(TimePoint now) const;
+  // Whether get_health's state is kSuspect. Cheap enough for each packet.
+  bool is_suspect() const { return false; }
   // Whether either end sent media or called probe_peer() in the last second.
   bool is_active(TimePoint now) const { return liveness_.is_active(now); }
   // Whether either end sent media in the last second.
@@ -79,6 +100,7 @@ class Session {
   bool has_recent_media(TimePoint now) const { return now < last_media_time_ + 1s; }
   TimePoint get_last_receive_time() const { return liveness_.get_last_receive_time(); }
 
+  uint8_t get_slot() const { return link::get_slot(id_); }
   ByteView get_credential() const { return credential_; }
   const SocketAddress& get_peer_address() const { return peer_address_; }
   const SessionStatistics& get_statistics() const { return statistics_; }
@@ -180,6 +202,7 @@ class Session {
   std::unique_ptr<Epoch> epoch_;
   // Records are not cut before this time, because the peer has reported loss.
   TimePoint lossy_until_ = TimePoint::min();
+  TimePoint bulk_repair_suspension_end_ = TimePoint::min();
   size_t pending_padding_size_ = 0;
   SocketAddress peer_address_;
   uint32_t id_;

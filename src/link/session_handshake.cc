@@ -79,7 +79,8 @@ void Session::handle_handshake_response(TimePoint now, ByteView datagram) {
 void Session::handle_reset(TimePoint now, uint32_t peer_session_id) {
   if (is_established() && epoch_->send.header.session_id == peer_session_id) {
     attempt_ ? expedite_attempt(now) : begin_attempt(now);
-  } else if (peer_session_id == kStartAnnouncementId && !is_active(now)) {
+  } else if (peer_session_id == make_session_id(get_slot(), kStartAnnouncementId) &&
+             !is_active(now)) {
     begin_probe(now, /*is_urgent=*/false);
   }
 }

@@ -28,6 +28,18 @@ enum class HandshakePattern : uint8_t {
   kServerKey,
 };
 
+// Every datagram of a session has its slot, in the clear, at this offset.
+inline constexpr size_t kSlotOffset = 7;
+
+enum class Reliability : uint8_t {
+  kUnreliable,
+  // Lost parts are sent again until SendOptions::expiry_time, within the session's repair budget.
+  kRetransmit,
+  // Sent until it is acknowledged or the next record of its type replaces it. The peer never gets
+  // an older value after a newer one. A reconnection forgets it.
+  kLatestValue,
+};
+
 struct SendOptions {
   // Priority records overtake the others, and are never delayed by pacing.
   bool is_priority = true;
@@ -38,6 +50,44 @@ struct SendOptions {
   // The record leaves at the first handle_timeout at or after this time, or earlier together with
   // another record. The default means the next handle_timeout.
   TimePoint deadline{};
+  Reliability reliability = Reliability::kUnreliable;
+  // The record is neither sent nor repaired after this time. Whatever its value, a record waits
+  // for the pacer for 400 ms and is repaired for 1 s at most. kLatestValue ignores it.
+  TimePoint expiry_time = kNever;
+};
+
+// What happened to one datagram. The peer's clock has an unknown offset from ours, which is
+// constant within an epoch.
+struct PacketResult {
+  // On the sender's clock. For a lost inbound datagram, that of a later one.
+  TimePoint send_time;
+  // On the receiver's clock. Nothing if the datagram was lost.
+  std::optional<TimePoint> arrival_time;
+  // With IP and UDP headers. For a lost inbound datagram, that of a later one.
+  uint32_t wire_size = 0;
+  // Whether Session::send_padding caused the datagram.
+  bool is_padding = false;
+};
+
+enum class HealthState : uint8_t {
+  kResponsive,
+  // A few of the peer's packet intervals are missing. False alarms are expected, so the reaction
+  // should be cheap. Session::is_responsive is still true.
+  kSuspect,
+  // Not established, or failed in at least one direction.
+  kDown,
+};
+
+struct SessionHealth {
+  HealthState state = HealthState::kDown;
+  Duration smoothed_rtt{};
+  // The minimum of the last 10 to 20 s.
+  Duration min_rtt{};
+  // The mean deviation from smoothed_rtt.
+  Duration rtt_variation{};
+  // The share of the last few hundred datagrams that was lost, before repair.
+  double inbound_loss_ratio = 0;
+  double outbound_loss_ratio = 0;
 };
 
 // Cumulative counters of one direction, as seen by its receiver. They restart with each epoch.
@@ -48,6 +98,9 @@ struct DirectionCounters {
   uint64_t received_bytes = 0;  // With IP and UDP headers
   // Datagrams still missing 0.5 to 1 s after a later one arrived. Reordering does not raise it.
   uint64_t lost_count = 0;
+  // Residual loss: the records sent, and those that were still missing when repair had ended.
+  uint64_t expected_record_count = 0;
+  uint64_t lost_record_count = 0;
 };
 
 struct SessionStatistics {
@@ -62,6 +115,8 @@ struct SessionStatistics {
   Duration smoothed_rtt{};
   // The largest UDP payload that the path is known to carry.
   size_t max_datagram_size = 0;
+  // Record bytes that were sent again, in this epoch.
+  uint64_t repair_bytes = 0;
 };
 
 // What one feedback frame from the peer says. An active session gets about 30 per second.

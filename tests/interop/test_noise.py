@@ -42,7 +42,7 @@ def create_handshake(mode: str, prologue: bytes) -> Any:
 
 @pytest.mark.parametrize("mode", ["psk", "server-key"])
 def test_handshake_and_record_exchange(mode: str, connection: socket.socket) -> None:
-    prologue = bytes([0x10, 2]) + b"id"
+    prologue = struct.pack("<IIB", 0x10, SESSION_ID, 2) + b"id"
     handshake = create_handshake(mode, prologue)
     message = bytearray()
     handshake.write_message(struct.pack("<Q", SESSION_ID), message)
@@ -51,9 +51,9 @@ def test_handshake_and_record_exchange(mode: str, connection: socket.socket) -> 
 
     response = connection.recv(2000)
     assert len(response) <= len(request)
-    assert response[:5] == struct.pack("<BI", 0x11, SESSION_ID)
+    assert response[:8] == struct.pack("<II", 0x11, SESSION_ID)
     server_session_id = bytearray()
-    send_cipher, receive_cipher = handshake.read_message(response[5:], server_session_id)
+    send_cipher, receive_cipher = handshake.read_message(response[8:], server_session_id)
 
     counter = 300
     header = bytes([0x12]) + counter.to_bytes(3, "little") + server_session_id
