@@ -72,6 +72,10 @@ bool DirectoryClient::accept_signed_roster(TimePoint now, ByteView signed_roster
   return incarnation_->accept_signed_roster(now, signed_roster);
 }
 
+void DirectoryClient::accept_removal_proof(TimePoint now, ByteView proof) {
+  incarnation_->accept_removal_proof(now, proof);
+}
+
 void DirectoryClient::handle_datagram(TimePoint now, const SocketAddress& source,
                                       MutableBytes datagram) {
   incarnation_->handle_datagram(now, source, datagram);

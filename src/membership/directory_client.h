@@ -99,6 +99,9 @@ class DirectoryClient {
   // Adopts a gossiped roster if it is authentic, names this call and is newer. Returns whether it
   // did. An older one is rejected before its signature is checked.
   bool accept_signed_roster(TimePoint now, ByteView signed_roster);
+  // Reports MemberRemoved if `proof` (see make_removal_proof) is authentic, newer and lacks this
+  // member.
+  void accept_removal_proof(TimePoint now, ByteView proof);
 
   // Takes the datagrams for which link::get_channel() is kDirectory, and decrypts them in place.
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);

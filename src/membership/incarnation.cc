@@ -183,6 +183,20 @@ bool Incarnation::accept_signed_roster(TimePoint now, ByteView signed_roster) {
   return true;
 }
 
+void Incarnation::accept_removal_proof(TimePoint now, ByteView proof) {
+  if (state_ != State::kMember || is_leaving_) return;
+  const std::optional<Roster> summary =
+      verify_removal_proof(connections_.get_cluster().directory_keys, proof);
+  if (!summary || summary->call_id != roster_.call_id || summary->call_name != claims_.call ||
+      summary->version <= roster_.version || summary->find_member(member_id_) != nullptr) {
+    return;
+  }
+  const auto removal = std::ranges::find(summary->removals, member_id_, &Removal::member);
+  handle_removal(now,
+                 removal != summary->removals.end() ? removal->reason : RemovalReason::kUnknown,
+                 summary->version);
+}
+
 void Incarnation::handle_datagram(TimePoint now, const SocketAddress& source,
                                   MutableBytes datagram) {
   if (is_active() && std::ranges::equal(datagram, reconnect_datagram_)) {

@@ -24,6 +24,7 @@ class Incarnation final : ReplicaConnections::Listener, RequestTracker::Listener
   void set_locators(TimePoint now, const Locators& locators);
   void handle_address_change(TimePoint now);
   bool accept_signed_roster(TimePoint now, ByteView signed_roster);
+  void accept_removal_proof(TimePoint now, ByteView proof);
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;

@@ -1,4 +1,6 @@
 // A signed roster is {format version, key id, Ed25519 signature} followed by the encoded roster.
+// The signature covers the roster's summary: its call, version, member ids, removals and hash. A
+// removal proof has the summary in place of the roster, so it reveals no identity, key or address.
 #pragma once
 
 #include <optional>
@@ -28,5 +30,12 @@ std::optional<Roster> parse_signed_roster(ByteView signed_roster);
 
 bool has_valid_signature(const std::vector<cluster::DirectoryPublicKey>& keys,
                          ByteView signed_roster);
+
+// Returns an empty string if `signed_roster` is malformed.
+std::string make_removal_proof(ByteView signed_roster);
+
+// Returns the summary of an authentic `proof` as a roster whose members have only their ids.
+std::optional<Roster> verify_removal_proof(const std::vector<cluster::DirectoryPublicKey>& keys,
+                                           ByteView proof);
 
 }  // namespace listcast::membership
