@@ -11,7 +11,8 @@
  *   votes do not count beside that peer's earlier ones.
  * - A value is a set of the ballots that it descends from, and a bit that says if it has members.
  * - An accept that prepares the next ballot is accept(b) followed by promise(b + 1).
- * - Any replica may learn of any commit at any time.
+ * - Any replica may learn any proposed value at any time, which covers commits and catch-up.
+ * - The restart marker never matches an old disk. restart_marker.pml shows why.
  */
 
 #define BALLOT_COUNT 3
@@ -123,9 +124,10 @@ inline accept(ballot) {
   fi
 }
 
-/* A replica adopts a commit whatever it has promised, even while it recovers. */
+/* A replica adopts a commit, or a value that a peer has accepted, whatever it has promised and even
+ * while it recovers. That is no vote. */
 inline learn(ballot) {
-  rounds[ballot].phase == COMMITTED && SELF.rank < 2 * ballot;
+  rounds[ballot].phase != PREPARING && SELF.rank < 2 * ballot;
   SELF.rank = 2 * ballot;
   SELF.promised = MAX(SELF.promised, SELF.rank)
 }
@@ -295,7 +297,9 @@ end:
 
 init {
   atomic {
-#ifdef WITH_PURGE
+#if defined(FLOOR_COUNTER)
+    floor_counter = FLOOR_COUNTER;
+#elif defined(WITH_PURGE)
     select (floor_counter : 1 .. BALLOT_COUNT - 1);
 #endif
     run run_replica(0);

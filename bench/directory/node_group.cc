@@ -56,7 +56,7 @@ void NodeGroup::start_node(size_t index) {
       .arguments = {io::get_executable_path().replace_filename("listcast"), "directory",
                     "--cluster", path / "cluster.toml", "--keys", path / "keys.toml", "--name",
                     cluster_.config.directories[index].name, "--data-directory",
-                    get_data_directory(index), "--marker-directory", path},
+                    get_data_directory(index), "--marker-scope", path},
       .log_file = path / "nodes.log"});
 }
 

@@ -57,6 +57,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Directory node {{ $labels.instance }} has shards without a majority
+      - alert: ListcastReplicaBlocksShards
+        expr: max by (peer) (listcast_directory_blocked_shards) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Shards save no join until directory node {{ $labels.peer }} works again
+          description: >-
+            Run `systemctl start listcast-directory@{{ $labels.peer }}` or, if its machine or disk is
+            lost, `listcast cluster move-directory {{ $labels.peer }} NEW_HOST`.
+      - alert: ListcastDirectoryDiskStalled
+        expr: avg_over_time(listcast_directory_disk_stalled[1m]) > 0.25
+        for: 0s
+        labels: {severity: critical}
+        annotations:
+          summary: Writes of directory node {{ $labels.instance }} take over 2 s
       - alert: ListcastDirectoryOverloaded
         expr: rate(listcast_directory_overloaded_request_total[2m]) > 1
         for: 5m

@@ -14,22 +14,20 @@ class DirectoryCommand final : public Command {
  public:
   void add_options(CLI::App& app) override {
     options_.add_options(app);
-    app.add_option("--marker-directory", marker_directory_,
-                   "A directory that a reboot erases; it makes a process restart fast")
-        ->type_name("DIRECTORY")
-        ->capture_default_str();
+    app.add_option("--marker-scope,--marker-directory", marker_scope_,
+                   "Separates clusters of one name on one machine; keep it across restarts")
+        ->type_name("TEXT");
     app.footer("SIGHUP reloads the cluster and keys files. SIGTERM and SIGINT stop the node.");
   }
 
   ExitCode run_command() override {
-    node::run_directory(options_.get_node_options(/*needs_data_directory=*/true),
-                        marker_directory_);
+    node::run_directory(options_.get_node_options(/*needs_data_directory=*/true), marker_scope_);
     return ExitCode::kSuccess;
   }
 
  private:
   NodeProcessOptions options_;
-  std::string marker_directory_ = node::kDefaultMarkerDirectory;
+  std::string marker_scope_;
 };
 
 class SafeToRestartCommand final : public Command {
@@ -47,8 +45,10 @@ class SafeToRestartCommand final : public Command {
             .get_json("/v1/status");
     const bool is_safe = status.at("safe_to_restart");
     std::vector<std::string> unreachable_peers;
+    std::vector<std::string> stalled_peers;
     for (const nlohmann::json& peer : status.at("peers")) {
       if (!peer.at("reachable")) unreachable_peers.push_back(peer.at("name"));
+      if (peer.value("disk_stalled", false)) stalled_peers.push_back(peer.at("name"));
     }
     std::string text = fmt::format("{} is safe to restart\n", name_);
     if (!is_safe) {
@@ -57,9 +57,14 @@ class SafeToRestartCommand final : public Command {
     if (!unreachable_peers.empty()) {
       text += fmt::format("Unreachable peers: {}\n", fmt::join(unreachable_peers, ", "));
     }
-    options_.print_result(
-        {{"name", name_}, {"safe_to_restart", is_safe}, {"unreachable_peers", unreachable_peers}},
-        text);
+    if (!stalled_peers.empty()) {
+      text += fmt::format("Peers with a stalled disk: {}\n", fmt::join(stalled_peers, ", "));
+    }
+    options_.print_result({{"name", name_},
+                           {"safe_to_restart", is_safe},
+                           {"unreachable_peers", unreachable_peers},
+                           {"stalled_peers", stalled_peers}},
+                          text);
     return is_safe ? ExitCode::kSuccess : ExitCode::kCheckFailed;
   }
 

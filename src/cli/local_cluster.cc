@@ -10,26 +10,12 @@
 #include "cluster/cluster_file.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
-#include "io/temporary_directory.h"
-#include "node/directory_node.h"
 
 namespace listcast::cli {
 namespace {
 
 // How long all nodes together may take to exit after SIGINT, before they are killed.
 constexpr Duration kStopTimeout = 5s;
-
-// A link in the state directory to a directory on tmpfs, for the directory nodes' restart markers.
-constexpr const char* kMarkerLinkName = "markers";
-constexpr const char* kMarkerPrefix = "listcast-up-";
-
-void remove_marker_directory(const std::filesystem::path& state_directory) {
-  std::error_code error;
-  const auto target = std::filesystem::read_symlink(state_directory / kMarkerLinkName, error);
-  if (error || !target.filename().string().starts_with(kMarkerPrefix)) return;
-  std::filesystem::remove_all(node::kDefaultMarkerDirectory / target.filename(), error);
-  std::filesystem::remove(state_directory / kMarkerLinkName, error);
-}
 
 std::string read_last_line(const std::filesystem::path& path) {
   std::ifstream file(path);
@@ -53,10 +39,6 @@ void check_no_node_answers(const cluster::ClusterConfig& config) {
 LocalCluster::LocalCluster(std::filesystem::path state_directory)
     : state_directory_(std::move(state_directory)) {
   std::filesystem::create_directories(state_directory_ / "logs");
-  // The link lets this run remove the markers of one that was killed.
-  remove_marker_directory(state_directory_);
-  const auto path = io::create_unique_directory(node::kDefaultMarkerDirectory, kMarkerPrefix);
-  std::filesystem::create_directory_symlink(path, state_directory_ / kMarkerLinkName);
 }
 
 LocalCluster::~LocalCluster() {
@@ -65,7 +47,6 @@ LocalCluster::~LocalCluster() {
   const TimePoint deadline = io::read_clock() + kStopTimeout;
   for (auto& [name, process] : processes_)
     process.stop_process(SIGCONT, deadline - io::read_clock());
-  remove_marker_directory(state_directory_);
 }
 
 void LocalCluster::apply_cluster_file() {
@@ -118,14 +99,15 @@ void LocalCluster::start_node(const NodeSummary& node) {
                                          "--cluster", state_directory_ / kClusterFileName, "--keys",
                                          state_directory_ / kKeysFileName},
                            .log_file = get_log_file(node.name)};
-  const auto add_option = [&](const char* name, const std::filesystem::path& directory) {
-    std::filesystem::create_directories(directory);
-    options.arguments.insert(options.arguments.end(), {name, directory});
-  };
-  if (node.kind != "relay") add_option("--data-directory", state_directory_ / "data" / node.name);
-  if (node.kind == "directory")
-    add_option("--marker-directory",
-               std::filesystem::canonical(state_directory_ / kMarkerLinkName));
+  if (node.kind != "relay") {
+    const std::filesystem::path data_directory = state_directory_ / "data" / node.name;
+    std::filesystem::create_directories(data_directory);
+    options.arguments.insert(options.arguments.end(), {"--data-directory", data_directory});
+  }
+  if (node.kind == "directory") {
+    options.arguments.insert(options.arguments.end(),
+                             {"--marker-scope", std::filesystem::canonical(state_directory_)});
+  }
   processes_.emplace(node.name, options);
 }
 

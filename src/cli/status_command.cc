@@ -77,7 +77,11 @@ NodeReport inspect_node(const NodeSummary& node, const LocalFiles& files) {
     return {"unreachable", fmt::format("{} answers at this address", status.at("name").dump())};
   }
   if (status.value("draining", false)) return {"draining", describe_load(node, status), status};
-  if (!status.at("ready")) return {"not-ready", describe_load(node, status), status};
+  if (!status.at("ready")) {
+    const json problem = status.value("problem", json());
+    return {"not-ready",
+            problem.is_string() ? problem.get<std::string>() : describe_load(node, status), status};
+  }
   if (status.at("cluster_fingerprint") != files.cluster_fingerprint) {
     return {"stale", "runs on another cluster file", status};
   }

@@ -36,7 +36,8 @@ struct NodeContext {
   ReplicaOptions options;
   const Placement placement;
   Random& random;
-  const BootId boot_id;
+  // Changes when the node finds that it was rolled back.
+  BootId boot_id;
   const TimePoint start_time;
   // The time of the Replica call that is running.
   TimePoint now;

@@ -25,6 +25,7 @@ struct MessageHeader {
   BootId boot_id = 0;
   // Spreading the counter keeps a proposer's first ballot above the others' promises.
   uint64_t counter = 0;
+  uint64_t durable_position = 0;
 };
 
 struct [[gnu::packed]] Credential {
@@ -106,7 +107,8 @@ void PeerNetwork::send_to_slots(const Shard& shard, unsigned slot_mask, MessageT
 
 link::Payload PeerNetwork::encode_message(const google::protobuf::MessageLite& message) const {
   std::array<uint8_t, sizeof(MessageHeader)> header;
-  ByteWriter(header).write(MessageHeader{context_.boot_id, store_.get_counter()});
+  ByteWriter(header).write(MessageHeader{context_.boot_id, store_.get_counter(),
+                                         store_.get_positions().get_durable_position()});
   return link::Payload(header, as_bytes(message.SerializeAsString()));
 }
 
@@ -170,12 +172,34 @@ Duration PeerNetwork::get_base_rtt(const Shard& shard) const {
   return rtt;
 }
 
+size_t PeerNetwork::count_writing_peers(const Shard& shard) const {
+  return std::ranges::count_if(shard.nodes, [&](NodeIndex node) {
+    return is_voting(node, shard) && !peers_[node].is_disk_stalled;
+  });
+}
+
+bool PeerNetwork::is_available(const Shard& shard) const {
+  return shard.is_recovered &&
+         count_writing_peers(shard) + (store_.is_disk_stalled() ? 0 : 1) >= shard.get_quorum_size();
+}
+
 std::vector<PeerStatus> PeerNetwork::list_peers() const {
+  std::vector<size_t> unavailable_shard_counts(peers_.size());
+  for (const Shard& shard : context_.shards) {
+    if (is_available(shard)) continue;
+    for (const NodeIndex node : shard.nodes) ++unavailable_shard_counts[node];
+  }
   std::vector<PeerStatus> statuses;
   for (NodeIndex node = 0; node < peers_.size(); ++node) {
-    if (!peers_[node].shares_shard) continue;
-    statuses.push_back({context_.placement.node_names[node], is_reachable(node),
-                        peers_[node].has_placement_mismatch});
+    const Peer& peer = peers_[node];
+    if (!peer.shares_shard) continue;
+    // A peer that only recovers needs no operator, unless another one blocks that recovery.
+    const bool is_blocking = !is_reachable(node) || peer.is_disk_stalled;
+    statuses.push_back({.name = context_.placement.node_names[node],
+                        .is_reachable = is_reachable(node),
+                        .has_placement_mismatch = peer.has_placement_mismatch,
+                        .is_disk_stalled = is_reachable(node) && peer.is_disk_stalled,
+                        .blocked_shard_count = is_blocking ? unavailable_shard_counts[node] : 0});
   }
   return statuses;
 }
@@ -255,6 +279,7 @@ void PeerNetwork::handle_record(TimePoint now, link::Session& session, uint8_t t
     return;
   }
   store_.observe_counter(header.counter);
+  store_.get_positions().observe_peer(sender, header.boot_id, header.durable_position);
   if (type != to_integer(MessageType::kChallenge)) {
     listener_.handle_message(sender, static_cast<MessageType>(type), message);
   }
@@ -268,23 +293,30 @@ void PeerNetwork::send_challenge(NodeIndex node) {
   proto::Challenge challenge;
   challenge.set_nonce(peer.nonce);
   challenge.set_send_time_ns(Duration(context_.now - context_.start_time).count());
-  complete_challenge(challenge);
+  complete_challenge(node, challenge);
   send_message(node, MessageType::kChallenge, challenge);
 }
 
-void PeerNetwork::complete_challenge(proto::Challenge& challenge) const {
+void PeerNetwork::complete_challenge(NodeIndex destination, proto::Challenge& challenge) const {
   std::string bits((context_.shard_table.size() + 7) / 8, '\0');
   for (const Shard& shard : context_.shards) {
     if (shard.is_recovered) bits[shard.index / 8] |= static_cast<char>(1 << shard.index % 8);
   }
   challenge.set_recovered_shards(std::move(bits));
   challenge.set_placement_hash(context_.placement.hash);
+  challenge.set_is_disk_stalled(store_.is_disk_stalled());
+  *challenge.mutable_seen_position() = store_.get_positions().get_seen_position(destination);
 }
 
 void PeerNetwork::handle_challenge(NodeIndex sender, BootId boot_id, proto::Challenge challenge) {
   Peer& peer = peers_[sender];
   peer.has_placement_mismatch = challenge.placement_hash() != context_.placement.hash;
   if (peer.has_placement_mismatch) return;
+  // This precedes learning the peer's boot id, without which their votes form no quorum.
+  if (store_.detect_rollback(challenge.seen_position(), peer.boot_id != 0)) {
+    peers_[context_.placement.own_node].boot_id = context_.boot_id;
+    listener_.handle_rollback();
+  }
   if (challenge.is_answer() && challenge.nonce() == peer.nonce) {
     peer.nonce = context_.random();
 
@@ -301,10 +333,13 @@ void PeerNetwork::handle_challenge(NodeIndex sender, BootId boot_id, proto::Chal
     peer.min_rtts[0] = std::min(peer.min_rtts[0], rtt);
     if (std::exchange(peer.boot_id, boot_id) != boot_id) listener_.handle_boot_change(sender);
   }
-  if (boot_id == peer.boot_id) peer.recovered_shards = challenge.recovered_shards();
+  if (boot_id == peer.boot_id) {
+    peer.recovered_shards = challenge.recovered_shards();
+    peer.is_disk_stalled = challenge.is_disk_stalled();
+  }
   if (challenge.is_answer()) return;
   challenge.set_is_answer(true);
-  complete_challenge(challenge);
+  complete_challenge(sender, challenge);
   send_message(sender, MessageType::kChallenge, challenge);
 }
 

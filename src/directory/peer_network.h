@@ -32,6 +32,8 @@ class PeerNetwork final : private link::EndpointHandler {
     virtual void handle_message(NodeIndex sender, MessageType type, ByteView message) = 0;
     // Called before any message of the new boot.
     virtual void handle_boot_change(NodeIndex node) = 0;
+    // See RegisterStore::detect_rollback.
+    virtual void handle_rollback() = 0;
   };
 
   PeerNetwork(NodeContext& context, RegisterStore& store, Listener& listener, DatagramSink& sink);
@@ -63,6 +65,10 @@ class PeerNetwork final : private link::EndpointHandler {
   Duration get_retransmission_timeout(const Shard& shard) const;
   // Returns the largest round-trip time of the shard's reachable replicas, without queueing.
   Duration get_base_rtt(const Shard& shard) const;
+  // Counts the voting peers whose disks are not stalled.
+  size_t count_writing_peers(const Shard& shard) const;
+  // Whether a majority votes and has disks that are not stalled.
+  bool is_available(const Shard& shard) const;
   std::vector<PeerStatus> list_peers() const;
 
   void handle_datagram(const SocketAddress& source, MutableBytes datagram);
@@ -88,6 +94,7 @@ class PeerNetwork final : private link::EndpointHandler {
     std::array<Duration, 2> min_rtts{Duration::max(), Duration::max()};
     TimePoint rtt_period_end;
     bool has_placement_mismatch = false;
+    bool is_disk_stalled = false;
     std::string recovered_shards;
   };
 
@@ -100,7 +107,7 @@ class PeerNetwork final : private link::EndpointHandler {
   void send_payload(NodeIndex destination, MessageType type, const link::Payload& payload,
                     Duration max_delay);
   void send_challenge(NodeIndex node);
-  void complete_challenge(proto::Challenge& challenge) const;
+  void complete_challenge(NodeIndex destination, proto::Challenge& challenge) const;
   void handle_challenge(NodeIndex sender, BootId boot_id, proto::Challenge challenge);
 
   NodeContext& context_;

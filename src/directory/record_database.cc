@@ -41,8 +41,8 @@ struct RecordDatabase::WriteStatements {
 };
 
 RecordDatabase::RecordDatabase(const std::filesystem::path& data_directory,
-                               const std::filesystem::path& marker_path, StoredState& state)
-    : path_(data_directory / "directory.sqlite"), marker_(marker_path) {
+                               const std::string& marker_name, StoredState& state)
+    : path_(data_directory / "directory.sqlite"), marker_(marker_name, data_directory) {
   if (std::filesystem::create_directories(data_directory)) {
     // The records hold the members' incarnations, which are credentials.
     std::filesystem::permissions(data_directory, std::filesystem::perms::owner_all);

@@ -26,8 +26,8 @@ class RecordDatabase {
  public:
   // Opens or creates the database and fills `state`. What is readable of a damaged database is kept
   // and reported as not current. Throws std::runtime_error.
-  RecordDatabase(const std::filesystem::path& data_directory,
-                 const std::filesystem::path& marker_path, StoredState& state);
+  RecordDatabase(const std::filesystem::path& data_directory, const std::string& marker_name,
+                 StoredState& state);
   ~RecordDatabase();
 
   // Returns once `writes` is durable. After an exception the object must be destroyed, and the
@@ -35,6 +35,7 @@ class RecordDatabase {
   void write_transaction(const std::vector<StorageWrite>& writes);
   // Describes the damage that opening found. Empty if there was none.
   const std::string& get_damage() const { return damage_; }
+  const RestartMarker& get_marker() const { return marker_; }
 
  private:
   struct WriteStatements;

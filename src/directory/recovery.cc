@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
+#include "directory/shard_copy.h"
+
 namespace listcast::directory {
 namespace {
 
-// A chunk holds at least one register, which fits a link record by itself.
-constexpr size_t kChunkSize = 24 * 1024;
-constexpr size_t kEntryOverhead = 40;
 constexpr size_t kMaxWindowSize = 64;
 // How soon a lost chunk, or a donor that has become reachable or recovered, is noticed.
 constexpr Duration kCheckInterval = 50ms;
@@ -18,13 +17,18 @@ Recovery::Recovery(NodeContext& context, RegisterStore& store, PeerNetwork& netw
     : context_(context),
       store_(store),
       network_(network),
-      windows_(context.placement.node_names.size()),
-      deadline_(context.now) {
-  for (Shard& shard : context.shards) {
+      windows_(context.placement.node_names.size()) {
+  start_copies();
+}
+
+void Recovery::start_copies() {
+  copies_.clear();
+  deadline_ = context_.now;
+  for (Shard& shard : context_.shards) {
     if (shard.is_recovered) continue;
     ShardCopy& copy = copies_.emplace_back(ShardCopy{&shard});
     for (const NodeIndex node : shard.nodes) {
-      if (node != context.placement.own_node) copy.transfers.push_back({node, context.random()});
+      if (node != context_.placement.own_node) copy.transfers.push_back({node, context_.random()});
     }
   }
 }
@@ -32,28 +36,8 @@ Recovery::Recovery(NodeContext& context, RegisterStore& store, PeerNetwork& netw
 void Recovery::handle_copy_request(NodeIndex sender, const Shard& shard,
                                    const proto::CopyRequest& request) {
   if (!store_.is_placement_durable()) return;
-  proto::CopyChunk chunk;
-  chunk.set_shard(shard.index);
-  chunk.set_nonce(request.nonce());
-  chunk.set_after_name(request.after_name());
-  chunk.set_is_recovered(shard.is_recovered);
-  chunk.set_purge_floor(shard.purge_floor);
-  chunk.set_counter(store_.get_counter());
-  size_t size = 0;
-  auto iterator = shard.registers.upper_bound(request.after_name());
-  for (; iterator != shard.registers.end(); ++iterator) {
-    const auto& [call_name, entry] = *iterator;
-    if (entry.value == nullptr) continue;
-    std::string value = entry.value->SerializeAsString();
-    size += call_name.size() + value.size() + kEntryOverhead;
-    if (size > kChunkSize && chunk.entries_size() > 0) break;
-    proto::CopyChunk::Entry& copy = *chunk.add_entries();
-    copy.set_call_name(call_name);
-    entry.accepted.encode(*copy.mutable_accepted());
-    copy.set_value(std::move(value));
-  }
-  chunk.set_is_last(iterator == shard.registers.end());
-  network_.send_message(sender, MessageType::kCopyChunk, chunk);
+  network_.send_message(sender, MessageType::kCopyChunk,
+                        build_copy_chunk(shard, request, store_.get_counter()));
 }
 
 void Recovery::handle_copy_chunk(NodeIndex sender, Shard& shard, const proto::CopyChunk& chunk) {
@@ -68,15 +52,8 @@ void Recovery::handle_copy_chunk(NodeIndex sender, Shard& shard, const proto::Co
   // Promising the donor's whole counter range covers each of its promises.
   store_.observe_counter(chunk.counter());
   shard.promised_counter = std::max(shard.promised_counter, chunk.counter());
-  store_.raise_purge_floor(shard, chunk.purge_floor());
-  for (const proto::CopyChunk::Entry& entry : chunk.entries()) {
-    transfer->after_name = entry.call_name();
-    const Ballot ballot = Ballot::decode(entry.accepted());
-    const Register* known = shard.find_register(entry.call_name());
-    if (known != nullptr && known->accepted >= ballot) continue;
-    if (ValuePointer value = parse_value(entry.value()))
-      store_.adopt_value(shard, entry.call_name(), ballot, std::move(value));
-  }
+  adopt_copy_chunk(store_, shard, chunk);
+  if (!chunk.entries().empty()) transfer->after_name = chunk.entries().rbegin()->call_name();
   transfer->timeout = kNever;
   transfer->is_complete = chunk.is_last();
   transfer->is_donor_recovered &= chunk.is_recovered();

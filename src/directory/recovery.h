@@ -14,6 +14,8 @@ class Recovery {
  public:
   Recovery(NodeContext& context, RegisterStore& store, PeerNetwork& network);
 
+  // Starts to copy every shard that is not recovered, from the beginning.
+  void start_copies();
   void handle_copy_request(NodeIndex sender, const Shard& shard, const proto::CopyRequest& request);
   void handle_copy_chunk(NodeIndex sender, Shard& shard, const proto::CopyChunk& chunk);
   void handle_boot_change(NodeIndex node);

@@ -12,6 +12,9 @@ constexpr std::string_view kCallKeyPrefix = "call/";
 // At 10,000 ballots per second the ceiling is written about once a minute.
 constexpr uint64_t kCeilingStep = 1 << 20;
 constexpr size_t kMaxWaitingCallbackCount = 100'000;
+constexpr Duration kIdleWriteInterval = 1s;
+// With a join's round trips, a longer write exceeds the 3 s in which a client reports an outcome.
+constexpr Duration kMaxWriteDelay = 2s;
 
 std::string make_shard_key(uint32_t index) {
   return fmt::format("shard/{}", index);
@@ -26,7 +29,10 @@ void replace_value(NodeContext& context, Register& entry, ValuePointer value) {
 }  // namespace
 
 RegisterStore::RegisterStore(NodeContext& context, const StoredState& state, Storage& storage)
-    : context_(context), storage_(storage), is_stored_as_recovered_(context.shard_table.size()) {
+    : context_(context),
+      storage_(storage),
+      positions_(context),
+      is_stored_as_recovered_(context.shard_table.size()) {
   load_state(state);
   for (Shard& shard : context_.shards) {
     shard.promised_counter = counter_;
@@ -60,6 +66,7 @@ void RegisterStore::load_state(const StoredState& state) {
           "one added node");
     }
     counter_ = node.counter_ceiling();
+    positions_.load_positions(node);
   }
   for (Shard& shard : context_.shards) {
     if (proto::StoredShard stored; parse_entry(make_shard_key(shard.index), stored)) {
@@ -92,6 +99,7 @@ void RegisterStore::load_state(const StoredState& state) {
   }
   for (Shard& shard : context_.shards) {
     shard.is_recovered &= is_current;
+    has_skipped_recovery_ |= shard.is_recovered;
     is_stored_as_recovered_[shard.index] = shard.is_recovered;
   }
 }
@@ -167,10 +175,28 @@ void RegisterStore::raise_purge_floor(Shard& shard, uint64_t purge_floor) {
 void RegisterStore::mark_recovered(Shard& shard, std::function<void()> handle_recovered) {
   is_stored_as_recovered_[shard.index] = true;
   dirty_shards_.insert(shard.index);
-  run_when_durable([&shard, callback = std::move(handle_recovered)] {
-    shard.is_recovered = true;
-    callback();
-  });
+  run_when_durable(
+      [this, &shard, boot_id = context_.boot_id, callback = std::move(handle_recovered)] {
+        if (boot_id != context_.boot_id) return;
+        shard.is_recovered = true;
+        callback();
+      });
+}
+
+bool RegisterStore::detect_rollback(const proto::SeenPosition& seen, bool was_checked) {
+  if (!positions_.adopt_lost_position(seen)) return false;
+  is_node_dirty_ = true;
+  // The recovery that followed the start covers whatever the disk had lost by then.
+  if (!has_skipped_recovery_ && !was_checked && seen.boot_id() != context_.boot_id) return false;
+  has_skipped_recovery_ = false;
+  ++context_.counters.rollback_count;
+  // The fence then discounts the votes that were lost.
+  context_.boot_id = context_.random() | 1;
+  for (Shard& shard : context_.shards) {
+    is_stored_as_recovered_[shard.index] = shard.is_recovered = false;
+    dirty_shards_.insert(shard.index);
+  }
+  return true;
 }
 
 void RegisterStore::run_when_durable(std::function<void()> callback) {
@@ -179,8 +205,23 @@ void RegisterStore::run_when_durable(std::function<void()> callback) {
   waiting_callbacks_.emplace_back(sequence, std::move(callback));
 }
 
-bool RegisterStore::is_stalled() const {
+bool RegisterStore::is_backlog_full() const {
   return waiting_callbacks_.size() >= kMaxWaitingCallbackCount;
+}
+
+Duration RegisterStore::get_write_delay() const {
+  if (started_sequence_ == completed_sequence_) return batch_duration_;
+  return std::max<Duration>(batch_duration_, context_.now - batch_start_time_);
+}
+
+bool RegisterStore::is_disk_stalled() const {
+  return get_write_delay() > kMaxWriteDelay;
+}
+
+void RegisterStore::handle_timeout() {
+  sample_counter();
+  is_node_dirty_ |= started_sequence_ == completed_sequence_ &&
+                    context_.now >= batch_start_time_ + kIdleWriteInterval;
 }
 
 bool RegisterStore::has_startable_batch() const {
@@ -191,13 +232,13 @@ void RegisterStore::start_batch() {
   if (!has_startable_batch()) return;
   std::vector<StorageWrite> writes;
   for (std::string& key : std::exchange(moved_keys_, {})) writes.push_back({std::move(key)});
-  if (std::exchange(is_node_dirty_, false)) {
-    proto::StoredNode node;
-    node.set_name(context_.options.node_name);
-    node.set_placement_hash(context_.placement.hash);
-    node.set_counter_ceiling(ceiling_);
-    writes.push_back({std::string(kNodeKey), node.SerializeAsString()});
-  }
+  is_node_dirty_ = false;
+  proto::StoredNode node;
+  node.set_name(context_.options.node_name);
+  node.set_placement_hash(context_.placement.hash);
+  node.set_counter_ceiling(ceiling_);
+  positions_.start_batch(!dirty_registers_.empty(), node);
+  writes.push_back({std::string(kNodeKey), node.SerializeAsString()});
   for (const uint32_t index : std::exchange(dirty_shards_, {})) {
     proto::StoredShard stored;
     stored.set_purge_floor(context_.find_shard(index)->purge_floor);
@@ -214,11 +255,16 @@ void RegisterStore::start_batch() {
     stored.set_value(entry->value->SerializeAsString());
     write.value = stored.SerializeAsString();
   }
+  batch_start_time_ = context_.now;
   storage_.write_batch(++started_sequence_, std::move(writes));
 }
 
 void RegisterStore::handle_write_completion(uint64_t sequence) {
-  completed_sequence_ = std::clamp(sequence, completed_sequence_, started_sequence_);
+  // Only one batch is in progress at a time.
+  if (sequence <= completed_sequence_) return;
+  completed_sequence_ = started_sequence_;
+  batch_duration_ = context_.now - batch_start_time_;
+  positions_.complete_batch();
   while (!waiting_callbacks_.empty() && waiting_callbacks_.front().first <= completed_sequence_) {
     const std::function<void()> callback = std::move(waiting_callbacks_.front().second);
     waiting_callbacks_.pop_front();

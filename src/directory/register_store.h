@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 
+#include "directory/durable_positions.h"
 #include "directory/node_context.h"
 #include "directory/storage.h"
 
@@ -26,8 +27,6 @@ class RegisterStore {
   // Returns a counter that this process had reached `age` ago, or 0. It tells the age of a version
   // without a wall clock. `age` is at most three purge intervals.
   uint64_t get_past_counter(Duration age) const;
-  // Call it a few times per second.
-  void sample_counter();
   // Whether a restart would keep a promise of `counter`, with no further write.
   bool is_promise_durable(uint64_t counter) const { return counter <= durable_ceiling_; }
   // Whether a restart would refuse the previous placement.
@@ -41,21 +40,38 @@ class RegisterStore {
   // Sets shard.is_recovered, then calls `handle_recovered`, once all adopted state is durable.
   void mark_recovered(Shard& shard, std::function<void()> handle_recovered);
 
+  DurablePositions& get_positions() { return positions_; }
+  // Handles what a peer has seen of this node. `was_checked` says that the peer has reported it
+  // before. Returns true if the node was rolled back: it then has a new boot id and no recovered
+  // shard.
+  bool detect_rollback(const proto::SeenPosition& seen, bool was_checked);
+
   // Calls `callback`, possibly at once, when every change made so far is durable.
   void run_when_durable(std::function<void()> callback);
   // Whether so many callbacks wait for the disk that the node should stop voting.
-  bool is_stalled() const;
+  bool is_backlog_full() const;
+  // Returns how long the latest batch took, or the one in progress if that has taken longer. An
+  // idle node writes one per second.
+  Duration get_write_delay() const;
+  // Whether that delay is too long for this node's vote to save a change in time.
+  bool is_disk_stalled() const;
+  // Call it a few times per second.
+  void handle_timeout();
   bool has_startable_batch() const;
   void start_batch();
   void handle_write_completion(uint64_t sequence);
 
  private:
   void load_state(const StoredState& state);
+  void sample_counter();
   void mark_dirty(const Shard& shard, const std::string& call_name);
   bool has_changes() const;
 
   NodeContext& context_;
   Storage& storage_;
+  DurablePositions positions_;
+  // Whether the disk was trusted at the start, and no recovery has followed.
+  bool has_skipped_recovery_ = false;
   uint64_t counter_ = 0;
   std::deque<std::pair<TimePoint, uint64_t>> counter_samples_;
   // Promises stay below the ceiling, so that a prepare rarely waits for the disk.
@@ -71,6 +87,8 @@ class RegisterStore {
   std::set<std::pair<uint32_t, std::string>> dirty_registers_;
   uint64_t started_sequence_ = 0;
   uint64_t completed_sequence_ = 0;
+  TimePoint batch_start_time_;
+  Duration batch_duration_{};
   std::deque<std::pair<uint64_t, std::function<void()>>> waiting_callbacks_;
 };
 

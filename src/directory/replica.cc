@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "directory/acceptor.h"
+#include "directory/anti_entropy.h"
 #include "directory/client_service.h"
 #include "directory/purger.h"
 #include "directory/recovery.h"
@@ -56,6 +57,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         presence_(context_),
         acceptor_(context_, store_, network_, presence_),
         recovery_(context_, store_, network_),
+        anti_entropy_(context_, store_, network_),
         learner_(context_, store_, network_, *this),
         proposer_(context_, store_, network_, learner_),
         purger_(context_, store_, network_, acceptor_, proposer_, presence_),
@@ -71,9 +73,10 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   }
 
   void handle_timeout() {
-    store_.sample_counter();
+    store_.handle_timeout();
     purger_.handle_timeout();
     recovery_.handle_timeout();
+    anti_entropy_.handle_timeout();
     learner_.handle_timeout();
     watches_.handle_timeout();
     restart_notifier_.handle_timeout();
@@ -89,9 +92,10 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   TimePoint get_next_deadline() const {
     if (network_.has_local_messages() || store_.has_startable_batch()) return context_.now;
     return std::min({purger_.get_next_deadline(), recovery_.get_next_deadline(),
-                     learner_.get_next_deadline(), watches_.get_next_deadline(),
-                     proposer_.get_next_deadline(), network_.get_next_deadline(),
-                     restart_notifier_.get_next_deadline(), clients_.get_next_deadline()});
+                     anti_entropy_.get_next_deadline(), learner_.get_next_deadline(),
+                     watches_.get_next_deadline(), proposer_.get_next_deadline(),
+                     network_.get_next_deadline(), restart_notifier_.get_next_deadline(),
+                     clients_.get_next_deadline()});
   }
 
   void reload_config(ReplicaOptions options) {
@@ -130,6 +134,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   ReplicaStatus get_status() const {
     ReplicaStatus status{.shard_count = context_.shards.size(),
                          .is_safe_to_restart = true,
+                         .write_delay = store_.get_write_delay(),
+                         .is_disk_stalled = store_.is_disk_stalled(),
                          .call_count = context_.call_count,
                          .client_session_count = clients_.get_session_count(),
                          .queued_request_count = proposer_.get_operation_count(),
@@ -137,8 +143,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
                          .counters = context_.counters};
     for (const Shard& shard : context_.shards) {
       status.recovered_shard_count += shard.is_recovered;
-      status.available_shard_count += network_.has_majority(shard);
-      status.is_safe_to_restart &= network_.count_voting_peers(shard) >= shard.get_quorum_size();
+      status.available_shard_count += network_.is_available(shard);
+      status.is_safe_to_restart &= network_.count_writing_peers(shard) >= shard.get_quorum_size();
       status.record_count += shard.registers.size();
     }
     return status;
@@ -200,6 +206,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         return dispatch_message<proto::CopyChunk>(
             sender, bytes, [&](Shard& shard, size_t, auto& chunk) {
               recovery_.handle_copy_chunk(sender, shard, chunk);
+              anti_entropy_.handle_copy_chunk(shard, chunk);
               for (const auto& entry : chunk.entries()) watches_.handle_accept(entry.call_name());
             });
       case MessageType::kDelivery:
@@ -212,6 +219,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   }
 
   void handle_boot_change(NodeIndex node) override { recovery_.handle_boot_change(node); }
+  void handle_rollback() override { recovery_.start_copies(); }
 
   std::vector<uint64_t> list_watchers(const std::string& call_name) const override {
     return watches_.list_watchers(call_name);
@@ -233,6 +241,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   Presence presence_;
   Acceptor acceptor_;
   Recovery recovery_;
+  AntiEntropy anti_entropy_;
   Learner learner_;
   Proposer proposer_;
   Purger purger_;

@@ -88,6 +88,8 @@ struct ReplicaCounters {
   // Expiries that this node proposed. One may remove several members.
   uint64_t expiry_count = 0;
   uint64_t purged_record_count = 0;
+  // Recoveries that a peer forced, because it had seen writes that this node lacked.
+  uint64_t rollback_count = 0;
 };
 
 struct PeerStatus {
@@ -95,15 +97,22 @@ struct PeerStatus {
   bool is_reachable = false;
   // Whether its cluster file places the shards differently, so that it is ignored.
   bool has_placement_mismatch = false;
+  bool is_disk_stalled = false;
+  // The unavailable shards of this node that wait for the peer.
+  size_t blocked_shard_count = 0;
 };
 
 struct ReplicaStatus {
-  // Shards with a replica here; those that have finished recovery; those of them with a majority.
+  // Shards with a replica here; those that have finished recovery; those of them with a majority
+  // whose disks are not stalled.
   size_t shard_count = 0;
   size_t recovered_shard_count = 0;
   size_t available_shard_count = 0;
-  // Whether, for every shard, the other reachable and recovered replicas form a majority.
+  // Whether, for every shard, the other replicas form such a majority.
   bool is_safe_to_restart = false;
+  // See RegisterStore for both.
+  Duration write_delay{};
+  bool is_disk_stalled = false;
   size_t call_count = 0;
   // Calls and tombstones.
   size_t record_count = 0;

@@ -1,49 +1,96 @@
 #include "directory/restart_marker.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
+#include <fmt/format.h>
+#include <sys/shm.h>
 
 #include <array>
+#include <atomic>
 #include <cstring>
-#include <fstream>
+
+#include "io/file_descriptor.h"
+#include "topology/topology.h"
 
 namespace listcast::directory {
+namespace {
 
-RestartMarker::RestartMarker(const std::filesystem::path& path)
-    : file_(io::check_system_call(
-          ::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600),
-          "cannot open the restart marker " + path.string())) {
-  struct stat status {};
-  io::check_system_call(::fstat(file_.get(), &status), "fstat " + path.string());
-  if (status.st_uid != ::geteuid() || (status.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
-    throw std::runtime_error("other users can write the restart marker " + path.string());
+constexpr uint64_t kMagicNumber = 0x747361637473696c;  // "listcast"
+constexpr int kMode = 0600;
+
+bool is_private(const shmid_ds& status) {
+  return status.shm_perm.cuid == ::geteuid() && (status.shm_perm.mode & 0777) == kMode;
+}
+
+// Returns null on failure.
+void* attach_segment(int segment_id, int flags) {
+  void* address = ::shmat(segment_id, nullptr, flags);
+  return reinterpret_cast<intptr_t>(address) == -1 ? nullptr : address;
+}
+
+}  // namespace
+
+// The kernel fills a new segment with zeros.
+struct RestartMarker::Segment {
+  std::atomic<uint64_t> magic_number;
+  std::atomic<uint64_t> transaction_id;
+  // Null-terminated.
+  std::array<char, 4000> data_directory;
+};
+
+RestartMarker::RestartMarker(const std::string& name, const std::filesystem::path& data_directory) {
+  // Two nodes whose keys collide overwrite each other's random ids, and so only recover more often.
+  const auto key =
+      static_cast<key_t>(topology::hash_call_name(fmt::format("{} {}", ::geteuid(), name)) | 1);
+  const int segment_id = ::shmget(key, sizeof(Segment), IPC_CREAT | kMode);
+  shmid_ds status{};
+  if (segment_id < 0 || ::shmctl(segment_id, IPC_STAT, &status) != 0) {
+    error_ = fmt::format("shmget failed: {}", std::strerror(errno));
+    return;
   }
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> machine_boot_id_;
+  if (!is_private(status)) {
+    error_ = fmt::format("other users can write shared memory segment {}", segment_id);
+    return;
+  }
+  const std::string path = std::filesystem::absolute(data_directory);
+  segment_ = static_cast<Segment*>(attach_segment(segment_id, 0));
+  io::check_system_call(segment_ == nullptr ? -1 : 0, "cannot attach the restart marker");
+  segment_->data_directory.fill(0);
+  path.copy(segment_->data_directory.data(), segment_->data_directory.size() - 1);
+  segment_->magic_number = kMagicNumber;
+  erase_orphaned_segments();
+}
+
+RestartMarker::~RestartMarker() {
+  if (segment_ != nullptr) ::shmdt(segment_);
 }
 
 std::optional<uint64_t> RestartMarker::read_transaction_id() const {
-  std::array<char, 128> buffer{};
-  const ssize_t size = ::pread(file_.get(), buffer.data(), buffer.size(), 0);
-  uint64_t id = 0;
-  if (size < static_cast<ssize_t>(sizeof(id)) ||
-      std::string_view(buffer.data(), size).substr(sizeof(id)) != machine_boot_id_) {
-    return std::nullopt;
-  }
-  std::memcpy(&id, buffer.data(), sizeof(id));
-  return id;
+  const uint64_t id = segment_ != nullptr ? segment_->transaction_id.load() : 0;
+  return id != 0 ? std::optional(id) : std::nullopt;
 }
 
 void RestartMarker::write_transaction_id(uint64_t id) {
-  const std::string content =
-      std::string(reinterpret_cast<const char*>(&id), sizeof(id)) + machine_boot_id_;
-  if (io::check_system_call(::pwrite(file_.get(), content.data(), content.size(), 0),
-                            "cannot write the restart marker") != std::ssize(content)) {
-    throw std::runtime_error("cannot write the restart marker: short write");
-  }
+  if (segment_ != nullptr) segment_->transaction_id = id;
 }
 
-void RestartMarker::clear() {
-  io::check_system_call(::ftruncate(file_.get(), 0), "cannot clear the restart marker");
+// A machine has 4,096 segments by default, which short-lived clusters would otherwise use up.
+void RestartMarker::erase_orphaned_segments() {
+  shm_info usage{};
+  const int last_index = ::shmctl(0, SHM_INFO, reinterpret_cast<shmid_ds*>(&usage));
+  for (int index = 0; index <= last_index; ++index) {
+    shmid_ds status{};
+    const int segment_id = ::shmctl(index, SHM_STAT, &status);
+    if (segment_id < 0 || !is_private(status) || status.shm_segsz != sizeof(Segment) ||
+        status.shm_nattch != 0) {
+      continue;
+    }
+    const auto* segment = static_cast<const Segment*>(attach_segment(segment_id, SHM_RDONLY));
+    if (segment == nullptr) continue;
+    if (segment->magic_number == kMagicNumber &&
+        ::access(segment->data_directory.data(), F_OK) != 0 && errno == ENOENT) {
+      ::shmctl(segment_id, IPC_RMID, nullptr);
+    }
+    ::shmdt(segment);
+  }
 }
 
 }  // namespace listcast::directory

@@ -2,27 +2,38 @@
 
 #include <filesystem>
 #include <optional>
-
-#include "io/file_descriptor.h"
+#include <string>
 
 namespace listcast::directory {
 
-// A small file outside the data directory that names the latest durable transaction. It survives a
-// restart of the process and not of the machine, so a disk that matches it is provably current.
+// Names the latest durable transaction, in a System V shared memory segment. The kernel keeps it
+// across restarts of the process and not of the machine, and no backup of files contains it, so a
+// disk that matches it is provably current.
 class RestartMarker {
  public:
-  // Opens or creates the file. Throws std::runtime_error if another user could have written it.
-  explicit RestartMarker(const std::filesystem::path& path);
+  // Opens or creates this user's marker called `name`, and erases those of the user's other markers
+  // whose data directory no longer exists. Throws std::system_error if an existing marker cannot be
+  // opened, because it would become outdated.
+  RestartMarker(const std::string& name, const std::filesystem::path& data_directory);
+  ~RestartMarker();
+  RestartMarker(const RestartMarker&) = delete;
+  RestartMarker& operator=(const RestartMarker&) = delete;
 
   // Returns nothing if no id was written since the machine started.
   std::optional<uint64_t> read_transaction_id() const;
+  // `id` is not 0.
   void write_transaction_id(uint64_t id);
-  void clear();
+  void clear() { write_transaction_id(0); }
+  // Not empty if the kernel provides no segment. The marker then holds no id, which is safe.
+  const std::string& get_error() const { return error_; }
 
  private:
-  io::FileDescriptor file_;
-  // The kernel's boot id. It makes the marker safe on a persistent file system as well.
-  std::string machine_boot_id_;
+  struct Segment;
+
+  static void erase_orphaned_segments();
+
+  Segment* segment_ = nullptr;
+  std::string error_;
 };
 
 }  // namespace listcast::directory

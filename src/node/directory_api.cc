@@ -34,7 +34,7 @@ struct CounterField {
 };
 
 // /v1/status names each NAME_count, and /metrics listcast_directory_NAME_total.
-constexpr std::array<CounterField, 11> kCounterFields = {{
+constexpr std::array<CounterField, 12> kCounterFields = {{
     {"request", "Client requests, polls included.", &ReplicaCounters::request_count},
     {"poll", "Polls and roster acknowledgements.", &ReplicaCounters::poll_count},
     {"acknowledged_change", "Changes acknowledged.", &ReplicaCounters::acknowledged_change_count},
@@ -47,6 +47,7 @@ constexpr std::array<CounterField, 11> kCounterFields = {{
     {"pushed_roster", "Rosters pushed to clients.", &ReplicaCounters::pushed_roster_count},
     {"expiry", "Removals of silent members.", &ReplicaCounters::expiry_count},
     {"purged_record", "Records erased.", &ReplicaCounters::purged_record_count},
+    {"rollback", "Recoveries that a peer forced.", &ReplicaCounters::rollback_count},
 }};
 
 json format_roster(const membership::Roster& roster) {
@@ -74,18 +75,43 @@ json format_roster(const membership::Roster& roster) {
           {"members", members}};
 }
 
+// Names each peer that an unavailable shard waits for, and what the operator has to run.
+std::string describe_blocking_peers(const directory::ReplicaStatus& replica) {
+  std::string text;
+  for (const directory::PeerStatus& peer : replica.peers) {
+    if (peer.blocked_shard_count == 0) continue;
+    text += fmt::format("; {} blocks {} shards: ", peer.name, peer.blocked_shard_count);
+    if (peer.has_placement_mismatch) {
+      text += "it has another shard placement, so give both nodes the same cluster file";
+    } else if (peer.is_disk_stalled) {
+      text += "its disk is stalled, so repair or replace that disk";
+    } else {
+      text += fmt::format(
+          "it is unreachable, so run `systemctl start listcast-directory@{0}` or, if its machine "
+          "is lost, `listcast cluster move-directory {0} NEW_HOST`",
+          peer.name);
+    }
+  }
+  return text;
+}
+
 std::optional<std::string> check_readiness(const DirectoryNodeStatus& status) {
   const directory::ReplicaStatus& replica = status.replica;
   if (!status.storage_error.empty()) return "storage failed: " + status.storage_error;
-  if (replica.recovered_shard_count < replica.shard_count) {
-    return fmt::format("recovering: {} of {} shards are recovered", replica.recovered_shard_count,
-                       replica.shard_count);
+  std::string problem;
+  if (replica.is_disk_stalled) {
+    problem = fmt::format("the disk is stalled: a write has taken {:.1f} s",
+                          to_seconds(replica.write_delay));
+  } else if (replica.recovered_shard_count < replica.shard_count) {
+    problem = fmt::format("recovering: {} of {} shards are recovered",
+                          replica.recovered_shard_count, replica.shard_count);
+  } else if (replica.available_shard_count < replica.shard_count) {
+    problem = fmt::format("{} of {} shards have a majority", replica.available_shard_count,
+                          replica.shard_count);
+  } else {
+    return std::nullopt;
   }
-  if (replica.available_shard_count < replica.shard_count) {
-    return fmt::format("{} of {} shards have a majority", replica.available_shard_count,
-                       replica.shard_count);
-  }
-  return std::nullopt;
+  return problem + describe_blocking_peers(replica);
 }
 
 json format_status(const DirectoryNodeStatus& status) {
@@ -94,7 +120,9 @@ json format_status(const DirectoryNodeStatus& status) {
   for (const directory::PeerStatus& peer : replica.peers) {
     peers.push_back({{"name", peer.name},
                      {"reachable", peer.is_reachable},
-                     {"placement_mismatch", peer.has_placement_mismatch}});
+                     {"placement_mismatch", peer.has_placement_mismatch},
+                     {"disk_stalled", peer.is_disk_stalled},
+                     {"blocked_shard_count", peer.blocked_shard_count}});
   }
   json counters = {{"storage_failure_count", status.storage_failure_count},
                    {"client_overflow_count", status.client_overflow_count},
@@ -108,6 +136,7 @@ json format_status(const DirectoryNodeStatus& status) {
           {"ready", !problem},
           {"problem", problem ? json(*problem) : json()},
           {"safe_to_restart", replica.is_safe_to_restart},
+          {"write_delay_seconds", to_seconds(replica.write_delay)},
           {"cluster_fingerprint", status.cluster_fingerprint},
           {"keys_fingerprint", status.keys_fingerprint},
           {"shard_count", replica.shard_count},
@@ -128,13 +157,21 @@ void write_metrics(const DirectoryNodeStatus& status, admin::MetricsWriter& writ
   };
   add_gauge("shards", "Shards with a replica on this node.", replica.shard_count);
   add_gauge("recovered_shards", "Shards that vote.", replica.recovered_shard_count);
-  add_gauge("available_shards", "Shards with a majority.", replica.available_shard_count);
+  add_gauge("available_shards", "Shards with a majority that can write.",
+            replica.available_shard_count);
   add_gauge("safe_to_restart", "1 if no shard needs this node.", replica.is_safe_to_restart);
   add_gauge("calls", "Calls stored on this node.", replica.call_count);
   add_gauge("records", "Calls and tombstones.", replica.record_count);
   add_gauge("client_sessions", "Connected clients.", replica.client_session_count);
   add_gauge("queued_requests", "Requests in progress.", replica.queued_request_count);
+  add_gauge("disk_stalled", "1 if a write takes over 2 s.", replica.is_disk_stalled);
+  writer.add_gauge("listcast_directory_write_delay_seconds",
+                   "Duration of the latest synced write, or of the unfinished one.",
+                   to_seconds(replica.write_delay));
   for (const directory::PeerStatus& peer : replica.peers) {
+    writer.add_gauge("listcast_directory_blocked_shards",
+                     "Unavailable shards that wait for the peer.", peer.blocked_shard_count,
+                     {{"peer", peer.name}});
     writer.add_gauge("listcast_directory_peer_reachable", "1 if the peer answers.",
                      peer.is_reachable, {{"peer", peer.name}});
   }

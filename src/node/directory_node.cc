@@ -63,17 +63,15 @@ auto get_listen_addresses(const cluster::DirectoryNode& node) {
 // The replica, sockets, storage thread, HTTP API and signals of one directory process.
 class DirectoryNode {
  public:
-  DirectoryNode(const NodeOptions& options, const std::filesystem::path& marker_directory)
+  DirectoryNode(const NodeOptions& options, const std::string& marker_scope)
       : options_(options),
         config_(load_config(options)),
         // The name does not depend on the data directory, so that switching back to an earlier
         // data directory counts as an old disk.
-        marker_path_(marker_directory / fmt::format("listcast-{}-{}-{}.marker", ::geteuid(),
-                                                    config_.cluster->name, options.name)),
+        marker_name_(fmt::format("{} {} {}", config_.cluster->name, options.name, marker_scope)),
         client_socket_(get_own_node(config_).client_address.get_listen_address(),
                        kClientSocketOptions),
         peer_socket_(get_own_node(config_).peer_address.get_listen_address(), kPeerSocketOptions) {
-    std::filesystem::create_directories(marker_directory);
     describe_config();
     start_replica();
     loop_.add_reader(signals_.get_descriptor(), [this] { handle_signal(); });
@@ -133,7 +131,10 @@ class DirectoryNode {
   void start_replica() {
     directory::StoredState state;
     auto database =
-        std::make_unique<directory::RecordDatabase>(options_.data_directory, marker_path_, state);
+        std::make_unique<directory::RecordDatabase>(options_.data_directory, marker_name_, state);
+    if (const std::string& error = database->get_marker().get_error(); !error.empty()) {
+      spdlog::warn("there is no restart marker, so every restart needs a recovery: {}", error);
+    }
     if (!database->get_damage().empty()) {
       spdlog::error("the database was damaged and has been rebuilt: {}", database->get_damage());
     }
@@ -271,6 +272,10 @@ class DirectoryNode {
     std::string summary =
         fmt::format("{} of {} shards are recovered and {} have a majority",
                     status.recovered_shard_count, status.shard_count, status.available_shard_count);
+    if (status.is_disk_stalled) summary += "; the disk is stalled";
+    if (status.counters.rollback_count > 0 && status.recovered_shard_count < status.shard_count) {
+      summary += "; a peer has seen writes that this node lacks, so it was rolled back";
+    }
     for (const directory::PeerStatus& peer : status.peers) {
       if (peer.is_reachable) continue;
       summary += fmt::format(
@@ -284,7 +289,7 @@ class DirectoryNode {
   io::SignalReader signals_{SIGHUP, SIGINT, SIGTERM};
   io::EventLoop loop_;
   directory::ReplicaOptions config_;
-  const std::filesystem::path marker_path_;
+  const std::string marker_name_;
   SystemRandom random_;
   io::UdpSocket client_socket_;
   io::UdpSocket peer_socket_;
@@ -303,10 +308,10 @@ class DirectoryNode {
 
 }  // namespace
 
-void run_directory(const NodeOptions& options, const std::filesystem::path& marker_directory) {
+void run_directory(const NodeOptions& options, const std::string& marker_scope) {
   // A file size limit then fails the write, as a full disk does.
   std::signal(SIGXFSZ, SIG_IGN);
-  DirectoryNode(options, marker_directory).run();
+  DirectoryNode(options, marker_scope).run();
 }
 
 }  // namespace listcast::node

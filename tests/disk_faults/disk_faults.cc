@@ -1,6 +1,7 @@
 // A preloaded library that makes SQLite's disk fail while a file exists in DISK_FAULT_DIRECTORY:
 //   full   writes fail with ENOSPC
 //   sync   fdatasync and fsync fail with EIO
+//   hang   all three block
 #include <dlfcn.h>
 #include <unistd.h>
 
@@ -10,12 +11,17 @@
 
 namespace {
 
+bool has_fault(const char* fault_name) {
+  const char* directory = std::getenv("DISK_FAULT_DIRECTORY");
+  return directory != nullptr &&
+         access((std::string(directory) + "/" + fault_name).c_str(), F_OK) == 0;
+}
+
 template <typename Result, typename... Arguments>
 Result call_unless_faulty(const char* function_name, const char* fault_name, int error,
                           Arguments... arguments) {
-  const char* directory = std::getenv("DISK_FAULT_DIRECTORY");
-  if (directory != nullptr &&
-      access((std::string(directory) + "/" + fault_name).c_str(), F_OK) == 0) {
+  while (has_fault("hang")) usleep(10'000);
+  if (has_fault(fault_name)) {
     errno = error;
     return -1;
   }

@@ -1,11 +1,13 @@
-"""Directory processes whose disks fail, fill up or hold damaged records."""
+"""Directory processes whose disks fail, hang, fill up, are restored or hold damaged records."""
 
+import shutil
 import signal
+from pathlib import Path
 
 import pytest
 
 import listcast
-from harness.local_cluster import BUILD_DIRECTORY, wait_until
+from harness.local_cluster import BUILD_DIRECTORY, Cluster, wait_until
 
 NODES = [f"site-{index}-directory-0" for index in range(3)]
 
@@ -24,16 +26,75 @@ def read_identities(cluster, node):
     return [member["identity"] for member in cluster.fetch_json(node, "/v1/calls/call")["members"]]
 
 
+def restart_with_disk_faults(cluster: Cluster, node: str, fault_directory: Path) -> None:
+    cluster.stop_node(node)
+    preload = BUILD_DIRECTORY / "lib" / "libdisk_faults.so"
+    environment = {"LD_PRELOAD": str(preload), "DISK_FAULT_DIRECTORY": str(fault_directory)}
+    cluster.start_node(node, environment=environment)
+    cluster.wait_until_ready()
+
+
+def list_open_directories(cluster: Cluster, node: str) -> set[Path]:
+    """Returns the directories of all files that the node has open, apart from its log."""
+    descriptors = Path(f"/proc/{cluster.processes[node].pid}/fd").iterdir()
+    files = {path.resolve() for path in descriptors if path.is_file()}
+    return {path.parent for path in files - {cluster.get_log_file(node).resolve()}}
+
+
+def test_restore_of_every_file_loses_no_change(
+    own_cluster: Cluster, context: listcast.Context, tmp_path: Path
+) -> None:
+    cluster = own_cluster
+    restored, lagging, current = NODES
+    join_call(cluster, context, "ann")
+    directories = list_open_directories(cluster, restored)
+    assert all(path.is_relative_to(cluster.directory.resolve()) for path in directories)
+    cluster.processes[restored].send_signal(signal.SIGSTOP)
+    backups = {path: shutil.copytree(path, tmp_path / "backup" / path.name) for path in directories}
+    cluster.processes[restored].send_signal(signal.SIGCONT)
+    cluster.stop_node(lagging, signal.SIGKILL)
+    cluster.wait_until_ready(restored, current)
+    join_call(cluster, context, "bob")
+    cluster.run_command("call", "kick", "call", "ann")
+
+    for node in (restored, current):
+        cluster.stop_node(node, signal.SIGKILL)
+    for path, backup in backups.items():
+        shutil.rmtree(path)
+        shutil.copytree(backup, path)
+    for node in (restored, lagging):
+        cluster.start_node(node)
+    wait_until(
+        lambda: f"recovered; {current} blocks 64 shards: it is unreachable"
+        in cluster.run_command("status", restored, exit_code=None).stdout
+    )
+    assert f"move-directory {current}" in cluster.run_command("status", exit_code=None).stdout
+
+    cluster.start_all()
+    cluster.stop_node(current, signal.SIGKILL)
+    assert read_identities(cluster, restored) == ["bob"]
+
+
+def test_idle_node_with_a_hung_disk_is_not_ready(own_cluster: Cluster, tmp_path: Path) -> None:
+    cluster = own_cluster
+    restart_with_disk_faults(cluster, NODES[0], tmp_path)
+    (tmp_path / "hang").touch()
+    wait_until(lambda: "stalled" in cluster.run_command("status", exit_code=None).stdout)
+    assert "listcast_directory_disk_stalled 1" in cluster.fetch_text(NODES[0], "/metrics")
+    command = ["directory", "safe-to-restart", NODES[1]]
+    wait_until(lambda: cluster.run_json(*command, exit_code=None)["stalled_peers"] == NODES[:1])
+    assert cluster.run_command(*command, exit_code=None).returncode != 0
+    (tmp_path / "hang").unlink()
+    cluster.wait_until_ready()
+    wait_until(lambda: cluster.run_json(*command, exit_code=None)["safe_to_restart"])
+
+
 @pytest.mark.parametrize("fault, message", [("full", "disk is full"), ("sync", "I/O error")])
 def test_node_with_a_failing_disk_stops_voting_and_returns_unattended(
     own_cluster, context, tmp_path, fault, message
 ):
     cluster = own_cluster
-    cluster.stop_node(NODES[0])
-    preload = BUILD_DIRECTORY / "lib" / "libdisk_faults.so"
-    environment = {"LD_PRELOAD": str(preload), "DISK_FAULT_DIRECTORY": str(tmp_path)}
-    cluster.start_node(NODES[0], environment=environment)
-    cluster.wait_until_ready()
+    restart_with_disk_faults(cluster, NODES[0], tmp_path)
     join_call(cluster, context, "ann")
 
     (tmp_path / fault).touch()

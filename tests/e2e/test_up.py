@@ -46,12 +46,9 @@ def test_default_cluster_works_without_options_and_stops_cleanly(tmp_path):
         assert "10 of 10 nodes" in run_listcast("status", cwd=tmp_path).stdout
         join_call(tmp_path)
         assert "already running" in run_listcast("up", cwd=tmp_path, exit_code=2).stderr
-        arguments = Path(f"/proc/{report['nodes'][0]['pid']}/cmdline").read_text().split("\0")
-        marker_directory = Path(arguments[arguments.index("--marker-directory") + 1])
         process.send_signal(signal.SIGINT)
         assert process.wait(TIMEOUT_SECONDS) == 0
     assert not any(is_running(node["pid"]) for node in report["nodes"])
-    assert not marker_directory.exists()
 
     keys_file = Path(report["keys_file"])
     first_keys = keys_file.read_text()

@@ -35,6 +35,7 @@ class Disk {
   void abandon_writes();
   // The machine lost power after abandon_writes. The marker is in memory, so it is gone.
   void lose_power();
+  // Restores every file of the node. The marker is no file, so it no longer matches them.
   void replace_entries(Entries entries);
   const Entries& get_entries() const { return entries_; }
 

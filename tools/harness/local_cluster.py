@@ -6,10 +6,8 @@ import itertools
 import json
 import os
 import random
-import shutil
 import signal
 import subprocess
-import tempfile
 import time
 import tomllib
 import urllib.request
@@ -102,7 +100,6 @@ class Cluster:
         (directory / "logs").mkdir(parents=True)
         (directory / "hosts.toml").write_text(hosts)
         run_listcast("cluster", "generate", "hosts.toml", cwd=directory)
-        self.marker_directory = Path(tempfile.mkdtemp(prefix="listcast-test-", dir="/dev/shm"))
 
     def __enter__(self) -> "Cluster":
         return self
@@ -113,7 +110,6 @@ class Cluster:
     def close(self) -> None:
         for name in list(self.processes):
             self.stop_node(name, signal.SIGKILL)
-        shutil.rmtree(self.marker_directory)
 
     def allocate_hosts(self, count: int) -> list[str]:
         return list(itertools.islice(self._hosts, count))
@@ -176,7 +172,7 @@ class Cluster:
             self.get_data_directory(name).mkdir(parents=True, exist_ok=True)
             command += ["--data-directory", self.get_data_directory(name)]
         if kind == "directory":
-            command += ["--marker-directory", self.marker_directory]
+            command += ["--marker-scope", self.directory]
         with self.get_log_file(name).open("ab") as log:
             self.processes[name] = start_process(
                 command, stdout=log, stderr=log, env={**self.environment, **(environment or {})}

@@ -37,6 +37,10 @@ class RecordDatabaseTest : public ::testing::Test {
     filesystem::copy(source, destination, filesystem::copy_options::recursive);
   }
 
+  uint64_t read_marker() const {
+    return RestartMarker(marker, data).read_transaction_id().value_or(0);
+  }
+
   void run_sql(const char* statement) {
     database.reset();
     SQLite::Database(file.string(), SQLite::OPEN_READWRITE).exec(statement);
@@ -46,7 +50,7 @@ class RecordDatabaseTest : public ::testing::Test {
       filesystem::temp_directory_path() / ("listcast-test-" + std::to_string(SystemRandom()()));
   const filesystem::path data = root / "data";
   const filesystem::path file = data / "directory.sqlite";
-  const filesystem::path marker = root / "marker";
+  const std::string marker = root;
   StoredState state;
   std::unique_ptr<RecordDatabase> database;
 };
@@ -80,22 +84,36 @@ TEST_F(RecordDatabaseTest, OldEmptyOrRebootedDiskIsNotCurrent) {
     EXPECT_EQ(state.entries, (Entries{{"a", "1"}}));
     EXPECT_FALSE(state.is_current);
   }
-  for (const filesystem::path& lost : {marker, data}) {
+  for (const bool is_reboot : {true, false}) {
     database->write_transaction({{"a", "3"}});
     database.reset();
-    filesystem::remove_all(lost);
+    if (is_reboot) {
+      RestartMarker(marker, data).clear();
+    } else {
+      filesystem::remove_all(data);
+    }
     reopen();
     EXPECT_FALSE(state.is_current);
   }
 }
 
+TEST_F(RecordDatabaseTest, MarkerIsErasedOnlyOnceItsDataDirectoryIsGone) {
+  database->write_transaction({{"a", "1"}});
+  database.reset();
+  EXPECT_EQ(RestartMarker(marker + " other", data).get_error(), "");
+  EXPECT_NE(read_marker(), 0);
+  filesystem::remove_all(data);
+  EXPECT_EQ(RestartMarker(marker + " other", data).get_error(), "");
+  EXPECT_EQ(read_marker(), 0);
+}
+
 TEST_F(RecordDatabaseTest, CrashBetweenCommitAndMarkerLeavesTheDiskCurrent) {
   database->write_transaction({{"a", "1"}});
-  copy_path(marker, root / "saved");
+  const uint64_t saved_id = read_marker();
   for (const char* value : {"2", "3"}) {
     database->write_transaction({{"a", value}});
     database.reset();
-    copy_path(root / "saved", marker);
+    RestartMarker(marker, data).write_transaction_id(saved_id);
     reopen();
     EXPECT_TRUE(state.is_current);
   }
@@ -122,13 +140,13 @@ TEST_F(RecordDatabaseTest, RandomFileDamageNeverYieldsAWrongCurrentState) {
   database->write_transaction(writes);
   database.reset();
   copy_path(file, root / "intact");
-  copy_path(marker, root / "saved");
+  const uint64_t saved_id = read_marker();
   SeededRandom random(1);
   const size_t size = filesystem::file_size(file);
   for (int iteration = 0; iteration < 40; ++iteration) {
     database.reset();
     copy_path(root / "intact", file);
-    copy_path(root / "saved", marker);
+    RestartMarker(marker, data).write_transaction_id(saved_id);
     // Page headers are the most fragile part. Bytes 60 to 63 hold the format version.
     const size_t offset =
         iteration % 2 == 0 ? random() % size : random() % size / 4096 * 4096 + random() % 24;

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "directory/node_context.h"
+
+namespace listcast::directory {
+
+// A node's durable position counts its synced batches that changed a register. Peers remember the
+// highest that they have seen, which reveals a rollback that also restored the restart marker.
+class DurablePositions {
+ public:
+  explicit DurablePositions(const NodeContext& context)
+      : context_(context), seen_positions_(context.placement.node_names.size()) {}
+
+  void load_positions(const proto::StoredNode& node);
+  // Advances the position if `changes_register`, and adds all positions to the batch's `node`.
+  void start_batch(bool changes_register, proto::StoredNode& node);
+  void complete_batch() { durable_position_ = started_position_; }
+  uint64_t get_durable_position() const { return durable_position_; }
+
+  // A message of the peer's known boot has announced `position`.
+  void observe_peer(NodeIndex node, BootId boot_id, uint64_t position);
+  const proto::SeenPosition& get_seen_position(NodeIndex node) const {
+    return seen_positions_[node];
+  }
+  // Returns whether a peer has seen a position of this node that its disk lacks. The position then
+  // continues from there, so that each loss is reported once.
+  bool adopt_lost_position(const proto::SeenPosition& seen);
+
+ private:
+  const NodeContext& context_;
+  uint64_t position_ = 0;
+  uint64_t started_position_ = 0;
+  uint64_t durable_position_ = 0;
+  // The part of `position_` that earlier boots account for.
+  uint64_t inherited_position_ = 0;
+  // Indexed by NodeIndex.
+  std::vector<proto::SeenPosition> seen_positions_;
+};
+
+}  // namespace listcast::directory

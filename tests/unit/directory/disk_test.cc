@@ -1,0 +1,105 @@
+// Replicas that miss changes, are rolled back together with their memory, or have a stalled disk.
+#include "tests/unit/directory/test_directory.h"
+
+namespace listcast::directory {
+namespace {
+
+using DiskTest = DirectoryTest;
+
+TEST_F(DiskTest, ReplicaThatMissedChangesCatchesUpWithoutRequests) {
+  constexpr size_t kCallCount = 1100;
+  start_cluster(3, 3, 1);
+  isolate_host(nodes[2].peer_port);
+  // Each read stores a tombstone. They fill several chunks and two lists of fingerprints.
+  for (size_t index = 0; index < kCallCount; ++index) {
+    nodes[0].replica->submit_admin_request(
+        network.now, {AdminRequest::Action::kShow, "call" + std::to_string(index)}, [](auto&) {});
+  }
+  size_t live_count = 0;
+  for (const char* call_name : {"a", "b", "z"}) {
+    isolate_host(nodes[2].peer_port);
+    join("alice", call_name).port->is_stopped = true;
+    run_for(5s);
+    EXPECT_EQ(get_status(2).call_count, live_count);
+    heal_network();
+    run_for(3s);
+    EXPECT_EQ(get_status(2).call_count, ++live_count);
+    EXPECT_EQ(get_status(2).record_count, kCallCount + live_count);
+    EXPECT_EQ(nodes[2].disk.entries.size(), nodes[0].disk.entries.size());
+  }
+}
+
+TEST_F(DiskTest, PeerForcesRecoveryOfAReplicaThatWasRestoredWithItsMarker) {
+  start_cluster();
+  join("alice");
+  const StoredState image = nodes[0].disk;
+  ASSERT_TRUE(image.is_current);
+  join("bob");
+  run_for(2s);
+  // Node 2 lacks carol, but its disk remembers that node 0 had a later position than the image.
+  kill_node(2);
+  join("carol");
+  kill_node(0);
+  kill_node(1);
+  nodes[0].disk = image;
+  start_node(0);
+  start_node(2);
+  EXPECT_FALSE(wait_until([&] { return is_available(0); }, 5s));
+  EXPECT_EQ(get_status(0).counters.rollback_count, 1);
+  EXPECT_EQ(run_admin_request(2, {AdminRequest::Action::kShow, "call"}).status,
+            AdminResult::Status::kUnavailable);
+
+  start_node(1);
+  ASSERT_TRUE(wait_until([&] { return is_available(0); }, 3s));
+  kill_node(1);
+  kill_node(0);
+  start_node(0);
+  EXPECT_THAT(read_identities(0), ElementsAre("alice", "bob", "carol"));
+}
+
+TEST_F(DiskTest, RestartsAndDiskReplacementsAreNoRollbacks) {
+  start_cluster(5);
+  for (size_t index = 0; index < 15; ++index) {
+    start_join(make_token("alice"));
+    run_for(random.draw_duration(30ms, 90ms));
+    const size_t node = index % nodes.size();
+    index % 3 == 0 ? erase_disk(node) : kill_node(node);
+    start_node(node);
+    run_for(1s);
+    EXPECT_TRUE(is_available(node));
+    EXPECT_EQ(sum_counter(&ReplicaCounters::rollback_count), 0);
+  }
+}
+
+TEST_F(DiskTest, IdleReplicaWithASlowDiskMakesARestartUnsafeThroughout) {
+  start_cluster();
+  nodes[0].write_delay = 5s;
+  ASSERT_TRUE(wait_until([&] { return !get_status(1).is_safe_to_restart; }, 3300ms));
+  EXPECT_FALSE(wait_until(
+      [&] { return !get_status(0).is_disk_stalled || get_status(1).is_safe_to_restart; }, 12s));
+  EXPECT_TRUE(get_status(0).is_safe_to_restart);
+  EXPECT_TRUE(is_available(1));
+  kill_node(2);
+  run_for(1s);
+  EXPECT_EQ(get_status(1).available_shard_count, 0);
+  EXPECT_EQ(get_status(1).peers.at(0).blocked_shard_count, 4);
+  nodes[0].write_delay = 2ms;
+  EXPECT_TRUE(wait_until([&] { return is_available(1); }, 5300ms));
+}
+
+TEST_F(DiskTest, DeadReplicaIsNamedAsBlockingTheRecoveryOfARebootedOne) {
+  start_cluster();
+  kill_node(0);
+  run_for(2s);
+  EXPECT_EQ(get_status(2).peers.at(0).blocked_shard_count, 0);
+  cut_power(1);
+  start_node(1);
+  run_for(2s);
+  for (const size_t node : {1, 2}) {
+    EXPECT_EQ(get_status(node).peers.at(0).blocked_shard_count, 4);
+    EXPECT_EQ(get_status(node).peers.at(1).blocked_shard_count, 0);
+  }
+}
+
+}  // namespace
+}  // namespace listcast::directory
