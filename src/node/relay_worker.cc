@@ -12,11 +12,6 @@ constexpr io::UdpSocketOptions kSocketOptions{.buffer_size = 16 * 1024 * 1024,
 constexpr int kMaxBatchCount = 32;
 // The same bound for long batches.
 constexpr uint64_t kMaxRoundDatagramCount = 8192;
-// Media that waited through a longer pause has been replaced by failover, and is discarded.
-constexpr Duration kStalePauseDuration = 400ms;
-// Feedback is sent once per round, so after a longer round clients fail over, and would discard the
-// waiting video as late. Shedding it here saves that work and makes the loss attributable.
-constexpr Duration kStarvedRoundDuration = 100ms;
 // Much shorter than telemetry's sampling interval, so that a sample sees the overflow that
 // explains its links' loss.
 constexpr Duration kDropCountInterval = 20ms;
@@ -76,11 +71,8 @@ RelayWorker::Schedule RelayWorker::run_once(TimePoint due_time, bool is_thread_b
   const std::unique_lock lock = lock_core();
   core_.set_thread_busy(is_thread_busy);
   read_time_ = std::max(read_time_, due_time);
-  round_start_ = read_time_;
   if (!has_unread_input_) backlog_start_ = read_time_;
   has_unread_input_ = !receive_datagrams();
-  is_backlog_stale_ = is_backlog_stale_ && has_unread_input_;
-  is_starved_ = is_starved_ && has_unread_input_;
 
   const TimePoint now = io::read_clock();
   if (now >= drop_count_time_) {
@@ -120,13 +112,11 @@ bool RelayWorker::receive_datagrams() {
 }
 
 void RelayWorker::update_backlog(TimePoint now, bool has_full_batch) {
-  if (now > read_time_ + kStalePauseDuration) is_backlog_stale_ = true;
-  if (now > round_start_ + kStarvedRoundDuration) is_starved_ = true;
   read_time_ = now;
   const double buffer_fill = has_full_batch ? std::max(client_socket_.read_receive_buffer().fill,
                                                        peer_socket_.read_receive_buffer().fill)
                                             : 0;
-  core_.set_backlog(now, {now - backlog_start_, buffer_fill, is_backlog_stale_, is_starved_});
+  core_.set_backlog(now, {now - backlog_start_, buffer_fill});
 }
 
 void RelayWorker::count_socket_drops() {

@@ -62,10 +62,6 @@ class RelayWorker {
   // When the oldest unread datagram arrived, at the earliest.
   TimePoint backlog_start_;
   bool has_unread_input_ = false;
-  bool is_backlog_stale_ = false;
-  bool is_starved_ = false;
-  // The last read of the previous round, or when this round was due if that is later.
-  TimePoint round_start_;
 
   TimePoint drop_count_time_;
   uint32_t client_overflow_count_ = 0;

@@ -1,29 +1,29 @@
 #include "relay/attachments.h"
 
+#include <sodium.h>
+
+#include <map>
 #include <utility>
 
 #include "auth/ticket.h"
+#include "relay/media_transport.h"
 
 namespace listcast::relay {
 namespace {
 
-// An attachment may cause this many bytes of output: 36 Mbit/s to each of 11 receivers.
-constexpr double kMaxFanOutBytesPerSecond = 50e6;
-constexpr double kMaxFanOutBurstSize = 16e6;
-// A copy costs the relay about as much as this many bytes, however small it is.
-constexpr size_t kMinCopyCost = 500;
-// Status records are not acknowledged. They are repeated in answer to the client's feedback: after
-// a change a few times at doubling intervals, and then at this interval while a flag is set.
-constexpr Duration kStatusInterval = 200ms;
-constexpr uint8_t kStatusRepetitionCount = 3;
+// Tickets last 24 hours and are renewed every 1 to 2. One with this much time left was issued while
+// the holder of an expired ticket was long overdue, so the directory was not down (P8).
+constexpr Duration kFreshTicketLifetime = 12h;
+// A client has moved within a handshake and a few round trips.
+constexpr Duration kMoveDuration = 5s;
+static_assert(UplinkPolicer::kDecayInterval == telemetry::kSampleInterval);
 
 }  // namespace
 
-Attachments::Attachments(TimePoint now, const RelayConfig& config,
-                         std::function<WallTime()> read_wall_clock, MediaHandler& media_handler,
-                         telemetry::RelayTelemetry& telemetry, DatagramSink& sink, Random& random)
-    : start_time_(now),
-      ticket_keys_(config.keys.ticket),
+Attachments::Attachments(const RelayConfig& config, std::function<WallTime()> read_wall_clock,
+                         MediaHandler& media_handler, telemetry::RelayTelemetry& telemetry,
+                         DatagramSink& sink, Random& random)
+    : ticket_keys_(config.keys.ticket),
       read_wall_clock_(std::move(read_wall_clock)),
       media_handler_(media_handler),
       telemetry_(telemetry),
@@ -42,57 +42,106 @@ void Attachments::handle_established(TimePoint now, link::Session& session) {
     return;
   }
   const auto [call, member, expiry] = ticket->claims;
-  if (link::Session* previous = find_session(call, member)) {
-    remove_attachment(*previous);
-    endpoint_.close(now, *previous);
+  if (const Downlink* previous = find_downlink(call, member)) {
+    close_attachment(now, *previous->session);
   }
   session.set_tag(attachments_.size());
-  attachments_.push_back({telemetry::Hop::for_client(call, member),
-                          {kMaxFanOutBytesPerSecond, kMaxFanOutBurstSize},
-                          &session});
-  sessions_[{call, member}] = &session;
-  send_status(now, attachments_.back());
+  attachments_.push_back({telemetry::Hop::for_client(call, member), &session});
+  downlinks_[{call, member}].session = &session;
+  set_ticket_expiry(attachments_.back(), expiry);
+  set_move_target(now, attachments_.back(), media_handler_.find_move_target(call));
 }
 
 void Attachments::handle_record(TimePoint now, link::Session& session, uint8_t type,
                                 ByteView record) {
   Attachment& attachment = attachments_[session.get_tag()];
+  // Each handler returns false if `record` is malformed.
   if ((type == wire::kUplinkMediaRecord && handle_uplink_media(now, attachment, record)) ||
-      (type == wire::kDownlinkControlRecord && handle_downlink_control(now, attachment, record))) {
+      (type == wire::kDownlinkControlRecord && handle_downlink_control(now, attachment, record)) ||
+      (type == wire::kDeniedSendersRecord && handle_denied_senders(attachment, record)) ||
+      (type == wire::kTicketRenewalRecord && handle_ticket_renewal(attachment, record))) {
     return;
   }
   telemetry_.count_dropped(telemetry::DropReason::kMalformed);
 }
 
-// Returns false if `record` is malformed.
 bool Attachments::handle_uplink_media(TimePoint now, Attachment& attachment, ByteView record) {
   auto media = wire::parse_media_record(wire::kUplinkMediaRecord, record);
   if (!media) return false;
-  if (try_consume_budget(now, attachment,
-                         std::max(record.size(), kMinCopyCost) * media->header.receivers.size())) {
-    media->header.call = attachment.hop.call;
-    media->header.sender = attachment.hop.member;
-    media_handler_.handle_media(now, attachment.hop, *media);
+  wire::MediaHeader& header = media->header;
+  header.call = attachment.hop.call;
+  header.sender = attachment.hop.member;
+  if (!attachment.policer.admit_record(now, *media)) {
+    telemetry_.count_dropped(telemetry::DropReason::kRateLimited);
+    media->payload = {};
+    if (header.is_probe || header.media_class == wire::MediaClass::kControl ||
+        !attachment.policer.admit_record(now, *media)) {
+      return true;
+    }
+  }
+  media_handler_.handle_media(now, attachment.hop, *media);
+  return true;
+}
+
+bool Attachments::handle_denied_senders(const Attachment& attachment, ByteView record) {
+  auto denied = wire::parse_denied_senders(record);
+  if (!denied) return false;
+  std::ranges::sort(denied->members);
+  find_downlink(attachment.hop.call, attachment.hop.member)->denied_senders =
+      std::move(denied->members);
+  return true;
+}
+
+bool Attachments::handle_ticket_renewal(Attachment& attachment, ByteView record) {
+  const auto renewal = wire::parse_ticket_renewal(record);
+  if (!renewal) return false;
+  const auto ticket = auth::open_ticket(ticket_keys_, renewal->credential);
+  if (ticket && sodium_memcmp(ticket->secret.data(), renewal->secret.data(), sizeof(Key)) == 0 &&
+      telemetry::Hop::for_client(ticket->claims.call, ticket->claims.member) == attachment.hop) {
+    set_ticket_expiry(attachment, ticket->claims.expiry);
+  } else {
+    telemetry_.count_dropped(telemetry::DropReason::kUnauthenticated);
   }
   return true;
 }
 
-// Returns false if `record` is malformed.
+void Attachments::set_ticket_expiry(Attachment& attachment, WallTime expiry) {
+  attachment.ticket_expiry = std::max(attachment.ticket_expiry, expiry);
+  latest_ticket_expiry_ = std::max(latest_ticket_expiry_, expiry);
+}
+
+// Without a fresh ticket as evidence, the directory may be down, and running calls must continue.
+void Attachments::close_expired_attachments(TimePoint now) {
+  const WallTime wall_time = read_wall_clock_();
+  if (latest_ticket_expiry_ < wall_time + kFreshTicketLifetime) return;
+  for (size_t index = attachments_.size(); index-- > 0;) {
+    const Attachment& attachment = attachments_[index];
+    if (attachment.ticket_expiry < wall_time) close_attachment(now, *attachment.session);
+  }
+}
+
 bool Attachments::handle_downlink_control(TimePoint now, Attachment& attachment, ByteView record) {
   const auto control = wire::parse_downlink_control(record);
   if (!control) return false;
   attachment.session->set_pacing_rate(now, control->pacing_rate_kbps * 1000.0);
-  if (control->padding_size > 0 &&
-      try_consume_budget(now, attachment, control->padding_size + kMinCopyCost)) {
+  if (control->padding_size > 0 && attachment.policer.admit_padding(now, control->padding_size)) {
     attachment.session->send_padding(now, control->padding_size);
   }
   return true;
 }
 
-bool Attachments::try_consume_budget(TimePoint now, Attachment& attachment, size_t size) {
-  if (attachment.rate_limiter.try_consume(now, static_cast<double>(size))) return true;
-  telemetry_.count_dropped(telemetry::DropReason::kRateLimited);
-  return false;
+void Attachments::handle_health_change(TimePoint now, link::Session& session) {
+  Attachment& attachment = attachments_[session.get_tag()];
+  const bool is_healthy = session.is_responsive() && !session.is_suspect();
+  if (std::exchange(attachment.is_healthy, is_healthy) && !is_healthy) {
+    media_handler_.handle_path_suspect(now, attachment.hop,
+                                       session.get_unacknowledged_records(now));
+  }
+}
+
+void Attachments::handle_record_expired(TimePoint now, link::Session& session, uint8_t type,
+                                        ByteView record) {
+  send_drop_notice(now, session, type, record);
 }
 
 void Attachments::handle_closed(TimePoint /*now*/, link::Session& session) {
@@ -106,30 +155,29 @@ void Attachments::handle_peer_migration(TimePoint now, link::Session& session) {
 void Attachments::remove_attachment(const link::Session& session) {
   Attachment& attachment = attachments_[session.get_tag()];
   telemetry_.remove_link(attachment.hop);
-  sessions_.erase({attachment.hop.call, attachment.hop.member});
+  downlinks_.erase({attachment.hop.call, attachment.hop.member});
   attachments_.back().session->set_tag(session.get_tag());
   attachment = attachments_.back();
   attachments_.pop_back();
 }
 
+void Attachments::close_attachment(TimePoint now, link::Session& session) {
+  remove_attachment(session);
+  endpoint_.close(now, session);
+}
+
 void Attachments::close_all(TimePoint now) {
-  while (!attachments_.empty()) {
-    link::Session& session = *attachments_.back().session;
-    remove_attachment(session);
-    endpoint_.close(now, session);
-  }
+  while (!attachments_.empty()) close_attachment(now, *attachments_.back().session);
 }
 
 // An idle attachment hears of isolation when it next sends, so that a flapping status costs nothing
 // per idle client.
-void Attachments::set_status(TimePoint now, const WorkerStatus& status) {
+void Attachments::set_status(TimePoint now, const RelayStatus& status) {
   if (std::exchange(status_, status) == status) return;
   for (Attachment& attachment : attachments_) {
-    WorkerStatus urgent_status = select_status(now, attachment);
-    urgent_status.is_isolated &=
-        attachment.sent_status.is_isolated || attachment.session->is_active(now);
-    if (urgent_status != attachment.sent_status) {
-      attachment.remaining_status_count = kStatusRepetitionCount;
+    const RelayStatus& sent = attachment.sent_status;
+    if (status != sent && (status.is_draining != sent.is_draining || sent.is_isolated ||
+                           attachment.session->is_active(now))) {
       send_status(now, attachment);
     }
   }
@@ -139,43 +187,61 @@ void Attachments::handle_feedback(TimePoint now, link::Session& session,
                                   const link::FeedbackSample& /*sample*/) {
   Attachment& attachment = attachments_[session.get_tag()];
   attachment.may_be_active = true;
-  const WorkerStatus status = select_status(now, attachment);
-  if (status != attachment.sent_status) {
-    attachment.remaining_status_count = kStatusRepetitionCount;
-  } else {
-    const Duration interval = kStatusInterval / (1 << attachment.remaining_status_count);
-    const bool is_needed = attachment.remaining_status_count > 0 || status != WorkerStatus{};
-    if (!is_needed || now < attachment.status_time + interval) return;
-    if (attachment.remaining_status_count > 0) --attachment.remaining_status_count;
-  }
-  send_status(now, attachment);
+  if (attachment.sent_status != status_) send_status(now, attachment);
 }
 
-// Saturation moves only clients with media. The handshakes of the others would add to the load.
-WorkerStatus Attachments::select_status(TimePoint now, const Attachment& attachment) const {
-  WorkerStatus status = status_;
-  status.is_saturated = status.is_saturated && (attachment.sent_status.is_saturated ||
-                                                attachment.session->carries_media(now));
-  return status;
+void Attachments::move_calls(TimePoint now, const absl::flat_hash_map<CallId, RelayId>& moves) {
+  for (Attachment& attachment : attachments_) {
+    const auto move = moves.find(attachment.hop.call);
+    if (move != moves.end() && move->second != attachment.move_to) {
+      set_move_target(now, attachment, move->second);
+    }
+  }
+}
+
+void Attachments::set_move_target(TimePoint now, Attachment& attachment, RelayId target) const {
+  attachment.move_to = target;
+  attachment.move_end = target != kNoRelay ? now + kMoveDuration : kNever;
+  send_status(now, attachment);
 }
 
 void Attachments::send_status(TimePoint now, Attachment& attachment) const {
   link::Session& session = *attachment.session;
-  const WorkerStatus status = select_status(now, attachment);
-  session.send_record(
-      now, wire::kAttachmentStatusRecord,
-      wire::encode_attachment_status({status.is_draining || status.is_saturated, status.is_isolated,
-                                      session.get_peer_address(),
-                                      now < start_time_ + wire::kRelayStartDuration}));
-  attachment.status_time = now;
-  attachment.sent_status = status;
+  const Bytes record = wire::encode_attachment_status(
+      {status_.is_draining, status_.is_isolated, session.get_peer_address(), status_.is_starting,
+       load_percent_, attachment.move_to});
+  session.send_record(now, wire::kAttachmentStatusRecord, {}, link::Payload(record),
+                      {.reliability = link::Reliability::kLatestValue});
+  attachment.sent_status = status_;
+}
+
+// A member's copies are sent by this relay or by those of its receivers, so the larger of its two
+// rates counts a copy within a call about once.
+std::vector<LoadLedger::CallWork> Attachments::list_calls(TimePoint now) const {
+  std::map<CallId, double> work;
+  for (const Attachment& attachment : attachments_) {
+    if (!attachment.may_be_active || !attachment.session->carries_media(now)) continue;
+    work[attachment.hop.call] +=
+        std::max(attachment.policer.get_copy_rate(), attachment.delivery_rate);
+  }
+  std::vector<LoadLedger::CallWork> calls;
+  calls.reserve(work.size());
+  for (const auto& [call, call_work] : work) calls.push_back({call, call_work});
+  return calls;
 }
 
 void Attachments::sample_links(TimePoint now) {
+  close_expired_attachments(now);
   for (Attachment& attachment : attachments_) {
+    attachment.policer.decay_weights();
+    if (now >= attachment.move_end) set_move_target(now, attachment, kNoRelay);
     const link::Session& session = *attachment.session;
     attachment.may_be_active = attachment.may_be_active && session.is_active(now);
     if (!attachment.may_be_active) continue;
+    const uint32_t copy_count =
+        std::exchange(find_downlink(attachment.hop.call, attachment.hop.member)->copy_count, 0);
+    attachment.delivery_rate +=
+        (copy_count / to_seconds(telemetry::kSampleInterval) - attachment.delivery_rate) / 4;
     telemetry_.sample_link(now, attachment.hop, session.get_statistics(), session.is_responsive(),
                            session.get_peer_address());
   }

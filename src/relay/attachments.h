@@ -3,56 +3,87 @@
 #include <functional>
 
 #include "link/endpoint.h"
+#include "relay/load_ledger.h"
 #include "relay/media_handler.h"
 #include "relay/relay_config.h"
+#include "relay/uplink_policer.h"
 #include "telemetry/relay_telemetry.h"
 
 namespace listcast::relay {
 
-// The reasons for a worker's clients to prefer another relay.
-struct WorkerStatus {
+// The reasons for a relay's clients to prefer another relay.
+struct RelayStatus {
   bool is_draining = false;
   bool is_isolated = false;
-  bool is_saturated = false;
+  // Only together with is_isolated.
+  bool is_starting = false;
 
-  friend bool operator==(const WorkerStatus&, const WorkerStatus&) = default;
+  friend bool operator==(const RelayStatus&, const RelayStatus&) = default;
 };
 
-// The sessions of a worker's clients, one per (call, member). It is the only state that a relay
+// The sessions of a core's clients, one per (call, member). It is the only state that a relay
 // has about clients, and it says nothing about who else is in a call.
 class Attachments final : private link::EndpointHandler {
  public:
-  Attachments(TimePoint now, const RelayConfig& config, std::function<WallTime()> read_wall_clock,
+  // The part of an attachment that delivery to it uses.
+  struct Downlink {
+    link::Session* session = nullptr;
+    // Ascending.
+    std::vector<MemberId> denied_senders;
+    // Since the last sample_links.
+    uint32_t copy_count = 0;
+    // The other relay that senders last listed for the member.
+    RelayId backup = kNoRelay;
+
+    bool denies_sender(MemberId sender) const {
+      return std::ranges::binary_search(denied_senders, sender);
+    }
+  };
+
+  Attachments(const RelayConfig& config, std::function<WallTime()> read_wall_clock,
               MediaHandler& media_handler, telemetry::RelayTelemetry& telemetry, DatagramSink& sink,
               Random& random);
 
   void apply_config(const RelayConfig& config) { ticket_keys_ = config.keys.ticket; }
-  // Tells the clients when a value changes, and repeats that while it matters.
-  void set_status(TimePoint now, const WorkerStatus& status);
+  // Tells the clients when a value changes.
+  void set_status(TimePoint now, const RelayStatus& status);
+  // Later status records carry it.
+  void set_load_percent(uint8_t load_percent) { load_percent_ = load_percent; }
+  // Tells the members of each call in `moves` to move to its relay.
+  void move_calls(TimePoint now, const absl::flat_hash_map<CallId, RelayId>& moves);
+  // Returns the calls that have media here.
+  std::vector<LoadLedger::CallWork> list_calls(TimePoint now) const;
   void close_all(TimePoint now);
 
   void handle_timeout(TimePoint now) { endpoint_.handle_timeout(now); }
   TimePoint get_next_deadline() const { return endpoint_.get_next_deadline(); }
-  // Reports the active attachments to telemetry.
+  // Reports the active attachments to telemetry, and closes those with an expired ticket.
   void sample_links(TimePoint now);
 
-  link::Session* find_session(CallId call, MemberId member) const {
-    const auto session = sessions_.find({call, member});
-    return session != sessions_.end() ? session->second : nullptr;
+  // The result is valid until an attachment is added or removed.
+  Downlink* find_downlink(CallId call, MemberId member) {
+    const auto entry = downlinks_.find({call, member});
+    return entry != downlinks_.end() ? &entry->second : nullptr;
   }
-  void prefetch_index(CallId call, MemberId member) const { sessions_.prefetch({call, member}); }
+  void prefetch_downlink(CallId call, MemberId member) const {
+    downlinks_.prefetch({call, member});
+  }
   size_t get_count() const { return attachments_.size(); }
   link::Endpoint& get_endpoint() { return endpoint_; }
 
  private:
   struct Attachment {
     telemetry::Hop hop;
-    TokenBucket rate_limiter;
     link::Session* session = nullptr;
-    // The last status record, and how often it is still to be repeated.
-    TimePoint status_time;
-    WorkerStatus sent_status;
-    uint8_t remaining_status_count = 0;
+    UplinkPolicer policer;
+    WallTime ticket_expiry;
+    // Smoothed, in copies per second.
+    double delivery_rate = 0;
+    // The status withdraws `move_to` at this time, so that a later failover can return here.
+    TimePoint move_end = kNever;
+    RelayId move_to = kNoRelay;
+    RelayStatus sent_status;
+    bool is_healthy = true;
     // Spares sample_links a cache miss per idle session.
     bool may_be_active = false;
   };
@@ -63,6 +94,9 @@ class Attachments final : private link::EndpointHandler {
   void prefetch_state(const link::Session& session) const override {
     prefetch_object(attachments_[session.get_tag()]);
   }
+  void handle_health_change(TimePoint now, link::Session& session) override;
+  void handle_record_expired(TimePoint now, link::Session& session, uint8_t type,
+                             ByteView record) override;
   void handle_closed(TimePoint now, link::Session& session) override;
   void handle_peer_migration(TimePoint now, link::Session& session) override;
   void handle_feedback(TimePoint now, link::Session& session,
@@ -70,12 +104,15 @@ class Attachments final : private link::EndpointHandler {
 
   bool handle_uplink_media(TimePoint now, Attachment& attachment, ByteView record);
   bool handle_downlink_control(TimePoint now, Attachment& attachment, ByteView record);
-  bool try_consume_budget(TimePoint now, Attachment& attachment, size_t size);
-  WorkerStatus select_status(TimePoint now, const Attachment& attachment) const;
+  bool handle_denied_senders(const Attachment& attachment, ByteView record);
+  bool handle_ticket_renewal(Attachment& attachment, ByteView record);
+  void set_ticket_expiry(Attachment& attachment, WallTime expiry);
+  void close_expired_attachments(TimePoint now);
+  void set_move_target(TimePoint now, Attachment& attachment, RelayId target) const;
   void send_status(TimePoint now, Attachment& attachment) const;
+  void close_attachment(TimePoint now, link::Session& session);
   void remove_attachment(const link::Session& session);
 
-  TimePoint start_time_;
   std::vector<cluster::SecretKey> ticket_keys_;
   std::function<WallTime()> read_wall_clock_;
   MediaHandler& media_handler_;
@@ -83,8 +120,10 @@ class Attachments final : private link::EndpointHandler {
   link::Endpoint endpoint_;
   // A session's tag is its index here.
   std::vector<Attachment> attachments_;
-  absl::flat_hash_map<std::pair<CallId, MemberId>, link::Session*> sessions_;
-  WorkerStatus status_;
+  absl::flat_hash_map<std::pair<CallId, MemberId>, Downlink> downlinks_;
+  RelayStatus status_;
+  uint8_t load_percent_ = 0;
+  WallTime latest_ticket_expiry_;
 };
 
 }  // namespace listcast::relay

@@ -1,5 +1,6 @@
-// A relay worker's data path.
+// A core's data path.
 #include "relay/list_splitter.h"
+#include "relay/media_transport.h"
 #include "relay/relay_core.h"
 
 namespace listcast::relay {
@@ -10,15 +11,8 @@ using telemetry::Hop;
 
 // Own site, third site, destination's site, primary, backup: the longest path that can help.
 constexpr uint8_t kInitialHopLimit = 5;
-// Enough packets to overlap their cache misses, and few enough to stay in the cache.
-constexpr size_t kMaxBatchSize = 64;
-
-link::SendOptions get_send_options(const wire::MediaHeader& header, TimePoint deadline) {
-  return {.is_priority = header.media_class != wire::MediaClass::kVideo,
-          .is_media = header.media_class != wire::MediaClass::kControl,
-          .probes_peer = true,
-          .deadline = deadline};
-}
+// Enough runs to overlap their cache misses, and few enough to stay in the cache.
+constexpr size_t kMaxRunCount = 24;
 
 bool can_forward(const Hop& from, const wire::MediaHeader& header, const Branch& branch) {
   // Sending an entry back unchanged would start a loop. A rewritten entry has no backup.
@@ -28,6 +22,10 @@ bool can_forward(const Hop& from, const wire::MediaHeader& header, const Branch&
   return from.is_client() ||
          (header.hop_limit > 0 && (branch.next_hop != from.relay ||
                                    std::ranges::any_of(branch.receivers, is_addressed_there)));
+}
+
+telemetry::StreamId get_stream_id(const wire::MediaHeader& header) {
+  return {header.call, header.sender, header.track};
 }
 
 }  // namespace
@@ -40,9 +38,10 @@ struct RelayCore::Network {
   Route find_route(RelayId relay) const { return core.neighbors_.find_route(relay); }
 
   LocalDelivery check_attachment(MemberId member) const {
-    const link::Session* session = core.attachments_.find_session(call, member);
-    if (session == nullptr) return LocalDelivery::kImpossible;
-    return session->is_responsive() ? LocalDelivery::kConfirmed : LocalDelivery::kDoubtful;
+    const Attachments::Downlink* downlink = core.attachments_.find_downlink(call, member);
+    if (downlink == nullptr) return LocalDelivery::kImpossible;
+    if (!downlink->session->is_responsive()) return LocalDelivery::kDoubtful;
+    return downlink->session->is_suspect() ? LocalDelivery::kSuspect : LocalDelivery::kConfirmed;
   }
 
   void handle_failover(RelayId primary, RelayId backup) const {
@@ -52,139 +51,192 @@ struct RelayCore::Network {
 
 void RelayCore::handle_client_batches(TimePoint now, std::span<const ReceivedBatch> batches) {
   attachments_.get_endpoint().handle_batches(now, batches);
-  forward_batch(now);
+  forward_runs(now);
 }
 
 void RelayCore::handle_peer_batches(TimePoint now, std::span<const ReceivedBatch> batches) {
   neighbors_.get_endpoint().handle_batches(now, batches);
-  forward_batch(now);
+  forward_runs(now);
 }
 
 // Forwarding has three stages, each of which prefetches for the next: this one for the hash tables,
-// and forward_batch for the receivers' sessions.
+// and forward_runs for the receivers' sessions.
 void RelayCore::handle_media(TimePoint now, const Hop& from, const wire::MediaRecord& record) {
+  if (!runs_.empty() && runs_.back().try_append(from, record)) return;
+  if (runs_.size() == kMaxRunCount) forward_runs(now);
   last_media_time_ = now;
   const wire::MediaHeader& header = record.header;
-  const bool continues_stream = !batch_.empty() && batch_.back().header.call == header.call &&
-                                batch_.back().header.sender == header.sender;
-  if (!continues_stream) {
-    telemetry_.prefetch_stream({header.call, header.sender, header.track});
-    for (const wire::Receiver& receiver : header.receivers) {
-      if (receiver.primary == self_) attachments_.prefetch_index(header.call, receiver.member);
-    }
+  telemetry_.prefetch_stream(get_stream_id(header));
+  for (const wire::Receiver& receiver : header.receivers) {
+    if (receiver.primary == self_) attachments_.prefetch_downlink(header.call, receiver.member);
   }
-  wire::MediaHeaderBuffer buffer;
-  link::Payload downlink_record(
-      wire::encode_media_header(wire::kDownlinkMediaRecord, header, buffer), record.payload);
-  const ByteView payload = downlink_record.get_bytes().last(record.payload.size());
-  batch_.push_back({now, from, header, std::move(downlink_record), payload, continues_stream});
-  if (batch_.size() == kMaxBatchSize) forward_batch(now);
+  runs_.emplace_back(now - input_delay_, from, record);
 }
 
-void RelayCore::forward_batch(TimePoint now) {
-  for (const Packet& packet : batch_) {
-    if (packet.continues_stream) continue;
-    for (const wire::Receiver& receiver : packet.header.receivers) {
+void RelayCore::forward_runs(TimePoint now) {
+  for (const PacketRun& run : runs_) {
+    for (const wire::Receiver& receiver : run.header.receivers) {
       if (receiver.primary != self_) continue;
-      if (const link::Session* session =
-              attachments_.find_session(packet.header.call, receiver.member)) {
-        session->prefetch_for_enqueue();
+      if (const auto* downlink = attachments_.find_downlink(run.header.call, receiver.member)) {
+        downlink->session->prefetch_for_enqueue();
       }
     }
   }
-  for (Packet& packet : batch_) {
-    if (packet.header.media_class != wire::MediaClass::kVideo || video_queue_.can_bypass()) {
-      forward_packet(now, packet);
-    } else if (!video_queue_.try_push(std::move(packet))) {
-      telemetry_.count_dropped(DropReason::kOverload);
+  for (PacketRun& run : runs_) {
+    if (!run.is_bulk() || video_queue_.can_bypass() || overload_.sheds_video(run.header)) {
+      forward_run(now, run);
+    } else if (!video_queue_.is_full()) {
+      video_queue_.push(std::move(run));
+    } else {
+      forward_run(now, run, /*has_overflowed=*/true);
     }
   }
-  batch_.clear();
+  runs_.clear();
 }
 
 void RelayCore::forward_waiting_video(TimePoint now) {
-  while (const std::optional<Packet> packet = video_queue_.try_pop()) forward_packet(now, *packet);
+  while (std::optional<PacketRun> run = video_queue_.try_pop()) forward_run(now, *run);
   video_queue_.begin_round();
 }
 
-void RelayCore::forward_packet(TimePoint now, const Packet& packet) {
-  if (packet.header.is_probe) {
-    forward_probe(now, packet);
-  } else {
-    forward_media(now, packet);
+void RelayCore::forward_run(TimePoint now, PacketRun& run, bool has_overflowed) {
+  const wire::MediaHeader& header = run.header;
+  const bool has_expired = now > run.arrival_time + kRecordLifetime;
+  if (header.is_probe) {
+    // A probe is never shed, because it reports the shedding. A stale one has a false delay.
+    if (!has_expired) forward_probe(now, run);
+    return;
   }
-}
-
-void RelayCore::forward_media(TimePoint now, const Packet& packet) {
-  const wire::MediaHeader& header = packet.header;
-  const Hop& from = packet.from;
+  const size_t packet_count = run.packets.size();
+  // A notice is not a packet of its stream: the relay that dropped the packet has counted it.
   telemetry::StreamCounters* stream =
-      telemetry_.count_received({header.call, header.sender, header.track}, from);
-  if (const std::optional<DropReason> reason = shedder_.check_record(header)) {
-    telemetry_.count_dropped(stream, *reason);
+      run.is_drop_notice ? nullptr
+                         : telemetry_.count_received(get_stream_id(header), run.from, packet_count);
+  if (has_expired) {
+    telemetry_.count_dropped(stream, DropReason::kExpired, packet_count);
     return;
   }
   Network network{*this, now, header.call};
-  const ListSplit split(header.receivers, self_, network);
-  if (header.media_class != wire::MediaClass::kControl) last_track_packet_time_ = now;
+  const ListSplit split(header.receivers, self_, network,
+                        run.is_bulk() ? SuspectPolicy::kSwitch : SuspectPolicy::kDuplicate,
+                        run.from.relay);
   const size_t copy_count = split.get_local().size() + split.get_branches().size();
-  hold_policy_.count_copies(copy_count);
-  if (header.media_class == wire::MediaClass::kVideo) video_queue_.count_copies(copy_count);
+  if (!run.is_drop_notice &&
+      (has_overflowed || !overload_.admit_packets(header, packet_count, copy_count))) {
+    telemetry_.count_dropped(std::exchange(stream, nullptr), DropReason::kOverload, packet_count);
+    if (has_overflowed) overload_.count_overflow(packet_count * copy_count);
+    if (!run.is_bulk() || !overload_.admit_drop_notice(copy_count)) return;
+    run.convert_to_drop_notices();
+  }
+  if (header.media_class != wire::MediaClass::kControl) last_track_packet_time_ = now;
+  hold_policy_.count_copies(run.packets.size() * copy_count);
+  if (run.is_bulk()) video_queue_.count_copies(packet_count * copy_count);
 
-  if (!split.get_local().empty()) {
-    const link::SendOptions options =
-        get_send_options(header, hold_policy_.get_downlink_deadline(now, header.held_time));
-    for (const wire::Receiver& receiver : split.get_local()) {
-      if (attachments_.find_session(header.call, receiver.member)
-              ->send_record(now, wire::kDownlinkMediaRecord, {}, packet.downlink_record, options)) {
-        telemetry_.count_sent(stream, Hop::for_client(header.call, receiver.member));
-      }
-    }
-  }
-  for (const Branch& branch : split.get_branches()) {
-    if (!can_forward(from, header, branch)) {
-      telemetry_.count_dropped(stream, DropReason::kHopLimit);
-    } else if (send_branch(now, from, header, branch, packet.payload)) {
-      telemetry_.count_sent(stream, Hop::for_relay(branch.next_hop));
-    }
-  }
+  send_copies(now, run, split, stream);
   for (const wire::Receiver& receiver : split.get_undeliverable()) {
-    telemetry_.count_dropped(
-        stream, receiver.primary == self_ ? DropReason::kNoAttachment : DropReason::kNoRoute);
-    if (receiver.primary != self_) network.handle_failover(receiver.primary, kNoRelay);
+    const bool is_local = receiver.primary == self_;
+    telemetry_.count_dropped(stream, is_local ? DropReason::kNoAttachment : DropReason::kNoRoute,
+                             run.packets.size());
+    if (!is_local) network.handle_failover(receiver.primary, kNoRelay);
   }
 }
 
-void RelayCore::forward_probe(TimePoint now, const Packet& packet) {
-  const wire::MediaHeader& header = packet.header;
-  const Hop& from = packet.from;
-  // A probe is never shed, because it reports the shedding. A stale one would report a false delay.
-  if (shedder_.check_record(header) == DropReason::kExpired) return;
-  const std::optional<telemetry::ReceivedProbe> probe = telemetry_.receive_probe(
-      now, {header.call, header.sender, header.track}, from, packet.payload);
+void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit& split,
+                            telemetry::StreamCounters* stream) {
+  const wire::MediaHeader& header = run.header;
+  const link::SendOptions options =
+      make_send_options(header.media_class, run.is_drop_notice, run.arrival_time,
+                        hold_policy_.get_downlink_deadline(now, header.held_time));
+  for (const wire::Receiver& receiver : split.get_local()) {
+    Attachments::Downlink& downlink = *attachments_.find_downlink(header.call, receiver.member);
+    if (downlink.denies_sender(header.sender)) {
+      telemetry_.count_dropped(stream, DropReason::kDeniedSender, run.packets.size());
+      continue;
+    }
+    if (receiver.primary == self_ && receiver.backup != kNoRelay) downlink.backup = receiver.backup;
+    size_t sent_count = 0;
+    for (const Packet& packet : run.packets) {
+      if (downlink.session->send_record(now, wire::kDownlinkMediaRecord, {}, packet.downlink_record,
+                                        options)) {
+        ++sent_count;
+      } else {
+        send_drop_notice(now, *downlink.session, wire::kDownlinkMediaRecord,
+                         packet.downlink_record.get_bytes());
+      }
+    }
+    downlink.copy_count += sent_count;
+    telemetry_.count_sent(stream, Hop::for_client(header.call, receiver.member), sent_count);
+  }
+  for (const Branch& branch : split.get_branches()) {
+    if (!can_forward(run.from, header, branch)) {
+      telemetry_.count_dropped(stream, DropReason::kHopLimit, run.packets.size());
+      continue;
+    }
+    wire::MediaHeader branch_header = make_branch_header(run, branch);
+    size_t sent_count = 0;
+    for (const Packet& packet : run.packets) {
+      PacketRun::apply_packet(packet, branch_header);
+      sent_count +=
+          send_transit_record(now, run, branch.next_hop, branch_header, packet.get_payload()) ? 1
+                                                                                              : 0;
+    }
+    telemetry_.count_sent(stream, Hop::for_relay(branch.next_hop), sent_count);
+  }
+}
+
+void RelayCore::forward_probe(TimePoint now, const PacketRun& run) {
+  const wire::MediaHeader& header = run.header;
+  const std::optional<telemetry::ReceivedProbe> probe =
+      telemetry_.receive_probe(now, get_stream_id(header), run.from, run.packets[0].get_payload());
   if (!probe) return;
   Network network{*this, now, header.call};
-  const ListSplit split(header.receivers, self_, network);
+  const ListSplit split(header.receivers, self_, network, SuspectPolicy::kSwitch, run.from.relay);
   for (const wire::Receiver& receiver : split.get_local()) {
     telemetry_.consume_probe(*probe, receiver.member);
   }
   for (const Branch& branch : split.get_branches()) {
-    if (can_forward(from, header, branch)) {
-      send_branch(now, from, header, branch, telemetry_.extend_probe(*probe, branch.next_hop));
-    }
+    if (!can_forward(run.from, header, branch)) continue;
+    send_transit_record(now, run, branch.next_hop, make_branch_header(run, branch),
+                        telemetry_.extend_probe(*probe, branch.next_hop));
   }
 }
 
-bool RelayCore::send_branch(TimePoint now, const Hop& from, wire::MediaHeader header,
-                            const Branch& branch, ByteView payload) {
+wire::MediaHeader RelayCore::make_branch_header(const PacketRun& run, const Branch& branch) const {
+  wire::MediaHeader header = run.header;
   header.receivers = branch.receivers;
-  header.hop_limit = (from.is_client() ? kInitialHopLimit : header.hop_limit) - 1;
+  header.hop_limit = (run.from.is_client() ? kInitialHopLimit : header.hop_limit) - 1;
   header.held_time += hold_policy_.get_read_delay();
+  return header;
+}
+
+bool RelayCore::send_transit_record(TimePoint now, const PacketRun& run, RelayId neighbor,
+                                    const wire::MediaHeader& header, ByteView payload) {
   wire::MediaHeaderBuffer buffer;
-  const link::Payload record(wire::encode_media_header(wire::kTransitMediaRecord, header, buffer),
-                             payload);
-  return neighbors_.get_session(branch.next_hop)
-      .send_record(now, wire::kTransitMediaRecord, {}, record, get_send_options(header, now));
+  return neighbors_.send_record(
+      now, neighbor, wire::kTransitMediaRecord,
+      link::Payload(wire::encode_media_header(wire::kTransitMediaRecord, header, buffer), payload),
+      make_send_options(header.media_class, run.is_drop_notice, run.arrival_time, now));
+}
+
+// Forwards the records again, to those of their receivers that now have another path.
+void RelayCore::handle_path_suspect(TimePoint now, const Hop& to,
+                                    std::span<const link::PendingRecord> records) {
+  for (const link::PendingRecord& record : records) {
+    auto media = wire::parse_media_record(record.type, record.payload.get_bytes());
+    if (!media || media->header.is_probe) continue;
+    wire::MediaHeader& header = media->header;
+    if (to.is_client()) {
+      header.call = to.call;
+      header.hop_limit = kInitialHopLimit;
+      header.receivers.push_back(
+          {to.member, self_, attachments_.find_downlink(to.call, to.member)->backup});
+    }
+    const PacketRun run(record.options.expiry_time - kRecordLifetime, Hop::for_relay(self_),
+                        *media);
+    Network network{*this, now, header.call};
+    send_copies(now, run, ListSplit(header.receivers, self_, network, SuspectPolicy::kReplay),
+                run.is_drop_notice ? nullptr : telemetry_.find_stream(get_stream_id(header)));
+  }
 }
 
 }  // namespace listcast::relay

@@ -12,9 +12,16 @@ struct Branch {
 };
 
 // How well this relay can deliver to one of its own clients.
-enum class LocalDelivery : uint8_t { kImpossible, kDoubtful, kConfirmed };
+enum class LocalDelivery : uint8_t { kImpossible, kDoubtful, kConfirmed, kSuspect };
 
-// The sublists of one packet. Every entry of the input is in exactly one of them.
+// What happens to an entry whose route is suspect while the route to its backup is not.
+enum class SuspectPolicy : uint8_t {
+  kSwitch,     // It takes the backup's route.
+  kDuplicate,  // It takes both.
+  kReplay,     // It takes the backup's route. Without one it is omitted, as it was sent before.
+};
+
+// The sublists of one packet. Unless its route is suspect, each entry is in exactly one of them.
 class ListSplit {
  public:
   // `network` provides:
@@ -22,12 +29,13 @@ class ListSplit {
   //   LocalDelivery check_attachment(MemberId)
   //   void handle_failover(RelayId primary, RelayId backup)
   template <typename Network>
-  ListSplit(const wire::ReceiverList& receivers, RelayId self, Network& network) {
+  ListSplit(const wire::ReceiverList& receivers, RelayId self, Network& network,
+            SuspectPolicy policy = SuspectPolicy::kSwitch, RelayId previous_hop = kNoRelay) {
     const auto resolve = [&](MemberId member, RelayId relay) -> Route {
       if (relay != self) return network.find_route(relay);
       const LocalDelivery delivery = network.check_attachment(member);
       return {delivery == LocalDelivery::kImpossible ? kNoRelay : self,
-              delivery == LocalDelivery::kConfirmed};
+              delivery >= LocalDelivery::kConfirmed, delivery == LocalDelivery::kSuspect};
     };
     for (wire::Receiver receiver : receivers) {
       Route route = resolve(receiver.member, receiver.primary);
@@ -51,13 +59,20 @@ class ListSplit {
           route = local_route;
         }
       }
-      if (route.next_hop == kNoRelay) {
-        undeliverable_.push_back(receiver);
-      } else if (route.next_hop == self) {
-        local_.push_back(receiver);
-      } else {
-        get_branch(route.next_hop).receivers.push_back(receiver);
+      if (route.is_suspect && receiver.backup != kNoRelay) {
+        // The previous hop may have switched the entry because it suspects its own attachment.
+        const Route backup_route = resolve(receiver.member, receiver.backup);
+        if (backup_route.is_confirmed && !backup_route.is_suspect &&
+            backup_route.next_hop != previous_hop) {
+          if (policy == SuspectPolicy::kDuplicate) {
+            add_entry({receiver.member, receiver.primary, kNoRelay}, route.next_hop, self);
+          }
+          std::swap(receiver.primary, receiver.backup);
+          route = backup_route;
+        }
       }
+      if (policy == SuspectPolicy::kReplay && route.is_suspect) continue;
+      add_entry(receiver, route.next_hop, self);
     }
   }
 
@@ -66,6 +81,16 @@ class ListSplit {
   const wire::ReceiverList& get_undeliverable() const { return undeliverable_; }
 
  private:
+  void add_entry(const wire::Receiver& receiver, RelayId next_hop, RelayId self) {
+    if (next_hop == kNoRelay) {
+      undeliverable_.push_back(receiver);
+    } else if (next_hop == self) {
+      local_.push_back(receiver);
+    } else {
+      get_branch(next_hop).receivers.push_back(receiver);
+    }
+  }
+
   Branch& get_branch(RelayId next_hop) {
     for (size_t index = 0; index < branch_count_; ++index) {
       if (branches_[index].next_hop == next_hop) return branches_[index];

@@ -25,7 +25,9 @@ constexpr link::EndpointOptions kEndpointOptions{
     .failure_timeouts = {kMinSilenceTimeout, kEchoTimeout},
     .max_record_size = 2 * kMaxRelayId + 16,
     .max_queue_size = 8 * 1024 * 1024,
-    .max_session_count = 2 * kMaxRelayId};
+    .max_session_count = 2 * kMaxRelayId,
+    // A neighbor's hold time, and one repair on a receiver's home link.
+    .acknowledged_retention = 60ms};
 
 // Exceeds the extra delay of a detour. Receivers wait for it only once it has begun to deliver.
 constexpr Duration kHoldDownDuration = 500ms;
@@ -165,6 +167,7 @@ void Neighbors::handle_established(TimePoint now, link::Session& session) {
   session.set_tag(to_integer(neighbor));
   LinkState& link = routes_.modify_link(neighbor);
   link.advertised_relays.clear();
+  link.is_suspect = link.is_slow = false;
   link.rtt = session.get_statistics().smoothed_rtt;
   set_responsive(now, neighbor, true);
 }
@@ -183,6 +186,8 @@ void Neighbors::handle_record(TimePoint now, link::Session& session, uint8_t typ
     if (auto advertisement = wire::parse_route_advertisement(record)) {
       return handle_advertisement(now, get_neighbor(session), std::move(*advertisement));
     }
+  } else if (media_handler_.handle_peer_record(now, get_neighbor(session), type, record)) {
+    return;
   }
   telemetry_.count_dropped(telemetry::DropReason::kMalformed);
 }

@@ -3,6 +3,7 @@
 #include "link/endpoint.h"
 #include "relay/advertisement_schedule.h"
 #include "relay/media_handler.h"
+#include "relay/media_transport.h"
 #include "relay/relay_config.h"
 #include "relay/route_table.h"
 #include "telemetry/relay_telemetry.h"
@@ -35,6 +36,13 @@ class Neighbors final : private link::EndpointHandler {
   Route find_route(RelayId destination) { return routes_.find_route(destination); }
   // `neighbor` is the next hop of a current route.
   link::Session& get_session(RelayId neighbor) { return *peers_[to_integer(neighbor)].session; }
+  // Returns false if there is no session to `neighbor`, or if it refuses the record.
+  bool send_record(TimePoint now, RelayId neighbor, uint8_t type, const link::Payload& record,
+                   const link::SendOptions& options) {
+    link::Session* session = peers_[to_integer(neighbor)].session;
+    return session != nullptr && session->send_record(now, type, {}, record, options);
+  }
+  const RouteTable& get_routes() const { return routes_; }
   bool is_isolated(TimePoint now) const { return now >= isolation_time_; }
   link::Endpoint& get_endpoint() { return endpoint_; }
 
@@ -60,6 +68,11 @@ class Neighbors final : private link::EndpointHandler {
   void handle_established(TimePoint now, link::Session& session) override;
   void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
   void handle_responsiveness_change(TimePoint now, link::Session& session) override;
+  void handle_health_change(TimePoint now, link::Session& session) override;
+  void handle_record_expired(TimePoint now, link::Session& session, uint8_t type,
+                             ByteView record) override {
+    send_drop_notice(now, session, type, record);
+  }
   void handle_closed(TimePoint now, link::Session& session) override;
   void handle_feedback(TimePoint now, link::Session& session,
                        const link::FeedbackSample& sample) override;
@@ -69,6 +82,7 @@ class Neighbors final : private link::EndpointHandler {
   // Whether the link has carried media in either direction in the last second.
   bool has_recent_media(TimePoint now, RelayId neighbor) const;
   void remove_obsolete_links(TimePoint now);
+  void update_slowness(TimePoint now, const link::Session& session);
   void update_isolation(TimePoint now);
   void open_link(TimePoint now, RelayId neighbor);
   void close_link(TimePoint now, RelayId neighbor);

@@ -20,8 +20,31 @@ constexpr Duration kIsolationDelay = 50ms;
 constexpr Duration kMaxEchoAge = 185ms;
 // A relay that loses more media links than this at once is itself failing.
 constexpr size_t kMaxSuspectCount = 8;
+// A link is slow from this much queue delay in its round trip, until that has halved.
+constexpr Duration kSlowQueueDelay = 60ms;
 
 }  // namespace
+
+void Neighbors::handle_health_change(TimePoint now, link::Session& session) {
+  const RelayId neighbor = get_neighbor(session);
+  const bool was_suspect =
+      std::exchange(routes_.modify_link(neighbor).is_suspect, session.is_suspect());
+  if (was_suspect || (session.is_responsive() && !session.is_suspect())) return;
+  media_handler_.handle_path_suspect(now, telemetry::Hop::for_relay(neighbor),
+                                     session.get_unacknowledged_records(now));
+}
+
+// An idle neighbor answers late in order to save wakeups, so only a link in use becomes slow.
+void Neighbors::update_slowness(TimePoint now, const link::Session& session) {
+  const link::SessionHealth health = session.get_health(now);
+  const Duration queue_delay = health.smoothed_rtt - health.min_rtt;
+  const bool was_slow = routes_.find_link(get_neighbor(session))->is_slow;
+  const bool is_slow = was_slow ? queue_delay > kSlowQueueDelay / 2
+                                : queue_delay > kSlowQueueDelay && session.carries_media(now);
+  if (is_slow == was_slow) return;
+  routes_.modify_link(get_neighbor(session)).is_slow = is_slow;
+  handle_link_change(now);
+}
 
 void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& session) {
   set_responsive(now, get_neighbor(session), session.is_responsive());
@@ -49,6 +72,7 @@ void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& sessi
 void Neighbors::handle_feedback(TimePoint now, link::Session& session,
                                 const link::FeedbackSample& sample) {
   const RelayId neighbor = get_neighbor(session);
+  update_slowness(now, session);
   auto& echo_times = peers_[to_integer(neighbor)].echo_times;
   if (sample.rtt) echo_times = {echo_times[1], now};
   if (routes_.find_link(neighbor)->is_unverified && sample.rtt &&
@@ -136,12 +160,14 @@ void Neighbors::handle_link_change(TimePoint now) {
 
 void Neighbors::prepare_feedback(TimePoint now, link::Session& session) {
   Peer& peer = peers_[session.get_tag()];
-  if (peer.session != &session || !peer.schedule.select_frame(now, advertisement_version_)) return;
+  if (peer.session != &session) return;
+  media_handler_.prepare_peer_feedback(now, get_neighbor(session), session);
+  if (!peer.schedule.select_frame(now, advertisement_version_)) return;
   wire::RouteAdvertisement advertisement{
       .version = advertisement_version_,
       .idle_interval_ms = static_cast<uint16_t>(peer.idle_interval / 1ms)};
   for (const LinkState& link : routes_.get_links()) {
-    if (link.is_responsive && !link.is_lossy && !is_draining_) {
+    if (link.is_responsive && !link.is_lossy && !link.is_slow && !is_draining_) {
       advertisement.neighbors.push_back(link.neighbor);
     } else if (!link.is_responsive && now < peers_[to_integer(link.neighbor)].suspicion_end) {
       advertisement.suspects.push_back(link.neighbor);

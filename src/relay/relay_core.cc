@@ -12,40 +12,54 @@ constexpr Duration kMinDrainDuration = 1500ms;
 constexpr Duration kReportedBacklogAge = 10ms;
 // Spans the stalls of a worker that is near saturation.
 constexpr Duration kBacklogReportDuration = 500ms;
+// Above this fill a receive buffer is about to drop datagrams of every sender.
+constexpr double kCriticalBufferFill = 0.5;
 
 }  // namespace
 
 RelayCore::RelayCore(TimePoint now, const RelayOptions& options, const RelayConfig& config,
                      DatagramSink& client_sink, DatagramSink& peer_sink, Random& random)
     : self_(options.relay),
+      start_time_(now),
+      topology_(config.topology),
       settings_(config.topology->get_config().relay),
       telemetry_({.relay = options.relay, .is_enabled = settings_.telemetry}),
-      attachments_(now, config, options.read_wall_clock, *this, telemetry_, client_sink, random),
+      attachments_(config, options.read_wall_clock, *this, telemetry_, client_sink, random),
       neighbors_(now, options.relay, options.worker_index, config, *this, telemetry_, peer_sink,
                  random),
       hold_policy_(options.exchange_copy_rate),
+      ledger_(options.ledger ? options.ledger : std::make_shared<LoadLedger>()),
       sample_time_(now + telemetry::kSampleInterval) {
   hold_policy_.set_max_hold_time(settings_.max_hold_time);
 }
 
 void RelayCore::apply_config(TimePoint now, const RelayConfig& config) {
+  topology_ = config.topology;
   settings_ = config.topology->get_config().relay;
   hold_policy_.set_max_hold_time(settings_.max_hold_time);
   attachments_.apply_config(config);
   neighbors_.apply_config(now, config);
 }
 
-void RelayCore::set_backlog(TimePoint now, Backlog backlog) {
+void RelayCore::set_backlog(TimePoint now, const Backlog& backlog) {
   hold_policy_.set_backlog_age(backlog.age);
-  // The wait for the next tick is no sign of overload.
-  backlog.age -= std::min(backlog.age, get_tick());
-  if (backlog.age > kReportedBacklogAge) {
+  input_delay_ = backlog.age;
+  if (backlog.age > get_tick() + kReportedBacklogAge) {
     attachments_.get_endpoint().report_backlog(now + kBacklogReportDuration);
   }
-  if (has_waiting_video()) backlog.age += now - video_queue_.get_oldest_read_time();
-  backlog.buffer_fill = std::max(backlog.buffer_fill, video_queue_.get_fill());
-  for (const uint64_t count : count_invalid_datagrams()) backlog.invalid_datagram_count += count;
-  shedder_.set_backlog(now, backlog);
+  const TimePoint oldest_time = std::min(now - backlog.age, video_queue_.get_oldest_arrival_time());
+  overload_.set_queue_state(now, now - oldest_time,
+                            video_queue_.is_full() || backlog.buffer_fill > kCriticalBufferFill);
+  if (overload_.suspends_repair(now)) {
+    attachments_.get_endpoint().suspend_bulk_repair(now + kBacklogReportDuration);
+    neighbors_.get_endpoint().suspend_bulk_repair(now + kBacklogReportDuration);
+  }
+}
+
+void RelayCore::set_load(TimePoint now, const Load& load) {
+  overload_.set_utilization(std::max(load.thread_utilization, load.relay_utilization));
+  ledger_->set_utilization(now, load.relay_utilization);
+  offer_calls(now);
 }
 
 void RelayCore::handle_timeout(TimePoint now) {
@@ -53,15 +67,19 @@ void RelayCore::handle_timeout(TimePoint now) {
   hold_policy_.update_load(now);
   attachments_.get_endpoint().report_hold(hold_policy_.get_tick() > 0ns);
   neighbors_.handle_timeout(now);
-  attachments_.set_status(now, {.is_draining = drain_deadline_ != kNever,
-                                .is_isolated = neighbors_.is_isolated(now),
-                                .is_saturated = shedder_.is_saturated(now)});
+  const bool is_isolated = neighbors_.is_isolated(now);
+  attachments_.set_status(now, {drain_deadline_ != kNever, is_isolated,
+                                is_isolated && now < start_time_ + wire::kRelayStartDuration});
+  if (const uint64_t count = ledger_->get_move_count();
+      std::exchange(move_count_, count) != count) {
+    attachments_.move_calls(now, ledger_->list_recent_moves());
+  }
   attachments_.handle_timeout(now);
   if (now >= sample_time_) sample_counters(now);
 }
 
 TimePoint RelayCore::get_next_deadline() const {
-  return std::min({sample_time_, video_queue_.get_oldest_read_time(),
+  return std::min({sample_time_, video_queue_.get_oldest_arrival_time(),
                    neighbors_.get_next_deadline(), attachments_.get_next_deadline()});
 }
 
@@ -99,6 +117,7 @@ void RelayCore::start_drain(TimePoint now) {
   drain_deadline_ = now + settings_.drain_timeout;
   earliest_drain_end_ = now + (attachments_.get_count() > 0 ? kMinDrainDuration : 0ms);
   neighbors_.start_drain(now);
+  ledger_->start_drain();
 }
 
 bool RelayCore::is_drained(TimePoint now) const {

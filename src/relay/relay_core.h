@@ -2,13 +2,15 @@
 
 #include "relay/attachments.h"
 #include "relay/hold_policy.h"
-#include "relay/load_shedder.h"
+#include "relay/load.h"
 #include "relay/neighbors.h"
+#include "relay/overload_controller.h"
 #include "relay/video_queue.h"
 
 namespace listcast::relay {
 
 struct Branch;
+class ListSplit;
 
 struct RelayOptions {
   // In the topology, also after a reload.
@@ -18,6 +20,8 @@ struct RelayOptions {
   std::function<WallTime()> read_wall_clock;
   // Needed only if the relay has several workers.
   CopyRateExchange exchange_copy_rate;
+  // Shared by all cores of the relay. A single core may leave it null.
+  std::shared_ptr<LoadLedger> ledger;
 };
 
 // One worker of a relay. Sans-I/O and single-threaded. It forwards by the list in each packet and
@@ -38,7 +42,9 @@ class RelayCore final : private MediaHandler {
     handle_peer_batches(now, {{{source, datagram, datagram.size()}}});
   }
   // Applies to the datagrams that follow.
-  void set_backlog(TimePoint now, Backlog backlog);
+  void set_backlog(TimePoint now, const Backlog& backlog);
+  // Call it every 50 to 100 ms while the core runs.
+  void set_load(TimePoint now, const Load& load);
 
   // Call it at get_next_deadline(), and after each batch of datagrams.
   void handle_timeout(TimePoint now);
@@ -60,7 +66,7 @@ class RelayCore final : private MediaHandler {
   bool has_live_tracks(TimePoint now) const { return now - 1s < last_track_packet_time_; }
   void set_thread_busy(bool is_busy) { hold_policy_.set_thread_busy(is_busy); }
   // If so, the driver should read and call handle_timeout again without waiting for the tick.
-  bool has_waiting_video() const { return video_queue_.get_oldest_read_time() != kNever; }
+  bool has_waiting_video() const { return video_queue_.get_oldest_arrival_time() != kNever; }
   size_t get_attachment_count() const { return attachments_.get_count(); }
   telemetry::RelayTelemetry& get_telemetry() { return telemetry_; }
 
@@ -70,26 +76,49 @@ class RelayCore final : private MediaHandler {
   // Malformed, unauthenticated and replayed.
   using InvalidDatagramCounts = std::array<uint64_t, 3>;
 
+  // forwarding.cc
   void handle_media(TimePoint now, const telemetry::Hop& from,
                     const wire::MediaRecord& record) override;
-  void forward_batch(TimePoint now);
+  void handle_path_suspect(TimePoint now, const telemetry::Hop& to,
+                           std::span<const link::PendingRecord> records) override;
+  void forward_runs(TimePoint now);
   void forward_waiting_video(TimePoint now);
-  void forward_packet(TimePoint now, const Packet& packet);
-  void forward_media(TimePoint now, const Packet& packet);
-  void forward_probe(TimePoint now, const Packet& packet);
-  bool send_branch(TimePoint now, const telemetry::Hop& from, wire::MediaHeader header,
-                   const Branch& branch, ByteView payload);
+  // Sheds the run if the video queue `has_overflowed`.
+  void forward_run(TimePoint now, PacketRun& run, bool has_overflowed = false);
+  void forward_probe(TimePoint now, const PacketRun& run);
+  void send_copies(TimePoint now, const PacketRun& run, const ListSplit& split,
+                   telemetry::StreamCounters* stream);
+  wire::MediaHeader make_branch_header(const PacketRun& run, const Branch& branch) const;
+  bool send_transit_record(TimePoint now, const PacketRun& run, RelayId neighbor,
+                           const wire::MediaHeader& header, ByteView payload);
+
+  // placement.cc
+  bool handle_peer_record(TimePoint now, RelayId neighbor, uint8_t type, ByteView record) override;
+  void prepare_peer_feedback(TimePoint now, RelayId neighbor, link::Session& session) override;
+  RelayId find_move_target(CallId call) override;
+  void offer_calls(TimePoint now);
+  void send_placement(TimePoint now, RelayId neighbor, wire::Placement placement);
+
   InvalidDatagramCounts count_invalid_datagrams();
   void sample_counters(TimePoint now);
 
   RelayId self_;
+  TimePoint start_time_;
+  std::shared_ptr<const topology::Topology> topology_;
   cluster::RelayConfig settings_;
   telemetry::RelayTelemetry telemetry_;
   Attachments attachments_;
   Neighbors neighbors_;
   HoldPolicy hold_policy_;
-  LoadShedder shedder_;
-  std::vector<Packet> batch_;
+  OverloadController overload_;
+  std::shared_ptr<LoadLedger> ledger_;
+  // The ledger's move count that the attachments know.
+  uint64_t move_count_ = 0;
+  TimePoint offer_time_;
+  absl::flat_hash_map<RelayId, TimePoint> load_report_times_;
+  // How long the datagrams that are being handled have waited.
+  Duration input_delay_{};
+  std::vector<PacketRun> runs_;
   VideoQueue video_queue_;
   TimePoint sample_time_;
   TimePoint last_media_time_ = TimePoint::min();

@@ -46,8 +46,8 @@ topology::SiteIndex RouteTable::get_site(RelayId relay) const {
   return topology_->find_site(relay).value_or(kUnknownSite);
 }
 
-// Returns the best responsive neighbor that satisfies `is_candidate`. A clean link beats a lossy
-// one, the destination's site beats ours, and ours beats a third.
+// Returns the best responsive neighbor that satisfies `is_candidate`. A clean link beats a lossy or
+// slow one, the destination's site beats ours, and ours beats a third.
 template <typename Predicate>
 RelayId RouteTable::select_detour(RelayId destination, Predicate is_candidate) const {
   RelayId best = kNoRelay;
@@ -58,14 +58,20 @@ RelayId RouteTable::select_detour(RelayId destination, Predicate is_candidate) c
     const uint32_t spread = (to_integer(link.neighbor) * 0x9e3779b1U ^
                              (to_integer(self_) << 16 | to_integer(destination))) *
                             0x85ebca6bU;
-    const std::tuple rank{link.is_lossy, site != get_site(destination), site != get_site(self_),
-                          link.rtt / kRttResolution, spread};
+    const std::tuple rank{link.is_lossy || link.is_degraded(), site != get_site(destination),
+                          site != get_site(self_), link.rtt / kRttResolution, spread};
     if (best == kNoRelay || rank < best_rank) {
       best = link.neighbor;
       best_rank = rank;
     }
   }
   return best;
+}
+
+void RouteTable::update_route(RelayId destination) {
+  Route route = compute_route(destination);
+  route.is_suspect = route.next_hop != kNoRelay && find_link(route.next_hop)->is_degraded();
+  cache_[to_integer(destination)] = {route, generation_};
 }
 
 Route RouteTable::compute_route(RelayId destination) const {
@@ -80,9 +86,11 @@ Route RouteTable::compute_route(RelayId destination) const {
   const bool has_direct_link = direct != nullptr && direct->is_responsive;
   if (has_direct_link && !direct->is_held_down) {
     const RelayId clean_detour =
-        !direct->is_lossy ? kNoRelay : select_detour(destination, [&](const LinkState& link) {
-          return !link.is_lossy && advertises_destination(link);
-        });
+        !direct->is_lossy && !direct->is_slow
+            ? kNoRelay
+            : select_detour(destination, [&](const LinkState& link) {
+                return !link.is_lossy && !link.is_degraded() && advertises_destination(link);
+              });
     return {clean_detour != kNoRelay ? clean_detour : destination, true};
   }
   if (const RelayId detour = select_detour(destination, advertises_destination);

@@ -12,6 +12,8 @@ struct Route {
   RelayId next_hop = kNoRelay;
   // False if the destination may be dead, in which case its backup is the better choice.
   bool is_confirmed = false;
+  // The next hop is late or slow, and a backup that is neither is the better choice for now.
+  bool is_suspect = false;
 
   bool is_better_than(const Route& other) const {
     return (is_confirmed && !other.is_confirmed) ||
@@ -24,6 +26,10 @@ struct LinkState {
   RelayId neighbor = kNoRelay;
   bool is_responsive = false;
   bool is_lossy = false;
+  // A few of the neighbor's packet intervals are missing.
+  bool is_suspect = false;
+  // The round-trip time stands far above its minimum.
+  bool is_slow = false;
   // The link failed so recently that other relays may still advertise a dead neighbor.
   bool has_just_failed = false;
   // The link failed so recently that it would overtake the first packets on the detour.
@@ -35,6 +41,8 @@ struct LinkState {
   Duration rtt{};
   // The neighbor's own usable links, ascending.
   std::vector<RelayId> advertised_relays;
+
+  bool is_degraded() const { return is_suspect || is_slow; }
 };
 
 // Next hops per destination relay, from this relay's links and its neighbors' direct links. Its
@@ -54,7 +62,7 @@ class RouteTable {
   Route find_route(RelayId destination) {
     if (to_integer(destination) >= cache_.size()) return {};
     CachedRoute& cached = cache_[to_integer(destination)];
-    if (cached.generation != generation_) cached = {compute_route(destination), generation_};
+    if (cached.generation != generation_) update_route(destination);
     return cached.route;
   }
 
@@ -69,6 +77,7 @@ class RouteTable {
     uint64_t generation = 0;
   };
 
+  void update_route(RelayId destination);
   Route compute_route(RelayId destination) const;
   template <typename Predicate>
   RelayId select_detour(RelayId destination, Predicate is_candidate) const;

@@ -41,37 +41,42 @@ class RelayTelemetry {
   // Starts loading what count_received uses into the cache.
   void prefetch_stream(const StreamId& id) const { streams_.prefetch_stream(id); }
 
-  // Counts a media record that is not a probe. Pass the result, which may be null, to count_sent
-  // and count_dropped for the same record.
-  StreamCounters* count_received(const StreamId& id, const Hop& from) {
-    ++counters_.received_record_count;
+  // Counts `count` media records, not probes. Pass the result, which may be null, to count_sent
+  // and count_dropped for the same records.
+  StreamCounters* count_received(const StreamId& id, const Hop& from, size_t count = 1) {
+    counters_.received_record_count += count;
     if (!options_.is_enabled) return nullptr;
     StreamCounters* stream = streams_.find_or_insert(id);
     if (stream == nullptr) {
-      ++counters_.uncounted_record_count;
+      counters_.uncounted_record_count += count;
       return nullptr;
     }
-    ++stream->received_count;
-    if (!from.is_client()) ++stream->get_link_counter(from.relay, Direction::kInbound);
+    stream->received_count += count;
+    if (!from.is_client()) stream->get_link_counter(from.relay, Direction::kInbound) += count;
     return stream;
   }
 
-  // Counts one copy that a session accepted.
-  void count_sent(StreamCounters* stream, const Hop& to) {
+  // Returns what count_received returned, for a record that is sent again.
+  StreamCounters* find_stream(const StreamId& id) {
+    return options_.is_enabled ? streams_.find_or_insert(id) : nullptr;
+  }
+
+  // Counts `count` copies that a session accepted.
+  void count_sent(StreamCounters* stream, const Hop& to, size_t count = 1) {
     if (to.is_client()) {
-      ++counters_.delivered_record_count;
+      counters_.delivered_record_count += count;
       return;
     }
-    ++counters_.forwarded_record_count;
-    ++sent_record_counts_[to_integer(to.relay) & kMaxRelayId];
-    if (stream != nullptr) ++stream->get_link_counter(to.relay, Direction::kOutbound);
+    counters_.forwarded_record_count += count;
+    sent_record_counts_[to_integer(to.relay) & kMaxRelayId] += count;
+    if (stream != nullptr) stream->get_link_counter(to.relay, Direction::kOutbound) += count;
   }
 
   // Counts a record, or one branch of it, that was not offered to a session. A session's own drops
   // reach telemetry through sample_link.
-  void count_dropped(StreamCounters* stream, DropReason reason) {
-    count_dropped(reason);
-    if (stream != nullptr && is_relay_fault(reason)) ++stream->dropped_count;
+  void count_dropped(StreamCounters* stream, DropReason reason, size_t count = 1) {
+    count_dropped(reason, count);
+    if (stream != nullptr && is_relay_fault(reason)) stream->dropped_count += count;
   }
 
   // Counts `count` further drops that belong to no known stream.

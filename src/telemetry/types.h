@@ -53,12 +53,13 @@ enum class DropReason : uint8_t {
   kNoAttachment,
   kHopLimit,
   kRateLimited,
+  kDeniedSender,
   kMalformed,
   kUnauthenticated,
   kReplayed,
 };
 
-inline constexpr std::array<std::string_view, 14> kDropReasonNames = {"client_socket_overflow",
+inline constexpr std::array<std::string_view, 15> kDropReasonNames = {"client_socket_overflow",
                                                                       "peer_socket_overflow",
                                                                       "send_failure",
                                                                       "queue_overflow",
@@ -69,6 +70,7 @@ inline constexpr std::array<std::string_view, 14> kDropReasonNames = {"client_so
                                                                       "no_attachment",
                                                                       "hop_limit",
                                                                       "rate_limited",
+                                                                      "denied_sender",
                                                                       "malformed",
                                                                       "unauthenticated",
                                                                       "replayed"};

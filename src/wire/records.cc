@@ -1,6 +1,7 @@
 #include "wire/records.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace listcast::wire {
 namespace {
@@ -14,6 +15,7 @@ constexpr uint8_t kDrainingFlag = 0x01;
 constexpr uint8_t kIsolatedFlag = 0x02;
 constexpr uint8_t kStartingFlag = 0x04;
 constexpr Duration kHeldTimeUnit = 100us;
+constexpr double kLoadScale = UINT16_MAX;
 static_assert(sizeof(Receiver) == 8, "a list entry is copied to the wire as it is");
 
 void write_sequence(ByteWriter& writer, uint64_t value) {
@@ -82,6 +84,7 @@ ByteView encode_media_header(uint8_t record_type, const MediaHeader& header,
   if (record_type == kTransitMediaRecord) {
     writer.write(header.call);
     writer.write(header.hop_limit);
+    writer.write(header.weight);
     writer.write<uint8_t>(
         std::min<int64_t>((header.held_time + kHeldTimeUnit - 1ns) / kHeldTimeUnit, 255));
   }
@@ -109,6 +112,7 @@ std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView reco
   if (record_type == kTransitMediaRecord) {
     header.call = reader.read<CallId>();
     header.hop_limit = reader.read<uint8_t>();
+    header.weight = std::min(reader.read<uint8_t>(), kMaxWeight);
     header.held_time = reader.read<uint8_t>() * kHeldTimeUnit;
   }
   const bool has_valid_list =
@@ -183,6 +187,22 @@ std::optional<TicketRenewal> parse_ticket_renewal(ByteView record) {
   const ByteView credential = reader.read_remainder();
   if (credential.empty()) return std::nullopt;
   return TicketRenewal{{credential.begin(), credential.end()}, secret};
+}
+
+Bytes encode_placement(const Placement& placement) {
+  const auto encode_load = [](double load) {
+    return static_cast<uint16_t>(std::lround(std::clamp(load, 0.0, 1.0) * kLoadScale));
+  };
+  return encode_values(placement.kind, encode_load(placement.relay_load), placement.call,
+                       encode_load(placement.call_load));
+}
+
+std::optional<Placement> parse_placement(ByteView record) {
+  ByteReader reader(record);
+  const Placement placement{reader.read<PlacementKind>(), reader.read<uint16_t>() / kLoadScale,
+                            reader.read<CallId>(), reader.read<uint16_t>() / kLoadScale};
+  if (!reader.is_valid() || placement.kind > PlacementKind::kRefusal) return std::nullopt;
+  return placement;
 }
 
 Bytes encode_route_advertisement(const RouteAdvertisement& advertisement) {

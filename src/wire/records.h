@@ -11,7 +11,7 @@
 
 namespace listcast::wire {
 
-// Link record types of the media channel. 11 to 14 are for sessions between two clients.
+// Link record types of the media channel. Sessions between two clients have their own.
 inline constexpr uint8_t kUplinkMediaRecord = 4;         // Client to relay
 inline constexpr uint8_t kTransitMediaRecord = 5;        // Relay to relay
 inline constexpr uint8_t kDownlinkMediaRecord = 6;       // Relay to client
@@ -19,14 +19,16 @@ inline constexpr uint8_t kAttachmentStatusRecord = 7;    // Relay to client
 inline constexpr uint8_t kDownlinkControlRecord = 8;     // Client to relay
 inline constexpr uint8_t kRouteAdvertisementRecord = 9;  // Relay to relay
 inline constexpr uint8_t kDeniedSendersRecord = 10;      // Client to relay
+inline constexpr uint8_t kPlacementRecord = 14;          // Relay to relay
 inline constexpr uint8_t kTicketRenewalRecord = 15;      // Client to relay
 
 inline constexpr size_t kMaxReceiverCount = kMaxCallSize - 1;
 // The opaque payload: 2,048 bytes of application data and the SDK's end-to-end header.
 inline constexpr size_t kMaxMediaPayloadSize = 2048 + 128;
-inline constexpr size_t kMaxMediaHeaderSize = 27 + 8 * kMaxReceiverCount;
+inline constexpr size_t kMaxMediaHeaderSize = 28 + 8 * kMaxReceiverCount;
 // Adding a count to a sequence number cannot overflow.
 inline constexpr uint64_t kMaxSequence = (uint64_t{1} << 62) - 1;
+inline constexpr uint8_t kMaxWeight = 20;
 inline constexpr size_t kMaxDeniedSenderCount = 256;
 
 // Control and audio overtake video in every queue, and video is shed first.
@@ -73,6 +75,9 @@ struct MediaHeader {
   bool is_end_of_frame = false;
   // A drop notice covers [sequence, sequence + dropped_count). At least 1.
   uint8_t dropped_count = 1;
+  // Transit: the bit width of the copies per second that the sender requests in this class, at most
+  // kMaxWeight. An overloaded relay sheds the largest weights first.
+  uint8_t weight = 0;
 };
 
 struct MediaRecord {
@@ -93,8 +98,7 @@ ByteView encode_media_header(uint8_t record_type, const MediaHeader& header,
 // The result's payload points into `record`. Returns nothing for any other record type.
 std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView record);
 
-// Sent when a client attaches, when its address changes, and repeatedly while a flag is set and
-// just after it clears.
+// Sent when a client attaches, and whenever a field other than the load changes.
 struct AttachmentStatus {
   // The relay still forwards, but the client should replace this attachment now.
   bool is_draining = false;
@@ -147,6 +151,20 @@ struct TicketRenewal {
 
 Bytes encode_ticket_renewal(const TicketRenewal& renewal);
 std::optional<TicketRenewal> parse_ticket_renewal(ByteView record);
+
+enum class PlacementKind : uint8_t { kLoadReport, kOffer, kAcceptance, kRefusal };
+
+// A relay's load, alone or with the offer of a call or the answer to one. Loads are fractions of
+// the relay's capacity, from 0 to 1.
+struct Placement {
+  PlacementKind kind = PlacementKind::kLoadReport;
+  double relay_load = 0;
+  CallId call{};
+  double call_load = 0;
+};
+
+Bytes encode_placement(const Placement& placement);
+std::optional<Placement> parse_placement(ByteView record);
 
 // The sender's own direct links that work in both directions.
 struct RouteAdvertisement {

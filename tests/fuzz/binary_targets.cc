@@ -53,6 +53,7 @@ std::vector<Bytes> make_records() {
 void parse_records(ByteView input) {
   wire::parse_attachment_status(input);
   wire::parse_downlink_control(input);
+  wire::parse_placement(input);
   wire::parse_denied_senders(input);
   wire::parse_ticket_renewal(input);
   wire::parse_route_advertisement(input);

@@ -3,8 +3,6 @@
 namespace listcast::sim {
 namespace {
 
-// The real driver's threshold for discarding what waited through a pause.
-constexpr Duration kStalePauseDuration = 400ms;
 constexpr Duration kDrainPollInterval = 10ms;
 
 }  // namespace
@@ -34,7 +32,7 @@ void RelayProcess::handle_datagram(Datagram& datagram) {
 
 void RelayProcess::handle_resume(Duration pause_duration) {
   has_backlog_ = pause_duration > 0s;
-  core_->set_backlog(read_clock(), {.is_stale = pause_duration > kStalePauseDuration});
+  core_->set_backlog(read_clock(), {.age = pause_duration});
   if (!has_backlog_) handle_timeout();
 }
 

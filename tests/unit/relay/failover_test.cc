@@ -81,36 +81,6 @@ TEST_F(OverlayTest, IsolationIsReportedWithoutWaitingForDistantIdleLinks) {
   EXPECT_TRUE(sender.primary_status.is_isolated);
 }
 
-TEST_F(FailoverTest, SaturatedRelayMovesOnlyItsClientsWithMedia) {
-  const TestClient& idle_client = add_client(1);
-  const auto run_with_backlog = [&](const Backlog& backlog, Duration duration) {
-    for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
-      get_relay(1).core->set_backlog(network.now, backlog);
-      run_stream(20ms);
-    }
-  };
-  run_with_backlog({.age = 200ms, .buffer_fill = 1}, 200ms);
-  run_with_backlog({}, 1s);
-  EXPECT_FALSE(sender->primary_status.is_draining);
-  run_with_backlog({.age = 200ms, .buffer_fill = 1}, 400ms);
-  EXPECT_TRUE(sender->primary_status.is_draining);
-  run_with_backlog({.age = 200ms, .buffer_fill = 1}, 11s);
-  EXPECT_FALSE(idle_client.primary_status.is_draining);
-  run_with_backlog({}, 6s);
-  EXPECT_FALSE(sender->primary_status.is_draining);
-}
-
-TEST_F(FailoverTest, AnySheddingDuringAFloodOfGarbageMovesTheClients) {
-  RelayCore& core = *get_relay(1).core;
-  Bytes garbage(64);
-  for (int index = 0; index < 1000; ++index) {
-    core.handle_client_datagram(network.now, sender->port.address, garbage);
-  }
-  core.set_backlog(network.now, {.buffer_fill = 1});
-  run_stream(40ms);
-  EXPECT_TRUE(sender->primary_status.is_draining);
-}
-
 TEST_F(FailoverTest, DrainEndsSoonAfterTheLastMedia) {
   get_relay(3).core->start_drain(network.now);
   run_stream(2s);

@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <malloc.h>
 
 #include "tests/unit/relay/overlay_fixture.h"
@@ -48,9 +49,9 @@ TEST_F(OverlayTest, TransitRelayForwardsCallsItHasNeverSeenInConstantMemory) {
       wire::MediaHeader header{.call = CallId(random()), .hop_limit = 4};
       header.receivers.push_back({MemberId{1}, kDestination, kNoRelay});
       wire::MediaHeaderBuffer buffer;
-      neighbors.get_session(transit).send_record(
-          network.now, wire::kTransitMediaRecord,
-          wire::encode_media_header(wire::kTransitMediaRecord, header, buffer));
+      const link::Payload record(
+          wire::encode_media_header(wire::kTransitMediaRecord, header, buffer), Bytes(1));
+      neighbors.send_record(network.now, transit, wire::kTransitMediaRecord, record, {});
       if (index % 100 == 0) network.run_for(1ms);
     }
     network.run_for(100ms);
@@ -101,7 +102,7 @@ TEST_F(OverlayTest, LimitsTheFanOutRateOfOneAttachment) {
   TestClient& sender = add_client(1);
   TestClient& receiver = add_client(1);
   for (int index = 0; index < 30'000; ++index) {
-    sender.send({&receiver});
+    sender.send({&receiver}, wire::MediaClass::kVideo);
     if (index % 200 == 0) network.run_for(1ms);
   }
   EXPECT_GT(get_relay(1).get_drop_count(DropReason::kRateLimited), 4000);
@@ -131,29 +132,31 @@ TEST_F(OverlayTest, AudioOvertakesABurstOfVideoAndNothingIsLost) {
   for (const TestClient* client : senders) EXPECT_EQ(client->deliveries.size(), kBurstSize);
 }
 
-TEST_F(OverlayTest, OverloadShedsVideoAndAPauseDiscardsEverything) {
-  start_overlay(1, 1);
+TEST_F(OverlayTest, OverloadShedsVideoWithNoticesAndAPauseDiscardsEverything) {
+  start_overlay(1, 2);
   TestClient& sender = add_client(1);
-  TestClient& receiver = add_client(1);
+  TestClient& receiver = add_client(2);
   const auto count_deliveries = [&](const Backlog& backlog) {
     get_relay(1).core->set_backlog(network.now, backlog);
     receiver.deliveries.clear();
-    sender.send({&receiver}, wire::MediaClass::kAudio);
-    sender.send({&receiver}, wire::MediaClass::kVideo);
-    network.run_for(30ms);
+    receiver.dropped_sequences.clear();
+    for (int index = 0; index < 2; ++index) sender.send({&receiver}, wire::MediaClass::kAudio);
+    for (int index = 0; index < 3; ++index) sender.send({&receiver}, wire::MediaClass::kVideo);
+    network.run_for(50ms);
     return receiver.deliveries.size();
   };
-  EXPECT_EQ(count_deliveries({.is_starved = true}), 1);
-  EXPECT_EQ(count_deliveries({.age = 100ms}), 2) << "one burst is no overload";
-  for (int round = 0; round < 10; ++round) {
-    EXPECT_EQ(count_deliveries({.age = 200ms}), 2) << "nor is a wave of keyframes";
+  EXPECT_EQ(count_deliveries({.age = 600ms}), 0);
+  EXPECT_EQ(get_relay(1).get_drop_count(DropReason::kExpired), 5);
+  for (int round = 0; round < 6; ++round) {
+    EXPECT_EQ(count_deliveries({.age = 200ms}), 5) << "simultaneous keyframes are no overload";
   }
-  EXPECT_EQ(count_deliveries({.buffer_fill = 0.9}), 1);
-  EXPECT_EQ(count_deliveries({.is_stale = true}), 0);
-  for (int round = 0; round < 30; ++round) count_deliveries({.age = 60ms});
-  EXPECT_EQ(count_deliveries({.age = 60ms}), 1);
-  for (int round = 0; round < 33; ++round) count_deliveries({});
-  EXPECT_EQ(count_deliveries({}), 2);
+  for (int round = 0; round < 20; ++round) count_deliveries({.age = 60ms});
+  EXPECT_EQ(count_deliveries({.age = 60ms}), 2);
+  EXPECT_THAT(receiver.dropped_sequences, ::testing::Contains(sender.next_sequence - 3));
+  for (int round = 0; round < 18; ++round) count_deliveries({});
+  EXPECT_EQ(count_deliveries({}), 5);
+  for (int round = 0; round < 2; ++round) count_deliveries({.buffer_fill = 0.9});
+  EXPECT_EQ(count_deliveries({.buffer_fill = 0.9}), 2);
 }
 
 }  // namespace

@@ -38,8 +38,9 @@ class TestRelay {
   }
 
   void restart() {
-    core = std::make_unique<RelayCore>(network_.now, RelayOptions{id_, 0, [] { return kWallTime; }},
-                                       config_, client_port, peer_port, random_);
+    core = std::make_unique<RelayCore>(network_.now,
+                                       RelayOptions{id_, 0, [this] { return wall_time; }}, config_,
+                                       client_port, peer_port, random_);
   }
   void set_stopped(bool is_stopped) { client_port.is_stopped = peer_port.is_stopped = is_stopped; }
   telemetry::RelayCounters get_counters() const {
@@ -51,6 +52,7 @@ class TestRelay {
 
   MemoryNetwork::Port& client_port;
   MemoryNetwork::Port& peer_port;
+  WallTime wall_time = kWallTime;
   std::unique_ptr<RelayCore> core;
 
  private:
@@ -66,6 +68,7 @@ class TestClient final : private link::EndpointHandler {
     TimePoint time;
     MemberId sender;
     RelayId relay;
+    uint64_t sequence;
   };
 
   TestClient(MemoryNetwork& network, const RelayConfig& config, const auth::TicketClaims& claims,
@@ -88,7 +91,7 @@ class TestClient final : private link::EndpointHandler {
 
   void send(std::initializer_list<const TestClient*> receivers,
             wire::MediaClass media_class = wire::MediaClass::kAudio) {
-    wire::MediaHeader header{media_class};
+    wire::MediaHeader header{.media_class = media_class, .sequence = next_sequence++};
     for (const TestClient* receiver : receivers) header.receivers.push_back(receiver->entry);
     wire::MediaHeaderBuffer buffer;
     primary_session->send_record(
@@ -98,6 +101,9 @@ class TestClient final : private link::EndpointHandler {
   }
 
   wire::Receiver entry;
+  uint64_t next_sequence = 0;
+  // The sequence numbers in the drop notices that have arrived.
+  std::vector<uint64_t> dropped_sequences;
   MemoryNetwork::Port& port;
   link::Session* primary_session = nullptr;
   std::vector<Delivery> deliveries;
@@ -108,7 +114,14 @@ class TestClient final : private link::EndpointHandler {
   void handle_record(TimePoint now, link::Session& session, uint8_t type,
                      ByteView record) override {
     if (const auto media = wire::parse_media_record(type, record)) {
-      deliveries.push_back({now, media->header.sender, RelayId(session.get_tag())});
+      const wire::MediaHeader& header = media->header;
+      if (!media->is_drop_notice()) {
+        deliveries.push_back({now, header.sender, RelayId(session.get_tag()), header.sequence});
+        return;
+      }
+      for (size_t index = 0; index < header.dropped_count; ++index) {
+        dropped_sequences.push_back(header.sequence + index);
+      }
     } else if (&session == primary_session) {
       primary_status = wire::parse_attachment_status(record).value();
     }

@@ -70,7 +70,7 @@ TEST_F(OverlayTest, ForwardingAllocatesNothingPerPacket) {
     allocation_count = 0;
     remote_receiver.deliveries.clear();
     for (int index = 1; index <= 20'000; ++index) {
-      sender.send({&local_receiver, &remote_receiver});
+      sender.send({&local_receiver, &remote_receiver}, wire::MediaClass::kVideo);
       if (index % 5 == 0) network.run_for(1ms);
     }
     network.run_for(100ms);

@@ -24,6 +24,7 @@ MediaHeader draw_header(Random& random, size_t receiver_count) {
   header.is_keyframe = random.draw_below(2) == 1;
   header.is_end_of_frame = random.draw_below(2) == 1;
   header.dropped_count = 1 + random.draw_below(3);
+  header.weight = random.draw_below(kMaxWeight + 1);
   return header;
 }
 
@@ -45,7 +46,7 @@ TEST(MediaRecordTest, TransitRecordsRoundTrip) {
     const auto get_fields = [](const MediaHeader& source) {
       return std::tie(source.media_class, source.is_probe, source.track, source.sender, source.call,
                       source.hop_limit, source.held_time, source.sequence, source.is_keyframe,
-                      source.is_end_of_frame, source.dropped_count);
+                      source.is_end_of_frame, source.dropped_count, source.weight);
     };
     ASSERT_EQ(get_fields(parsed.header), get_fields(header));
     ASSERT_TRUE(std::ranges::equal(parsed.header.receivers, header.receivers));
@@ -59,7 +60,7 @@ TEST(MediaRecordTest, HeaderSizesMatchTheProtocolDocument) {
   header.sequence = 10'000;
   header.dropped_count = 1;
   EXPECT_EQ(encode_record(kUplinkMediaRecord, header, 0).size(), 93);
-  EXPECT_EQ(encode_record(kTransitMediaRecord, header, 0).size(), 107);
+  EXPECT_EQ(encode_record(kTransitMediaRecord, header, 0).size(), 108);
   EXPECT_EQ(encode_record(kDownlinkMediaRecord, header, 0).size(), 8);
   header.sequence = kMaxSequence;
   header.dropped_count = 2;
@@ -101,6 +102,11 @@ TEST(ControlRecordTest, RoundTrips) {
   EXPECT_FALSE(parse_denied_senders(encode_denied_senders(denied)));
   const auto renewal = parse_ticket_renewal(encode_ticket_renewal({{1, 2}, {3}})).value();
   EXPECT_EQ(std::pair(renewal.credential, renewal.secret), (std::pair(Bytes{1, 2}, Key{3})));
+  const auto offer =
+      parse_placement(encode_placement({PlacementKind::kOffer, 1.5, CallId{9}, 0.001})).value();
+  EXPECT_EQ(std::tie(offer.kind, offer.relay_load, offer.call),
+            std::tuple(PlacementKind::kOffer, 1.0, CallId{9}));
+  EXPECT_NEAR(offer.call_load, 0.001, 1e-5);
   const auto control = parse_downlink_control(encode_downlink_control({4000, 9000})).value();
   EXPECT_EQ(std::pair(control.pacing_rate_kbps, control.padding_size),
             std::pair(4000U, uint16_t{9000}));

@@ -1,0 +1,74 @@
+// How a core exchanges loads and call offers with its neighbors. The LoadLedger decides.
+#include <cmath>
+
+#include "relay/relay_core.h"
+
+namespace listcast::relay {
+namespace {
+
+constexpr Duration kOfferInterval = 100ms;
+constexpr Duration kLoadReportInterval = 500ms;
+
+}  // namespace
+
+void RelayCore::offer_calls(TimePoint now) {
+  if (now < offer_time_) return;
+  offer_time_ = now + kOfferInterval;
+  const double load = ledger_->get_load(now);
+  attachments_.set_load_percent(std::lround(100 * load));
+  if (load <= LoadLedger::kMinOfferLoad && !overload_.is_shedding()) return;
+
+  std::vector<LoadLedger::Candidate> candidates;
+  for (const LinkState& link : neighbors_.get_routes().get_links()) {
+    if (!link.is_responsive || link.is_degraded() || link.is_obsolete) continue;
+    candidates.push_back({link.neighbor,
+                          topology_->find_site(link.neighbor) == topology_->find_site(self_),
+                          link.rtt});
+  }
+  for (const auto& [target, call, call_load] : ledger_->select_offers(
+           now, this, overload_.is_shedding(), attachments_.list_calls(now), candidates)) {
+    send_placement(now, target,
+                   {.kind = wire::PlacementKind::kOffer, .call = call, .call_load = call_load});
+  }
+}
+
+void RelayCore::send_placement(TimePoint now, RelayId neighbor, wire::Placement placement) {
+  placement.relay_load = ledger_->get_load(now);
+  neighbors_.send_record(now, neighbor, wire::kPlacementRecord,
+                         link::Payload(wire::encode_placement(placement)),
+                         {.reliability = link::Reliability::kRetransmit});
+}
+
+bool RelayCore::handle_peer_record(TimePoint now, RelayId neighbor, uint8_t type, ByteView record) {
+  using enum wire::PlacementKind;
+  const auto placement = wire::parse_placement(record);
+  if (type != wire::kPlacementRecord || !placement) return false;
+  ledger_->set_neighbor_load(neighbor, placement->relay_load);
+  if (placement->kind == kOffer) {
+    const bool is_accepted = !neighbors_.is_isolated(now) &&
+                             ledger_->accept_offer(now, placement->call, placement->call_load);
+    send_placement(now, neighbor,
+                   {.kind = is_accepted ? kAcceptance : kRefusal, .call = placement->call});
+  } else if (placement->kind != kLoadReport) {
+    ledger_->handle_answer(now, neighbor, placement->call, placement->kind == kAcceptance);
+  }
+  return true;
+}
+
+void RelayCore::prepare_peer_feedback(TimePoint now, RelayId neighbor, link::Session& session) {
+  TimePoint& report_time = load_report_times_[neighbor];
+  if (now < report_time) return;
+  report_time = now + kLoadReportInterval;
+  session.send_record(now, wire::kPlacementRecord,
+                      wire::encode_placement({.relay_load = ledger_->get_load(now)}));
+}
+
+RelayId RelayCore::find_move_target(CallId call) {
+  const RelayId target = ledger_->find_move_target(call);
+  if (target == kNoRelay || neighbors_.find_route(target).is_confirmed) return target;
+  // The members have left the failed target, so later ones must not go there either.
+  ledger_->forget_move(call);
+  return kNoRelay;
+}
+
+}  // namespace listcast::relay

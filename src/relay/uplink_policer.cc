@@ -1,0 +1,67 @@
+#include "relay/uplink_policer.h"
+
+#include <bit>
+
+namespace listcast::relay {
+namespace {
+
+// Audio and control bypass a receiver's pacer, so each is limited to 4 Mbit/s of payload and 2,000
+// records per second, whatever the fan-out.
+constexpr double kPriorityBytesPerSecond = 500e3;
+constexpr double kPriorityBurstSize = 2 * kPriorityBytesPerSecond;
+constexpr size_t kMinPriorityCost = 250;
+// Video may cause this many bytes of output: 36 Mbit/s to each of 11 receivers.
+constexpr double kVideoBytesPerSecond = 50e6;
+constexpr double kVideoBurstSize = 16e6;
+// A copy costs the relay about as much as this many bytes, however small it is.
+constexpr size_t kMinCopyCost = 500;
+constexpr double kNoticesPerSecond = 500;
+// Counts decay with a time constant that spans a keyframe interval.
+constexpr uint32_t kAveragingSeconds = 4;
+constexpr uint32_t kDecayDivisor = kAveragingSeconds * 1s / UplinkPolicer::kDecayInterval;
+
+uint8_t compute_weight(uint32_t copy_count) {
+  return std::min<int>(std::bit_width(copy_count / kAveragingSeconds), wire::kMaxWeight);
+}
+
+}  // namespace
+
+UplinkPolicer::UplinkPolicer()
+    : classes_{{{{kPriorityBytesPerSecond, kPriorityBurstSize}},
+                {{kPriorityBytesPerSecond, kPriorityBurstSize}},
+                {{kVideoBytesPerSecond, kVideoBurstSize}}}},
+      notice_limiter_(kNoticesPerSecond, kNoticesPerSecond) {}
+
+bool UplinkPolicer::admit_record(TimePoint now, wire::MediaRecord& record) {
+  wire::MediaHeader& header = record.header;
+  ClassState& state = classes_[to_integer(header.media_class)];
+  state.copy_count += header.receivers.size();
+  header.weight = state.weight = std::max(state.weight, compute_weight(state.copy_count));
+  if (record.is_drop_notice()) return notice_limiter_.try_consume(now);
+  const size_t size = record.payload.size();
+  return state.limiter.try_consume(
+      now, static_cast<double>(header.media_class == wire::MediaClass::kVideo
+                                   ? std::max(size, kMinCopyCost) * header.receivers.size()
+                                   : std::max(size, kMinPriorityCost)));
+}
+
+bool UplinkPolicer::admit_padding(TimePoint now, size_t size) {
+  return classes_[to_integer(wire::MediaClass::kVideo)].limiter.try_consume(
+      now, static_cast<double>(size + kMinCopyCost));
+}
+
+// A weight falls only well below its lower bound, so that a steady sender keeps its rank.
+void UplinkPolicer::decay_weights() {
+  for (ClassState& state : classes_) {
+    state.weight = std::min(state.weight, compute_weight(state.copy_count + state.copy_count / 4));
+    state.copy_count -= (state.copy_count + kDecayDivisor - 1) / kDecayDivisor;
+  }
+}
+
+double UplinkPolicer::get_copy_rate() const {
+  double copy_count = 0;
+  for (const ClassState& state : classes_) copy_count += state.copy_count;
+  return copy_count / kAveragingSeconds;
+}
+
+}  // namespace listcast::relay

@@ -1,0 +1,155 @@
+#include "relay/load_ledger.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <numeric>
+
+#include "base/random.h"
+
+namespace listcast::relay {
+namespace {
+
+// Relays of capacity 1 with noisy measurements, reports every 500 ms and moves that take 200 ms.
+class ClusterModel {
+ public:
+  // Relay indexes count in site order. Sites lie on a line, 20 ms apart.
+  ClusterModel(size_t site_count, size_t relays_per_site, uint64_t seed)
+      : ledgers_(site_count * relays_per_site), relays_per_site_(relays_per_site), random_(seed) {}
+
+  // Adds calls of 3 to 12 members, mostly small. A relay carries about 60 of them.
+  void add_calls(size_t relay, double load) {
+    while (load > 0) {
+      const double size = 3 + random_.draw_below(1 + random_.draw_below(10));
+      calls_.push_back({std::min(load, size * (size - 1) / 1600), relay, relay});
+      load -= calls_.back().load;
+    }
+  }
+
+  void run_for(Duration duration) {
+    for (const TimePoint end = now_ + duration; now_ < end; now_ += 100ms) {
+      for (size_t relay = 0; relay < ledgers_.size(); ++relay) run_relay(relay);
+      for (Call& call : calls_) {
+        if (now_ - 200ms >= call.move_time) call.relay = call.target;
+      }
+    }
+  }
+
+  double get_load(size_t relay) const {
+    double load = 0;
+    for (const Call& call : calls_) load += call.relay == relay ? call.load : 0;
+    return load;
+  }
+
+  double get_max_load() const {
+    double load = 0;
+    for (size_t relay = 0; relay < ledgers_.size(); ++relay) load = std::max(load, get_load(relay));
+    return load;
+  }
+
+  int move_count = 0;
+
+ private:
+  struct Call {
+    double load;
+    size_t relay;
+    size_t target;
+    TimePoint move_time = TimePoint::min();
+  };
+
+  void run_relay(size_t relay) {
+    LoadLedger& ledger = ledgers_[relay];
+    const double noise = 0.85 + 0.003 * random_.draw_below(100);
+    ledger.set_utilization(now_, std::min(1.0, get_load(relay) * noise));
+    std::vector<LoadLedger::Candidate> candidates;
+    for (size_t other = 0; other < ledgers_.size(); ++other) {
+      if (other == relay) continue;
+      const int distance =
+          std::abs(static_cast<int>(other / relays_per_site_ - relay / relays_per_site_));
+      candidates.push_back({RelayId(other + 1), distance == 0, distance * 20ms});
+      if (now_.time_since_epoch() % 500ms == 0ms) {
+        ledger.set_neighbor_load(RelayId(other + 1), ledgers_[other].get_load(now_));
+      }
+    }
+    std::vector<LoadLedger::CallWork> calls;
+    for (size_t index = 0; index < calls_.size(); ++index) {
+      if (calls_[index].relay == relay) calls.push_back({CallId(index), 1e5 * calls_[index].load});
+    }
+    for (const auto& offer :
+         ledger.select_offers(now_, this, get_load(relay) > 1, calls, candidates)) {
+      LoadLedger& target = ledgers_[to_integer(offer.target) - 1];
+      const bool is_accepted = target.accept_offer(now_, offer.call, offer.call_load);
+      ledger.set_neighbor_load(offer.target, target.get_load(now_));
+      ledger.handle_answer(now_, offer.target, offer.call, is_accepted);
+      if (!is_accepted) continue;
+      Call& call = calls_[to_integer(offer.call)];
+      EXPECT_LE(std::exchange(call.move_time, now_), now_ - 60s);
+      call.target = to_integer(offer.target) - 1;
+      ++move_count;
+    }
+  }
+
+  std::deque<LoadLedger> ledgers_;
+  size_t relays_per_site_;
+  SeededRandom random_;
+  std::vector<Call> calls_;
+  TimePoint now_{100s};
+};
+
+class LoadLedgerTest : public ::testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, LoadLedgerTest, ::testing::Range(1, 6));
+
+TEST_P(LoadLedgerTest, NothingMovesBelowAThirdOfTheCapacity) {
+  ClusterModel model(2, 3, GetParam());
+  model.add_calls(0, 0.28);
+  model.run_for(30s);
+  EXPECT_EQ(model.move_count, 0);
+}
+
+TEST_P(LoadLedgerTest, BusiestRelayEndsNearItsSiteMean) {
+  ClusterModel model(2, 6, GetParam());
+  const std::array loads{0.68, 0.55, 0.4, 0.32, 0.25, 0.2};
+  for (size_t relay = 0; relay < loads.size(); ++relay) model.add_calls(relay, loads[relay]);
+  model.run_for(5s);
+  for (int second = 0; second < 120; ++second) {
+    ASSERT_LE(model.get_max_load(), 1.2 * 0.4);
+    model.run_for(1s);
+  }
+  EXPECT_LE(model.move_count, 25) << "of about 140 calls";
+  EXPECT_EQ(model.get_load(6), 0);
+}
+
+TEST_P(LoadLedgerTest, TwiceTheCapacityFitsIntoTheSiteWithinThreeSeconds) {
+  ClusterModel model(2, 3, GetParam());
+  model.run_for(1s);
+  model.add_calls(0, 2);
+  model.run_for(2500ms);
+  EXPECT_LT(model.get_max_load(), 1);
+  model.run_for(120s);
+  EXPECT_LE(model.get_max_load(), 1.2 * 2 / 3);
+  EXPECT_NEAR(model.get_load(0) + model.get_load(1) + model.get_load(2), 2, 1e-6);
+}
+
+TEST_P(LoadLedgerTest, FullSiteSpillsIntoTheNearestOne) {
+  ClusterModel model(3, 2, GetParam());
+  model.run_for(1s);
+  model.add_calls(0, 1.4);
+  model.add_calls(1, 1);
+  model.run_for(4s);
+  EXPECT_LT(model.get_max_load(), 1);
+  model.run_for(120s);
+  EXPECT_GT(model.get_load(0) + model.get_load(1), 1.4);
+  EXPECT_EQ(model.get_load(4) + model.get_load(5), 0);
+}
+
+TEST_P(LoadLedgerTest, NothingMovesWhenEveryRelayIsOverloaded) {
+  ClusterModel model(2, 2, GetParam());
+  model.add_calls(0, 6);
+  model.run_for(15s);
+  const int move_count = model.move_count;
+  model.run_for(180s);
+  EXPECT_LE(model.move_count, move_count + 10) << "of about 350 calls";
+}
+
+}  // namespace
+}  // namespace listcast::relay
