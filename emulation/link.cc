@@ -15,7 +15,7 @@ Link::Link(const LinkConfig& config, uint64_t seed)
       random_(seed, 0) {}
 
 void Link::send_packet(TimePoint now, const Packet& packet, Output output) {
-  if (exceeds_mtu(packet)) return output(packet, std::nullopt);
+  if (packet.get_wire_size() > config_.mtu_bytes) return output(packet, std::nullopt);
   if (config_.queue == QueueDiscipline::kFair) {
     handle_timeout(now, output);
     last_entry_time_ = now;

@@ -58,9 +58,6 @@ class Link {
   // Packets whose arrival time was already reported keep it.
   void set_rate(TimePoint now, double bits_per_second);
   void set_loss(double loss_percent, double mean_burst_packets = 1);
-  bool exceeds_mtu(const Packet& packet) const {
-    return packet.get_wire_size() > config_.mtu_bytes;
-  }
   // Returns how long the link needs to send all that is queued.
   Duration get_queue_delay(TimePoint now) const;
 

@@ -2,22 +2,18 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <csignal>
 #include <set>
 
 #include "io/child_process.h"
-#include "io/process_resources.h"
-#include "io/temporary_directory.h"
 #include "lab/capacity/capacity_model.h"
 #include "lab/check/checker.h"
 #include "lab/runner/cpu_plan.h"
-#include "lab/runner/output_directory.h"
-#include "lab/runner/scenario_run.h"
+#include "lab/runner/process_backend.h"
+#include "lab/runner/run_command.h"
 
 namespace listcast::lab {
 namespace {
 
-constexpr int kFailedExitCode = 1;
 constexpr int kUsageExitCode = 2;
 
 struct Arguments {
@@ -99,56 +95,6 @@ RunOptions complete_options(const Scenario& scenario, const Arguments& arguments
   return options;
 }
 
-int print_report(const check::Report& report) {
-  fmt::print("{}{}\n", check::format_summary(report), check::format_result_line(report));
-  return check::is_success(report) ? 0 : kFailedExitCode;
-}
-
-// The report of a run that did not finish.
-check::Report create_aborted_report(const Scenario& scenario, const std::string& reason) {
-  check::Report report{{reason}};
-  for (const Expectation& expectation : scenario.expect) {
-    report.checks.push_back({expectation.promise, expectation.metric});
-  }
-  return report;
-}
-
-int execute_run_command(const Scenario& scenario, const Arguments& arguments) {
-  RunOptions options = complete_options(scenario, arguments);
-  const bool is_temporary = options.output_directory.empty();
-  if (is_temporary) {
-    options.output_directory =
-        io::create_unique_directory(std::filesystem::temp_directory_path(), "listcast-lab-");
-  }
-  prepare_output_directory(options.output_directory, arguments.scenario_file);
-  fmt::print("{}, seed {}, output in {}\n", scenario.name, scenario.seed,
-             options.output_directory.string());
-  if (const uint32_t default_count = cluster::RelayConfig().worker_count;
-      options.relay.worker_count != default_count) {
-    fmt::print("relays run with worker_count {}, not the default of {}\n",
-               options.relay.worker_count, default_count);
-  }
-  io::raise_descriptor_limit();  // Each participant of a distributed run has its own socket.
-  std::signal(SIGPIPE, SIG_IGN);
-  try {
-    io::SignalReader signals({SIGINT, SIGTERM});
-    run_scenario(scenario, options, signals);
-  } catch (const std::exception& error) {
-    return print_report(create_aborted_report(scenario, error.what()));
-  }
-  sigset_t no_signals;
-  sigemptyset(&no_signals);
-  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
-  if (options.machines.is_distributed()) {
-    fmt::print("Collect every machine's history directory and run `listcast-lab check` on them.\n");
-    return 0;
-  }
-  const check::Report report = check::check_history(scenario, options.output_directory / "history");
-  if (is_temporary && check::is_success(report))
-    std::filesystem::remove_all(options.output_directory);
-  return print_report(report);
-}
-
 int execute_command(int argument_count, char** argument_values) {
   Arguments arguments;
   CLI::App app("Runs scenarios on real Listcast nodes and checks their promises.", "listcast-lab");
@@ -182,7 +128,11 @@ int execute_command(int argument_count, char** argument_values) {
 
   Scenario scenario = load_scenario(arguments.scenario_file, arguments.is_reduced);
   scenario.seed = arguments.seed.value_or(scenario.seed);
-  if (run.parsed()) return execute_run_command(scenario, arguments);
+  if (run.parsed()) {
+    RunOptions options = complete_options(scenario, arguments);
+    ProcessBackend backend(scenario, options);
+    return run_and_check_scenario(scenario, arguments.scenario_file, options, backend);
+  }
   if (check.parsed())
     return print_report(check::check_history(scenario, arguments.history_directory));
   fmt::print("{}", format_capacity_model(scenario, arguments.costs));

@@ -84,6 +84,12 @@ Measurement measure_metric(const RunModel& model, const Expectation& expectation
       return measure_directory_peak(model, expectation);
     case Metric::kUplinkOfferedLoadRatioMax:
       return measure_uplink_load(model, expectation);
+    case Metric::kKeyframeRequestCount:
+      return count_keyframe_requests(model, expectation);
+    case Metric::kHomeLinkByteRatio:
+      return measure_downlink_overhead(model, expectation);
+    case Metric::kRelayLoadRatioMax:
+      return measure_relay_imbalance(model, expectation);
     case Metric::kAttributionDelayMaxS:
       return measure_attribution_delay(model, expectation, drops, flows.get_flow_losses());
     case Metric::kFalseBlameCount:

@@ -138,7 +138,9 @@ const IntervalSet& FaultModel::get_downtime(const Endpoint& endpoint) const {
 IntervalSet FaultModel::get_failure_time(const std::string& relay) const {
   IntervalSet result = get_downtime(relay);
   for (const FaultSpan& span : spans_) {
-    if (span.action == FaultAction::kRelayOverload && span.targets.contains(relay)) {
+    const bool is_slow =
+        span.action == FaultAction::kRelayOverload || span.action == FaultAction::kRelayStall;
+    if (is_slow && span.targets.contains(relay)) {
       result.add(span.interval);
     }
   }

@@ -46,7 +46,7 @@ class FaultModel {
   const std::vector<FaultSpan>& get_spans() const { return spans_; }
   // Killed or paused.
   const IntervalSet& get_downtime(const Endpoint& endpoint) const;
-  // Killed, paused or overloaded.
+  // Killed, paused, stalled or overloaded.
   IntervalSet get_failure_time(const std::string& relay) const;
   // The participant could not exchange datagrams with a connected majority of directory replicas.
   const IntervalSet& get_time_without_majority(uint32_t participant) const;

@@ -72,6 +72,22 @@ std::string format_flow(const Flow& flow) {
                      format_member(*flow.receiver));
 }
 
+bool is_admitted(const Filter& filter, const Flow& flow) {
+  if (!is_admitted_receiver(filter, *flow.receiver)) return false;
+  return flow.sender == nullptr ||
+         (is_admitted_sender(filter, *flow.sender) &&
+          (!filter.stream || (*filter.stream == Stream::kVideo) == flow.is_video));
+}
+
+IntervalSet exclude_faulted_time(const RunModel& model, const Filter& filter, const Flow& flow,
+                                 IntervalSet send_time) {
+  if (filter.exclude_faulted_flows && flow.sender != nullptr) {
+    send_time.subtract(model.get_faults().get_faulted_time(flow.sender->get_participant(),
+                                                           flow.receiver->get_participant()));
+  }
+  return send_time;
+}
+
 bool has_gap_metric(const Scenario& scenario, const Flow& flow) {
   if (flow.sender == nullptr) return false;
   if (!flow.is_video) return true;
@@ -174,8 +190,9 @@ void FlowBuilder::describe_path(Flow& flow) const {
 void FlowBuilder::match_deliveries(const SentTrack& track, const Records& received, Flow& flow) {
   flow.packets.reserve(track.sends.size());
   for (const MediaRecord* send : track.sends) {
-    flow.packets.push_back(
-        {send->time_ns, kNever, (send->argument & history::kSendIsRejected) != 0});
+    flow.packets.push_back({send->time_ns, kNever, (send->argument & history::kSendIsRejected) != 0,
+                            (send->argument & history::kSendIsKeyframe) != 0,
+                            (send->argument & history::kSendIsEndOfFrame) != 0, send->size});
   }
   IntervalSet after_request;
   IntervalSet after_ack;

@@ -16,6 +16,9 @@ struct Packet {
   int64_t send_ns = 0;
   int64_t delivery_ns = kNever;  // The first delivery.
   bool is_rejected = false;      // By the sender's SDK.
+  bool is_keyframe = false;
+  bool is_end_of_frame = false;
+  uint16_t size = 0;
 
   bool is_delivered() const { return delivery_ns != kNever; }
 };
@@ -42,6 +45,12 @@ struct Flow {
 };
 
 std::string format_flow(const Flow& flow);
+
+// A flow from an unknown sender is judged by its receiver alone.
+bool is_admitted(const Filter& filter, const Flow& flow);
+// Returns `send_time` without what the filter's exclude_faulted_flows leaves out.
+IntervalSet exclude_faulted_time(const RunModel& model, const Filter& filter, const Flow& flow,
+                                 IntervalSet send_time);
 
 // False for a video flow that delivery_gap_max_ms does not cover.
 bool has_gap_metric(const Scenario& scenario, const Flow& flow);

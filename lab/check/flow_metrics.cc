@@ -2,27 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <numeric>
-
 namespace listcast::lab::check {
 namespace {
-
-// The delay histogram has 10 us bins up to 1 s and 10 ms bins from there.
-constexpr int64_t kFineBinNs = 10'000;
-constexpr int64_t kFineBinCount = kSecond / kFineBinNs;
-constexpr int64_t kCoarseBinNs = 10 * kMillisecond;
-constexpr int64_t kMaxDelayNs = 10'000 * kSecond;
-
-// Rounds up, so a percentile is never too low.
-size_t get_delay_bin(int64_t delay_ns) {
-  delay_ns = std::clamp<int64_t>(delay_ns, 0, kMaxDelayNs);
-  if (delay_ns <= kSecond) return (delay_ns + kFineBinNs - 1) / kFineBinNs;
-  return kFineBinCount + (delay_ns - kSecond + kCoarseBinNs - 1) / kCoarseBinNs;
-}
-
-int64_t get_bin_delay(int64_t bin) {
-  return bin <= kFineBinCount ? bin * kFineBinNs : kSecond + (bin - kFineBinCount) * kCoarseBinNs;
-}
 
 void record_loss_start(FlowLosses& losses, size_t fault, int64_t start_ns) {
   int64_t& earliest_ns = losses.try_emplace(fault, start_ns).first->second;
@@ -55,36 +36,16 @@ void visit_gaps(const Flow& flow, const IntervalSet& send_time,
 }
 
 FlowAccumulator::FlowAccumulator(const RunModel& model, const Expectation& expectation)
-    : model_(&model), expectation_(&expectation) {}
-
-bool FlowAccumulator::is_flow_admitted(const Flow& flow) const {
-  const Filter& filter = expectation_->filter;
-  const size_t receiver_class = flow.receiver->participant->home_link_class;
-  if (!is_admitted(filter.groups, flow.receiver->call->group) ||
-      !is_admitted(filter.home_link_classes, receiver_class) ||
-      !is_admitted(filter.receiver_home_link_classes, receiver_class)) {
-    return false;
-  }
-  if (flow.sender == nullptr) return is_violation_count(expectation_->metric);
-  const size_t sender_class = flow.sender->participant->home_link_class;
-  return is_admitted(filter.home_link_classes, sender_class) &&
-         is_admitted(filter.sender_home_link_classes, sender_class) &&
-         (!filter.stream || (*filter.stream == Stream::kVideo) == flow.is_video);
-}
-
-IntervalSet FlowAccumulator::get_excluded_time(const Flow& flow) const {
-  if (!expectation_->filter.exclude_faulted_flows || flow.sender == nullptr) return {};
-  return model_->get_faults().get_faulted_time(flow.sender->get_participant(),
-                                               flow.receiver->get_participant());
-}
+    : model_(&model), expectation_(&expectation), frames_(model, expectation) {}
 
 void FlowAccumulator::add_flow(const Flow& flow) {
-  if (!is_flow_admitted(flow)) return;
   const Metric metric = expectation_->metric;
+  if (!is_admitted(expectation_->filter, flow)) return;
+  if (flow.sender == nullptr && !is_violation_count(metric)) return;
+  if (is_frame_metric(metric)) return frames_.add_flow(flow);
   const Interval window = model_->get_window(*expectation_);
   const auto select_time = [&](IntervalSet time) {
-    time.subtract(get_excluded_time(flow));
-    return time;
+    return exclude_faulted_time(*model_, expectation_->filter, flow, std::move(time));
   };
   switch (metric) {
     case Metric::kDeliveryRatio:
@@ -155,11 +116,7 @@ void FlowAccumulator::add_delays(const Flow& flow, const IntervalSet& send_time)
         return fmt::format("maximum {:.1f} ms, sent at {:.3f} s, {}", to_milliseconds(delay_ns),
                            to_seconds(packet.send_ns), format_flow(flow));
       });
-      if (!is_added_delay) continue;
-      const size_t bin = get_delay_bin(delay_ns);
-      if (bin >= delay_histogram_.size()) delay_histogram_.resize(bin + 1);
-      ++delay_histogram_[bin];
-      ++delivered_count_;
+      if (is_added_delay) delays_.add_delay(delay_ns);
     }
   }
 }
@@ -191,9 +148,8 @@ void FlowAccumulator::merge(const FlowAccumulator& other) {
   delivered_count_ += other.delivered_count_;
   configured_loss_count_ += other.configured_loss_count_;
   flow_ratios_.insert(flow_ratios_.end(), other.flow_ratios_.begin(), other.flow_ratios_.end());
-  delay_histogram_.resize(std::max(delay_histogram_.size(), other.delay_histogram_.size()));
-  std::transform(other.delay_histogram_.begin(), other.delay_histogram_.end(),
-                 delay_histogram_.begin(), delay_histogram_.begin(), std::plus());
+  delays_.merge(other.delays_);
+  frames_.merge(other.frames_);
   for (const auto& [fault, start_ns] : other.flow_losses_)
     record_loss_start(flow_losses_, fault, start_ns);
   if (!other.extreme_.value) return;
@@ -206,6 +162,7 @@ void FlowAccumulator::merge(const FlowAccumulator& other) {
 }
 
 Measurement FlowAccumulator::get_measurement() const {
+  if (is_frame_metric(expectation_->metric)) return frames_.get_measurement();
   Measurement result = extreme_;
   const auto expected_count = static_cast<double>(expected_count_);
   const auto delivered_count = static_cast<double>(delivered_count_);
@@ -226,12 +183,7 @@ Measurement FlowAccumulator::get_measurement() const {
       result = {delivered_count};
       break;
     case Metric::kAddedDelayP99Ms:
-      if (result.value) {
-        std::vector<uint64_t> totals(delay_histogram_.size());
-        std::partial_sum(delay_histogram_.begin(), delay_histogram_.end(), totals.begin());
-        const auto bin = std::ranges::upper_bound(totals, get_percentile_index(totals.back(), 99));
-        result.value = to_milliseconds(get_bin_delay(bin - totals.begin()));
-      }
+      result.value = delays_.get_percentile_ms(99);
       break;
     case Metric::kDeliveryAgeMaxMs:
     case Metric::kDeliveryGapMaxMs:

@@ -6,7 +6,7 @@
 
 #include "lab/check/attribution_metrics.h"
 #include "lab/check/flow.h"
-#include "lab/check/measurement.h"
+#include "lab/check/frame_metrics.h"
 
 namespace listcast::lab::check {
 
@@ -24,8 +24,6 @@ class FlowAccumulator {
   const FlowLosses& get_flow_losses() const { return flow_losses_; }
 
  private:
-  bool is_flow_admitted(const Flow& flow) const;
-  IntervalSet get_excluded_time(const Flow& flow) const;
   void add_deliveries(const Flow& flow, const IntervalSet& send_time);
   void add_delays(const Flow& flow, const IntervalSet& send_time);
   void add_sustained_loss(const Flow& flow);
@@ -38,7 +36,8 @@ class FlowAccumulator {
   double configured_loss_count_ = 0;
   FlowLosses flow_losses_;
   std::vector<double> flow_ratios_;
-  std::vector<uint64_t> delay_histogram_;
+  DelayHistogram delays_;
+  FrameAccumulator frames_;
 };
 
 // Calls `visit` with each time between deliveries of the packets sent in `send_time`.

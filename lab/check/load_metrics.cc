@@ -15,23 +15,24 @@ double get_duration_s(const Interval& interval) {
 }
 
 // Each sample's increase is spread evenly over the time since the relay's previous sample.
-double get_relay_cpu_s(const RunModel& model, const Interval& window) {
+std::map<std::string, double> get_cpu_s_by_relay(const RunModel& model, const Interval& window) {
   std::map<std::string, const history::CpuSample*> previous_samples;
-  double total_s = 0;
+  std::map<std::string, double> totals_s;
   for (const auto& sample : model.get_history().get_events<history::CpuSample>()) {
     const history::CpuSample* previous = std::exchange(previous_samples[sample.node], &sample);
     if (previous == nullptr || previous->time_ns == sample.time_ns) continue;
     const Interval interval{previous->time_ns, sample.time_ns};
     const bool has_restarted = sample.cpu_s < previous->cpu_s;
-    total_s += (sample.cpu_s - (has_restarted ? 0 : previous->cpu_s)) *
-               get_duration_s(interval.intersect(window)) / get_duration_s(interval);
+    totals_s[sample.node] += (sample.cpu_s - (has_restarted ? 0 : previous->cpu_s)) *
+                             get_duration_s(interval.intersect(window)) / get_duration_s(interval);
   }
-  return total_s;
+  return totals_s;
 }
 
 Measurement divide_by_cpu_time(const RunModel& model, const Interval& window, double amount) {
   if (model.get_history().get_events<history::CpuSample>().empty()) return {.is_supported = false};
-  const double cpu_s = get_relay_cpu_s(model, window);
+  double cpu_s = 0;
+  for (const auto& [relay, relay_cpu_s] : get_cpu_s_by_relay(model, window)) cpu_s += relay_cpu_s;
   if (cpu_s <= 0 || amount == 0) return {};
   const double duration_s = get_duration_s(window);
   return {amount / cpu_s,
@@ -52,6 +53,27 @@ void visit_moving_sums(const std::vector<Sample>& samples, const Interval& windo
     }
     visit(sample->time_ns, static_cast<double>(sum));
   }
+}
+
+// The latest link_rate fault in force sets the rate.
+double get_uplink_capacity_bytes(const RunModel& model, const Member& member,
+                                 const Interval& period) {
+  double megabits = member.home_link->up_mbps * get_duration_s(period);
+  IntervalSet remaining(period);
+  const std::vector<FaultSpan>& spans = model.get_faults().get_spans();
+  for (auto span = spans.rbegin(); span != spans.rend(); ++span) {
+    if (span->action != FaultAction::kLinkRate ||
+        !span->hops.contains({history::HopKind::kUplink, member.get_participant()})) {
+      continue;
+    }
+    const double change_mbps =
+        model.get_scenario().faults[span->fault].rate_mbps - member.home_link->up_mbps;
+    for (const Interval& interval : remaining.intersect(span->interval)) {
+      megabits += change_mbps * get_duration_s(interval);
+    }
+    remaining.subtract(span->interval);
+  }
+  return megabits * 1e6 / 8;
 }
 
 bool is_video_send(const history::MediaRecord& record) {
@@ -103,18 +125,74 @@ Measurement measure_uplink_load(const RunModel& model, const Expectation& expect
   for (const Member& member : model.get_members()) {
     const auto records = all_records.find(member.get_participant());
     if (records == all_records.end() || !is_admitted(expectation.filter, member)) continue;
-    const HomeLinkClass& link =
-        model.get_scenario().home_links.classes[member.participant->home_link_class];
-    const double capacity_bytes = link.up_mbps * 1e6 / 8 * to_seconds(kUplinkPeriodNs);
     visit_moving_sums(records->second, model.get_window(expectation), kUplinkPeriodNs,
                       &history::MediaRecord::argument, [&](int64_t time_ns, double byte_count) {
-                        result.keep_maximum(byte_count / capacity_bytes, [&] {
-                          return fmt::format("the 2 s before {:.2f} s, {}", to_seconds(time_ns),
-                                             format_member(member));
-                        });
+                        result.keep_maximum(
+                            byte_count / get_uplink_capacity_bytes(
+                                             model, member, {time_ns - kUplinkPeriodNs, time_ns}),
+                            [&] {
+                              return fmt::format("the 2 s before {:.2f} s, {}", to_seconds(time_ns),
+                                                 format_member(member));
+                            });
                       });
   }
   return result;
+}
+
+Measurement measure_downlink_overhead(const RunModel& model, const Expectation& expectation) {
+  const history::History& history = model.get_history();
+  if (history.get_downlink_records().empty()) return {.is_supported = false};
+  const Interval window = model.get_window(expectation);
+  std::set<uint32_t> receivers;
+  double delivered_bytes = 0;
+  for (const auto& [incarnation, records] : history.get_media_records()) {
+    const Member& member = model.get_member(incarnation);
+    if (!is_admitted_receiver(expectation.filter, member)) continue;
+    receivers.insert(member.get_participant());
+    for (const history::MediaRecord& record : records) {
+      if (record.kind != history::RecordKind::kDelivery || !window.contains(record.time_ns))
+        continue;
+      delivered_bytes += record.size + emulation::kIpAndUdpHeaderSize;
+    }
+  }
+  double offered_bytes = 0;
+  for (const auto& [participant, records] : history.get_downlink_records()) {
+    if (!receivers.contains(participant)) continue;
+    for (const history::MediaRecord& record : records) {
+      if (window.contains(record.time_ns)) offered_bytes += record.argument;
+    }
+  }
+  if (delivered_bytes == 0) return {};
+  return {offered_bytes / delivered_bytes, fmt::format("{} receivers", receivers.size())};
+}
+
+// A relay that was killed or paused at any time in the window does not count as running.
+Measurement measure_relay_imbalance(const RunModel& model, const Expectation& expectation) {
+  const Interval window = model.get_window(expectation);
+  const std::map<std::string, double> cpu_s_by_relay = get_cpu_s_by_relay(model, window);
+  if (cpu_s_by_relay.empty()) return {.is_supported = false};
+  struct SiteLoad {
+    double cpu_s = 0;
+    size_t relay_count = 0;
+    Measurement busiest;
+  };
+  std::vector<SiteLoad> sites(model.get_scenario().sites.size());
+  for (const auto& node : model.get_history().get_events<history::Node>()) {
+    const auto entry = cpu_s_by_relay.find(node.name);
+    if (entry == cpu_s_by_relay.end() ||
+        model.get_faults().get_downtime(node.name).overlaps({window.from + 1, window.to - 1})) {
+      continue;
+    }
+    SiteLoad& site = sites.at(node.site);
+    site.cpu_s += entry->second;
+    ++site.relay_count;
+    site.busiest.keep_maximum(entry->second, [&] {
+      return fmt::format("{} on {:.3f} cores", node.name, entry->second / get_duration_s(window));
+    });
+  }
+  const SiteLoad& site = *std::ranges::max_element(sites, {}, &SiteLoad::cpu_s);
+  if (site.cpu_s <= 0) return {};
+  return {site.busiest.value.value_or(0) * site.relay_count / site.cpu_s, site.busiest.evidence};
 }
 
 }  // namespace listcast::lab::check

@@ -1,4 +1,4 @@
-// The metrics about relay CPU, directory requests and offered uplink load.
+// The metrics about relay CPU, directory requests and the bytes offered to home links.
 #pragma once
 
 #include "lab/check/measurement.h"
@@ -11,5 +11,7 @@ Measurement measure_deliveries_per_core(const RunModel& model, const Expectation
                                         double delivery_count);
 Measurement measure_directory_peak(const RunModel& model, const Expectation& expectation);
 Measurement measure_uplink_load(const RunModel& model, const Expectation& expectation);
+Measurement measure_downlink_overhead(const RunModel& model, const Expectation& expectation);
+Measurement measure_relay_imbalance(const RunModel& model, const Expectation& expectation);
 
 }  // namespace listcast::lab::check

@@ -59,10 +59,15 @@ RunModel::RunModel(const Scenario& scenario, const history::History& history)
   add_operations();
   add_rosters();
   find_member_ends();
-  for (const auto& [incarnation, records] : history.get_media_records()) get_member(incarnation);
+  for (const auto& [incarnation, records] : history.get_media_records())
+    get_mutable_member(incarnation);
 }
 
-Member& RunModel::get_member(uint32_t incarnation) {
+const Member& RunModel::get_member(uint32_t incarnation) const {
+  return *get_entry(members_by_incarnation_, incarnation, "incarnation");
+}
+
+Member& RunModel::get_mutable_member(uint32_t incarnation) {
   return *get_entry(members_by_incarnation_, incarnation, "incarnation");
 }
 
@@ -97,7 +102,7 @@ void RunModel::add_members() {
 
 void RunModel::add_operations() {
   for (const auto& request : history_.get_events<history::Request>()) {
-    Member& member = get_member(request.incarnation);
+    Member& member = get_mutable_member(request.incarnation);
     const bool is_retry = request.kind == RequestKind::kRead &&
                           find_operation(member, request.request, request.time_ns) != nullptr;
     if (!is_retry) member.operations.push_back({request});
@@ -108,7 +113,7 @@ void RunModel::add_operations() {
     }
   }
   for (const auto& outcome : history_.get_events<history::Outcome>()) {
-    Member& member = get_member(outcome.incarnation);
+    Member& member = get_mutable_member(outcome.incarnation);
     Operation* operation = find_operation(member, outcome.request, outcome.time_ns);
     if (operation == nullptr) {
       throw std::runtime_error(fmt::format("history has an outcome of unknown request {} of {}",
@@ -131,10 +136,10 @@ void RunModel::add_operations() {
 
 void RunModel::add_rosters() {
   for (const auto& roster : history_.get_events<history::Roster>()) {
-    get_member(roster.incarnation).rosters.push_back(&roster);
+    get_mutable_member(roster.incarnation).rosters.push_back(&roster);
   }
   for (const auto& removal : history_.get_events<history::Removal>()) {
-    Member& member = get_member(removal.incarnation);
+    Member& member = get_mutable_member(removal.incarnation);
     member.removal_ns = std::min(member.removal_ns, removal.time_ns);
   }
   // A member that was gone before its join was answered never sees a roster, and the answer may
@@ -184,12 +189,23 @@ bool is_admitted(const std::vector<size_t>& values, size_t value) {
   return values.empty() || std::ranges::find(values, value) != values.end();
 }
 
-bool is_admitted(const Filter& filter, const Member& member) {
+static bool is_admitted_end(const Filter& filter, const Member& member,
+                            const std::vector<size_t>& end_classes) {
   const size_t link_class = member.participant->home_link_class;
   return is_admitted(filter.groups, member.call->group) &&
-         is_admitted(filter.home_link_classes, link_class) &&
-         is_admitted(filter.sender_home_link_classes, link_class) &&
-         is_admitted(filter.receiver_home_link_classes, link_class);
+         is_admitted(filter.home_link_classes, link_class) && is_admitted(end_classes, link_class);
+}
+
+bool is_admitted_sender(const Filter& filter, const Member& member) {
+  return is_admitted_end(filter, member, filter.sender_home_link_classes);
+}
+
+bool is_admitted_receiver(const Filter& filter, const Member& member) {
+  return is_admitted_end(filter, member, filter.receiver_home_link_classes);
+}
+
+bool is_admitted(const Filter& filter, const Member& member) {
+  return is_admitted_sender(filter, member) && is_admitted_receiver(filter, member);
 }
 
 std::string format_member(const Member& member) {

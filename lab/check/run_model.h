@@ -66,6 +66,7 @@ class RunModel {
   const history::History& get_history() const { return history_; }
   const FaultModel& get_faults() const { return faults_; }
   const std::deque<Member>& get_members() const { return members_; }
+  const Member& get_member(uint32_t incarnation) const;
   std::span<const Member* const> get_call_members(uint32_t call) const;
   const Member* find_member(uint32_t call, uint64_t call_id, uint32_t member_id) const;
 
@@ -77,7 +78,7 @@ class RunModel {
   Interval get_violation_window(const Expectation& expectation) const;
 
  private:
-  Member& get_member(uint32_t incarnation);
+  Member& get_mutable_member(uint32_t incarnation);
   void add_members();
   void add_operations();
   void add_rosters();
@@ -93,6 +94,8 @@ class RunModel {
 
 // An empty list admits every value.
 bool is_admitted(const std::vector<size_t>& values, size_t value);
+bool is_admitted_sender(const Filter& filter, const Member& member);
+bool is_admitted_receiver(const Filter& filter, const Member& member);
 // For a metric about one participant: the group, and every list of home link classes.
 bool is_admitted(const Filter& filter, const Member& member);
 

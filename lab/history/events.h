@@ -88,6 +88,12 @@ struct Removal {
   uint32_t incarnation = 0;
 };
 
+// The SDK asked the sending application for a keyframe.
+struct KeyframeRequest {
+  int64_t time_ns = 0;
+  uint32_t incarnation = 0;
+};
+
 // The directory's record of a call after the drain. A call that has ended has no members. Calls
 // whose record could not be read have no FinalCall.
 struct FinalCall {
@@ -120,7 +126,7 @@ struct AppliedFault {
   size_t fault = 0;
   Endpoints target;       // The processes acted on, or side a of a partition.
   Endpoints side_b;       // kPartition. Disjoint from `target`.
-  std::vector<Hop> hops;  // kLinkLoss, kLinkDelay.
+  std::vector<Hop> hops;  // kLinkLoss, kLinkDelay, kLinkRate.
 };
 
 // From this time the participant sends its media to, or receives it from, this relay. Record each
@@ -183,6 +189,6 @@ struct RunError {
 
 using Event = std::variant<Node, Call, Participant, Incarnation, Request, Outcome, Roster, Removal,
                            FinalCall, AppliedFault, RelayUse, HopSample, CpuSample, Verdict,
-                           VerdictPoll, DirectoryLoad, Validity, RunError>;
+                           VerdictPoll, DirectoryLoad, Validity, RunError, KeyframeRequest>;
 
 }  // namespace listcast::lab::history

@@ -49,6 +49,7 @@ History History::read_directory(const std::filesystem::path& directory, size_t t
   for (History& part : parts) {
     merge_records(part.media_records_, history.media_records_);
     merge_records(part.uplink_records_, history.uplink_records_);
+    merge_records(part.downlink_records_, history.downlink_records_);
   }
   return history;
 }
@@ -60,8 +61,9 @@ void History::add_event(Event event) {
 }
 
 void History::add_record(const MediaRecord& record) {
-  RecordsByOwner& records =
-      record.kind == RecordKind::kUplinkBytes ? uplink_records_ : media_records_;
+  RecordsByOwner& records = record.kind == RecordKind::kUplinkBytes     ? uplink_records_
+                            : record.kind == RecordKind::kDownlinkBytes ? downlink_records_
+                                                                        : media_records_;
   records[record.owner].push_back(record);
 }
 
@@ -105,7 +107,7 @@ void History::read_records(const std::filesystem::path& path) {
     const auto byte_count = static_cast<size_t>(file.gcount());
     if (byte_count % sizeof(MediaRecord) != 0) throw_file_error(path, "ends inside a record");
     for (const MediaRecord& record : std::span(batch).first(byte_count / sizeof(MediaRecord))) {
-      if (record.kind < RecordKind::kSend || record.kind > RecordKind::kUplinkBytes) {
+      if (record.kind < RecordKind::kSend || record.kind > RecordKind::kDownlinkBytes) {
         throw_file_error(path,
                          fmt::format("unknown record kind {}", static_cast<int>(record.kind)));
       }

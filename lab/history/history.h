@@ -30,8 +30,9 @@ class History {
   }
   // Sends, deliveries and gaps, by incarnation.
   const RecordsByOwner& get_media_records() const { return media_records_; }
-  // kUplinkBytes records, by participant.
+  // kUplinkBytes and kDownlinkBytes records, by participant.
   const RecordsByOwner& get_uplink_records() const { return uplink_records_; }
+  const RecordsByOwner& get_downlink_records() const { return downlink_records_; }
 
  private:
   template <typename... Types>
@@ -43,6 +44,7 @@ class History {
   decltype(make_event_lists(Event())) events_;
   RecordsByOwner media_records_;
   RecordsByOwner uplink_records_;
+  RecordsByOwner downlink_records_;
 };
 
 }  // namespace listcast::lab::history

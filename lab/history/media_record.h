@@ -15,16 +15,19 @@ enum class RecordKind : uint8_t {
   kInvalidDelivery = 3,
   kGap = 4,
   kUplinkBytes = 5,
+  kDownlinkBytes = 6,
 };
 
 // Bits of MediaRecord::argument in a kSend record.
 inline constexpr uint32_t kSendIsVideo = 1;
 inline constexpr uint32_t kSendIsRejected = 2;
+inline constexpr uint32_t kSendIsKeyframe = 4;
+inline constexpr uint32_t kSendIsEndOfFrame = 8;
 
 struct MediaRecord {
   int64_t time_ns;
-  uint32_t owner;     // The recording incarnation. kUplinkBytes: the participant.
-  uint32_t argument;  // The sender's member ID. kSend: flags. kUplinkBytes: the byte count.
+  uint32_t owner;     // The recording incarnation. Link bytes: the participant.
+  uint32_t argument;  // The sender's member ID. kSend: flags. Link bytes: the byte count.
   uint32_t sequence;  // kGap: the first one.
   uint16_t size;      // Payload bytes. kGap: the count of sequence numbers.
   uint8_t track;

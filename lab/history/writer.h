@@ -34,17 +34,11 @@ class MediaWriter {
   MediaWriter(const std::filesystem::path& directory, const std::string& name);
   ~MediaWriter();
 
-  void record_send(int64_t time_ns, uint32_t incarnation, uint8_t track, bool is_video,
+  // `flags` has the kSendIs bits. A packet that the SDK rejected has no sequence number, and counts
+  // as lost.
+  void record_send(int64_t time_ns, uint32_t incarnation, uint8_t track, uint32_t flags,
                    uint32_t sequence, uint16_t size) {
-    append_record({time_ns, incarnation, is_video ? kSendIsVideo : 0, sequence, size, track,
-                   RecordKind::kSend});
-  }
-
-  // The SDK dropped the packet without giving it a sequence number. It counts as lost.
-  void record_rejected_send(int64_t time_ns, uint32_t incarnation, uint8_t track, bool is_video,
-                            uint16_t size) {
-    append_record({time_ns, incarnation, kSendIsRejected | (is_video ? kSendIsVideo : 0), 0, size,
-                   track, RecordKind::kSend});
+    append_record({time_ns, incarnation, flags, sequence, size, track, RecordKind::kSend});
   }
 
   // `sender_member`, `track` and `sequence` are what the SDK reported. `is_valid` says that the
@@ -59,10 +53,11 @@ class MediaWriter {
   void record_gap(int64_t time_ns, uint32_t incarnation, uint32_t sender_member, uint8_t track,
                   uint32_t first_sequence, uint32_t count);
 
-  // Bytes, with IP and UDP headers, offered to an uplink in the at most 20 ms before time_ns.
-  // Needed only when the scenario expects uplink_offered_load_ratio_max.
-  void record_uplink_bytes(int64_t time_ns, uint32_t participant, uint32_t byte_count) {
-    append_record({time_ns, participant, byte_count, 0, 0, 0, RecordKind::kUplinkBytes});
+  // Bytes, with IP and UDP headers, offered to a home link in the at most 20 ms before time_ns.
+  // `kind` is kUplinkBytes or kDownlinkBytes. Needed only by the metrics of these bytes.
+  void record_link_bytes(int64_t time_ns, uint32_t participant, RecordKind kind,
+                         uint32_t byte_count) {
+    append_record({time_ns, participant, byte_count, 0, 0, 0, kind});
   }
 
   void flush();

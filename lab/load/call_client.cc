@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "auth/token.h"
-#include "io/clock.h"
 #include "lab/load/identity.h"
 #include "lab/load/payload.h"
 
@@ -24,9 +23,15 @@ client::ClientOptions create_client_options(const MachineContext& machine,
                                             const CallReference& call) {
   const auth::TokenClaims claims{.call = call.name,
                                  .identity = format_identity(plan.index),
-                                 .expiry = io::read_wall_clock() + kTokenLifetime};
+                                 .expiry = machine.platform.read_wall_clock() + kTokenLifetime};
   return {machine.topology, auth::create_token(machine.token_key, claims),
           machine.scenario.sites[plan.site].name};
+}
+
+uint32_t get_send_flags(const MediaPacket& packet) {
+  return (packet.is_video ? history::kSendIsVideo : 0) |
+         (packet.flags.is_keyframe ? history::kSendIsKeyframe : 0) |
+         (packet.flags.is_end_of_frame ? history::kSendIsEndOfFrame : 0);
 }
 
 history::Result to_history_result(RequestOutcome outcome) {
@@ -60,7 +65,7 @@ void CallClient::join_call() {
   should_be_member_ = true;
   highest_member_id_ = 0;
   // An encoder starts with a keyframe. The initial calls are modeled as already in progress.
-  if (context_.is_media_running) source_.request_keyframe();
+  if (context_.is_media_running) source_.request_keyframe(KeyframeCause::kJoin);
   record_request(core_.join(context_.now), history::RequestKind::kJoin);
 }
 
@@ -153,7 +158,7 @@ void CallClient::on_roster_changed(const RosterInfo& roster) {
     if (member.member_id <= highest_member_id_) continue;
     highest_member_id_ = member.member_id;
     if (context_.is_media_running && profile_.video && profile_.video->keyframe_on_join) {
-      source_.request_keyframe();
+      source_.request_keyframe(KeyframeCause::kJoin);
     }
   }
   context_.events.record_event(std::move(event));
@@ -188,7 +193,12 @@ void CallClient::on_gap(const Gap& gap) {
 }
 
 void CallClient::on_keyframe_request(uint8_t /*track_id*/) {
-  source_.request_keyframe();
+  context_.events.record_event(history::KeyframeRequest{to_event_time(context_.now), incarnation_});
+  source_.request_keyframe(KeyframeCause::kReceiverRequest);
+}
+
+void CallClient::on_target_bit_rate(uint64_t bits_per_second) {
+  source_.set_target_bit_rate(context_.now, static_cast<double>(bits_per_second));
 }
 
 void CallClient::record_relay_use(bool is_uplink, EndpointIndex relay) {
@@ -228,13 +238,12 @@ void CallClient::send_due_media() {
     const SendResult result = packet.size > buffer.size()
                                   ? SendResult{ErrorCode::kPayloadTooLarge}
                                   : core_.send(context_.now, track, payload, packet.flags);
-    if (result.error != ErrorCode::kOk) {
-      context_.media.record_rejected_send(time_ns, incarnation_, track, packet.is_video,
-                                          packet.size);
-      continue;
-    }
-    context_.media.record_send(time_ns, incarnation_, track, packet.is_video, result.sequence,
-                               packet.size);
+    const bool is_rejected = result.error != ErrorCode::kOk;
+    context_.media.record_send(
+        time_ns, incarnation_, track,
+        get_send_flags(packet) | (is_rejected ? history::kSendIsRejected : 0),
+        is_rejected ? 0 : result.sequence, packet.size);
+    if (is_rejected) continue;
     sequence = result.sequence + 1;
     if (used_relays_[1] != kNoEndpoint) context_.node_loads[used_relays_[1]].increment();
   }

@@ -53,6 +53,7 @@ class CallClient final : private Listener {
   void on_packet(const PacketView& packet) override;
   void on_gap(const Gap& gap) override;
   void on_keyframe_request(uint8_t track_id) override;
+  void on_target_bit_rate(uint64_t bits_per_second) override;
 
   void record_request(RequestId request_id, history::RequestKind kind, uint32_t source = 0);
   void schedule_retry();

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "io/clock.h"
-
 namespace listcast::lab {
 namespace {
 
@@ -36,7 +34,7 @@ std::string get_file_name(const MachineContext& machine, size_t thread_index) {
 
 GeneratorThread::GeneratorThread(MachineContext& machine, const GeneratorOptions& options,
                                  size_t thread_index)
-    : EmulatorThread(get_poll_interval(machine.scenario), options.uses_gro,
+    : EmulatorThread(machine.platform, get_poll_interval(machine.scenario), options.uses_gro,
                      emulation::FastRandom(get_thread_seed(machine, thread_index), 0)),
       thread_count_(options.thread_count),
       thread_index_(thread_index),
@@ -61,7 +59,7 @@ void GeneratorThread::command_participant(ParticipantSlot slot,
                                           std::function<void(Participant&)> command) {
   post_task([this, slot, command = std::move(command)] {
     Participant& participant = participants_[slot.index / thread_count_];
-    context_.now = io::read_clock();
+    context_.now = read_clock();
     command(participant);
     advance_timer(participant, participant.get_next_deadline());
   });
@@ -91,7 +89,7 @@ void GeneratorThread::set_media_running(bool is_running) {
   context_.is_media_running = is_running;
   for (Participant& participant : participants_) {
     if (!participant.has_media()) continue;
-    context_.now = io::read_clock();
+    context_.now = read_clock();
     participant.update_media();
     advance_timer(participant, participant.get_next_deadline());
   }
@@ -111,7 +109,7 @@ void GeneratorThread::handle_received_datagram(const ReceivedDatagram& datagram)
   }
   Participant& participant = participants_[slot->index / thread_count_];
   participant.get_network().handle_received_datagram(datagram);
-  advance_timer(participant, participant.get_network().get_sample_time());
+  advance_timer(participant, participant.get_network().get_next_deadline());
 }
 
 void GeneratorThread::handle_due_datagram(TimePoint now, Datagram& datagram) {
@@ -141,12 +139,12 @@ TimePoint GeneratorThread::run_timers() {
 }
 
 void GeneratorThread::run_due_timers(link::TimerHeap<Participant>& timers, Duration time_slice) {
-  const TimePoint start_time = context_.now = io::read_clock();
+  const TimePoint start_time = context_.now = read_clock();
   while (timers.get_earliest_deadline() <= start_time && context_.now - start_time < time_slice) {
     Participant& participant = timers.get_earliest_item();
     participant.handle_timeout();
     timers.schedule(participant, std::max(participant.get_next_deadline(), context_.now + 1ns));
-    context_.now = io::read_clock();
+    context_.now = read_clock();
   }
 }
 

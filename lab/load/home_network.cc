@@ -9,10 +9,10 @@ namespace {
 constexpr Duration kDropSampleInterval = 1s;
 constexpr Duration kByteSampleInterval = 15ms;
 
-HomeLink create_home_link(const Scenario& scenario, const PlannedParticipant& plan,
-                          Direction direction) {
-  return {scenario.home_links.classes[plan.home_link_class], direction,
-          scenario.home_links.queue_limit_ms, plan.seed};
+emulation::Link create_home_link(const Scenario& scenario, const PlannedParticipant& plan,
+                                 Direction direction) {
+  return {get_link_config(scenario.home_links, plan.home_link_class, direction),
+          emulation::FastRandom(plan.seed, static_cast<uint64_t>(direction))()};
 }
 
 }  // namespace
@@ -22,6 +22,7 @@ HomeNetwork::HomeNetwork(ThreadContext& context, const PlannedParticipant& plan,
     : context_(context),
       participant_(plan.index),
       site_(plan.site),
+      home_link_class_(plan.home_link_class),
       slot_(slot),
       owner_index_(owner_index),
       has_media_(has_media),
@@ -85,24 +86,28 @@ void HomeNetwork::send_datagram_batch(const SocketAddress& destination, ByteView
   split_datagram_batch(batch, datagram_size, [&](ByteView bytes) {
     ++uplink_.packet_count;
     context_.directory_request_count += is_directory;
-    if (context_.machine.records_uplink_bytes && context_.is_media_running) {
-      offered_byte_count_ += bytes.size() + kIpAndUdpHeaderSize;
-      byte_sample_time_ = std::min(byte_sample_time_, now + kByteSampleInterval);
-    }
-    const std::optional<TimePoint> exit_time = uplink_.link.transmit_datagram(now, bytes.size());
-    const std::optional<Duration> added_delay = context_.thread.get_link_faults().apply_rules(
-        layout.get_participant_endpoint(participant_), remote->endpoint, bytes.size());
-    if (!exit_time || !added_delay || bytes.size() > kMaxDatagramSize) {
-      count_drop(uplink_, now, bytes.size());
-      return;
-    }
-    Datagram& datagram = context_.thread.get_delay_line().add_datagram(
-        *exit_time + *added_delay + get_site_delay(site_, remote->site), bytes);
-    datagram.stage = Datagram::Stage::kBeforeSocket;
-    datagram.descriptor = descriptor_;
-    datagram.source = public_address_;
-    datagram.destination = destination;
+    if (context_.machine.records_uplink_bytes) count_offered_bytes(uplink_, now, bytes.size());
+    uplink_.link.send_packet(
+        now, {{}, destination, bytes, uint64_t{remote->site} << 32 | remote->endpoint},
+        std::bind_front(&HomeNetwork::leave_uplink, this));
   });
+}
+
+void HomeNetwork::leave_uplink(const emulation::Packet& packet,
+                               std::optional<TimePoint> exit_time) {
+  const Remote remote{static_cast<EndpointIndex>(packet.tag), packet.tag >> 32};
+  const std::optional<Duration> added_delay = context_.thread.get_link_faults().apply_rules(
+      context_.machine.layout.get_participant_endpoint(participant_), remote.endpoint,
+      packet.bytes.size());
+  if (!exit_time || !added_delay || packet.bytes.size() > kMaxDatagramSize) {
+    return count_drop(uplink_, context_.now, packet.bytes.size());
+  }
+  Datagram& datagram = context_.thread.get_delay_line().add_datagram(
+      *exit_time + *added_delay + get_site_delay(site_, remote.site), packet.bytes);
+  datagram.stage = Datagram::Stage::kBeforeSocket;
+  datagram.descriptor = descriptor_;
+  datagram.source = public_address_;
+  datagram.destination = packet.destination;
 }
 
 void HomeNetwork::handle_received_datagram(const ReceivedDatagram& received) {
@@ -115,6 +120,9 @@ void HomeNetwork::handle_received_datagram(const ReceivedDatagram& received) {
         remote->endpoint, layout.get_participant_endpoint(participant_), received.bytes.size());
     if (!added_delay || received.bytes.size() > kMaxDatagramSize) {
       ++downlink_.packet_count;
+      if (context_.machine.records_downlink_bytes) {
+        count_offered_bytes(downlink_, received.arrival_time, received.bytes.size());
+      }
       count_drop(downlink_, received.arrival_time, received.bytes.size());
       return;
     }
@@ -150,24 +158,45 @@ void HomeNetwork::enter_downlink(TimePoint time, const SocketAddress& source,
   // Refusing a peer's NAT traversal attempt is not loss on the downlink.
   if (!is_admitted && source_endpoint >= context_.machine.layout.nodes.size()) return;
   ++downlink_.packet_count;
-  const std::optional<TimePoint> exit_time =
-      is_admitted ? downlink_.link.transmit_datagram(time, bytes.size()) : std::nullopt;
-  if (!exit_time) {
-    count_drop(downlink_, time, bytes.size());
-    return;
-  }
+  if (!is_admitted) return count_drop(downlink_, time, bytes.size());
+  if (context_.machine.records_downlink_bytes) count_offered_bytes(downlink_, time, bytes.size());
+  downlink_.link.send_packet(time, {source, {}, bytes, source_endpoint},
+                             std::bind_front(&HomeNetwork::leave_downlink, this, time));
+}
+
+void HomeNetwork::leave_downlink(TimePoint now, const emulation::Packet& packet,
+                                 std::optional<TimePoint> exit_time) {
+  if (!exit_time) return count_drop(downlink_, now, packet.bytes.size());
   DelayLine& delay_line =
       has_media_ ? context_.thread.get_delay_line() : context_.thread.get_background_delay_line();
-  Datagram& datagram = delay_line.add_datagram(*exit_time, bytes);
+  Datagram& datagram = delay_line.add_datagram(*exit_time, packet.bytes);
   datagram.stage = Datagram::Stage::kBeforeParticipant;
   datagram.owner_index = owner_index_;
-  datagram.source = source;
-  datagram.source_endpoint = source_endpoint;
+  datagram.source = packet.source;
+  datagram.source_endpoint = packet.tag;
+}
+
+void HomeNetwork::set_rate_fault(Direction direction, size_t fault_index, bool is_active) {
+  const Scenario& scenario = context_.machine.scenario;
+  DirectionState& state = direction == Direction::kUp ? uplink_ : downlink_;
+  std::erase(state.rate_faults, fault_index);
+  if (is_active) state.rate_faults.push_back(fault_index);
+  state.link.set_rate(
+      context_.now,
+      state.rate_faults.empty()
+          ? get_link_config(scenario.home_links, home_link_class_, direction).bits_per_second
+          : scenario.faults[state.rate_faults.back()].rate_mbps * 1e6);
+}
+
+void HomeNetwork::count_offered_bytes(DirectionState& direction, TimePoint time, size_t size) {
+  if (!context_.is_media_running) return;
+  direction.offered_byte_count += size + emulation::kIpAndUdpHeaderSize;
+  byte_sample_time_ = std::min(byte_sample_time_, time + kByteSampleInterval);
 }
 
 void HomeNetwork::count_drop(DirectionState& direction, TimePoint time, size_t size) {
   // Every client probes its MTU, so counting these drops would excuse any blame on a home link.
-  if (direction.link.exceeds_mtu(size)) return;
+  if (size + emulation::kIpAndUdpHeaderSize > direction.link.get_config().mtu_bytes) return;
   if (drop_sample_time_ == kNever) {
     uplink_.packet_count = downlink_.packet_count = 0;
     direction.packet_count = 1;
@@ -178,12 +207,23 @@ void HomeNetwork::count_drop(DirectionState& direction, TimePoint time, size_t s
   direction.last_drop_time = time;
 }
 
-void HomeNetwork::record_samples() {
-  if (context_.now >= drop_sample_time_) record_drop_samples();
-  if (context_.now >= byte_sample_time_) {
-    context_.media.record_uplink_bytes(context_.to_record_time(context_.now), participant_,
-                                       std::exchange(offered_byte_count_, 0));
-    byte_sample_time_ = kNever;
+void HomeNetwork::handle_timeout() {
+  const TimePoint now = context_.now;
+  if (now < get_next_deadline()) return;
+  uplink_.link.handle_timeout(now, std::bind_front(&HomeNetwork::leave_uplink, this));
+  downlink_.link.handle_timeout(now, std::bind_front(&HomeNetwork::leave_downlink, this, now));
+  if (now >= drop_sample_time_) record_drop_samples();
+  if (now >= byte_sample_time_) record_byte_samples();
+}
+
+void HomeNetwork::record_byte_samples() {
+  byte_sample_time_ = kNever;
+  for (DirectionState* direction : {&uplink_, &downlink_}) {
+    if (direction->offered_byte_count == 0) continue;
+    context_.media.record_link_bytes(context_.to_record_time(context_.now), participant_,
+                                     direction == &uplink_ ? history::RecordKind::kUplinkBytes
+                                                           : history::RecordKind::kDownlinkBytes,
+                                     std::exchange(direction->offered_byte_count, 0));
   }
 }
 

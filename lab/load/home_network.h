@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/datagram_sink.h"
+#include "emulation/link.h"
 #include "lab/load/load_context.h"
-#include "lab/network/home_link.h"
 #include "lab/network/nat.h"
 #include "lab/scenario/workload.h"
 
@@ -29,13 +29,22 @@ class HomeNetwork final : public DatagramSink {
   // The client is not told, and datagrams to the old address are dropped.
   void rebind_nat(bool changes_address);
 
-  // Records drop counts and offered bytes in the history.
-  void record_samples();
-  TimePoint get_sample_time() const { return std::min(drop_sample_time_, byte_sample_time_); }
+  // Starts or ends the link_rate fault Scenario::faults[fault_index]. The latest one sets the rate.
+  void set_rate_fault(Direction direction, size_t fault_index, bool is_active);
+
+  // Serves fair queues, and records drop counts and offered bytes in the history.
+  void handle_timeout();
+  TimePoint get_next_deadline() const {
+    return std::min({drop_sample_time_, byte_sample_time_, uplink_.link.get_next_deadline(),
+                     downlink_.link.get_next_deadline()});
+  }
 
  private:
   struct DirectionState {
-    HomeLink link;
+    emulation::Link link;
+    // The link_rate faults in force, oldest first.
+    std::vector<size_t> rate_faults;
+    uint32_t offered_byte_count = 0;
     uint32_t packet_count = 0;
     uint32_t dropped_count = 0;
     TimePoint last_drop_time;
@@ -50,12 +59,18 @@ class HomeNetwork final : public DatagramSink {
   void bind_address();
   void enter_downlink(TimePoint time, const SocketAddress& source, EndpointIndex source_endpoint,
                       const SocketAddress& destination, ByteView bytes);
+  void leave_uplink(const emulation::Packet& packet, std::optional<TimePoint> exit_time);
+  void leave_downlink(TimePoint now, const emulation::Packet& packet,
+                      std::optional<TimePoint> exit_time);
+  void count_offered_bytes(DirectionState& direction, TimePoint time, size_t size);
+  void record_byte_samples();
   void count_drop(DirectionState& direction, TimePoint time, size_t size);
   void record_drop_samples();
 
   ThreadContext& context_;
   uint32_t participant_;
   size_t site_;
+  size_t home_link_class_;
   ParticipantSlot slot_;
   uint32_t owner_index_;
   bool has_media_;
@@ -71,7 +86,6 @@ class HomeNetwork final : public DatagramSink {
   TimePoint drop_sample_start_time_;
   TimePoint drop_sample_time_ = kNever;
   TimePoint byte_sample_time_ = kNever;
-  uint32_t offered_byte_count_ = 0;
 };
 
 }  // namespace listcast::lab

@@ -18,12 +18,14 @@ namespace listcast::lab {
 inline constexpr EndpointIndex kNoEndpoint = std::numeric_limits<EndpointIndex>::max();
 
 struct MachineContext {
+  Platform& platform;
   const Scenario& scenario;
   const ClusterLayout& layout;
   const ParticipantAddresses& addresses;
   std::shared_ptr<const topology::Topology> topology;
   cluster::TokenKey token_key;
   bool records_uplink_bytes = false;
+  bool records_downlink_bytes = false;
   // By participant: the relay identifier that the SDK reports as primary, or 0.
   std::vector<std::atomic<uint16_t>> primary_relays;
   std::atomic<uint32_t> incarnation_count{0};

@@ -2,19 +2,23 @@
 
 namespace listcast::lab {
 
-LoadGenerator::LoadGenerator(const Scenario& scenario, const ClusterLayout& layout,
+LoadGenerator::LoadGenerator(Platform& platform, const Scenario& scenario,
+                             const ClusterLayout& layout,
                              std::shared_ptr<const topology::Topology> topology,
                              cluster::TokenKey token_key, size_t participant_capacity,
                              const GeneratorOptions& options)
     : addresses_(layout, participant_capacity),
-      context_{scenario,
-               layout,
-               addresses_,
-               std::move(topology),
-               std::move(token_key),
-               std::ranges::count(scenario.expect, Metric::kUplinkOfferedLoadRatioMax,
-                                  &Expectation::metric) > 0,
-               std::vector<std::atomic<uint16_t>>(participant_capacity)} {
+      context_{
+          platform,
+          scenario,
+          layout,
+          addresses_,
+          std::move(topology),
+          std::move(token_key),
+          std::ranges::count(scenario.expect, Metric::kUplinkOfferedLoadRatioMax,
+                             &Expectation::metric) > 0,
+          std::ranges::count(scenario.expect, Metric::kHomeLinkByteRatio, &Expectation::metric) > 0,
+          std::vector<std::atomic<uint16_t>>(participant_capacity)} {
   for (size_t i = 0; i < options.thread_count; ++i) {
     threads_.push_back(std::make_unique<GeneratorThread>(context_, options, i));
   }

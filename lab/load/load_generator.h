@@ -9,7 +9,7 @@ namespace listcast::lab {
 class LoadGenerator {
  public:
   // `participant_capacity` bounds the number of add_participant calls.
-  LoadGenerator(const Scenario& scenario, const ClusterLayout& layout,
+  LoadGenerator(Platform& platform, const Scenario& scenario, const ClusterLayout& layout,
                 std::shared_ptr<const topology::Topology> topology, cluster::TokenKey token_key,
                 size_t participant_capacity, const GeneratorOptions& options);
   ~LoadGenerator();

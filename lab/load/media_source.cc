@@ -2,14 +2,16 @@
 
 #include <cmath>
 #include <random>
+#include <utility>
 
 #include "lab/scenario/workload.h"
 
 namespace listcast::lab {
 namespace {
 
-// The scenario format's limit on keyframes for joining members.
-constexpr Duration kRequestedKeyframeInterval = 1s;
+// The scenario format's limits on keyframes, by KeyframeCause, and its encoder's reaction time.
+constexpr Duration kMinKeyframeIntervals[] = {1s, 300ms};
+constexpr Duration kRateChangeDelay = 100ms;
 
 double get_bytes_per_second(const VideoProfile& video) {
   return video.bit_rate_mbps * 1e6 / 8;
@@ -26,6 +28,7 @@ MediaSource::MediaSource(const MediaProfile& profile, double phase, emulation::F
     : profile_(profile), phase_(phase), random_(random) {
   if (profile.video) {
     frames_per_keyframe_ = std::llround(profile.video->keyframe_interval_s * profile.video->fps);
+    video_bytes_per_second_ = get_bytes_per_second(*profile.video);
   }
 }
 
@@ -49,6 +52,26 @@ void MediaSource::stop_source() {
   remaining_packet_count_ = 0;
 }
 
+void MediaSource::set_target_bit_rate(TimePoint now, double bits_per_second) {
+  if (!profile_.video) return;
+  const VideoProfile& video = *profile_.video;
+  if (!video.min_bit_rate_mbps) return;
+  const double mbps =
+      std::clamp(bits_per_second / 1e6, *video.min_bit_rate_mbps, video.bit_rate_mbps);
+  rate_changes_.push_back({now + kRateChangeDelay, mbps * 1e6 / 8});
+}
+
+bool MediaSource::take_keyframe_requests() {
+  bool is_due = false;
+  for (size_t cause = 0; cause < keyframe_requests_.size(); ++cause) {
+    KeyframeRequest& request = keyframe_requests_[cause];
+    if (!request.is_pending || next_frame_time_ < request.earliest_time) continue;
+    request.earliest_time = next_frame_time_ + kMinKeyframeIntervals[cause];
+    is_due = true;
+  }
+  return is_due;
+}
+
 TimePoint MediaSource::get_next_video_time() const {
   return remaining_packet_count_ > 0 ? pacer_time_ : std::max(pacer_time_, next_frame_time_);
 }
@@ -64,17 +87,19 @@ void MediaSource::begin_frame() {
   if (!profile_.video) return;
   const VideoProfile& video = *profile_.video;
   is_keyframe_ = frames_per_keyframe_ > 0 && next_frame_index_ % frames_per_keyframe_ == 0;
-  if (is_keyframe_requested_ && next_frame_time_ >= next_requested_keyframe_time_) {
-    is_keyframe_ = true;
-    next_requested_keyframe_time_ = next_frame_time_ + kRequestedKeyframeInterval;
+  is_keyframe_ |= take_keyframe_requests();
+  for (KeyframeRequest& request : keyframe_requests_) request.is_pending &= !is_keyframe_;
+  while (!rate_changes_.empty() && rate_changes_.front().time <= next_frame_time_) {
+    video_bytes_per_second_ = rate_changes_.front().bytes_per_second;
+    rate_changes_.erase(rate_changes_.begin());
   }
-  if (is_keyframe_) is_keyframe_requested_ = false;
 
-  double size = get_bytes_per_second(video) / video.fps;
+  double size = video_bytes_per_second_ / video.fps;
   if (frames_per_keyframe_ > 0) {
     size *= frames_per_keyframe_ / (frames_per_keyframe_ - 1 + video.keyframe_size_ratio);
   }
   if (is_keyframe_) size *= video.keyframe_size_ratio;
+  is_keyframe_ |= std::exchange(is_first_frame_, false);
   // A log-normal factor with mean 1.
   const double variance = std::log1p(std::pow(video.frame_size_coefficient_of_variation, 2));
   size *= std::exp(std::sqrt(variance) * std::normal_distribution()(random_) - variance / 2);
@@ -92,8 +117,8 @@ MediaPacket MediaSource::take_video_packet() {
   remaining_size_ -= size;
   --remaining_packet_count_;
   if (profile_.video && profile_.video->pacing_rate_multiple) {
-    pacer_time_ += from_seconds(
-        size / (get_bytes_per_second(*profile_.video) * *profile_.video->pacing_rate_multiple));
+    pacer_time_ +=
+        from_seconds(size / (video_bytes_per_second_ * *profile_.video->pacing_rate_multiple));
   }
   return {true, size, {.is_keyframe = is_keyframe_, .is_end_of_frame = remaining_size_ == 0}};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "base/time.h"
@@ -15,7 +16,11 @@ struct MediaPacket {
   PacketFlags flags;
 };
 
-// The times and sizes of the packets that one participant submits under a media profile.
+enum class KeyframeCause : uint8_t { kJoin, kReceiverRequest };
+
+// The times and sizes of the packets that one participant submits under a media profile. The first
+// frame is a keyframe. Unless it was requested it has the size of any other frame, because the
+// initial calls all start at once and stand for calls in progress.
 class MediaSource {
  public:
   // `profile` must outlive the source. `phase` is PlannedParticipant::frame_phase.
@@ -25,8 +30,12 @@ class MediaSource {
   void start_source(TimePoint origin, TimePoint now);
   void stop_source();
 
-  // Makes a coming frame a keyframe, at most once per second.
-  void request_keyframe() { is_keyframe_requested_ = true; }
+  // Makes the next frame that the rate limit of `cause` allows a keyframe.
+  void request_keyframe(KeyframeCause cause) {
+    keyframe_requests_[static_cast<size_t>(cause)].is_pending = true;
+  }
+  // Has an effect, 100 ms later, only if the profile has min_bit_rate_mbps.
+  void set_target_bit_rate(TimePoint now, double bits_per_second);
 
   // Returns when the next packet is due, or kNever while stopped.
   TimePoint get_next_time() const { return std::min(next_audio_time_, get_next_video_time()); }
@@ -34,6 +43,16 @@ class MediaSource {
   MediaPacket take_packet();
 
  private:
+  struct KeyframeRequest {
+    bool is_pending = false;
+    TimePoint earliest_time;
+  };
+  struct RateChange {
+    TimePoint time;
+    double bytes_per_second = 0;
+  };
+
+  bool take_keyframe_requests();
   TimePoint get_next_video_time() const;
   void begin_frame();
   MediaPacket take_video_packet();
@@ -49,8 +68,10 @@ class MediaSource {
   TimePoint next_frame_time_ = kNever;
   // When the pacer can submit the next video packet.
   TimePoint pacer_time_;
-  TimePoint next_requested_keyframe_time_;
-  bool is_keyframe_requested_ = false;
+  std::array<KeyframeRequest, 2> keyframe_requests_;  // By KeyframeCause.
+  bool is_first_frame_ = true;
+  double video_bytes_per_second_ = 0;
+  std::vector<RateChange> rate_changes_;
   // What is left of the current frame.
   bool is_keyframe_ = false;
   size_t remaining_size_ = 0;

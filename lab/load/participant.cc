@@ -83,13 +83,13 @@ void Participant::handle_datagram(Datagram& datagram) {
 }
 
 void Participant::handle_timeout() {
-  network_.record_samples();
+  network_.handle_timeout();
   if (state_ != State::kRunning) return;
   for (const auto& client : clients_) client->handle_timeout();
 }
 
 TimePoint Participant::get_next_deadline() const {
-  TimePoint deadline = network_.get_sample_time();
+  TimePoint deadline = network_.get_next_deadline();
   if (state_ != State::kRunning) return deadline;
   for (const auto& client : clients_) deadline = std::min(deadline, client->get_next_deadline());
   return deadline;

@@ -1,12 +1,6 @@
 #include "lab/network/emulator_thread.h"
 
 #include <pthread.h>
-#include <sys/prctl.h>
-#include <sys/resource.h>
-#include <unistd.h>
-
-#include "io/clock.h"
-#include "lab/network/batch_sender.h"
 
 namespace listcast::lab {
 namespace {
@@ -14,8 +8,6 @@ namespace {
 // The least time between two wakeups. It bounds the cost of sleeping, and adds half of itself to
 // the mean delay of a datagram.
 constexpr Duration kMinTickInterval = 150us;
-// Lets the thread preempt unrelated processes. The kernel grants it only with CAP_SYS_NICE.
-constexpr int kNiceValue = -10;
 
 Duration read_cpu_time(clockid_t clock) {
   timespec time{};
@@ -32,20 +24,23 @@ void set_thread_affinity(pthread_t thread, const std::vector<int>& cpus) {
   pthread_setaffinity_np(thread, sizeof(mask), &mask);
 }
 
-EmulatorThread::EmulatorThread(Duration poll_interval, bool uses_gro, emulation::FastRandom random)
-    : poll_interval_(poll_interval), sockets_(uses_gro), link_faults_(random) {}
+EmulatorThread::EmulatorThread(Platform& platform, Duration poll_interval, bool uses_gro,
+                               emulation::FastRandom random)
+    : platform_(platform),
+      poll_interval_(poll_interval),
+      sockets_(platform.create_sockets(uses_gro)),
+      link_faults_(random) {}
 
 void EmulatorThread::start_thread(const std::string& name) {
-  thread_ = std::jthread([this, name](const std::stop_token& stop_token) {
-    pthread_setname_np(pthread_self(), name.c_str());
-    prctl(PR_SET_TIMERSLACK, 1);
-    setpriority(PRIO_PROCESS, gettid(), kNiceValue);
+  thread_ = platform_.start_loop(name, LoopPriority::kHigh, [this] {
     try {
-      run_loop(stop_token);
+      if (!is_stopped_) return run_tick();
+      run_tasks();
     } catch (const std::exception&) {
       const std::lock_guard lock(mutex_);
       failure_ = std::current_exception();
     }
+    return kNever;
   });
 }
 
@@ -54,6 +49,7 @@ void EmulatorThread::pin_thread(int cpu) {
 }
 
 void EmulatorThread::stop_thread() {
+  is_stopped_ = true;
   thread_ = {};
 }
 
@@ -87,7 +83,8 @@ EmulatorTotals EmulatorThread::read_totals() {
   std::unique_lock lock(mutex_);
   EmulatorTotals totals = published_totals_;
   lock.unlock();
-  if (clockid_t clock = 0; pthread_getcpuclockid(thread_.native_handle(), &clock) == 0) {
+  if (clockid_t clock = 0;
+      thread_.joinable() && pthread_getcpuclockid(thread_.native_handle(), &clock) == 0) {
     totals.cpu_time = read_cpu_time(clock);
   }
   return totals;
@@ -95,33 +92,29 @@ EmulatorTotals EmulatorThread::read_totals() {
 
 EmulatorStatistics EmulatorThread::read_statistics() const {
   EmulatorStatistics statistics = statistics_;
-  statistics.dropped_count += sockets_.read_overflow_count();
+  statistics.dropped_count += sockets_->read_overflow_count();
   statistics.cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
   return statistics;
 }
 
-void EmulatorThread::run_loop(const std::stop_token& stop_token) {
-  const SocketGroup::Handler handler = [this](const ReceivedDatagram& datagram) {
-    ++statistics_.packet_count;
-    handle_received_datagram(datagram);
-  };
-  TimePoint poll_time;
-  while (!stop_token.stop_requested()) {
-    const TimePoint tick_time = io::read_clock();
-    // The next tick would be too late.
-    if (tick_time + kMinTickInterval > poll_time) {
-      run_tasks();
-      poll_time = sockets_.poll_sockets(handler) ? tick_time + poll_interval_ : tick_time;
-    }
-    process_due_datagrams(delay_line_, Duration::max());
-    process_due_datagrams(background_delay_line_, kBackgroundTimeSlice);
-    const TimePoint timer_deadline = run_timers();
-    if (poll_time == tick_time) continue;
-    const TimePoint deadline = std::min({timer_deadline, delay_line_.get_next_due_time(),
-                                         background_delay_line_.get_next_due_time(), poll_time});
-    std::this_thread::sleep_until(std::max(deadline, tick_time + kMinTickInterval));
+TimePoint EmulatorThread::run_tick() {
+  const TimePoint tick_time = read_clock();
+  // The next tick would be too late.
+  if (tick_time + kMinTickInterval > poll_time_) {
+    run_tasks();
+    const bool is_drained = sockets_->poll_sockets([this](const ReceivedDatagram& datagram) {
+      ++statistics_.packet_count;
+      handle_received_datagram(datagram);
+    });
+    poll_time_ = is_drained ? tick_time + poll_interval_ : tick_time;
   }
-  run_tasks();
+  process_due_datagrams(delay_line_, Duration::max());
+  process_due_datagrams(background_delay_line_, kBackgroundTimeSlice);
+  const TimePoint timer_deadline = run_timers();
+  if (poll_time_ == tick_time) return tick_time;
+  const TimePoint deadline = std::min({timer_deadline, delay_line_.get_next_due_time(),
+                                       background_delay_line_.get_next_due_time(), poll_time_});
+  return std::max(deadline, tick_time + kMinTickInterval);
 }
 
 void EmulatorThread::run_tasks() {
@@ -135,7 +128,7 @@ void EmulatorThread::run_tasks() {
 }
 
 void EmulatorThread::process_due_datagrams(DelayLine& delay_line, Duration time_slice) {
-  const TimePoint start_time = io::read_clock();
+  const TimePoint start_time = read_clock();
   for (TimePoint now = start_time;
        delay_line.get_next_due_time() <= start_time && now - start_time < time_slice;) {
     Datagram& datagram = delay_line.take_datagram();
@@ -146,9 +139,9 @@ void EmulatorThread::process_due_datagrams(DelayLine& delay_line, Duration time_
     record_lateness(now - datagram.due_time);
     handle_due_datagram(now, datagram);
     delay_line.release_datagram(datagram);
-    now = io::read_clock();
+    now = read_clock();
   }
-  send_as_batches(outgoing_, statistics_);
+  sockets_->send_datagrams(outgoing_, statistics_);
   for (Datagram* datagram : outgoing_) delay_line.release_datagram(*datagram);
   outgoing_.clear();
 }

@@ -10,7 +10,7 @@
 #include "lab/network/delay_line.h"
 #include "lab/network/emulator_statistics.h"
 #include "lab/network/link_faults.h"
-#include "lab/network/socket_group.h"
+#include "lab/network/platform.h"
 
 namespace listcast::lab {
 
@@ -22,7 +22,8 @@ class EmulatorThread {
  public:
   // The thread polls at least every `poll_interval`. Datagrams are not late as long as that is
   // below the smallest delay that it adds to a received datagram.
-  EmulatorThread(Duration poll_interval, bool uses_gro, emulation::FastRandom random);
+  EmulatorThread(Platform& platform, Duration poll_interval, bool uses_gro,
+                 emulation::FastRandom random);
   virtual ~EmulatorThread() = default;
 
   void start_thread(const std::string& name);
@@ -45,7 +46,7 @@ class EmulatorThread {
   const EmulatorStatistics& get_statistics() const { return final_statistics_; }
 
   // These functions are for the thread itself, or for its owner before start_thread.
-  SocketGroup& get_sockets() { return sockets_; }
+  Sockets& get_sockets() { return *sockets_; }
   DelayLine& get_delay_line() { return delay_line_; }
   // For datagrams that are slow to handle. They get one time slice per tick, so that a burst of
   // handshakes makes only themselves late.
@@ -56,6 +57,8 @@ class EmulatorThread {
  protected:
   static constexpr Duration kBackgroundTimeSlice = 200us;
 
+  TimePoint read_clock() const { return platform_.read_clock(); }
+
  private:
   virtual void handle_received_datagram(const ReceivedDatagram& datagram) = 0;
   // Receives the due datagrams of every stage but kBeforeSocket.
@@ -63,13 +66,15 @@ class EmulatorThread {
   // Runs the timers that are due and returns the next deadline.
   virtual TimePoint run_timers() { return kNever; }
 
-  void run_loop(const std::stop_token& stop_token);
+  TimePoint run_tick();
   void run_tasks();
   EmulatorStatistics read_statistics() const;
   void process_due_datagrams(DelayLine& delay_line, Duration time_slice);
 
+  Platform& platform_;
   Duration poll_interval_;
-  SocketGroup sockets_;
+  TimePoint poll_time_;
+  std::unique_ptr<Sockets> sockets_;
   DelayLine delay_line_;
   DelayLine background_delay_line_;
   LinkFaults link_faults_;
@@ -81,6 +86,7 @@ class EmulatorThread {
   EmulatorTotals published_totals_;
   std::vector<std::function<void()>> tasks_;
   std::exception_ptr failure_;
+  std::atomic<bool> is_stopped_ = false;
   std::jthread thread_;
 };
 

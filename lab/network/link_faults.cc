@@ -1,6 +1,6 @@
 #include "lab/network/link_faults.h"
 
-#include "lab/network/home_link.h"
+#include "emulation/packet.h"
 
 namespace listcast::lab {
 
@@ -30,7 +30,7 @@ std::optional<Duration> LinkFaults::apply_rules(EndpointIndex source, EndpointIn
   for (auto& [rule, loss_models] : rules_) {
     if (!rule->sources.contains(source) || !rule->destinations.contains(destination)) continue;
     added_delay += rule->added_delay;
-    if (udp_payload_size + kIpAndUdpHeaderSize < rule->min_packet_bytes) continue;
+    if (udp_payload_size + emulation::kIpAndUdpHeaderSize < rule->min_packet_bytes) continue;
     if (rule->loss_percent >= 100) return {};
     if (rule->loss_percent == 0) continue;
     emulation::LossModel& loss =

@@ -12,8 +12,8 @@ constexpr size_t kMinMediaDatagramSize = 96;
 
 class NodeProxy::Worker final : public EmulatorThread {
  public:
-  Worker(NodeProxy& proxy, emulation::FastRandom random)
-      : EmulatorThread(kPollInterval, /*uses_gro=*/true, random), proxy_(proxy) {}
+  Worker(Platform& platform, NodeProxy& proxy, emulation::FastRandom random)
+      : EmulatorThread(platform, kPollInterval, /*uses_gro=*/true, random), proxy_(proxy) {}
 
  private:
   void handle_received_datagram(const ReceivedDatagram& datagram) override {
@@ -23,15 +23,16 @@ class NodeProxy::Worker final : public EmulatorThread {
   NodeProxy& proxy_;
 };
 
-NodeProxy::NodeProxy(const ClusterLayout& layout, size_t thread_count, uint64_t seed)
+NodeProxy::NodeProxy(Platform& platform, const ClusterLayout& layout, size_t thread_count,
+                     uint64_t seed)
     : layout_(layout), counters_(layout.nodes.size() * layout.nodes.size()) {
   for (size_t i = 0; i < thread_count; ++i) {
-    threads_.push_back(std::make_unique<Worker>(*this, emulation::FastRandom(~seed, i)));
+    threads_.push_back(std::make_unique<Worker>(platform, *this, emulation::FastRandom(~seed, i)));
   }
   for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {
     const NodeLayout& node = layout.nodes[index];
     // All links to one node belong to one thread, which is the only writer of their counters.
-    SocketGroup& sockets = threads_[index % thread_count]->get_sockets();
+    Sockets& sockets = threads_[index % thread_count]->get_sockets();
     for (uint16_t offset = 0; offset < node.port_count; ++offset) {
       Port port{index, layout.is_local(node), add_port_offset(node.peer_listen_address, offset),
                 add_port_offset(node.peer_advertised_address, offset),

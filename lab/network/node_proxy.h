@@ -23,7 +23,7 @@ struct LinkCounters {
 // A datagram for another machine also crosses that machine's proxy, between two tunnel addresses.
 class NodeProxy {
  public:
-  NodeProxy(const ClusterLayout& layout, size_t thread_count, uint64_t seed);
+  NodeProxy(Platform& platform, const ClusterLayout& layout, size_t thread_count, uint64_t seed);
   ~NodeProxy();
 
   std::vector<EmulatorThread*> list_threads() const;

@@ -6,6 +6,7 @@
 
 #include "base/datagram_sink.h"
 #include "io/clock.h"
+#include "lab/network/batch_sender.h"
 
 namespace listcast::lab {
 namespace {
@@ -134,6 +135,11 @@ bool SocketGroup::read_socket(const Socket& socket, const Handler& handle_datagr
     if (count < static_cast<int>(kBatchSize)) return true;
   }
   return false;
+}
+
+void SocketGroup::send_datagrams(std::span<Datagram* const> datagrams,
+                                 EmulatorStatistics& statistics) {
+  send_as_batches(datagrams, statistics);
 }
 
 uint64_t SocketGroup::read_overflow_count() const {

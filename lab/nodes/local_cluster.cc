@@ -1,7 +1,10 @@
 #include "lab/nodes/local_cluster.h"
 
+#include <nlohmann/json.hpp>
+
 #include "cluster/cluster_file.h"
 #include "cluster/keys_file.h"
+#include "lab/nodes/socket_drops.h"
 
 namespace listcast::lab {
 namespace {
@@ -14,8 +17,9 @@ constexpr int kRelayNiceIncrement = 3;
 LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::GeneratedCluster& cluster,
                            const std::filesystem::path& program,
                            const std::filesystem::path& output_directory,
-                           bool tracks_unsynced_writes, const std::vector<int>& cpus)
+                           bool tracks_unsynced_writes, const NodeCpus& cpus)
     : layout_(layout),
+      config_(cluster.config),
       admin_token_(cluster.keys.admin.front()),
       processes_(layout.nodes.size() + 1) {
   const std::filesystem::path node_directory = output_directory / "nodes";
@@ -26,15 +30,17 @@ LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::Generated
                               node_directory,
                               marker_directory_.get_path(),
                               tracks_unsynced_writes,
-                              cpus,
+                              cpus.shared,
                               has_many_nodes(layout) ? kRelayNiceIncrement : 0};
   cluster::save_cluster_config(settings.cluster_file, cluster.config);
   cluster::save_cluster_keys(settings.keys_file, cluster.keys);
   for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {
     const NodeLayout& node = layout.nodes[index];
     if (!layout.is_local(node)) continue;
-    processes_[index] =
-        std::make_unique<NodeProcess>(settings, node.is_relay ? "relay" : "directory", node.name);
+    NodeSettings node_settings = settings;
+    if (cpus.dedicated.contains(index)) node_settings.cpus = cpus.dedicated.at(index);
+    processes_[index] = std::make_unique<NodeProcess>(
+        node_settings, node.is_relay ? "relay" : "directory", node.name);
   }
   if (layout.monitor_machine == layout.machines.own_index) {
     processes_.back() =
@@ -61,6 +67,31 @@ std::optional<std::string> LocalCluster::find_unready_node() {
     if (!create_admin_client(node.admin_address).is_ready()) return node.name;
   }
   return {};
+}
+
+std::optional<std::vector<telemetry::PublishedVerdict>> LocalCluster::fetch_verdicts() const {
+  try {
+    return telemetry::parse_verdicts(
+        create_admin_client(layout_.monitor_address).get_json("/v1/verdicts"));
+  } catch (const admin::HttpError&) {
+    return {};
+  }
+}
+
+std::vector<uint64_t> LocalCluster::read_relay_drop_counts() const {
+  const auto drop_counts = read_socket_drop_counts();
+  std::vector<uint64_t> totals(layout_.relay_count);
+  for (EndpointIndex relay = 0; relay < layout_.relay_count; ++relay) {
+    const NodeLayout& node = layout_.nodes[relay];
+    if (!layout_.is_local(node)) continue;
+    for (uint16_t offset = 0; offset < node.port_count; ++offset) {
+      for (const SocketAddress& address : {node.client_address, node.peer_listen_address}) {
+        const auto entry = drop_counts.find(add_port_offset(address, offset));
+        if (entry != drop_counts.end()) totals[relay] += entry->second;
+      }
+    }
+  }
+  return totals;
 }
 
 std::vector<std::string> LocalCluster::detect_crashes() {

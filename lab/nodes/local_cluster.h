@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "admin/admin_client.h"
@@ -9,28 +10,37 @@
 
 namespace listcast::lab {
 
+struct NodeCpus {
+  // Empty: nodes inherit the affinity.
+  std::vector<int> shared;
+  // Of the relays whose site has relay_cores.
+  std::map<EndpointIndex, std::vector<int>> dedicated;
+};
+
 // Writes the cluster and keys files and runs this machine's nodes. The kernel kills them if the
 // constructing thread ends.
-class LocalCluster {
+class LocalCluster final : public Cluster {
  public:
-  // Uses the subdirectories `nodes` and `logs` of `output_directory`. With no `cpus`, nodes
-  // inherit the affinity.
+  // Uses the subdirectories `nodes` and `logs` of `output_directory`.
   LocalCluster(const ClusterLayout& layout, const cluster::GeneratedCluster& cluster,
                const std::filesystem::path& program, const std::filesystem::path& output_directory,
-               bool tracks_unsynced_writes, const std::vector<int>& cpus);
-  ~LocalCluster();
+               bool tracks_unsynced_writes, const NodeCpus& cpus);
+  ~LocalCluster() override;
 
-  // Returns null for a node of another machine.
-  NodeProcess* find_process(EndpointIndex node) const { return processes_[node].get(); }
-  const NodeProcess* find_monitor() const { return processes_.back().get(); }
-  admin::AdminClient create_admin_client(const SocketAddress& address) const;
-
-  // Returns the name of a node, of any machine, that has not yet been seen ready.
-  std::optional<std::string> find_unready_node();
-  std::vector<std::string> detect_crashes();
+  Node* find_process(EndpointIndex node) const override { return processes_[node].get(); }
+  const Node* find_monitor() const override { return processes_.back().get(); }
+  std::optional<std::string> find_unready_node() override;
+  std::vector<std::string> detect_crashes() override;
+  std::vector<uint64_t> read_relay_drop_counts() const override;
+  std::optional<std::vector<telemetry::PublishedVerdict>> fetch_verdicts() const override;
+  std::vector<history::FinalCall> read_final_calls(const std::vector<const PlannedCall*>& calls,
+                                                   TimePoint deadline) override;
 
  private:
+  admin::AdminClient create_admin_client(const SocketAddress& address) const;
+
   const ClusterLayout& layout_;
+  const cluster::ClusterConfig& config_;
   std::string admin_token_;
   io::TemporaryDirectory marker_directory_{"/dev/shm"};
   // By node, followed by the monitor.

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "io/child_process.h"
-#include "lab/layout/cluster_layout.h"
+#include "lab/nodes/cluster.h"
 #include "lab/nodes/node_disk.h"
 #include "lab/nodes/process_cpu.h"
 
@@ -24,38 +24,31 @@ struct NodeSettings {
   int relay_nice_increment = 0;
 };
 
-// One `listcast` process across its restarts, and the faults that act on it.
-class NodeProcess {
+// A node that runs as a `listcast` child process.
+class NodeProcess final : public Node {
  public:
   // `role` is the subcommand: relay, directory or monitor. Does not start the process.
   NodeProcess(const NodeSettings& settings, const std::string& role, const std::string& name);
 
   const std::string& get_name() const { return name_; }
-  // Does nothing while a process exists.
-  void start_process();
-  // Sends SIGKILL without waiting, so that many nodes can die at once. kill_process must follow.
-  void begin_kill();
-  void kill_process();
-  void pause_process();
-  void resume_process();
-  void set_cpu_limit(std::optional<double> core_count);
+  void start_process() override;
+  void begin_kill() override;
+  void kill_process() override;
+  void pause_process() override;
+  void resume_process() override;
+  void set_cpu_limit(std::optional<double> core_count) override;
+  void hold_ports(const NodeLayout& node) override;
 
-  // Binds the killed node's ports until its next start, so that the kernel sends no ICMP errors and
-  // no resets for them.
-  void hold_ports(const NodeLayout& node);
-
-  // Discards what a power loss would: unsynced writes and the tmpfs marker.
-  void discard_unsynced_writes();
-  void erase_disk();
-  // Stops a running process for the duration of the copy, which is therefore crash-consistent.
-  void save_snapshot(const std::string& name);
-  void restore_snapshot(const std::string& name);
+  void discard_unsynced_writes() override;
+  void erase_disk() override;
+  // Stops a running process for the duration of the copy.
+  void save_snapshot(const std::string& name) override;
+  void restore_snapshot(const std::string& name) override;
 
   // Returns a description, once, if the process has exited although nothing killed it.
   std::optional<std::string> detect_crash();
-  // Returns nothing while no process exists.
-  std::optional<Duration> read_cpu_time() const;
-  std::optional<size_t> read_resident_bytes() const;
+  std::optional<Duration> read_cpu_time() const override;
+  std::optional<size_t> read_resident_bytes() const override;
 
  private:
   std::string name_;

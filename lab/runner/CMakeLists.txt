@@ -1,1 +1,1 @@
-listcast_add_library(lab_runner listcast_lab_timeline listcast_membership listcast_telemetry)
+listcast_add_library(lab_runner listcast_lab_timeline listcast_lab_check)

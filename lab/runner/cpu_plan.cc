@@ -1,5 +1,7 @@
 #include "lab/runner/cpu_plan.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <set>
@@ -57,6 +59,26 @@ double estimate_peak_join_rate(const Scenario& scenario, size_t participant_coun
   return join_rate;
 }
 
+// Removes the CPUs that relay_cores asks for from `cpus`.
+NodeCpus dedicate_relay_cpus(const Scenario& scenario, const ClusterLayout& layout,
+                             std::vector<int>& cpus) {
+  NodeCpus result;
+  for (EndpointIndex relay = 0; relay < layout.relay_count; ++relay) {
+    const NodeLayout& node = layout.nodes[relay];
+    const std::optional<size_t> count = scenario.sites[node.site].relay_cores;
+    if (!count || !layout.is_local(node)) continue;
+    if (*count >= cpus.size()) {
+      throw std::runtime_error(
+          fmt::format("relay_cores is {} for {}, but {} CPUs remain and the lab needs one", *count,
+                      node.name, cpus.size()));
+    }
+    result.dedicated[relay].assign(cpus.end() - *count, cpus.end());
+    cpus.resize(cpus.size() - *count);
+    result.shared = cpus;
+  }
+  return result;
+}
+
 }  // namespace
 
 CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
@@ -87,12 +109,12 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
           : growth_factor / (machines.get_count() - layout.first_participant_machine);
   const double local_node_count = count_local_nodes(layout);
   const double node_share = growth_factor * local_node_count / layout.nodes.size();
-  const std::vector<int> cpus = io::list_allowed_cpus();
+  std::vector<int> cpus = io::list_allowed_cpus();
+  CpuPlan plan{.node_cpus = dedicate_relay_cpus(scenario, layout, cpus)};
   const size_t cpu_count = cpus.size();
   // A dedicated participant machine runs no nodes.
   const size_t generator_limit =
       machines.is_distributed() ? cpu_count - 1 : cpu_count * (has_many_nodes(layout) ? 7 : 9) / 16;
-  CpuPlan plan;
   plan.client_count = participant_share * workload.get_participants().size();
   plan.generator_thread_count = options.generator_thread_count.value_or(round_thread_count(
       participant_share * (home_link_packet_rate / kGeneratorPacketsPerSecond +
@@ -114,7 +136,7 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
       std::max<size_t>(has_many_nodes(layout) ? 0 : local_node_count / 2, kMinNodeCpuCount);
   if (options.pins_threads && thread_count >= kMinPinnedThreadCount &&
       thread_count + min_node_cpu_count <= cpu_count) {
-    plan.node_cpus.assign(cpus.begin(), cpus.end() - thread_count);
+    plan.node_cpus.shared.assign(cpus.begin(), cpus.end() - thread_count);
     plan.emulator_cpus.assign(cpus.end() - thread_count, cpus.end());
   }
   return plan;

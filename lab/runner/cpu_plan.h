@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "lab/nodes/local_cluster.h"
 #include "lab/runner/run_options.h"
 #include "lab/scenario/workload.h"
 
@@ -18,7 +19,7 @@ struct CpuPlan {
   // Under heavy load, one CPU per emulator thread and the remaining ones for the nodes, so that
   // neither preempts the other. Otherwise both are empty, and concurrent runs share all CPUs.
   std::vector<int> emulator_cpus;
-  std::vector<int> node_cpus;
+  NodeCpus node_cpus;
 };
 
 // Sizes the emulators for this machine's share of `workload` after it has grown by

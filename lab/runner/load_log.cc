@@ -10,7 +10,7 @@
 namespace listcast::lab {
 
 LoadLog::LoadLog(const std::filesystem::path& path, const ClusterLayout& layout,
-                 const LocalCluster& cluster, std::vector<EmulatorThread*> generator_threads,
+                 const Cluster& cluster, std::vector<EmulatorThread*> generator_threads,
                  std::vector<EmulatorThread*> proxy_threads)
     : file_(path),
       row_time_(io::read_clock()),

@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "lab/network/emulator_thread.h"
-#include "lab/nodes/local_cluster.h"
+#include "lab/nodes/cluster.h"
 
 namespace listcast::lab {
 
@@ -13,8 +13,8 @@ namespace listcast::lab {
 // It shows when and where a run became invalid.
 class LoadLog {
  public:
-  LoadLog(const std::filesystem::path& path, const ClusterLayout& layout,
-          const LocalCluster& cluster, std::vector<EmulatorThread*> generator_threads,
+  LoadLog(const std::filesystem::path& path, const ClusterLayout& layout, const Cluster& cluster,
+          std::vector<EmulatorThread*> generator_threads,
           std::vector<EmulatorThread*> proxy_threads);
 
   // Writes at most one row per second. `origin` is that of the scenario clock, once it is known.
@@ -26,7 +26,7 @@ class LoadLog {
     EmulatorTotals totals;
   };
   struct Process {
-    const NodeProcess* process;
+    const Node* process;
     // Relays, directory nodes, monitor.
     size_t column_index;
     Duration cpu_time{};

@@ -22,9 +22,9 @@ history::Validity report_validity(const std::string& component,
   return {component, lateness_p99_ms, total.packet_count, total.dropped_count};
 }
 
-NodeUsage::NodeUsage(const ClusterLayout& layout, const LocalCluster& cluster)
+NodeUsage::NodeUsage(const ClusterLayout& layout, const Cluster& cluster)
     : start_time_(io::read_clock()) {
-  const auto add_process = [&](const std::string& role, const NodeProcess* process) {
+  const auto add_process = [&](const std::string& role, const Node* process) {
     if (process) processes_[role].emplace_back(process, process->read_cpu_time().value_or(0ns));
   };
   for (EndpointIndex node = 0; node < layout.nodes.size(); ++node) {

@@ -4,7 +4,7 @@
 
 #include "lab/history/events.h"
 #include "lab/network/emulator_thread.h"
-#include "lab/nodes/local_cluster.h"
+#include "lab/nodes/cluster.h"
 
 namespace listcast::lab {
 
@@ -15,7 +15,7 @@ history::Validity report_validity(const std::string& component,
 // Measures the CPU time and memory of this machine's nodes from its construction.
 class NodeUsage {
  public:
-  NodeUsage(const ClusterLayout& layout, const LocalCluster& cluster);
+  NodeUsage(const ClusterLayout& layout, const Cluster& cluster);
 
   // Prints one line per role, over the nodes that are running.
   void print_usage() const;
@@ -23,7 +23,7 @@ class NodeUsage {
  private:
   TimePoint start_time_;
   // By role: each process with its initial CPU time.
-  std::map<std::string, std::vector<std::pair<const NodeProcess*, Duration>>> processes_;
+  std::map<std::string, std::vector<std::pair<const Node*, Duration>>> processes_;
 };
 
 }  // namespace listcast::lab

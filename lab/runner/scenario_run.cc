@@ -3,11 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "io/clock.h"
-#include "lab/layout/loopback_block.h"
 #include "lab/nodes/cluster_generation.h"
 #include "lab/runner/cpu_plan.h"
-#include "lab/runner/final_calls.h"
 #include "lab/runner/load_log.h"
 #include "lab/runner/resource_report.h"
 #include "lab/runner/verdict_poller.h"
@@ -31,19 +28,10 @@ constexpr double kJoinWindowS = 0.8;
 constexpr Duration kFinalReadTimeout = 15s;
 constexpr Duration kFinalReadTimePerCall = 2ms;
 
-cluster::GeneratedCluster generate_cluster(const Scenario& scenario, const ClusterLayout& layout,
-                                           const RunOptions& options) {
-  // Machines share no secret, so a distributed run derives its keys from the common arguments.
-  SeededRandom shared_random(scenario.seed ^ options.start_time.time_since_epoch().count());
-  SystemRandom system_random;
-  Random& random = options.machines.is_distributed() ? static_cast<Random&>(shared_random)
-                                                     : static_cast<Random&>(system_random);
-  return generate_lab_cluster(scenario, layout, options.relay, random);
-}
-
 class ScenarioRun {
  public:
-  ScenarioRun(const Scenario& scenario, const RunOptions& options, io::SignalReader& signals);
+  ScenarioRun(const Scenario& scenario, const RunOptions& options, Backend& backend,
+              io::SignalReader& signals);
 
   void execute_run();
 
@@ -69,6 +57,8 @@ class ScenarioRun {
 
   const Scenario& scenario_;
   const RunOptions& options_;
+  Backend& backend_;
+  Platform& platform_ = backend_.get_platform();
   io::SignalReader& signals_;
   const std::filesystem::path history_directory_ = options_.output_directory / "history";
 
@@ -76,51 +66,53 @@ class ScenarioRun {
   const size_t initial_count_ = population_.participants.size();
   const std::vector<ChurnArrival> arrivals_ = draw_churn_arrivals(scenario_);
   const size_t participant_capacity_ = initial_count_ + count_possible_newcomers(arrivals_);
-  const LoopbackBlock loopback_block_;
   const ClusterLayout layout_;
-  const cluster::GeneratedCluster cluster_ = generate_cluster(scenario_, layout_, options_);
+  const cluster::GeneratedCluster cluster_ =
+      generate_lab_cluster(scenario_, layout_, options_.relay, backend_.get_random());
   const std::shared_ptr<const topology::Topology> topology_ =
       std::make_shared<topology::Topology>(cluster_.config);
   const CpuPlan cpu_plan_;
   // Keeps the timeline, the samplers and the history writers off the emulators' CPUs.
-  const ScopedAffinity affinity_{cpu_plan_.node_cpus};
+  const ScopedAffinity affinity_{cpu_plan_.node_cpus.shared};
 
   EventRecorder events_{history_directory_, get_machine_name()};
   NodeProxy proxy_;
-  LocalCluster nodes_;
+  const std::unique_ptr<Cluster> nodes_;
   LoadGenerator generator_;
-  LoadLog load_log_{options_.output_directory / "logs" / "load.tsv", layout_, nodes_,
+  LoadLog load_log_{options_.output_directory / "logs" / "load.tsv", layout_, *nodes_,
                     generator_.list_threads(), proxy_.list_threads()};
 
   TimePoint origin_;
   TimePoint health_check_time_;
   Timeline timeline_;
-  TrafficSampler sampler_{layout_, nodes_, proxy_, generator_, events_};
+  TrafficSampler sampler_{platform_, layout_, *nodes_, proxy_, generator_, events_};
   PredictedTraffic prediction_{scenario_, layout_, *topology_, population_};
   TargetResolver resolver_;
   ParticipantDriver driver_{population_, generator_, records_shared_events() ? &events_ : nullptr};
   ChurnPhases churn_phases_{scenario_, population_, driver_, timeline_};
   ChurnEvents churn_events_{scenario_, population_, driver_, resolver_, timeline_};
-  FaultInjector faults_{{scenario_, layout_, nodes_, generator_, list_emulator_threads(), sampler_,
-                         population_, driver_, resolver_}};
+  FaultInjector faults_{{platform_, scenario_, layout_, *nodes_, generator_,
+                         list_emulator_threads(), sampler_, population_, driver_, resolver_,
+                         timeline_}};
   std::optional<NodeUsage> usage_;
+  std::optional<VerdictPoller> poller_;
 };
 
-ScenarioRun::ScenarioRun(const Scenario& scenario, const RunOptions& options,
+ScenarioRun::ScenarioRun(const Scenario& scenario, const RunOptions& options, Backend& backend,
                          io::SignalReader& signals)
     : scenario_(scenario),
       options_(options),
+      backend_(backend),
       signals_(signals),
-      layout_(create_cluster_layout(scenario, options.machines, loopback_block_.get_first_address(),
+      layout_(create_cluster_layout(scenario, options.machines, backend.get_loopback_block(),
                                     initial_count_, options.relay.worker_count)),
-      cpu_plan_(create_cpu_plan(
-          scenario, options, layout_, population_.get_workload(),
+      cpu_plan_(backend.plan_cpus(
+          layout_, population_.get_workload(),
           static_cast<double>(participant_capacity_) / std::max<size_t>(initial_count_, 1))),
-      proxy_(layout_, cpu_plan_.proxy_thread_count, scenario.seed),
-      nodes_(layout_, cluster_, options.program, options.output_directory,
-             std::ranges::any_of(scenario.faults, &Fault::drop_unsynced_writes),
-             cpu_plan_.node_cpus),
-      generator_(scenario, layout_, topology_, cluster_.keys.token.front(), participant_capacity_,
+      proxy_(platform_, layout_, cpu_plan_.proxy_thread_count, scenario.seed),
+      nodes_(backend.start_cluster(layout_, cluster_, cpu_plan_.node_cpus)),
+      generator_(platform_, scenario, layout_, topology_, cluster_.keys.token.front(),
+                 participant_capacity_,
                  {cpu_plan_.generator_thread_count, options.uses_gro, history_directory_,
                   cpu_plan_.client_count}),
       resolver_(scenario, layout_, population_,
@@ -143,19 +135,16 @@ void ScenarioRun::execute_run() {
   establish_calls();
   choose_origin();
   schedule_steps();
-  {
-    std::optional<VerdictPoller> poller;
-    if (nodes_.find_monitor() != nullptr) {
-      poller.emplace(nodes_.create_admin_client(layout_.monitor_address),
-                     generator_.get_addresses(), history_directory_, origin_);
-    }
-    const double end_s = scenario_.duration_s + kDrainDurationS;
-    while (!timeline_.is_empty() && timeline_.get_next_time_s() <= end_s) {
-      wait_until(origin_ + from_seconds(timeline_.get_next_time_s()));
-      timeline_.run_next_step();
-    }
-    wait_until(origin_ + from_seconds(end_s));
+  if (layout_.monitor_machine == options_.machines.own_index) {
+    poller_.emplace(platform_, *nodes_, generator_.get_addresses(), history_directory_, origin_);
   }
+  const double end_s = scenario_.duration_s + kDrainDurationS;
+  while (!timeline_.is_empty() && timeline_.get_next_time_s() <= end_s) {
+    wait_until(origin_ + from_seconds(timeline_.get_next_time_s()));
+    timeline_.run_next_step();
+  }
+  wait_until(origin_ + from_seconds(end_s));
+  if (poller_) poller_->stop_polling();
   // A change that was acknowledged after its call had been read would count as lost.
   generator_.finish_run();
   record_final_calls();
@@ -176,13 +165,13 @@ std::vector<EmulatorThread*> ScenarioRun::list_emulator_threads() const {
 }
 
 void ScenarioRun::check_health() {
-  health_check_time_ = io::read_clock() + kHealthCheckInterval;
+  health_check_time_ = platform_.read_clock() + kHealthCheckInterval;
   if (const std::optional<int> signal = signals_.read_signal()) {
     throw std::runtime_error(fmt::format("interrupted by signal {}", *signal));
   }
   for (EmulatorThread* thread : list_emulator_threads()) thread->check_thread();
   load_log_.write_due_row(origin_ == TimePoint() ? std::nullopt : std::optional(origin_));
-  for (const std::string& description : nodes_.detect_crashes()) {
+  for (const std::string& description : nodes_->detect_crashes()) {
     if (origin_ == TimePoint()) throw std::runtime_error(description);
     events_.record_event(history::RunError{description});
   }
@@ -190,22 +179,22 @@ void ScenarioRun::check_health() {
 
 void ScenarioRun::wait_until(TimePoint time) {
   do {
-    if (io::read_clock() >= health_check_time_) check_health();
-    std::this_thread::sleep_until(std::min(time, health_check_time_));
-  } while (io::read_clock() < time);
+    if (platform_.read_clock() >= health_check_time_) check_health();
+    platform_.sleep_until(std::min(time, health_check_time_));
+  } while (platform_.read_clock() < time);
 }
 
 void ScenarioRun::wait_for_nodes() {
-  const TimePoint start_time = io::read_clock();
-  while (const std::optional<std::string> node = nodes_.find_unready_node()) {
-    if (io::read_clock() > start_time + kSetupTimeout) {
+  const TimePoint start_time = platform_.read_clock();
+  while (const std::optional<std::string> node = nodes_->find_unready_node()) {
+    if (platform_.read_clock() > start_time + kSetupTimeout) {
       throw std::runtime_error(
           fmt::format("{} is not ready after {} s", *node, to_seconds(kSetupTimeout)));
     }
-    wait_until(io::read_clock() + kSetupPollInterval);
+    wait_until(platform_.read_clock() + kSetupPollInterval);
   }
   fmt::print("{} nodes ready in {:.1f} s\n", layout_.nodes.size(),
-             to_seconds(io::read_clock() - start_time));
+             to_seconds(platform_.read_clock() - start_time));
 }
 
 void ScenarioRun::establish_calls() {
@@ -219,34 +208,35 @@ void ScenarioRun::establish_calls() {
       std::min(machine_share * kMaxInitialJoinsPerSecond, cpu_plan_.initial_joins_per_second);
   const size_t batch_size = 1 + join_rate * to_seconds(kSetupPollInterval);
   const size_t window_size = batch_size * kJoinWindowS / to_seconds(kSetupPollInterval);
-  const TimePoint start_time = io::read_clock();
+  const TimePoint start_time = platform_.read_clock();
   TimePoint progress_time = start_time;
   size_t requested_count = 0;
   for (size_t saved_count = 0; saved_count < participants.size();) {
     const size_t limit =
         std::min({participants.size(), requested_count + batch_size, saved_count + window_size});
     while (requested_count < limit) driver_.request_join(participants[requested_count++]);
-    wait_until(io::read_clock() + kSetupPollInterval);
-    if (generator_.get_saved_join_count() > saved_count) progress_time = io::read_clock();
+    wait_until(platform_.read_clock() + kSetupPollInterval);
+    if (generator_.get_saved_join_count() > saved_count) progress_time = platform_.read_clock();
     saved_count = generator_.get_saved_join_count();
-    if (io::read_clock() > progress_time + kSetupTimeout) {
+    if (platform_.read_clock() > progress_time + kSetupTimeout) {
       throw std::runtime_error(
           fmt::format("only {} of {} initial joins were saved", saved_count, participants.size()));
     }
   }
   fmt::print("{} participants joined in {:.1f} s\n", participants.size(),
-             to_seconds(io::read_clock() - start_time));
+             to_seconds(platform_.read_clock() - start_time));
 }
 
 void ScenarioRun::choose_origin() {
   const Duration warmup = from_seconds(scenario_.warmup_s);
   Duration lead_time = warmup;
-  if (options_.machines.is_distributed()) lead_time = options_.start_time - io::read_wall_clock();
+  if (options_.machines.is_distributed())
+    lead_time = options_.start_time - platform_.read_wall_clock();
   if (lead_time < warmup) {
     throw std::runtime_error(fmt::format("the setup ended {:.1f} s too late for --start-time",
                                          to_seconds(warmup - lead_time)));
   }
-  origin_ = io::read_clock() + lead_time;
+  origin_ = platform_.read_clock() + lead_time;
   events_.set_origin(origin_);
 }
 
@@ -259,7 +249,7 @@ void ScenarioRun::schedule_steps() {
   }
   timeline_.add_step(0, [this] {
     for (EmulatorThread* thread : list_emulator_threads()) thread->begin_measurement();
-    usage_.emplace(layout_, nodes_);
+    usage_.emplace(layout_, *nodes_);
   });
   timeline_.add_step(scenario_.duration_s, [this] {
     generator_.stop_media();
@@ -321,10 +311,9 @@ void ScenarioRun::record_final_calls() {
   }
   faults_.restore_directory();
   const size_t reader_count = options_.machines.get_count() - layout_.first_participant_machine;
-  const TimePoint deadline = io::read_clock() + kFinalReadTimeout +
+  const TimePoint deadline = platform_.read_clock() + kFinalReadTimeout +
                              kFinalReadTimePerCall * (population_.calls.size() / reader_count);
-  std::vector<history::FinalCall> records =
-      read_final_calls(calls, cluster_.config, nodes_, deadline);
+  std::vector<history::FinalCall> records = nodes_->read_final_calls(calls, deadline);
   if (records.size() < calls.size()) {
     events_.record_event(history::RunError{
         fmt::format("the final state of {} of {} calls could not be read from the directory",
@@ -336,8 +325,9 @@ void ScenarioRun::record_final_calls() {
 
 }  // namespace
 
-void run_scenario(const Scenario& scenario, const RunOptions& options, io::SignalReader& signals) {
-  ScenarioRun(scenario, options, signals).execute_run();
+void run_scenario(const Scenario& scenario, const RunOptions& options, Backend& backend,
+                  io::SignalReader& signals) {
+  ScenarioRun(scenario, options, backend, signals).execute_run();
 }
 
 }  // namespace listcast::lab

@@ -1,8 +1,5 @@
 #include "lab/runner/verdict_poller.h"
 
-#include <nlohmann/json.hpp>
-
-#include "io/clock.h"
 #include "lab/load/identity.h"
 #include "telemetry/published_verdict.h"
 
@@ -29,32 +26,40 @@ history::Hop to_hop(const telemetry::PublishedVerdict& verdict,
 
 }  // namespace
 
-VerdictPoller::VerdictPoller(admin::AdminClient monitor, const ParticipantAddresses& addresses,
+VerdictPoller::VerdictPoller(Platform& platform, const Cluster& cluster,
+                             const ParticipantAddresses& addresses,
                              const std::filesystem::path& history_directory, TimePoint origin)
-    : monitor_(std::move(monitor)), addresses_(addresses), events_(history_directory, "verdicts") {
+    : platform_(platform),
+      cluster_(cluster),
+      addresses_(addresses),
+      events_(history_directory, "verdicts") {
   events_.set_origin(origin);
-  thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) {
-      poll_monitor();
-      std::this_thread::sleep_for(kPollInterval);
-    }
+  thread_ = platform.start_loop("verdicts", LoopPriority::kNormal, [this] {
+    if (is_stopped_) return kNever;
+    poll_verdicts();
+    return platform_.read_clock() + kPollInterval;
   });
 }
 
-void VerdictPoller::poll_monitor() {
+void VerdictPoller::stop_polling() {
+  is_stopped_ = true;
+  thread_ = {};
+}
+
+void VerdictPoller::poll_verdicts() {
   try {
-    const auto verdicts = telemetry::parse_verdicts(monitor_.get_json("/v1/verdicts"));
-    const int64_t time_ns = to_event_time(io::read_clock());
+    const auto verdicts = cluster_.fetch_verdicts();
+    // An unanswered poll leaves no VerdictPoll, which is what the checker judges.
+    if (!verdicts) return;
+    const int64_t time_ns = to_event_time(platform_.read_clock());
     events_.record_event(history::VerdictPoll{time_ns});
-    for (const telemetry::PublishedVerdict& verdict : verdicts) {
+    for (const telemetry::PublishedVerdict& verdict : *verdicts) {
       // Congestion is reported for information, and is neither blame nor unreachability.
       if (verdict.kind == telemetry::VerdictKind::kCongestion) continue;
       events_.record_event(history::Verdict{time_ns, to_hop(verdict, addresses_),
                                             verdict.kind == telemetry::VerdictKind::kLoss});
     }
     events_.flush_events();
-  } catch (const admin::HttpError&) {
-    // An unanswered poll leaves no VerdictPoll, which is what the checker judges.
   } catch (const std::exception& error) {
     events_.record_event(history::RunError{std::string("polling verdicts: ") + error.what()});
   }

@@ -1,25 +1,31 @@
 #pragma once
 
-#include <thread>
+#include <atomic>
 
-#include "admin/admin_client.h"
 #include "lab/layout/participant_addresses.h"
 #include "lab/load/event_recorder.h"
+#include "lab/network/platform.h"
+#include "lab/nodes/cluster.h"
 
 namespace listcast::lab {
 
-// Copies the monitor's active verdicts into the history, on its own thread, until it is destroyed.
+// Copies the active verdicts into the history, in a loop of its own.
 class VerdictPoller {
  public:
-  VerdictPoller(admin::AdminClient monitor, const ParticipantAddresses& addresses,
+  VerdictPoller(Platform& platform, const Cluster& cluster, const ParticipantAddresses& addresses,
                 const std::filesystem::path& history_directory, TimePoint origin);
+  ~VerdictPoller() { stop_polling(); }
+
+  void stop_polling();
 
  private:
-  void poll_monitor();
+  void poll_verdicts();
 
-  admin::AdminClient monitor_;
+  const Platform& platform_;
+  const Cluster& cluster_;
   const ParticipantAddresses& addresses_;
   EventRecorder events_;
+  std::atomic<bool> is_stopped_ = false;
   std::jthread thread_;
 };
 

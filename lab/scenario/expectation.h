@@ -39,6 +39,15 @@ enum class Metric : uint8_t {
   kAttributionDelayMaxS,
   kFalseBlameCount,
   kAdjacentLinkBlameCount,
+  kDecodableFrameRatio,
+  kFrameAddedDelayP99Ms,
+  kFreezeCountPerMinute,
+  kFreezeMaxMs,
+  kFirstFrameP99Ms,
+  kDeliveredVideoMbps,
+  kKeyframeRequestCount,
+  kHomeLinkByteRatio,
+  kRelayLoadRatioMax,
 };
 
 enum class Comparison : uint8_t { kAtMost, kAtLeast, kEqual, kReport };

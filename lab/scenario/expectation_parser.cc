@@ -33,8 +33,17 @@ constexpr std::string_view kMetricNames[] = {"delivery_ratio",
                                              "uplink_offered_load_ratio_max",
                                              "attribution_delay_max_s",
                                              "false_blame_count",
-                                             "adjacent_link_blame_count"};
-static_assert(std::size(kMetricNames) == static_cast<size_t>(Metric::kAdjacentLinkBlameCount) + 1);
+                                             "adjacent_link_blame_count",
+                                             "decodable_frame_ratio",
+                                             "frame_added_delay_p99_ms",
+                                             "freeze_count_per_minute",
+                                             "freeze_max_ms",
+                                             "first_frame_p99_ms",
+                                             "delivered_video_mbps",
+                                             "keyframe_request_count",
+                                             "home_link_byte_ratio",
+                                             "relay_load_ratio_max"};
+static_assert(std::size(kMetricNames) == static_cast<size_t>(Metric::kRelayLoadRatioMax) + 1);
 constexpr std::string_view kComparisonNames[] = {"<=", ">=", "==", "report"};
 constexpr std::string_view kStreamNames[] = {"audio", "video"};
 

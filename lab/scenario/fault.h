@@ -21,7 +21,9 @@ enum class FaultAction : uint8_t {
   kPartition,
   kLinkLoss,
   kLinkDelay,
+  kLinkRate,
   kRelayOverload,
+  kRelayStall,
   kHeal,
 };
 
@@ -42,7 +44,10 @@ struct Fault {
   size_t min_packet_bytes = 0;
   double added_delay_ms = 0;      // kLinkDelay.
   double cpu_quota_fraction = 1;  // kRelayOverload.
-  size_t healed_fault = 0;        // kHeal: index into Scenario::faults.
+  double rate_mbps = 0;           // kLinkRate.
+  double pause_ms = 0;            // kRelayStall.
+  double period_ms = 0;
+  size_t healed_fault = 0;  // kHeal: index into Scenario::faults.
 };
 
 std::string_view get_name(FaultAction action);

@@ -20,6 +20,7 @@ constexpr size_t kMaxPacketBytes = 65507;
 constexpr std::string_view kLocalityNames[] = {"single_site", "same_region", "global"};
 constexpr std::string_view kNatFilteringNames[] = {"address_and_port_dependent",
                                                    "endpoint_independent"};
+constexpr std::string_view kQueueNames[] = {"fifo", "fair", "none"};
 
 void normalize_shares(const JsonField& field, Distribution& distribution) {
   std::ranges::sort(distribution, {}, &Share::value);
@@ -88,9 +89,11 @@ Environment parse_environment(const JsonField& field) {
 }
 
 Site parse_site(const JsonField& field) {
-  field.check_keys({"name", "region", "relay_count", "participant_weight"});
+  field.check_keys({"name", "region", "relay_count", "participant_weight", "relay_cores"});
+  const auto cores = field.find_key("relay_cores");
   return {field["name"].get_string(), field["region"].get_string(),
-          field["relay_count"].get_integer(0, 65535), field["participant_weight"].get_number()};
+          field["relay_count"].get_integer(0, 65535), field["participant_weight"].get_number(),
+          cores ? std::optional(cores->get_integer(1, 1024)) : std::nullopt};
 }
 
 std::vector<std::vector<double>> parse_delays(const JsonField& field,
@@ -123,7 +126,7 @@ MediaProfile parse_media_profile(const std::string& name, const JsonField& field
   if (const auto video = field.find_key("video")) {
     video->check_keys({"bit_rate_mbps", "fps", "frame_size_coefficient_of_variation",
                        "keyframe_interval_s", "keyframe_size_ratio", "keyframe_on_join",
-                       "max_packet_bytes", "pacing_rate_multiple"});
+                       "max_packet_bytes", "pacing_rate_multiple", "min_bit_rate_mbps"});
     const auto pacing = video->find_key("pacing_rate_multiple");
     profile.video = {(*video)["bit_rate_mbps"].get_positive_number(),
                      (*video)["fps"].get_positive_number(),
@@ -133,6 +136,10 @@ MediaProfile parse_media_profile(const std::string& name, const JsonField& field
                      video->get_flag("keyframe_on_join"),
                      (*video)["max_packet_bytes"].get_integer(1, kMaxPacketBytes),
                      pacing ? std::optional(pacing->get_positive_number()) : std::nullopt};
+    if (const auto min_rate = video->find_key("min_bit_rate_mbps")) {
+      profile.video->min_bit_rate_mbps =
+          min_rate->get_positive_number(profile.video->bit_rate_mbps);
+    }
   }
   return profile;
 }
@@ -140,7 +147,7 @@ MediaProfile parse_media_profile(const std::string& name, const JsonField& field
 HomeLinkClass parse_home_link_class(const JsonField& field) {
   field.check_keys({"name", "share", "up_mbps", "down_mbps", "delay_ms", "jitter_ms",
                     "loss_percent", "mean_burst_packets", "reorder_percent", "mtu_bytes",
-                    "nat_filtering"});
+                    "nat_filtering", "queue", "burst_bytes"});
   HomeLinkClass link{field["name"].get_string(),
                      field["share"].get_number(0, 1),
                      field["up_mbps"].get_positive_number(),
@@ -154,6 +161,10 @@ HomeLinkClass parse_home_link_class(const JsonField& field) {
   if (const auto filtering = field.find_key("nat_filtering")) {
     link.nat_filtering = filtering->get_choice<NatFiltering>(kNatFilteringNames);
   }
+  if (const auto queue = field.find_key("queue")) {
+    link.queue = queue->get_choice<emulation::QueueDiscipline>(kQueueNames);
+  }
+  if (const auto burst = field.find_key("burst_bytes")) link.burst_bytes = burst->get_integer(1);
   return link;
 }
 
@@ -237,6 +248,21 @@ nlohmann::json parse_json(std::string_view text) {
 }
 
 }  // namespace
+
+emulation::LinkConfig get_link_config(const HomeLinks& links, size_t class_index,
+                                      Direction direction) {
+  const HomeLinkClass& link = links.classes[class_index];
+  return {.bits_per_second = 1e6 * (direction == Direction::kUp ? link.up_mbps : link.down_mbps),
+          .burst_bytes = link.burst_bytes,
+          .queue = link.queue,
+          .queue_limit = from_seconds(links.queue_limit_ms / 1000),
+          .delay = from_seconds(link.delay_ms / 1000),
+          .jitter = from_seconds(link.jitter_ms / 1000),
+          .loss_percent = link.loss_percent,
+          .mean_burst_packets = link.mean_burst_packets,
+          .reorder_percent = link.reorder_percent,
+          .mtu_bytes = link.mtu_bytes};
+}
 
 Scenario parse_scenario(std::string_view json_text, bool reduced) {
   const nlohmann::json document = parse_json(json_text);

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "emulation/link.h"
 #include "lab/scenario/expectation.h"
 #include "lab/scenario/fault.h"
 #include "lab/scenario/target.h"
@@ -45,6 +46,7 @@ struct Site {
   std::string region;
   size_t relay_count = 0;
   double participant_weight = 0;
+  std::optional<size_t> relay_cores;
 };
 
 enum class SiteLocality : uint8_t { kSingleSite, kSameRegion, kGlobal };
@@ -76,6 +78,8 @@ struct VideoProfile {
   bool keyframe_on_join = false;
   size_t max_packet_bytes = 0;
   std::optional<double> pacing_rate_multiple;
+  // If present, the source follows the target bit rate.
+  std::optional<double> min_bit_rate_mbps;
 };
 
 struct MediaProfile {
@@ -98,6 +102,8 @@ struct HomeLinkClass {
   double reorder_percent = 0;
   size_t mtu_bytes = 1500;
   NatFiltering nat_filtering = NatFiltering::kAddressAndPortDependent;
+  emulation::QueueDiscipline queue = emulation::QueueDiscipline::kFifo;
+  std::optional<size_t> burst_bytes;
 };
 
 struct NatRebind {
@@ -112,6 +118,9 @@ struct HomeLinks {
   double nat_mapping_timeout_s = 30;
   std::vector<NatRebind> nat_rebinds;
 };
+
+emulation::LinkConfig get_link_config(const HomeLinks& links, size_t class_index,
+                                      Direction direction);
 
 struct ChurnPhase {
   double from_s = 0;

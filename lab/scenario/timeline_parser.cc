@@ -21,7 +21,9 @@ constexpr std::string_view kActionNames[] = {"kill",
                                              "partition",
                                              "link_loss",
                                              "link_delay",
+                                             "link_rate",
                                              "relay_overload",
+                                             "relay_stall",
                                              "heal"};
 constexpr std::string_view kTargetTypeNames[] = {
     "relay", "relay_machine", "relay_link",         "site_link",   "home_link",
@@ -226,6 +228,15 @@ class TimelineParser {
       case FaultAction::kLinkDelay:
         allow_keys({"added_delay_ms"});
         fault.added_delay_ms = field["added_delay_ms"].get_number();
+        break;
+      case FaultAction::kLinkRate:
+        allow_keys({"rate_mbps"});
+        fault.rate_mbps = field["rate_mbps"].get_positive_number();
+        break;
+      case FaultAction::kRelayStall:
+        allow_keys({"pause_ms", "period_ms"});
+        fault.period_ms = field["period_ms"].get_number(1);
+        fault.pause_ms = field["pause_ms"].get_positive_number(fault.period_ms);
         break;
       case FaultAction::kRelayOverload:
         allow_keys({"cpu_quota_fraction"});

@@ -1,6 +1,5 @@
 #include "lab/timeline/fault_injector.h"
 
-#include "io/clock.h"
 #include "lab/timeline/link_rules.h"
 
 namespace listcast::lab {
@@ -22,9 +21,10 @@ history::AppliedFault FaultInjector::apply_fault(size_t fault_index) {
     target = run_.resolver.resolve_target(fault.target);
   }
 
-  history::AppliedFault record{
-      to_event_time(io::read_clock()), fault_index, describe_endpoints(run_.layout, target),
-      describe_endpoints(run_.layout, side_b), describe_hops(run_.layout, target)};
+  history::AppliedFault record{to_event_time(run_.platform.read_clock()), fault_index,
+                               describe_endpoints(run_.layout, target),
+                               describe_endpoints(run_.layout, side_b),
+                               describe_hops(run_.layout, target)};
   if (fault.action == FaultAction::kPartition) {
     add_link_rule(create_partition_rule(run_.layout, fault_index, target, side_b));
     if (!fault.one_way)
@@ -42,6 +42,7 @@ void FaultInjector::apply_action(size_t fault_index, const ResolvedTarget& targe
   if (fault.action == FaultAction::kLinkLoss || fault.action == FaultAction::kLinkDelay) {
     return add_link_rule(create_link_rule(run_.layout, fault_index, fault, target));
   }
+  if (fault.action == FaultAction::kLinkRate) return set_rate_fault(fault_index, target, true);
   if (!target.links.empty() || target.home_link_direction) {
     throw StepError("its target is a link, but its action needs processes");
   }
@@ -50,16 +51,18 @@ void FaultInjector::apply_action(size_t fault_index, const ResolvedTarget& targe
     case FaultAction::kResume:
       return set_paused(target, fault.action == FaultAction::kPause);
     case FaultAction::kRelayOverload:
-      return visit_local_nodes(target, [&](EndpointIndex node, NodeProcess& process) {
+      return visit_local_nodes(target, [&](EndpointIndex node, Node& process) {
         if (node >= run_.layout.relay_count) return;
         process.set_cpu_limit(fault.cpu_quota_fraction * run_.sampler.get_recent_core_count(node));
       });
+    case FaultAction::kRelayStall:
+      return stall_relays(fault_index, fault.at_s);
     default:
       break;
   }
   // The remaining actions begin with a kill.
   kill_target(target);
-  visit_local_nodes(target, [&](EndpointIndex node, NodeProcess& process) {
+  visit_local_nodes(target, [&](EndpointIndex node, Node& process) {
     if (fault.silent) process.hold_ports(run_.layout.nodes[node]);
     if (fault.drop_unsynced_writes) process.discard_unsynced_writes();
     if (fault.action == FaultAction::kRestartWithEmptyDisk) process.erase_disk();
@@ -71,15 +74,20 @@ void FaultInjector::apply_action(size_t fault_index, const ResolvedTarget& targe
 }
 
 void FaultInjector::heal_fault(size_t fault_index, const ResolvedTarget& target) {
+  healed_faults_.insert(fault_index);
   switch (run_.scenario.faults[fault_index].action) {
+    case FaultAction::kLinkRate:
+      return set_rate_fault(fault_index, target, false);
+    case FaultAction::kRelayStall:
+      return set_stalled(target, false);
     case FaultAction::kKill:
       kill_target(target);
       return start_target(target);
     case FaultAction::kPause:
       return set_paused(target, false);
     case FaultAction::kRelayOverload:
-      return visit_local_nodes(
-          target, [](EndpointIndex, NodeProcess& process) { process.set_cpu_limit({}); });
+      return visit_local_nodes(target,
+                               [](EndpointIndex, Node& process) { process.set_cpu_limit({}); });
     default:
       for (EmulatorThread* thread : run_.emulator_threads) thread->remove_link_rules(fault_index);
   }
@@ -87,7 +95,7 @@ void FaultInjector::heal_fault(size_t fault_index, const ResolvedTarget& target)
 
 void FaultInjector::save_snapshots(size_t fault_index) {
   for (EndpointIndex node = 0; node < run_.layout.nodes.size(); ++node) {
-    NodeProcess* process = run_.cluster.find_process(node);
+    Node* process = run_.cluster.find_process(node);
     if (process != nullptr) process->save_snapshot(std::to_string(fault_index));
   }
 }
@@ -97,7 +105,7 @@ void FaultInjector::restore_directory() {
     for (EmulatorThread* thread : run_.emulator_threads) thread->remove_link_rules(fault_index);
   }
   for (EndpointIndex node = run_.layout.relay_count; node < run_.layout.nodes.size(); ++node) {
-    NodeProcess* process = run_.cluster.find_process(node);
+    Node* process = run_.cluster.find_process(node);
     if (process == nullptr || !run_.resolver.stopped_nodes.contains(node)) continue;
     process->resume_process();
     process->start_process();
@@ -109,22 +117,51 @@ void FaultInjector::add_link_rule(LinkRule rule) {
   for (EmulatorThread* thread : run_.emulator_threads) thread->add_link_rule(shared_rule);
 }
 
+void FaultInjector::set_rate_fault(size_t fault_index, const ResolvedTarget& target,
+                                   bool is_active) {
+  if (!target.home_link_direction) throw StepError("its target is not a home link");
+  const Direction direction = *target.home_link_direction;
+  for (const uint32_t participant : target.participants) {
+    run_.generator.command_participant(participant, [=](Participant& self) {
+      self.get_network().set_rate_fault(direction, fault_index, is_active);
+    });
+  }
+}
+
+void FaultInjector::stall_relays(size_t fault_index, double time_s) {
+  run_.timeline.add_step(time_s, [=, this] {
+    if (healed_faults_.contains(fault_index)) return;
+    const Fault& fault = run_.scenario.faults[fault_index];
+    set_stalled(applied_targets_.at(fault_index), true);
+    run_.timeline.add_step(time_s + fault.pause_ms / 1000,
+                           [=, this] { set_stalled(applied_targets_.at(fault_index), false); });
+    stall_relays(fault_index, time_s + fault.period_ms / 1000);
+  });
+}
+
+void FaultInjector::set_stalled(const ResolvedTarget& target, bool is_stalled) {
+  visit_local_nodes(target, [&](EndpointIndex node, Node& process) {
+    if (node >= run_.layout.relay_count || run_.resolver.stopped_nodes.contains(node)) return;
+    is_stalled ? process.pause_process() : process.resume_process();
+  });
+}
+
 void FaultInjector::kill_target(const ResolvedTarget& target) {
-  visit_local_nodes(target, [](EndpointIndex, NodeProcess& process) { process.begin_kill(); });
+  visit_local_nodes(target, [](EndpointIndex, Node& process) { process.begin_kill(); });
   command_participants(target, &Participant::kill_process);
-  visit_local_nodes(target, [](EndpointIndex, NodeProcess& process) { process.kill_process(); });
+  visit_local_nodes(target, [](EndpointIndex, Node& process) { process.kill_process(); });
   set_stopped(target, true);
 }
 
 void FaultInjector::start_target(const ResolvedTarget& target) {
   command_participants(target, &Participant::restart_process);
   for (const uint32_t participant : target.participants) run_.driver.request_join(participant);
-  visit_local_nodes(target, [](EndpointIndex, NodeProcess& process) { process.start_process(); });
+  visit_local_nodes(target, [](EndpointIndex, Node& process) { process.start_process(); });
   set_stopped(target, false);
 }
 
 void FaultInjector::set_paused(const ResolvedTarget& target, bool is_paused) {
-  visit_local_nodes(target, [&](EndpointIndex, NodeProcess& process) {
+  visit_local_nodes(target, [&](EndpointIndex, Node& process) {
     is_paused ? process.pause_process() : process.resume_process();
   });
   command_participants(target,
@@ -145,11 +182,10 @@ void FaultInjector::set_stopped(const ResolvedTarget& target, bool is_stopped) {
   }
 }
 
-void FaultInjector::visit_local_nodes(
-    const ResolvedTarget& target,
-    const std::function<void(EndpointIndex, NodeProcess&)>& visit_node) {
+void FaultInjector::visit_local_nodes(const ResolvedTarget& target,
+                                      const std::function<void(EndpointIndex, Node&)>& visit_node) {
   for (const EndpointIndex node : target.nodes) {
-    if (NodeProcess* process = run_.cluster.find_process(node)) visit_node(node, *process);
+    if (Node* process = run_.cluster.find_process(node)) visit_node(node, *process);
   }
 }
 

@@ -2,9 +2,6 @@
 
 #include <utility>
 
-#include "io/clock.h"
-#include "lab/nodes/socket_drops.h"
-
 namespace listcast::lab {
 namespace {
 
@@ -15,10 +12,11 @@ constexpr uint32_t kMinActiveLinkLoad = 20;
 
 }  // namespace
 
-TrafficSampler::TrafficSampler(const ClusterLayout& layout, const LocalCluster& cluster,
-                               const NodeProxy& proxy, const LoadGenerator& generator,
-                               EventRecorder& events)
-    : layout_(layout),
+TrafficSampler::TrafficSampler(const Platform& platform, const ClusterLayout& layout,
+                               const Cluster& cluster, const NodeProxy& proxy,
+                               const LoadGenerator& generator, EventRecorder& events)
+    : platform_(platform),
+      layout_(layout),
       cluster_(cluster),
       proxy_(proxy),
       generator_(generator),
@@ -26,17 +24,17 @@ TrafficSampler::TrafficSampler(const ClusterLayout& layout, const LocalCluster& 
       link_totals_(layout.relay_count * layout.relay_count),
       socket_drop_counts_(layout.relay_count),
       relay_loads_(layout.relay_count),
-      drop_sample_time_(io::read_clock()) {}
+      drop_sample_time_(platform_.read_clock()) {}
 
 void TrafficSampler::take_sample() {
-  Sample sample{io::read_clock()};
+  Sample sample{platform_.read_clock()};
   for (EndpointIndex node = 0; node < layout_.nodes.size(); ++node) {
     sample.node_loads.push_back(generator_.get_node_load(node));
-    const NodeProcess* process = node < layout_.relay_count ? cluster_.find_process(node) : nullptr;
+    const Node* process = node < layout_.relay_count ? cluster_.find_process(node) : nullptr;
     const std::optional<Duration> cpu_time = process ? process->read_cpu_time() : std::nullopt;
     sample.cpu_times.push_back(cpu_time.value_or(0ns));
     if (!cpu_time) continue;
-    events_.record_event(history::CpuSample{to_event_time(io::read_clock()),
+    events_.record_event(history::CpuSample{to_event_time(platform_.read_clock()),
                                             layout_.nodes[node].name, to_seconds(*cpu_time)});
   }
   sample.link_loads.reserve(link_totals_.size());
@@ -76,17 +74,10 @@ void TrafficSampler::record_link_drops(TimePoint now) {
 }
 
 void TrafficSampler::record_socket_drops(TimePoint now) {
-  const auto drop_counts = read_socket_drop_counts();
+  const std::vector<uint64_t> drop_counts = cluster_.read_relay_drop_counts();
   for (EndpointIndex relay = 0; relay < layout_.relay_count; ++relay) {
     const NodeLayout& node = layout_.nodes[relay];
-    if (!layout_.is_local(node)) continue;
-    uint64_t total = 0;
-    for (uint16_t offset = 0; offset < node.port_count; ++offset) {
-      for (const SocketAddress& address : {node.client_address, node.peer_listen_address}) {
-        const auto entry = drop_counts.find(add_port_offset(address, offset));
-        if (entry != drop_counts.end()) total += entry->second;
-      }
-    }
+    const uint64_t total = drop_counts[relay];
     // A restart begins with new sockets.
     const uint64_t previous_total = std::exchange(socket_drop_counts_[relay], total);
     const uint64_t dropped_count = total >= previous_total ? total - previous_total : total;

@@ -4,7 +4,7 @@
 
 #include "lab/load/load_generator.h"
 #include "lab/network/node_proxy.h"
-#include "lab/nodes/local_cluster.h"
+#include "lab/nodes/cluster.h"
 #include "lab/timeline/traffic_view.h"
 
 namespace listcast::lab {
@@ -16,8 +16,8 @@ class TrafficSampler final : public TrafficView {
   // How often the owner calls take_sample.
   static constexpr double kIntervalS = 0.25;
 
-  TrafficSampler(const ClusterLayout& layout, const LocalCluster& cluster, const NodeProxy& proxy,
-                 const LoadGenerator& generator, EventRecorder& events);
+  TrafficSampler(const Platform& platform, const ClusterLayout& layout, const Cluster& cluster,
+                 const NodeProxy& proxy, const LoadGenerator& generator, EventRecorder& events);
 
   void take_sample();
 
@@ -45,8 +45,9 @@ class TrafficSampler final : public TrafficView {
   void record_link_drops(TimePoint now);
   void record_socket_drops(TimePoint now);
 
+  const Platform& platform_;
   const ClusterLayout& layout_;
-  const LocalCluster& cluster_;
+  const Cluster& cluster_;
   const NodeProxy& proxy_;
   const LoadGenerator& generator_;
   EventRecorder& events_;

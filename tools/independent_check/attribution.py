@@ -38,7 +38,7 @@ def has_failed_endpoint(timeline: Timeline, hop: Hop, start: float, end: float) 
     endpoints: set[Process] = {hop[1]} if hop[0] in HOME_LINK_KINDS else {hop[2], hop[3]}
     return any(has_overlap(timeline.downtime[each], start, end) for each in endpoints) or any(
         endpoints & (fault.targets | fault.side_b) and fault.start <= end and start <= fault.end
-        for fault in timeline.get_faults("relay_overload", "partition"))
+        for fault in timeline.get_faults("relay_overload", "relay_stall", "partition"))
 
 
 def check_blame(history: History, timeline: Timeline) -> Check:

@@ -72,7 +72,7 @@ class Timeline:
     def get_failed_relays(self, time: float) -> set[Process]:
         """A partition fails the relay that is alone on its side, or else every relay it names."""
         failed = {relay for relay in self.relays if not self.is_running(relay, time)}
-        for fault in self.get_faults("partition", "relay_overload"):
+        for fault in self.get_faults("partition", "relay_overload", "relay_stall"):
             if fault.start <= time < fault.end:
                 sides = [fault.targets, fault.side_b]
                 single = [side for side in sides if len(side) == 1 and side <= self.relays]

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "io/clock.h"
+#include "lab/network/system_platform.h"
 
 namespace listcast::lab {
 namespace {
@@ -15,7 +16,8 @@ constexpr uint32_t kForegroundIndex = 100;
 // Each background datagram outlasts the time slice, and the first makes a foreground one due.
 class RecordingThread final : public EmulatorThread {
  public:
-  RecordingThread() : EmulatorThread(1ms, /*uses_gro=*/false, emulation::FastRandom(1, 0)) {
+  explicit RecordingThread(Platform& platform)
+      : EmulatorThread(platform, 1ms, /*uses_gro=*/false, emulation::FastRandom(1, 0)) {
     for (uint32_t index = 0; index < kBackgroundCount; ++index) {
       add_due_datagram(get_background_delay_line(), index);
     }
@@ -41,7 +43,8 @@ class RecordingThread final : public EmulatorThread {
 };
 
 TEST(EmulatorThreadTest, BackgroundDatagramsYieldAndStillCountTowardLateness) {
-  RecordingThread thread;
+  SystemPlatform platform;
+  RecordingThread thread(platform);
   const std::future<void> completion = thread.completion.get_future();
   thread.begin_measurement();
   thread.start_thread("test");

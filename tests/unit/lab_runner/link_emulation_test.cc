@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "lab/network/home_link.h"
+#include "emulation/packet.h"
 #include "lab/network/link_faults.h"
 #include "lab/network/nat.h"
 
@@ -8,8 +8,8 @@ namespace listcast::lab {
 namespace {
 
 constexpr TimePoint kStart{1h};
-// 1,000 bytes with headers, which take 1 ms at 8 Mbps.
-constexpr size_t kSize = 1000 - kIpAndUdpHeaderSize;
+// 1,000 bytes with headers.
+constexpr size_t kSize = 1000 - emulation::kIpAndUdpHeaderSize;
 
 TEST(NatTest, FiltersByRemoteAddressAndExpires) {
   const SocketAddress contacted = SocketAddress::from_ipv4(1, 1);

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "io/clock.h"
+#include "io/udp_socket.h"
 #include "lab/layout/loopback_block.h"
+#include "lab/network/system_platform.h"
 #include "reference_scenario.h"
 
 namespace listcast::lab {
@@ -18,7 +20,8 @@ TEST(NodeProxyTest, DelaysABatchAndForwardsItFromTheAdvertisedAddress) {
       create_cluster_layout(load_reference_scenario(), {}, block.get_first_address(), 1, 1);
   const NodeLayout& source = layout.nodes[0];
   const NodeLayout& destination = layout.nodes[4];
-  NodeProxy proxy(layout, 2, 1);
+  SystemPlatform platform;
+  NodeProxy proxy(platform, layout, 2, 1);
   io::UdpSocket sender(source.peer_listen_address);
   io::UdpSocket receiver(destination.peer_listen_address);
 

@@ -1,11 +1,11 @@
-#include "lab/runner/final_calls.h"
-
+// Reads the record of each call from the directory's operator API.
 #include <atomic>
 #include <future>
 #include <nlohmann/json.hpp>
 
 #include "io/clock.h"
 #include "lab/load/identity.h"
+#include "lab/nodes/local_cluster.h"
 #include "membership/placement.h"
 #include "telemetry/published_verdict.h"
 
@@ -35,21 +35,20 @@ history::FinalCall parse_call(uint32_t call, const nlohmann::json& record) {
 
 }  // namespace
 
-std::vector<history::FinalCall> read_final_calls(const std::vector<const PlannedCall*>& calls,
-                                                 const cluster::ClusterConfig& config,
-                                                 const LocalCluster& cluster, TimePoint deadline) {
+std::vector<history::FinalCall> LocalCluster::read_final_calls(
+    const std::vector<const PlannedCall*>& calls, TimePoint deadline) {
   // Trying the node with the fewest failures first avoids one that is down or recovering.
-  std::vector<std::atomic<size_t>> failure_counts(config.directories.size());
+  std::vector<std::atomic<size_t>> failure_counts(config_.directories.size());
   const auto read_call = [&](const PlannedCall& call) -> std::optional<history::FinalCall> {
     std::multimap<size_t, size_t> nodes;
-    for (const size_t index : membership::get_call_nodes(config, call.name)) {
+    for (const size_t index : membership::get_call_nodes(config_, call.name)) {
       nodes.emplace(failure_counts[index], index);
     }
     for (const auto& [failure_count, index] : nodes) {
       try {
-        const SocketAddress& address = config.directories[index].admin_address.advertised;
+        const SocketAddress& address = config_.directories[index].admin_address.advertised;
         return parse_call(call.index,
-                          cluster.create_admin_client(address).get_json("/v1/calls/" + call.name));
+                          create_admin_client(address).get_json("/v1/calls/" + call.name));
       } catch (const admin::HttpError& error) {
         if (error.get_status() == kNotFoundStatus) return history::FinalCall{call.index};
         ++failure_counts[index];
@@ -60,7 +59,7 @@ std::vector<history::FinalCall> read_final_calls(const std::vector<const Planned
 
   std::atomic<size_t> next_index = 0;
   std::vector<std::future<std::vector<history::FinalCall>>> readers;
-  while (readers.size() < std::min(calls.size(), kReadersPerNode * config.directories.size())) {
+  while (readers.size() < std::min(calls.size(), kReadersPerNode * config_.directories.size())) {
     readers.push_back(std::async(std::launch::async, [&] {
       std::vector<history::FinalCall> results;
       for (size_t i = next_index++; i < calls.size() && io::read_clock() < deadline;
