@@ -18,7 +18,7 @@ void Link::send_packet(TimePoint now, const Packet& packet, Output output) {
   if (packet.get_wire_size() > config_.mtu_bytes) return output(packet, std::nullopt);
   if (config_.queue == QueueDiscipline::kFair) {
     handle_timeout(now, output);
-    last_entry_time_ = now;
+    earliest_departure_time_ = now;
     fair_queue_.push_packet(packet);
     handle_timeout(now, output);
     while (shaper_.get_refill_duration(fair_queue_.get_size()) > config_.queue_limit) {
@@ -34,7 +34,7 @@ void Link::send_packet(TimePoint now, const Packet& packet, Output output) {
 
 TimePoint Link::get_next_deadline() const {
   if (fair_queue_.get_size() == 0) return kNever;
-  return shaper_.get_departure_time(last_entry_time_, fair_queue_.get_next_wire_size());
+  return shaper_.get_departure_time(earliest_departure_time_, fair_queue_.get_next_wire_size());
 }
 
 void Link::handle_timeout(TimePoint now, Output output) {
@@ -48,6 +48,7 @@ void Link::handle_timeout(TimePoint now, Output output) {
 void Link::set_rate(TimePoint now, double bits_per_second) {
   config_.bits_per_second = bits_per_second;
   shaper_.set_rate(now, bits_per_second);
+  earliest_departure_time_ = now;
 }
 
 void Link::set_loss(double loss_percent, double mean_burst_packets) {

@@ -69,7 +69,7 @@ class Link {
   LossModel loss_;
   FastRandom random_;
   FairQueue fair_queue_;
-  TimePoint last_entry_time_;
+  TimePoint earliest_departure_time_;
   TimePoint last_arrival_time_;
 };
 

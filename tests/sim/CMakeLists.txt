@@ -1,8 +1,9 @@
 listcast_add_library(sim
   listcast_client listcast_cluster listcast_directory listcast_relay listcast_lab_check
   listcast_lab_load)
+add_subdirectory(scenario)
 add_library(sim_main OBJECT main.cc)
-target_link_libraries(sim_main PUBLIC listcast_sim CLI11::CLI11)
+target_link_libraries(sim_main PUBLIC listcast_sim_scenario CLI11::CLI11)
 
 function(listcast_add_simulator name)
   add_executable(${name} ${ARGN})

@@ -29,11 +29,7 @@ std::string format_call_name(uint32_t call) {
 
 ClientProcess::ClientProcess(World& world, Network& network, const Plan& plan, uint32_t participant,
                              client::ClientOptions options)
-    : Process(
-          world, network, lab::format_identity(participant), plan.clients[participant].site,
-          from_seconds(
-              plan.scenario.home_links.classes[plan.clients[participant].home_link_class].delay_ms /
-              1000)),
+    : Process(world, network, lab::format_identity(participant), plan.clients[participant].site),
       plan_(plan),
       participant_(participant),
       options_(std::move(options)),

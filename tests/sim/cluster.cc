@@ -13,7 +13,8 @@ constexpr SimTime kLastJoinTime = -5s;
 // The minimum, so that the long runs purge tombstones many times.
 constexpr Duration kPurgeInterval = 20s;
 
-cluster::GeneratedCluster generate_cluster(World& world, const Plan& plan, const Network& network) {
+cluster::GeneratedCluster generate_cluster(World& world, const Plan& plan,
+                                           const FaultyNetwork& network) {
   const lab::Scenario& scenario = plan.scenario;
   cluster::ClusterSpec spec;
   for (const lab::Site& site : scenario.sites) {
@@ -41,6 +42,19 @@ cluster::GeneratedCluster generate_cluster(World& world, const Plan& plan, const
 }
 
 }  // namespace
+
+std::optional<history::Roster> convert_roster(const directory::AdminResult& result) {
+  using Status = directory::AdminResult::Status;
+  if (result.status != Status::kSaved && result.status != Status::kNotFound) return {};
+  history::Roster roster{0, 0, to_integer(result.roster.call_id), result.roster.version};
+  for (const membership::Member& member : result.roster.members) {
+    roster.members.push_back({lab::parse_identity(member.identity), to_integer(member.id)});
+    for (const std::string& identity : member.filter.identities) {
+      roster.members.back().excluded_sources.push_back(lab::parse_identity(identity));
+    }
+  }
+  return roster;
+}
 
 Cluster::Cluster(World& shared_world, const Plan& plan, DiskDefect defect)
     : world(shared_world), network(world, plan) {
@@ -83,6 +97,7 @@ Cluster::Cluster(World& shared_world, const Plan& plan, DiskDefect defect)
         world, network, plan, participant,
         client::ClientOptions{topology, auth::create_token(generated.keys.token.front(), claims),
                               client.knows_site ? std::optional(site) : std::nullopt});
+    network.add_home_links(clients.back().get_host(), client.home_link_class);
     schedule_start(clients.back(), kFirstJoinTime, kLastJoinTime);
   }
 }
@@ -99,16 +114,8 @@ void Cluster::submit_admin_request(ReplicaProcess& replica, directory::AdminRequ
                       to_integer(result.status), result.roster.version);
     AdminOperation& operation = admin_operations[index];
     operation.is_refused = result.status != Status::kSaved && result.status != Status::kUnknown;
-    if (result.status != Status::kSaved && result.status != Status::kNotFound) return;
-    history::Roster roster{world.get_time().count(), 0, to_integer(result.roster.call_id),
-                           result.roster.version};
-    for (const membership::Member& member : result.roster.members) {
-      roster.members.push_back({lab::parse_identity(member.identity), to_integer(member.id)});
-      for (const std::string& identity : member.filter.identities) {
-        roster.members.back().excluded_sources.push_back(lab::parse_identity(identity));
-      }
-    }
-    operation.roster = std::move(roster);
+    operation.roster = convert_roster(result);
+    if (operation.roster) operation.roster->time_ns = world.get_time().count();
   };
   replica.submit_admin_request({action, format_call_name(call), lab::format_identity(participant)},
                                handle_result);

@@ -4,11 +4,15 @@
 #include <deque>
 
 #include "tests/sim/client_process.h"
+#include "tests/sim/faulty_network.h"
 #include "tests/sim/linearizability.h"
 #include "tests/sim/relay_process.h"
 #include "tests/sim/replica_process.h"
 
 namespace listcast::sim {
+
+// Returns nothing unless the result says what the roster is.
+std::optional<history::Roster> convert_roster(const directory::AdminResult& result);
 
 struct Cluster {
   // Schedules the start of every process.
@@ -19,7 +23,7 @@ struct Cluster {
                             uint32_t call, uint32_t participant = 0);
 
   World& world;
-  Network network;
+  FaultyNetwork network;
   std::deque<RelayProcess> relays;
   std::deque<ReplicaProcess> replicas;
   std::deque<ClientProcess> clients;

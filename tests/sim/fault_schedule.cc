@@ -33,11 +33,12 @@ FaultSchedule::FaultSchedule(Cluster& cluster, Faults& faults, Plan& plan)
     faults_.disturb_network(all_processes_, all_processes_,
                             {.duplication_chance = 0.05, .max_delay = 500ms}, 1h);
   }
-  if (plan.home_link_loss_chance > 0) {
-    world_.schedule_at(0s, [this] {
-      faults_.disturb_network(clients_, remove_processes(all_processes_, clients_),
-                              {.loss_chance = plan_.home_link_loss_chance}, plan_.fault_end);
-    });
+  for (const Process* client : clients_) {
+    for (const bool is_limited : {true, false}) {
+      world_.schedule_at(is_limited ? 0s : plan.fault_end, [=, this] {
+        cluster_.network.set_home_link_limits(client->get_host(), is_limited);
+      });
+    }
   }
   std::vector<Injector> injectors = {
       &FaultSchedule::inject_replica_fault,   &FaultSchedule::inject_replica_partition,

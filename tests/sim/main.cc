@@ -1,4 +1,5 @@
-// listcast-sim: runs a range of simulator seeds and prints each failure with its seed.
+// listcast-sim: runs a range of simulator seeds and prints each failure with its seed, or runs
+// a scenario file.
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 
 #include "lab/check/measurement.h"
 #include "lab/history/parallel.h"
+#include "tests/sim/scenario/scenario_simulation.h"
 #include "tests/sim/simulation.h"
 
 namespace listcast::sim {
@@ -126,7 +128,27 @@ int main(int argc, char** argv) {
                  "Also print each seed whose worst gap exceeds this many milliseconds");
   app.add_option("--expect-failure", options.expected_failure,
                  "Succeed, and stop, only once a failure starts with this text");
+  listcast::sim::ScenarioOptions scenario;
+  app.option_defaults()->group("Scenario files");
+  auto* file = app.add_option("--scenario", scenario.scenario_file,
+                              "Run this scenario of listcast-lab on simulated time")
+                   ->check(CLI::ExistingFile)
+                   ->excludes(count);
+  app.add_option("--group", scenario.groups, "Run only these call groups")->needs(file);
+  app.add_option("--call-count", scenario.call_count, "Replace the count of each group")
+      ->needs(file);
+  app.add_option("--output", scenario.output_directory, "Keep the history in this directory")
+      ->needs(file);
   CLI11_PARSE(app, argc, argv);
+  if (!file->empty()) {
+    if (app.count("--seed") > 0) scenario.seed = options.first.seed;
+    try {
+      return listcast::sim::simulate_scenario(scenario);
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "listcast-sim: {}\n", error.what());
+      return 2;
+    }
+  }
   for (const int signal_number : {SIGSEGV, SIGABRT, SIGFPE}) {
     std::signal(signal_number, listcast::sim::report_crash);
   }

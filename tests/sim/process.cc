@@ -15,13 +15,12 @@ constexpr size_t kMaxPausedInputCount = 2000;
 }  // namespace
 
 // Monotonic clocks differ between hosts, so a core cannot compare another's time with its own.
-Process::Process(World& world, Network& network, std::string name, size_t site,
-                 Duration access_delay)
+Process::Process(World& world, Network& network, std::string name, size_t site)
     : world_(world),
       network_(network),
       name_(std::move(name)),
       site_(site),
-      host_(network.add_host(*this, site, access_delay)),
+      host_(network.add_host(*this)),
       boot_time_(world.draw_duration(1s, world.draw_chance(0.3) ? 2s : 10000h) - World::kStartTime),
       wall_clock_origin_(kWallClockOrigin + world.draw_duration(0s, 500ms)) {}
 
@@ -73,6 +72,8 @@ void Process::receive_datagram(Datagram datagram) {
   } else if (state_ == State::kPaused && paused_inputs_.size() < kMaxPausedInputCount) {
     paused_inputs_.emplace_back(
         [this, datagram = std::move(datagram)]() mutable { handle_datagram(datagram); });
+  } else if (state_ == State::kPaused) {
+    ++overflow_count_;
   }
 }
 
@@ -110,7 +111,7 @@ void Process::run_timer(SimTime time) {
 }
 
 void Process::send_datagram(uint16_t port, const SocketAddress& destination, ByteView bytes) {
-  network_.send_datagram(network_.get_address(host_, port), destination, bytes);
+  network_.send_datagram(host_, port, destination, bytes);
 }
 
 void Process::Socket::send_datagram_batch(const SocketAddress& destination, ByteView batch,

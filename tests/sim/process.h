@@ -6,6 +6,7 @@
 
 #include "base/datagram_sink.h"
 #include "tests/sim/network.h"
+#include "tests/sim/world.h"
 
 namespace listcast::sim {
 
@@ -17,7 +18,7 @@ struct Datagram {
 
 class Process {
  public:
-  Process(World& world, Network& network, std::string name, size_t site, Duration access_delay);
+  Process(World& world, Network& network, std::string name, size_t site);
   Process(const Process&) = delete;
   Process& operator=(const Process&) = delete;
   virtual ~Process() = default;
@@ -26,6 +27,9 @@ class Process {
   size_t get_host() const { return host_; }
   size_t get_site() const { return site_; }
   bool is_running() const { return state_ == State::kRunning; }
+  bool is_paused() const { return state_ == State::kPaused; }
+  // The datagrams that did not fit the receive buffer during pauses.
+  uint64_t get_overflow_count() const { return overflow_count_; }
   // Adds it to the target of a recorded fault.
   virtual void add_to_endpoints(history::Endpoints& endpoints) const {
     endpoints.nodes.push_back(name_);
@@ -86,6 +90,7 @@ class Process {
   WallTime wall_clock_origin_;
   SimTime timer_time_ = SimTime::max();
   size_t overdue_timer_count_ = 0;
+  uint64_t overflow_count_ = 0;
   SimTime pause_time_{};
   std::vector<std::function<void()>> paused_inputs_;
 };

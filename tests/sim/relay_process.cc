@@ -1,15 +1,21 @@
 #include "tests/sim/relay_process.h"
 
+#include <nlohmann/json.hpp>
+
+#include "telemetry/api_format.h"
+
 namespace listcast::sim {
 namespace {
 
 constexpr Duration kDrainPollInterval = 10ms;
+// Received or sent. With it, one core carries about 300 participants of the reference workload.
+constexpr Duration kCpuTimePerDatagram = 2500ns;
 
 }  // namespace
 
 RelayProcess::RelayProcess(World& world, Network& network, const cluster::RelayNode& node,
                            size_t site, relay::RelayConfig config)
-    : Process(world, network, node.name, site, 0s),
+    : Process(world, network, node.name, site),
       id_(node.id),
       config_(std::move(config)),
       client_socket_(*this, node.client_address.advertised.port),
@@ -22,6 +28,7 @@ void RelayProcess::create_core() {
 }
 
 void RelayProcess::handle_datagram(Datagram& datagram) {
+  cpu_time_ += kCpuTimePerDatagram;
   if (datagram.destination_port == client_socket_.get_port()) {
     core_->handle_client_datagram(read_clock(), datagram.source, datagram.bytes);
   } else if (datagram.destination_port == peer_socket_.get_port()) {
@@ -34,6 +41,20 @@ void RelayProcess::handle_resume(Duration pause_duration) {
   has_backlog_ = pause_duration > 0s;
   core_->set_backlog(read_clock(), {.age = pause_duration});
   if (!has_backlog_) handle_timeout();
+}
+
+void RelayProcess::send_datagram(uint16_t port, const SocketAddress& destination, ByteView bytes) {
+  cpu_time_ += kCpuTimePerDatagram;
+  Process::send_datagram(port, destination, bytes);
+}
+
+std::vector<telemetry::PublishedVerdict> RelayProcess::list_verdicts() const {
+  const telemetry::ApiFormat format(*config_.topology, read_clock(), read_wall_clock());
+  auto verdicts = nlohmann::json::array();
+  for (const telemetry::Verdict& verdict : get_telemetry().list_verdicts(read_clock())) {
+    verdicts.push_back(format.format_event(verdict));
+  }
+  return telemetry::parse_verdicts({{"verdicts", std::move(verdicts)}});
 }
 
 void RelayProcess::start_drain(std::function<void()> handle_exit) {

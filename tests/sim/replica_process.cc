@@ -6,7 +6,7 @@ namespace listcast::sim {
 
 ReplicaProcess::ReplicaProcess(World& world, Network& network, const cluster::DirectoryNode& node,
                                size_t site, directory::ReplicaOptions options, DiskDefect defect)
-    : Process(world, network, node.name, site, 0s),
+    : Process(world, network, node.name, site),
       options_(std::move(options)),
       client_socket_(*this, node.client_address.advertised.port),
       peer_socket_(*this, node.peer_address.advertised.port),

@@ -18,7 +18,7 @@ RecordedRun::RecordedRun() {
   scenario.sites.resize(3);
   scenario.inter_site_one_way_delay_ms.assign(3, {20, 20, 20});
   scenario.replica_sites = {0, 1, 2};
-  scenario.media.push_back({.video = VideoProfile{.fps = 30}});
+  scenario.media.push_back({.video = VideoProfile{.fps = 25}});
   scenario.home_links.classes.assign(2, {.up_mbps = 20, .down_mbps = 20, .delay_ms = 5});
   events.add_event(history::Call{0, "call", 0});
   events.add_event(history::Validity{"generator", 0.1, 10000, 1});
@@ -85,8 +85,11 @@ Report RecordedRun::check_run(const Expectation& expectation) {
   history.sort_events();
   for (uint32_t sequence = 0; sequence < 34 * 50; ++sequence) {
     const int64_t send_ns = -4 * kSecond + 20 * kMillisecond * sequence;
+    const uint32_t video_flags = history::kSendIsVideo |
+                                 (sequence % 100 < 2 ? history::kSendIsKeyframe : 0) |
+                                 (sequence % 2 == 1 ? history::kSendIsEndOfFrame : 0);
     for (uint32_t sender = 0; sender < 3; ++sender) {
-      history.add_record({send_ns, sender, is_video ? history::kSendIsVideo : 0, sequence, 80, 0,
+      history.add_record({send_ns, sender, is_video ? video_flags : 0, sequence, 80, 0,
                           history::RecordKind::kSend});
       for (const uint32_t receiver : {(sender + 1) % 3, (sender + 2) % 3}) {
         Transfer transfer{sender, receiver, to_seconds(send_ns)};

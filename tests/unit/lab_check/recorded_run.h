@@ -55,6 +55,7 @@ class RecordedRun : public testing::Test {
   Scenario scenario;
   history::History events;
   history::FinalCall final_call;
+  // Then a frame has two packets, and a keyframe starts at every even second.
   bool is_video = false;
   std::vector<std::function<void(Transfer&)>> rewrites;
 

@@ -33,10 +33,10 @@ TEST_F(HistoryTest, MergesFilesInTimeOrder) {
   {
     MediaWriter writer(directory, "a");
     for (uint32_t sequence = 0; sequence < 70000; ++sequence) {
-      writer.record_send(sequence, 2, 1, true, sequence, 1200);
+      writer.record_send(sequence, 2, 1, kSendIsVideo, sequence, 1200);
     }
     writer.record_gap(70000, 3, 5, 1, 10, 70000);
-    writer.record_uplink_bytes(5, 2, 999);
+    writer.record_link_bytes(5, 2, RecordKind::kUplinkBytes, 999);
   }
   const History history = History::read_directory(directory, 2);
   const auto& outcomes = history.get_events<Outcome>();

@@ -45,13 +45,30 @@ TEST(MediaSourceTest, PacesPacketsAndLimitsRequestedKeyframes) {
   source.start_source(kOrigin, kOrigin);
   source.take_packet();
   EXPECT_EQ(source.get_next_time(), kOrigin + 5ms);
-  int keyframe_count = 0;
-  while (source.get_next_time() < kOrigin + 10s) {
-    source.request_keyframe();
-    const PacketFlags flags = source.take_packet().flags;
-    keyframe_count += flags.is_keyframe && flags.is_end_of_frame;
-  }
-  EXPECT_EQ(keyframe_count, 10);
+  const auto count_keyframes = [&](KeyframeCause cause, TimePoint end_time) {
+    int keyframe_count = 0;
+    while (source.get_next_time() < end_time) {
+      source.request_keyframe(cause);
+      const PacketFlags flags = source.take_packet().flags;
+      keyframe_count += flags.is_keyframe && flags.is_end_of_frame;
+    }
+    return keyframe_count;
+  };
+  // The first frame, and one at 0.1, 0.4, ... 9.7 s.
+  EXPECT_EQ(count_keyframes(KeyframeCause::kReceiverRequest, kOrigin + 10s), 34);
+  EXPECT_EQ(count_keyframes(KeyframeCause::kJoin, kOrigin + 20s), 10);
+}
+
+TEST(MediaSourceTest, FollowsTheTargetBitRateLateAndWithinItsRange) {
+  const MediaProfile profile{
+      .video = VideoProfile{
+          .bit_rate_mbps = 0.16, .fps = 20, .max_packet_bytes = 1000, .min_bit_rate_mbps = 0.016}};
+  MediaSource source(profile, 0, emulation::FastRandom(1, 0));
+  source.start_source(kOrigin, kOrigin);
+  source.set_target_bit_rate(kOrigin, 80e3);
+  source.set_target_bit_rate(kOrigin + 50ms, 0);
+  source.set_target_bit_rate(kOrigin + 100ms, 1e9);
+  for (const size_t size : {1000, 1000, 500, 100, 1000}) EXPECT_EQ(source.take_packet().size, size);
 }
 
 TEST(PayloadTest, AnyChangeFailsVerification) {

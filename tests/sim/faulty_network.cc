@@ -1,0 +1,126 @@
+#include "tests/sim/faulty_network.h"
+
+#include <utility>
+
+namespace listcast::sim {
+namespace {
+
+using lab::Direction;
+
+Datagram copy_packet(const emulation::Packet& packet) {
+  return {packet.source, packet.destination.port, Bytes(packet.bytes.begin(), packet.bytes.end())};
+}
+
+}  // namespace
+
+// The last byte of the address is the host's index plus 1.
+SocketAddress FaultyNetwork::get_address(size_t host, uint16_t port) const {
+  SocketAddress address = SocketAddress::from_ipv4(0x0a000001 + host, port);
+  if (plan_.uses_ipv6) address.ip.front() = 0xfd;
+  return address;
+}
+
+size_t FaultyNetwork::add_host(Process& process) {
+  hosts_.push_back({&process});
+  return hosts_.size() - 1;
+}
+
+void FaultyNetwork::add_home_links(size_t host, size_t class_index) {
+  for (const Direction direction : {Direction::kUp, Direction::kDown}) {
+    hosts_[host].home_links.push_back(
+        {{lab::get_link_config(plan_.scenario.home_links, class_index, direction),
+          world_.get_random()()}});
+  }
+  hosts_[host].home_link_class = class_index;
+  set_home_link_limits(host, false);
+}
+
+void FaultyNetwork::set_home_link_limits(size_t host, bool is_limited) {
+  for (const Direction direction : {Direction::kUp, Direction::kDown}) {
+    const emulation::LinkConfig config =
+        is_limited ? lab::get_link_config(plan_.scenario.home_links, hosts_[host].home_link_class,
+                                          direction)
+                   : emulation::LinkConfig();
+    emulation::Link& link = hosts_[host].home_links[static_cast<size_t>(direction)].link;
+    link.set_rate(read_clock(), config.bits_per_second);
+    link.set_loss(config.loss_percent, config.mean_burst_packets);
+    run_home_link(host, direction, nullptr);
+  }
+}
+
+void FaultyNetwork::send_datagram(size_t host, uint16_t port, const SocketAddress& destination,
+                                  ByteView bytes) {
+  const size_t to = destination.ip.back() - 1U;
+  if (to >= hosts_.size()) return world_.add_failure("datagram to " + destination.to_string());
+  traffic_hash_ = traffic_hash_ * 31 + std::hash<std::string_view>()(as_text(bytes)) +
+                  world_.get_time().count() + to;
+  if (bytes.size() + (plan_.uses_ipv6 ? 48 : 28) > plan_.mtu_bytes) return;
+  const emulation::Packet packet{get_address(host, port), destination, bytes};
+  if (hosts_[host].home_links.empty()) return cross_sites(packet, 0s);
+  run_home_link(host, Direction::kUp, &packet);
+}
+
+void FaultyNetwork::run_home_link(size_t host, Direction direction,
+                                  const emulation::Packet* packet) {
+  HomeLink& home_link = hosts_[host].home_links[static_cast<size_t>(direction)];
+  const TimePoint now = read_clock();
+  const auto forward_packet = [&](const emulation::Packet& output,
+                                  std::optional<TimePoint> arrival_time) {
+    if (!arrival_time) return;
+    if (direction == Direction::kUp) return cross_sites(output, *arrival_time - now);
+    world_.schedule_after(*arrival_time - now, [process = hosts_[host].process,
+                                                datagram = copy_packet(output)]() mutable {
+      process->receive_datagram(std::move(datagram));
+    });
+  };
+  if (packet != nullptr) {
+    home_link.link.send_packet(now, *packet, forward_packet);
+  } else {
+    home_link.link.handle_timeout(now, forward_packet);
+  }
+  const TimePoint deadline = home_link.link.get_next_deadline();
+  if (deadline == kNever || std::exchange(home_link.timer_time, deadline) == deadline) return;
+  world_.schedule_after(deadline - now, [=, this] { run_home_link(host, direction, nullptr); });
+}
+
+void FaultyNetwork::receive_datagram(size_t host, Datagram datagram) {
+  if (hosts_[host].home_links.empty()) {
+    return hosts_[host].process->receive_datagram(std::move(datagram));
+  }
+  const emulation::Packet packet{datagram.source, get_address(host, datagram.destination_port),
+                                 datagram.bytes};
+  run_home_link(host, Direction::kDown, &packet);
+}
+
+void FaultyNetwork::cross_sites(const emulation::Packet& packet, Duration delay) {
+  const size_t from = packet.source.ip.back() - 1U;
+  const size_t to = packet.destination.ip.back() - 1U;
+  Datagram datagram = copy_packet(packet);
+  if (rewrite_) rewrite_(datagram.bytes);
+  const auto& delays_ms = plan_.scenario.inter_site_one_way_delay_ms;
+  delay += from_seconds(
+      delays_ms[hosts_[from].process->get_site()][hosts_[to].process->get_site()] / 1000);
+  const auto schedule_arrival = [&](Duration after, Datagram arriving) {
+    world_.schedule_after(after, [this, to, arriving = std::move(arriving)]() mutable {
+      receive_datagram(to, std::move(arriving));
+    });
+  };
+  // Loss comes first, so that no duplicate crosses a partition.
+  for (const NetworkRule& rule : rules_) {
+    if (rule.sources[from] && rule.destinations[to] && world_.draw_chance(rule.loss_chance)) return;
+  }
+  for (const NetworkRule& rule : rules_) {
+    if (!rule.sources[from] || !rule.destinations[to]) continue;
+    if (world_.draw_chance(rule.duplication_chance)) {
+      schedule_arrival(delay + world_.draw_duration(0s, rule.max_delay), datagram);
+    }
+    if (world_.draw_chance(rule.corruption_chance) && !datagram.bytes.empty()) {
+      datagram.bytes[world_.draw_integer(0, datagram.bytes.size() - 1)] ^=
+          1 << world_.draw_integer(0, 7);
+    }
+    if (world_.draw_chance(rule.delay_chance)) delay += world_.draw_duration(0s, rule.max_delay);
+  }
+  schedule_arrival(delay, std::move(datagram));
+}
+
+}  // namespace listcast::sim

@@ -1,0 +1,76 @@
+// The network of a seed: delays between sites, home links, and rules that disturb some traffic.
+#pragma once
+
+#include <bitset>
+#include <list>
+#include <vector>
+
+#include "emulation/link.h"
+#include "tests/sim/plan.h"
+#include "tests/sim/process.h"
+
+namespace listcast::sim {
+
+using HostSet = std::bitset<64>;
+
+// Applies to datagrams from any of `sources` to any of `destinations`. Each chance is per datagram.
+struct NetworkRule {
+  HostSet sources;
+  HostSet destinations;
+  double loss_chance = 0;
+  double corruption_chance = 0;
+  double duplication_chance = 0;
+  double delay_chance = 0;
+  Duration max_delay{};  // Of a delayed datagram or a duplicate.
+};
+
+class FaultyNetwork final : public Network {
+ public:
+  using RuleHandle = std::list<NetworkRule>::iterator;
+
+  FaultyNetwork(World& world, const Plan& plan) : world_(world), plan_(plan) {}
+
+  SocketAddress get_address(size_t host, uint16_t port) const;
+  // `rewrite` may change every datagram from now on.
+  void set_rewrite(std::function<void(Bytes&)> rewrite) { rewrite_ = std::move(rewrite); }
+  size_t add_host(Process& process) override;
+  void add_home_links(size_t host, size_t class_index);
+  // Home links have the rate and loss of their class only while they are limited.
+  void set_home_link_limits(size_t host, bool is_limited);
+  RuleHandle add_rule(const NetworkRule& rule) { return rules_.insert(rules_.end(), rule); }
+  void remove_rule(RuleHandle rule) { rules_.erase(rule); }
+
+  void send_datagram(size_t host, uint16_t port, const SocketAddress& destination,
+                     ByteView bytes) override;
+
+  // Depends on the time, destination and content of every datagram sent so far.
+  uint64_t get_traffic_hash() const { return traffic_hash_; }
+
+ private:
+  struct HomeLink {
+    emulation::Link link;
+    TimePoint timer_time = kNever;
+  };
+  struct Host {
+    Process* process;
+    // By lab::Direction. A node has none.
+    std::vector<HomeLink> home_links;
+    size_t home_link_class = 0;
+  };
+
+  // The emulator's time has to be positive.
+  TimePoint read_clock() const { return TimePoint(world_.get_time() - World::kStartTime); }
+  // Without `packet`, only serves the link's queue.
+  void run_home_link(size_t host, lab::Direction direction, const emulation::Packet* packet);
+  void cross_sites(const emulation::Packet& packet, Duration delay);
+  void receive_datagram(size_t host, Datagram datagram);
+
+  World& world_;
+  const Plan& plan_;
+  std::function<void(Bytes&)> rewrite_;
+  std::vector<Host> hosts_;
+  std::list<NetworkRule> rules_;
+  uint64_t traffic_hash_ = 0;
+};
+
+}  // namespace listcast::sim

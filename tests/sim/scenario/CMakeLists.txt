@@ -1,0 +1,1 @@
+listcast_add_library(sim_scenario listcast_sim listcast_lab_runner)

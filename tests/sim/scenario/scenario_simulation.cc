@@ -1,0 +1,63 @@
+#include "tests/sim/scenario/scenario_simulation.h"
+
+#include "lab/runner/run_command.h"
+#include "tests/sim/scenario/simulated_cluster.h"
+
+namespace listcast::sim {
+namespace {
+
+constexpr uint32_t kLoopbackBlock = 0x7f010000;
+constexpr double kInitialJoinsPerSecond = 1000;
+
+class SimulatedBackend final : public lab::Backend {
+ public:
+  explicit SimulatedBackend(uint64_t seed) : world_(seed, /*is_traced=*/false) {}
+
+  lab::Platform& get_platform() override { return platform_; }
+  Random& get_random() override { return world_.get_random(); }
+  uint32_t get_loopback_block() const override { return kLoopbackBlock; }
+
+  lab::CpuPlan plan_cpus(const lab::ClusterLayout& /*layout*/, const lab::Workload& /*workload*/,
+                         double /*growth_factor*/) const override {
+    return {.initial_joins_per_second = kInitialJoinsPerSecond};
+  }
+
+  std::unique_ptr<lab::Cluster> start_cluster(const lab::ClusterLayout& layout,
+                                              const cluster::GeneratedCluster& cluster,
+                                              const lab::NodeCpus& /*cpus*/) override {
+    return std::make_unique<SimulatedCluster>(world_, platform_, layout, cluster);
+  }
+
+ private:
+  World world_;
+  SimulatedPlatform platform_{world_};
+};
+
+void select_calls(const ScenarioOptions& options, lab::Scenario& scenario) {
+  for (const std::string& name : options.groups) {
+    if (std::ranges::count(scenario.calls, name, &lab::CallGroup::name) == 0) {
+      throw std::invalid_argument(fmt::format("--group {}: the scenario has no such group", name));
+    }
+  }
+  for (lab::CallGroup& group : scenario.calls) {
+    const bool is_selected =
+        options.groups.empty() || std::ranges::count(options.groups, group.name) > 0;
+    group.count = is_selected ? options.call_count.value_or(group.count) : 0;
+  }
+}
+
+}  // namespace
+
+int simulate_scenario(const ScenarioOptions& options) {
+  lab::Scenario scenario = lab::load_scenario(options.scenario_file);
+  scenario.seed = options.seed.value_or(scenario.seed);
+  select_calls(options, scenario);
+  const io::TemporaryDirectory temporary_directory;
+  lab::RunOptions run_options{options.output_directory.empty() ? temporary_directory.get_path()
+                                                               : options.output_directory};
+  run_options.relay.worker_count = 1;
+  SimulatedBackend backend(scenario.seed);
+  return lab::run_and_check_scenario(scenario, options.scenario_file, run_options, backend);
+}
+
+}  // namespace listcast::sim

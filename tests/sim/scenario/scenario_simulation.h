@@ -1,0 +1,26 @@
+// Runs a scenario file with the lab's participants, emulators, timeline and checker, on simulated
+// time.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace listcast::sim {
+
+struct ScenarioOptions {
+  std::filesystem::path scenario_file;
+  // Empty: the history is not kept.
+  std::filesystem::path output_directory;
+  std::optional<uint64_t> seed;
+  // The call groups that run. Empty: all.
+  std::vector<std::string> groups;
+  // Replaces the count of each group that runs.
+  std::optional<size_t> call_count;
+};
+
+// Prints what `listcast-lab run` prints, and returns its exit code. Throws on bad input.
+int simulate_scenario(const ScenarioOptions& options);
+
+}  // namespace listcast::sim

@@ -1,0 +1,90 @@
+#include "tests/sim/scenario/simulated_cluster.h"
+
+#include "membership/placement.h"
+#include "tests/sim/cluster.h"
+
+namespace listcast::sim {
+namespace {
+
+constexpr Duration kReadRetryInterval = 1s;
+
+// A simulated process binds its advertised ports, but here the lab's proxy has bound that of peers.
+template <typename NodeConfig>
+NodeConfig use_listen_address(NodeConfig node) {
+  node.peer_address.advertised = node.peer_address.get_listen_address();
+  return node;
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(World& world, SimulatedPlatform& platform,
+                                   const lab::ClusterLayout& layout,
+                                   const cluster::GeneratedCluster& cluster)
+    : platform_(platform),
+      config_(std::make_shared<const cluster::ClusterConfig>(cluster.config)),
+      nodes_(layout.nodes.size()) {
+  const auto start_node = [&](auto& nodes, const auto& config, auto... arguments) {
+    const SocketAddress& address = config.client_address.advertised;
+    const lab::EndpointIndex index = layout.node_by_client_address.at(address);
+    auto& node = nodes.emplace_back(world, platform, use_listen_address(config),
+                                    layout.nodes[index].site, arguments...);
+    platform.set_host_address(node.process, address.get_ipv4());
+    node.start_process();
+    nodes_[index] = &node;
+  };
+  const auto topology = std::make_shared<const topology::Topology>(cluster.config);
+  for (const cluster::RelayNode& node : config_->relays) {
+    start_node(relays_, node, relay::RelayConfig{topology, cluster.keys});
+  }
+  for (const cluster::DirectoryNode& node : config_->directories) {
+    start_node(replicas_, node, directory::ReplicaOptions{config_, cluster.keys, node.name},
+               DiskDefect::kNone);
+  }
+}
+
+std::optional<std::string> SimulatedCluster::find_unready_node() {
+  for (const SimulatedReplica& replica : replicas_) {
+    if (!replica.process.is_recovered()) return replica.process.get_name();
+  }
+  return {};
+}
+
+std::vector<uint64_t> SimulatedCluster::read_relay_drop_counts() const {
+  std::vector<uint64_t> counts;
+  counts.reserve(relays_.size());
+  for (const SimulatedRelay& relay : relays_) counts.push_back(relay.process.get_overflow_count());
+  return counts;
+}
+
+std::optional<std::vector<telemetry::PublishedVerdict>> SimulatedCluster::fetch_verdicts() const {
+  std::vector<telemetry::PublishedVerdict> verdicts;
+  for (const SimulatedRelay& relay : relays_) {
+    if (!relay.process.is_running()) continue;
+    std::ranges::move(relay.process.list_verdicts(), std::back_inserter(verdicts));
+  }
+  return verdicts;
+}
+
+std::vector<history::FinalCall> SimulatedCluster::read_final_calls(
+    const std::vector<const lab::PlannedCall*>& calls, TimePoint deadline) {
+  for (size_t attempt = 0; final_calls_.size() < calls.size() && platform_.read_clock() < deadline;
+       ++attempt) {
+    for (const lab::PlannedCall* call : calls) {
+      const auto nodes = membership::get_call_nodes(*config_, call->name);
+      replicas_[nodes[attempt % nodes.size()]].process.submit_admin_request(
+          {directory::AdminRequest::Action::kShow, call->name},
+          [this, index = call->index](const directory::AdminResult& result) {
+            if (const auto roster = convert_roster(result)) {
+              final_calls_[index] = {index, roster->call_id, roster->version, roster->members};
+            }
+          });
+    }
+    platform_.sleep_until(platform_.read_clock() + kReadRetryInterval);
+  }
+  std::vector<history::FinalCall> records;
+  records.reserve(final_calls_.size());
+  for (const auto& [index, record] : final_calls_) records.push_back(record);
+  return records;
+}
+
+}  // namespace listcast::sim

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "cluster/generate.h"
+#include "tests/sim/scenario/simulated_nodes.h"
+#include "tests/sim/scenario/simulated_platform.h"
+
+namespace listcast::sim {
+
+// The relays and directory nodes of a scenario. There is no monitor: verdicts come from the relays.
+class SimulatedCluster final : public lab::Cluster {
+ public:
+  SimulatedCluster(World& world, SimulatedPlatform& platform, const lab::ClusterLayout& layout,
+                   const cluster::GeneratedCluster& cluster);
+
+  lab::Node* find_process(lab::EndpointIndex node) const override { return nodes_[node]; }
+  const lab::Node* find_monitor() const override { return nullptr; }
+  std::optional<std::string> find_unready_node() override;
+  std::vector<std::string> detect_crashes() override { return {}; }
+  std::vector<uint64_t> read_relay_drop_counts() const override;
+  std::optional<std::vector<telemetry::PublishedVerdict>> fetch_verdicts() const override;
+  std::vector<history::FinalCall> read_final_calls(
+      const std::vector<const lab::PlannedCall*>& calls, TimePoint deadline) override;
+
+ private:
+  SimulatedPlatform& platform_;
+  std::shared_ptr<const cluster::ClusterConfig> config_;
+  // In the order of the cluster file.
+  std::deque<SimulatedRelay> relays_;
+  std::deque<SimulatedReplica> replicas_;
+  // In the order of the layout.
+  std::vector<lab::Node*> nodes_;
+  std::map<uint32_t, history::FinalCall> final_calls_;
+};
+
+}  // namespace listcast::sim
