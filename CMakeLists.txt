@@ -14,6 +14,7 @@ add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initialize
 option(BUILD_TESTING "Build the tests" ON)
 
 include(cmake/dependencies.cmake)
+include(cmake/hardening.cmake)
 include(cmake/targets.cmake)
 
 listcast_add_subdirectories(src/* emulation lab)

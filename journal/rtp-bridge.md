@@ -52,3 +52,19 @@ harness waits until `/proc/net/udp` shows empty queues before it ends the call.
 - The first trace, printed at the moment of the verdict, showed no loss: the verdict comes from link
   counters, about 2 s before a stream probe has crossed the link. The demo waits for that.
 - The proxy assumed one port per relay, and broke when relays got four workers by default.
+
+## From pass-through to translation
+
+Passing RTP through failed with real encoders in six ways: a restart lost half the frames, parameter sets sent once
+never reached a late joiner, a padding packet opened a frame that never closed, the stripped CNAME broke lip sync, a
+sequence jump after withheld video stalled ffmpeg, and marked packets of payload types 64 to 95 were taken for RTCP.
+All six have one cause: nobody owned the stream's numbering. `src/rtp` now does, with one `StreamRewriter` at each end.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where to rewrite | Sender only: cannot close the gap of video withheld from one receiver. Receiver only: SDK receivers see restarts, and a late joiner has never seen the parameter sets. | Both, with one class |
+| First numbers | Random, as RFC 3550 suggests for a source; the encoder's own | The encoder's: captures on both sides can be compared, and the ports are not encrypted anyway |
+| Lost packets | Close the gap; keep it | Keep it. A depacketizer would otherwise join the halves of two frames. |
+| A second SSRC | Switch at once: two encoders on one port then destroy each other. Drop until the first is silent: a quick restart loses its keyframe. | Hold the newcomer's packets for up to 250 ms, and drop them with a warning if the first source continues |
+| RTP or RTCP | By the second byte (RFC 5761); by port; by whole-packet validation | Validation, then the known SSRC. By port alone would break encoders that multiplex. |
+| Feedback without RTCP from the encoder | RTP source port + 1; the RTP source port | The source port: the next one may belong to another program |

@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "bridge/sdp.h"
+#include "io/clock.h"
 
 namespace listcast::bridge {
 namespace {
@@ -26,10 +27,18 @@ Bridge::Bridge(io::EventLoop& loop, const BridgeOptions& options, EventHandler h
   std::filesystem::create_directories(sdp_directory_);
   for (const InputOptions& input : options.inputs) open_input(input, options.first_rtp_address);
   loop_.add_reader(context_.get_descriptor(), [this] { context_.process_events(); });
+  loop_.add_reader(output_socket_.get_descriptor(), [this] { receive_player_feedback(); });
 }
 
 Bridge::~Bridge() {
   loop_.remove_reader(context_.get_descriptor());
+  loop_.remove_reader(output_socket_.get_descriptor());
+}
+
+void Bridge::process_events(TimePoint deadline) {
+  for (const RtpInput& input : inputs_) deadline = std::min(deadline, input.get_next_deadline());
+  loop_.run_once(deadline);
+  for (RtpInput& input : inputs_) input.handle_timeout(io::read_clock());
 }
 
 void Bridge::report_statistics() {
@@ -37,6 +46,8 @@ void Bridge::report_statistics() {
   for (const RtpInput& entry : inputs_) {
     input.malformed_packet_count += entry.get_statistics().malformed_packet_count;
     input.oversized_packet_count += entry.get_statistics().oversized_packet_count;
+    input.competing_packet_count += entry.get_statistics().competing_packet_count;
+    input.other_payload_type_count += entry.get_statistics().other_payload_type_count;
     input.refused_packet_count += entry.get_statistics().refused_packet_count;
   }
   const ClientStatistics client = client_.get_statistics();
@@ -52,6 +63,8 @@ void Bridge::report_statistics() {
        {"primary_relay", client.relays.primary.value_or(0)},
        {"malformed_packet_count", input.malformed_packet_count},
        {"oversized_packet_count", input.oversized_packet_count},
+       {"competing_packet_count", input.competing_packet_count},
+       {"other_payload_type_count", input.other_payload_type_count},
        {"refused_packet_count", input.refused_packet_count},
        {"unforwarded_packet_count", unforwarded_packet_count_}},
       fmt::format("sent {} packets, received {}, lost {}; {} failovers", client.sent_packet_count,
@@ -89,10 +102,15 @@ void Bridge::on_removed(RemovalReason reason) {
 
 void Bridge::on_packet(const PacketView& packet) {
   const auto entry = outputs_.find(packet.sender_id);
-  if (entry == outputs_.end() || !entry->second.forward_packet(packet)) ++unforwarded_packet_count_;
+  if (entry == outputs_.end() || !entry->second.forward_packet(io::read_clock(), packet)) {
+    ++unforwarded_packet_count_;
+  }
 }
 
 void Bridge::on_gap(const Gap& gap) {
+  if (const auto entry = outputs_.find(gap.sender_id); entry != outputs_.end()) {
+    entry->second.handle_gap(gap);
+  }
   if (gap.reason != GapReason::kLost) return;
   handle_event_(
       {{"event", "loss"},
@@ -117,11 +135,18 @@ void Bridge::on_track_event(TrackEvent event, const TrackInfo& track) {
 }
 
 void Bridge::on_keyframe_request(uint8_t track_id) {
+  for (RtpInput& input : inputs_) {
+    if (input.get_track_id() == track_id) input.request_keyframe();
+  }
   handle_event_({{"event", "keyframe_request"}, {"track_id", track_id}},
                 fmt::format("a receiver waits for a keyframe on track {}", track_id));
 }
 
 void Bridge::on_target_bit_rate(uint64_t bits_per_second) {
+  const auto video_count = std::ranges::count_if(inputs_, &RtpInput::is_video);
+  for (RtpInput& input : inputs_) {
+    if (input.is_video()) input.set_bit_rate(bits_per_second / video_count);
+  }
   if (bits_per_second == kUnlimitedBitRate) {
     return handle_event_({{"event", "target_bit_rate"}, {"bits_per_second", nullptr}},
                          "the uplink shows no limit");
@@ -137,12 +162,25 @@ void Bridge::on_transport_changed(const TransportStatus& status) {
                 fmt::format("transport: {}, {} tracks withheld", mode, withheld_count));
 }
 
+void Bridge::receive_player_feedback() {
+  for (const auto& datagram : output_socket_.receive_batch()) {
+    const rtp::RtcpContent content = rtp::parse_rtcp(datagram.bytes).value_or(rtp::RtcpContent{});
+    for (const uint32_t ssrc : content.keyframe_request_ssrcs) {
+      for (const auto& [member_id, output] : outputs_) {
+        const std::optional<uint8_t> track_id = output.find_video_track(ssrc);
+        if (track_id) client_.request_keyframe(member_id, *track_id);
+      }
+    }
+  }
+}
+
 void Bridge::open_input(const InputOptions& input, const SocketAddress& host) {
   std::optional<PortReservation> ports;
   if (input.port == 0) ports = port_allocator_.reserve_ports();
   const SocketAddress address = ports ? ports->get_rtp_address() : host.with_port(input.port);
-  const RtpInput& opened = inputs_.emplace_back(loop_, client_, *input.codec, address,
-                                                std::bind_front(&Bridge::report_warning, this));
+  const RtpInput& opened =
+      inputs_.emplace_back(loop_, client_, *input.codec, address, input.feedback_port,
+                           std::bind_front(&Bridge::report_warning, this));
   handle_event_({{"event", "input"},
                  {"track_id", opened.get_track_id()},
                  {"codec", input.codec->name},
@@ -152,12 +190,10 @@ void Bridge::open_input(const InputOptions& input, const SocketAddress& host) {
 }
 
 void Bridge::open_output(RtpOutput& output, const TrackInfo& track) {
-  const Codec* codec = find_codec(track.config.codec);
+  const rtp::Codec* codec = rtp::find_codec(track.config.codec);
   if (!codec)
     throw std::runtime_error(fmt::format("codec {:?} is not bridged", track.config.codec));
-  PortReservation ports = port_allocator_.reserve_ports();
-  const SocketAddress address = ports.get_rtp_address();
-  output.add_track(track.track_id, *codec, std::move(ports));
+  const SocketAddress address = output.add_track(track, *codec, port_allocator_);
   handle_event_({{"event", "output"},
                  {"identity", output.get_identity()},
                  {"track_id", track.track_id},

@@ -14,9 +14,11 @@
 namespace listcast::bridge {
 
 struct InputOptions {
-  const Codec* codec;
+  const rtp::Codec* codec;
   // 0 selects a free port.
   uint16_t port = 0;
+  // Where the encoder reads RTCP. 0 answers to the port that it sends from.
+  uint16_t feedback_port = 0;
 };
 
 struct BridgeOptions {
@@ -39,6 +41,9 @@ class Bridge final : private Listener {
   Bridge(io::EventLoop& loop, const BridgeOptions& options, EventHandler handle_event);
   ~Bridge() override;
 
+  // Runs the loop once, at most until `deadline`, and then the bridge's timers.
+  void process_events(TimePoint deadline);
+
   Context& get_context() { return context_; }
   Client& get_client() { return client_; }
   // Set once the membership has ended without a leave.
@@ -57,6 +62,7 @@ class Bridge final : private Listener {
   void on_target_bit_rate(uint64_t bits_per_second) override;
   void on_transport_changed(const TransportStatus& status) override;
 
+  void receive_player_feedback();
   void open_input(const InputOptions& input, const SocketAddress& host);
   void open_output(RtpOutput& output, const TrackInfo& track);
   void report_warning(const std::string& message);

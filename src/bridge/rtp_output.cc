@@ -2,7 +2,6 @@
 
 #include <fmt/os.h>
 
-#include "bridge/rtp.h"
 #include "bridge/sdp.h"
 
 namespace listcast::bridge {
@@ -14,45 +13,66 @@ RtpOutput::RtpOutput(DatagramSink& socket, const std::filesystem::path& sdp_dire
       sdp_file_(sdp_directory / (encode_file_stem(member.identity, member.member_id) + ".sdp")) {}
 
 RtpOutput::~RtpOutput() {
-  for (const auto& [track_id, stream] : streams_) send_goodbye(stream);
   std::error_code ignored_error;
   if (!streams_.empty()) std::filesystem::remove(sdp_file_, ignored_error);
+  while (!streams_.empty()) release_stream(streams_.begin()->first);
 }
 
-void RtpOutput::add_track(uint8_t track_id, const Codec& codec, PortReservation ports) {
-  streams_.insert_or_assign(track_id, Stream{&codec, std::move(ports)});
+SocketAddress RtpOutput::add_track(const TrackInfo& track, const rtp::Codec& codec,
+                                   PortAllocator& ports) {
+  const uint8_t group = track.config.simulcast_group;
+  const auto sibling = std::ranges::find_if(streams_, [&](const auto& entry) {
+    return group != 0 && entry.second->simulcast_group == group &&
+           &entry.second->translator.get_codec() == &codec;
+  });
+  const auto stream =
+      sibling != streams_.end()
+          ? sibling->second
+          : std::make_shared<Stream>(Stream{{codec, identity_}, ports.reserve_ports(), group});
+  streams_.insert_or_assign(track.track_id, stream);
+  write_sdp_file();
+  return stream->ports.get_rtp_address();
+}
+
+void RtpOutput::remove_track(uint8_t track_id) {
+  release_stream(track_id);
   write_sdp_file();
 }
 
-bool RtpOutput::remove_track(uint8_t track_id) {
-  const auto entry = streams_.extract(track_id);
-  if (!entry) return false;
-  send_goodbye(entry.mapped());
-  write_sdp_file();
-  return true;
-}
-
-bool RtpOutput::forward_packet(const PacketView& packet) {
+bool RtpOutput::forward_packet(TimePoint now, const PacketView& packet) {
   const auto entry = streams_.find(packet.track_id);
-  if (entry == streams_.end() || packet.payload.size() > kMaxPayloadBytes) return false;
-  Stream& stream = entry->second;
-  if (const std::optional<ByteView> report = find_sender_report(packet.payload)) {
-    socket_.send_datagram(stream.ports.get_rtcp_address(), *report);
-    return true;
+  if (entry == streams_.end()) return false;
+  Stream& stream = *entry->second;
+  const auto datagrams = stream.translator.translate_packet(now, packet);
+  if (!datagrams) return false;
+  if (!datagrams->rtp.empty())
+    socket_.send_datagram(stream.ports.get_rtp_address(), datagrams->rtp);
+  if (!datagrams->rtcp.empty()) {
+    socket_.send_datagram(stream.ports.get_rtcp_address(), datagrams->rtcp);
   }
-  const std::optional<RtpPacket> parsed = parse_rtp_packet(packet.payload);
-  if (!parsed) return false;
-  stream.ssrc = parsed->ssrc;
-  std::array<uint8_t, kMaxPayloadBytes> buffer;
-  const MutableBytes datagram(buffer.data(), packet.payload.size());
-  std::ranges::copy(packet.payload, datagram.begin());
-  set_payload_type(datagram, stream.codec->payload_type);
-  socket_.send_datagram(stream.ports.get_rtp_address(), datagram);
   return true;
 }
 
-void RtpOutput::send_goodbye(const Stream& stream) {
-  socket_.send_datagram(stream.ports.get_rtcp_address(), encode_goodbye(stream.ssrc.value_or(0)));
+void RtpOutput::handle_gap(const Gap& gap) {
+  const auto entry = streams_.find(gap.track_id);
+  if (entry != streams_.end()) entry->second->translator.handle_gap(gap);
+}
+
+std::optional<uint8_t> RtpOutput::find_video_track(uint32_t ssrc) const {
+  for (const auto& [track_id, stream] : streams_) {
+    const rtp::OutboundTranslator& translator = stream->translator;
+    if (translator.get_codec().kind == TrackKind::kVideo && translator.get_ssrc() == ssrc) {
+      return translator.get_track_id();
+    }
+  }
+  return std::nullopt;
+}
+
+void RtpOutput::release_stream(uint8_t track_id) {
+  const auto entry = streams_.extract(track_id);
+  if (!entry || entry.mapped().use_count() > 1) return;
+  const Stream& stream = *entry.mapped();
+  socket_.send_datagram(stream.ports.get_rtcp_address(), stream.translator.encode_goodbye());
 }
 
 void RtpOutput::write_sdp_file() const {
@@ -63,7 +83,9 @@ void RtpOutput::write_sdp_file() const {
   std::vector<SdpStream> streams;
   streams.reserve(streams_.size());
   for (const auto& [track_id, stream] : streams_) {
-    streams.push_back({stream.codec, stream.ports.get_rtp_address()});
+    const SocketAddress& address = stream->ports.get_rtp_address();
+    if (std::ranges::count(streams, address, &SdpStream::address) > 0) continue;
+    streams.push_back({&stream->translator.get_codec(), address});
   }
   // The rename keeps a player from reading half a file.
   const std::string temporary_file = sdp_file_.string() + ".tmp";

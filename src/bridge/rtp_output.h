@@ -2,12 +2,13 @@
 
 #include <filesystem>
 #include <map>
+#include <memory>
 #include <optional>
 
-#include "bridge/codec.h"
 #include "bridge/port_allocator.h"
 #include "io/udp_socket.h"
 #include "listcast/types.h"
+#include "rtp/outbound_translator.h"
 
 namespace listcast::bridge {
 
@@ -22,30 +23,34 @@ class RtpOutput {
   RtpOutput(const RtpOutput&) = delete;
   RtpOutput& operator=(const RtpOutput&) = delete;
 
-  void add_track(uint8_t track_id, const Codec& codec, PortReservation ports);
-  // Sends an RTCP BYE, at which a player exits. Returns false for an unknown track.
-  bool remove_track(uint8_t track_id);
+  // Returns the address of the track's stream. The layers of a simulcast group share one.
+  SocketAddress add_track(const TrackInfo& track, const rtp::Codec& codec, PortAllocator& ports);
+  // The last track of a stream sends an RTCP BYE, at which a player exits.
+  void remove_track(uint8_t track_id);
 
   // Returns false, and drops the packet, for an unknown track or a payload that is not RTP.
-  bool forward_packet(const PacketView& packet);
+  bool forward_packet(TimePoint now, const PacketView& packet);
+  void handle_gap(const Gap& gap);
+  // Returns the video track that players get as `ssrc`.
+  std::optional<uint8_t> find_video_track(uint32_t ssrc) const;
 
   const std::string& get_identity() const { return identity_; }
   const std::filesystem::path& get_sdp_file() const { return sdp_file_; }
 
  private:
   struct Stream {
-    const Codec* codec;
+    rtp::OutboundTranslator translator;
     PortReservation ports;
-    std::optional<uint32_t> ssrc;
+    uint8_t simulcast_group = 0;
   };
 
-  void send_goodbye(const Stream& stream);
+  void release_stream(uint8_t track_id);
   void write_sdp_file() const;
 
   DatagramSink& socket_;
   std::string identity_;
   std::filesystem::path sdp_file_;
-  std::map<uint8_t, Stream> streams_;
+  std::map<uint8_t, std::shared_ptr<Stream>> streams_;  // By track id
 };
 
 }  // namespace listcast::bridge

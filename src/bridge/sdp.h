@@ -4,12 +4,12 @@
 #include <string>
 
 #include "base/socket_address.h"
-#include "bridge/codec.h"
+#include "rtp/codec.h"
 
 namespace listcast::bridge {
 
 struct SdpStream {
-  const Codec* codec;
+  const rtp::Codec* codec;
   SocketAddress address;
 };
 

@@ -25,17 +25,22 @@ constexpr Duration kJoinTimeout = 15s;
 constexpr auto kLeaveTimeout = 2s;
 constexpr size_t kMaxTokenFileSize = 64 * 1024;
 
-// Parses "CODEC" or "CODEC:PORT".
+// Parses "CODEC[:PORT[:FEEDBACK_PORT]]".
 bridge::InputOptions parse_input(const std::string& text) {
-  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits(':', 1));
-  const bridge::Codec* codec = bridge::find_codec(parts.first);
-  uint32_t port = 0;
-  if (!codec || (!parts.second.empty() && !absl::SimpleAtoi(parts.second, &port)) || port > 65534) {
-    throw std::invalid_argument(fmt::format(
-        "--send {:?} is not CODEC or CODEC:PORT, with opus, vp8 or h264 and a port up to 65534",
-        text));
-  }
-  return {codec, static_cast<uint16_t>(port)};
+  std::vector<std::string> parts = absl::StrSplit(text, absl::MaxSplits(':', 2));
+  parts.resize(3);
+  const rtp::Codec* codec = rtp::find_codec(parts[0]);
+  const auto parse_port = [&](const std::string& part) {
+    uint32_t port = 0;
+    if (!codec || (!part.empty() && !absl::SimpleAtoi(part, &port)) || port > 65534) {
+      throw std::invalid_argument(
+          fmt::format("--send {:?} is not CODEC[:PORT[:FEEDBACK_PORT]], with opus, vp8 or h264 and "
+                      "ports up to 65534",
+                      text));
+    }
+    return static_cast<uint16_t>(port);
+  };
+  return {codec, parse_port(parts[1]), parse_port(parts[2])};
 }
 
 ExitCode select_exit_code(ErrorCode error) {
@@ -63,8 +68,9 @@ class JoinCommand final : public Command {
     app.add_option("--site", site_, "Nearest site (default: the lowest round-trip time)");
     app.add_option("--send", inputs_,
                    "Publish the RTP stream that arrives on a local port: opus, vp8 or h264, "
-                   "optionally with :PORT. Repeat it for each track")
-        ->type_name("CODEC[:PORT]");
+                   "optionally with :PORT and the port where the encoder reads RTCP. Repeat it "
+                   "for each track")
+        ->type_name("CODEC[:PORT[:FEEDBACK_PORT]]");
     app.add_option("--sdp-directory", sdp_directory_,
                    "Where SENDER.sdp appears for each sender (default: sdp/OWN_IDENTITY)");
     app.add_option("--rtp-address", rtp_address_,
@@ -94,7 +100,7 @@ class JoinCommand final : public Command {
     const TimePoint end_time =
         duration_seconds_ ? io::read_clock() + from_seconds(*duration_seconds_) : kNever;
     while (!is_stopping_ && !bridge->get_removal_reason() && io::read_clock() < end_time) {
-      loop.run_once(end_time);
+      bridge->process_events(end_time);
     }
     bridge->report_statistics();
     if (const std::optional<RemovalReason> reason = bridge->get_removal_reason()) {

@@ -2,8 +2,6 @@
 #include <algorithm>
 
 #include "auth/ticket.h"
-#include "bridge/frame_marker.h"
-#include "bridge/rtp.h"
 #include "client/receive/reorder_buffer.h"
 #include "link/handshake.h"
 #include "link/reassembler.h"
@@ -18,20 +16,6 @@ namespace {
 
 constexpr uint8_t kMediaRecordTypes[] = {wire::kUplinkMediaRecord, wire::kTransitMediaRecord,
                                          wire::kDownlinkMediaRecord};
-
-// Calls `handle_part` with each part of `input`. A part is a length byte and that many bytes.
-template <typename Handler>
-void split_parts(ByteView input, Handler handle_part) {
-  for (ByteReader reader(input); reader.get_remaining_size() > 0;) {
-    handle_part(reader.read_bytes(reader.read<uint8_t>()));
-  }
-}
-
-void append_part(Bytes& input, ByteView header, std::string_view payload) {
-  input.push_back(header.size() + payload.size());
-  input.insert(input.end(), header.begin(), header.end());
-  input.insert(input.end(), payload.begin(), payload.end());
-}
 
 std::vector<Bytes> make_records() {
   wire::MediaHeader header{.sender = MemberId{1}, .hop_limit = 3};
@@ -189,28 +173,7 @@ void parse_roster(ByteView input) {
                  "a roster survives encoding");
 }
 
-std::vector<Bytes> make_rtp_packets() {
-  const uint8_t header[] = {0x80, 96, 0, 1, 0, 0, 0, 1, 0, 0, 0, 2};
-  Bytes input;
-  for (const char* payload : {"\x18\x01\x01\x67", "\x7c\x85.", "\x90\x80\x81\x01\x10"}) {
-    append_part(input, header, payload);
-  }
-  append_part(input, bridge::encode_goodbye(2), "");
-  return {input};
-}
-
-void mark_rtp_frames(ByteView input) {
-  for (const bridge::Codec& codec : bridge::kCodecs) {
-    bridge::FrameMarker marker(codec, [](ByteView datagram, PacketFlags /*flags*/) {
-      check_property(bridge::parse_rtp_packet(datagram) || bridge::find_sender_report(datagram),
-                     "only RTP and sender reports pass");
-    });
-    split_parts(input, [&](ByteView part) { marker.add_datagram(part); });
-  }
-}
-
 [[maybe_unused]] const bool kAreRegistered[] = {
-    register_target("rtp", {make_rtp_packets, mark_rtp_frames}),
     register_target("wire_records", {make_records, parse_records}),
     register_target("media_packets", {make_packets, receive_packets}),
     register_target("link_fragments", {make_fragments, reassemble_fragments}),

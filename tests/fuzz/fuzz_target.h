@@ -38,4 +38,18 @@ inline Bytes copy_bytes(std::string_view text) {
   return copy_bytes(as_bytes(text));
 }
 
+// Calls `handle_part` with each part of `input`. A part is a length byte and that many bytes.
+template <typename Handler>
+void split_parts(ByteView input, Handler handle_part) {
+  for (ByteReader reader(input); reader.get_remaining_size() > 0;) {
+    handle_part(reader.read_bytes(reader.read<uint8_t>()));
+  }
+}
+
+inline void append_part(Bytes& input, ByteView header, std::string_view payload) {
+  input.push_back(header.size() + payload.size());
+  input.insert(input.end(), header.begin(), header.end());
+  input.insert(input.end(), payload.begin(), payload.end());
+}
+
 }  // namespace listcast::fuzz

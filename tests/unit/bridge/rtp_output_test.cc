@@ -6,9 +6,8 @@
 #include <fstream>
 #include <sstream>
 
-#include "bridge/rtp.h"
 #include "bridge/sdp.h"
-#include "rtp_packets.h"
+#include "tests/unit/rtp/rtp_packets.h"
 
 namespace listcast::bridge {
 namespace {
@@ -24,31 +23,40 @@ struct RecordingSink final : DatagramSink {
   std::vector<std::pair<uint16_t, Bytes>> datagrams;
 };
 
-PortReservation make_ports(uint16_t port) {
-  return {SocketAddress::from_ipv4(0x7f000001, port), {}};
-}
-
 TEST(RtpOutput, ForwardsStreamAndRemovesFileAtEnd) {
   RecordingSink sink;
+  PortAllocator ports(SocketAddress::from_ipv4(0x7f000001, 6000));
   const std::string identity = "bridge_test_" + std::to_string(getpid());
   const std::filesystem::path sdp_file = testing::TempDir() + identity + ".sdp";
-  const Bytes packet = make_rtp_packet(1, true, {1, 2});
-  const Bytes report = make_sender_report();
+  const Bytes packet = rtp::make_rtp_packet(1, true, {1, 2});
+  const rtp::SenderReport report{0x01020304, 77, 1, 1, 2};
+  uint16_t port = 0;
   {
     RtpOutput output(sink, testing::TempDir(), {.member_id = 1, .identity = identity});
-    output.add_track(3, *find_codec("h264"), make_ports(6000));
+    const rtp::Codec& codec = *rtp::find_codec("h264");
+    port = output.add_track({.track_id = 3, .config = {.simulcast_group = 1}}, codec, ports).port;
+    EXPECT_EQ(
+        output.add_track({.track_id = 5, .config = {.simulcast_group = 1}}, codec, ports).port,
+        port);
     std::stringstream text;
     text << std::ifstream(sdp_file).rdbuf();
-    EXPECT_THAT(text.str(), HasSubstr("m=video 6000 RTP/AVP 97\r\na=rtpmap:97 H264/90000\r\n"));
-    EXPECT_TRUE(output.forward_packet({.track_id = 3, .payload = packet}));
-    EXPECT_TRUE(output.forward_packet({.track_id = 3, .payload = report}));
-    EXPECT_FALSE(output.forward_packet({.track_id = 4, .payload = packet}));
-    EXPECT_FALSE(output.forward_packet({.track_id = 3, .payload = as_bytes("text")}));
+    EXPECT_THAT(text.str(), HasSubstr("m=video " + std::to_string(port) +
+                                      " RTP/AVP 97\r\na=rtpmap:97 H264/90000\r\n"));
+    EXPECT_EQ(text.str().find("m=video"), text.str().rfind("m=video"));
+    EXPECT_TRUE(output.forward_packet({}, {.track_id = 3, .payload = packet}));
+    EXPECT_TRUE(output.forward_packet(
+        {}, {.track_id = 3, .payload = rtp::RtcpWriter(report, "").get_datagram()}));
+    EXPECT_FALSE(output.forward_packet({}, {.track_id = 4, .payload = packet}));
+    EXPECT_FALSE(output.forward_packet({}, {.track_id = 3, .payload = as_bytes("text")}));
+    EXPECT_EQ(output.find_video_track(report.ssrc), 3);
   }
   Bytes expected = packet;
   expected[1] = 0x80 | 97;
-  EXPECT_THAT(sink.datagrams, ElementsAre(Pair(6000, expected), Pair(6001, report),
-                                          Pair(6001, encode_goodbye(0x01020304))));
+  EXPECT_THAT(
+      sink.datagrams,
+      ElementsAre(
+          Pair(port, expected), Pair(port + 1, rtp::RtcpWriter(report, identity).get_datagram()),
+          Pair(port + 1, rtp::RtcpWriter(report.ssrc, identity).add_goodbye().get_datagram())));
   EXPECT_FALSE(std::filesystem::exists(sdp_file));
 }
 

@@ -2,7 +2,7 @@
 
 #include "base/bytes.h"
 
-namespace listcast::bridge {
+namespace listcast::rtp {
 
 // Returns an RTP packet with payload type 100 and SSRC 0x01020304.
 inline Bytes make_rtp_packet(uint8_t timestamp, bool has_marker, const Bytes& payload) {
@@ -18,4 +18,4 @@ inline Bytes make_sender_report() {
   return report;
 }
 
-}  // namespace listcast::bridge
+}  // namespace listcast::rtp

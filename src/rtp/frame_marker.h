@@ -4,10 +4,11 @@
 #include <optional>
 #include <vector>
 
-#include "bridge/codec.h"
 #include "listcast/types.h"
+#include "rtp/codec.h"
+#include "rtp/packet.h"
 
-namespace listcast::bridge {
+namespace listcast::rtp {
 
 // Derives the PacketFlags of one RTP stream. Every packet of a keyframe must be flagged, but an
 // H.264 frame can start with packets that do not reveal its type, so those are held back.
@@ -19,11 +20,13 @@ class FrameMarker {
 
   FrameMarker(const Codec& codec, Sink sink) : codec_(codec), sink_(std::move(sink)) {}
 
-  // Passes an RTP packet or an RTCP sender report to the sink, in order. Returns false and drops
-  // anything else.
-  bool add_datagram(ByteView datagram);
+  // Both pass their argument to the sink, in order.
+  void add_packet(const Packet& packet);
+  // An RTCP datagram joins the open frame, or else is a frame of its own.
+  void add_report(ByteView datagram) { add_to_frame(datagram); }
 
  private:
+  void add_to_frame(ByteView datagram);
   void release_held_packets(bool ends_frame);
 
   const Codec& codec_;
@@ -34,4 +37,4 @@ class FrameMarker {
   std::vector<Bytes> held_packets_;
 };
 
-}  // namespace listcast::bridge
+}  // namespace listcast::rtp

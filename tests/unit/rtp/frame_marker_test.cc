@@ -1,12 +1,11 @@
-#include "bridge/frame_marker.h"
+#include "rtp/frame_marker.h"
 
 #include <gtest/gtest.h>
 
 #include "base/random.h"
-#include "bridge/rtp.h"
 #include "rtp_packets.h"
 
-namespace listcast::bridge {
+namespace listcast::rtp {
 namespace {
 
 // Returns one letter per packet passed on: k for a keyframe and d otherwise, in upper case at the
@@ -16,7 +15,10 @@ std::string mark_datagrams(std::string_view codec, const std::vector<Bytes>& dat
   FrameMarker marker(*find_codec(codec), [&](ByteView, PacketFlags flags) {
     marks += (flags.is_keyframe ? "kK" : "dD")[flags.is_end_of_frame];
   });
-  for (const Bytes& datagram : datagrams) marker.add_datagram(datagram);
+  for (const Bytes& datagram : datagrams) {
+    const std::optional<Packet> packet = parse_packet(datagram);
+    packet ? marker.add_packet(*packet) : marker.add_report(datagram);
+  }
   return marks;
 }
 
@@ -91,36 +93,18 @@ TEST(FrameMarker, PassesExactlyTheValidPacketsOfRandomInputInOrder) {
       Bytes packet = make_rtp_packet(index / 8, random.draw_below(8) == 0, payload);
       if (random.draw_below(2)) packet[0] = random();
       packet.resize(std::min<size_t>(packet.size(), random.draw_below(60)));
-      if (marker.add_datagram(packet)) accepted.push_back(packet);
+      if (const std::optional<Packet> parsed = parse_packet(packet)) {
+        marker.add_packet(*parsed);
+        accepted.push_back(encode_packet(*parsed));
+      }
     }
     accepted.push_back(make_rtp_packet(0, true, {1}));
-    marker.add_datagram(accepted.back());
+    marker.add_packet(parse_packet(accepted.back()).value());
     EXPECT_GT(accepted.size(), 5000U);
     EXPECT_LT(accepted.size(), 15000U);
     EXPECT_TRUE(passed == accepted) << codec.name;
   }
 }
 
-TEST(Rtp, StripsSourcesExtensionAndPadding) {
-  Bytes packet = make_rtp_packet(7, true, {9, 9, 9, 9, 0xbe, 0xde, 0, 1, 8, 8, 8, 8, 42, 0, 2});
-  packet[0] = 0xb1;
-  const RtpPacket parsed = parse_rtp_packet(packet).value_or(RtpPacket{});
-  EXPECT_EQ(Bytes(parsed.payload.begin(), parsed.payload.end()), Bytes{42});
-  EXPECT_EQ(parsed.timestamp, 7U);
-  EXPECT_EQ(parsed.ssrc, 0x01020304U);
-  packet.back() = 4;
-  EXPECT_FALSE(parse_rtp_packet(packet));
-}
-
-TEST(Rtp, SeparatesRtcp) {
-  Bytes compound = make_sender_report();
-  EXPECT_FALSE(parse_rtp_packet(compound));
-  compound.resize(40);
-  EXPECT_EQ(find_sender_report(compound).value_or(ByteView{}).size(), 28U);
-  compound.resize(27);
-  EXPECT_FALSE(find_sender_report(compound));
-  EXPECT_FALSE(find_sender_report(encode_goodbye(1)));
-}
-
 }  // namespace
-}  // namespace listcast::bridge
+}  // namespace listcast::rtp

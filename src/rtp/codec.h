@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "listcast/types.h"
 
-namespace listcast::bridge {
+namespace listcast::rtp {
 
 // What one RTP payload says about its frame.
 enum class FrameType : uint8_t { kUndetermined, kKeyframe, kDeltaFrame };
@@ -23,23 +23,25 @@ struct Codec {
   TrackKind kind;
   // Written into outgoing packets, so that an SDP file holds for whatever the sender uses.
   uint8_t payload_type;
+  uint32_t clock_rate;
   std::string_view rtp_map;
   std::string_view format_parameters;
   // Null for audio, where every packet is a frame.
   FrameType (*classify_payload)(ByteView payload);
+  bool has_parameter_sets = false;
 };
 
 inline constexpr std::array kCodecs = {
-    Codec{"opus", TrackKind::kAudio, 111, "opus/48000/2", "", nullptr},
-    Codec{"vp8", TrackKind::kVideo, 96, "VP8/90000", "", classify_vp8_payload},
-    Codec{"h264", TrackKind::kVideo, 97, "H264/90000", "packetization-mode=1",
-          classify_h264_payload},
+    Codec{"opus", TrackKind::kAudio, 111, 48000, "opus/48000/2", "", nullptr},
+    Codec{"vp8", TrackKind::kVideo, 96, 90000, "VP8/90000", "", classify_vp8_payload},
+    Codec{"h264", TrackKind::kVideo, 97, 90000, "H264/90000", "packetization-mode=1",
+          classify_h264_payload, true},
 };
 
-// Returns null for a codec that the bridge does not carry.
+// Returns null for a codec that is not in kCodecs.
 inline const Codec* find_codec(std::string_view name) {
   const auto* codec = std::ranges::find(kCodecs, name, &Codec::name);
   return codec == kCodecs.end() ? nullptr : codec;
 }
 
-}  // namespace listcast::bridge
+}  // namespace listcast::rtp

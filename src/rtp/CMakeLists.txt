@@ -1,0 +1,1 @@
+listcast_add_library(rtp listcast_base)

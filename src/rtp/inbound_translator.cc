@@ -1,0 +1,69 @@
+#include "rtp/inbound_translator.h"
+
+namespace listcast::rtp {
+
+InboundTranslator::InboundTranslator(const Codec& codec, FrameMarker::Sink sink)
+    : codec_(codec),
+      sequencer_(codec.clock_rate, std::bind_front(&InboundTranslator::handle_packet, this)),
+      rewriter_(codec.clock_rate),
+      marker_(codec, std::move(sink)) {}
+
+InboundTranslator::DatagramKind InboundTranslator::handle_datagram(TimePoint now,
+                                                                   ByteView datagram) {
+  if (const std::optional<Packet> packet = parse_packet(datagram, get_encoder_ssrc())) {
+    sequencer_.add_packet(now, *packet);
+    return DatagramKind::kRtp;
+  }
+  const std::optional<RtcpContent> content = parse_rtcp(datagram);
+  if (!content) {
+    ++statistics_.malformed_packet_count;
+    return DatagramKind::kMalformed;
+  }
+  if (content->sender_report) rewriter_.add_sender_report(*content->sender_report);
+  send_sender_report(now);
+  return DatagramKind::kRtcp;
+}
+
+InboundStatistics InboundTranslator::get_statistics() const {
+  InboundStatistics statistics = statistics_;
+  statistics.competing_packet_count = sequencer_.get_competing_packet_count();
+  return statistics;
+}
+
+void InboundTranslator::handle_packet(TimePoint now, Packet packet, bool starts_source) {
+  if (starts_source) {
+    payload_type_ = packet.payload_type;
+    parameter_sets_ = {};
+    rewriter_.end_source();
+  }
+  if (packet.payload.empty() || packet.payload_type != payload_type_) {
+    statistics_.other_payload_type_count += !packet.payload.empty();
+    return rewriter_.shift_sequence(-1);
+  }
+  // The track also carries RTCP, which RFC 5761 tells apart by the payload type.
+  if (payload_type_ >= 64 && payload_type_ < 96) packet.payload_type = codec_.payload_type;
+  if (codec_.has_parameter_sets && parameter_sets_.add_payload(packet.timestamp, packet.payload)) {
+    insert_parameter_sets(now, packet);
+  }
+  marker_.add_packet(rewriter_.rewrite_packet(now, packet));
+  send_sender_report(now);
+}
+
+void InboundTranslator::insert_parameter_sets(TimePoint now, Packet slice) {
+  statistics_.undecodable_keyframe_count += parameter_sets_.get_parameter_sets().empty();
+  slice.has_marker = false;
+  for (const Bytes& unit : parameter_sets_.get_parameter_sets()) {
+    slice.payload = unit;
+    marker_.add_packet(rewriter_.rewrite_packet(now, slice));
+    rewriter_.shift_sequence(1);
+  }
+}
+
+void InboundTranslator::send_sender_report(TimePoint now) {
+  if (const std::optional<SenderReport> report = rewriter_.take_sender_report(now)) {
+    // Each receiver supplies the canonical name, from the roster.
+    marker_.add_report(RtcpWriter(*report, "").get_datagram());
+  }
+}
+
+}  // namespace listcast::rtp

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "rtp/frame_marker.h"
+#include "rtp/h264.h"
+#include "rtp/source_sequencer.h"
+#include "rtp/stream_rewriter.h"
+
+namespace listcast::rtp {
+
+// Counts the input that a track cannot carry.
+struct InboundStatistics {
+  // Neither RTP nor RTCP.
+  uint64_t malformed_packet_count = 0;
+  // Of a second SSRC, while the first still sends.
+  uint64_t competing_packet_count = 0;
+  // Of a second payload type in one source, such as DTMF or forward error correction.
+  uint64_t other_payload_type_count = 0;
+  // H.264 IDR frames before any parameter set. They are passed on.
+  uint64_t undecodable_keyframe_count = 0;
+};
+
+// Translates what encoders send to one port into the payloads of a track: one continuous RTP stream
+// without padding, whose keyframes decode by themselves, and its sender reports.
+class InboundTranslator {
+ public:
+  enum class DatagramKind : uint8_t { kRtp, kRtcp, kMalformed };
+
+  InboundTranslator(const Codec& codec, FrameMarker::Sink sink);
+  InboundTranslator(const InboundTranslator&) = delete;
+  InboundTranslator& operator=(const InboundTranslator&) = delete;
+
+  DatagramKind handle_datagram(TimePoint now, ByteView datagram);
+  void handle_timeout(TimePoint now) { sequencer_.handle_timeout(now); }
+  TimePoint get_next_deadline() const { return sequencer_.get_next_deadline(); }
+
+  // The SSRC that feedback to the encoder names.
+  std::optional<uint32_t> get_encoder_ssrc() const { return rewriter_.get_input_ssrc(); }
+  InboundStatistics get_statistics() const;
+
+ private:
+  void handle_packet(TimePoint now, Packet packet, bool starts_source);
+  void insert_parameter_sets(TimePoint now, Packet slice);
+  void send_sender_report(TimePoint now);
+
+  const Codec& codec_;
+  SourceSequencer sequencer_;
+  ParameterSetCache parameter_sets_;
+  StreamRewriter rewriter_;
+  FrameMarker marker_;
+  uint8_t payload_type_ = 0;
+  InboundStatistics statistics_;
+};
+
+}  // namespace listcast::rtp

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+
+#include "rtp/codec.h"
+#include "rtp/stream_rewriter.h"
+
+namespace listcast::rtp {
+
+// Translates a received track, or the layers of a simulcast group, into one continuous RTP stream
+// for a player.
+class OutboundTranslator {
+ public:
+  // Either datagram may be empty.
+  struct Datagrams {
+    Bytes rtp;
+    Bytes rtcp;
+  };
+
+  // Players synchronize the streams that have the same `canonical_name`.
+  OutboundTranslator(const Codec& codec, std::string canonical_name)
+      : codec_(codec), canonical_name_(std::move(canonical_name)), rewriter_(codec.clock_rate) {}
+
+  // Returns nothing if the payload is neither RTP nor RTCP.
+  std::optional<Datagrams> translate_packet(TimePoint now, const PacketView& packet);
+  void handle_gap(const Gap& gap);
+  // Returns the RTCP datagram that ends the stream.
+  Bytes encode_goodbye() const;
+
+  const Codec& get_codec() const { return codec_; }
+  // Both are absent before the first packet.
+  std::optional<uint32_t> get_ssrc() const { return rewriter_.get_output_ssrc(); }
+  std::optional<uint8_t> get_track_id() const { return track_id_; }
+
+ private:
+  const Codec& codec_;
+  std::string canonical_name_;
+  StreamRewriter rewriter_;
+  // The layer that the player gets.
+  std::optional<uint8_t> track_id_;
+};
+
+}  // namespace listcast::rtp

@@ -1,0 +1,35 @@
+// RTP data packets (RFC 3550, section 5).
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace listcast::rtp {
+
+// Players take a larger step of the sequence number for a restart (RFC 3550, appendix A.1).
+inline constexpr int kMaxSequenceStep = 3000;
+// A timestamp that differs more than this from the elapsed time belongs to a restarted encoder.
+inline constexpr Duration kMaxTimestampError = 5s;
+
+struct Packet {
+  bool has_marker = false;
+  uint8_t payload_type = 0;
+  uint16_t sequence = 0;
+  uint32_t timestamp = 0;
+  uint32_t ssrc = 0;
+  // The contributing sources, 4 bytes each, and the header extension with its own header.
+  ByteView sources;
+  ByteView extension;
+  // Without padding.
+  ByteView payload;
+};
+
+// The result points into `datagram`. Returns nothing for a malformed packet and for RTCP. A marked
+// packet of payload type 64 to 95 can also be valid RTCP, and is RTP if it has `expected_ssrc`.
+std::optional<Packet> parse_packet(ByteView datagram, std::optional<uint32_t> expected_ssrc = {});
+
+Bytes encode_packet(const Packet& packet);
+
+}  // namespace listcast::rtp

@@ -1,0 +1,110 @@
+#include "rtp/rtcp.h"
+
+#include <string>
+
+#include "rtp/byte_order.h"
+
+namespace listcast::rtp {
+namespace {
+
+constexpr uint8_t kFirstType = 192;
+constexpr uint8_t kSenderReportType = 200;
+constexpr uint8_t kReceiverReportType = 201;
+constexpr uint8_t kSourceDescriptionType = 202;
+constexpr uint8_t kGoodbyeType = 203;
+constexpr uint8_t kPayloadFeedbackType = 206;
+constexpr uint8_t kLastType = 223;
+
+constexpr uint8_t kFormatMask = 0x1f;
+constexpr uint8_t kPictureLossFormat = 1;
+constexpr uint8_t kFullIntraRequestFormat = 4;
+constexpr uint8_t kApplicationFormat = 15;
+
+constexpr char kCanonicalNameItem = 1;
+constexpr uint32_t kRembIdentifier = 0x52454d42;
+constexpr int kRembMantissaBits = 18;
+
+}  // namespace
+
+std::optional<RtcpContent> parse_rtcp(ByteView datagram) {
+  RtcpContent content;
+  ByteReader reader(datagram);
+  do {
+    const auto flags = reader.read<uint8_t>();
+    const auto type = reader.read<uint8_t>();
+    if ((flags & kVersionMask) != kVersion2 || type < kFirstType || type > kLastType) {
+      return std::nullopt;
+    }
+    ByteReader body(reader.read_bytes(4 * read_big_endian_16(reader)));
+    if (type == kSenderReportType) {
+      content.sender_report = {read_big_endian_32(body), be64toh(body.read<uint64_t>()),
+                               read_big_endian_32(body), read_big_endian_32(body),
+                               read_big_endian_32(body)};
+    } else if (type == kPayloadFeedbackType) {
+      body.read<uint32_t>();  // The sender of the feedback
+      const uint32_t media_ssrc = read_big_endian_32(body);
+      const uint8_t format = flags & kFormatMask;
+      if (format == kPictureLossFormat) content.keyframe_request_ssrcs.push_back(media_ssrc);
+      while (format == kFullIntraRequestFormat && body.get_remaining_size() > 0) {
+        content.keyframe_request_ssrcs.push_back(read_big_endian_32(body));
+        body.read<uint32_t>();  // The request's sequence number
+      }
+    }
+    if (!reader.is_valid() || !body.is_valid()) return std::nullopt;
+  } while (reader.get_remaining_size() > 0);
+  return content;
+}
+
+RtcpWriter::RtcpWriter(const SenderReport& report, std::string_view canonical_name)
+    : ssrc_(report.ssrc) {
+  add_packet(
+      kSenderReportType, 0,
+      {ssrc_, static_cast<uint32_t>(report.ntp_time >> 32), static_cast<uint32_t>(report.ntp_time),
+       report.timestamp, report.packet_count, report.payload_bytes});
+  add_canonical_name(canonical_name);
+}
+
+RtcpWriter::RtcpWriter(uint32_t ssrc, std::string_view canonical_name) : ssrc_(ssrc) {
+  add_packet(kReceiverReportType, 0, {ssrc_});
+  add_canonical_name(canonical_name);
+}
+
+RtcpWriter& RtcpWriter::add_picture_loss(uint32_t media_ssrc) {
+  return add_packet(kPayloadFeedbackType, kPictureLossFormat, {ssrc_, media_ssrc});
+}
+
+RtcpWriter& RtcpWriter::add_bit_rate(uint32_t media_ssrc, uint64_t bits_per_second) {
+  const auto exponent = static_cast<uint32_t>(std::bit_width(bits_per_second >> kRembMantissaBits));
+  const auto mantissa = static_cast<uint32_t>(bits_per_second >> exponent);
+  constexpr uint32_t kOneSsrc = 1 << 24;
+  return add_packet(
+      kPayloadFeedbackType, kApplicationFormat,
+      {ssrc_, 0, kRembIdentifier, kOneSsrc | exponent << kRembMantissaBits | mantissa, media_ssrc});
+}
+
+RtcpWriter& RtcpWriter::add_goodbye() {
+  return add_packet(kGoodbyeType, 1, {ssrc_});
+}
+
+RtcpWriter& RtcpWriter::add_packet(uint8_t type, uint8_t count,
+                                   std::initializer_list<uint32_t> words, ByteView tail) {
+  const size_t word_count = words.size() + (tail.size() + 3) / 4;
+  const size_t size = 4 * (1 + word_count);
+  datagram_.resize(datagram_.size() + size);
+  ByteWriter writer(MutableBytes(datagram_).last(size));
+  writer.write<uint8_t>(kVersion2 | count);
+  writer.write(type);
+  writer.write(htobe16(word_count));
+  for (const uint32_t word : words) writer.write(htobe32(word));
+  writer.write_bytes(tail);
+  return *this;
+}
+
+void RtcpWriter::add_canonical_name(std::string_view name) {
+  name = name.substr(0, UINT8_MAX);
+  std::string items{kCanonicalNameItem, static_cast<char>(name.size())};
+  items.append(name).push_back('\0');
+  add_packet(kSourceDescriptionType, 1, {ssrc_}, as_bytes(items));
+}
+
+}  // namespace listcast::rtp

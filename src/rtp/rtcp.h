@@ -1,0 +1,57 @@
+// RTCP compound packets (RFC 3550, section 6) and their feedback messages (RFC 4585 and 5104).
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+
+namespace listcast::rtp {
+
+// The first two bits of RTP and RTCP packets.
+inline constexpr uint8_t kVersionMask = 0xc0;
+inline constexpr uint8_t kVersion2 = 0x80;
+
+struct SenderReport {
+  uint32_t ssrc = 0;
+  uint64_t ntp_time = 0;
+  uint32_t timestamp = 0;
+  uint32_t packet_count = 0;
+  uint32_t payload_bytes = 0;
+
+  friend bool operator==(const SenderReport&, const SenderReport&) = default;
+};
+
+struct RtcpContent {
+  std::optional<SenderReport> sender_report;
+  // The streams that a picture loss indication or a full intra request names.
+  std::vector<uint32_t> keyframe_request_ssrcs;
+};
+
+// Returns nothing unless `datagram` consists of whole RTCP packets.
+std::optional<RtcpContent> parse_rtcp(ByteView datagram);
+
+// Builds a compound packet, which starts with a report and the canonical name of its sender.
+class RtcpWriter {
+ public:
+  // Both use the first 255 bytes of `canonical_name`.
+  RtcpWriter(const SenderReport& report, std::string_view canonical_name);
+  RtcpWriter(uint32_t ssrc, std::string_view canonical_name);
+
+  RtcpWriter& add_picture_loss(uint32_t media_ssrc);
+  // A receiver estimated maximum bit rate (REMB).
+  RtcpWriter& add_bit_rate(uint32_t media_ssrc, uint64_t bits_per_second);
+  RtcpWriter& add_goodbye();
+
+  const Bytes& get_datagram() const { return datagram_; }
+
+ private:
+  // Appends `words`, then `tail` with zeros up to a multiple of 4 bytes.
+  RtcpWriter& add_packet(uint8_t type, uint8_t count, std::initializer_list<uint32_t> words,
+                         ByteView tail = {});
+  void add_canonical_name(std::string_view name);
+
+  uint32_t ssrc_;
+  Bytes datagram_;
+};
+
+}  // namespace listcast::rtp

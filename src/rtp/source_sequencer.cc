@@ -1,0 +1,83 @@
+#include "rtp/source_sequencer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace listcast::rtp {
+
+SourceSequencer::HeldPacket::HeldPacket(TimePoint now, const Packet& original)
+    : arrival_time(now),
+      datagram(encode_packet(original)),
+      packet(parse_packet(datagram, original.ssrc).value()) {}
+
+void SourceSequencer::add_packet(TimePoint now, const Packet& packet) {
+  if (!source_) {
+    if (!packet.payload.empty()) start_source(now, packet);
+    return;
+  }
+  const auto distance = static_cast<int16_t>(packet.sequence - source_->next_sequence);
+  const bool is_near = packet.ssrc == source_->ssrc && std::abs(distance) < kMaxSequenceStep;
+  if (is_near && distance >= 0) {
+    competing_packet_count_ += std::ranges::count_if(
+        candidate_packets_,
+        [&](const HeldPacket& held) { return held.packet.ssrc != packet.ssrc; });
+    candidate_packets_.clear();
+    source_->arrival_time = now;
+    if (!packet.payload.empty()) source_->timestamp = packet.timestamp;
+    if (distance == 0) {
+      ++source_->next_sequence;
+      sink_(now, packet, false);
+    } else {
+      reordered_packets_.try_emplace(source_->next_sequence + distance, now, packet);
+    }
+    return release_packets(now, reordered_packets_.size() > kMaxHeldPacketCount ? 1 : 0);
+  }
+  // An encoder that restarts with the same SSRC has a new timestamp base, and a late packet has
+  // not.
+  const int64_t age = static_cast<int32_t>(source_->timestamp - packet.timestamp);
+  const bool is_late = is_near && std::abs(age) < to_seconds(kMaxTimestampError) * clock_rate_;
+  if (is_late || packet.payload.empty()) return;
+  if (candidate_packets_.size() < kMaxHeldPacketCount) candidate_packets_.emplace_back(now, packet);
+}
+
+void SourceSequencer::handle_timeout(TimePoint now) {
+  while (now >= get_reorder_deadline()) release_packets(now, 1);
+  if (now < get_replacement_deadline()) return;
+  source_.reset();
+  for (const HeldPacket& held : std::exchange(candidate_packets_, {})) {
+    add_packet(held.arrival_time, held.packet);
+  }
+}
+
+TimePoint SourceSequencer::get_next_deadline() const {
+  return std::min(get_reorder_deadline(), get_replacement_deadline());
+}
+
+void SourceSequencer::start_source(TimePoint now, const Packet& packet) {
+  source_ = {packet.ssrc, packet.sequence + 1, packet.timestamp, now};
+  sink_(now, packet, true);
+}
+
+void SourceSequencer::release_packets(TimePoint now, size_t forced_count) {
+  for (size_t index = 0; !reordered_packets_.empty(); ++index) {
+    const auto first = reordered_packets_.begin();
+    if (index >= forced_count && first->first != source_->next_sequence) return;
+    source_->next_sequence = first->first + 1;
+    sink_(now, first->second.packet, false);
+    reordered_packets_.erase(first);
+  }
+}
+
+TimePoint SourceSequencer::get_reorder_deadline() const {
+  TimePoint deadline = kNever;
+  for (const auto& [sequence, held] : reordered_packets_) {
+    deadline = std::min(deadline, held.arrival_time + kReorderTimeout);
+  }
+  return deadline;
+}
+
+TimePoint SourceSequencer::get_replacement_deadline() const {
+  return candidate_packets_.empty() ? kNever : source_->arrival_time + kSourceTimeout;
+}
+
+}  // namespace listcast::rtp

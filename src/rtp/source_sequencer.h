@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/time.h"
+#include "rtp/packet.h"
+
+namespace listcast::rtp {
+
+// Turns the RTP packets that arrive on one port into those of one source at a time, in sequence
+// order and without duplicates. Another source takes over once the current one is silent.
+class SourceSequencer {
+ public:
+  using Sink = std::function<void(TimePoint now, const Packet& packet, bool starts_source)>;
+
+  // How long a packet waits for its predecessors.
+  static constexpr Duration kReorderTimeout = 30ms;
+  // How long the current source is silent before another replaces it, without loss.
+  static constexpr Duration kSourceTimeout = 250ms;
+  // The limit of packets that wait for either timeout.
+  static constexpr size_t kMaxHeldPacketCount = 512;
+
+  SourceSequencer(uint32_t clock_rate, Sink sink)
+      : clock_rate_(clock_rate), sink_(std::move(sink)) {}
+
+  void add_packet(TimePoint now, const Packet& packet);
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+  // Packets of another SSRC that were dropped because the current source continued.
+  uint64_t get_competing_packet_count() const { return competing_packet_count_; }
+
+ private:
+  struct HeldPacket {
+    HeldPacket(TimePoint now, const Packet& original);
+    HeldPacket(HeldPacket&&) = default;
+
+    TimePoint arrival_time;
+    Bytes datagram;
+    Packet packet;  // Points into `datagram`
+  };
+
+  struct Source {
+    uint32_t ssrc = 0;
+    int64_t next_sequence = 0;  // Does not wrap
+    uint32_t timestamp = 0;
+    TimePoint arrival_time;
+  };
+
+  void start_source(TimePoint now, const Packet& packet);
+  // Passes on the first `forced_count` reordered packets, and the following consecutive ones.
+  void release_packets(TimePoint now, size_t forced_count);
+  TimePoint get_reorder_deadline() const;
+  TimePoint get_replacement_deadline() const;
+
+  uint32_t clock_rate_;
+  Sink sink_;
+  std::optional<Source> source_;
+  std::map<int64_t, HeldPacket> reordered_packets_;
+  std::vector<HeldPacket> candidate_packets_;
+  uint64_t competing_packet_count_ = 0;
+};
+
+}  // namespace listcast::rtp

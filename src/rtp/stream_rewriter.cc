@@ -1,0 +1,57 @@
+#include "rtp/stream_rewriter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace listcast::rtp {
+
+Packet StreamRewriter::rewrite_packet(TimePoint now, Packet packet) {
+  bool is_newest = true;
+  if (output_ssrc_) {
+    const bool is_new_source = !is_current_source(now, packet.ssrc, packet.timestamp);
+    if (is_new_source) timestamp_offset_ = predict_timestamp(now) - packet.timestamp;
+    const auto step = static_cast<int16_t>(packet.sequence + sequence_offset_ - sequence_);
+    if (is_new_source || closes_sequence_gap_ || std::abs(step) >= kMaxSequenceStep) {
+      sequence_offset_ = sequence_ + 1 - packet.sequence;
+    } else {
+      is_newest = step > 0;
+    }
+  } else {
+    output_ssrc_ = packet.ssrc;
+  }
+  closes_sequence_gap_ = false;
+  input_ssrc_ = std::exchange(packet.ssrc, *output_ssrc_);
+  packet.sequence += sequence_offset_;
+  packet.timestamp += timestamp_offset_;
+  if (is_newest) {
+    sequence_ = packet.sequence;
+    timestamp_ = packet.timestamp;
+    arrival_time_ = now;
+  }
+  ++packet_count_;
+  payload_bytes_ += packet.payload.size();
+  return packet;
+}
+
+std::optional<SenderReport> StreamRewriter::take_sender_report(TimePoint now) {
+  if (!sender_report_ || !is_current_source(now, sender_report_->ssrc, sender_report_->timestamp)) {
+    return std::nullopt;
+  }
+  const SenderReport report = *std::exchange(sender_report_, std::nullopt);
+  return SenderReport{*output_ssrc_, report.ntp_time, report.timestamp + timestamp_offset_,
+                      packet_count_, payload_bytes_};
+}
+
+uint32_t StreamRewriter::predict_timestamp(TimePoint now) const {
+  // A new source starts at least one usual audio packet later, so that no samples overlap.
+  const Duration elapsed = std::max<Duration>(now - arrival_time_, 20ms);
+  return timestamp_ + static_cast<uint64_t>(to_seconds(elapsed) * clock_rate_);
+}
+
+bool StreamRewriter::is_current_source(TimePoint now, uint32_t ssrc, uint32_t timestamp) const {
+  const int64_t error =
+      static_cast<int32_t>(timestamp + timestamp_offset_ - predict_timestamp(now));
+  return ssrc == input_ssrc_ && std::abs(error) <= to_seconds(kMaxTimestampError) * clock_rate_;
+}
+
+}  // namespace listcast::rtp
