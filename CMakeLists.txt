@@ -20,7 +20,7 @@ include(cmake/targets.cmake)
 listcast_add_subdirectories(src/* emulation lab)
 if(BUILD_TESTING)
   enable_testing()
-  listcast_add_subdirectories(tests/unit/* tests/* examples bench bench/*)
+  listcast_add_subdirectories(tests/unit/* tests/* experiments/* examples bench bench/*)
 endif()
 
 include(cmake/package.cmake)

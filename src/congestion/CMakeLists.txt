@@ -1,0 +1,1 @@
+listcast_add_library(congestion listcast_base absl::inlined_vector)

@@ -1,0 +1,153 @@
+#include "congestion/capacity_prober.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace listcast::congestion {
+namespace {
+
+// A probe lasts one measurement interval, so the first queues up to 25 ms and a later one 60 ms.
+constexpr double kFirstGain = 1.25;
+constexpr double kLaterGain = 1.6;
+// A difference of rates that exceeds the error of their measurement.
+constexpr double kSignificantRatio = 1.08;
+constexpr Duration kMinQueueGrowth = 5ms;
+constexpr Duration kMinSearchInterval = 2s;
+// For sources that need no higher rate.
+constexpr Duration kMaxSearchInterval = 10s;
+constexpr Duration kMaxBucketDuration = 1s;
+
+// The pacer may be remote, so the probe is found as the interval with the most bytes.
+Samples find_probe_samples(Samples samples, Duration duration) {
+  Samples best;
+  size_t best_size = 0, size = 0, start = 0;
+  for (size_t end = 0; end < samples.size(); ++end) {
+    size += samples[end].size;
+    while (samples[end].entry_time - samples[start].entry_time > duration) {
+      size -= samples[start++].size;
+    }
+    if (size <= best_size) continue;
+    best_size = size;
+    best = samples.subspan(start, end + 1 - start);
+  }
+  return best;
+}
+
+// Returns the longest suffix that was queued throughout, or that starts with a loss and lost
+// significantly more than `random_loss_ratio`.
+Samples find_saturated_samples(Samples samples, Duration initial_queue_delay,
+                               double random_loss_ratio) {
+  size_t saturated_count = 0, lost_count = 0;
+  bool is_queued = true;
+  for (size_t count = 1; count <= samples.size(); ++count) {
+    const Sample& sample = samples[samples.size() - count];
+    if (sample.is_lost) {
+      const double expected_count = random_loss_ratio * count;
+      if (lost_count++ > expected_count + 2 * std::sqrt(expected_count)) saturated_count = count;
+    } else {
+      is_queued &= sample.get_queue_delay() > initial_queue_delay + kMinQueueGrowth;
+      if (is_queued) saturated_count = count;
+    }
+  }
+  return samples.last(saturated_count);
+}
+
+// Returns the largest amount by which the departures ran ahead of `capacity`.
+Duration compute_bucket_duration(Samples samples, double capacity) {
+  Duration longest{};
+  TimePoint refill_time = TimePoint::min();
+  for (const Sample& sample : samples) {
+    if (sample.is_lost) continue;
+    refill_time =
+        std::max(refill_time, sample.departure_time) + from_seconds(8.0 * sample.size / capacity);
+    longest = std::max(longest, refill_time - sample.departure_time);
+  }
+  return longest;
+}
+
+}  // namespace
+
+bool CapacityProber::is_search_due(TimePoint now, bool is_rate_needed) const {
+  return !search_ &&
+         now - search_end_time_ >= (is_rate_needed ? search_interval_ : kMaxSearchInterval);
+}
+
+void CapacityProber::start_search(const Observation& observation, double bits_per_second,
+                                  double max_bits_per_second) {
+  search_ = {bits_per_second, max_bits_per_second, observation.queue_delay};
+  request_probe(observation.time, *search_, bits_per_second * kFirstGain, bucket_duration_ * 5 / 4);
+}
+
+void CapacityProber::request_probe(TimePoint now, Search& search, double bits_per_second,
+                                   Duration bucket_duration) {
+  const double excess_ratio = bits_per_second / search.initial_bits_per_second - 1;
+  const Duration drain_time = from_seconds(to_seconds(bucket_duration) / excess_ratio);
+  request_ = search.probe = {bits_per_second, kMeasurementInterval + drain_time};
+  search.probe_request_time = now;
+}
+
+void CapacityProber::cancel_search(TimePoint now) {
+  if (!search_) return;
+  if (now < search_->probe_request_time + search_->probe.duration) request_ = ProbeRequest{};
+  search_.reset();
+  search_end_time_ = now;
+  search_interval_ = kMinSearchInterval;
+}
+
+std::optional<double> CapacityProber::update_search(const Observation& observation,
+                                                    double random_loss_ratio) {
+  if (!search_) return std::nullopt;
+  Search& search = *search_;
+  std::vector<Sample>& samples = search.samples;
+  samples.insert(samples.end(), observation.new_samples.begin(), observation.new_samples.end());
+  const Samples probe = find_probe_samples(
+      {std::ranges::lower_bound(samples, search.probe_request_time, {}, &Sample::entry_time),
+       samples.end()},
+      search.probe.duration);
+  if (probe.empty()) return std::nullopt;
+  const bool is_complete = samples.back().entry_time >= search.probe_request_time +
+                                                            observation.control_delay +
+                                                            search.probe.duration;
+
+  const Samples saturated =
+      find_saturated_samples(probe, search.initial_queue_delay, random_loss_ratio);
+  const double saturated_rate = compute_delivery_rate(saturated) / (1 - random_loss_ratio);
+  const double carried_rate =
+      compute_carried_rate(probe, search.initial_queue_delay) / (1 - random_loss_ratio);
+  const bool is_saturated =
+      saturated_rate > 0 && saturated_rate * kSignificantRatio < search.probe.bits_per_second &&
+      saturated.back().entry_time - saturated.front().entry_time >= kMeasurementInterval / 2;
+  const bool is_measured =
+      is_saturated &&
+      saturated.back().departure_time - saturated.front().departure_time >= kMeasurementInterval;
+  if (!is_measured && !is_complete) return std::nullopt;
+
+  if (!is_saturated && carried_rate * kLaterGain * kLaterGain > search.probe.bits_per_second) {
+    if (search.probe.bits_per_second >= search.max_bits_per_second) {
+      *this = {};
+      return std::numeric_limits<double>::infinity();
+    }
+    request_probe(observation.time, search, search.probe.bits_per_second * kLaterGain,
+                  bucket_duration_ / 4);
+    return std::nullopt;
+  }
+
+  // A probe that was neither saturated nor carried has not been sent in full, or hit an outage.
+  const double capacity = std::max(search.initial_bits_per_second,
+                                   is_saturated ? std::min(saturated_rate, carried_rate) : 0);
+  const bool has_risen = capacity > search.initial_bits_per_second * kSignificantRatio;
+  // The bucket may not have been full.
+  bucket_duration_ = std::clamp(compute_bucket_duration(samples, capacity),
+                                bucket_duration_ * 9 / 10, kMaxBucketDuration);
+  cancel_search(observation.time);
+  // A search empties the bucket, and the unused tenth of the capacity refills it.
+  if (has_risen && bucket_duration_ < kMeasurementInterval) {
+    search_interval_ = 0s;
+  } else {
+    search_interval_ = std::max(10 * bucket_duration_, kMinSearchInterval);
+  }
+  return capacity;
+}
+
+}  // namespace listcast::congestion

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "congestion/delay_controller.h"
+
+namespace listcast::congestion {
+
+// Asks the pacer to send at this rate for this time, with padding if it lacks media. A zero
+// duration cancels the running probe.
+struct ProbeRequest {
+  double bits_per_second = 0;
+  Duration duration{};
+};
+
+// Searches for the capacity with a series of ever faster probes. A probe that passes proves
+// nothing, because a token bucket may have paid for it. Only datagrams that were queued or dropped,
+// when any bucket was empty, give a result.
+class CapacityProber {
+ public:
+  bool is_searching() const { return search_.has_value(); }
+  // `is_rate_needed`: whether the sources would use a higher rate.
+  bool is_search_due(TimePoint now, bool is_rate_needed) const;
+  // The search ends without a limit if a probe of `max_bits_per_second` passes.
+  void start_search(const Observation& observation, double bits_per_second,
+                    double max_bits_per_second);
+  void cancel_search(TimePoint now);
+  // Returns the capacity, which may be infinite, when the search ends.
+  std::optional<double> update_search(const Observation& observation, double random_loss_ratio);
+
+  std::optional<ProbeRequest> poll_request() { return std::exchange(request_, std::nullopt); }
+
+ private:
+  struct Search {
+    double initial_bits_per_second = 0;
+    double max_bits_per_second = 0;
+    Duration initial_queue_delay{};
+    std::vector<Sample> samples;
+    ProbeRequest probe;
+    TimePoint probe_request_time;
+  };
+
+  // Lengthens the probe so that it first empties a bucket of `bucket_duration`.
+  void request_probe(TimePoint now, Search& search, double bits_per_second,
+                     Duration bucket_duration);
+
+  std::optional<Search> search_;
+  std::optional<ProbeRequest> request_;
+  TimePoint search_end_time_;
+  Duration search_interval_{};
+  // The depth of the link's token bucket in the last search, as the time to fill it.
+  Duration bucket_duration_{};
+};
+
+}  // namespace listcast::congestion

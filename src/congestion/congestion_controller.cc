@@ -1,0 +1,167 @@
+#include "congestion/congestion_controller.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace listcast::congestion {
+namespace {
+
+constexpr Duration kMinUpdateInterval = kMeasurementInterval / 5;
+constexpr Duration kHistoryDuration = 5 * kMeasurementInterval;
+// Audio and the least video.
+constexpr double kMinBitsPerSecond = 150e3;
+// Above the jitter of Wi-Fi, and above the queue that delay-based flows keep.
+constexpr Duration kStandingQueueDelay = 30ms;
+// A queue is this flow's own if other traffic fills less than this share of the link.
+constexpr double kMaxCrossTrafficShare = 0.25;
+// With more random loss than this, a single loss is no sign of an overflow.
+constexpr double kMaxCleanLossRatio = 0.005;
+// A link needs no pacing if it is this fast, where a keyframe queues for about 30 ms, and has this
+// multiple of the demand.
+constexpr double kMinUnlimitedBitsPerSecond = 15e6;
+constexpr double kMinUnlimitedDemandRatio = 3;
+// Spans several keyframe intervals.
+constexpr Duration kCarriedRateDecayTime = 30s;
+
+}  // namespace
+
+void CongestionController::update_rate(TimePoint now, Duration round_trip_time) {
+  if (now - update_time_ < kMinUpdateInterval) return;
+  const size_t retained_count = get_recent_samples(history_, kHistoryDuration).size();
+  history_.erase(history_.begin(), history_.end() - retained_count);
+  merger_.release_samples(now, history_);
+  if (history_.size() == retained_count) return;
+  queue_delay_ = merger_.compute_queue_delay(now);
+  const Observation observation{
+      .time = now,
+      .interval = std::min(now - std::exchange(update_time_, now), kHistoryDuration),
+      .new_samples = Samples(history_).subspan(retained_count),
+      .queue_delay = queue_delay_,
+      .round_trip_time = round_trip_time,
+      .control_delay = side_ == Side::kReceiver ? round_trip_time : 0ns,
+      .delivered_bits_per_second = compute_delivery_rate(history_)};
+
+  const Samples recent = get_recent_samples(history_, 3 * kMeasurementInterval / 2);
+  carried_bits_per_second_ *=
+      1 - to_seconds(observation.interval) / to_seconds(kCarriedRateDecayTime);
+  if (recent.back().departure_time - recent.front().entry_time >= kMeasurementInterval) {
+    carried_bits_per_second_ =
+        std::max(carried_bits_per_second_, compute_carried_rate(recent, 0ns));
+  }
+
+  const bool is_queue_standing = queue_delay_ >= kStandingQueueDelay;
+  const std::optional<double> capacity = is_queue_standing ? measure_own_queue() : std::nullopt;
+  if (capacity) set_capacity(*capacity);
+  const bool is_loss_overflow =
+      is_queue_standing && loss_classifier_.get_random_loss_ratio() < kMaxCleanLossRatio;
+  if (capacity || is_loss_overflow) {
+    loss_classifier_.reset();
+  } else {
+    follow_loss(observation);
+  }
+  follow_delay(observation, is_queue_standing && !capacity,
+               is_loss_overflow && compute_loss_ratio(observation.new_samples) > 0);
+  probe_capacity(observation);
+}
+
+std::optional<double> CongestionController::measure_own_queue() const {
+  const auto last_unqueued =
+      std::find_if(history_.rbegin(), history_.rend(), [](const Sample& sample) {
+        return !sample.is_lost && sample.get_queue_delay() < kStandingQueueDelay;
+      });
+  const Samples queued(last_unqueued.base(), history_.end());
+  if (queued.empty()) return std::nullopt;
+  const Duration duration = queued.back().departure_time - queued.front().departure_time;
+  const double rate =
+      compute_delivery_rate(queued) / (1 - loss_classifier_.get_random_loss_ratio());
+  if (duration < kMeasurementInterval || rate == 0) return std::nullopt;
+  const auto share = estimate_cross_traffic_share(queued);
+  const bool is_overloaded = rate < compute_send_rate(queued) * (1 - kMaxCrossTrafficShare);
+  // In doubt, a queue is this flow's own if the flow sends much more than is delivered.
+  const bool is_own = share ? share->value + (is_overloaded ? -1 : 1) * share->standard_error <
+                                  kMaxCrossTrafficShare
+                            : is_overloaded;
+  // A pause of the departures is a stall, or another flow's burst.
+  const bool is_continuous = 3 * find_longest_pause(queued, rate) < duration;
+  return is_own && is_continuous ? std::optional(rate) : std::nullopt;
+}
+
+void CongestionController::set_capacity(double capacity) {
+  if (capacity >= get_unlimited_threshold()) return;
+  limit_.capacity = std::max(capacity, kMinBitsPerSecond);
+  if (limit_.capacity >= limit_.bits_per_second) return;
+  limit_.bits_per_second = limit_.capacity;
+  delay_controller_->handle_rate_reset();
+  competition_.reset();
+  prober_.cancel_search(update_time_);
+}
+
+void CongestionController::follow_loss(const Observation& observation) {
+  const LossClassifier::Verdict verdict = loss_classifier_.classify_loss(observation);
+  if (verdict == LossClassifier::Verdict::kLowerRate) {
+    limit_before_loss_test_ = limit_;
+    set_capacity(std::min(limit_.capacity, loss_classifier_.get_suspected_capacity()));
+  } else if (verdict == LossClassifier::Verdict::kRestoreRate) {
+    limit_ = limit_before_loss_test_;
+  }
+}
+
+void CongestionController::follow_delay(const Observation& observation, bool is_queue_shared,
+                                        bool has_overflowed) {
+  const double rate = limit_.bits_per_second;
+  double new_rate = delay_controller_->update_rate(observation, rate);
+  if (rate == kUnlimited) new_rate = rate;
+  if (is_queue_shared) {
+    new_rate = competition_.update_rate(observation, rate, has_overflowed).value_or(new_rate);
+  } else {
+    competition_.reset();
+  }
+  const double max_rate =
+      limit_.capacity != kUnlimited
+          ? limit_.capacity
+          : std::max(rate, kMaxUnusedRateRatio * observation.delivered_bits_per_second);
+  limit_.bits_per_second = std::max(std::min(new_rate, max_rate), kMinBitsPerSecond);
+}
+
+void CongestionController::probe_capacity(const Observation& observation) {
+  const double rate = limit_.bits_per_second;
+  if (rate == kUnlimited) return prober_.cancel_search(observation.time);
+  if (const auto capacity =
+          prober_.update_search(observation, loss_classifier_.get_random_loss_ratio())) {
+    // Beside other flows a probe measures what it can displace, so it only lifts the bound.
+    if (is_competing()) {
+      limit_.capacity = std::max(limit_.capacity, *capacity);
+    } else if (*capacity > rate) {
+      limit_ = {*capacity, *capacity};
+      carried_bits_per_second_ = std::min(*capacity, get_unlimited_threshold());
+      delay_controller_->handle_rate_reset();
+    }
+    loss_classifier_.reset();
+    return;
+  }
+  const bool is_at_bound =
+      rate >=
+      std::min(limit_.capacity, kMaxUnusedRateRatio * observation.delivered_bits_per_second);
+  if (is_at_bound && demand_.bits_per_second > 0 && !loss_classifier_.is_testing() &&
+      (queue_delay_ < kStandingQueueDelay || (is_competing() && rate >= limit_.capacity)) &&
+      prober_.is_search_due(observation.time, demand_.is_restricted)) {
+    prober_.start_search(observation, rate, get_unlimited_threshold());
+  }
+}
+
+void CongestionController::limit_to_carried_rate() {
+  if (limit_.bits_per_second == kUnlimited && demand_.bits_per_second > carried_bits_per_second_) {
+    set_capacity(carried_bits_per_second_);
+  }
+}
+
+std::optional<double> CongestionController::get_rate() const {
+  if (limit_.bits_per_second == kUnlimited) return std::nullopt;
+  return limit_.bits_per_second;
+}
+
+double CongestionController::get_unlimited_threshold() const {
+  return std::max(kMinUnlimitedBitsPerSecond, kMinUnlimitedDemandRatio * demand_.bits_per_second);
+}
+
+}  // namespace listcast::congestion

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <limits>
+#include <memory>
+
+#include "congestion/capacity_prober.h"
+#include "congestion/competition_mode.h"
+#include "congestion/feedback_merger.h"
+#include "congestion/loss_classifier.h"
+#include "congestion/nada_controller.h"
+
+namespace listcast::congestion {
+
+// The shares of the rate for the pacer, which leaves room for the estimate's error, and for the
+// sources, which lets the pacer's queue drain after a keyframe.
+inline constexpr double kPacingRatio = 0.96;
+inline constexpr double kFillRatio = 0.9;
+
+// What the sources would send on an unlimited link, and whether the current rate restricts them.
+struct Demand {
+  double bits_per_second = 0;
+  bool is_restricted = false;
+};
+
+// Controls one direction of one link: per-packet feedback in, a rate and probe requests out
+// (docs/home-links.md). A link has no rate limit until it shows one.
+class CongestionController {
+ public:
+  explicit CongestionController(Side side, std::unique_ptr<DelayController> delay_controller =
+                                               std::make_unique<NadaController>())
+      : side_(side), merger_(side), delay_controller_(std::move(delay_controller)) {}
+
+  // Reports each packet once, about in the order in which its path sent them.
+  void add_packet(TimePoint now, PathId path_id, const PacketFeedback& packet) {
+    merger_.add_packet(now, path_id, packet);
+  }
+  // Call after each group of packets. `round_trip_time` is without queues.
+  void update_rate(TimePoint now, Duration round_trip_time);
+
+  void set_demand(Demand demand) { demand_ = demand; }
+  // Limits an unlimited link to what it has recently carried, if the demand exceeds that.
+  void limit_to_carried_rate();
+
+  // In bits per second, with IP and UDP headers. Absent without a limit.
+  std::optional<double> get_rate() const;
+  std::optional<ProbeRequest> poll_probe_request() { return prober_.poll_request(); }
+  Duration get_queue_delay() const { return queue_delay_; }
+  bool is_competing() const { return competition_.is_competing(); }
+
+ private:
+  static constexpr double kUnlimited = std::numeric_limits<double>::infinity();
+
+  struct Limit {
+    // The last measured capacity. It bounds `bits_per_second`.
+    double capacity = kUnlimited;
+    double bits_per_second = kUnlimited;
+  };
+
+  // Returns the delivery rate of the standing queue, if it holds only this flow.
+  std::optional<double> measure_own_queue() const;
+  void set_capacity(double capacity);
+  void follow_loss(const Observation& observation);
+  void follow_delay(const Observation& observation, bool is_queue_shared, bool has_overflowed);
+  void probe_capacity(const Observation& observation);
+  double get_unlimited_threshold() const;
+
+  Side side_;
+  FeedbackMerger merger_;
+  std::unique_ptr<DelayController> delay_controller_;
+  CapacityProber prober_;
+  CompetitionMode competition_;
+  LossClassifier loss_classifier_;
+
+  Demand demand_;
+  Limit limit_;
+  Limit limit_before_loss_test_;
+  std::vector<Sample> history_;
+  TimePoint update_time_;
+  Duration queue_delay_{};
+  // A decaying maximum.
+  double carried_bits_per_second_ = 0;
+};
+
+}  // namespace listcast::congestion

@@ -1,0 +1,94 @@
+#include "congestion/feedback_merger.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+namespace listcast::congestion {
+namespace {
+
+// A base delay is forgotten after one to two periods, which follows route changes and clock drift.
+constexpr Duration kBaseDelayPeriod = 15s;
+// A path that carries media reports several times in this time.
+constexpr Duration kMaxFeedbackAge = 2 * kMeasurementInterval;
+// More than half, so that one of two equal paths is no majority.
+constexpr double kMajorityShare = 0.6;
+
+}  // namespace
+
+void FeedbackMerger::add_packet(TimePoint now, PathId path_id, const PacketFeedback& packet) {
+  auto path = std::ranges::find(paths_, path_id, &Path::id);
+  Duration queue_delay{};
+  if (packet.arrival_time) {
+    const Duration delay = *packet.arrival_time - packet.send_time;
+    if (path == paths_.end()) path = paths_.insert(path, {path_id, {delay, delay}, now});
+    add_arrival(now, *path, {*packet.arrival_time, delay, packet.size});
+    queue_delay = delay - path->get_base_delay();
+  } else if (path == paths_.end()) {
+    return;
+  }
+  const TimePoint entry_time = std::min(
+      now, TimePoint(packet.send_time + (side_ == Side::kSender ? 0ns : path->get_base_delay())));
+  path->feedback_time = now;
+  path->last_entry_time = entry_time;
+  pending_samples_.insert(
+      std::ranges::upper_bound(pending_samples_, entry_time, {}, &Sample::entry_time),
+      {entry_time, entry_time + queue_delay, packet.size, !packet.arrival_time});
+}
+
+void FeedbackMerger::add_arrival(TimePoint now, Path& path, const Arrival& arrival) {
+  if (now - path.period_start_time >= kBaseDelayPeriod) {
+    path.min_delays = {arrival.one_way_delay, path.min_delays[0]};
+    path.period_start_time = now;
+  }
+  path.min_delays[0] = std::min(path.min_delays[0], arrival.one_way_delay);
+  path.recent_arrivals.push_back(arrival);
+}
+
+void FeedbackMerger::release_samples(TimePoint now, std::vector<Sample>& samples) {
+  std::erase_if(paths_,
+                [&](const Path& path) { return now - path.feedback_time > kBaseDelayPeriod; });
+  TimePoint end_time = kNever;
+  for (Path& path : paths_) {
+    if (now - path.feedback_time <= kMaxFeedbackAge) {
+      end_time = std::min(end_time, path.last_entry_time);
+    }
+    // One arrival before the interval stays, so that the backlog of a stall is no standing queue.
+    std::vector<Arrival>& arrivals = path.recent_arrivals;
+    const auto first_recent = std::ranges::find_if(arrivals, [&](const Arrival& arrival) {
+      return arrivals.back().time - arrival.time < kMeasurementInterval;
+    });
+    if (first_recent != arrivals.begin()) arrivals.erase(arrivals.begin(), first_recent - 1);
+  }
+  const auto end = std::ranges::upper_bound(pending_samples_, end_time, {}, &Sample::entry_time);
+  for (Sample sample : std::span(pending_samples_.begin(), end)) {
+    if (sample.entry_time + kMeasurementInterval < last_sample_.entry_time) continue;
+    sample.entry_time = std::max(sample.entry_time, last_sample_.entry_time);
+    sample.departure_time = std::max(sample.departure_time, last_sample_.departure_time);
+    samples.push_back(last_sample_ = sample);
+  }
+  pending_samples_.erase(pending_samples_.begin(), end);
+}
+
+Duration FeedbackMerger::compute_queue_delay(TimePoint now) const {
+  absl::InlinedVector<std::pair<Duration, double>, 16> delays_and_sizes;
+  double total_size = 0;
+  for (const Path& path : paths_) {
+    if (now - path.feedback_time > kMaxFeedbackAge) continue;
+    auto& [delay, size] = delays_and_sizes.emplace_back(Duration::max(), 0);
+    for (const Arrival& arrival : path.recent_arrivals) {
+      delay = std::min(delay, arrival.one_way_delay - path.get_base_delay());
+      size += arrival.size;
+    }
+    total_size += size;
+  }
+  std::ranges::sort(delays_and_sizes, std::greater{});
+  double remaining_size = total_size * kMajorityShare;
+  for (const auto& [delay, size] : delays_and_sizes) {
+    remaining_size -= size;
+    if (remaining_size <= 0) return std::max(delay, 0ns);
+  }
+  return 0ns;
+}
+
+}  // namespace listcast::congestion

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "congestion/samples.h"
+
+namespace listcast::congestion {
+
+// Which end of the link runs the controller, and so which of a packet's two times is local.
+enum class Side : uint8_t { kSender, kReceiver };
+
+// Each time is on the clock of the end that took it.
+struct PacketFeedback {
+  Duration send_time{};
+  std::optional<Duration> arrival_time;  // Absent for a lost packet
+  uint32_t size = 0;                     // With IP and UDP headers
+};
+
+// Names one remote clock and one route. A new session needs a new id.
+using PathId = uint64_t;
+
+// Turns the feedback of all paths through one bottleneck into one sequence of samples.
+class FeedbackMerger {
+ public:
+  explicit FeedbackMerger(Side side) : side_(side) {}
+
+  void add_packet(TimePoint now, PathId path_id, const PacketFeedback& packet);
+  // Appends the samples up to the time that every active path has reported.
+  void release_samples(TimePoint now, std::vector<Sample>& samples);
+  // Returns the queue delay that most of the bytes have had throughout the last measurement
+  // interval. Neither one congested remote link nor the idle queues of a fair scheduler decide it.
+  Duration compute_queue_delay(TimePoint now) const;
+
+ private:
+  struct Arrival {
+    Duration time;
+    Duration one_way_delay;
+    uint32_t size = 0;
+  };
+
+  struct Path {
+    Duration get_base_delay() const { return std::min(min_delays[0], min_delays[1]); }
+
+    PathId id = 0;
+    // The least one-way delays of the current period and of the previous one.
+    std::array<Duration, 2> min_delays;
+    TimePoint period_start_time;
+    TimePoint feedback_time;
+    TimePoint last_entry_time;
+    std::vector<Arrival> recent_arrivals;
+  };
+
+  static void add_arrival(TimePoint now, Path& path, const Arrival& arrival);
+
+  Side side_;
+  std::vector<Path> paths_;
+  std::vector<Sample> pending_samples_;
+  Sample last_sample_{TimePoint::min(), TimePoint::min()};
+};
+
+}  // namespace listcast::congestion

@@ -1,0 +1,102 @@
+#include "congestion/samples.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace listcast::congestion {
+namespace {
+
+Samples trim_lost_samples(Samples samples) {
+  while (!samples.empty() && samples.front().is_lost) samples = samples.subspan(1);
+  while (!samples.empty() && samples.back().is_lost) samples = samples.first(samples.size() - 1);
+  return samples;
+}
+
+double sum_delivered_bits(Samples samples) {
+  double bit_count = 0;
+  for (const Sample& sample : samples) bit_count += sample.is_lost ? 0 : 8.0 * sample.size;
+  return bit_count;
+}
+
+double divide_by_duration(double bit_count, Duration duration) {
+  return duration > 0ns ? bit_count / to_seconds(duration) : 0;
+}
+
+}  // namespace
+
+Samples get_recent_samples(Samples samples, Duration duration) {
+  if (samples.empty()) return samples;
+  const TimePoint start_time = samples.back().departure_time - duration;
+  return {std::ranges::lower_bound(samples, start_time, {}, &Sample::departure_time),
+          samples.end()};
+}
+
+double compute_loss_ratio(Samples samples) {
+  const double lost_count = std::ranges::count(samples, true, &Sample::is_lost);
+  return samples.empty() ? 0 : lost_count / samples.size();
+}
+
+double compute_send_rate(Samples samples) {
+  if (samples.empty()) return 0;
+  double bit_count = 0;
+  for (const Sample& sample : samples.first(samples.size() - 1)) bit_count += 8.0 * sample.size;
+  return divide_by_duration(bit_count, samples.back().entry_time - samples.front().entry_time);
+}
+
+double compute_delivery_rate(Samples samples) {
+  if (samples.empty()) return 0;
+  // A policer that dropped the first datagram may have had almost its size in tokens.
+  const double token_bit_count = samples.front().is_lost ? 8.0 * samples.front().size : 0;
+  return divide_by_duration(std::max(0.0, sum_delivered_bits(samples.subspan(1)) - token_bit_count),
+                            samples.back().departure_time - samples.front().departure_time);
+}
+
+double compute_carried_rate(Samples samples, Duration initial_queue_delay) {
+  samples = trim_lost_samples(samples);
+  if (samples.empty()) return 0;
+  const TimePoint start_time =
+      std::min(samples.front().departure_time, samples.front().entry_time + initial_queue_delay);
+  return divide_by_duration(sum_delivered_bits(samples.subspan(1)),
+                            samples.back().departure_time - start_time);
+}
+
+Duration find_longest_pause(Samples samples, double bits_per_second) {
+  Duration longest{};
+  for (size_t index = 1; index < samples.size(); ++index) {
+    const Duration gap = samples[index].departure_time - samples[index - 1].departure_time;
+    longest = std::max(longest, gap - from_seconds(8.0 * samples[index].size / bits_per_second));
+  }
+  return longest;
+}
+
+std::optional<CrossTrafficShare> estimate_cross_traffic_share(Samples samples) {
+  // Sums of the products of size (s), entry gap (e) and departure gap (d).
+  double ss = 0, se = 0, sd = 0, ee = 0, ed = 0, dd = 0;
+  int degrees_of_freedom = -2;
+  const Sample* previous = nullptr;
+  for (const Sample& sample : samples) {
+    if (sample.is_lost) continue;
+    if (previous != nullptr) {
+      const double size = sample.size;
+      const double entry_gap = to_seconds(sample.entry_time - previous->entry_time);
+      const double departure_gap = to_seconds(sample.departure_time - previous->departure_time);
+      ss += size * size;
+      se += size * entry_gap;
+      sd += size * departure_gap;
+      ee += entry_gap * entry_gap;
+      ed += entry_gap * departure_gap;
+      dd += departure_gap * departure_gap;
+      ++degrees_of_freedom;
+    }
+    previous = &sample;
+  }
+  const double determinant = ss * ee - se * se;
+  if (degrees_of_freedom < 3 || determinant <= 1e-6 * ss * ee) return std::nullopt;
+  const double seconds_per_byte = (sd * ee - ed * se) / determinant;
+  const double share = (ed * ss - sd * se) / determinant;
+  const double variance =
+      std::max(0.0, dd - seconds_per_byte * sd - share * ed) / degrees_of_freedom;
+  return CrossTrafficShare{share, std::sqrt(variance * ss / determinant)};
+}
+
+}  // namespace listcast::congestion

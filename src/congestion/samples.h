@@ -1,0 +1,54 @@
+// The datagrams that passed one bottleneck, and the statistics that the controller takes of them.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "base/time.h"
+
+namespace listcast::congestion {
+
+// One datagram. The times are on the local clock, without the path's propagation delay.
+struct Sample {
+  Duration get_queue_delay() const { return departure_time - entry_time; }
+
+  TimePoint entry_time;
+  // A lost datagram has its predecessor's, or its own `entry_time` if that is later.
+  TimePoint departure_time;
+  uint32_t size = 0;
+  bool is_lost = false;
+};
+
+// Both times ascend.
+using Samples = std::span<const Sample>;
+
+// The shortest interval over which a rate or a queue is measured: three video frames.
+inline constexpr Duration kMeasurementInterval = 100ms;
+
+// Returns the samples that departed within `duration` of the last one.
+Samples get_recent_samples(Samples samples, Duration duration);
+
+double compute_loss_ratio(Samples samples);
+
+// The rates are in bits per second, and 0 if the samples span no time.
+double compute_send_rate(Samples samples);
+// From the first departure to the last: the capacity, if the bottleneck was busy throughout.
+double compute_delivery_rate(Samples samples);
+// From the first entry to the last departure, less the queue that was there before. Jitter cannot
+// raise it above the capacity, but a token bucket can.
+double compute_carried_rate(Samples samples, Duration initial_queue_delay);
+
+// Returns the longest time between departures that `bits_per_second` does not explain.
+Duration find_longest_pause(Samples samples, double bits_per_second);
+
+struct CrossTrafficShare {
+  double value = 0;
+  double standard_error = 0;
+};
+
+// Fits departure_gap = size / capacity + share * entry_gap to samples that all waited in a queue.
+// The share is 0 for a queue that holds only this flow, and 1 for a delay that is no queue at all.
+// Returns nothing if the samples are too few or too regular to separate the two terms.
+std::optional<CrossTrafficShare> estimate_cross_traffic_share(Samples samples);
+
+}  // namespace listcast::congestion

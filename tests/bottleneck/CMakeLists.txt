@@ -1,0 +1,1 @@
+listcast_add_library(bottleneck listcast_congestion listcast_emulation fmt::fmt)

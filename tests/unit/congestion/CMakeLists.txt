@@ -1,0 +1,1 @@
+listcast_add_unit_test(congestion listcast_bottleneck listcast_gcc_controller)
