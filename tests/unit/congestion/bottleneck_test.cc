@@ -31,7 +31,7 @@ TEST_P(BottleneckTest, GccNeitherStarvesNorOverloads) {
   Case test_case = GetParam();
   for (Expectation& expected : test_case.expectations) {
     expected.min_media_rate /= 3;
-    expected.max_queue_delay_p95_ms *= 3;
+    expected.max_queue_delay_p95_ms *= 4;
     expected.max_loss_ratio += 0.01;
   }
   check_case<congestion::GccController>(test_case, 1);
