@@ -54,8 +54,9 @@ void VerdictPoller::poll_verdicts() {
     const int64_t time_ns = to_event_time(platform_.read_clock());
     events_.record_event(history::VerdictPoll{time_ns});
     for (const telemetry::PublishedVerdict& verdict : *verdicts) {
-      // Congestion is reported for information, and is neither blame nor unreachability.
+      // These are reported for information, and are neither blame nor unreachability.
       if (verdict.kind == telemetry::VerdictKind::kCongestion) continue;
+      if (verdict.kind == telemetry::VerdictKind::kSlow) continue;
       events_.record_event(history::Verdict{time_ns, to_hop(verdict, addresses_),
                                             verdict.kind == telemetry::VerdictKind::kLoss});
     }

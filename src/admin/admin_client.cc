@@ -25,7 +25,8 @@ nlohmann::json AdminClient::request_json(Method method, const std::string& path,
   const bool is_success = response.status / 100 == 2;
   if (is_success && !value.is_discarded()) return value;
   if (value.contains("error") && value["error"].is_string()) {
-    throw HttpError(response.status, value["error"].get<std::string>());
+    throw HttpError(response.status, value["error"].get<std::string>(),
+                    value["code"].is_string() ? value["code"].get<std::string>() : "");
   }
   throw HttpError(is_success ? 502 : response.status,
                   fmt::format("{} port {} answered {} with status {} and an unexpected body", host,

@@ -40,10 +40,18 @@ std::string describe_evidence(const json& event) {
                            ? "had no route"
                            : "went to " + get_text(event, "backup_relay"));
   }
+  if (event.contains("delay_ms")) return "delays of up to " + event["delay_ms"].dump() + " ms";
   if (!event.contains("evidence")) return "no answer";
   const json& evidence = event["evidence"];
   std::string text = fmt::format("{} of {} lost in {} s", evidence.at("lost").dump(),
                                  evidence.at("sent").dump(), evidence.at("window_s").dump());
+  if (evidence.contains("residual")) {
+    text += fmt::format(", {:.1f}% after repair", evidence["residual"].value("loss_percent", 0.0));
+  }
+  if (event.contains("recent")) {
+    text += fmt::format(", {:.1f}% in the last {} s", event["recent"].value("loss_percent", 0.0),
+                        event["recent"].at("window_s").dump());
+  }
   const json drops = evidence.value("drops", json::object());
   for (const auto& drop : drops.items())
     text += fmt::format(", {} {}", drop.key(), drop.value().dump());

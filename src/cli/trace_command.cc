@@ -15,16 +15,18 @@ namespace {
 using nlohmann::json;
 
 std::string format_flow(const json& flow) {
-  std::vector<TableRow> rows = {{"#", "HOP", "SENT", "RECEIVED", "LOSS", "DELAY"}};
+  std::vector<TableRow> rows = {{"#", "HOP", "SENT", "RECEIVED", "LOSS", "AFTER REPAIR", "DELAY"}};
   for (const json& hop : flow.at("hops")) {
     rows.push_back(
         {std::to_string(rows.size()), describe_hop(hop.at("hop")), hop.at("sent").dump(),
          hop.at("received").dump(), fmt::format("{:.2f}%", hop.value("loss_percent", 0.0)),
+         fmt::format("{:.2f}%", hop.at("residual").value("loss_percent", 0.0)),
          hop.contains("delay_ms") ? fmt::format("{:.1f} ms", hop.value("delay_ms", 0.0)) : "-"});
   }
-  return fmt::format("Track {}: {:.2f}% loss on the path, probed {:.1f} s ago\n{}\n",
-                     flow.at("track").dump(), flow.value("loss_percent", 0.0),
-                     flow.value("age_s", 0.0), format_table(rows));
+  return fmt::format(
+      "Track {}: {:.2f}% loss on the path, {:.2f}% after repair, probed {:.1f} s ago\n{}\n",
+      flow.at("track").dump(), flow.value("loss_percent", 0.0),
+      flow.value("residual_loss_percent", 0.0), flow.value("age_s", 0.0), format_table(rows));
 }
 
 class TraceCommand final : public Command {
@@ -50,7 +52,7 @@ class TraceCommand final : public Command {
     for (const json& flow : trace["flows"]) text += format_flow(flow);
     const bool has_flows = !text.empty();
     text += has_flows
-                ? "Counts cover the last 12 s. Home links count the datagrams of all streams.\n"
+                ? "Counts cover the last 12 s. Links count the datagrams of all streams.\n"
                 : fmt::format("No media from {:?} to {:?} crossed the relays in the last 6 s\n",
                               sender_, receiver_);
     for (const auto& error : trace["relay_errors"].items()) {

@@ -83,8 +83,10 @@ HttpResponse send_request(const ClientRequest& request) {
     return exchange_messages(request);
   } catch (const boost::system::system_error& error) {
     throw HttpError(
-        0, fmt::format("no response from {} port {} to {} {} ({})", request.host, request.port,
-                       get_method_name(request.method), request.path, error.code().message()));
+        0,
+        fmt::format("no response from {} port {} to {} {} ({})", request.host, request.port,
+                    get_method_name(request.method), request.path, error.code().message()),
+        error.code() == asio::error::connection_refused ? kConnectionRefusedCode : "");
   }
 }
 

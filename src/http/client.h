@@ -6,6 +6,9 @@
 
 namespace listcast::http {
 
+// The HttpError code for a host that answers, but has the port closed.
+inline constexpr auto kConnectionRefusedCode = "connection_refused";
+
 struct ClientRequest {
   std::string host;  // An IP address, without brackets.
   uint16_t port = 0;

@@ -20,12 +20,15 @@ using HeaderFields = std::map<std::string, std::string>;
 // it for such an answer, or with status 0 when the server did not answer.
 class HttpError : public std::runtime_error {
  public:
-  HttpError(int status, const std::string& message)
-      : std::runtime_error(message), status_(status) {}
+  // `code` lets programs tell errors of one status apart. A response carries it unless it is empty.
+  HttpError(int status, const std::string& message, std::string code = "")
+      : std::runtime_error(message), status_(status), code_(std::move(code)) {}
   int get_status() const { return status_; }
+  const std::string& get_code() const { return code_; }
 
  private:
   int status_;
+  std::string code_;
 };
 
 struct HttpRequest {

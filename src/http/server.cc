@@ -66,8 +66,12 @@ class Connection {
 HttpResponse make_error_response(const std::exception& error) {
   const auto* http_error = dynamic_cast<const HttpError*>(&error);
   const int status = http_error != nullptr ? http_error->get_status() : 500;
+  nlohmann::json body = {{"error", error.what()}};
+  if (http_error != nullptr && status != 0 && !http_error->get_code().empty()) {
+    body["code"] = http_error->get_code();
+  }
   // Status 0 comes from a request that the handler made to another server.
-  return make_json_response({{"error", error.what()}}, status == 0 ? 502 : status);
+  return make_json_response(body, status == 0 ? 502 : status);
 }
 
 // Returns the size of the header, or of as much as is allowed of it. Returns 0 if the connection

@@ -8,6 +8,7 @@
 
 #include "io/clock.h"
 #include "telemetry/api_format.h"
+#include "telemetry/published_verdict.h"
 
 namespace listcast::monitor {
 namespace {
@@ -15,7 +16,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kBatchSize = 256;
-constexpr size_t kMaxEntryCount = 100'000;
+constexpr size_t kMaxEntryCount = 200'000;
 // A call that keeps appearing in events is looked up again, for members that joined since.
 constexpr Duration kRefreshInterval = 20s;
 // Lookups that find nothing continue this long after the last event, to outlast a directory outage.
@@ -23,7 +24,7 @@ constexpr Duration kEntryTimeout = 10min;
 
 }  // namespace
 
-void CallResolver::request_names(TimePoint now, const json& events) {
+void CallResolver::request_event_calls(TimePoint now, const json& events) {
   const std::lock_guard lock(mutex_);
   for (const json& event : events) {
     for (const json& call : event.at("calls")) {
@@ -32,7 +33,17 @@ void CallResolver::request_names(TimePoint now, const json& events) {
       Entry& entry = entries_[call_id];
       entry.request_time = now;
       entry.is_requested = true;
+      if (!std::exchange(entry.has_events, true)) entry.lookup_time = {};
     }
+  }
+}
+
+void CallResolver::request_calls(TimePoint now, const std::vector<CallId>& calls) {
+  const std::lock_guard lock(mutex_);
+  for (const CallId call : calls) {
+    // The other half is for the calls of events.
+    if (entries_.size() >= kMaxEntryCount / 2) return;
+    entries_.try_emplace(telemetry::format_call_id(call), Entry{now, now, /*is_requested=*/true});
   }
 }
 

@@ -3,28 +3,32 @@
 #include <map>
 #include <mutex>
 
+#include "base/ids.h"
 #include "monitor/cluster_access.h"
 #include "monitor/history.h"
 
 namespace listcast::monitor {
 
-// Asks the directory for the names of calls that appear in events, while those calls still exist.
+// Asks the directory for the names of the calls that relays report, while it still knows them.
 // Its request rate does not depend on how many calls are affected. Thread-safe.
 class CallResolver {
  public:
   // The interval between two calls of resolve_batch.
   static constexpr Duration kInterval = 2s;
 
-  void request_names(TimePoint now, const nlohmann::json& events);
+  // The calls of events come first, and are looked up again for their later members.
+  void request_event_calls(TimePoint now, const nlohmann::json& events);
+  void request_calls(TimePoint now, const std::vector<CallId>& calls);
   // Sends at most one request to each directory node, and stores the answers.
   void resolve_batch(TimePoint now, const ClusterAccess& access, History& history);
 
  private:
   struct Entry {
     TimePoint request_time;
-    // The earliest time of the next lookup. New calls have the default, and so come first.
+    // The earliest time of the next lookup. A first event resets it, and so comes first.
     TimePoint lookup_time;
     bool is_requested = false;
+    bool has_events = false;
   };
 
   std::vector<std::string> select_batch(TimePoint now);

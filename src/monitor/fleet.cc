@@ -1,7 +1,8 @@
 #include "monitor/fleet.h"
 
-#include "io/clock.h"
-#include "telemetry/api_format.h"
+#include <utility>
+
+#include "monitor/event_key.h"
 
 namespace listcast::monitor {
 namespace {
@@ -16,13 +17,17 @@ constexpr Duration kDetailTimePerRelay = 10ms;
 // few sites.
 constexpr size_t kVerdictBudget = 10'000;
 constexpr size_t kMaxRelayVerdictLimit = 2500;
+constexpr size_t kMaxUndecidedEventCount = 50'000;
 
 size_t get_verdict_share(size_t relay_count) {
   return std::min(kVerdictBudget / relay_count + 1, kMaxRelayVerdictLimit);
 }
 
 std::pair<bool, double> get_rank(const json& verdict) {
-  return {verdict.at("hop").contains("member"), -verdict.value("loss_percent", 100.0)};
+  const bool is_home_link = verdict.at("hop").contains("member");
+  const json& loss = verdict.contains("recent") ? verdict["recent"] : verdict;
+  // A client that does not answer has usually just gone.
+  return {is_home_link, -loss.value("loss_percent", is_home_link ? 0.0 : 100.0)};
 }
 
 }  // namespace
@@ -34,13 +39,11 @@ Fleet::Fleet(ClusterAccess access, Duration poll_interval) : access_(std::move(a
   for (const cluster::RelayNode& relay : access_.config.relays) {
     // Spreads the polls of the fleet evenly over each interval.
     const auto index = static_cast<int64_t>(tasks_.size());
-    RelayPoller& poller =
-        pollers_
-            .try_emplace(relay.name, access_.make_client(relay.admin_address), detail_interval,
-                         detail_interval * index / relay_count, get_verdict_share(relay_count))
-            .first->second;
+    auto& poller = pollers_[relay.name] = std::make_unique<RelayPoller>(
+        relay.name, access_.make_client(relay.admin_address), detail_interval,
+        detail_interval * index / relay_count, get_verdict_share(relay_count));
     const Duration phase = poll_interval * index / relay_count;
-    tasks_.emplace_back(phase, poll_interval, [&poller] { poller.poll_relay(); });
+    tasks_.emplace_back(phase, poll_interval, [&poller] { poller->poll_relay(); });
   }
   tasks_.emplace_back(poll_interval, poll_interval, [this] { update_verdict_limits(); });
 }
@@ -53,10 +56,10 @@ void Fleet::update_verdict_limits() {
   const size_t share = get_verdict_share(pollers_.size());
   std::vector<RelayPoller*> exceeding_pollers;
   for (auto& [name, poller] : pollers_) {
-    if (poller.get_report().total_verdict_count > share) {
-      exceeding_pollers.push_back(&poller);
+    if (poller->get_report().total_verdict_count > share) {
+      exceeding_pollers.push_back(poller.get());
     } else {
-      poller.set_verdict_limit(share);
+      poller->set_verdict_limit(share);
     }
   }
   for (RelayPoller* poller : exceeding_pollers) {
@@ -65,34 +68,26 @@ void Fleet::update_verdict_limits() {
   }
 }
 
-bool Fleet::is_redundant(const json& event) const {
-  if (event.at("kind") != "unreachable") return false;
-  const auto neighbor = pollers_.find(event.at("hop").value("from", ""));
-  if (neighbor == pollers_.end()) return false;
-  // The link is at fault only if the neighbor answered this monitor during the link's outage.
-  const RelayReport report = neighbor->second.get_report();
-  return report.unreachable_since || report.last_answer_at < event.at("started_at") ||
-         report.first_answer_at + 1 > event.at("last_seen_at");
-}
-
-void Fleet::append_events(const std::string& relay_name, json relay_events, json& events) const {
-  for (json& event : relay_events) {
-    if (!is_redundant(event)) events.push_back(std::move(event));
-  }
-  const RelayReport report = get_poller(relay_name).get_report();
-  if (!report.unreachable_since) return;
-  events.push_back({{"kind", "unreachable"},
-                    {"hop", {{"type", "relay"}, {"relay", relay_name}}},
-                    {"active", true},
-                    {"started_at", *report.unreachable_since},
-                    {"last_seen_at", telemetry::to_unix_seconds(io::read_wall_clock())},
-                    {"error", report.error},
-                    {"calls", json::array()}});
+RelayPoller* Fleet::find_suspect(const json& event) const {
+  const json& kind = event.at("kind");
+  if (kind != "failover" && kind != "unreachable") return nullptr;
+  const auto entry =
+      pollers_.find(event.at("hop").value(kind == "failover" ? "relay" : "from", ""));
+  return entry == pollers_.end() ? nullptr : entry->second.get();
 }
 
 json Fleet::list_verdicts() const {
   json verdicts = json::array();
-  for (const auto& [name, poller] : pollers_) append_events(name, poller.list_verdicts(), verdicts);
+  for (const auto& [name, poller] : pollers_) {
+    for (json& verdict : poller->list_verdicts()) {
+      // A dead relay is one verdict, not one per neighbor.
+      RelayPoller* suspect = find_suspect(verdict);
+      if (suspect == nullptr || (suspect->explain_event(verdict) == Cause::kOther &&
+                                 !suspect->get_report().is_unreachable)) {
+        verdicts.push_back(std::move(verdict));
+      }
+    }
+  }
   std::multimap<std::pair<bool, double>, json*> ranking;
   for (json& verdict : verdicts) ranking.emplace(get_rank(verdict), &verdict);
   json sorted_verdicts = json::array();
@@ -102,14 +97,35 @@ json Fleet::list_verdicts() const {
 
 size_t Fleet::count_omitted_verdicts() const {
   size_t count = 0;
-  for (const auto& [name, poller] : pollers_) count += poller.get_report().omitted_verdict_count;
+  for (const auto& [name, poller] : pollers_) count += poller->get_report().omitted_verdict_count;
   return count;
 }
 
 json Fleet::take_events() {
   json events = json::array();
-  for (auto& [name, poller] : pollers_) append_events(name, poller.take_events(), events);
+  const auto select_event = [&](json& event) {
+    RelayPoller* suspect = find_suspect(event);
+    if (suspect == nullptr) return events.push_back(std::move(event));
+    // A failover names the relay, and a silent link names the link. Each is stored only if that hop
+    // was the one that failed.
+    const Cause cause = suspect->explain_event(event);
+    if (cause == (event["kind"] == "failover" ? Cause::kRelay : Cause::kOther)) {
+      events.push_back(std::move(event));
+    } else if (cause == Cause::kUndecided && undecided_events_.size() < kMaxUndecidedEventCount) {
+      undecided_events_[{make_event_key(event), event["started_at"].get<int64_t>()}].swap(event);
+    }
+  };
+  for (auto& [key, event] : std::exchange(undecided_events_, {})) select_event(event);
+  for (const auto& [name, poller] : pollers_) {
+    for (json& event : poller->take_events()) select_event(event);
+  }
   return events;
+}
+
+std::vector<CallId> Fleet::take_new_calls() {
+  std::vector<CallId> calls;
+  for (const auto& [name, poller] : pollers_) poller->take_new_calls(calls);
+  return calls;
 }
 
 }  // namespace listcast::monitor

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <memory>
 
 #include "monitor/cluster_access.h"
 #include "monitor/periodic_task.h"
@@ -18,25 +19,27 @@ class Fleet {
 
   const ClusterAccess& get_access() const { return access_; }
   const RelayPoller& get_poller(const std::string& relay_name) const {
-    return pollers_.at(relay_name);
+    return *pollers_.at(relay_name);
   }
 
   // Returns the active verdicts: relays and relay links before home links, then by falling loss.
   nlohmann::json list_verdicts() const;
   // Returns how many home-link verdicts list_verdicts leaves out, the mildest of each relay.
   size_t count_omitted_verdicts() const;
-  // Returns the events to store since the previous call.
+  // Returns the events to store since the previous call. Only one thread calls it.
   nlohmann::json take_events();
+  // Returns the calls that have come to a relay since the previous call.
+  std::vector<CallId> take_new_calls();
 
  private:
   void update_verdict_limits();
-  // A dead relay is one verdict, not one per neighbor.
-  bool is_redundant(const nlohmann::json& event) const;
-  void append_events(const std::string& relay_name, nlohmann::json relay_events,
-                     nlohmann::json& events) const;
+  // Returns the relay that a failover or a silent link may be due to. Null for other events.
+  RelayPoller* find_suspect(const nlohmann::json& event) const;
 
   ClusterAccess access_;
-  std::map<std::string, RelayPoller> pollers_;
+  std::map<std::string, std::unique_ptr<RelayPoller>> pollers_;
+  // The latest report of each episode whose cause is undecided, by key and start second.
+  std::map<std::pair<std::string, int64_t>, nlohmann::json> undecided_events_;
   std::list<PeriodicTask> tasks_;
 };
 

@@ -26,7 +26,7 @@ void visit_links(const Fleet& fleet, const auto& visitor) {
 }
 
 const char* get_state_name(const RelayReport& report) {
-  if (report.unreachable_since) return "unreachable";
+  if (report.is_unreachable) return "unreachable";
   if (report.last_answer_at == 0) return "unknown";
   return report.is_draining ? "draining" : "up";
 }
@@ -66,7 +66,7 @@ json summarize_sites(const Fleet& fleet) {
     for (const cluster::RelayNode& relay : config.relays) {
       if (relay.site != site.name) continue;
       const RelayReport report = fleet.get_poller(relay.name).get_report();
-      const bool is_reachable = !report.unreachable_since;
+      const bool is_reachable = !report.is_unreachable;
       relays.push_back(
           {{"name", relay.name},
            {"state", get_state_name(report)},
@@ -107,7 +107,7 @@ json list_site_links(const Fleet& fleet, const std::string& from_site, const std
 void write_fleet_metrics(const Fleet& fleet, admin::MetricsWriter& writer) {
   for (const cluster::RelayNode& relay : fleet.get_access().config.relays) {
     writer.add_gauge("listcast_monitor_relay_up", "0 if the relay failed two polls in a row.",
-                     !fleet.get_poller(relay.name).get_report().unreachable_since,
+                     !fleet.get_poller(relay.name).get_report().is_unreachable,
                      {{"relay", relay.name}, {"site", relay.site}});
   }
   std::map<admin::Labels, size_t> counts = {{{{"kind", "loss"}, {"hop", "relay"}}, 0}};

@@ -6,8 +6,10 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "admin/http.h"
+#include "monitor/event_key.h"
 #include "monitor/member_names.h"
 
 namespace listcast::monitor {
@@ -38,24 +40,14 @@ constexpr auto kSchema = R"sql(
     call_id TEXT PRIMARY KEY, name TEXT NOT NULL, identities TEXT NOT NULL,
     updated_at REAL NOT NULL) WITHOUT ROWID;
   CREATE INDEX IF NOT EXISTS calls_by_name ON calls (name);
+  CREATE TABLE IF NOT EXISTS call_names (
+    name TEXT PRIMARY KEY, last_seen_at REAL NOT NULL) WITHOUT ROWID;
+  CREATE INDEX IF NOT EXISTS call_names_by_time ON call_names (last_seen_at);
 )sql";
 
 // The write-ahead log's share of the size limit.
 uint64_t get_log_limit(const Retention& retention) {
   return std::min(kMaxLogSizeBytes, retention.max_size_bytes / 8);
-}
-
-// Returns what stays the same across the reports of one episode.
-std::string make_event_key(const json& event) {
-  const std::string kind = event.at("kind");
-  if (event.contains("flow")) {
-    return json({kind, event["flow"].at("call_id"), event["flow"].at("receiver")}).dump();
-  }
-  json hop = event.at("hop");
-  hop.erase("address");
-  if (kind == "failover")
-    return json({kind, hop, event.at("backup_relay"), event.at("calls")}).dump();
-  return json({kind, hop}).dump();
 }
 
 template <typename... Values>
@@ -71,6 +63,18 @@ std::optional<CallNames> find_call(SQLite::Database& database, const std::string
   if (!select.executeStep()) return std::nullopt;
   return CallNames{select.getColumn(0).getString(),
                    json::parse(select.getColumn(1).getString()).get<IdentityMap>()};
+}
+
+// Adds the calls that only other reports of the event listed.
+void complete_calls(SQLite::Database& database, int64_t event_id, json& calls) {
+  std::set<std::string> listed_ids;
+  for (const json& call : calls) listed_ids.emplace(call.at("call_id"));
+  SQLite::Statement select(database, "SELECT call_id FROM event_calls WHERE event = ?");
+  select.bind(1, event_id);
+  while (select.executeStep()) {
+    const std::string call_id = select.getColumn(0).getString();
+    if (!listed_ids.contains(call_id)) calls.push_back({{"call_id", call_id}});
+  }
 }
 
 }  // namespace
@@ -119,11 +123,14 @@ void History::record_event(const json& event) {
   int64_t id = 0;
   if (select.executeStep()) {
     id = select.getColumn(0).getInt64();
-    execute_statement(*database_,
-                      "UPDATE events SET started_at = min(started_at, ?2), "
-                      "last_seen_at = max(last_seen_at, ?3), loss_percent = max(loss_percent, ?4), "
-                      "body = iif(?4 >= loss_percent, ?5, body) WHERE id = ?1",
-                      id, started_at, last_seen_at, loss_percent, body);
+    // A verdict's counts are cumulative, whereas a degraded flow's are those of its worst window.
+    execute_statement(
+        *database_,
+        "UPDATE events SET started_at = min(started_at, ?2), "
+        "last_seen_at = max(last_seen_at, ?3), loss_percent = max(loss_percent, ?4), "
+        "body = iif(ifnull(?5 ->> '$.evidence.lost' >= body ->> '$.evidence.lost', 1) "
+        "OR (?6 AND ?4 > loss_percent), ?5, body) WHERE id = ?1",
+        id, started_at, last_seen_at, loss_percent, body, int{event.contains("flow")});
   } else {
     execute_statement(*database_, "INSERT INTO events VALUES (NULL, ?, ?, ?, ?, ?)", key,
                       started_at, last_seen_at, loss_percent, body);
@@ -147,8 +154,19 @@ void History::record_calls(const json& calls, double now) {
     }
     execute_statement(*database_, "INSERT OR REPLACE INTO calls VALUES (?, ?, ?, ?)", call_id,
                       names.name, admin::serialize_json(names.identities), now);
+    execute_statement(*database_, "INSERT OR REPLACE INTO call_names VALUES (?, ?)", names.name,
+                      now);
   }
   transaction.commit();
+}
+
+bool History::has_call(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  SQLite::Statement select(*database_,
+                           "SELECT 1 FROM call_names WHERE name = ?1 "
+                           "UNION ALL SELECT 1 FROM calls WHERE name = ?1");
+  select.bind(1, name);
+  return select.executeStep();
 }
 
 json History::list_events(const HistoryQuery& query) const {
@@ -158,7 +176,7 @@ json History::list_events(const HistoryQuery& query) const {
                         "WHERE name = ?4)"
                       : "";
   SQLite::Statement select(*database_,
-                           fmt::format("SELECT body, started_at, last_seen_at FROM events "
+                           fmt::format("SELECT body, started_at, last_seen_at, id FROM events "
                                        "WHERE last_seen_at >= ?1 AND started_at <= ?2 {} "
                                        "ORDER BY last_seen_at DESC LIMIT ?3",
                                        call_filter));
@@ -170,6 +188,8 @@ json History::list_events(const HistoryQuery& query) const {
     event["started_at"] = select.getColumn(1).getDouble();
     event["last_seen_at"] = select.getColumn(2).getDouble();
     event.erase("active");
+    event.erase("recent");
+    complete_calls(*database_, select.getColumn(3).getInt64(), event["calls"]);
     events.push_back(std::move(event));
   }
   add_names(events);
@@ -197,11 +217,16 @@ void History::apply_retention(double now) {
   };
   execute_statement(*database_, "DELETE FROM events WHERE last_seen_at < ?",
                     now - to_seconds(retention_.max_age));
+  execute_statement(*database_, "DELETE FROM call_names WHERE last_seen_at < ?",
+                    now - to_seconds(retention_.max_age));
   delete_unreferenced_calls();
   while (exceeds_size_limit()) {
-    const int deleted_count = database_->exec(
+    int deleted_count = database_->exec(
         "DELETE FROM events WHERE id IN (SELECT id FROM events ORDER BY last_seen_at "
         "LIMIT (SELECT (count(*) + 19) / 20 FROM events))");
+    deleted_count += database_->exec(
+        "DELETE FROM call_names WHERE name IN (SELECT name FROM call_names ORDER BY last_seen_at "
+        "LIMIT (SELECT (count(*) + 19) / 20 FROM call_names))");
     delete_unreferenced_calls();
     if (deleted_count == 0) break;
   }

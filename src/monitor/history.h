@@ -15,7 +15,7 @@ class Database;
 
 namespace listcast::monitor {
 
-// The oldest events are deleted when either limit is exceeded.
+// The oldest events and call names are deleted when either limit is exceeded.
 struct Retention {
   Duration max_age = 7 * 24h;
   // Of the database and its write-ahead log together. The last transaction can exceed it.
@@ -38,11 +38,13 @@ class History {
   ~History();
 
   // Stores an array of events. Repeated reports of one episode extend one row, which keeps the
-  // evidence of the highest loss.
+  // evidence of the most loss and the calls of all.
   void record_events(const nlohmann::json& events);
   // Stores an array of {call_id, name, members: [{id, identity}]}. Former members are kept.
   void record_calls(const nlohmann::json& calls, double now);
 
+  // Whether a call of this name was recorded within the retention limits, with or without events.
+  bool has_call(const std::string& name) const;
   // Returns the matching events, the most recently seen first.
   nlohmann::json list_events(const HistoryQuery& query) const;
   // Adds the known call names and member identities to an array of events.

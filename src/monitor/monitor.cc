@@ -5,6 +5,7 @@
 #include "cluster/find_node.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
+#include "monitor/call_lookup.h"
 #include "monitor/call_trace.h"
 #include "monitor/dashboard.h"
 #include "monitor/fleet_summary.h"
@@ -127,7 +128,23 @@ json Monitor::list_history(const HttpRequest& request) const {
   query.since = request.get_time_parameter("since", query.since);
   query.until = request.get_time_parameter("until", query.until);
   query.limit = request.get_integer_parameter("limit", kMaxResultCount, query.limit);
+  if (query.call_name) check_call_name(*query.call_name);
   return {{"events", history_.list_events(query)}};
+}
+
+void Monitor::check_call_name(const std::string& name) const {
+  if (history_.has_call(name)) return;
+  try {
+    fetch_roster(get_fleet()->get_access(), name);
+  } catch (const admin::HttpError& error) {
+    if (error.get_code() == "call_ended") return;
+    if (error.get_status() == 404) {
+      throw admin::HttpError(
+          404, fmt::format("neither the history nor the directory has a call named '{}'", name));
+    }
+    throw admin::HttpError(
+        503, fmt::format("the history has no call named '{}', and {}", name, error.what()));
+  }
 }
 
 json Monitor::get_relay_status(const HttpRequest& request) const {
@@ -155,8 +172,10 @@ void Monitor::store_events() {
       next_retention_time_ = now + kRetentionInterval;
       history_.apply_retention(telemetry::to_unix_seconds(io::read_wall_clock()));
     }
-    const json events = get_fleet()->take_events();
-    resolver_.request_names(now, events);
+    const std::shared_ptr<Fleet> fleet = get_fleet();
+    const json events = fleet->take_events();
+    resolver_.request_event_calls(now, events);
+    resolver_.request_calls(now, fleet->take_new_calls());
     history_.record_events(events);
   } catch (const std::exception& error) {
     // Logs the 1st, 2nd, 4th, ... failure.

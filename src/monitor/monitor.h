@@ -41,6 +41,8 @@ class Monitor {
   nlohmann::json get_status(const admin::HttpRequest& request) const;
   nlohmann::json list_verdicts(const admin::HttpRequest& request) const;
   nlohmann::json list_history(const admin::HttpRequest& request) const;
+  // Throws admin::HttpError unless the history or the directory knows the call.
+  void check_call_name(const std::string& name) const;
   nlohmann::json get_relay_status(const admin::HttpRequest& request) const;
   void write_metrics(admin::MetricsWriter& writer) const;
   void store_events();

@@ -1,7 +1,9 @@
 #include "monitor/relay_poller.h"
 
+#include "http/client.h"
 #include "io/clock.h"
 #include "telemetry/api_format.h"
+#include "telemetry/published_verdict.h"
 
 namespace listcast::monitor {
 namespace {
@@ -34,25 +36,41 @@ json RelayPoller::fetch_events(const std::string& key, const admin::QueryParamet
     for (const char* field : {"started_at", "last_seen_at"}) {
       event[field] = event.at(field).get<double>() + clock_offset;
     }
+    if (event.at("kind") != "slow") continue;
+    const std::lock_guard lock(mutex_);
+    outages_.record_slowdown({event["started_at"], event["last_seen_at"]},
+                             event.at("delay_ms").get<double>() / 1000);
   }
   return response;
 }
 
 void RelayPoller::poll_verdicts() {
   const TimePoint request_time = io::read_clock();
-  json response = fetch_events("verdicts", {{"limit", std::to_string(verdict_limit_)}});
+  const double request_at = read_unix_seconds();
+  json response =
+      fetch_events("verdicts", {{"limit", std::to_string(verdict_limit_)}, {"calls", "1"}});
+  PollAnswer answer{.request = {request_at, read_unix_seconds()},
+                    .process_id = response.value("process_started_at", 0.0),
+                    .is_draining = response.value("draining", false)};
+  answer.process_started_at =
+      answer.request.end - (response["time"].get<double>() - answer.process_id);
+  for (const json& call_id : response["call_ids"]) {
+    answer.calls.push_back(telemetry::parse_call_id(call_id.get_ref<const std::string&>()));
+  }
+  std::ranges::sort(answer.calls);
+
   const std::lock_guard lock(mutex_);
   report_.total_verdict_count = response.at("total_count");
   report_.omitted_verdict_count = report_.total_verdict_count - response["verdicts"].size();
   verdicts_.swap(response["verdicts"]);
   verdict_time_ = request_time;
-  report_.last_answer_at = read_unix_seconds();
-  if (report_.first_answer_at == 0 || first_failure_at_) {
-    report_.first_answer_at = report_.last_answer_at;
+  report_.last_answer_at = answer.request.end;
+  if (new_calls_.size() < kMaxPendingEventCount) {
+    std::ranges::set_difference(answer.calls,
+                                outages_.get_last_answer().value_or(PollAnswer{}).calls,
+                                std::back_inserter(new_calls_));
   }
-  first_failure_at_.reset();
-  report_.unreachable_since.reset();
-  report_.error.clear();
+  outages_.record_answer(std::move(answer));
 }
 
 void RelayPoller::poll_details(TimePoint now) {
@@ -94,32 +112,67 @@ void RelayPoller::poll_relay() {
     if (!detail_time_ || now - *detail_time_ >= detail_interval_ - detail_phase_) poll_details(now);
   } catch (const std::exception& error) {
     const std::lock_guard lock(mutex_);
-    report_.error = error.what();
     report_.total_verdict_count = report_.omitted_verdict_count = 0;
-    // One failure may be this monitor's own pause, so it takes two in a row.
-    report_.unreachable_since = first_failure_at_;
-    if (!first_failure_at_) first_failure_at_ = request_at;
+    const auto* http_error = dynamic_cast<const admin::HttpError*>(&error);
+    outages_.record_failure(
+        request_at, error.what(),
+        http_error != nullptr && http_error->get_code() == http::kConnectionRefusedCode);
   }
 }
 
 RelayReport RelayPoller::get_report() const {
   const std::lock_guard lock(mutex_);
-  return report_;
+  RelayReport report = report_;
+  report.is_unreachable = outages_.find_current_outage() != nullptr;
+  return report;
 }
 
 std::vector<InboundLink> RelayPoller::list_links() const {
   const std::lock_guard lock(mutex_);
-  return report_.unreachable_since ? std::vector<InboundLink>() : links_;
+  return outages_.find_current_outage() != nullptr ? std::vector<InboundLink>() : links_;
+}
+
+json RelayPoller::format_outage(const Outage& outage) const {
+  json calls = json::array();
+  for (const CallId call : outage.calls) {
+    if (outage.interrupts_calls()) calls.push_back({{"call_id", telemetry::format_call_id(call)}});
+  }
+  return {{"kind", "unreachable"},
+          {"hop", {{"type", "relay"}, {"relay", name_}}},
+          {"active", !outage.ended_at},
+          {"started_at", outage.started_at},
+          {"last_seen_at", outage.ended_at.value_or(read_unix_seconds())},
+          {"error", outage.error},
+          {"calls", std::move(calls)}};
 }
 
 json RelayPoller::list_verdicts() const {
   const std::lock_guard lock(mutex_);
-  return io::read_clock() - verdict_time_ <= kVerdictLifetime ? verdicts_ : json::array();
+  json verdicts = io::read_clock() - verdict_time_ <= kVerdictLifetime ? verdicts_ : json::array();
+  if (const Outage* outage = outages_.find_current_outage()) {
+    verdicts.push_back(format_outage(*outage));
+  }
+  return verdicts;
 }
 
 json RelayPoller::take_events() {
   const std::lock_guard lock(mutex_);
+  for (const Outage& outage : outages_.take_outages()) events_.push_back(format_outage(outage));
   return std::exchange(events_, json::array());
+}
+
+void RelayPoller::take_new_calls(std::vector<CallId>& calls) {
+  const std::lock_guard lock(mutex_);
+  std::ranges::copy(std::exchange(new_calls_, {}), std::back_inserter(calls));
+}
+
+Cause RelayPoller::explain_event(json& event) {
+  Period period{event.at("started_at"), event.at("last_seen_at")};
+  const std::lock_guard lock(mutex_);
+  if (event.at("kind") == "failover") return outages_.explain_failover(period.start);
+  const Cause cause = outages_.explain_silence(period);
+  if (cause == Cause::kOther) event["started_at"] = period.start;
+  return cause;
 }
 
 }  // namespace listcast::monitor

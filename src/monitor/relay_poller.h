@@ -9,6 +9,7 @@
 
 #include "admin/admin_client.h"
 #include "base/time.h"
+#include "monitor/outage_log.h"
 #include "telemetry/types.h"
 
 namespace listcast::monitor {
@@ -23,11 +24,8 @@ struct InboundLink {
 
 // What a monitor last learned from one relay. Times are Unix seconds on the monitor's clock.
 struct RelayReport {
-  // The relay has answered every poll from first_answer_at to last_answer_at. 0 before any answer.
-  double first_answer_at = 0;
-  double last_answer_at = 0;
-  std::optional<double> unreachable_since;
-  std::string error;
+  double last_answer_at = 0;  // 0 before any answer
+  bool is_unreachable = false;
   bool is_draining = false;
   uint64_t attachment_count = 0;
   double packets_per_second = 0;
@@ -42,9 +40,10 @@ class RelayPoller {
   // Every poll reads the verdicts. Polls `detail_interval` apart also read status and events;
   // the first interval is shorter by `detail_phase`. `verdict_limit` is the most home-link verdicts
   // to read.
-  RelayPoller(admin::AdminClient client, Duration detail_interval, Duration detail_phase,
-              size_t verdict_limit)
-      : client_(std::move(client)),
+  RelayPoller(std::string name, admin::AdminClient client, Duration detail_interval,
+              Duration detail_phase, size_t verdict_limit)
+      : name_(std::move(name)),
+        client_(std::move(client)),
         detail_interval_(detail_interval),
         detail_phase_(detail_phase),
         verdict_limit_(verdict_limit) {}
@@ -54,27 +53,35 @@ class RelayPoller {
 
   RelayReport get_report() const;
   std::vector<InboundLink> list_links() const;
-  // Returns nothing once the relay's last answer has expired.
+  // Returns the verdicts of the relay's last answer until that expires, and its current outage.
   nlohmann::json list_verdicts() const;
-  // Returns the events read since the previous call.
+  // Returns the events read since the previous call, and the relay's outages.
   nlohmann::json take_events();
+  // Appends the calls that have come to the relay since the previous call.
+  void take_new_calls(std::vector<CallId>& calls);
+  // Returns the cause of another relay's `event` about this one: a failover or a silent link. May
+  // move its start, see OutageLog::explain_silence.
+  Cause explain_event(nlohmann::json& event);
 
  private:
   // Returns the response, with the times in its array `key` converted to this clock.
   nlohmann::json fetch_events(const std::string& key, const admin::QueryParameters& query);
   void poll_verdicts();
   void poll_details(TimePoint now);
+  nlohmann::json format_outage(const Outage& outage) const;
 
+  std::string name_;
   admin::AdminClient client_;
   Duration detail_interval_;
   Duration detail_phase_;
   std::atomic<size_t> verdict_limit_;
   std::optional<TimePoint> detail_time_;
   uint64_t received_record_count_ = 0;
-  std::optional<double> first_failure_at_;
 
   mutable std::mutex mutex_;
   RelayReport report_;
+  OutageLog outages_;
+  std::vector<CallId> new_calls_;
   std::vector<InboundLink> links_;
   nlohmann::json verdicts_ = nlohmann::json::array();
   TimePoint verdict_time_;

@@ -67,13 +67,22 @@ class RelayApi {
   json list_verdicts(const HttpRequest& request) {
     telemetry::Snapshot snapshot;
     std::vector<telemetry::Snapshot> snapshots;
+    const bool lists_calls = request.get_integer_parameter("calls", 1, 0) == 1;
+    telemetry::CallSet calls;
     access_.visit_workers([&](const telemetry::RelayTelemetry& worker, const RelayWorkerStatus&) {
       snapshots.push_back({.verdicts = worker.list_verdicts(io::read_clock())});
+      if (lists_calls) worker.copy_calls(calls);
     });
     for (const auto& worker : snapshots) telemetry::merge_snapshot(worker, snapshot);
     const size_t omitted_count = telemetry::limit_episodes(get_limit(request), snapshot);
     json response = format_events("verdicts", snapshot.verdicts);
     response["total_count"] = snapshot.verdicts.size() + omitted_count;
+    response["process_started_at"] = telemetry::to_unix_seconds(start_time_);
+    response["draining"] = access_.is_draining();
+    if (lists_calls) {
+      std::ranges::transform(calls, std::back_inserter(response["call_ids"] = json::array()),
+                             telemetry::format_call_id);
+    }
     return response;
   }
 
@@ -170,6 +179,7 @@ class RelayApi {
   }
 
   RelayAccess access_;
+  const WallTime start_time_ = io::read_wall_clock();
   std::mutex mutex_;  // Guards the members below
   std::shared_ptr<const topology::Topology> fingerprinted_topology_;
   std::string cluster_fingerprint_;

@@ -25,15 +25,26 @@ json format_stream(const StreamId& stream) {
           {"track", to_integer(stream.track)}};
 }
 
-json format_evidence(const Evidence& evidence, HopType hop_type) {
-  json result = format_loss_count(evidence.count);
+json format_window(const LossCount& count) {
+  json result = format_loss_count(count);
   result["window_s"] = kWindowSeconds;
-  if (hop_type == HopType::kRelay) {
+  return result;
+}
+
+json format_evidence(const Verdict& verdict) {
+  const Evidence& evidence = verdict.detail.total;
+  json result = format_loss_count(evidence.count);
+  result["window_s"] =
+      std::chrono::ceil<std::chrono::seconds>(verdict.period.end - verdict.period.start).count();
+  result["worst_window"] = format_window(verdict.detail.peak.count);
+  if (verdict.key.hop.type == HopType::kRelay) {
     json& drops = result["drops"] = json::object();
     for (size_t index = 0; index < kRelayFaultCount; ++index) {
       const uint64_t count = evidence.drop_counts[index];
       if (count > 0) drops[std::string(kDropReasonNames[index])] = count;
     }
+  } else if (verdict.key.kind == VerdictKind::kLoss) {
+    result["residual"] = format_loss_count(evidence.residual);
   }
   if (evidence.worst_stream) {
     result["worst_stream"] = format_stream(evidence.worst_stream->stream);
@@ -78,14 +89,14 @@ json ApiFormat::format_hop(const PathHop& hop) const {
 
 template <typename Key, typename Detail>
 json ApiFormat::format_episode(std::string_view kind, const Episode<Key, Detail>& episode,
-                               const PathHop& hop, const std::vector<CallId>& calls) const {
+                               const PathHop& hop, const CallSet& calls) const {
   json call_list = json::array();
   for (const CallId call : calls) call_list.push_back({{"call_id", format_call_id(call)}});
   return {{"kind", kind},
           {"hop", format_hop(hop)},
           {"active", episode.is_active},
-          {"started_at", to_unix_seconds(wall_time_ - (now_ - episode.start_time))},
-          {"last_seen_at", to_unix_seconds(wall_time_ - (now_ - episode.last_seen_time))},
+          {"started_at", to_unix_seconds(wall_time_ - (now_ - episode.period.start))},
+          {"last_seen_at", to_unix_seconds(wall_time_ - (now_ - episode.period.end))},
           {"calls", std::move(call_list)}};
 }
 
@@ -96,10 +107,12 @@ json ApiFormat::format_event(const Verdict& verdict) const {
   if (is_home_link(hop.type)) {
     event["hop"]["address"] = verdict.detail.client_address.to_string();
   }
-  if (verdict.key.kind != VerdictKind::kUnreachable) {
-    const Evidence& evidence = verdict.is_active ? verdict.detail.current : verdict.detail.peak;
-    event["loss_percent"] = to_percent(evidence.count.get_ratio());
-    event["evidence"] = format_evidence(evidence, hop.type);
+  if (verdict.key.kind == VerdictKind::kSlow) {
+    event["delay_ms"] = std::lround(to_milliseconds(verdict.detail.max_delay));
+  } else if (verdict.key.kind != VerdictKind::kUnreachable) {
+    event["loss_percent"] = to_percent(verdict.detail.total.count.get_ratio());
+    event["evidence"] = format_evidence(verdict);
+    if (verdict.is_active) event["recent"] = format_window(verdict.detail.current.count);
   }
   return event;
 }
@@ -108,7 +121,7 @@ json ApiFormat::format_event(const Degradation& degradation) const {
   const DegradationDetail& detail = degradation.detail;
   json event = format_episode("degraded", degradation, detail.worst_hop, {degradation.key.call});
   event["loss_percent"] = to_percent(detail.loss_ratio);
-  event["evidence"] = format_evidence({detail.worst_hop_count}, HopType::kRelayLink);
+  event["evidence"] = format_window(detail.worst_hop_count);
   event["flow"] = format_stream(detail.stream);
   event["flow"]["receiver"] = to_integer(degradation.key.member);
   event["flow"]["degraded_sender_count"] = detail.senders.size();
@@ -128,9 +141,12 @@ json ApiFormat::format_trace(const Trace& trace) const {
   json flow = format_stream(trace.stream);
   flow["receiver"] = to_integer(trace.receiver);
   flow["age_s"] = round_to_thousandths(to_seconds(trace.age));
-  flow["loss_percent"] = to_percent(compute_path_loss_ratio(trace.hops));
+  flow["loss_percent"] = to_percent(compute_path_loss_ratio(trace.hops, &HopMeasurement::count));
+  flow["residual_loss_percent"] =
+      to_percent(compute_path_loss_ratio(trace.hops, &HopMeasurement::residual));
   for (const HopMeasurement& measurement : trace.hops) {
     json row = format_loss_count(measurement.count);
+    row["residual"] = format_loss_count(measurement.residual);
     row["hop"] = format_hop(measurement.hop);
     if (measurement.hop.type != HopType::kRelay) {
       row["delay_ms"] = round_to_thousandths(to_milliseconds(measurement.delay));

@@ -34,7 +34,7 @@ class ApiFormat {
   nlohmann::json format_hop(const PathHop& hop) const;
   template <typename Key, typename Detail>
   nlohmann::json format_episode(std::string_view kind, const Episode<Key, Detail>& episode,
-                                const PathHop& hop, const std::vector<CallId>& calls) const;
+                                const PathHop& hop, const CallSet& calls) const;
 
   const topology::Topology& topology_;
   TimePoint now_;

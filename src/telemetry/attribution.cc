@@ -1,13 +1,11 @@
 #include "telemetry/attribution.h"
 
+#include <numeric>
 #include <utility>
 
 namespace listcast::telemetry {
 namespace {
 
-// If five hops together lose over 1%, one of them loses this much. A verdict then lasts until the
-// loss falls below half of it.
-constexpr double kHopLossRatio = 0.002;
 // One stream's loss on a hop whose average hides it. Higher, because a busy hop has many streams.
 constexpr double kStreamLossRatio = 0.005;
 
@@ -17,10 +15,6 @@ constexpr uint64_t kMaxBatchLength = 64;
 constexpr int64_t kDropVisibilitySeconds = 6;
 // A verdict survives one late sampling round.
 constexpr Duration kVerdictTimeout = 1200ms;
-// Shorter silences are failovers, not outages.
-constexpr Duration kUnreachableTimeout = 1s;
-// Longer than the probe interval of every track.
-constexpr Duration kStreamEvidenceTimeout = 3s;
 
 // Home links are limited by attachments, and must never crowd out the relay's other verdicts, so
 // only ended verdicts have a limit of their own.
@@ -28,6 +22,21 @@ constexpr size_t kMaxEndedVerdictCount = 1024;
 
 DropReason get_overflow_reason(const Hop& hop) {
   return hop.is_client() ? DropReason::kClientSocketOverflow : DropReason::kPeerSocketOverflow;
+}
+
+Evidence get_window_evidence(TimePoint now, const LinkLoss& loss) {
+  return {loss.raw.get_sum(now), loss.residual.get_sum(now)};
+}
+
+// Returns the packets that reached the relay and those that it dropped. The kernel's count of
+// batches and the links' `overflow_loss_count` of datagrams describe the same drops.
+LossCount count_relay_loss(uint64_t read_count, uint64_t overflow_loss_count,
+                           const std::array<uint64_t, kRelayFaultCount>& drop_counts) {
+  const uint64_t batch_count = drop_counts[to_integer(DropReason::kClientSocketOverflow)] +
+                               drop_counts[to_integer(DropReason::kPeerSocketOverflow)];
+  const uint64_t unread_count = std::max(batch_count, overflow_loss_count);
+  return {read_count + unread_count,
+          std::reduce(drop_counts.begin(), drop_counts.end()) - batch_count + unread_count};
 }
 
 }  // namespace
@@ -44,36 +53,56 @@ void Attribution::WorstStream::add_loss(TimePoint now, const StreamLoss& loss) {
 }
 
 std::optional<StreamLoss> Attribution::WorstStream::get_loss(TimePoint now) const {
-  return now - update_time_ <= kStreamEvidenceTimeout ? loss_ : std::nullopt;
+  return now - update_time_ <= kProbeEvidenceTimeout ? loss_ : std::nullopt;
 }
 
 Attribution::Attribution(RelayId relay)
     : relay_(relay), verdicts_(kVerdictTimeout, SIZE_MAX, kMaxEndedVerdictCount) {}
 
 VerdictDetail* Attribution::raise_verdict(TimePoint now, const VerdictKey& key,
-                                          const Evidence& evidence) {
-  VerdictDetail* detail = verdicts_.extend_episode(now, key);
+                                          const Evidence& evidence, const LossPeriod& loss) {
+  // The loss of a single stream may be too small a share of its hop to begin a period.
+  const bool has_period = loss.count.lost > 0 && now - loss.period.end <= (kWindowSeconds + 1) * 1s;
+  const bool is_new = verdicts_.find_active(key) == nullptr;
+  VerdictDetail* detail =
+      verdicts_.extend_episode(now, key, has_period ? loss.period : Period{now, now});
   detail->current = evidence;
   if (evidence.count.lost >= detail->peak.count.lost) detail->peak = evidence;
+
+  Evidence& total = detail->total;
+  const Evidence counts = has_period ? Evidence{loss.count, loss.residual} : evidence;
+  if (counts.count.lost >= total.count.lost) {
+    total.count = counts.count;
+    total.residual = counts.residual;
+  }
+  if (evidence.worst_stream && (!total.worst_stream || evidence.worst_stream->count.lost >=
+                                                           total.worst_stream->count.lost)) {
+    total.worst_stream = evidence.worst_stream;
+  }
+  for (size_t index = 0; key.hop.type == HopType::kRelay && index < kRelayFaultCount; ++index) {
+    total.drop_counts[index] += (is_new ? evidence.drop_counts : round_drop_counts_)[index];
+  }
   return detail;
 }
 
 VerdictDetail* Attribution::evaluate_hop(TimePoint now, const VerdictKey& key,
-                                         const Evidence& evidence) {
+                                         const Evidence& evidence, const LossPeriod& loss) {
   const LossCount& count = evidence.count;
   if (count.lost == 0) return nullptr;
   const bool is_stream_lossy = count.lost >= kMinLostCount && evidence.worst_stream &&
                                is_significant(evidence.worst_stream->count, kStreamLossRatio);
   const bool is_lossy = is_stream_lossy || is_significant(count, kHopLossRatio) ||
-                        (count.get_ratio() >= kHopLossRatio / 2 && verdicts_.find_active(key));
-  return is_lossy ? raise_verdict(now, key, evidence) : nullptr;
+                        (count.get_ratio() >= kSporadicLossRatio && verdicts_.find_active(key));
+  return is_lossy ? raise_verdict(now, key, evidence, loss) : nullptr;
 }
 
 void Attribution::update_drop_windows(TimePoint now, const RelayCounters& counters) {
   for (size_t index = 0; index < kRelayFaultCount; ++index) {
     const uint64_t count = counters.drop_counts[index];
     if (count == previous_drop_counts_[index]) continue;
-    drop_windows_[index].add(now, 0, count - std::exchange(previous_drop_counts_[index], count));
+    const uint64_t increment = count - std::exchange(previous_drop_counts_[index], count);
+    drop_windows_[index].add(now, 0, increment);
+    round_drop_counts_[index] += increment;
   }
 }
 
@@ -116,18 +145,45 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay,
       increment.queue_drop_count;
   neighbor.inbound_total += increment.inbound;
   neighbor.is_responsive = is_responsive;
-  neighbor.avoidance.update_state(now, neighbor.meter.get_outbound());
-  record_overflow_loss(now, neighbor.meter);
+  neighbor.avoidance.update_state(now, neighbor.meter.get_outbound().raw);
+  record_overflow_loss(now, neighbor.meter, increment);
+  if (is_responsive) {
+    delay_meter_.add_link_delay(neighbor.rtt_baseline.add_sample(statistics.smoothed_rtt));
+  }
 
   const PathHop hop{HopType::kRelayLink, relay_, Hop::for_relay(relay)};
-  evaluate_hop(now, {VerdictKind::kLoss, hop},
-               {.count = neighbor.meter.get_inbound().get_sum(now),
-                .worst_stream = neighbor.worst_stream.get_loss(now)});
-  if (is_responsive) {
-    neighbor.last_responsive_time = now;
-  } else if (now - neighbor.last_responsive_time.value_or(now) >= kUnreachableTimeout) {
-    raise_verdict(now, {VerdictKind::kUnreachable, hop}, {});
+  const LinkLoss& loss = neighbor.meter.get_inbound();
+  Evidence evidence = get_window_evidence(now, loss);
+  evidence.worst_stream = neighbor.worst_stream.get_loss(now);
+  VerdictDetail* detail =
+      evaluate_hop(now, {VerdictKind::kLoss, hop}, evidence, loss.periods.get_latest());
+  // Repair hides which calls the lost datagrams belonged to, so loss of the whole link affects all.
+  if (detail != nullptr && increment.inbound.lost > 0 &&
+      is_significant(evidence.count, kHopLossRatio)) {
+    neighbor.inbound_calls.copy_calls(detail->calls);
   }
+  judge_link_outage(now, hop, increment.inbound.sent > 0, neighbor);
+  neighbor.inbound_calls.remove_idle_calls(now);
+  neighbor.outbound_calls.remove_idle_calls(now);
+}
+
+void Attribution::judge_link_outage(TimePoint now, const PathHop& hop, bool has_input,
+                                    Neighbor& neighbor) {
+  if (neighbor.outage_detector.add_sample(
+          now, {neighbor.is_responsive, has_input, delay_meter_.follows_stall(now)})) {
+    neighbor.interrupted_calls.clear();
+    neighbor.inbound_calls.copy_calls(neighbor.interrupted_calls);
+    neighbor.outbound_calls.copy_calls(neighbor.interrupted_calls);
+  }
+  const auto outage = neighbor.outage_detector.get_outage(now);
+  if (!outage) return;
+  // The neighbor judges the other direction.
+  if (outage->is_outbound_only) return;
+  neighbor.meter.discard_pending_loss();
+  if (outage->follows_own_stall && now - outage->start_time < kReconnectTimeout) return;
+  VerdictDetail* detail =
+      verdicts_.extend_episode(now, {VerdictKind::kUnreachable, hop}, {outage->start_time, now});
+  if (!outage->follows_own_stall) detail->calls.merge(neighbor.interrupted_calls);
 }
 
 void Attribution::sample_client(TimePoint now, const Hop& hop,
@@ -141,25 +197,43 @@ void Attribution::sample_client(TimePoint now, const Hop& hop,
        count_recent_send_failures(now)});
   // Total silence is an outage of unknown location, not evidence against the home link.
   if (!is_responsive && increment.inbound.sent == 0) client->meter.discard_pending_loss();
-  client->congestion.add(now, increment.outbound.sent + increment.queue_drop_count,
-                         is_responsive ? increment.queue_drop_count : 0);
+  const LossCount congestion{increment.outbound.sent + increment.queue_drop_count,
+                             is_responsive ? increment.queue_drop_count : 0};
+  client->congestion.raw.add(now, congestion.sent, congestion.lost);
+  client->congestion.periods.add_sample(now, congestion, {});
   counters.drop_counts[to_integer(DropReason::kDownlinkCongestion)] += increment.queue_drop_count;
   counters.uplink_total += increment.inbound;
   counters.downlink_total += increment.outbound;
-  record_overflow_loss(now, client->meter);
+  record_overflow_loss(now, client->meter, increment);
 
-  const auto evaluate_home_link = [&](VerdictKind kind, HopType type, const LossWindow& window) {
-    VerdictDetail* detail = evaluate_hop(now, {kind, {type, relay_, hop}}, {window.get_sum(now)});
+  const auto name_client = [&](VerdictDetail* detail) {
     if (detail == nullptr) return;
     detail->client_address = address;
-    detail->calls = {hop.call};
+    detail->calls.insert(hop.call);
+  };
+  const auto evaluate_home_link = [&](VerdictKind kind, HopType type, const LinkLoss& loss) {
+    if (loss.raw.get_loss_age(now) >= kWindowSeconds * 1s) return;
+    name_client(evaluate_hop(now, {kind, {type, relay_, hop}}, get_window_evidence(now, loss),
+                             loss.periods.get_latest()));
   };
   evaluate_home_link(VerdictKind::kLoss, HopType::kUplink, client->meter.get_inbound());
   evaluate_home_link(VerdictKind::kLoss, HopType::kDownlink, client->meter.get_outbound());
   evaluate_home_link(VerdictKind::kCongestion, HopType::kDownlink, client->congestion);
+
+  if (client->outage_detector.add_sample(
+          now, {is_responsive, increment.inbound.sent > 0, delay_meter_.follows_stall(now)})) {
+    client->is_call_interrupted = calls_.has_call(hop.call);
+  }
+  const auto outage = client->outage_detector.get_outage(now);
+  if (!outage || outage->follows_own_stall || !client->is_call_interrupted) return;
+  const HopType type = outage->is_outbound_only ? HopType::kDownlink : HopType::kUplink;
+  name_client(verdicts_.extend_episode(now, {VerdictKind::kUnreachable, {type, relay_, hop}},
+                                       {outage->start_time, now}));
 }
 
-void Attribution::record_overflow_loss(TimePoint now, const LinkMeter& meter) {
+void Attribution::record_overflow_loss(TimePoint now, const LinkMeter& meter,
+                                       const LinkIncrement& increment) {
+  round_overflow_loss_count_ += increment.overflow_loss_count;
   const LossCount overflow_loss = meter.get_overflow_loss().get_sum(now);
   overflow_loss_count_ += overflow_loss.lost;
   has_significant_overflow_loss_ |= is_significant(overflow_loss, kHopLossRatio);
@@ -173,11 +247,23 @@ void Attribution::remove_link(const Hop& hop) {
   }
 }
 
-void Attribution::finish_round(TimePoint now, const RelayCounters& counters) {
+void Attribution::finish_round(TimePoint now, const RelayCounters& counters, Duration max_delay) {
   update_drop_windows(now, counters);
+  judge_relay_loss(now, counters);
+  judge_relay_delay(now, max_delay);
+  round_drop_counts_ = {};
+  round_overflow_loss_count_ = 0;
+  calls_.remove_idle_calls(now);
+  verdicts_.end_idle_episodes(now);
+}
+
+void Attribution::judge_relay_loss(TimePoint now, const RelayCounters& counters) {
   const uint64_t received_count = counters.received_record_count;
-  received_window_.add(now,
-                       received_count - std::exchange(previous_received_count_, received_count), 0);
+  const uint64_t round_read_count =
+      received_count - std::exchange(previous_received_count_, received_count);
+  received_window_.add(now, round_read_count, 0);
+  relay_loss_periods_.add_sample(
+      now, count_relay_loss(round_read_count, round_overflow_loss_count_, round_drop_counts_), {});
 
   Evidence evidence{.overflow_loss_count = std::exchange(overflow_loss_count_, 0),
                     .worst_stream = worst_relay_stream_.get_loss(now)};
@@ -187,43 +273,58 @@ void Attribution::finish_round(TimePoint now, const RelayCounters& counters) {
   }
   const uint64_t batch_count = evidence.drop_counts[to_integer(DropReason::kClientSocketOverflow)] +
                                evidence.drop_counts[to_integer(DropReason::kPeerSocketOverflow)];
-  // The kernel's count of batches and the links' count of datagrams describe the same drops.
-  const uint64_t unread_count = std::max(batch_count, evidence.overflow_loss_count);
   const uint64_t read_count = received_window_.get_sum(now).sent;
-  evidence.count = {read_count + unread_count, drop_count - batch_count + unread_count};
+  evidence.count = count_relay_loss(read_count, evidence.overflow_loss_count, evidence.drop_counts);
 
   const VerdictKey key{VerdictKind::kLoss, {HopType::kRelay, relay_}};
   if (std::exchange(has_significant_overflow_loss_, false) && batch_count > 0) {
-    raise_verdict(now, key, evidence);
+    VerdictDetail* detail = raise_verdict(now, key, evidence, relay_loss_periods_.get_latest());
+    // The kernel drops the datagrams of any call.
+    if (round_overflow_loss_count_ > 0) calls_.copy_calls(detail->calls);
   } else if (drop_count > 0 && read_count > 0) {
-    evaluate_hop(now, key, evidence);
+    evaluate_hop(now, key, evidence, relay_loss_periods_.get_latest());
   }
-  verdicts_.end_idle_episodes(now);
+}
+
+void Attribution::judge_relay_delay(TimePoint now, Duration max_delay) {
+  const std::optional<DelayMeter::Slowdown> slowdown = delay_meter_.finish_round(now, max_delay);
+  if (!slowdown) return;
+  VerdictDetail* detail =
+      verdicts_.extend_episode(now, {VerdictKind::kSlow, {HopType::kRelay, relay_}},
+                               {slowdown->time - slowdown->delay, slowdown->time});
+  detail->max_delay = std::max(detail->max_delay, slowdown->delay);
+  if (slowdown->time == now) calls_.copy_calls(detail->calls);
 }
 
 void Attribution::add_affected_call(const PathHop& hop, const StreamLoss& loss) {
   if (loss.count.lost == 0) return;
-  VerdictDetail* detail = verdicts_.find_active({VerdictKind::kLoss, hop});
-  if (detail != nullptr && detail->calls.size() < kMaxVerdictCallCount &&
-      std::ranges::count(detail->calls, loss.stream.call) == 0) {
-    detail->calls.push_back(loss.stream.call);
+  if (VerdictDetail* detail = verdicts_.find_active({VerdictKind::kLoss, hop})) {
+    insert_call(loss.stream.call, detail->calls);
   }
 }
 
 void Attribution::note_link_stream(TimePoint now, RelayId neighbor, const StreamLoss& loss) {
-  const auto entry = neighbors_.find(neighbor);
-  if (entry != neighbors_.end()) entry->second.worst_stream.add_loss(now, loss);
+  if (const auto entry = neighbors_.find(neighbor); entry != neighbors_.end()) {
+    entry->second.worst_stream.add_loss(now, loss);
+    entry->second.inbound_calls.add_call(now, loss.stream.call);
+  }
   add_affected_call({HopType::kRelayLink, relay_, Hop::for_relay(neighbor)}, loss);
 }
 
 void Attribution::note_relay_stream(TimePoint now, const StreamLoss& loss) {
   worst_relay_stream_.add_loss(now, loss);
+  calls_.add_call(now, loss.stream.call);
   add_affected_call({HopType::kRelay, relay_}, loss);
+}
+
+void Attribution::note_outbound_call(TimePoint now, RelayId neighbor, CallId call) {
+  const auto entry = neighbors_.find(neighbor);
+  if (entry != neighbors_.end()) entry->second.outbound_calls.add_call(now, call);
 }
 
 void Attribution::note_upstream_send_failure(TimePoint now, RelayId neighbor) {
   const auto entry = neighbors_.find(neighbor);
-  if (entry != neighbors_.end()) entry->second.send_failure_end_time = now + kStreamEvidenceTimeout;
+  if (entry != neighbors_.end()) entry->second.send_failure_end_time = now + kProbeEvidenceTimeout;
 }
 
 const LinkMeter& Attribution::get_meter(const Hop& hop) const {
@@ -236,12 +337,25 @@ const LinkMeter& Attribution::get_meter(const Hop& hop) const {
   return entry == neighbors_.end() ? kEmptyMeter : entry->second.meter;
 }
 
-LossCount Attribution::get_downlink_loss(TimePoint now, const Hop& client) const {
+HopMeasurement Attribution::measure_downlink(TimePoint now, const Hop& client) const {
+  HopMeasurement measurement{{HopType::kDownlink, relay_, client}};
   const auto entry = clients_.find(client);
-  if (entry == clients_.end()) return {};
-  LossCount count = entry->second->congestion.get_sum(now);
-  count.lost += entry->second->meter.get_outbound().get_sum(now).lost;
-  return count;
+  if (entry == clients_.end()) return measurement;
+  const LinkMeter& meter = entry->second->meter;
+  const LossCount congestion = entry->second->congestion.raw.get_sum(now);
+  measurement.count = {congestion.sent,
+                       congestion.lost + meter.get_outbound().raw.get_sum(now).lost};
+  measurement.residual = meter.get_outbound().residual.get_sum(now);
+  measurement.residual += {congestion.lost, congestion.lost};
+  measurement.delay = meter.get_rtt() / 2;
+  return measurement;
+}
+
+Duration Attribution::get_downlink_loss_age(TimePoint now, const Hop& client) const {
+  const Duration age = get_meter(client).get_outbound().residual.get_loss_age(now);
+  const auto entry = clients_.find(client);
+  return entry == clients_.end() ? age
+                                 : std::min(age, entry->second->congestion.raw.get_loss_age(now));
 }
 
 bool Attribution::is_link_avoided(RelayId neighbor) const {
@@ -256,8 +370,8 @@ std::vector<LinkSnapshot> Attribution::list_links(TimePoint now) const {
     links.push_back({.neighbor = relay,
                      .is_responsive = neighbor.is_responsive,
                      .rtt = neighbor.meter.get_rtt(),
-                     .inbound_window = neighbor.meter.get_inbound().get_sum(now),
-                     .outbound_window = neighbor.meter.get_outbound().get_sum(now),
+                     .inbound_window = neighbor.meter.get_inbound().raw.get_sum(now),
+                     .outbound_window = neighbor.meter.get_outbound().raw.get_sum(now),
                      .inbound_total = neighbor.inbound_total});
   }
   return links;

@@ -5,8 +5,11 @@
 #include <map>
 #include <memory>
 
+#include "telemetry/delay_meter.h"
 #include "telemetry/link_avoidance.h"
 #include "telemetry/link_meter.h"
+#include "telemetry/link_outage.h"
+#include "telemetry/recent_calls.h"
 #include "telemetry/snapshot.h"
 
 namespace listcast::telemetry {
@@ -22,24 +25,29 @@ class Attribution {
   void sample_link(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
                    bool is_responsive, const SocketAddress& peer_address, RelayCounters& counters);
   void remove_link(const Hop& hop);
-  // Judges the relay itself, and ends the verdicts that no longer hold.
-  void finish_round(TimePoint now, const RelayCounters& counters);
+  // Judges the relay itself, and ends the verdicts that no longer hold. `max_delay` is the longest
+  // that a packet waited in the relay during this round.
+  void finish_round(TimePoint now, const RelayCounters& counters, Duration max_delay);
 
   // Evidence from probes: one stream's loss on the link from `neighbor`, or inside this relay.
   void note_link_stream(TimePoint now, RelayId neighbor, const StreamLoss& loss);
   void note_relay_stream(TimePoint now, const StreamLoss& loss);
+  void note_outbound_call(TimePoint now, RelayId neighbor, CallId call);
   void note_upstream_send_failure(TimePoint now, RelayId neighbor);
 
   // Returns an empty meter for a hop that has not been sampled.
   const LinkMeter& get_meter(const Hop& hop) const;
   // Includes the records that the relay dropped to fit the downlink.
-  LossCount get_downlink_loss(TimePoint now, const Hop& client) const;
+  HopMeasurement measure_downlink(TimePoint now, const Hop& client) const;
+  // Returns the time since the downlink last lost a record for good.
+  Duration get_downlink_loss_age(TimePoint now, const Hop& client) const;
   // Whether the socket that receives from `hop` overflowed recently.
   bool is_overflowing(TimePoint now, const Hop& hop) const;
   uint64_t count_recent_send_failures(TimePoint now) const;
   bool is_neighbor(RelayId relay) const { return neighbors_.contains(relay); }
   bool is_link_avoided(RelayId neighbor) const;
 
+  void copy_calls(CallSet& calls) const { calls_.copy_calls(calls); }
   std::vector<LinkSnapshot> list_links(TimePoint now) const;
   std::vector<Verdict> list_verdicts(TimePoint now, TimePoint since) const {
     return verdicts_.list_episodes(now, since);
@@ -63,34 +71,51 @@ class Attribution {
     WorstStream worst_stream;
     LossCount inbound_total;
     bool is_responsive = false;
-    std::optional<TimePoint> last_responsive_time;
+    LinkOutageDetector outage_detector;
+    RecentCalls inbound_calls;
+    RecentCalls outbound_calls;
+    CallSet interrupted_calls;  // By the latest outage
+    RttBaseline rtt_baseline;
     TimePoint send_failure_end_time;
   };
 
   struct Client {
     LinkMeter meter;
-    LossWindow congestion;
+    LinkLoss congestion;
+    LinkOutageDetector outage_detector;
+    bool is_call_interrupted = false;  // By the latest outage
   };
 
   void sample_neighbor(TimePoint now, RelayId relay, const link::SessionStatistics& statistics,
                        bool is_responsive, RelayCounters& counters);
   void sample_client(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
                      bool is_responsive, const SocketAddress& address, RelayCounters& counters);
-  void record_overflow_loss(TimePoint now, const LinkMeter& meter);
+  void judge_link_outage(TimePoint now, const PathHop& hop, bool has_input, Neighbor& neighbor);
+  void judge_relay_loss(TimePoint now, const RelayCounters& counters);
+  void judge_relay_delay(TimePoint now, Duration max_delay);
+  void record_overflow_loss(TimePoint now, const LinkMeter& meter, const LinkIncrement& increment);
   void update_drop_windows(TimePoint now, const RelayCounters& counters);
   uint64_t count_recent_drops(TimePoint now, DropReason reason) const;
   // Raises or extends the verdict if `evidence` supports it, and returns it. Otherwise null.
-  VerdictDetail* evaluate_hop(TimePoint now, const VerdictKey& key, const Evidence& evidence);
-  VerdictDetail* raise_verdict(TimePoint now, const VerdictKey& key, const Evidence& evidence);
+  VerdictDetail* evaluate_hop(TimePoint now, const VerdictKey& key, const Evidence& evidence,
+                              const LossPeriod& loss);
+  VerdictDetail* raise_verdict(TimePoint now, const VerdictKey& key, const Evidence& evidence,
+                               const LossPeriod& loss);
   void add_affected_call(const PathHop& hop, const StreamLoss& loss);
 
   RelayId relay_;
   std::map<RelayId, Neighbor> neighbors_;
   absl::flat_hash_map<Hop, std::unique_ptr<Client>> clients_;
   EpisodeLog<VerdictKey, VerdictDetail> verdicts_;
+  RecentCalls calls_;
+  DelayMeter delay_meter_;
 
   std::array<LossWindow, kRelayFaultCount> drop_windows_;
   std::array<uint64_t, kRelayFaultCount> previous_drop_counts_{};
+  // This round's drops by reason, and the inbound datagrams that its socket overflow explains.
+  std::array<uint64_t, kRelayFaultCount> round_drop_counts_{};
+  uint64_t round_overflow_loss_count_ = 0;
+  LossPeriodTracker relay_loss_periods_;
   LossWindow received_window_;
   uint64_t previous_received_count_ = 0;
   WorstStream worst_relay_stream_;

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "base/time.h"
+#include "telemetry/types.h"
 
 namespace listcast::telemetry {
 
@@ -12,7 +12,8 @@ namespace listcast::telemetry {
 template <typename Key, typename Detail>
 struct Episode {
   Key key{};
-  TimePoint start_time;
+  // When the cause began and ended. Observations, which read windows, continue after its end.
+  Period period;
   TimePoint last_seen_time;
   bool is_active = true;
   Detail detail{};
@@ -30,13 +31,14 @@ class EpisodeLog {
         max_active_count_(max_active_count),
         max_ended_count_(max_ended_count) {}
 
-  // Starts or extends the episode. Returns null if it is new and the log is full.
-  Detail* extend_episode(TimePoint now, const Key& key) {
+  // Starts the episode, or extends it by `period`. Returns null if it is new and the log is full.
+  Detail* extend_episode(TimePoint now, const Key& key, const Period& period) {
     auto entry = active_.find(key);
     if (entry == active_.end()) {
       if (active_.size() >= max_active_count_) return nullptr;
-      entry = active_.emplace(key, Entry{.key = key, .start_time = now}).first;
+      entry = active_.emplace(key, Entry{.key = key, .period = period}).first;
     }
+    entry->second.period.include_period(period);
     entry->second.last_seen_time = now;
     return &entry->second.detail;
   }

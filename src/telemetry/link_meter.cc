@@ -8,22 +8,41 @@ namespace {
 // After a longer gap between samples the session was idle or the relay paused, and the time of any
 // loss is unknown.
 constexpr Duration kMaxSampleGap = 1500ms;
+// The link layer counts a record as lost at most this long after it counted the datagram.
+constexpr Duration kMaxResidualLossDelay = 3s;
 
 uint64_t subtract_saturating(uint64_t value, uint64_t subtrahend) {
   return value - std::min(value, subtrahend);
 }
 
-// Returns how far `lost_count` exceeds `baseline`, and raises the baseline to it.
-uint64_t advance_baseline(uint64_t lost_count, uint64_t& baseline) {
-  return subtract_saturating(lost_count, std::exchange(baseline, std::max(baseline, lost_count)));
-}
-
-uint64_t count_missing(const link::DirectionCounters& counters) {
-  return std::max(counters.lost_count,
-                  subtract_saturating(counters.expected_count, counters.received_count));
-}
-
 }  // namespace
+
+void LinkMeter::DirectionMeter::discard_gaps(const link::DirectionCounters& counters) {
+  baseline = std::max(counters.lost_count,
+                      subtract_saturating(counters.expected_count, counters.received_count));
+}
+
+LossCount LinkMeter::DirectionMeter::add_counters(TimePoint now, uint64_t sent_count,
+                                                  uint64_t allowance,
+                                                  const link::DirectionCounters& previous,
+                                                  const link::DirectionCounters& current) {
+  const uint64_t lost_count =
+      subtract_saturating(subtract_saturating(current.lost_count, baseline), allowance);
+  baseline = std::max(baseline, current.lost_count);
+  loss.raw.add(now, sent_count, lost_count);
+
+  LossCount residual{
+      subtract_saturating(current.expected_record_count, previous.expected_record_count)};
+  // Without datagram loss on the link, missing records are due to an outage or to a relay.
+  if (loss.raw.get_loss_age(now) <= kMaxResidualLossDelay) {
+    residual.lost = subtract_saturating(current.lost_record_count, previous.lost_record_count);
+  }
+  loss.residual.add(now, residual.sent, residual.lost);
+  // Loss settles about one sample late, so it belongs to the previous sample's datagrams.
+  loss.periods.add_sample(now - kSampleInterval,
+                          {std::exchange(previous_sent_count, sent_count), lost_count}, residual);
+  return {sent_count, lost_count};
+}
 
 LinkIncrement LinkMeter::add_sample(TimePoint now, const link::SessionStatistics& statistics,
                                     const LossAllowance& allowance) {
@@ -32,32 +51,28 @@ LinkIncrement LinkMeter::add_sample(TimePoint now, const link::SessionStatistics
   const bool is_comparable =
       previous_time && now - *previous_time <= kMaxSampleGap && statistics.epoch == previous.epoch;
   if (!is_comparable || discarding_sample_count_ > 0) {
-    inbound_baseline_ = count_missing(statistics.inbound);
-    outbound_baseline_ = count_missing(statistics.outbound);
+    inbound_.discard_gaps(statistics.inbound);
+    outbound_.discard_gaps(statistics.outbound);
   }
   if (!is_comparable) return {};
 
   LinkIncrement increment;
   increment.queue_drop_count =
       subtract_saturating(statistics.dropped_record_count, previous.dropped_record_count);
-  increment.inbound.sent =
-      subtract_saturating(statistics.inbound.expected_count, previous.inbound.expected_count);
-  increment.inbound.lost = subtract_saturating(
-      advance_baseline(statistics.inbound.lost_count, inbound_baseline_), allowance.inbound_count);
-  increment.outbound.sent =
-      subtract_saturating(statistics.sent_datagram_count, previous.sent_datagram_count);
-  increment.outbound.lost = subtract_saturating(
-      advance_baseline(std::min(statistics.outbound.lost_count, statistics.sent_datagram_count),
-                       outbound_baseline_),
-      allowance.outbound_count);
+  increment.inbound = inbound_.add_counters(
+      now, subtract_saturating(statistics.inbound.expected_count, previous.inbound.expected_count),
+      allowance.inbound_count, previous.inbound, statistics.inbound);
+  link::DirectionCounters outbound = statistics.outbound;
+  outbound.lost_count = std::min(outbound.lost_count, statistics.sent_datagram_count);
+  increment.outbound = outbound_.add_counters(
+      now, subtract_saturating(statistics.sent_datagram_count, previous.sent_datagram_count),
+      allowance.outbound_count, previous.outbound, outbound);
   if (increment.inbound.sent > 0 && discarding_sample_count_ > 0) --discarding_sample_count_;
 
-  inbound_.add(now, increment.inbound.sent, increment.inbound.lost);
-  outbound_.add(now, increment.outbound.sent, increment.outbound.lost);
-  overflow_loss_.add(
-      now, increment.inbound.sent,
+  increment.overflow_loss_count =
       std::min(allowance.inbound_count,
-               subtract_saturating(statistics.inbound.lost_count, previous.inbound.lost_count)));
+               subtract_saturating(statistics.inbound.lost_count, previous.inbound.lost_count));
+  overflow_loss_.add(now, increment.inbound.sent, increment.overflow_loss_count);
   return increment;
 }
 

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "link/types.h"
-#include "telemetry/loss_window.h"
+#include "telemetry/loss_period.h"
 
 namespace listcast::telemetry {
 
@@ -18,6 +18,15 @@ struct LinkIncrement {
   LossCount inbound;
   LossCount outbound;
   uint64_t queue_drop_count = 0;
+  // Missing inbound datagrams that were within the allowance.
+  uint64_t overflow_loss_count = 0;
+};
+
+// The loss of one direction of a link.
+struct LinkLoss {
+  LossWindow raw;       // Datagrams
+  LossWindow residual;  // Records
+  LossPeriodTracker periods;
 };
 
 // Turns a session's cumulative datagram counters into loss windows. Counters that restart, or that
@@ -31,22 +40,32 @@ class LinkMeter {
   // time both ends have seen the gaps of an outage.
   void discard_pending_loss() { discarding_sample_count_ = 2; }
 
-  const LossWindow& get_inbound() const { return inbound_; }
-  const LossWindow& get_outbound() const { return outbound_; }
+  const LinkLoss& get_inbound() const { return inbound_.loss; }
+  const LinkLoss& get_outbound() const { return outbound_.loss; }
   // Inbound datagrams that are missing but were within the allowance.
   const LossWindow& get_overflow_loss() const { return overflow_loss_; }
   uint32_t get_epoch() const { return previous_.epoch; }
   Duration get_rtt() const { return previous_.smoothed_rtt; }
 
  private:
+  struct DirectionMeter {
+    void discard_gaps(const link::DirectionCounters& counters);
+    // Adds `sent_count` datagrams and the new loss beyond `allowance`, and returns them.
+    LossCount add_counters(TimePoint now, uint64_t sent_count, uint64_t allowance,
+                           const link::DirectionCounters& previous,
+                           const link::DirectionCounters& current);
+
+    // Settled loss counts only above this value.
+    uint64_t baseline = 0;
+    uint64_t previous_sent_count = 0;
+    LinkLoss loss;
+  };
+
   link::SessionStatistics previous_;
   std::optional<TimePoint> sample_time_;
   int discarding_sample_count_ = 0;
-  // Settled loss counts only above these values.
-  uint64_t inbound_baseline_ = 0;
-  uint64_t outbound_baseline_ = 0;
-  LossWindow inbound_;
-  LossWindow outbound_;
+  DirectionMeter inbound_;
+  DirectionMeter outbound_;
   LossWindow overflow_loss_;
 };
 

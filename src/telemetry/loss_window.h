@@ -15,6 +15,11 @@ inline constexpr int64_t kWindowSeconds = 12;
 // five lossy hops loses this many.
 inline constexpr uint64_t kMinLostCount = 2;
 
+// If five hops together lose over 1%, one of them loses this much.
+inline constexpr double kHopLossRatio = 0.002;
+// A verdict lasts until the loss falls below this.
+inline constexpr double kSporadicLossRatio = kHopLossRatio / 2;
+
 // Whether `count` shows loss of at least `min_ratio` that is not noise.
 inline bool is_significant(const LossCount& count, double min_ratio) {
   return count.lost >= kMinLostCount && count.get_ratio() >= min_ratio;
@@ -32,6 +37,12 @@ class LossWindow {
     Bucket& bucket = buckets_[second % kWindowSeconds];
     bucket.sent = add_saturating(bucket.sent, sent_count);
     bucket.lost = add_saturating(bucket.lost, lost_count);
+    if (lost_count > 0) last_loss_time_ = now;
+  }
+
+  // Returns the time since loss was last added, at most the length of the window.
+  Duration get_loss_age(TimePoint now) const {
+    return now - std::max(last_loss_time_, now - kWindowSeconds * 1s);
   }
 
   // Returns the sum of the newest `second_count` buckets, the current partial one included.
@@ -58,6 +69,7 @@ class LossWindow {
 
   std::array<Bucket, kWindowSeconds> buckets_{};
   int64_t newest_second_ = 0;
+  TimePoint last_loss_time_ = TimePoint::min();
 };
 
 }  // namespace listcast::telemetry

@@ -6,6 +6,7 @@ namespace {
 constexpr uint8_t kCountedFlag = 1;
 constexpr uint8_t kSendFailureFlag = 2;
 constexpr Duration kDelayUnit = 50us;
+constexpr Duration kAgeUnit = 100ms;
 
 void write_loss_count(ByteWriter& writer, const LossCount& count) {
   writer.write(static_cast<uint32_t>(std::min<uint64_t>(count.sent, UINT32_MAX)));
@@ -31,6 +32,9 @@ ByteView encode_probe(const BranchCounters& branch, std::span<const ProbeBlock> 
     writer.write(
         static_cast<uint16_t>(std::clamp<int64_t>(block.link_delay / kDelayUnit, 0, UINT16_MAX)));
     write_loss_count(writer, block.inside_relay);
+    write_loss_count(writer, block.link_residual);
+    writer.write(
+        static_cast<uint8_t>(std::clamp<int64_t>(block.loss_age / kAgeUnit, 0, UINT8_MAX)));
   }
   return writer.get_written();
 }
@@ -48,7 +52,9 @@ std::optional<ProbePayload> parse_probe(ByteView payload) {
     probe.blocks[probe.block_count++] = {.relay = reader.read<RelayId>(),
                                          .link = read_loss_count(reader),
                                          .link_delay = reader.read<uint16_t>() * kDelayUnit,
-                                         .inside_relay = read_loss_count(reader)};
+                                         .inside_relay = read_loss_count(reader),
+                                         .link_residual = read_loss_count(reader),
+                                         .loss_age = reader.read<uint8_t>() * kAgeUnit};
   } while (reader.get_remaining_size() > 0);
   if (!reader.is_valid()) return std::nullopt;
   return probe;

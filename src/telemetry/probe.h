@@ -21,10 +21,14 @@ constexpr Duration get_probe_interval(bool is_video) {
 // What one relay measured for the stream over the loss window.
 struct ProbeBlock {
   RelayId relay{};
-  // The link into the relay: the stream's packets, or all datagrams for a client's uplink.
+  // The link into the relay: all its datagrams, before repair.
   LossCount link;
   Duration link_delay{};  // Half the round-trip time
   LossCount inside_relay;
+  // That link after repair: the stream's packets, or all records for a client's uplink.
+  LossCount link_residual;
+  // The time since link_residual or inside_relay last counted a loss.
+  Duration loss_age{};
 
   friend bool operator==(const ProbeBlock&, const ProbeBlock&) = default;
 };
@@ -42,7 +46,7 @@ struct BranchCounters {
 };
 
 inline constexpr size_t kMaxProbeBlockCount = 8;
-inline constexpr size_t kMaxProbeSize = 7 + 20 * kMaxProbeBlockCount;
+inline constexpr size_t kMaxProbeSize = 7 + 29 * kMaxProbeBlockCount;
 using ProbeBuffer = std::array<uint8_t, kMaxProbeSize>;
 
 struct ProbePayload {

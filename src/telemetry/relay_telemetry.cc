@@ -1,5 +1,7 @@
 #include "telemetry/relay_telemetry.h"
 
+#include <utility>
+
 namespace listcast::telemetry {
 namespace {
 
@@ -62,10 +64,14 @@ ProbeBlock RelayTelemetry::measure_stream(const ReceivedProbe& probe, const Hop&
                      attribution_.is_overflowing(now, from));
   }
 
-  ProbeBlock block{.relay = options_.relay,
-                   .link = meter.get_inbound().get_sum(now),
-                   .link_delay = meter.get_rtt() / 2,
-                   .inside_relay = path.inside_relay.get_sum(now)};
+  const LossWindow& residual = from.is_client() ? meter.get_inbound().residual : path.link;
+  ProbeBlock block{
+      .relay = options_.relay,
+      .link = meter.get_inbound().raw.get_sum(now),
+      .link_delay = meter.get_rtt() / 2,
+      .inside_relay = path.inside_relay.get_sum(now),
+      .link_residual = residual.get_sum(now),
+      .loss_age = std::min(residual.get_loss_age(now), path.inside_relay.get_loss_age(now))};
   if (from.is_client()) {
     // Without a stream count from a trusted upstream, the stream's share of the attachment's
     // overflow loss stands in for its own.
@@ -76,16 +82,15 @@ ProbeBlock RelayTelemetry::measure_stream(const ReceivedProbe& probe, const Hop&
   } else {
     // Stream counts also miss packets that were reordered or dropped in the upstream queue, so they
     // count against the link only while its datagram counters show drops.
-    const bool has_link_loss = block.link.lost > 0;
-    block.link = path.link.get_sum(now);
-    if (!has_link_loss) block.link.lost = 0;
-    attribution_.note_link_stream(now, from.relay, {probe.stream, block.link});
+    if (block.link.lost == 0) block.link_residual.lost = 0;
+    attribution_.note_link_stream(now, from.relay, {probe.stream, block.link_residual});
   }
   attribution_.note_relay_stream(now, {probe.stream, block.inside_relay});
   return block;
 }
 
 ByteView RelayTelemetry::extend_probe(const ReceivedProbe& probe, RelayId to) {
+  attribution_.note_outbound_call(probe.time, to, probe.stream.call);
   BranchCounters branch{.has_send_failures =
                             attribution_.count_recent_send_failures(probe.time) > 0};
   if (probe.counters != nullptr) {
@@ -103,14 +108,12 @@ RelayTelemetry::PathHops RelayTelemetry::list_path_hops(TimePoint now, const Str
   Hop upstream = Hop::for_client(stream.call, stream.sender);
   for (const ProbeBlock& block : path.blocks) {
     const HopType type = hops.empty() ? HopType::kUplink : HopType::kRelayLink;
-    hops.push_back({{type, block.relay, upstream}, block.link, block.link_delay});
-    hops.push_back({{HopType::kRelay, block.relay}, block.inside_relay});
+    hops.push_back(
+        {{type, block.relay, upstream}, block.link, block.link_residual, block.link_delay});
+    hops.push_back({{HopType::kRelay, block.relay}, block.inside_relay, block.inside_relay});
     upstream = Hop::for_relay(block.relay);
   }
-  const Hop client = Hop::for_client(stream.call, receiver);
-  hops.push_back({{HopType::kDownlink, options_.relay, client},
-                  attribution_.get_downlink_loss(now, client),
-                  attribution_.get_meter(client).get_rtt() / 2});
+  hops.push_back(attribution_.measure_downlink(now, Hop::for_client(stream.call, receiver)));
   return hops;
 }
 
@@ -119,12 +122,17 @@ void RelayTelemetry::consume_probe(const ReceivedProbe& probe, MemberId receiver
   probe.path->receivers.push_back(receiver);
 
   const PathHops hops = list_path_hops(probe.time, probe.stream, *probe.path, receiver);
-  const double loss_ratio = compute_path_loss_ratio(hops);
+  const double loss_ratio = compute_path_loss_ratio(hops, &HopMeasurement::residual);
   uint64_t lost_count = 0;
-  for (const HopMeasurement& hop : hops) lost_count += hop.count.lost;
+  for (const HopMeasurement& hop : hops) lost_count += hop.residual.lost;
   if (loss_ratio < kDegradedLossRatio || lost_count < kMinLostCount) return;
 
-  DegradationDetail* detail = degradations_.extend_episode(probe.time, hops.back().hop.peer);
+  const Hop& client = hops.back().hop.peer;
+  Duration loss_age = attribution_.get_downlink_loss_age(probe.time, client);
+  for (const ProbeBlock& block : probe.path->blocks) loss_age = std::min(loss_age, block.loss_age);
+  const TimePoint loss_time = probe.time - loss_age;
+  DegradationDetail* detail =
+      degradations_.extend_episode(probe.time, client, {loss_time, loss_time});
   if (detail == nullptr) return;
   if (detail->senders.size() < kMaxCallSize &&
       std::ranges::count(detail->senders, probe.stream.sender) == 0) {
@@ -132,11 +140,11 @@ void RelayTelemetry::consume_probe(const ReceivedProbe& probe, MemberId receiver
   }
   if (loss_ratio <= detail->loss_ratio) return;
   const HopMeasurement& worst = *std::ranges::max_element(
-      hops, {}, [](const HopMeasurement& hop) { return hop.count.get_ratio(); });
+      hops, {}, [](const HopMeasurement& hop) { return hop.residual.get_ratio(); });
   detail->stream = probe.stream;
   detail->loss_ratio = loss_ratio;
   detail->worst_hop = worst.hop;
-  detail->worst_hop_count = worst.count;
+  detail->worst_hop_count = worst.residual;
 }
 
 void RelayTelemetry::sample_link(TimePoint now, const Hop& hop,
@@ -151,14 +159,15 @@ void RelayTelemetry::record_failover(TimePoint now, CallId call, RelayId primary
   if (!options_.is_enabled) return;
   // A client may list any relay id, so only neighbors start an episode.
   if (primary != options_.relay && !attribution_.is_neighbor(primary)) return;
-  if (FailoverDetail* detail = failovers_.extend_episode(now, {call, primary, backup})) {
+  if (FailoverDetail* detail =
+          failovers_.extend_episode(now, {call, primary, backup}, {now, now})) {
     ++detail->packet_count;
   }
 }
 
 void RelayTelemetry::handle_timeout(TimePoint now) {
   if (!options_.is_enabled) return;
-  attribution_.finish_round(now, counters_);
+  attribution_.finish_round(now, counters_, std::exchange(max_delay_, {}));
   degradations_.end_idle_episodes(now);
   failovers_.end_idle_episodes(now);
   if (now < next_sweep_time_) return;

@@ -12,10 +12,6 @@
 
 namespace listcast::telemetry {
 
-// The period of the relay's sampling round: count_dropped for its sockets, then sample_link for
-// every neighbor and every active client, then handle_timeout.
-inline constexpr Duration kSampleInterval = 500ms;
-
 struct TelemetryOptions {
   RelayId relay{};
   // Off keeps only relay and link totals: no stream counters, probes, verdicts or link avoidance.
@@ -102,6 +98,10 @@ class RelayTelemetry {
   // rewritten to, or kNoRelay if it was dropped. Call it for every such entry.
   void record_failover(TimePoint now, CallId call, RelayId primary, RelayId backup);
 
+  // Reports how long a packet waited in this relay, apart from the time that it was held on
+  // purpose.
+  void note_delay(Duration delay) { max_delay_ = std::max(max_delay_, delay); }
+
   // Ends a sampling round.
   void handle_timeout(TimePoint now);
 
@@ -114,6 +114,8 @@ class RelayTelemetry {
   std::vector<Verdict> list_verdicts(TimePoint now, TimePoint since = kNever) const {
     return options_.is_enabled ? attribution_.list_verdicts(now, since) : std::vector<Verdict>();
   }
+  // Adds the calls whose media crosses this relay to `calls`.
+  void copy_calls(CallSet& calls) const { attribution_.copy_calls(calls); }
   // Returns the paths of the call's flows that leave the overlay at this relay.
   std::vector<Trace> list_traces(TimePoint now, CallId call) const;
 
@@ -131,6 +133,7 @@ class RelayTelemetry {
   StreamTable streams_;
   absl::flat_hash_map<std::pair<StreamId, RelayId>, std::unique_ptr<StreamPath>> paths_;
   TimePoint next_sweep_time_;
+  Duration max_delay_{};  // In this sampling round
   Attribution attribution_;
   EpisodeLog<Hop, DegradationDetail> degradations_;
   EpisodeLog<FailoverKey, FailoverDetail> failovers_;

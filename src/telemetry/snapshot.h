@@ -1,6 +1,8 @@
 // Copies of one relay worker's telemetry, which other threads may read.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <optional>
 #include <vector>
 
@@ -15,9 +17,11 @@ struct StreamLoss {
   LossCount count;
 };
 
-// A hop's own counters over the loss window.
+// A hop's own counters.
 struct Evidence {
-  LossCount count;
+  LossCount count;  // Before repair
+  // For a link: the records that were still missing after repair.
+  LossCount residual;
   // For a relay: its drops by DropReason, and the inbound datagrams missing while it overflowed.
   std::array<uint64_t, kRelayFaultCount> drop_counts{};
   uint64_t overflow_loss_count = 0;
@@ -32,17 +36,27 @@ struct VerdictKey {
   friend auto operator<=>(const VerdictKey&, const VerdictKey&) = default;
 };
 
-inline constexpr size_t kMaxVerdictCallCount = 32;
+// Over ten times the calls of a busy relay.
+inline constexpr size_t kMaxListedCallCount = 8192;
+
+using CallSet = absl::btree_set<CallId>;
+
+inline void insert_call(CallId call, CallSet& calls) {
+  if (calls.size() < kMaxListedCallCount) calls.insert(call);
+}
 
 struct VerdictDetail {
-  Evidence current;
+  Evidence current;              // The loss window
   Evidence peak;                 // The window with the most lost packets
+  Evidence total;                // The verdict's whole period
+  Duration max_delay{};          // For kSlow
   SocketAddress client_address;  // For an uplink or a downlink
-  std::vector<CallId> calls;     // The first kMaxVerdictCallCount that lost packets here
+  CallSet calls;
 };
 using Verdict = Episode<VerdictKey, VerdictDetail>;
 
-// The worst moment of the worst flow to one receiver, whose attachment is the episode's key.
+// The worst moment of the worst flow to one receiver, whose attachment is the episode's key. Its
+// loss is what remained after repair.
 struct DegradationDetail {
   StreamId stream;
   double loss_ratio = 0;  // Over the whole path
@@ -67,7 +81,8 @@ using Failover = Episode<FailoverKey, FailoverDetail>;
 
 struct HopMeasurement {
   PathHop hop;
-  LossCount count;
+  LossCount count;     // Before repair
+  LossCount residual;  // After repair
   Duration delay{};
 };
 
@@ -79,10 +94,10 @@ struct Trace {
   std::vector<HopMeasurement> hops;
 };
 
-// Returns the share of packets that `hops` lose together.
-inline double compute_path_loss_ratio(const auto& hops) {
+// Returns the share of packets that `hops` lose together, by the field `count` of each.
+inline double compute_path_loss_ratio(const auto& hops, LossCount HopMeasurement::*count) {
   double delivery_ratio = 1;
-  for (const HopMeasurement& hop : hops) delivery_ratio *= 1 - hop.count.get_ratio();
+  for (const HopMeasurement& hop : hops) delivery_ratio *= 1 - (hop.*count).get_ratio();
   return 1 - delivery_ratio;
 }
 

@@ -36,6 +36,7 @@ void merge_link(const LinkSnapshot& link, std::vector<LinkSnapshot>& links) {
 
 void merge_evidence(const Evidence& evidence, Evidence& total) {
   total.count += evidence.count;
+  total.residual += evidence.residual;
   add_counts(evidence.drop_counts, total.drop_counts);
   total.overflow_loss_count += evidence.overflow_loss_count;
   const auto get_ratio = [](const std::optional<StreamLoss>& loss) {
@@ -53,11 +54,13 @@ void merge_verdict(const Verdict& verdict, std::vector<Verdict>& verdicts) {
   const auto total = std::ranges::find_if(
       verdicts, [&](const Verdict& other) { return other.is_active && other.key == verdict.key; });
   if (total == verdicts.end()) return verdicts.push_back(verdict);
-  total->start_time = std::min(total->start_time, verdict.start_time);
+  total->period.include_period(verdict.period);
   total->last_seen_time = std::max(total->last_seen_time, verdict.last_seen_time);
   merge_evidence(verdict.detail.current, total->detail.current);
   merge_evidence(verdict.detail.peak, total->detail.peak);
-  std::ranges::copy(verdict.detail.calls, std::back_inserter(total->detail.calls));
+  merge_evidence(verdict.detail.total, total->detail.total);
+  total->detail.max_delay = std::max(total->detail.max_delay, verdict.detail.max_delay);
+  for (const CallId call : verdict.detail.calls) insert_call(call, total->detail.calls);
 }
 
 }  // namespace

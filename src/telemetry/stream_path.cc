@@ -16,14 +16,14 @@ void StreamPath::add_reading(TimePoint now, const ProbeReading& reading,
   if (!reading.upstream.is_counted || !before->upstream.is_counted || sent_count < 0 ||
       reading.upstream.generation != before->upstream.generation ||
       reading.link_epoch != before->link_epoch) {
-    early_packet_count = 0;
+    pending_packet_count = 0;
     return;
   }
-  const uint32_t arrived_count =
-      reading.link_received_count - before->link_received_count + early_packet_count;
-  const uint32_t matched_count = std::min<uint32_t>(sent_count, arrived_count);
-  early_packet_count = arrived_count - matched_count;
-  const uint32_t lost_count = sent_count - matched_count;
+  const int64_t missing_count =
+      int64_t{sent_count} - (reading.link_received_count - before->link_received_count);
+  const int64_t lost_count =
+      std::max<int64_t>(0, pending_packet_count + std::min<int64_t>(0, missing_count));
+  pending_packet_count += missing_count - lost_count;
   link.add(now, sent_count, is_relay_overflowing ? 0 : lost_count);
   if (is_relay_overflowing) inside_relay.add(now, lost_count, lost_count);
 }

@@ -28,9 +28,11 @@ struct StreamPath {
 
   TimePoint probe_time;
   std::optional<ProbeReading> previous;
-  // Packets that overtook the previous probe. They offset later loss, so reordering cancels out.
-  uint32_t early_packet_count = 0;
-  LossWindow link;
+  // Packets that were sent before the latest probe and have not arrived. They are lost only if they
+  // are still missing at the next, so repair and reordering cancel out. Negative if packets
+  // overtook the probe.
+  int64_t pending_packet_count = 0;
+  LossWindow link;  // After repair
   LossWindow inside_relay;
   // The latest probe: its blocks, this relay's last, and the local receivers that it listed.
   absl::InlinedVector<ProbeBlock, 2> blocks;

@@ -7,8 +7,23 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/time.h"
 
 namespace listcast::telemetry {
+
+// The period of the relay's sampling round: count_dropped for its sockets, then sample_link for
+// every neighbor and every active client, then handle_timeout.
+inline constexpr Duration kSampleInterval = 500ms;
+
+struct Period {
+  TimePoint start;
+  TimePoint end;
+
+  void include_period(const Period& other) {
+    start = std::min(start, other.start);
+    end = std::max(end, other.end);
+  }
+};
 
 // The other end of one of a relay's sessions: a neighbor relay or a client attachment.
 struct Hop {
@@ -115,14 +130,16 @@ struct PathHop {
 };
 
 enum class VerdictKind : uint8_t {
-  // The hop's own counters show drops.
+  // The hop's own counters show drops, whether or not they were repaired.
   kLoss,
   // The relay drops video that does not fit the rate that the client asked for. Not blame.
   kCongestion,
   // The link or relay does not answer. Not blame.
   kUnreachable,
+  // The relay delays packets. Not blame.
+  kSlow,
 };
-inline constexpr std::array<std::string_view, 3> kVerdictKindNames = {"loss", "congestion",
-                                                                      "unreachable"};
+inline constexpr std::array<std::string_view, 4> kVerdictKindNames = {"loss", "congestion",
+                                                                      "unreachable", "slow"};
 
 }  // namespace listcast::telemetry

@@ -209,7 +209,7 @@ def test_history_outlives_the_call_the_relay_and_the_monitor(cluster, deployment
     def list_events(*options):
         return cluster.run_json("call", "history", CALL, *options)["events"]
 
-    wait_until(lambda: {"loss", "degraded"} <= {event["kind"] for event in list_events()})
+    wait_until(lambda: "loss" in {event["kind"] for event in list_events()})
     cluster.stop_node(DESTINATION, signal.SIGKILL)
     wait_until(lambda: {"type": "relay", "relay": DESTINATION} in
                [event["hop"] for event in list_events() if event["kind"] == "failover"])
@@ -224,7 +224,7 @@ def test_history_outlives_the_call_the_relay_and_the_monitor(cluster, deployment
     events = [event for event in list_events("--at", time.strftime("%H:%M"))
               if event["hop"] == LOSSY_HOP]
     assert [event["kind"] for event in events if "flow" not in event] == ["loss"]
-    assert "m0 to m1" in cluster.run_command("call", "history", CALL, "--since=1h").stdout
+    assert "% after repair" in cluster.run_command("call", "history", CALL, "--since=1h").stdout
     assert list_events("--until=1h") == []
     wait_until(lambda: [(verdict["kind"], verdict["hop"]) for verdict in
                         cluster.run_json("loss", "list")["verdicts"] if verdict["kind"] != "loss"]

@@ -20,7 +20,9 @@ function createBranches(paths, index) {
     const [link, relay] = branchPaths[0].slice(index);
     const edge = createElement('span',
         {className: isLossy(link) ? 'edge loss' : 'edge', title: formatLoss(link)},
-        `${formatPercent(link.loss_percent)} · ${link.delay_ms.toFixed(1)} ms`);
+        formatPercent(link.loss_percent),
+        link.lost > 0 ? ` (${formatPercent(link.residual.loss_percent)} after repair)` : null,
+        ` · ${link.delay_ms.toFixed(1)} ms`);
     return createElement('li', {}, edge, relay ?
         [createNode(createRelayLink(relay.hop.relay), relay), createBranches(branchPaths, index + 2)] :
         createNode(link.hop.identity));
@@ -42,12 +44,15 @@ function createTrees({flows, relay_errors: relayErrors}) {
 }
 
 export async function renderCall(fetchJson, {name}) {
-  const [trace, {events}] = await Promise.all([
+  const [trace, history] = await Promise.all([
     fetchJson('traces', {call: name}).catch((error) => error),
-    fetchJson('history', {call: name, limit: 100})]);
+    fetchJson('history', {call: name, limit: 100}).catch((error) => error)]);
+  const heading = createElement('h1', {}, `Call ${name}`);
+  if (history.status === 404) return [heading, createNote(history.message)];
+  if (history instanceof Error) throw history;
   return [
-    createElement('h1', {}, `Call ${name}`),
-    createPanel('History', '', createEventTable(events, 'No loss or failover is recorded.')),
+    heading,
+    createPanel('History', '', createEventTable(history.events, 'No loss or failover is recorded.')),
     trace instanceof Error ? createNote(trace.message) : createTrees(trace),
   ];
 }

@@ -17,11 +17,15 @@ function describeHop(hop) {
                                  ['downlink ', relay, ' → ', client];
 }
 
-function describeEvidence({evidence, flow, backup_relay: backupRelay, packet_count: packetCount}) {
+function describeEvidence(event) {
+  const {evidence, flow, recent, backup_relay: backupRelay, packet_count: packetCount} = event;
   if (backupRelay === null) return `${formatCount(packetCount)} packets had no route`;
   if (backupRelay) return [`${formatCount(packetCount)} packets went to `, createRelayLink(backupRelay)];
+  if (event.kind === 'slow') return `delays of up to ${formatCount(event.delay_ms)} ms`;
   if (!evidence) return 'no answer';
   const parts = [`${formatLoss(evidence)} in ${evidence.window_s} s`];
+  if (evidence.residual) parts.push(`${formatPercent(evidence.residual.loss_percent)} after repair`);
+  if (recent) parts.push(`${formatPercent(recent.loss_percent)} in the last ${recent.window_s} s`);
   for (const [reason, count] of Object.entries(evidence.drops ?? {})) {
     parts.push(`${reason.replaceAll('_', ' ')} ${formatCount(count)}`);
   }

@@ -18,6 +18,7 @@ json make_event(double started_at, double last_seen_at, double loss_percent,
           {"started_at", started_at},
           {"last_seen_at", last_seen_at},
           {"loss_percent", loss_percent},
+          {"evidence", {{"lost", 100 * loss_percent}}},
           {"calls", json::array({{{"call_id", call_id}}})}};
 }
 
@@ -47,6 +48,28 @@ TEST_F(HistoryTest, MergesTheReportsOfOneEpisodeAcrossARestart) {
   ASSERT_EQ(events.size(), 2);
   EXPECT_EQ(events[0], make_event(200, 210, 3));
   EXPECT_EQ(events[1], make_event(99.9, 120, 5));
+}
+
+TEST_F(HistoryTest, KeepsTheMostEvidenceAndTheCallsOfAllReports) {
+  json reports = {make_event(100, 110, 5, "01"), make_event(100, 120, 31.25, "02")};
+  reports[1]["evidence"]["lost"] = 5;
+  reports[0]["hop"] = reports[1]["hop"] = {{"type", "relay_link"}, {"from", "a"}, {"to", "b"}};
+  History history(file, {});
+  history.record_events(reports);
+  const json events = history.list_events({});
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events[0]["loss_percent"], 5);
+  EXPECT_EQ(events[0]["calls"], json({reports[0]["calls"][0], reports[1]["calls"][0]}));
+}
+
+TEST_F(HistoryTest, RemembersACallWithoutEventsForTheRetentionTime) {
+  History history(file, {.max_age = 1000s});
+  history.record_calls(json::array({make_call("01", "standup", 1, "alice")}), 0);
+  history.apply_retention(900);
+  EXPECT_TRUE(history.has_call("standup"));
+  EXPECT_FALSE(history.has_call("stand"));
+  history.apply_retention(1100);
+  EXPECT_FALSE(history.has_call("standup"));
 }
 
 TEST_F(HistoryTest, FindsEveryInstanceOfACallNameByTime) {

@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
+#include "telemetry/api_format.h"
 #include "tests/unit/telemetry/simulated_path.h"
 
 namespace listcast::telemetry {
@@ -124,6 +127,51 @@ TEST(AttributionTest, ClearsAVerdictAndKeepsItForALateMonitor) {
   EXPECT_NEAR(snapshot.verdicts[0].detail.peak.count.get_ratio(), 0.1, 0.03);
   ASSERT_EQ(snapshot.degradations.size(), 1);
   EXPECT_EQ(snapshot.degradations[0].detail.worst_hop, Path::get_link_hop());
+}
+
+// Returns the only verdict of the egress relay as the API shows it, with the path's clock as Unix
+// time.
+nlohmann::json format_only_verdict(Path& path) {
+  const topology::Topology topology(
+      {.sites = {{"site"}}, .relays = {{.name = "egress", .id = Path::kEgress, .site = "site"}}});
+  const TimePoint now = path.get_time();
+  const Snapshot snapshot = path.get_relay(Path::kEgress).take_snapshot(now, {});
+  EXPECT_EQ(snapshot.verdicts.size(), 1);
+  return ApiFormat(topology, now, WallTime(now.time_since_epoch()))
+      .format_event(snapshot.verdicts.at(0));
+}
+
+TEST(AttributionTest, ReportsThePeriodAndRatioOfAShortLossAndAllItsCalls) {
+  Path path(1, std::vector(40, kAudioRate));
+  path.run_for(kWarmUp);
+  const double start_s = to_seconds(path.get_time().time_since_epoch());
+  path.relay_link.loss_ratio = 0.05;
+  path.run_for(5s);
+  path.relay_link.loss_ratio = 0;
+  path.run_for(30s);
+  const nlohmann::json event = format_only_verdict(path);
+  EXPECT_NEAR(event["started_at"], start_s, 1);
+  EXPECT_NEAR(event["last_seen_at"], start_s + 5, 1);
+  EXPECT_NEAR(event["loss_percent"], 5, 0.8);
+  EXPECT_EQ(event["calls"].size(), 40);
+}
+
+TEST(AttributionTest, NamesARepairedLinkButNoDegradedFlow) {
+  Path path(1, std::vector(6, kVideoRate));
+  path.run_for(kWarmUp);
+  path.relay_link = {.loss_ratio = 0.05, .delay = 20ms, .is_repaired = true};
+  path.run_for(kAttributionTimeout);
+  const nlohmann::json event = format_only_verdict(path);
+  EXPECT_NEAR(event["loss_percent"], 5, 0.5);
+  EXPECT_GT(event["evidence"]["residual"]["sent"], 10'000);
+  EXPECT_EQ(event["evidence"]["residual"]["lost"], 0);
+  EXPECT_EQ(event["calls"].size(), 6);
+
+  const RelayTelemetry& egress = path.get_relay(Path::kEgress);
+  const HopMeasurement link = egress.list_traces(path.get_time(), CallId{1}).at(0).hops.at(2);
+  EXPECT_NEAR(link.count.get_ratio(), 0.05, 0.005);
+  EXPECT_LT(link.residual.get_ratio(), 0.001);
+  EXPECT_THAT(egress.take_snapshot(path.get_time(), {}).degradations, IsEmpty());
 }
 
 TEST(AttributionTest, TracesEachHopsLoss) {

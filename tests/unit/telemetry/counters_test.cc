@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "telemetry/loss_window.h"
+#include "telemetry/loss_period.h"
 #include "telemetry/probe.h"
 #include "telemetry/stream_path.h"
 #include "telemetry/stream_table.h"
@@ -63,17 +63,46 @@ TEST(StreamPathTest, HandlesWraparoundAndIgnoresChangedGenerations) {
   };
   add_reading(UINT32_MAX - 9, UINT32_MAX - 19, 1);
   add_reading(90, 77, 1);
-  add_reading(5000, 177, 2);
-  add_reading(5100, 277, 2);
-  EXPECT_EQ(path.link.get_sum({}), (LossCount{200, 3}));
+  add_reading(190, 177, 1);
+  add_reading(5000, 277, 2);
+  add_reading(5100, 377, 2);
+  EXPECT_EQ(path.link.get_sum({}), (LossCount{300, 3}));
+}
+
+TEST(StreamPathTest, DoesNotCountAPacketThatIsRepairedAfterItsProbe) {
+  StreamPath path;
+  uint32_t sent_count = 0;
+  for (const uint32_t received_count : {0, 96, 200, 303, 400, 500}) {
+    path.add_reading({}, {{sent_count, 1, true}, 1, 0, received_count}, false);
+    sent_count += 100;
+  }
+  EXPECT_EQ(path.link.get_sum({}), (LossCount{500, 0}));
+}
+
+TEST(LossPeriodTest, LeavesOutSporadicDropsBeforeAndAfterTheLoss) {
+  LossPeriodTracker tracker;
+  for (int index = 1; index <= 70; ++index) {
+    const uint64_t sporadic_count = index % 8 == 0 ? 2 : 0;
+    tracker.add_sample(TimePoint(index * kSampleInterval),
+                       {1000, index > 44 && index <= 52 ? 50 : sporadic_count}, {2000, 0});
+  }
+  const LossPeriod& loss = tracker.get_latest();
+  EXPECT_EQ(loss.period.start, TimePoint(22s));
+  EXPECT_EQ(loss.period.end, TimePoint(26s));
+  EXPECT_EQ(loss.count, (LossCount{8000, 400}));
+  EXPECT_EQ(loss.residual, (LossCount{16000, 0}));
 }
 
 TEST(ProbeTest, RoundTripsAndRefusesEveryOtherSize) {
   std::mt19937 random(1);
   std::vector<ProbeBlock> blocks;
   while (blocks.size() < kMaxProbeBlockCount) {
-    blocks.push_back(
-        {RelayId(random()), {random(), random()}, random() % 60000 * 50us, {random(), random()}});
+    blocks.push_back({RelayId(random()),
+                      {random(), random()},
+                      random() % 60000 * 50us,
+                      {random(), random()},
+                      {random(), random()},
+                      random() % 256 * 100ms});
     const BranchCounters branch{uint32_t(random()), uint16_t(random()), random() % 2 == 0,
                                 random() % 2 == 0};
     ProbeBuffer buffer;

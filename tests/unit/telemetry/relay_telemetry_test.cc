@@ -135,6 +135,96 @@ TEST_F(RelayTelemetryTest, DoesNotBlameAHomeLinkForAnOutageOrForLossWhileIdle) {
   EXPECT_EQ(list_verdict_keys().size(), 1);
 }
 
+// kClient sends a stream through the link to kNeighbor.
+class OutageTest : public RelayTelemetryTest {
+ protected:
+  OutageTest() { run_working_rounds(6); }
+
+  void run_working_rounds(int round_count, uint64_t lost_count = 0) {
+    run_rounds(round_count, [&] {
+      sample_traffic(neighbor, lost_count, 0);
+      telemetry.sample_link(now, kClient, statistics, true, {});
+      const auto probe = telemetry.receive_probe(now, {kClient.call}, kClient, {});
+      if (probe) telemetry.extend_probe(*probe, kNeighbor);
+    });
+  }
+
+  void run_failed_rounds(int round_count, uint64_t received_count = 0) {
+    run_rounds(round_count, [&] {
+      statistics.inbound.expected_count += received_count;
+      statistics.inbound.received_count += received_count;
+      for (const Hop& hop : {neighbor, kClient})
+        telemetry.sample_link(now, hop, statistics, false, {});
+    });
+  }
+
+  const Hop neighbor = Hop::for_relay(kNeighbor);
+  const VerdictKey slow_relay{VerdictKind::kSlow, {HopType::kRelay, kRelay}};
+  const VerdictKey dead_link{VerdictKind::kUnreachable, {HopType::kRelayLink, kRelay, neighbor}};
+};
+
+TEST_F(OutageTest, ReportsDeadLinksOnceWithTheirCallsAndDuration) {
+  const TimePoint start_time = now;
+  run_failed_rounds(24);
+  run_working_rounds(1, 90);
+  run_working_rounds(6);
+  EXPECT_THAT(list_verdict_keys(), testing::UnorderedElementsAre(
+                                       dead_link, VerdictKey{VerdictKind::kUnreachable,
+                                                             {HopType::kUplink, kRelay, kClient}}));
+  for (const Verdict& verdict : telemetry.list_verdicts(now, {})) {
+    EXPECT_THAT(verdict.detail.calls, testing::ElementsAre(kClient.call));
+    EXPECT_EQ(verdict.period.start, start_time);
+    EXPECT_EQ(verdict.period.end, start_time + 12s);
+  }
+}
+
+TEST_F(OutageTest, DoesNotNameADirectionThatStillDelivers) {
+  run_failed_rounds(2, 5);
+  run_failed_rounds(10);
+  EXPECT_THAT(list_verdict_keys(),
+              testing::ElementsAre(
+                  VerdictKey{VerdictKind::kUnreachable, {HopType::kDownlink, kRelay, kClient}}));
+}
+
+TEST_F(OutageTest, ReportsItsOwnStallInsteadOfItsLinks) {
+  now += 10s;
+  run_failed_rounds(10);
+  ASSERT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
+  const VerdictDetail detail = telemetry.list_verdicts(now, {})[0].detail;
+  EXPECT_EQ(detail.max_delay, 10s);
+  EXPECT_THAT(detail.calls, testing::ElementsAre(kClient.call));
+  run_failed_rounds(20);
+  EXPECT_THAT(list_verdict_keys(), testing::UnorderedElementsAre(slow_relay, dead_link));
+}
+
+TEST_F(OutageTest, ReportsQueueDelayWithoutDropsAsSlow) {
+  telemetry.note_delay(30ms);
+  run_working_rounds(1);
+  EXPECT_THAT(list_verdict_keys(), IsEmpty());
+  for (int index = 0; index < 5; ++index) {
+    telemetry.note_delay(130ms);
+    run_working_rounds(4);
+  }
+  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
+  run_working_rounds(12);
+  EXPECT_THAT(telemetry.list_verdicts(now), IsEmpty());
+}
+
+TEST_F(OutageTest, ReportsADelayAsItsOwnOnlyIfAllLinksShareIt) {
+  const auto run_with_rtts = [&](Duration first_rtt, Duration second_rtt) {
+    run_rounds(4, [&] {
+      telemetry.sample_link(now, neighbor, {.smoothed_rtt = first_rtt}, true, {});
+      telemetry.sample_link(now, Hop::for_relay(RelayId{3}), {.smoothed_rtt = second_rtt}, true,
+                            {});
+    });
+  };
+  run_with_rtts(150ms, 300ms);
+  run_with_rtts(150ms, 500ms);
+  EXPECT_THAT(list_verdict_keys(), IsEmpty());
+  run_with_rtts(350ms, 500ms);
+  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
+}
+
 TEST_F(RelayTelemetryTest, MergesTheWorkersVerdictsOnOneLink) {
   run_rounds(5, [&] { sample_traffic(Hop::for_relay(kNeighbor), 5, 0); });
   const Snapshot worker = telemetry.take_snapshot(now);

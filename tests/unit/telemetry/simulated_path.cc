@@ -62,10 +62,17 @@ bool SimulatedPath::draw_loss(double ratio, double mean_burst_length, bool& is_i
 }
 
 void SimulatedPath::transmit(Wire& wire, const Impairment& impairment, size_t index,
-                             std::function<void()> deliver) {
+                             std::function<void()> deliver, bool is_retransmission) {
+  if (!is_retransmission) ++wire.received.expected_record_count;
   const uint64_t counter = wire.sent_count++;
   if (impairment.stream_index.value_or(index) == index &&
       draw_loss(impairment.loss_ratio, impairment.mean_burst_length, wire.is_in_burst)) {
+    if (impairment.is_repaired) {
+      timers_.emplace(now_ + 2 * impairment.delay,
+                      [=, this, &wire] { transmit(wire, impairment, index, deliver, true); });
+    } else {
+      ++wire.received.lost_record_count;
+    }
     return;
   }
   if (&wire == &link_) {

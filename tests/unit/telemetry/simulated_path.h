@@ -18,6 +18,8 @@ struct Impairment {
   Duration delay = 5ms;
   double reorder_ratio = 0;
   Duration reorder_delay = 10ms;
+  // A lost record is sent again after a round trip.
+  bool is_repaired = false;
 };
 
 // Streams that cross two relays: sender -> relay 1 -> relay 2 -> receiver, one record per datagram.
@@ -74,7 +76,7 @@ class SimulatedPath {
 
   bool draw_loss(double ratio, double mean_burst_length, bool& is_in_burst);
   void transmit(Wire& wire, const Impairment& impairment, size_t index,
-                std::function<void()> deliver);
+                std::function<void()> deliver, bool is_retransmission = false);
   void send_packet(size_t index, bool is_probe);
   void forward_at_ingress(size_t index, bool is_probe);
   void forward_at_egress(size_t index, const std::optional<Bytes>& probe_payload);

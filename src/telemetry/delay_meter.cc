@@ -1,0 +1,53 @@
+#include "telemetry/delay_meter.h"
+
+namespace listcast::telemetry {
+namespace {
+
+// Ten times the overlay's delay budget, and more than a jitter buffer hides.
+constexpr Duration kSlowDelay = 100ms;
+// Slowdowns this close together are one verdict.
+constexpr Duration kSlowVerdictTimeout = 5s;
+// After a stall, the datagrams that waited make an abandoned session look alive for this long.
+constexpr Duration kStaleInputDuration = 2s;
+// Per sample. The time constant is about two minutes.
+constexpr int kBaselineRiseDivisor = 256;
+
+}  // namespace
+
+Duration RttBaseline::add_sample(Duration rtt) {
+  if (rtt == Duration::zero()) return rtt;  // Not measured yet
+  const Duration baseline = std::min(baseline_.value_or(rtt), rtt);
+  baseline_ = baseline + (rtt - baseline) / kBaselineRiseDivisor;
+  return rtt - baseline;
+}
+
+void DelayMeter::add_link_delay(Duration delay) {
+  ++link_count_;
+  min_link_delay_ = std::min(min_link_delay_, delay);
+}
+
+Duration DelayMeter::get_round_lateness(TimePoint now) const {
+  return now - round_time_.value_or(now) - kSampleInterval;
+}
+
+bool DelayMeter::follows_stall(TimePoint now) const {
+  return get_round_lateness(now) >= kSampleInterval || now - kStaleInputDuration <= stall_end_time_;
+}
+
+std::optional<DelayMeter::Slowdown> DelayMeter::finish_round(TimePoint now, Duration queue_delay) {
+  Duration delay = std::max(queue_delay, get_round_lateness(now));
+  if (delay >= kSampleInterval) stall_end_time_ = now;
+  // A delay that all of several links share is at this end of them.
+  if (link_count_ > 1) delay = std::max(delay, min_link_delay_);
+  round_time_ = now;
+  link_count_ = 0;
+  min_link_delay_ = Duration::max();
+
+  if (delay >= kSlowDelay) latest_slowdown_ = {now, delay};
+  if (latest_slowdown_ && now - latest_slowdown_->time > kSlowVerdictTimeout) {
+    latest_slowdown_.reset();
+  }
+  return latest_slowdown_;
+}
+
+}  // namespace listcast::telemetry

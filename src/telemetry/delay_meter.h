@@ -1,0 +1,46 @@
+// The evidence that a relay is slow.
+#pragma once
+
+#include <optional>
+
+#include "telemetry/types.h"
+
+namespace listcast::telemetry {
+
+// A link's usual round-trip time. It follows a decrease at once, and a lasting increase, such as a
+// longer network path, within minutes.
+class RttBaseline {
+ public:
+  // Returns how far `rtt` is above the baseline.
+  Duration add_sample(Duration rtt);
+
+ private:
+  std::optional<Duration> baseline_;
+};
+
+// Measures the delay that a relay adds: in its queues, by stalls of its process, or in its host.
+class DelayMeter {
+ public:
+  struct Slowdown {
+    TimePoint time;
+    Duration delay{};
+  };
+
+  // Adds one responsive neighbor's round-trip time above its baseline to this round.
+  void add_link_delay(Duration delay);
+  // Returns the latest slowdown if it is recent. `queue_delay` is the round's longest wait.
+  std::optional<Slowdown> finish_round(TimePoint now, Duration queue_delay);
+  // Whether the relay has just resumed from a stall long enough for its peers to give up sessions.
+  bool follows_stall(TimePoint now) const;
+
+ private:
+  Duration get_round_lateness(TimePoint now) const;
+
+  std::optional<TimePoint> round_time_;
+  size_t link_count_ = 0;
+  Duration min_link_delay_ = Duration::max();
+  std::optional<Slowdown> latest_slowdown_;
+  TimePoint stall_end_time_ = TimePoint::min();
+};
+
+}  // namespace listcast::telemetry

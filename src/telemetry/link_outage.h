@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+
+#include "telemetry/types.h"
+
+namespace listcast::telemetry {
+
+// A session works again this long after its peer does, at the longest retry interval.
+inline constexpr Duration kReconnectTimeout = 12s;
+
+// Decides from a session's samples whether its link is dead.
+class LinkOutageDetector {
+ public:
+  struct Sample {
+    bool is_responsive = false;
+    // Datagrams arrived since the previous sample.
+    bool has_input = false;
+    // This relay has just been stalled, so the peer may have given the session up.
+    bool follows_own_stall = false;
+  };
+
+  struct Outage {
+    TimePoint start_time;
+    bool follows_own_stall = false;
+    // Datagrams kept arriving, so only the direction to the peer has failed.
+    bool is_outbound_only = false;
+  };
+
+  // Returns whether an outage begins with this sample.
+  bool add_sample(TimePoint now, const Sample& sample) {
+    if (sample.is_responsive) {
+      responsive_time_ = now;
+      outage_.reset();
+    } else if (outage_) {
+      outage_->is_outbound_only |= sample.has_input;
+    } else if (responsive_time_) {
+      outage_ = {std::max(*responsive_time_, now - kSampleInterval), sample.follows_own_stall};
+      return true;
+    }
+    return false;
+  }
+
+  // Returns nothing for a link that has never worked, or that failed too recently.
+  std::optional<Outage> get_outage(TimePoint now) const {
+    return outage_ && now - outage_->start_time >= kMinOutageDuration ? outage_ : std::nullopt;
+  }
+
+ private:
+  // Two samples in a row. A shorter silence counts as loss.
+  static constexpr Duration kMinOutageDuration = 2 * kSampleInterval;
+
+  std::optional<TimePoint> responsive_time_;
+  std::optional<Outage> outage_;
+};
+
+}  // namespace listcast::telemetry
