@@ -234,6 +234,17 @@ enum class TransportMode : std::uint8_t {
   kDirect,
 };
 
+// When a client sends its audio over two paths that share no relay.
+enum class AudioDuplication : std::uint8_t {
+  // While its relay is in doubt, and for a second after a silence.
+  kOnSuspicion,
+  // A relay's failure then does not interrupt this client's audio at all. It is not the default
+  // because
+  // it doubles the audio work of the relays and the receivers. Use it for speakers whom a pause of
+  // 100 ms would harm, such as musicians or interpreters (journal/path-selection.md).
+  kAlways,
+};
+
 enum class WithholdReason : std::uint8_t { kUplinkCapacity, kReceiverRequest, kUnreachable };
 
 // A local track that a subscribed receiver does not get, on any layer of its simulcast group.

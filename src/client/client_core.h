@@ -27,6 +27,7 @@ struct ClientOptions {
   std::string token;
   // Name of the nearest site. Without it, the client measures the round-trip time to each site.
   std::optional<std::string> site;
+  AudioDuplication audio_duplication = AudioDuplication::kOnSuspicion;
 };
 
 // The sans-I/O state machine of one participant (one call name and identity) on one UDP socket.

@@ -72,8 +72,10 @@ RequestId ClientCore::Implementation::join(TimePoint now) {
   membership->media_session = std::make_unique<MediaSession>(
       MediaSession::Dependencies{settings, membership->directory, has_pending_events_, sink_,
                                  random_, events_, statistics},
-      topology, topology::hash_call_name(claims.call),
-      options_.site ? topology.find_site(*options_.site) : std::nullopt);
+      topology,
+      AttachmentOptions{topology::hash_call_name(claims.call),
+                        options_.site ? topology.find_site(*options_.site) : std::nullopt,
+                        options_.audio_duplication});
   current_ = memberships_.emplace_back(std::move(membership)).get();
   const membership::RequestId id = current_->directory.join(
       now, {options_.token, current_->media_session->get_public_key(),

@@ -7,13 +7,6 @@ namespace {
 
 // While a local track is active, its rate is measured and the uplink reallocated this often.
 constexpr Duration kActiveUpdateInterval = 500ms;
-// A peer with usable locators has answered by then, in all but the most distant sites.
-constexpr Duration kIntroductionDelay = 400ms;
-// A failed site changes a member's standbys several times. Without tracks, one update to every peer
-// covers them all, about as late as a failed standby is noticed.
-constexpr Duration kTracklessStandbyDelay = 10s;
-// Every session reports the same rebinding, each after its own round trip.
-constexpr Duration kMigrationSettleTime = 500ms;
 
 // Only the other members of the call ever connect to a client.
 constexpr link::EndpointOptions kEndpointOptions{.max_session_count = 128,
@@ -22,21 +15,22 @@ constexpr link::EndpointOptions kEndpointOptions{.max_session_count = 128,
 }  // namespace
 
 MediaSession::MediaSession(const Dependencies& dependencies, const topology::Topology& topology,
-                           uint64_t call_hash, std::optional<topology::SiteIndex> home_site)
+                           const AttachmentOptions& options)
     : dependencies_(dependencies),
       key_pair_(crypto::KeyPair::generate(dependencies.random)),
       rate_controller_(dependencies.sink, pacer_, peers_, attachments_),
       endpoint_(kEndpointOptions, *this, rate_controller_, dependencies.random),
-      attachments_(topology, call_hash, home_site, endpoint_, dependencies.random),
+      attachments_(topology, options, endpoint_, dependencies.random),
       direct_sessions_(key_pair_, peers_, endpoint_, rate_controller_),
       router_(peers_, attachments_),
       pacer_(router_),
       sender_(dependencies.settings.tracks, peers_, pacer_, dependencies.events,
               dependencies.statistics, topology.get_config().relay.telemetry),
       uplink_planner_(peers_, sender_, router_),
-      control_(peers_, router_, sender_, dependencies.directory, dependencies.statistics),
-      receiver_(peers_, attachments_, pacer_, control_, dependencies.statistics),
-      keepalive_(attachments_, peers_, pacer_, dependencies.directory) {}
+      control_(peers_, attachments_, router_, sender_, dependencies.directory,
+               dependencies.statistics),
+      receiver_(peers_, attachments_, pacer_, dependencies.statistics),
+      locator_publisher_(attachments_, peers_, dependencies.directory) {}
 
 void MediaSession::apply_roster(TimePoint now) {
   const membership::Roster& roster = dependencies_.directory.get_roster();
@@ -45,11 +39,12 @@ void MediaSession::apply_roster(TimePoint now) {
   if (!std::exchange(member_, *member)) {
     dependencies_.directory.set_heard_member_source(
         [this](TimePoint start_time) { return list_heard_members(start_time); });
-    published_locators_ = member->locators;
+    locator_publisher_.set_saved_locators(member->locators);
     apply_ticket(now);
   }
   direct_sessions_.set_member(roster.call_id, *member);
   receiver_.set_member(member->id);
+  control_.handle_roster();
 
   for (Peer& peer : peers_.list_peers()) {
     if (roster.find_member(peer.member.id) == nullptr) remove_peer(now, peer);
@@ -74,18 +69,15 @@ void MediaSession::apply_roster(TimePoint now) {
 }
 
 void MediaSession::apply_ticket(TimePoint now) {
-  attachments_.set_ticket(now, dependencies_.directory.get_ticket());
+  attachments_.set_ticket(now, dependencies_.directory.get_roster().call_id,
+                          dependencies_.directory.get_ticket());
   request_update(now);
 }
 
 void MediaSession::publish_new_address(TimePoint now) {
   if (attachments_.has_relay()) return;
-  // The directory completes locators without an address with the request's source address.
   attachments_.clear_reflexive_address();
-  published_locators_.reflexive_address.reset();
-  ++published_locators_.version;
-  dependencies_.directory.set_locators(now, published_locators_);
-  dependencies_.directory.expedite_locator_update(now);
+  locator_publisher_.request_address_update(now);
   handle_address_change(now);
 }
 
@@ -111,6 +103,8 @@ void MediaSession::stop_media() {
 
 uint64_t MediaSession::send_packet(TimePoint now, uint8_t track_id, ByteView payload,
                                    PacketFlags flags) {
+  attachments_.handle_media_start(now);
+  if (now >= attachments_.get_next_deadline()) update_state(now);
   if (!sender_.is_active(now, track_id)) {
     sender_.activate_track(now, track_id);
     update_state(now);
@@ -153,7 +147,6 @@ void MediaSession::handle_timeout(TimePoint now) {
   }
   if (std::exchange(has_unreported_update_, false)) report_events();
   control_.handle_timeout(now);
-  keepalive_.handle_timeout(now);
   flush_sessions(now);
 }
 
@@ -168,8 +161,7 @@ TimePoint MediaSession::get_next_deadline() const {
   return std::min({update_time_, endpoint_.get_next_deadline(), attachments_.get_next_deadline(),
                    direct_sessions_.get_next_deadline(), rate_controller_.get_next_deadline(),
                    receiver_.get_next_deadline(), sender_.get_next_deadline(),
-                   control_.get_next_deadline(), pacer_.get_next_deadline(),
-                   keepalive_.get_next_deadline()});
+                   control_.get_next_deadline(), pacer_.get_next_deadline()});
 }
 
 void MediaSession::fill_statistics(ClientStatistics& statistics) const {
@@ -231,22 +223,18 @@ void MediaSession::handle_record(TimePoint now, link::Session& session, uint8_t 
     handle_media_record(now, media->header.sender, *media);
   } else if (type == wire::kAttachmentStatusRecord) {
     if (const auto status = wire::parse_attachment_status(record)) {
-      // A handshake, unlike a migration, does not reveal that the address has changed.
-      const std::optional<SocketAddress>& address = published_locators_.reflexive_address;
-      if (!std::exchange(is_address_confirmed_, true) && address &&
-          address != status->reflexive_address) {
+      if (locator_publisher_.reveals_address_change(status->reflexive_address))
         handle_address_change(now);
-      }
       attachments_.handle_status(now, session, *status);
     }
   }
 }
 
-void MediaSession::handle_responsiveness_change(TimePoint now, link::Session& session) {
+void MediaSession::handle_health_change(TimePoint now, link::Session& session) {
   if (session.get_tag() == kRelaySessionTag) {
-    attachments_.handle_responsiveness_change(now, session);
+    attachments_.handle_health_change(now, session);
   } else if (!session.is_responsive()) {
-    keepalive_.request_keepalive(now);
+    locator_publisher_.expedite_keepalive(now);
   }
   request_update(now);
 }
@@ -259,8 +247,7 @@ void MediaSession::handle_closed(TimePoint now, link::Session& session) {
 void MediaSession::handle_feedback(TimePoint now, link::Session& session,
                                    const link::FeedbackSample& sample) {
   if (session.get_tag() == kRelaySessionTag && sample.rtt) {
-    attachments_.handle_acknowledgement(now, session);
-    keepalive_.handle_acknowledgement(now);
+    attachments_.handle_answer(now, session, *sample.rtt);
   }
   if (rate_controller_.handle_feedback(now, session, sample)) request_update(now);
 }
@@ -270,11 +257,11 @@ void MediaSession::handle_local_migration(TimePoint now, link::Session& /*sessio
 }
 
 void MediaSession::handle_address_change(TimePoint now) {
-  if (now - kMigrationSettleTime < migration_time_) return;
+  // Every session reports the same rebinding, each after its own round trip.
+  if (now - kTiming.max_round_trip - kTiming.answer_margin < migration_time_) return;
   migration_time_ = now;
-  keepalive_.handle_address_change(now);
   // Idle sessions would otherwise send to the old address until their next keepalive.
-  attachments_.probe_all(now);
+  attachments_.probe_all_relays(now);
   direct_sessions_.expire_pinholes();
   dependencies_.directory.handle_address_change(now);
   dependencies_.is_directory_changed = true;
@@ -283,16 +270,19 @@ void MediaSession::handle_address_change(TimePoint now) {
 
 void MediaSession::handle_media_record(TimePoint now, MemberId sender,
                                        const wire::MediaRecord& record) {
-  if (record.header.media_class != wire::MediaClass::kControl) {
+  const bool is_media = record.header.media_class != wire::MediaClass::kControl;
+  if (peers_.find_peer(sender) == nullptr) control_.handle_stray_record(now, sender, is_media);
+  if (is_media) {
     return receiver_.handle_media(now, sender, record);
   }
   const membership::RosterVersion version = dependencies_.directory.get_roster().version;
   if (control_.handle_message(now, sender, record.payload)) request_update(now);
-  dependencies_.is_directory_changed |= dependencies_.directory.get_roster().version != version;
+  dependencies_.is_directory_changed |= dependencies_.directory.get_roster().version != version ||
+                                        !dependencies_.directory.is_member();
 }
 
 void MediaSession::remove_peer(TimePoint now, Peer& peer) {
-  control_.handle_departure(peer);
+  control_.handle_departure(now, peer);
   direct_sessions_.close_sessions(now, peer);
   sender_.remove_receiver(peer.slot);
   peers_.remove_peer(peer.slot);
@@ -301,22 +291,12 @@ void MediaSession::remove_peer(TimePoint now, Peer& peer) {
 void MediaSession::update_state(TimePoint now) {
   if (!member_) return;
   const ClientSettings& settings = dependencies_.settings;
-  attachments_.set_has_backlog(pacer_.get_backlog() > 0ns);
-  const bool has_tracks = may_call_have_tracks();
-  attachments_.set_call_has_tracks(has_tracks);
-  dependencies_.directory.set_call_has_senders(now, has_tracks);
   attachments_.update_attachments(now);
-  is_address_confirmed_ &= attachments_.has_relay();
-  publish_locators(now);
+  dependencies_.is_directory_changed |= locator_publisher_.update_locators(now, *member_);
   sender_.update_tracks(now);
   proto::PeerState state = describe_local_state();
-  keepalive_.update_tracks(now, !state.tracks().empty());
-  // Without media, direct sessions carry only control, and need not be ready in advance.
   direct_sessions_.update_sessions(
-      now,
-      has_tracks ? attachments_.expects_relay_loss() || attachments_.has_lost_standbys()
-                 : !attachments_.has_relay(),
-      !state.tracks().empty());
+      now, attachments_.expects_relay_loss() || attachments_.has_lost_standbys());
   const TransportMode previous_mode = router_.get_mode();
   const PeerMask rerouted_peers = router_.update_routes(now);
   // Video that was queued as one copy for the relay would now cost one per receiver.
@@ -339,26 +319,15 @@ void MediaSession::update_state(TimePoint now) {
   const bool is_sending = std::ranges::any_of(state.tracks(), [&](const proto::Track& track) {
     return sender_.is_active(now, track.id());
   });
-  control_.publish_state(now, std::move(state), has_tracks);
-  update_time_ = std::min({introduction_time_, standby_publish_time_,
-                           is_sending ? now + kActiveUpdateInterval : kNever});
+  control_.publish_state(now, std::move(state));
+  update_time_ = std::min(
+      {locator_publisher_.get_next_deadline(), is_sending ? now + kActiveUpdateInterval : kNever});
   has_unreported_update_ = true;
-}
-
-bool MediaSession::may_call_have_tracks() {
-  const TrackCatalog& catalog = dependencies_.settings.tracks;
-  for (size_t id = 0; id < catalog.get_id_limit(); ++id) {
-    if (catalog.find_track(id) != nullptr) return true;
-  }
-  for (const Peer& peer : peers_.list_peers()) {
-    if (!peer.channel.has_peer_state() || !peer.remote_state.tracks().empty()) return true;
-  }
-  return false;
 }
 
 proto::PeerState MediaSession::describe_local_state() const {
   proto::PeerState state;
-  encode_locators(published_locators_, state);
+  encode_locators(locator_publisher_.get_locators(), state);
   state.set_has_no_relay(!attachments_.has_relay());
   const TrackCatalog& catalog = dependencies_.settings.tracks;
   for (size_t id = 0; id < catalog.get_id_limit(); ++id) {
@@ -376,48 +345,6 @@ proto::PeerState MediaSession::describe_local_state() const {
     track.set_rate_kbps(sender_.get_track(id).meter.get_announced_kbps());
   }
   return state;
-}
-
-void MediaSession::publish_locators(TimePoint now) {
-  if (!member_) return;
-  membership::Locators locators = get_locators();
-  if (!member_->grants.can_share_address) {
-    locators.reflexive_address.reset();
-  } else if (!locators.reflexive_address) {
-    locators.reflexive_address = published_locators_.reflexive_address;
-  }
-  const bool defers_standbys = locators.relays != published_locators_.relays &&
-                               locators.relays[0] == published_locators_.relays[0] &&
-                               !may_call_have_tracks();
-  standby_publish_time_ =
-      defers_standbys ? std::min(standby_publish_time_, now + kTracklessStandbyDelay) : kNever;
-  if (now >= standby_publish_time_) standby_publish_time_ = kNever;
-  if (standby_publish_time_ != kNever) locators.relays = published_locators_.relays;
-  locators.version = published_locators_.version;
-  if (locators != published_locators_) {
-    const bool are_all_suspected = std::ranges::all_of(
-        published_locators_.relays,
-        [&](RelayId relay) { return relay == kNoRelay || attachments_.is_suspected(now, relay); });
-    ++locators.version;
-    published_locators_ = locators;
-    dependencies_.directory.set_locators(now, locators);
-    // A peer in the same situation can learn the new locators only from the directory.
-    if (are_all_suspected) dependencies_.directory.expedite_locator_update(now);
-    dependencies_.is_directory_changed = true;
-  }
-
-  // Two members that have only stale locators of each other cannot meet in-band.
-  const auto& saved_relays = member_->locators.relays;
-  const bool needs_introduction =
-      std::ranges::find(saved_relays, locators.relays[0]) == saved_relays.end() &&
-      std::ranges::any_of(peers_.list_peers(),
-                          [](const Peer& peer) { return !peer.channel.has_peer_state(); });
-  introduction_time_ =
-      needs_introduction ? std::min(introduction_time_, now + kIntroductionDelay) : kNever;
-  if (now < introduction_time_) return;
-  introduction_time_ = kNever;
-  dependencies_.directory.expedite_locator_update(now);
-  dependencies_.is_directory_changed = true;
 }
 
 std::vector<MemberId> MediaSession::list_heard_members(TimePoint start_time) {

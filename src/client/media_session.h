@@ -1,7 +1,8 @@
 #pragma once
 
+#include "client/control/control_plane.h"
+#include "client/control/locator_publisher.h"
 #include "client/paths/direct_sessions.h"
-#include "client/paths/nat_keepalive.h"
 #include "client/receive/downlink_allocation.h"
 #include "client/receive/media_receiver.h"
 #include "client/send/uplink_planner.h"
@@ -34,7 +35,7 @@ class MediaSession final : private link::EndpointHandler {
   };
 
   MediaSession(const Dependencies& dependencies, const topology::Topology& topology,
-               uint64_t call_hash, std::optional<topology::SiteIndex> home_site);
+               const AttachmentOptions& options);
 
   const Key& get_public_key() const { return key_pair_.public_key; }
   const membership::Locators& get_locators() const { return attachments_.get_locators(); }
@@ -74,7 +75,10 @@ class MediaSession final : private link::EndpointHandler {
   std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;
   void handle_established(TimePoint now, link::Session& session) override;
   void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
-  void handle_responsiveness_change(TimePoint now, link::Session& session) override;
+  void handle_health_change(TimePoint now, link::Session& session) override;
+  void handle_responsiveness_change(TimePoint now, link::Session& session) override {
+    handle_health_change(now, session);
+  }
   void handle_closed(TimePoint now, link::Session& session) override;
   void handle_feedback(TimePoint now, link::Session& session,
                        const link::FeedbackSample& sample) override;
@@ -85,10 +89,7 @@ class MediaSession final : private link::EndpointHandler {
   void remove_peer(TimePoint now, Peer& peer);
   void request_update(TimePoint now) { update_time_ = std::min(update_time_, now); }
   void update_state(TimePoint now);
-  // True also while a peer's tracks are unknown.
-  bool may_call_have_tracks();
   proto::PeerState describe_local_state() const;
-  void publish_locators(TimePoint now);
   std::vector<MemberId> list_heard_members(TimePoint start_time);
   void report_events();
 
@@ -109,18 +110,10 @@ class MediaSession final : private link::EndpointHandler {
   UplinkPlanner uplink_planner_;
   ControlPlane control_;
   MediaReceiver receiver_;
-  NatKeepalive keepalive_;
+  LocatorPublisher locator_publisher_;
 
   TimePoint update_time_ = kNever;
   TimePoint migration_time_ = TimePoint::min();
-  // Whether a relay has reported the address since the client was last without one.
-  bool is_address_confirmed_ = false;
-  // What the peers and the directory are told. It starts as the roster's copy.
-  membership::Locators published_locators_;
-  // Since when a peer has not been heard although the roster's locators are stale.
-  TimePoint introduction_time_ = kNever;
-  // Set while a change of standbys is unpublished.
-  TimePoint standby_publish_time_ = kNever;
   bool has_unreported_update_ = false;
   TransportStatus reported_status_;
   uint64_t reported_target_bit_rate_ = kUnlimitedBitRate;

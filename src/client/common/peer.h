@@ -68,12 +68,6 @@ struct Peer {
 
   // The session that the lower member id initiated, then the one that the higher initiated.
   std::array<link::Session*, 2> direct_sessions{};
-  TimePoint direct_retry_time = kNever;
-  uint8_t direct_retry_count = 0;
-  TimePoint direct_close_time = kNever;
-  std::optional<Key> shared_secret;
-  std::optional<SocketAddress> punched_address;
-  TimePoint punch_time;
 };
 
 // Holds each peer in a slot that does not change while it is a member.

@@ -8,19 +8,8 @@ namespace {
 // A lost locator update prolongs a delivery gap, so it is repeated after the minimum, without
 // waiting for a round trip. The timeout doubles up to a maximum that still applies a roster within
 // 2 s of a healed partition.
-constexpr Duration kMinRetransmissionTimeout = 100ms;
-constexpr Duration kMaxRetransmissionTimeout = 800ms;
-constexpr Duration kMaxTracklessRetransmissionTimeout = 5s;
-constexpr uint32_t kMaxDoublingCount = 6;
-// The directory normally pushes a roster to every member within this time, so that comparing
-// versions finds no difference.
-constexpr Duration kRosterComparisonDelay = 300ms;
-// A peer that has not confirmed the roster by now gets a copy.
-constexpr Duration kRosterGossipDelay = 550ms;
-
-// A peer that has been silent for two round trips and this long may be idle behind a failed relay.
-// A message through its standbys makes it check.
-constexpr Duration kAllLocatorsDelay = 200ms;
+constexpr Duration kMinRetransmissionTimeout = 2 * kTiming.answer_margin;
+constexpr Duration kMaxRetransmissionTimeout = 2 * kTiming.max_round_trip;
 
 }  // namespace
 
@@ -44,7 +33,8 @@ void ControlChannel::set_roster_version(TimePoint now, uint64_t version) {
     send_time_ = kNever;
   }
   roster_version_ = version;
-  send_time_ = std::min(send_time_, now + kRosterComparisonDelay);
+  // By then the directory has normally pushed the roster to the peer too.
+  send_time_ = std::min(send_time_, now + kTiming.max_round_trip / 2);
 }
 
 void ControlChannel::restart_retransmission(TimePoint now) {
@@ -84,13 +74,14 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(Ti
     message.set_state_version(state_version_);
     message.set_state(state_);
   }
+  // A silent peer may be idle behind a failed relay. A message through a standby makes it check.
   transmission.is_for_all_locators =
-      now - unanswered_time_ >= 2 * round_trip_time_ + kAllLocatorsDelay ||
+      now - unanswered_time_ >= 2 * (round_trip_time_ + kMinRetransmissionTimeout) ||
       acknowledged_version_ < failover_state_version_;
   transmission.needs_roster =
-      peer_roster_version_ < roster_version_ && now >= roster_lag_time_ + kRosterGossipDelay;
+      peer_roster_version_ < roster_version_ && now >= roster_lag_time_ + kTiming.max_round_trip;
   send_time_ = now + get_retransmission_timeout();
-  ++attempt_count_;
+  if (send_time_ < now + kMaxRetransmissionTimeout) ++attempt_count_;
   return transmission;
 }
 
@@ -99,11 +90,9 @@ TimePoint ControlChannel::get_next_deadline() const {
 }
 
 Duration ControlChannel::get_retransmission_timeout() const {
-  const bool ends_gap = call_has_tracks_ && acknowledged_version_ < failover_state_version_;
-  const bool has_time_limit = call_has_tracks_ || peer_roster_version_ < roster_version_;
+  const bool ends_gap = acknowledged_version_ < failover_state_version_;
   const Duration timeout = kMinRetransmissionTimeout + (ends_gap ? 0ns : round_trip_time_);
-  return std::min(timeout * (1 << std::min(attempt_count_, kMaxDoublingCount)),
-                  has_time_limit ? kMaxRetransmissionTimeout : kMaxTracklessRetransmissionTimeout);
+  return std::min(timeout * (1 << attempt_count_), kMaxRetransmissionTimeout);
 }
 
 bool ControlChannel::is_synchronized() const {

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "base/time.h"
+#include "client/common/timing_profile.h"
 #include "client/control/control.pb.h"
 
 namespace listcast::client {
@@ -25,8 +25,6 @@ class ControlChannel {
   void set_state(TimePoint now, std::string state, bool reports_failover);
   // Starts a new version with the same state.
   void resend_state(TimePoint now);
-  // In a call without tracks, only a roster is urgent.
-  void set_call_has_tracks(bool has_tracks) { call_has_tracks_ = has_tracks; }
   void set_roster_version(TimePoint now, uint64_t version);
   // Sends what is unacknowledged at once, because a new path has become available.
   void restart_retransmission(TimePoint now);
@@ -59,11 +57,9 @@ class ControlChannel {
   TimePoint send_time_ = kNever;
   TimePoint reply_time_ = kNever;
   uint32_t attempt_count_ = 0;
-  bool call_has_tracks_ = true;
   // Set while exactly one message is unanswered, so that its answer measures the round trip.
   std::optional<TimePoint> timed_send_time_;
-  // Until it is measured, the longest that the promises cover.
-  Duration round_trip_time_ = 400ms;
+  Duration round_trip_time_ = kTiming.max_round_trip;
 };
 
 }  // namespace listcast::client

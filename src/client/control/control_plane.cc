@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
+#include "membership/signed_roster.h"
+
 namespace listcast::client {
 namespace {
-
-// Media from a removed member is normal for this long, while packets and rosters are in flight.
-constexpr Duration kDepartureNotificationInterval = 600ms;
-constexpr size_t kMaxDepartedMemberCount = 4;
 
 bool is_valid_state(const proto::PeerState& state) {
   TrackMask track_ids = 0;
@@ -92,7 +90,13 @@ bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes
   }
   Peer* peer = peers_.find_peer(sender);
   if (peer == nullptr) {
-    if (message.needs_reply()) notify_departed_member(now, sender);
+    membership::Locators* locators = removed_members_.find_locators(sender);
+    if (locators != nullptr && message.has_state())
+      merge_locators(decode_locators(state), *locators);
+    return false;
+  }
+  if (!message.removal_proof().empty()) {
+    directory_.accept_removal_proof(now, as_bytes(message.removal_proof()));
     return false;
   }
   peer->last_receive_time = now;
@@ -104,21 +108,16 @@ bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes
   return has_new_state || awaited_forwarder_acknowledgement;
 }
 
-void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state,
-                                 bool call_has_tracks) {
+void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
   proto::PeerState& state = shared_state;
-  // A previous primary that is still listed works, although it may be isolated.
-  const bool reports_failover =
-      !published_relays_.empty() && published_relays_[0] != state.relays(0) &&
-      (call_has_tracks || std::ranges::count(state.relays(), published_relays_[0]) == 0);
-  published_relays_.assign(state.relays().begin(), state.relays().end());
+  const bool reports_failover = published_primary_.value_or(state.relays(0)) != state.relays(0);
+  published_primary_ = state.relays(0);
   for (Peer& peer : peers_.list_peers()) {
     state.set_withheld_tracks(peer.withheld_tracks);
     state.set_declined_tracks(peer.declined_tracks);
     state.set_forwarding_offer_kbps(peer.forwarding_offer_kbps);
     state.mutable_keyframe_request_counts()->Assign(peer.keyframe_request_counts.begin(),
                                                     peer.keyframe_request_counts.end());
-    peer.channel.set_call_has_tracks(call_has_tracks);
     peer.channel.set_state(now, state.SerializeAsString(), reports_failover);
     next_deadline_ = std::min(next_deadline_, peer.channel.get_next_deadline());
   }
@@ -129,26 +128,35 @@ void ControlPlane::resend_state(TimePoint now) {
   next_deadline_ = now;
 }
 
-void ControlPlane::handle_departure(const Peer& peer) {
+void ControlPlane::handle_departure(TimePoint now, const Peer& peer) {
   compare_tracks(peer, {});
-  if (departed_members_.size() == kMaxDepartedMemberCount) {
-    departed_members_.erase(departed_members_.begin());
-  }
-  departed_members_.push_back({{.id = peer.member.id, .locators = peer.member.locators}});
+  proto::ControlMessage message;
+  message.set_removal_proof(membership::make_removal_proof(directory_.get_signed_roster()));
+  RemovedMembers::Notice notice{{.id = peer.member.id}, message.SerializeAsString()};
+  const bool has_left =
+      std::ranges::count(directory_.get_roster().removals,
+                         membership::Removal{peer.member.id, membership::RemovalReason::kLeft}) > 0;
+  // The direct session is about to close.
+  if (!has_left)
+    router_.send_control(now, notice.receiver, peer.find_direct_session(), as_bytes(notice.message),
+                         /*is_for_all_locators=*/true);
+  notice.receiver.locators = peer.member.locators;
+  removed_members_.add_notice(now, std::move(notice), /*is_pushed=*/!has_left);
 }
 
-void ControlPlane::notify_departed_member(TimePoint now, MemberId member) {
-  for (DepartedMember& departed : departed_members_) {
-    if (departed.member.id != member) continue;
-    if (departed.notification_time) {
-      if (now < *departed.notification_time) return;
-      send_roster(now, departed.member, nullptr);
-    }
-    departed.notification_time = now + kDepartureNotificationInterval;
+void ControlPlane::handle_stray_record(TimePoint now, MemberId sender, bool is_media) {
+  if (removed_members_.handle_stray_record(now, sender, is_media)) {
+    attachments_.set_denied_senders(now, removed_members_.get_denied_senders());
   }
 }
 
 void ControlPlane::handle_timeout(TimePoint now) {
+  if (now >= removed_members_.get_next_deadline()) {
+    for (const RemovedMembers::Notice& notice : removed_members_.take_due_notices(now)) {
+      router_.send_control(now, notice.receiver, nullptr, as_bytes(notice.message),
+                           /*is_for_all_locators=*/true);
+    }
+  }
   if (now < next_deadline_) return;
   next_deadline_ = kNever;
   for (Peer& peer : peers_.list_peers()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/control/removed_members.h"
 #include "client/control/roster_chunks.h"
 #include "client/paths/router.h"
 #include "client/send/media_sender.h"
@@ -10,9 +11,11 @@ namespace listcast::client {
 // Exchanges state and rosters with the other members, in-band.
 class ControlPlane {
  public:
-  ControlPlane(PeerTable& peers, const Router& router, MediaSender& sender,
-               membership::DirectoryClient& directory, ClientStatistics& statistics)
+  ControlPlane(PeerTable& peers, AttachmentSet& attachments, const Router& router,
+               MediaSender& sender, membership::DirectoryClient& directory,
+               ClientStatistics& statistics)
       : peers_(peers),
+        attachments_(attachments),
         router_(router),
         sender_(sender),
         directory_(directory),
@@ -21,16 +24,20 @@ class ControlPlane {
   // Returns whether the message has changed what is known about a peer.
   bool handle_message(TimePoint now, MemberId sender, ByteView bytes);
   // `shared_state` holds the fields that are the same for every peer.
-  void publish_state(TimePoint now, proto::PeerState shared_state, bool call_has_tracks);
+  void publish_state(TimePoint now, proto::PeerState shared_state);
   void resend_state(TimePoint now);
 
-  // Reports the end of the peer's tracks, and remembers where it was attached.
-  void handle_departure(const Peer& peer);
-  // Sends the roster to a removed member that still sends media, so that it stops.
-  void notify_departed_member(TimePoint now, MemberId member);
+  // Call it for each new roster, before any departure.
+  void handle_roster() { removed_members_.handle_roster(directory_.get_roster()); }
+  // Reports the end of the peer's tracks, and tells the peer of its removal.
+  void handle_departure(TimePoint now, const Peer& peer);
+  // A record has arrived from a sender that is not in the roster.
+  void handle_stray_record(TimePoint now, MemberId sender, bool is_media);
 
   void handle_timeout(TimePoint now);
-  TimePoint get_next_deadline() const { return next_deadline_; }
+  TimePoint get_next_deadline() const {
+    return std::min(next_deadline_, removed_members_.get_next_deadline());
+  }
 
   // Returns and forgets the changes of remote tracks, oldest first.
   std::vector<std::pair<TrackEvent, TrackInfo>> take_track_events() {
@@ -38,24 +45,20 @@ class ControlPlane {
   }
 
  private:
-  struct DepartedMember {
-    membership::Member member;
-    std::optional<TimePoint> notification_time;
-  };
-
   void apply_state(TimePoint now, Peer& peer, proto::PeerState state);
   void compare_tracks(const Peer& peer, const proto::PeerState& state);
   void send_roster(TimePoint now, const membership::Member& receiver,
                    link::Session* direct_session) const;
 
   PeerTable& peers_;
+  AttachmentSet& attachments_;
   const Router& router_;
   MediaSender& sender_;
   membership::DirectoryClient& directory_;
   ClientStatistics& statistics_;
   RosterAssembler roster_assembler_;
-  std::vector<uint32_t> published_relays_;
-  std::vector<DepartedMember> departed_members_;
+  std::optional<uint32_t> published_primary_;
+  RemovedMembers removed_members_;
   std::vector<std::pair<TrackEvent, TrackInfo>> track_events_;
   TimePoint next_deadline_ = kNever;
 };

@@ -1,326 +1,369 @@
-// The sessions to a client's relays and their state. primary_selection.cc chooses among them.
 #include "client/paths/attachment_set.h"
 
 #include <algorithm>
 #include <stdexcept>
 
+#include "client/common/timing_profile.h"
 #include "client/paths/relay_ranking.h"
 
 namespace listcast::client {
 namespace {
 
-constexpr size_t kAttachmentCount = 3;
-// Covers a round trip of 340 ms and one retransmission of the handshake.
-constexpr Duration kHandshakeTimeout = 1s;
-// Once one relay has answered a handshake, the others of its site are due within this time.
-constexpr Duration kSameSiteHandshakeTimeout = 300ms;
-// Added to the round-trip time of a probe. A relay answers at once, and a wrong verdict only moves
-// the client to the next standby until the answer arrives.
-constexpr Duration kProbeMargin = 50ms;
-// Without media no gap is at stake, and a false alarm costs a locator update to every member.
-constexpr Duration kTracklessProbeMargin = 1s;
-// A relay sends its status one round trip after the handshake, unless the record is lost.
-constexpr Duration kStatusTimeout = 700ms;
-// A surplus attachment stays open until every sender has the locators without it.
-constexpr Duration kCloseDelay = 5s;
-// While it has a working relay, a member without tracks replaces the others after one to two times
-// this delay, so that the handshakes after a site's failure do not compete with urgent ones.
-constexpr Duration kTracklessReplacementDelay = 10s;
-constexpr uint8_t kMaxFailureCount = 5;
-constexpr Duration kFailureMemory = 60s;
-// A standby that has restarted unnoticed costs two more round trips when it is needed.
-constexpr Duration kStandbyKeepaliveInterval = 1500ms;
-// By then the overlay and the peers know of a failure, unless it concerns only this client.
-constexpr Duration kSuspicionDuration = 1s;
-// How often a client without any relay retries all of them.
-constexpr Duration kSearchInterval = 500ms;
-constexpr Duration kTracklessSearchInterval = 4s;
-// A site that returns meets its members without tracks over this time.
-constexpr Duration kTracklessRetryInterval = 30s;
+void send_latest_value(TimePoint now, link::Session& session, uint8_t type, ByteView record) {
+  session.send_record(now, type, {}, link::Payload(record),
+                      {.reliability = link::Reliability::kLatestValue});
+}
 
 }  // namespace
 
-AttachmentSet::AttachmentSet(const topology::Topology& topology, uint64_t call_hash,
-                             std::optional<topology::SiteIndex> home_site, link::Endpoint& endpoint,
-                             Random& random)
+AttachmentSet::AttachmentSet(const topology::Topology& topology, const AttachmentOptions& options,
+                             link::Endpoint& endpoint, Random& random)
     : topology_(&topology),
-      call_hash_(call_hash),
+      options_(options),
       endpoint_(endpoint),
-      return_delay_factor_(to_seconds(random.draw_duration(1s, 2s))),
-      is_measuring_sites_(!home_site && topology.get_config().sites.size() > 1) {
-  rank_attachments(home_site.value_or(call_hash % topology.get_config().sites.size()));
-  if (attachments_.empty()) throw std::invalid_argument("the cluster file lists no relay");
+      hold_down_factor_(to_seconds(random.draw_duration(1s, 2s))) {
+  if (topology.get_config().sites.size() == 1) options_.home_site = 0;
+  rank_paths();
+  if (paths_.empty()) throw std::invalid_argument("the cluster file lists no relay");
   // The join request publishes these locators, before any attachment exists.
-  std::ranges::transform(list_required_indexes(), locators_.relays.begin(),
-                         [&](size_t index) { return attachments_[index].relay; });
-  locators_.version = 1;
+  std::ranges::copy(list_required_relays(summarize_paths({})), plan_.relays.begin());
+  plan_.media_relay = plan_.relays[0];
+  locators_ = {.version = 1, .relays = plan_.relays};
 }
 
-void AttachmentSet::set_ticket(TimePoint now, const auth::Ticket& ticket) {
+void AttachmentSet::set_ticket(TimePoint now, CallId call, const auth::Ticket& ticket) {
   ticket_ = ticket;
-  for (const Attachment& attachment : attachments_) {
-    if (attachment.session) attachment.session->set_credential(ticket.credential, ticket.secret);
+  slot_ = topology::get_call_slot(call);
+  for (const RelayPath& path : paths_) {
+    link::Session* session = path.find_session();
+    if (session == nullptr) continue;
+    session->set_credential(ticket.credential, ticket.secret);
+    send_latest_value(now, *session, wire::kTicketRenewalRecord,
+                      wire::encode_ticket_renewal({ticket.credential, ticket.secret}));
   }
-  if (is_measuring_sites_) {
-    for (const RelayId relay : list_measurement_relays(*topology_, call_hash_)) {
-      connect_attachment(now, find_or_append(relay));
-    }
-  }
-  update_attachments(now);
-}
-
-void AttachmentSet::set_topology(TimePoint now, const topology::Topology& topology) {
-  const std::string& home_site = topology_->get_config().sites[attachments_.front().site].name;
-  const RelayId primary = attachments_[primary_index_].relay;
-  for (Attachment& attachment : attachments_) {
-    const auto address = topology.find_client_address(attachment.relay, call_hash_);
-    attachment.site = topology.find_site(attachment.relay).value_or(0);
-    attachment.is_avoided |= !address;
-    if (attachment.session && address &&
-        address != topology_->find_client_address(attachment.relay, call_hash_)) {
-      endpoint_.close(now, *std::exchange(attachment.session, nullptr));
-      mark_down(now, attachment);
-    }
-  }
-  topology_ = &topology;
-  rank_attachments(
-      topology.find_site(home_site).value_or(call_hash_ % topology.get_config().sites.size()));
-  const Attachment& attachment = find_or_append(primary);
-  primary_index_ = &attachment - attachments_.data();
-  update_attachments(now);
-}
-
-void AttachmentSet::close_sessions(TimePoint now) {
-  for (Attachment& attachment : attachments_) {
-    if (attachment.session) endpoint_.close(now, *std::exchange(attachment.session, nullptr));
-  }
-}
-
-void AttachmentSet::handle_established(TimePoint now, link::Session& session) {
-  const topology::SiteIndex site = get_attachment(session).site;
-  if (std::exchange(is_measuring_sites_, false)) {
-    rank_attachments(site);
-    primary_index_ = &get_attachment(session) - attachments_.data();
-  }
-  Attachment& attachment = get_attachment(session);
-  attachment.is_avoided = attachment.is_isolated = false;
-  attachment.status_deadline = now + kStatusTimeout;
-  mark_up(now, attachment);
-  for (Attachment& other : attachments_) {
-    if (other.site == site && other.answer_deadline != kNever && !other.is_established()) {
-      other.answer_deadline = std::min(other.answer_deadline, now + kSameSiteHandshakeTimeout);
-    }
+  if (!options_.home_site) {
+    for (const RelayId relay : list_measurement_relays(*topology_, options_.call_hash))
+      connect_path(now, get_path(relay));
   }
   schedule_update(now);
 }
 
-void AttachmentSet::handle_responsiveness_change(TimePoint now, link::Session& session) {
-  Attachment& attachment = get_attachment(session);
-  session.is_responsive() ? mark_up(now, attachment) : mark_down(now, attachment);
+void AttachmentSet::set_topology(TimePoint now, const topology::Topology& topology) {
+  const topology::Topology& previous = *std::exchange(topology_, &topology);
+  if (options_.home_site) {
+    options_.home_site = topology.find_site(previous.get_config().sites[*options_.home_site].name);
+    options_.home_site = get_home_site();
+  }
+  for (RelayPath& path : paths_) {
+    path.set_site(topology.find_site(path.get_relay()));
+    const auto address = topology.find_client_address(path.get_relay(), options_.call_hash);
+    if (path.find_session() && address &&
+        address != previous.find_client_address(path.get_relay(), options_.call_hash)) {
+      close_path(now, path);
+      connect_path(now, path);
+    }
+  }
+  rank_paths();
+  if (ticket_) schedule_update(now);
 }
 
-void AttachmentSet::handle_acknowledgement(TimePoint now, link::Session& session) {
-  if (session.is_responsive()) mark_up(now, get_attachment(session));
+void AttachmentSet::set_denied_senders(TimePoint now, const std::vector<MemberId>& members) {
+  denied_senders_.members = members;
+  for (const RelayPath& path : paths_) {
+    if (link::Session* session = path.find_session()) send_denied_senders(now, *session);
+  }
+}
+
+void AttachmentSet::close_sessions(TimePoint now) {
+  for (RelayPath& path : paths_) close_path(now, path);
+}
+
+void AttachmentSet::handle_established(TimePoint now, link::Session& session) {
+  const topology::SiteIndex site = get_path(session).get_site();
+  if (!options_.home_site) {
+    options_.home_site = site;
+    plan_.media_relay = plan_.relays[0] = get_path(session).get_relay();
+    rank_paths();
+  }
+  get_path(session).handle_established(now);
+  if (!denied_senders_.members.empty()) send_denied_senders(now, session);
+  for (RelayPath& path : paths_) {
+    if (path.get_site() == site) path.limit_handshake(now + kTiming.convergence_time / 3);
+  }
+  schedule_update(now);
+}
+
+void AttachmentSet::handle_health_change(TimePoint now, link::Session& session) {
+  get_path(session).handle_health_change(now);
+  schedule_update(now);
+}
+
+void AttachmentSet::handle_answer(TimePoint now, link::Session& session, Duration rtt) {
+  RelayPath& answering = get_path(session);
+  if (answering.get_reachability(now) != Reachability::kResponsive) schedule_update(now);
+  answering.handle_answer(now, rtt);
+  for (RelayPath& path : paths_) {
+    if (&path == &answering) continue;
+    path.handle_other_answer(now);
+    if (path.get_reachability(now) == Reachability::kSuspect) schedule_update(now);
+  }
+  if (answering.get_service() == Service::kSlow &&
+      rtt > get_primary().get_latest_rtt() + kTiming.answer_margin) {
+    answering.mark_slow(now);
+  }
+  compare_with_backup(now);
 }
 
 void AttachmentSet::handle_status(TimePoint now, link::Session& session,
                                   const wire::AttachmentStatus& status) {
-  Attachment& attachment = get_attachment(session);
-  if (now < std::exchange(attachment.status_deadline, TimePoint::min())) schedule_update(now);
-  const bool is_avoided =
-      status.is_draining || status.is_isolated || !topology_->find_relay(attachment.relay);
-  attachment.is_isolated = status.is_isolated;
-  attachment.start_end_time = status.is_starting ? now + wire::kRelayStartDuration : now;
-  if (std::exchange(attachment.is_avoided, is_avoided) != is_avoided) {
-    attachment.recovery_time = now;
-    attachment.failure_count = std::max<uint8_t>(attachment.failure_count, 1);
-    // Senders now reach this client through its standbys, which may have restarted unnoticed.
-    if (is_avoided && &session == get_primary_session()) probe_all(now);
-    schedule_update(now);
-  }
+  get_path(session).handle_status(now, status);
   // Behind a NAT that maps each destination separately, the relays report different addresses.
-  const bool is_authoritative = &session == get_primary_session() || !locators_.reflexive_address;
-  if (is_authoritative && locators_.reflexive_address != status.reflexive_address) {
+  if (&session == get_primary_session() || !locators_.reflexive_address) {
     locators_.reflexive_address = status.reflexive_address;
-    ++locators_.version;
-    schedule_update(now);
   }
+  schedule_update(now);
 }
 
 void AttachmentSet::probe_idle_primary(TimePoint now) {
-  Attachment& primary = attachments_[primary_index_];
-  if (primary.session && !primary.session->is_active(now)) probe_attachment(now, primary);
+  const link::Session* session = get_primary_session();
+  if (session != nullptr && !session->is_active(now)) probe_path(now, get_path(*session));
 }
 
-void AttachmentSet::probe_all(TimePoint now) {
-  for (Attachment& attachment : attachments_) probe_attachment(now, attachment);
+void AttachmentSet::handle_media_start(TimePoint now) {
+  const link::Session* session = get_path(plan_.media_relay).find_session();
+  if (session == nullptr || !session->is_responsive() || session->has_recent_media(now) ||
+      now < duplication_end_time_)
+    return;
+  duplication_end_time_ = now + kTiming.convergence_time;
+  schedule_update(now);
 }
 
-void AttachmentSet::update_attachments(TimePoint now) {
-  if (!ticket_) return;
-  // After a pause of this process, the answers may still be waiting in the socket.
-  const bool was_paused = next_deadline_ != kNever && now - next_deadline_ > kProbeMargin;
-  for (Attachment& attachment : attachments_) {
-    if (now < attachment.answer_deadline) continue;
-    if (was_paused) {
-      attachment.answer_deadline = now + kProbeMargin;
-    } else {
-      mark_down(now, attachment);
-    }
+void AttachmentSet::probe_all_relays(TimePoint now) {
+  for (RelayPath& path : paths_) probe_path(now, path);
+}
+
+ReplayRequest AttachmentSet::update_attachments(TimePoint now) {
+  if (!ticket_ || now < next_deadline_) return {};
+  const bool was_paused = now - next_deadline_ > kTiming.answer_margin;
+  for (RelayPath& path : paths_) path.advance_time(now, was_paused);
+  follow_move_request();
+
+  const RelayPath& media_path = get_path(plan_.media_relay);
+  const bool is_isolated = media_path.get_service() == Service::kIsolated;
+  if (replay_start_time_ == kNever &&
+      (is_isolated || media_path.get_reachability(now) >= Reachability::kSuspect)) {
+    // An isolated relay has been acknowledging packets that it could not forward.
+    replay_start_time_ =
+        media_path.get_unconfirmed_time() - (is_isolated ? kTiming.max_round_trip : 0ns);
+    // All standbys are probed at once, so a failed site costs one timeout, not one per relay.
+    probe_all_relays(now);
   }
-  next_deadline_ = kNever;
   update_sessions(now);
-  select_primary(now);
-  update_locators();
-  if (!has_relay()) {
-    const Duration interval = call_has_tracks_ ? kSearchInterval : kTracklessSearchInterval;
-    if (now - interval >= search_time_) {
-      probe_all(now);
-      search_time_ = now;
-    }
-    schedule_update(search_time_ + interval);
-  }
-  for (const Attachment& attachment : attachments_) {
-    schedule_update(std::min(attachment.answer_deadline, attachment.close_time));
-    if (attachment.session == nullptr) continue;
-    attachment.session->set_retries_slowly(now, !call_has_tracks_);
-    const Duration trackless_interval =
-        attachment.is_down ? kTracklessRetryInterval : link::EndpointOptions().idle_interval;
-    attachment.session->set_idle_interval(
-        now, call_has_tracks_ ? kStandbyKeepaliveInterval : trackless_interval);
-  }
+  next_deadline_ = now < duplication_end_time_ ? duplication_end_time_ : kNever;
+  const PathPolicy policy{
+      plan_.relays,
+      now < duplication_end_time_ || options_.audio_duplication == AudioDuplication::kAlways,
+      is_primary_unconfirmed_};
+  return apply_plan(now, select_paths(summarize_paths(now), policy));
+}
+
+const RelayPath* AttachmentSet::find_path(RelayId relay) const {
+  const auto found = std::ranges::find(paths_, relay, &RelayPath::get_relay);
+  return found != paths_.end() ? &*found : nullptr;
 }
 
 bool AttachmentSet::expects_relay_loss() const {
-  const Attachment& primary = attachments_[primary_index_];
-  return primary.is_down || (primary.answer_deadline != kNever && primary.is_established() &&
-                             primary.site != attachments_.front().site);
+  return !has_relay() ||
+         (is_primary_unconfirmed_ && get_primary().get_latest_rtt() > kTiming.max_round_trip / 2);
 }
 
 bool AttachmentSet::has_lost_standbys() const {
-  return attachments_.size() > 1 &&
-         std::ranges::all_of(attachments_, [&](const Attachment& attachment) {
-           return attachment.is_down || attachment.is_avoided ||
-                  &attachment == &attachments_[primary_index_];
+  return paths_.size() > 1 && std::ranges::all_of(paths_, [&](const RelayPath& path) {
+           return path.is_down() || path.get_service() >= Service::kDraining ||
+                  &path == &get_primary();
          });
 }
 
-bool AttachmentSet::is_suspected(TimePoint now, RelayId relay) const {
-  const auto found = std::ranges::find(attachments_, relay, &Attachment::relay);
-  return found != attachments_.end() && relay != attachments_[primary_index_].relay &&
-         (found->is_isolated || now < std::max(found->suspicion_end_time, found->start_end_time));
+topology::SiteIndex AttachmentSet::get_home_site() const {
+  return options_.home_site.value_or(options_.call_hash % topology_->get_config().sites.size());
 }
 
-void AttachmentSet::rank_attachments(topology::SiteIndex home_site) {
-  const std::vector<Attachment> previous = std::exchange(attachments_, {});
-  for (const RelayId relay : rank_candidate_relays(*topology_, home_site, call_hash_)) {
-    find_or_append(relay);
+void AttachmentSet::rank_paths() {
+  const std::vector<RelayPath> previous_paths = std::exchange(paths_, {});
+  if (assigned_relay_ != kNoRelay) get_path(assigned_relay_);
+  for (const RelayId relay : rank_candidate_relays(*topology_, get_home_site(), options_.call_hash))
+    get_path(relay);
+  for (const RelayPath& path : previous_paths) {
+    const RelayId relay = path.get_relay();
+    if (path.find_session() || find_path(relay) || relay == plan_.relays[0]) get_path(relay) = path;
   }
-  for (const Attachment& attachment : previous) {
-    if (attachment.session || attachment.is_down) find_or_append(attachment.relay) = attachment;
+}
+
+// Appends the path if it is new, which invalidates references to the others.
+RelayPath& AttachmentSet::get_path(RelayId relay) {
+  const auto found = std::ranges::find(paths_, relay, &RelayPath::get_relay);
+  return found != paths_.end()
+             ? *found
+             : paths_.emplace_back(relay, topology_->find_site(relay).value_or(0));
+}
+
+RelayPath& AttachmentSet::get_path(const link::Session& session) {
+  return *std::ranges::find(paths_, &session, &RelayPath::find_session);
+}
+
+void AttachmentSet::connect_path(TimePoint now, RelayPath& path) {
+  if (path.find_session() || !ticket_) return;
+  const auto address = topology_->find_client_address(path.get_relay(), options_.call_hash);
+  if (!address) return;
+  link::Session& session =
+      endpoint_.connect(now, *address, ticket_->credential, ticket_->secret, slot_);
+  session.set_tag(kRelaySessionTag);
+  path.attach_session(now, session);
+}
+
+void AttachmentSet::close_path(TimePoint now, RelayPath& path) {
+  if (link::Session* session = path.detach_session()) endpoint_.close(now, *session);
+}
+
+void AttachmentSet::probe_path(TimePoint now, RelayPath& path) {
+  Duration queue_delay{};
+  if (const link::Session* session = get_primary_session()) {
+    queue_delay =
+        std::clamp<Duration>(get_primary().get_latest_rtt() - session->get_health(now).min_rtt, 0ns,
+                             kTiming.max_round_trip);
   }
-}
-
-AttachmentSet::Attachment& AttachmentSet::find_or_append(RelayId relay) {
-  const auto found = std::ranges::find(attachments_, relay, &Attachment::relay);
-  if (found != attachments_.end()) return *found;
-  return attachments_.emplace_back(Attachment{relay, topology_->find_site(relay).value_or(0)});
-}
-
-AttachmentSet::Attachment& AttachmentSet::get_attachment(const link::Session& session) {
-  return *std::ranges::find(attachments_, &session, &Attachment::session);
-}
-
-void AttachmentSet::connect_attachment(TimePoint now, Attachment& attachment) {
-  const auto address = topology_->find_client_address(attachment.relay, call_hash_);
-  if (attachment.session || !address || !ticket_) return;
-  attachment.session = &endpoint_.connect(now, *address, ticket_->credential, ticket_->secret);
-  attachment.session->set_tag(kRelaySessionTag);
-  attachment.connect_time = now;
-  attachment.answer_deadline = now + kHandshakeTimeout;
-}
-
-void AttachmentSet::probe_attachment(TimePoint now, Attachment& attachment) {
-  if (!attachment.session) return;
-  attachment.session->probe_peer(now);
-  if (attachment.is_down || attachment.answer_deadline != kNever) return;
-  attachment.answer_deadline = now + attachment.session->get_statistics().smoothed_rtt * 9 / 8 +
-                               (call_has_tracks_ ? kProbeMargin : kTracklessProbeMargin);
-  schedule_update(attachment.answer_deadline);
-}
-
-void AttachmentSet::mark_down(TimePoint now, Attachment& attachment) {
-  attachment.answer_deadline = kNever;
-  if (std::exchange(attachment.is_down, true)) return;
-  attachment.suspicion_end_time = now + kSuspicionDuration;
-  attachment.failure_time = now;
-  if (now - attachment.recovery_time > kFailureMemory) attachment.failure_count = 0;
-  attachment.failure_count = std::min<uint8_t>(attachment.failure_count + 1, kMaxFailureCount);
-  // All standbys are probed at once, so a failed site costs one timeout, not one per relay.
-  if (&attachment == &attachments_[primary_index_]) probe_all(now);
+  path.probe_liveness(now, queue_delay);
   schedule_update(now);
 }
 
-void AttachmentSet::mark_up(TimePoint now, Attachment& attachment) {
-  attachment.answer_time = now;
-  if (&attachment == &attachments_[primary_index_]) secondary_relay_ = kNoRelay;
-  if (std::exchange(attachment.answer_deadline, kNever) != kNever) schedule_update(now);
-  if (!std::exchange(attachment.is_down, false)) return;
-  attachment.recovery_time = now;
-  // It is known to work, unlike a primary that has not answered yet.
-  if (attachments_[primary_index_].answer_deadline != kNever) secondary_relay_ = attachment.relay;
-  schedule_update(now);
+void AttachmentSet::send_denied_senders(TimePoint now, link::Session& session) const {
+  send_latest_value(now, session, wire::kDeniedSendersRecord,
+                    wire::encode_denied_senders(denied_senders_));
 }
 
-std::vector<size_t> AttachmentSet::list_required_indexes() const {
-  const bool is_single_site = topology_->get_site_relays(attachments_.front().site).size() ==
-                              topology_->get_config().relays.size();
-  const size_t site_limit = is_single_site ? kAttachmentCount : kAttachmentCount - 1;
-  std::vector<size_t> indexes;
-  std::vector<topology::SiteIndex> usable_sites;
-  for (size_t index = 0; index < attachments_.size(); ++index) {
-    if (usable_sites.size() == kAttachmentCount) break;
-    const Attachment& attachment = attachments_[index];
-    if (std::cmp_equal(std::ranges::count(usable_sites, attachment.site), site_limit)) continue;
-    // A failed relay keeps its session, whose reconnection detects the recovery.
-    indexes.push_back(index);
-    if (!attachment.is_down && !attachment.is_avoided) usable_sites.push_back(attachment.site);
+void AttachmentSet::compare_with_backup(TimePoint now) {
+  using Verdict = SlowRelayDetector::Verdict;
+  RelayPath& primary = get_path(plan_.relays[0]);
+  const RelayPath* backup = find_path(plan_.relays[1]);
+  const auto is_comparable = [](const RelayPath* path) {
+    return path != nullptr && !path->is_down() && path->get_service() == Service::kNormal;
+  };
+  SlowRelayDetector::Sample sample;
+  if (is_comparable(&primary) && is_comparable(backup) && !backup->is_busy() &&
+      primary.find_session()->carries_media(now)) {
+    const link::SessionHealth health = primary.find_session()->get_health(now);
+    const link::SessionStatistics& statistics = backup->find_session()->get_statistics();
+    const uint64_t datagram_count =
+        statistics.inbound.expected_count + statistics.outbound.expected_count;
+    sample = {
+        primary.get_latest_rtt(), std::max(health.inbound_loss_ratio, health.outbound_loss_ratio),
+        backup->get_latest_rtt(), datagram_count,
+        datagram_count - statistics.inbound.received_count - statistics.outbound.received_count};
   }
-  return indexes;
+  const Verdict verdict = slow_relay_detector_.add_sample(now, sample);
+  if (verdict == Verdict::kSlow) primary.mark_slow(now);
+  const bool was_measuring = std::exchange(is_measuring_backup_, verdict == Verdict::kUndecided);
+  if (verdict == Verdict::kSlow || was_measuring != is_measuring_backup_) schedule_update(now);
 }
 
-bool AttachmentSet::defer_replacements(TimePoint now, const std::vector<size_t>& required_indexes) {
-  const bool can_wait =
-      !call_has_tracks_ &&
-      std::ranges::any_of(required_indexes,
-                          [&](size_t index) { return attachments_[index].session == nullptr; }) &&
-      std::ranges::any_of(attachments_, [](const Attachment& attachment) {
-        return attachment.is_established() && !attachment.is_down && !attachment.is_avoided;
-      });
-  const Duration delay =
-      from_seconds(to_seconds(kTracklessReplacementDelay) * return_delay_factor_);
-  replacement_time_ =
-      can_wait && now < replacement_time_ ? std::min(replacement_time_, now + delay) : kNever;
-  next_deadline_ = std::min(next_deadline_, replacement_time_);
-  return replacement_time_ != kNever;
+void AttachmentSet::follow_move_request() {
+  RelayId assigned_relay = assigned_relay_;
+  if (const RelayId target = get_path(plan_.relays[0]).take_move_request();
+      topology_->find_relay(target)) {
+    assigned_relay = target;
+  } else if (const RelayPath* path = find_path(assigned_relay_);
+             path != nullptr && path->get_relay() != plan_.relays[0] &&
+             replay_start_time_ == kNever &&
+             (path->is_down() || path->get_service() >= Service::kDraining)) {
+    assigned_relay = kNoRelay;
+  }
+  if (std::exchange(assigned_relay_, assigned_relay) != assigned_relay) rank_paths();
+}
+
+std::vector<PathSummary> AttachmentSet::summarize_paths(TimePoint now) {
+  const RelayPath* primary = find_path(plan_.relays[0]);
+  std::vector<PathSummary> summaries;
+  summaries.reserve(paths_.size());
+  for (RelayPath& path : paths_) {
+    // A detour through another site adds delay, so it ends sooner. After a long outage, a site is
+    // at first busy with handshakes.
+    const bool ends_detour = primary != nullptr && primary->get_site() != path.get_site() &&
+                             path.get_service() != Service::kSlow &&
+                             path.get_outage_duration() < 2 * kTiming.hold_down_time;
+    const Duration hold_down_time = ends_detour ? kTiming.convergence_time : kTiming.hold_down_time;
+    PathSummary& summary = summaries.emplace_back();
+    schedule_update(path.summarize_path(
+        now, from_seconds(to_seconds(hold_down_time) * hold_down_factor_), summary));
+    // While a move waits for its target, the call's hash must not pull the client back.
+    summary.is_avoided |= assigned_relay_ != kNoRelay && path.get_relay() != assigned_relay_;
+  }
+  return summaries;
 }
 
 void AttachmentSet::update_sessions(TimePoint now) {
-  const std::vector<size_t> required = list_required_indexes();
-  const bool defers_replacements = defer_replacements(now, required);
-  for (size_t index = 0; index < attachments_.size(); ++index) {
-    Attachment& attachment = attachments_[index];
-    if (index == primary_index_ || std::ranges::binary_search(required, index)) {
-      attachment.close_time = kNever;
-      if (!defers_replacements) connect_attachment(now, attachment);
-    } else if (attachment.session &&
-               (attachment.close_time == kNever || is_published(attachment))) {
-      attachment.close_time = now + kCloseDelay;
-    } else if (now >= attachment.close_time) {
-      endpoint_.close(now, *attachment.session);
-      attachment = {attachment.relay, attachment.site};
+  const std::vector<RelayId> required_relays = list_required_relays(summarize_paths(now));
+  for (RelayPath& path : paths_) {
+    if (path.get_relay() == plan_.relays[0] ||
+        std::ranges::count(required_relays, path.get_relay()) > 0) {
+      connect_path(now, path);
+      path.set_close_time(kNever);
+    } else if (path.get_close_time() == kNever ||
+               std::ranges::count(plan_.relays, path.get_relay()) > 0) {
+      // It stays open until every sender has the locators without it.
+      path.set_close_time(now + kTiming.hold_down_time);
+    } else if (now >= path.get_close_time()) {
+      close_path(now, path);
     }
   }
+}
+
+ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
+  const auto has_failed = [&](RelayId relay) {
+    const RelayPath& path = get_path(relay);
+    return path.is_down() || path.get_service() == Service::kIsolated;
+  };
+  const PathPlan previous = std::exchange(plan_, plan);
+  locators_.relays = plan.relays;
+  ReplayRequest replay;
+  if (plan.relays[0] != previous.relays[0]) {
+    slow_relay_detector_ = {};
+    is_primary_unconfirmed_ |= has_failed(previous.relays[0]);
+    failover_count_ += is_primary_unconfirmed_ ? 1 : 0;
+  }
+  is_primary_unconfirmed_ &= get_primary().get_reachability(now) != Reachability::kResponsive;
+  if (plan.media_relay != previous.media_relay) {
+    // By the triangle inequality, the old path is at most this much longer than the new one.
+    reorder_hint_ =
+        has_failed(previous.media_relay)
+            ? 0ns
+            : get_path(previous.media_relay).get_latest_rtt() + 2 * kTiming.answer_margin;
+    switch_time_ = now;
+    replay.video_start_time = replay_start_time_;
+  }
+  for (const RelayId relay : {plan.media_relay, plan.duplicate_relay}) {
+    if (relay != kNoRelay && relay != previous.media_relay && relay != previous.duplicate_relay) {
+      replay.audio_start_time = replay_start_time_;
+    }
+  }
+  if (get_path(plan.media_relay).get_reachability(now) == Reachability::kResponsive &&
+      !has_failed(plan.media_relay)) {
+    replay_start_time_ = kNever;
+  }
+  for (RelayPath& path : paths_) {
+    link::Session* session = path.find_session();
+    if (session == nullptr) continue;
+    const RelayId relay = path.get_relay();
+    if (relay == plan.candidate_relay && path.get_reachability(now) == Reachability::kResponsive)
+      probe_path(now, path);
+    Duration interval =
+        relay == plan.relays[0] ? kTiming.keepalive_interval : kTiming.standby_check_interval;
+    if (path.get_service() == Service::kSlow) interval = kTiming.convergence_time / 5;
+    if (!has_relay()) interval = kTiming.convergence_time / 2;
+    if (relay == plan.relays[1] && is_measuring_backup_ && has_relay())
+      interval = kTiming.answer_margin / 2;
+    session->set_idle_interval(now, interval);
+  }
+  return replay;
 }
 
 }  // namespace listcast::client

@@ -1,5 +1,6 @@
 #include "client/paths/direct_sessions.h"
 
+#include "client/common/timing_profile.h"
 #include "client/paths/attachment_set.h"
 
 namespace listcast::client {
@@ -7,13 +8,9 @@ namespace {
 
 // A direct session's tag is this plus the peer's slot.
 constexpr uint64_t kFirstDirectSessionTag = kRelaySessionTag + 1;
-// Tolerates one lost datagram within a NAT mapping timeout of 30 s.
-constexpr Duration kPunchInterval = 10s;
-// A session outlives its need until the peer has learned that this member has a relay again.
-constexpr Duration kCloseDelay = 3s;
-// At a round trip of 340 ms, the link layer's own first retry would resume audio too late.
-constexpr Duration kRepetitionInterval = 20ms;
-constexpr uint8_t kRepetitionCount = 3;
+// On a long path the link layer's first retry would resume audio too late, so the handshake request
+// is repeated this often within the answer margin.
+constexpr int kRepetitionCount = 3;
 // No link datagram is this short, so the peer discards it.
 constexpr std::array<uint8_t, 1> kPunchDatagram{};
 
@@ -58,13 +55,14 @@ void DirectSessions::close_sessions(TimePoint now, Peer& peer) {
   for (link::Session*& session : peer.direct_sessions) {
     if (session) endpoint_.close(now, *std::exchange(session, nullptr));
   }
+  paths_[peer.slot] = {};
 }
 
 void DirectSessions::expire_pinholes() {
-  for (Peer& peer : peers_.list_peers()) peer.punched_address.reset();
+  for (DirectPath& path : paths_) path.pinhole_address.reset();
 }
 
-void DirectSessions::update_sessions(TimePoint now, bool needs_sessions, bool has_tracks) {
+void DirectSessions::update_sessions(TimePoint now, bool needs_sessions) {
   next_deadline_ = kNever;
   for (Peer& peer : peers_.list_peers()) {
     const std::optional<SocketAddress>& address = peer.member.locators.reflexive_address;
@@ -72,16 +70,7 @@ void DirectSessions::update_sessions(TimePoint now, bool needs_sessions, bool ha
       close_sessions(now, peer);
     } else if (address) {
       update_session(now, peer, *address, needs_sessions);
-      // A peer whose state is unknown may have joined without a relay.
-      if (!has_tracks && peer.remote_state.tracks().empty() && peer.channel.has_peer_state()) {
-        continue;
-      }
-      if (peer.punched_address != address || now >= peer.punch_time + kPunchInterval) {
-        sink_.send_datagram(*address, kPunchDatagram);
-        peer.punched_address = address;
-        peer.punch_time = now;
-      }
-      next_deadline_ = std::min(next_deadline_, peer.punch_time + kPunchInterval);
+      refresh_pinhole(now, paths_[peer.slot], *address);
     }
   }
 }
@@ -98,12 +87,11 @@ Peer* DirectSessions::find_initiator(ByteView credential) const {
   return peer && may_share_addresses(*peer) ? peer : nullptr;
 }
 
-std::optional<Key> DirectSessions::derive_session_key(Peer& peer, ByteView credential) const {
-  if (!peer.shared_secret) {
-    peer.shared_secret = crypto::compute_shared_secret(key_pair_.secret, peer.member.public_key);
-  }
-  if (!peer.shared_secret) return std::nullopt;
-  return crypto::derive_key(*peer.shared_secret, "listcast direct session", credential);
+std::optional<Key> DirectSessions::derive_session_key(const Peer& peer, ByteView credential) {
+  std::optional<Key>& secret = paths_[peer.slot].shared_secret;
+  if (!secret) secret = crypto::compute_shared_secret(key_pair_.secret, peer.member.public_key);
+  if (!secret) return std::nullopt;
+  return crypto::derive_key(*secret, "listcast direct session", credential);
 }
 
 link::Session*& DirectSessions::get_session_slot(Peer& peer, bool is_initiated_here) const {
@@ -113,32 +101,51 @@ link::Session*& DirectSessions::get_session_slot(Peer& peer, bool is_initiated_h
 void DirectSessions::update_session(TimePoint now, Peer& peer, const SocketAddress& address,
                                     bool is_needed) {
   link::Session*& session = get_session_slot(peer, true);
-  if (is_needed) {
-    peer.direct_close_time = kNever;
-  } else if (session && peer.direct_close_time == kNever) {
-    peer.direct_close_time = now + kCloseDelay;
-  }
-  if (session && (now >= peer.direct_close_time ||
+  auto& state = paths_[peer.slot].state;
+  if (is_needed && std::holds_alternative<Closing>(state)) state = Open{};
+  // A session outlives its need until the peer has learned that this member has a relay again.
+  if (!is_needed && session && !std::holds_alternative<Closing>(state))
+    state = Closing{now + kTiming.hold_down_time};
+  const auto* closing = std::get_if<Closing>(&state);
+  if (session && ((closing && now >= closing->close_time) ||
                   (!session->is_responsive() && session->get_peer_address() != address))) {
     endpoint_.close(now, *std::exchange(session, nullptr));
+    state = Closed{};
+  } else if (closing) {
+    next_deadline_ = std::min(next_deadline_, closing->close_time);
   }
-  if (is_needed && !session) {
-    std::array<uint8_t, sizeof(Credential)> credential{};
-    ByteWriter(credential).write(Credential{call_, member_id_, peer.member.id});
-    if (const std::optional<Key> key = derive_session_key(peer, credential)) {
-      session = &endpoint_.connect(now, address, credential, *key);
-      session->set_tag(kFirstDirectSessionTag + peer.slot);
-      peer.direct_retry_time = now + kRepetitionInterval;
-      peer.direct_retry_count = 0;
-    }
-  }
-  if (session && now >= peer.direct_retry_time) {
-    peer.direct_retry_time =
-        ++peer.direct_retry_count < kRepetitionCount ? now + kRepetitionInterval : kNever;
+  if (is_needed && !session) open_session(now, peer, address);
+  auto* opening = std::get_if<Opening>(&state);
+  if (opening == nullptr) return;
+  if (now >= opening->repetition_time) {
     session->repeat_handshake_request();
+    *opening = {now + kTiming.answer_margin / kRepetitionCount,
+                opening->remaining_repetition_count - 1};
   }
-  if (session)
-    next_deadline_ = std::min({next_deadline_, peer.direct_retry_time, peer.direct_close_time});
+  next_deadline_ = std::min(next_deadline_, opening->repetition_time);
+  if (opening->remaining_repetition_count == 0) state = Open{};
+}
+
+void DirectSessions::open_session(TimePoint now, Peer& peer, const SocketAddress& address) {
+  std::array<uint8_t, sizeof(Credential)> credential{};
+  ByteWriter(credential).write(Credential{call_, member_id_, peer.member.id});
+  const std::optional<Key> key = derive_session_key(peer, credential);
+  if (!key) return;
+  link::Session& session = endpoint_.connect(now, address, credential, *key);
+  session.set_tag(kFirstDirectSessionTag + peer.slot);
+  get_session_slot(peer, true) = &session;
+  paths_[peer.slot].state =
+      Opening{now + kTiming.answer_margin / kRepetitionCount, kRepetitionCount};
+}
+
+void DirectSessions::refresh_pinhole(TimePoint now, DirectPath& path,
+                                     const SocketAddress& address) {
+  if (path.pinhole_address != address || now >= path.pinhole_refresh_time) {
+    sink_.send_datagram(address, kPunchDatagram);
+    path.pinhole_address = address;
+    path.pinhole_refresh_time = now + kTiming.pinhole_interval;
+  }
+  next_deadline_ = std::min(next_deadline_, path.pinhole_refresh_time);
 }
 
 }  // namespace listcast::client

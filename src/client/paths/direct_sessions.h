@@ -1,5 +1,7 @@
 #pragma once
 
+#include <variant>
+
 #include "client/common/peer.h"
 #include "crypto/keys.h"
 #include "link/endpoint.h"
@@ -8,7 +10,7 @@ namespace listcast::client {
 
 // Opens and accepts the sessions between two members, which carry media while either of them
 // reaches no relay. The member without a relay initiates. Its handshake passes the other member's
-// NAT because members with tracks keep a pinhole open to each other at all times.
+// NAT because members keep a pinhole open to each other at all times.
 class DirectSessions {
  public:
   DirectSessions(const crypto::KeyPair& key_pair, PeerTable& peers, link::Endpoint& endpoint,
@@ -27,7 +29,7 @@ class DirectSessions {
   void expire_pinholes();
 
   // `needs_sessions`: this member reaches no relay, or probably will not.
-  void update_sessions(TimePoint now, bool needs_sessions, bool has_tracks);
+  void update_sessions(TimePoint now, bool needs_sessions);
   TimePoint get_next_deadline() const { return next_deadline_; }
 
  private:
@@ -37,16 +39,37 @@ class DirectSessions {
     MemberId responder;
   };
 
+  // The state of the session that this member initiates.
+  struct Closed {};
+  struct Opening {
+    TimePoint repetition_time;
+    int remaining_repetition_count;
+  };
+  struct Open {};
+  struct Closing {
+    TimePoint close_time;
+  };
+
+  struct DirectPath {
+    std::variant<Closed, Opening, Open, Closing> state;
+    std::optional<Key> shared_secret;
+    std::optional<SocketAddress> pinhole_address;
+    TimePoint pinhole_refresh_time;
+  };
+
   bool may_share_addresses(const Peer& peer) const;
   Peer* find_initiator(ByteView credential) const;
-  std::optional<Key> derive_session_key(Peer& peer, ByteView credential) const;
+  std::optional<Key> derive_session_key(const Peer& peer, ByteView credential);
   link::Session*& get_session_slot(Peer& peer, bool is_initiated_here) const;
   void update_session(TimePoint now, Peer& peer, const SocketAddress& address, bool is_needed);
+  void open_session(TimePoint now, Peer& peer, const SocketAddress& address);
+  void refresh_pinhole(TimePoint now, DirectPath& path, const SocketAddress& address);
 
   const crypto::KeyPair& key_pair_;
   PeerTable& peers_;
   link::Endpoint& endpoint_;
   DatagramSink& sink_;
+  std::array<DirectPath, kMaxPeerCount> paths_;  // Indexed by slot
   CallId call_{};
   MemberId member_id_{};
   bool can_share_address_ = false;

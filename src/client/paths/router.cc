@@ -36,11 +36,16 @@ PeerMask Router::update_routes(TimePoint now) {
     mode_ = direct_peers_ != 0 ? TransportMode::kMixed : TransportMode::kRelay;
   }
 
-  secondary_relay_ = select_secondary_relay();
+  const RelayId meeting_relay = find_meeting_relay();
+  duplicates_video_ = meeting_relay != kNoRelay;
+  main_ingress_.relay = attachments_.get_plan().media_relay;
+  duplicate_ingress_.relay =
+      duplicates_video_ ? meeting_relay : attachments_.get_plan().duplicate_relay;
   PeerMask changed_peers = 0;
   for (Peer& peer : peers_.list_peers()) {
     const auto& relays = peer.member.locators.relays;
-    list_entries_[peer.slot] = make_list_entry(now, peer.member);
+    main_ingress_.list_entries[peer.slot] = make_list_entry(now, peer.member);
+    duplicate_ingress_.list_entries[peer.slot] = make_disjoint_entry(now, peer.member);
     Route route = Route::kNone;
     if ((direct_peers_ & to_bit(peer.slot)) != 0) {
       route = Route::kDirect;
@@ -59,20 +64,48 @@ PeerMask Router::update_routes(TimePoint now) {
 wire::Receiver Router::make_list_entry(TimePoint now, const membership::Member& member) const {
   auto relays = member.locators.relays;
   std::stable_partition(relays.begin(), std::ranges::find(relays, kNoRelay), [&](RelayId relay) {
-    return relay == secondary_relay_ || !attachments_.is_suspected(now, relay);
+    return relay == main_ingress_.relay || !is_suspected(now, relay);
   });
-  return {member.id, relays[0], relays[1]};
+  // A member that has not been heard may still be attaching, which is no failure of its primary.
+  const Peer* peer = peers_.find_peer(member.id);
+  return {member.id, relays[0], peer && peer->channel.has_peer_state() ? relays[1] : kNoRelay};
 }
 
-RelayId Router::select_secondary_relay() const {
-  const RelayId secondary = attachments_.get_secondary_relay();
-  if (secondary != kNoRelay || !attachments_.is_primary_isolated()) return secondary;
+// Avoids both relays of the main path, as far as the member's locators allow.
+wire::Receiver Router::make_disjoint_entry(TimePoint now, const membership::Member& member) const {
+  const RelayId main_egress = make_list_entry(now, member).primary;
+  const RelayId egress = std::ranges::min(member.locators.relays, {}, [&](RelayId relay) {
+    const bool is_ingress = relay == duplicate_ingress_.relay;
+    return std::tuple(relay == kNoRelay,
+                      !is_ingress && (duplicates_video_ || is_suspected(now, relay)),
+                      relay == main_ingress_.relay,
+                      relay == main_egress && !is_suspected(now, main_ingress_.relay));
+  });
+  return {member.id, egress, kNoRelay};
+}
+
+bool Router::is_suspected(TimePoint now, RelayId relay) const {
+  const RelayPath* path = attachments_.find_path(relay);
+  return path != nullptr && path->is_suspected(now);
+}
+
+link::Session* Router::find_session(const Ingress& ingress) const {
+  const RelayPath* path =
+      ingress.relay != kNoRelay ? attachments_.find_path(ingress.relay) : nullptr;
+  return path != nullptr ? path->find_session() : nullptr;
+}
+
+RelayId Router::find_meeting_relay() const {
+  const RelayPath& primary = attachments_.get_primary();
+  if (primary.get_service() != Service::kIsolated) return kNoRelay;
   // Every relay is isolated, and the members reach their common one at different times.
   for (const Peer& peer : peers_.list_peers()) {
     const auto& relays = peer.member.locators.relays;
-    if (relays[0] == attachments_.get_locators().relays[0]) continue;
+    if (relays[0] == primary.get_relay()) continue;
     for (const RelayId relay : relays) {
-      if (attachments_.find_standby_session(relay) != nullptr) return relay;
+      const RelayPath* path = attachments_.find_path(relay);
+      if (path != nullptr && path != &primary && path->find_session() && !path->is_down())
+        return relay;
     }
   }
   return kNoRelay;
@@ -106,20 +139,24 @@ void Router::send_packet(TimePoint now, const OutgoingPacket& packet) const {
   const auto [relayed, forwarded, direct] = split_receivers(packet);
   wire::MediaHeader header{
       .media_class = packet.media_class, .is_probe = packet.is_probe, .track = packet.track};
-  const auto send_with_list = [&](link::Session* session, uint8_t type, PeerMask receivers) {
+  const auto send_with_list = [&](link::Session* session, uint8_t type, PeerMask receivers,
+                                  const Ingress& ingress) {
     header.receivers.clear();
-    for_each_slot(receivers, [&](size_t slot) { header.receivers.push_back(list_entries_[slot]); });
+    for_each_slot(receivers,
+                  [&](size_t slot) { header.receivers.push_back(ingress.list_entries[slot]); });
     send_media_record(now, session, type, wire::kUplinkMediaRecord, header, packet.payload);
   };
   if (relayed != 0) {
-    send_with_list(attachments_.get_primary_session(), wire::kUplinkMediaRecord, relayed);
-    if (link::Session* secondary = find_secondary_session()) {
-      send_with_list(secondary, wire::kUplinkMediaRecord, relayed);
+    send_with_list(find_session(main_ingress_), wire::kUplinkMediaRecord, relayed, main_ingress_);
+    link::Session* duplicate_session = find_session(duplicate_ingress_);
+    if (duplicate_session &&
+        (duplicates_video_ || packet.media_class != wire::MediaClass::kVideo)) {
+      send_with_list(duplicate_session, wire::kUplinkMediaRecord, relayed, duplicate_ingress_);
     }
   }
   if (forwarded != 0) {
     send_with_list(peers_.get_peer(forwarder_slot_).find_direct_session(), kForwardingRequestRecord,
-                   forwarded);
+                   forwarded, main_ingress_);
   }
   for_each_slot(direct, [&](size_t slot) {
     send_media_record(now, peers_.get_peer(slot).find_direct_session(), kDirectMediaRecord,
@@ -136,19 +173,21 @@ void Router::send_control(TimePoint now, const membership::Member& receiver,
                     payload);
   if (!attachments_.has_relay()) return;
 
-  // A list cannot name a member twice, so each locator needs a record of its own.
-  const auto& relays = receiver.locators.relays;
-  for (size_t index = 0; index < (is_for_all_locators ? relays.size() : 1); ++index) {
-    if (relays[index] == kNoRelay) continue;
+  const auto send_through = [&](const Ingress& ingress, const wire::Receiver& entry) {
+    if (entry.primary == kNoRelay) return;
     header.receivers.clear();
-    header.receivers.push_back(is_for_all_locators
-                                   ? wire::Receiver{receiver.id, relays[index], kNoRelay}
-                                   : make_list_entry(now, receiver));
-    for (link::Session* session : {attachments_.get_primary_session(), find_secondary_session()}) {
-      send_media_record(now, session, wire::kUplinkMediaRecord, wire::kUplinkMediaRecord, header,
-                        payload);
-    }
+    header.receivers.push_back(entry);
+    send_media_record(now, find_session(ingress), wire::kUplinkMediaRecord,
+                      wire::kUplinkMediaRecord, header, payload);
+  };
+  // A list cannot name a member twice, so each locator needs a record of its own.
+  if (is_for_all_locators) {
+    for (const RelayId relay : receiver.locators.relays)
+      send_through(main_ingress_, {receiver.id, relay, kNoRelay});
+  } else {
+    send_through(main_ingress_, make_list_entry(now, receiver));
   }
+  send_through(duplicate_ingress_, make_disjoint_entry(now, receiver));
 }
 
 }  // namespace listcast::client

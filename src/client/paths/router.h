@@ -18,7 +18,7 @@ struct OutgoingPacket {
 };
 
 // Decides how each peer is reached, and turns a packet into one record per next hop: one with the
-// Xcast list for the primary relay, one for a forwarding member, and one per direct receiver.
+// Xcast list for each relay in use, one for a forwarding member, and one per direct receiver.
 class Router {
  public:
   Router(const PeerTable& peers, const AttachmentSet& attachments)
@@ -47,12 +47,18 @@ class Router {
     PeerMask direct = 0;
   };
 
+  // A relay that this client sends to.
+  struct Ingress {
+    RelayId relay = kNoRelay;
+    // A copy of the peers' list entries, so that building a list does not visit every Peer.
+    std::array<wire::Receiver, kMaxPeerCount> list_entries;
+  };
+
   wire::Receiver make_list_entry(TimePoint now, const membership::Member& member) const;
-  RelayId select_secondary_relay() const;
-  link::Session* find_secondary_session() const {
-    return secondary_relay_ != kNoRelay ? attachments_.find_standby_session(secondary_relay_)
-                                        : nullptr;
-  }
+  wire::Receiver make_disjoint_entry(TimePoint now, const membership::Member& member) const;
+  bool is_suspected(TimePoint now, RelayId relay) const;
+  RelayId find_meeting_relay() const;
+  link::Session* find_session(const Ingress& ingress) const;
   Branches split_receivers(const OutgoingPacket& packet) const;
 
   const PeerTable& peers_;
@@ -64,10 +70,9 @@ class Router {
   PeerMask duplicated_peers_ = 0;
   PeerMask forwarded_peers_ = 0;
   size_t forwarder_slot_ = 0;
-  // Gets a copy of everything that the primary gets, unless it is kNoRelay.
-  RelayId secondary_relay_ = kNoRelay;
-  // A copy of the peers' list entries, so that building a list does not visit every Peer.
-  std::array<wire::Receiver, kMaxPeerCount> list_entries_;
+  Ingress main_ingress_;
+  Ingress duplicate_ingress_;
+  bool duplicates_video_ = false;
 };
 
 }  // namespace listcast::client

@@ -76,7 +76,6 @@ void MediaReceiver::handle_packet(TimePoint now, MemberId sender, uint8_t track_
   if (peer == nullptr) {
     ++statistics_.filtered_packet_count;
     record_unknown_stream(sender, track_id, packet->header.sequence);
-    control_.notify_departed_member(now, sender);
     return;
   }
   peer->last_receive_time = now;

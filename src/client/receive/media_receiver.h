@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/control/control_plane.h"
+#include "client/rate/pacer.h"
 
 namespace listcast::client {
 
@@ -9,11 +9,11 @@ namespace listcast::client {
 class MediaReceiver {
  public:
   MediaReceiver(PeerTable& peers, const AttachmentSet& attachments, Pacer& pacer,
-                ControlPlane& control, ClientStatistics& statistics)
+                ClientStatistics& statistics)
       : peers_(peers),
         attachments_(attachments),
         pacer_(pacer),
-        control_(control),
+
         statistics_(statistics) {}
 
   void set_member(MemberId member) { member_ = member; }
@@ -42,7 +42,6 @@ class MediaReceiver {
   PeerTable& peers_;
   const AttachmentSet& attachments_;
   Pacer& pacer_;
-  ControlPlane& control_;
   ClientStatistics& statistics_;
   MemberId member_{};
   std::vector<UnknownStream> unknown_streams_;

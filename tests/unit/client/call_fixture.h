@@ -73,6 +73,7 @@ class CallFixture : public ::testing::TestWithParam<int>, private directory::Sto
   SeededRandom random_{static_cast<uint64_t>(GetParam())};
   // One-way delay between any two sites.
   Duration site_delay_ = 40ms;
+  AudioDuplication audio_duplication_ = AudioDuplication::kOnSuspicion;
   cluster::GeneratedCluster cluster_;
   std::shared_ptr<const topology::Topology> topology_;
   std::deque<Relay> relays_;

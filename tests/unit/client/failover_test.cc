@@ -138,35 +138,12 @@ TEST_P(FailoverTest, IdleClientReceivesAfterItsSiteFailedUnnoticed) {
   expect_no_loss(1s);
 }
 
-TEST_P(FailoverTest, TracklessMemberAnnouncesNewStandbyLate) {
-  add_participant(0);
-  const Participant& peer = add_participant(1);
-  join_all();
-  run_for(3s);
-  const ClientCore& core = participants_[0].core;
-  const std::optional<uint16_t> backup = core.get_relays().backup;
-  kill_relay(get_relay(backup));
-  for (int i = 0; i < 150 && core.get_relays().backup == backup; ++i) run_for(100ms);
-  ASSERT_NE(core.get_relays().backup, backup);
-  // A member's state is larger than a keepalive or the answer to a poll.
-  const auto count_state_datagrams = [&, start_time = now() - 100ms] {
-    return std::ranges::count_if(peer.downlink.offered, [&](const auto& datagram) {
-      return datagram.first >= start_time && datagram.second > 95;
-    });
-  };
-  run_for(9s);
-  EXPECT_EQ(count_state_datagrams(), 0);
-  run_for(2s);
-  EXPECT_GT(count_state_datagrams(), 0);
-}
-
-TEST_P(FailoverTest, TracklessMembersMeetAfterLosingEveryAnnouncedRelay) {
+TEST_P(FailoverTest, SilentMembersMeetAfterLosingEveryAnnouncedRelay) {
   for (int i = 0; i < 2; ++i) add_participant(0, {.can_share_address = false});
   join_all();
   run_for(3s);
   kill_site(0);
   run_for(12s);
-  ASSERT_FALSE(participants_[0].core.get_relays().backup);
   kill_relay(get_primary());
   run_for(15s);
   for (Participant& participant : participants_) participant.start_media({300e3});
@@ -174,14 +151,11 @@ TEST_P(FailoverTest, TracklessMembersMeetAfterLosingEveryAnnouncedRelay) {
   expect_no_loss(1s);
 }
 
-TEST_P(FailoverTest, TracklessMembersRetryRarelyAndReturnAtOnceWithTracks) {
+TEST_P(FailoverTest, SilentMembersReturnAfterALongOutage) {
   add_participants(2, 1);
   join_all();
   kill_all_relays();
-  run_for(60s);
-  const size_t initial_count = participants_[0].uplink.offered.size();
-  run_for(60s);
-  EXPECT_LT(participants_[0].uplink.offered.size() - initial_count, 130);
+  run_for(120s);
   for (Relay& relay : relays_) start_relay(relay);
   run_for(2s);
   for (Participant& participant : participants_) participant.start_media({300e3});

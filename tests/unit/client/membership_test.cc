@@ -278,7 +278,6 @@ TEST_P(MembershipTest, IdleClientAppliesChangeWithinTwoSecondsOfNatRebinding) {
   Participant& idle = add_participant(0);
   Participant& other = add_participant(2);
   join_all();
-  other.core.publish_track(now(), {TrackKind::kAudio});
   for (int iteration = 0; iteration < 10; ++iteration) {
     run_for(random_.draw_duration(5s, 15s));
     rebind_nat(idle);
@@ -291,7 +290,7 @@ TEST_P(MembershipTest, IdleClientAppliesChangeWithinTwoSecondsOfNatRebinding) {
   }
 }
 
-TEST_P(MembershipTest, FirstSenderOfTracklessCallRefreshesItsRosterAfterNatRebinding) {
+TEST_P(MembershipTest, FirstSenderHasTheCurrentRosterAfterNatRebinding) {
   site_delay_ = 170ms;
   add_participants(3, 1);
   join_all();
@@ -303,20 +302,20 @@ TEST_P(MembershipTest, FirstSenderOfTracklessCallRefreshesItsRosterAfterNatRebin
   removed.is_cut_off_from_directory = true;
   remove_member(removed);
   run_for(2s);
-  ASSERT_THAT(sender.core.get_roster().members, SizeIs(3));
+  ASSERT_THAT(sender.core.get_roster().members, SizeIs(2));
   sender.start_media({});
   measure_for(2s);
   EXPECT_THAT(removed.get_flow(sender, kAudio).deliveries, SizeIs(0));
   EXPECT_EQ(summarize_flow(sender, participants_[1], kAudio).delivery_ratio, 1);
 }
 
-TEST_P(MembershipTest, IdleClientSendsLessThanOneDatagramPerSecond) {
+TEST_P(MembershipTest, IdleClientSendsLessThanThreeDatagramsPerSecond) {
   add_participants(5, 3);
   join_all();
   run_for(10s);
   const size_t datagram_count = participants_[0].port.datagram_count;
   run_for(100s);
-  EXPECT_LT(participants_[0].port.datagram_count - datagram_count, 100);
+  EXPECT_LT(participants_[0].port.datagram_count - datagram_count, 300);
   EXPECT_THAT(participants_[0].core.get_roster().members, SizeIs(5));
 }
 

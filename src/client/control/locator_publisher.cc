@@ -1,0 +1,80 @@
+#include "client/control/locator_publisher.h"
+
+#include "client/common/timing_profile.h"
+
+namespace listcast::client {
+
+bool LocatorPublisher::reveals_address_change(const SocketAddress& address) {
+  // A handshake, unlike a migration, does not reveal that the address has changed.
+  return !std::exchange(is_address_confirmed_, true) && locators_.reflexive_address &&
+         locators_.reflexive_address != address;
+}
+
+void LocatorPublisher::request_address_update(TimePoint now) {
+  // The directory completes locators without an address with the request's source address.
+  locators_.reflexive_address.reset();
+  ++locators_.version;
+  directory_.set_locators(now, locators_);
+  directory_.expedite_locator_update(now);
+}
+
+bool LocatorPublisher::update_locators(TimePoint now, const membership::Member& member) {
+  is_address_confirmed_ &= attachments_.has_relay();
+  bool has_used_directory = publish_changes(now, member);
+  has_used_directory |= request_introduction(now, member);
+  has_used_directory |= send_keepalive(now);
+  return has_used_directory;
+}
+
+bool LocatorPublisher::publish_changes(TimePoint now, const membership::Member& member) {
+  membership::Locators locators = attachments_.get_locators();
+  if (!member.grants.can_share_address) {
+    locators.reflexive_address.reset();
+  } else if (!locators.reflexive_address) {
+    locators.reflexive_address = locators_.reflexive_address;
+  }
+  locators.version = locators_.version;
+  if (locators == locators_) return false;
+  const bool are_all_suspected = std::ranges::all_of(locators_.relays, [&](RelayId relay) {
+    const RelayPath* path = attachments_.find_path(relay);
+    return relay == kNoRelay ||
+           (relay != locators.relays[0] && path != nullptr && path->is_suspected(now));
+  });
+  ++locators.version;
+  locators_ = locators;
+  directory_.set_locators(now, locators);
+  // A peer in the same situation can learn the new locators only from the directory.
+  if (are_all_suspected) directory_.expedite_locator_update(now);
+  return true;
+}
+
+// Two members that have only stale locators of each other cannot meet in-band.
+bool LocatorPublisher::request_introduction(TimePoint now, const membership::Member& member) {
+  const bool is_needed = std::ranges::count(member.locators.relays, locators_.relays[0]) == 0 &&
+                         std::ranges::any_of(peers_.list_peers(), [](const Peer& peer) {
+                           return !peer.channel.has_peer_state();
+                         });
+  introduction_time_ =
+      is_needed ? std::min(introduction_time_, now + kTiming.max_round_trip) : kNever;
+  if (now < introduction_time_) return false;
+  introduction_time_ = kNever;
+  directory_.expedite_locator_update(now);
+  return true;
+}
+
+// Without a relay, only the directory can see that the NAT has given this client a new address.
+bool LocatorPublisher::send_keepalive(TimePoint now) {
+  keepalive_time_ = attachments_.has_relay()
+                        ? kNever
+                        : std::min(keepalive_time_, now + kTiming.keepalive_interval);
+  if (now < keepalive_time_) return false;
+  keepalive_time_ = now + kTiming.keepalive_interval;
+  const bool is_heard = std::ranges::any_of(peers_.list_peers(), [&](const Peer& peer) {
+    const link::Session* session = peer.find_direct_session();
+    return session != nullptr && session->is_responsive() && session->is_active(now);
+  });
+  if (!is_heard) directory_.send_keepalive(now);
+  return !is_heard;
+}
+
+}  // namespace listcast::client

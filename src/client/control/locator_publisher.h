@@ -1,0 +1,48 @@
+#pragma once
+
+#include "client/common/peer.h"
+#include "client/paths/attachment_set.h"
+#include "membership/directory_client.h"
+
+namespace listcast::client {
+
+// Versions this member's locators, and decides when the directory has to learn them at once. It
+// normally gets them late, so that a site's failure sends it no burst (C4).
+class LocatorPublisher {
+ public:
+  LocatorPublisher(const AttachmentSet& attachments, const PeerTable& peers,
+                   membership::DirectoryClient& directory)
+      : attachments_(attachments), peers_(peers), directory_(directory) {}
+
+  // `locators` is the roster's copy at the time of the join.
+  void set_saved_locators(const membership::Locators& locators) { locators_ = locators; }
+  const membership::Locators& get_locators() const { return locators_; }
+
+  // Returns whether `address`, which a relay reports, changed while the client had no relay.
+  bool reveals_address_change(const SocketAddress& address);
+  // Makes the directory publish the address at which it sees this client.
+  void request_address_update(TimePoint now);
+  void expedite_keepalive(TimePoint now) {
+    if (keepalive_time_ != kNever) keepalive_time_ = now;
+  }
+
+  // `member` is this member's roster entry. Returns whether it has used the directory client.
+  bool update_locators(TimePoint now, const membership::Member& member);
+  TimePoint get_next_deadline() const { return std::min(introduction_time_, keepalive_time_); }
+
+ private:
+  bool publish_changes(TimePoint now, const membership::Member& member);
+  bool request_introduction(TimePoint now, const membership::Member& member);
+  bool send_keepalive(TimePoint now);
+
+  const AttachmentSet& attachments_;
+  const PeerTable& peers_;
+  membership::DirectoryClient& directory_;
+  membership::Locators locators_;
+  // Whether a relay has reported the address since the client was last without one.
+  bool is_address_confirmed_ = false;
+  TimePoint introduction_time_ = kNever;
+  TimePoint keepalive_time_ = kNever;
+};
+
+}  // namespace listcast::client

@@ -1,0 +1,139 @@
+#include "client/paths/path_selection.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace listcast::client {
+namespace {
+
+using enum Reachability;
+using Paths = std::vector<const PathSummary*>;
+
+// Returns the first of the paths with the lowest cost, or null if there is none.
+template <typename CostFunction>
+const PathSummary* find_best_path(const Paths& paths, CostFunction get_cost) {
+  const auto best =
+      std::ranges::min_element(paths, {}, [&](const PathSummary* path) { return get_cost(*path); });
+  return best != paths.end() ? *best : nullptr;
+}
+
+bool is_overdue(const PathSummary& path) {
+  return path.reachability >= kSuspect;
+}
+
+Paths list_standbys(std::span<const PathSummary> paths, const PathSummary& primary,
+                    const PathPolicy& policy) {
+  Paths standbys;
+  for (const PathSummary& path : paths) {
+    if (&path == &primary || path.reachability == kDetached || path.reachability == kDown) continue;
+    if (path.reachability != kConnecting ||
+        std::ranges::count(policy.published_relays, path.relay) > 0) {
+      standbys.push_back(&path);
+    }
+  }
+  return standbys;
+}
+
+// It need not have answered its probe: sending to a failed relay loses no more than waiting would.
+const PathSummary* find_replacement(const Paths& standbys) {
+  return find_best_path(standbys, [](const PathSummary& path) {
+    return std::pair(is_overdue(path), path.is_degraded() ? path.service : Service::kNormal);
+  });
+}
+
+const PathSummary& replace_isolated_primary(const PathSummary& primary, Paths candidates) {
+  std::erase_if(candidates, [](const PathSummary* path) {
+    return is_overdue(*path) || path->service == Service::kUnreported ||
+           (path->service == Service::kIsolated && path->is_starting);
+  });
+  if (!primary.is_starting) candidates.push_back(&primary);
+  // If every relay is isolated, the members can hear each other only on a common one.
+  const PathSummary* best = find_best_path(candidates, [](const PathSummary& path) {
+    return std::tuple(path.service, path.service == Service::kIsolated ? path.site : 0, &path);
+  });
+  return best != nullptr ? *best : primary;
+}
+
+// Returns the relay for which a working primary should be left, or null.
+const PathSummary* find_improvement(const PathSummary& primary, const Paths& standbys) {
+  for (const PathSummary* path : standbys) {
+    if (path->service != Service::kNormal || is_overdue(*path)) continue;
+    const bool is_preferred =
+        path < &primary && !path->is_avoided && (!path->is_held_down || primary.is_held_down);
+    if (primary.is_degraded() || is_preferred) return path;
+  }
+  return nullptr;
+}
+
+PublishedRelays select_published_relays(const PathSummary& primary, Paths standbys) {
+  PublishedRelays relays{primary.relay};
+  for (size_t index = 1; index < relays.size() && !standbys.empty(); ++index) {
+    const PathSummary* best = find_best_path(standbys, [&](const PathSummary& path) {
+      return std::tuple(path.is_degraded(), (path.site == primary.site) != (index == 1),
+                        path.is_closing);
+    });
+    relays[index] = best->relay;
+    std::erase(standbys, best);
+  }
+  return relays;
+}
+
+}  // namespace
+
+std::vector<RelayId> list_required_relays(std::span<const PathSummary> paths) {
+  constexpr size_t kRelayCount = std::tuple_size_v<PublishedRelays>;
+  const bool is_single_site = std::ranges::all_of(
+      paths, [&](const PathSummary& path) { return path.site == paths.front().site; });
+  const size_t site_limit = is_single_site ? kRelayCount : kRelayCount - 1;
+  std::vector<RelayId> relays;
+  std::vector<topology::SiteIndex> usable_sites;
+  for (const PathSummary& path : paths) {
+    if (usable_sites.size() == kRelayCount) break;
+    if (std::cmp_equal(std::ranges::count(usable_sites, path.site), site_limit)) continue;
+    relays.push_back(path.relay);
+    if (path.reachability != kDown && !path.is_degraded()) usable_sites.push_back(path.site);
+  }
+  return relays;
+}
+
+PathPlan select_paths(std::span<const PathSummary> paths, const PathPolicy& policy) {
+  const PathSummary& previous =
+      *std::ranges::find(paths, policy.published_relays[0], &PathSummary::relay);
+  const Paths candidates = list_standbys(paths, previous, policy);
+  PathPlan plan{.relays = policy.published_relays, .media_relay = previous.relay};
+  const PathSummary* primary = &previous;
+  const PathSummary* replacement = find_replacement(candidates);
+  if (previous.reachability == kDown || previous.reachability == kDetached) {
+    if (replacement == nullptr) return plan;
+    primary = replacement;
+  } else if (policy.is_primary_unconfirmed && is_overdue(previous) && replacement &&
+             !is_overdue(*replacement)) {
+    primary = replacement;
+  } else if (previous.service == Service::kIsolated) {
+    primary = &replace_isolated_primary(previous, candidates);
+  } else if (const PathSummary* improvement = find_improvement(previous, candidates)) {
+    if (improvement->has_recent_answer) {
+      primary = improvement;
+    } else {
+      plan.candidate_relay = improvement->relay;
+    }
+  }
+
+  const Paths standbys = list_standbys(paths, *primary, policy);
+  plan.relays = select_published_relays(*primary, standbys);
+  plan.media_relay = primary->relay;
+  const PathSummary* standby = find_replacement(standbys);
+  if (standby == nullptr || standby->reachability == kConnecting) return plan;
+  if (primary->reachability == kStalled && standby->reachability == kResponsive &&
+      standby->service != Service::kIsolated) {
+    // Video is never sent twice, so a wrong verdict cannot overload the uplink.
+    plan.media_relay = standby->relay;
+    plan.duplicate_relay = primary->relay;
+  } else if (primary->reachability >= kProbing || policy.duplicates_audio) {
+    plan.duplicate_relay = standby->relay;
+  }
+  return plan;
+}
+
+}  // namespace listcast::client

@@ -1,0 +1,78 @@
+// Chooses among a client's relays. It has no state and reads no clock.
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "topology/topology.h"
+
+namespace listcast::client {
+
+// The primary, a backup in its site, and one in another site.
+using PublishedRelays = std::array<RelayId, 3>;
+
+enum class Reachability : uint8_t {
+  kDetached,
+  kConnecting,
+  kResponsive,
+  // The answer to a liveness probe is not overdue yet.
+  kProbing,
+  // Datagrams are overdue. The cause may be the client's own link.
+  kSuspect,
+  // Datagrams are overdue although another relay answers.
+  kStalled,
+  kDown,
+};
+
+// How well a reachable relay forwards, best first.
+enum class Service : uint8_t { kNormal, kUnreported, kSlow, kDraining, kIsolated };
+
+struct PathSummary {
+  RelayId relay = kNoRelay;
+  topology::SiteIndex site = 0;
+  Reachability reachability = Reachability::kDetached;
+  Service service = Service::kNormal;
+  // It has recovered too recently to take over from a relay that has not failed as recently.
+  bool is_held_down = false;
+  // It is busy, or the call was moved away from it, so it takes over from no working relay.
+  bool is_avoided = false;
+  bool has_recent_answer = false;
+  // Its isolation may only mean that its links are not up yet.
+  bool is_starting = false;
+  bool is_closing = false;
+
+  bool is_degraded() const { return service > Service::kUnreported; }
+};
+
+struct PathPolicy {
+  // What the other members currently use to reach this client.
+  PublishedRelays published_relays{};
+  // Audio takes two paths even while the primary is responsive.
+  bool duplicates_audio = false;
+  // The primary has replaced a failed one, and has not answered since.
+  bool is_primary_unconfirmed = false;
+};
+
+struct PathPlan {
+  PublishedRelays relays{};
+  // Gets all media. It is the primary unless that has stalled.
+  RelayId media_relay = kNoRelay;
+  // Also gets audio and control messages, unless it is kNoRelay.
+  RelayId duplicate_relay = kNoRelay;
+  // Replaces the working primary once it has answered a liveness probe, unless it is kNoRelay.
+  RelayId candidate_relay = kNoRelay;
+
+  bool operator==(const PathPlan&) const = default;
+};
+
+// In both functions, `paths` is in order of preference.
+
+// Returns the relays that should have a session: three to rely on, and the failed or degraded ones
+// that outrank them, whose sessions detect their recovery.
+std::vector<RelayId> list_required_relays(std::span<const PathSummary> paths);
+
+// `paths` includes the primary of `policy`. If no relay is usable, the published relays stay.
+PathPlan select_paths(std::span<const PathSummary> paths, const PathPolicy& policy);
+
+}  // namespace listcast::client

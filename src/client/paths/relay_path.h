@@ -1,0 +1,112 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "client/paths/path_selection.h"
+#include "link/session.h"
+#include "wire/records.h"
+
+namespace listcast::client {
+
+// What a client knows about one relay: its attachment, if any, and its record of failures.
+class RelayPath {
+ public:
+  RelayPath(RelayId relay, topology::SiteIndex site) : relay_(relay), site_(site) {}
+
+  RelayId get_relay() const { return relay_; }
+  topology::SiteIndex get_site() const { return site_; }
+  // `site` is absent if the cluster file no longer lists the relay, which then counts as draining.
+  void set_site(std::optional<topology::SiteIndex> site);
+
+  // Null while the path is detached.
+  link::Session* find_session() const { return attachment_ ? attachment_->session : nullptr; }
+  void attach_session(TimePoint now, link::Session& session);
+  // Returns the session, if any, for the caller to close.
+  link::Session* detach_session();
+  // A surplus attachment closes at this time. kNever keeps it.
+  void set_close_time(TimePoint time);
+  TimePoint get_close_time() const { return attachment_ ? attachment_->close_time : kNever; }
+
+  // The events of the session.
+  void handle_established(TimePoint now);
+  void handle_answer(TimePoint now, Duration rtt);
+  void handle_health_change(TimePoint now);
+  void handle_status(TimePoint now, const wire::AttachmentStatus& status);
+  // Another relay has answered, so the client's own link is not why this one is silent.
+  void handle_other_answer(TimePoint now);
+  void limit_handshake(TimePoint deadline);
+  // `queue_delay` is what the client's own link currently adds to a round trip.
+  void probe_liveness(TimePoint now, Duration queue_delay);
+  // The relay counts as slow until its hold-down time has passed without another call.
+  void mark_slow(TimePoint now);
+  // Returns the target of a move that the relay has requested, once, or kNoRelay.
+  RelayId take_move_request();
+
+  // Applies expired deadlines. After a pause of this process, answers may still wait in the socket.
+  void advance_time(TimePoint now, bool was_paused);
+  // `hold_down_time` applies to a first failure. Returns when the summary may next change by
+  // itself.
+  TimePoint summarize_path(TimePoint now, Duration hold_down_time, PathSummary& summary);
+
+  Reachability get_reachability(TimePoint now) const;
+  Service get_service() const;
+  bool is_down() const { return attachment_ && std::holds_alternative<Down>(attachment_->state); }
+  bool is_busy() const;
+  // Whether the relay is probably failing for other members too, who may not know it yet.
+  bool is_suspected(TimePoint now) const;
+  Duration get_latest_rtt() const { return latest_rtt_; }
+  Duration get_outage_duration() const { return outage_duration_; }
+  // What was sent to the relay from this time on may not have been forwarded.
+  TimePoint get_unconfirmed_time() const;
+
+ private:
+  struct Connecting {
+    TimePoint deadline;
+  };
+  struct Responsive {};
+  struct Probing {
+    TimePoint deadline;
+  };
+  struct Suspect {
+    TimePoint deadline;
+    // From then on, the silence is known to be the relay's.
+    TimePoint stall_time;
+  };
+  struct Down {
+    TimePoint start_time;
+    bool is_relay_fault;
+  };
+  using State = std::variant<Connecting, Responsive, Probing, Suspect, Down>;
+
+  struct Attachment {
+    link::Session* session;  // Never null
+    State state;
+    std::optional<wire::AttachmentStatus> status;
+    RelayId requested_move;
+    TimePoint close_time;
+  };
+
+  template <typename Alternative>
+  Alternative* find_state() {
+    return attachment_ ? std::get_if<Alternative>(&attachment_->state) : nullptr;
+  }
+  void mark_responsive(TimePoint now);
+  void mark_down(TimePoint now);
+  void count_failure(TimePoint now);
+
+  RelayId relay_;
+  topology::SiteIndex site_;
+  bool is_listed_ = true;
+  bool is_slow_ = false;
+  uint8_t failure_count_ = 0;
+  std::optional<Attachment> attachment_;
+  Duration latest_rtt_{};
+  Duration outage_duration_{};
+  TimePoint answer_time_;
+  TimePoint recovery_time_;
+  TimePoint stall_end_time_ = TimePoint::min();
+  TimePoint start_end_time_;
+};
+
+}  // namespace listcast::client

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace listcast::client {
+
+// Decides whether the delay or the loss of the path to the primary is the relay's. The backup is
+// the reference, because its datagrams share the client's own link.
+class SlowRelayDetector {
+ public:
+  struct Sample {
+    Duration primary_rtt{};
+    double primary_loss_ratio = 0;
+    Duration backup_rtt{};
+    // Cumulative, over both directions.
+    uint64_t backup_datagram_count = 0;
+    uint64_t backup_missing_count = 0;
+  };
+
+  enum class Verdict : uint8_t {
+    kNormal,
+    // The backup should be measured continuously.
+    kUndecided,
+    kSlow,
+  };
+
+  // Call it whenever either relay has answered.
+  Verdict add_sample(TimePoint now, const Sample& sample);
+
+ private:
+  // Since when the primary has been worse in every sample, and the sample of that time.
+  TimePoint start_time_ = kNever;
+  Sample start_sample_;
+  bool is_always_delayed_ = false;
+};
+
+}  // namespace listcast::client

@@ -1,0 +1,106 @@
+// What a member that the backend has removed can still learn and do.
+#include <gmock/gmock.h>
+
+#include "tests/unit/client/call_fixture.h"
+
+namespace listcast::client {
+namespace {
+
+using Datagram = testing::MemoryNetwork::Datagram;
+
+class RemovalTest : public CallFixture {
+ protected:
+  // `is_admitted` sees every datagram to `participant`, and returns false to drop it.
+  void filter_downlink(const Participant& participant,
+                       std::function<bool(const Datagram&)> is_admitted) {
+    network_.filter = [&, is_admitted = std::move(is_admitted),
+                       route_datagram = network_.filter](const Datagram& datagram) {
+      return (datagram.destination != participant.port.address || is_admitted(datagram)) &&
+             route_datagram(datagram);
+    };
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RemovalTest, ::testing::Values(1));
+
+TEST_P(RemovalTest, PeersDoNotSendTheRoster) {
+  add_participants(3, 2);
+  start_call({});
+  SourceFilter filter;
+  for (char letter = 'a'; letter < 'm'; ++letter) filter.identities.emplace_back(120, letter);
+  participants_[1].core.set_source_filter(now(), filter);
+  run_for(2s);
+  Participant& removed = participants_[0];
+  size_t max_size = 0;
+  filter_downlink(removed, [&](const Datagram& datagram) {
+    if (datagram.source == directory_port_->address) return false;
+    max_size = std::max(max_size, datagram.bytes.size());
+    return true;
+  });
+  remove_member(removed);
+  run_for(2s);
+  EXPECT_EQ(removed.removal, RemovalReason::kRemoved);
+  EXPECT_LT(max_size, 800);
+}
+
+TEST_P(RemovalTest, SilentMemberWithoutDirectoryLearnsWithinTwoSeconds) {
+  add_participants(3, 2);
+  join_all();
+  run_for(3s);
+  participants_[0].is_cut_off_from_directory = true;
+  remove_member(participants_[0]);
+  run_for(2s);
+  EXPECT_EQ(participants_[0].removal, RemovalReason::kRemoved);
+}
+
+TEST_P(RemovalTest, SilentMemberLearnsWithinTwoSecondsOfRegainingItsPeers) {
+  add_participants(5, 2);
+  join_all();
+  size_t index = 0;
+  for (const Duration outage_duration : {3s, 20s, 100s}) {
+    Participant& removed = participants_[index++];
+    removed.is_cut_off_from_directory = true;
+    filter_downlink(removed, [this, end_time = now() + outage_duration](const Datagram&) {
+      return now() >= end_time;
+    });
+    remove_member(removed);
+    run_for(outage_duration + 2s);
+    EXPECT_EQ(removed.removal, RemovalReason::kRemoved) << to_seconds(outage_duration);
+  }
+}
+
+TEST_P(RemovalTest, MemberThatIgnoresItsRemovalLeavesTheDownlinksWithinTwoSeconds) {
+  add_participants(2, 2);
+  join_all();
+  Participant& removed = participants_[0];
+  Participant& receiver = participants_[1];
+  // Without the directory's signing key it rejects the proof of its removal.
+  cluster::ClusterConfig config = cluster_.config;
+  config.directory_keys.front().signing_key = {};
+  removed.core.set_topology(now(), std::make_shared<topology::Topology>(config));
+  removed.is_cut_off_from_directory = true;
+  removed.start_media({1.5e6});
+  run_for(2s);
+  size_t received_size = 0;
+  filter_downlink(receiver, [&](const Datagram& datagram) {
+    received_size += datagram.bytes.size();
+    return true;
+  });
+  const auto measure_bit_rate = [&] {
+    run_for(2s);
+    received_size = 0;
+    run_for(1s);
+    return received_size * 8;
+  };
+  remove_member(removed);
+  EXPECT_LT(measure_bit_rate(), 20e3);
+  // The relay that the receiver attaches to last has to learn the list too.
+  for (int failure_count = 0; failure_count < 3; ++failure_count) {
+    kill_relay(get_relay(receiver.core.get_relays().primary));
+    run_for(3s);
+    EXPECT_LT(measure_bit_rate(), 20e3);
+  }
+  EXPECT_EQ(removed.core.get_state(), MembershipState::kJoined);
+}
+
+}  // namespace
+}  // namespace listcast::client
