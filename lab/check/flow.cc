@@ -185,6 +185,7 @@ void FlowBuilder::describe_path(Flow& flow) const {
                                  get_expected_start(flow, period.join_ack_ns) - 1});
   }
   flow.expected_time.subtract(flow.exempt_time);
+  flow.expected_time.subtract(sender.muted_time);
 }
 
 void FlowBuilder::match_deliveries(const SentTrack& track, const Records& received, Flow& flow) {

@@ -59,6 +59,11 @@ RunModel::RunModel(const Scenario& scenario, const history::History& history)
   add_operations();
   add_rosters();
   find_member_ends();
+  for (const auto& mute : history.get_events<history::Mute>()) {
+    IntervalSet& muted_time = get_mutable_member(mute.incarnation).muted_time;
+    mute.is_muted ? muted_time.add({mute.time_ns, kNever})
+                  : muted_time.subtract({mute.time_ns, kNever});
+  }
   for (const auto& [incarnation, records] : history.get_media_records())
     get_mutable_member(incarnation);
 }

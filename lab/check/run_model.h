@@ -50,6 +50,7 @@ struct Member {
   // Its leave request, or the first request of the participant's next incarnation.
   int64_t end_ns = kNever;
 
+  IntervalSet muted_time;
   IntervalSet downtime_exemption;  // Killed or paused, with the margins before and after.
   IntervalSet majority_exemption;  // Without a directory majority, with the margin after.
 

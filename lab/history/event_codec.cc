@@ -16,10 +16,10 @@ constexpr std::string_view kRequestKindNames[] = {"join",        "leave",       
 constexpr std::string_view kResultNames[] = {"saved", "refused", "unknown"};
 constexpr std::string_view kHopKindNames[] = {"uplink", "downlink", "relay", "relay_link"};
 constexpr std::string_view kEventNames[] = {
-    "node",           "call",       "participant", "incarnation",     "request",
-    "outcome",        "roster",     "removal",     "final_call",      "fault",
-    "relay_use",      "hop_sample", "cpu_sample",  "verdict",         "verdict_poll",
-    "directory_load", "validity",   "run_error",   "keyframe_request"};
+    "node",           "call",       "participant", "incarnation",      "request",
+    "outcome",        "roster",     "removal",     "final_call",       "fault",
+    "relay_use",      "hop_sample", "cpu_sample",  "verdict",          "verdict_poll",
+    "directory_load", "validity",   "run_error",   "keyframe_request", "mute"};
 static_assert(std::size(kEventNames) == std::variant_size_v<Event>);
 
 size_t find_name(const nlohmann::json& value, std::span<const std::string_view> names) {
@@ -68,6 +68,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Validity, component, lateness_p99_ms, packet_
                                    dropped_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunError, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyframeRequest, time_ns, incarnation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Mute, time_ns, incarnation, is_muted)
 
 namespace {
 

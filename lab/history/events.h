@@ -94,6 +94,13 @@ struct KeyframeRequest {
   uint32_t incarnation = 0;
 };
 
+// The application muted or unmuted all its tracks. Nothing is expected from it in between.
+struct Mute {
+  int64_t time_ns = 0;
+  uint32_t incarnation = 0;
+  bool is_muted = true;
+};
+
 // The directory's record of a call after the drain. A call that has ended has no members. Calls
 // whose record could not be read have no FinalCall.
 struct FinalCall {
@@ -189,6 +196,6 @@ struct RunError {
 
 using Event = std::variant<Node, Call, Participant, Incarnation, Request, Outcome, Roster, Removal,
                            FinalCall, AppliedFault, RelayUse, HopSample, CpuSample, Verdict,
-                           VerdictPoll, DirectoryLoad, Validity, RunError, KeyframeRequest>;
+                           VerdictPoll, DirectoryLoad, Validity, RunError, KeyframeRequest, Mute>;
 
 }  // namespace listcast::lab::history

@@ -12,8 +12,7 @@ namespace {
 using history::RequestKind;
 
 constexpr SimTime kMediaStart = -2s;
-constexpr Duration kAudioInterval = 40ms;
-constexpr Duration kVideoInterval = 66ms;
+constexpr Duration kRelayTraceInterval = 100ms;
 constexpr Duration kNatMappingTimeout = 30s;
 constexpr std::string_view kRequestNames[] = {"join",        "leave",       "source leave",
                                               "source join", "repeat join", "read"};
@@ -36,7 +35,10 @@ ClientProcess::ClientProcess(World& world, Network& network, const Plan& plan, u
       socket_(*this, 0),
       nat_(world.draw_chance(0.7) ? lab::NatFiltering::kAddressAndPortDependent
                                   : lab::NatFiltering::kEndpointIndependent,
-           kNatMappingTimeout) {
+           kNatMappingTimeout),
+      media_profile_(plan.scenario.media.front()) {
+  if (!plan.clients[participant].sends_audio) media_profile_.audio.reset();
+  if (!plan.clients[participant].sends_video) media_profile_.video.reset();
   world.get_history().add_event(
       history::Participant{participant, get_site(), 0, plan.clients[participant].home_link_class});
 }
@@ -44,12 +46,21 @@ ClientProcess::ClientProcess(World& world, Network& network, const Plan& plan, u
 void ClientProcess::create_core() {
   rebind_nat();
   core_ = std::make_unique<client::ClientCore>(options_, socket_, get_world().get_random());
-  if (plan_.clients[participant_].sends_audio) {
-    send_frames(core_->publish_track(read_clock(), {TrackKind::kAudio, "opus"}).track_id, false);
+  if (media_profile_.audio) {
+    track_ids_[0] = core_->publish_track(read_clock(), {TrackKind::kAudio, "opus"}).track_id;
   }
-  if (plan_.clients[participant_].sends_video) {
-    send_frames(core_->publish_track(read_clock(), {TrackKind::kVideo, "vp8"}).track_id, true);
+  if (media_profile_.video) {
+    track_ids_[1] = core_->publish_track(read_clock(), {TrackKind::kVideo, "vp8"}).track_id;
   }
+  emulation::FastRandom random(get_world().get_random()(), 0);
+  const double phase = random.draw_fraction();
+  source_ = std::make_unique<lab::MediaSource>(media_profile_, phase, random);
+  post_input(kMediaStart - get_world().get_time(), [this] {
+    source_->start_source(read_clock(), read_clock());
+    send_due_media();
+  });
+  is_muted_ = false;
+  if (plan_.muted_share > 0) post_input(0s, [this] { draw_mute_state(); });
   join_call();
   make_random_request();
 }
@@ -70,6 +81,12 @@ void ClientProcess::send_datagram(uint16_t /*port*/, const SocketAddress& destin
                                   ByteView bytes) {
   if (nat_.has_expired(read_clock())) rebind_nat();
   nat_.record_outbound(read_clock(), destination);
+  if (plan_.profile == Profile::kFallback) {
+    get_world().get_history().add_record(
+        {get_time_ns(), participant_,
+         static_cast<uint32_t>(bytes.size() + emulation::kIpAndUdpHeaderSize), 0, 0, 0,
+         history::RecordKind::kUplinkBytes});
+  }
   Process::send_datagram(public_port_, destination, bytes);
 }
 
@@ -90,6 +107,7 @@ void ClientProcess::join_call() {
     incarnation_ = participant_ * kIncarnationsPerParticipant + incarnation_count_++;
     get_world().get_history().add_event(
         history::Incarnation{incarnation_, participant_, plan_.clients[participant_].call});
+    if (is_muted_) get_world().get_history().add_event(history::Mute{get_time_ns(), incarnation_});
   }
   record_request(core_->join(read_clock()), RequestKind::kJoin);
 }
@@ -209,34 +227,63 @@ void ClientProcess::on_transport_changed(const TransportStatus& status) {
                           to_integer(status.mode), status.withheld_tracks.size());
 }
 
-void ClientProcess::send_frames(uint8_t track, bool is_video) {
-  World& world = get_world();
-  const Duration interval = is_video ? kVideoInterval : kAudioInterval;
-  post_input(std::max(interval, kMediaStart - world.get_time()), [=, this, &world] {
-    if (world.get_time() > plan_.media_end) return;
-    send_frames(track, is_video);
-    if (const RelaySelection relays = get_relays(); relays != traced_relays_) {
-      traced_relays_ = relays;
-      world.print_trace("{} uses relays {} {} {}", get_name(), relays.primary.value_or(0),
-                        relays.backup.value_or(0), relays.remote.value_or(0));
-    }
-    if (core_->get_state() != MembershipState::kJoined) return;
-    if (!is_video) return send_packet(track, false, world.draw_integer(1, 160), {});
-    const bool is_keyframe = std::exchange(needs_keyframe_, false) || world.draw_chance(0.02);
-    for (size_t count = is_keyframe ? 4 : 1; count > 0; --count) {
-      const size_t size = count > 1 ? kMaxPayloadBytes : world.draw_integer(1, kMaxPayloadBytes);
-      send_packet(track, true, size, {is_keyframe, count == 1});
-    }
-  });
+void ClientProcess::on_keyframe_request(uint8_t /*track_id*/) {
+  source_->request_keyframe(lab::KeyframeCause::kReceiverRequest);
 }
 
-void ClientProcess::send_packet(uint8_t track, bool is_video, size_t size, PacketFlags flags) {
+void ClientProcess::on_target_bit_rate(uint64_t bits_per_second) {
+  get_world().print_trace("{} has target bit rate {}", get_name(), bits_per_second);
+  if (!plan_.clients[participant_].follows_target_bit_rate) return;
+  source_->set_target_bit_rate(read_clock(), static_cast<double>(bits_per_second));
+}
+
+void ClientProcess::draw_mute_state() {
+  World& world = get_world();
+  const Duration remaining = plan_.fault_end - world.get_time();
+  const bool is_muted = remaining > 0s && world.draw_chance(plan_.muted_share);
+  if (remaining > 0s) {
+    post_input(std::min(remaining, world.draw_duration(100ms, 8s * plan_.time_scale)),
+               [this] { draw_mute_state(); });
+  }
+  if (std::exchange(is_muted_, is_muted) == is_muted) return;
+  world.print_trace("{} {}", get_name(), is_muted ? "mutes" : "unmutes");
+  world.get_history().add_event(history::Mute{get_time_ns(), incarnation_, is_muted});
+  if (media_profile_.audio) core_->set_track_muted(read_clock(), track_ids_[0], is_muted);
+  if (media_profile_.video) core_->set_track_muted(read_clock(), track_ids_[1], is_muted);
+  if (!is_muted) source_->request_keyframe(lab::KeyframeCause::kReceiverRequest);
+}
+
+void ClientProcess::send_due_media() {
+  World& world = get_world();
+  const TimePoint now = read_clock();
+  if (world.get_time() > plan_.media_end) return;
+  if (const RelaySelection relays = get_relays(); relays != traced_relays_) {
+    traced_relays_ = relays;
+    world.print_trace("{} uses relays {} {} {}", get_name(), relays.primary.value_or(0),
+                      relays.backup.value_or(0), relays.remote.value_or(0));
+  }
+  if (world.get_time() > plan_.fault_end) source_->set_target_bit_rate(now, 0);
+  // What was due during a pause is skipped.
+  if (source_->get_next_time() < now) {
+    source_->stop_source();
+    source_->start_source(now, now);
+  }
+  while (source_->get_next_time() <= now) {
+    const lab::MediaPacket packet = source_->take_packet();
+    if (!is_muted_ && core_->get_state() == MembershipState::kJoined) send_packet(packet);
+  }
+  post_input(std::min(source_->get_next_time(), now + kRelayTraceInterval) - now,
+             [this] { send_due_media(); });
+}
+
+void ClientProcess::send_packet(const lab::MediaPacket& packet) {
+  const uint8_t track = track_ids_[packet.is_video];
   const uint64_t sequence = next_sequences_[{incarnation_, track}]++;
-  Bytes payload(size);
+  Bytes payload(packet.size);
   lab::fill_payload({plan_.clients[participant_].call, participant_,
                      core_->get_member_id().value_or(0), track, sequence},
                     payload);
-  const SendResult result = core_->send(read_clock(), track, payload, flags);
+  const SendResult result = core_->send(read_clock(), track, payload, packet.flags);
   // Fails a simulation but not the fuzzer, which can alter a grant on its way between replicas.
   if (result.error == ErrorCode::kPermissionDenied) {
     --next_sequences_[{incarnation_, track}];
@@ -248,8 +295,8 @@ void ClientProcess::send_packet(uint8_t track, bool is_video, size_t size, Packe
                                          to_string(result.error)));
   }
   get_world().get_history().add_record(
-      {get_time_ns(), incarnation_, is_video ? history::kSendIsVideo : 0,
-       static_cast<uint32_t>(sequence), static_cast<uint16_t>(size), track,
+      {get_time_ns(), incarnation_, packet.is_video ? history::kSendIsVideo : 0,
+       static_cast<uint32_t>(sequence), static_cast<uint16_t>(packet.size), track,
        history::RecordKind::kSend});
 }
 

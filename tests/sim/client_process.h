@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/client_core.h"
+#include "lab/load/media_source.h"
 #include "lab/network/nat.h"
 #include "tests/sim/plan.h"
 #include "tests/sim/process.h"
@@ -53,15 +54,17 @@ class ClientProcess final : public Process, private Listener {
   void on_removed(RemovalReason reason) override;
   void on_packet(const PacketView& packet) override;
   void on_gap(const Gap& gap) override;
-  void on_keyframe_request(uint8_t /*track_id*/) override { needs_keyframe_ = true; }
+  void on_keyframe_request(uint8_t /*track_id*/) override;
+  void on_target_bit_rate(uint64_t bits_per_second) override;
   void on_transport_changed(const TransportStatus& status) override;
 
   void join_call();
   void schedule_join(Duration delay);
   void make_random_request();
   void record_request(RequestId request, history::RequestKind kind, uint32_t source = 0);
-  void send_frames(uint8_t track, bool is_video);
-  void send_packet(uint8_t track, bool is_video, size_t size, PacketFlags flags);
+  void draw_mute_state();
+  void send_due_media();
+  void send_packet(const lab::MediaPacket& packet);
   int64_t get_time_ns() const { return get_world().get_time().count(); }
 
   const Plan& plan_;
@@ -77,7 +80,10 @@ class ClientProcess final : public Process, private Listener {
   bool has_left_ = true;  // The next join begins a new incarnation.
   std::map<RequestId, PendingRequest> pending_requests_;
   std::map<std::pair<uint32_t, uint8_t>, uint64_t> next_sequences_;  // By incarnation and track.
-  bool needs_keyframe_ = false;
+  lab::MediaProfile media_profile_;
+  std::unique_ptr<lab::MediaSource> source_;
+  std::array<uint8_t, 2> track_ids_{};  // By MediaPacket::is_video.
+  bool is_muted_ = false;
   RelaySelection traced_relays_;
 };
 

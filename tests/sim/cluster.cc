@@ -87,8 +87,9 @@ Cluster::Cluster(World& shared_world, const Plan& plan, DiskDefect defect)
   for (const ClientPlan& client : plan.clients) {
     const auto participant = static_cast<uint32_t>(clients.size());
     const std::string& site = plan.scenario.sites[client.site].name;
-    world.print_trace("p{} is in call {} and site {}, with link class {}{}", participant,
+    world.print_trace("p{} is in call {} and site {}, with link class {}{}{}{}", participant,
                       client.call, site, client.home_link_class,
+                      client.sends_audio ? ", audio" : "", client.sends_video ? ", video" : "",
                       client.knows_site ? "" : ", not told its site");
     const auth::TokenClaims claims{.call = format_call_name(client.call),
                                    .identity = lab::format_identity(participant),

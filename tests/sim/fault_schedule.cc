@@ -7,6 +7,11 @@ using Action = directory::AdminRequest::Action;
 
 // After one fault has ended, the next one is a single failure again from this time on.
 constexpr Duration kMinFaultSpacing = 2500ms;
+// A sender learns its uplink's limit only by exceeding it, so C5 is checked from this long after
+// the fallback has begun. Capacity probes may still exceed the rate by a little.
+constexpr Duration kRateConvergenceTime = 2s;
+constexpr double kMaxUplinkLoadRatio = 1.1;
+constexpr double kMinFallbackAudioRatio = 0.98;
 
 Processes remove_processes(Processes processes, const Processes& removed) {
   std::erase_if(processes, [&](Process* process) { return std::ranges::count(removed, process); });
@@ -52,6 +57,14 @@ FaultSchedule::FaultSchedule(Cluster& cluster, Faults& faults, Plan& plan)
     schedule_single_faults(world_.draw_duration(0s, 2s), &FaultSchedule::inject_single_relay_fault);
     return;
   }
+  if (plan.profile == Profile::kRelayPairs) {
+    schedule_single_faults(world_.draw_duration(0s, 2s), &FaultSchedule::inject_relay_pair);
+    return;
+  }
+  if (plan.profile == Profile::kFallback) {
+    schedule_fallback();
+    return;
+  }
   if (plan.profile == Profile::kSiteFaults) {
     schedule_single_faults(world_.draw_duration(0s, 2s), &FaultSchedule::inject_site_fault);
     return;
@@ -62,7 +75,7 @@ FaultSchedule::FaultSchedule(Cluster& cluster, Faults& faults, Plan& plan)
                       &FaultSchedule::inject_slow_disk, &FaultSchedule::inject_client_fault,
                       &FaultSchedule::inject_nat_rebinding, &FaultSchedule::inject_site_fault,
                       &FaultSchedule::inject_random_partition, &FaultSchedule::inject_network_noise,
-                      &FaultSchedule::inject_admin_request});
+                      &FaultSchedule::inject_admin_request, &FaultSchedule::inject_slow_relay});
   }
   schedule_overlapping_faults(std::move(injectors));
 }
@@ -89,6 +102,23 @@ void FaultSchedule::schedule_single_faults(SimTime time, Injector injector) {
                                world_.draw_duration(0s, 1s * plan_.time_scale),
                            injector);
   });
+}
+
+void FaultSchedule::schedule_fallback() {
+  const SimTime start_time = world_.draw_duration(0s, 4s);
+  world_.schedule_at(start_time, [=, this] {
+    faults_.partition_network(clients_, relays_, false, plan_.fault_end - start_time);
+  });
+  const lab::Window window{to_seconds(start_time + kRateConvergenceTime),
+                           to_seconds(plan_.fault_end)};
+  plan_.scenario.expect.push_back({"C5", lab::Metric::kUplinkOfferedLoadRatioMax,
+                                   lab::Comparison::kAtMost, kMaxUplinkLoadRatio, window});
+  plan_.scenario.expect.push_back({"C5",
+                                   lab::Metric::kDeliveryRatio,
+                                   lab::Comparison::kAtLeast,
+                                   kMinFallbackAudioRatio,
+                                   window,
+                                   {.stream = lab::Stream::kAudio}});
 }
 
 Duration FaultSchedule::draw_fault_duration() {
@@ -162,7 +192,25 @@ void FaultSchedule::inject_single_relay_fault(Duration duration) {
       std::ranges::count_if(relays_, &Process::is_running) > 2) {
     return faults_.kill_process(relay, plan_.fault_end - world_.get_time());
   }
-  inject_relay_fault(duration);
+  world_.draw_chance(0.3) ? inject_slow_relay(duration) : inject_relay_fault(duration);
+}
+
+// The second fault usually hits the relay that the clients have just moved to.
+void FaultSchedule::inject_relay_pair(Duration duration) {
+  const Duration spacing = world_.draw_duration(0s, std::min(duration, kMaxPairSpacing));
+  stop_process(draw_relay(), duration);
+  world_.schedule_after(spacing, [=, this] { stop_process(draw_relay(), duration - spacing); });
+}
+
+void FaultSchedule::inject_slow_relay(Duration duration) {
+  RelayProcess& relay = draw_relay();
+  if (!faults_.is_available(relay)) return;
+  if (world_.draw_chance(0.5)) {
+    return faults_.stall_relay(relay, world_.draw_duration(20ms, 200ms),
+                               world_.draw_duration(10ms, 200ms), duration);
+  }
+  faults_.disturb_network({&relay}, all_processes_,
+                          {.added_delay = world_.draw_duration(10ms, 150ms)}, duration);
 }
 
 // Clients fall back to sending directly.

@@ -7,6 +7,8 @@ namespace listcast::sim {
 
 class FaultSchedule {
  public:
+  static constexpr Duration kMaxPairSpacing = 1s;
+
   // Schedules faults from time 0. Appends them to plan.scenario, with an expectation for each
   // period without a directory majority.
   FaultSchedule(Cluster& cluster, Faults& faults, Plan& plan);
@@ -16,6 +18,7 @@ class FaultSchedule {
 
   void schedule_overlapping_faults(std::vector<Injector> injectors);
   void schedule_single_faults(SimTime time, Injector injector);
+  void schedule_fallback();
   Duration draw_fault_duration();
 
   Processes select_processes(const std::function<bool(const Process&)>& is_selected) const;
@@ -26,6 +29,8 @@ class FaultSchedule {
 
   void inject_relay_fault(Duration duration);
   void inject_single_relay_fault(Duration duration);
+  void inject_relay_pair(Duration duration);
+  void inject_slow_relay(Duration duration);
   void inject_relay_outage(Duration duration);
   void inject_replica_fault(Duration duration);
   void inject_replica_partition(Duration duration);

@@ -64,6 +64,15 @@ void Faults::pause_process(Process& process, Duration duration) {
   });
 }
 
+void Faults::stall_relay(RelayProcess& relay, Duration pause_duration, Duration run_duration,
+                         Duration duration) {
+  for (Duration offset{}; offset < duration; offset += pause_duration + run_duration) {
+    cluster_.world.schedule_after(offset, [=, this, &relay] {
+      if (is_available(relay)) pause_process(relay, std::min(pause_duration, duration - offset));
+    });
+  }
+}
+
 void Faults::drain_relay(RelayProcess& relay, Duration downtime) {
   draining_relays_.insert(&relay);
   relay.start_drain([this, &relay, downtime] {
@@ -98,10 +107,11 @@ void Faults::partition_network(const Processes& side_a, const Processes& side_b,
 void Faults::disturb_network(const Processes& side_a, const Processes& side_b, NetworkRule rule,
                              Duration duration) {
   cluster_.world.print_trace(
-      "loss {}, corruption {}, duplication {}, delay {} of up to {} ms for {:.3f} s:{} <->{}",
+      "loss {}, corruption {}, duplication {}, delay {} of up to {} ms, plus {} ms, for {:.3f} "
+      "s:{} <->{}",
       rule.loss_chance, rule.corruption_chance, rule.duplication_chance, rule.delay_chance,
-      to_milliseconds(rule.max_delay), to_seconds(duration), format_names(side_a),
-      format_names(side_b));
+      to_milliseconds(rule.max_delay), to_milliseconds(rule.added_delay), to_seconds(duration),
+      format_names(side_a), format_names(side_b));
   add_rule(side_a, side_b, rule, duration);
   if (side_a != side_b) add_rule(side_b, side_a, rule, duration);
 }

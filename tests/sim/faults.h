@@ -38,6 +38,9 @@ class Faults {
   // directory tolerates.
   void kill_replica(ReplicaProcess& replica, Duration duration, DiskDamage damage);
   void pause_process(Process& process, Duration duration);
+  // Alternately pauses and runs the relay.
+  void stall_relay(RelayProcess& relay, Duration pause_duration, Duration run_duration,
+                   Duration duration);
   void drain_relay(RelayProcess& relay, Duration downtime);
   void partition_network(const Processes& side_a, const Processes& side_b, bool is_one_way,
                          Duration duration);

@@ -111,6 +111,7 @@ void FaultyNetwork::cross_sites(const emulation::Packet& packet, Duration delay)
   }
   for (const NetworkRule& rule : rules_) {
     if (!rule.sources[from] || !rule.destinations[to]) continue;
+    delay += rule.added_delay;
     if (world_.draw_chance(rule.duplication_chance)) {
       schedule_arrival(delay + world_.draw_duration(0s, rule.max_delay), datagram);
     }

@@ -21,7 +21,8 @@ struct NetworkRule {
   double corruption_chance = 0;
   double duplication_chance = 0;
   double delay_chance = 0;
-  Duration max_delay{};  // Of a delayed datagram or a duplicate.
+  Duration max_delay{};    // Of a delayed datagram or a duplicate.
+  Duration added_delay{};  // Of every datagram.
 };
 
 class FaultyNetwork final : public Network {

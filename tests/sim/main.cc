@@ -113,9 +113,8 @@ int main(int argc, char** argv) {
   app.add_flag("--check-replay", options.checks_replay,
                "Run each seed twice and compare all datagrams");
   std::map<std::string, Profile> profiles;
-  for (const Profile profile : {Profile::kMixedFaults, Profile::kRelayFaults, Profile::kSiteFaults,
-                                Profile::kDirectoryFaults}) {
-    profiles.emplace(get_name(profile), profile);
+  for (const std::string_view name : listcast::sim::kProfileNames) {
+    profiles.emplace(name, static_cast<Profile>(profiles.size()));
   }
   app.add_option("--profile", options.profile, "Skip the seeds of other profiles")
       ->transform(CLI::CheckedTransformer(profiles));

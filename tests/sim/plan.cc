@@ -1,10 +1,14 @@
 #include "tests/sim/plan.h"
 
+#include "listcast/types.h"
+
 namespace listcast::sim {
 namespace {
 
 constexpr double kMaxOneWayDelayMs = 170;
 constexpr double kLocalDelayMs = 0.25;
+// Keeps a seed quick.
+constexpr double kLowVideoMbps = 0.12;
 constexpr Duration kFaultDuration = 12s;
 // A cold directory at a 340 ms round trip recovers in about 4 s, a retried join then takes 3 s, and
 // media is expected 2 s later.
@@ -32,12 +36,43 @@ void draw_sites(World& world, lab::Scenario& scenario) {
   }
 }
 
+void draw_link_class(World& world, const std::vector<double>& up_mbps,
+                     const std::vector<double>& down_mbps, const std::vector<double>& loss_percents,
+                     lab::HomeLinkClass& link) {
+  using enum emulation::QueueDiscipline;
+  link.up_mbps = world.draw_item(up_mbps);
+  link.down_mbps = world.draw_item(down_mbps);
+  link.loss_percent = world.draw_item(loss_percents);
+  link.mean_burst_packets = world.draw_item<double>({1, 2});
+  link.jitter_ms = world.draw_item<double>({0, 0, 2, 15});
+  link.queue = world.draw_item<emulation::QueueDiscipline>({kFifo, kFifo, kFair, kFair, kPolicer});
+  link.burst_bytes = link.queue == kPolicer ? world.draw_item<size_t>({16'000, 64'000})
+                                            : world.draw_item<size_t>({1500, 1500, 6000, 32'000});
+}
+
+// One or two members send video whose copies, in most seeds, exceed their uplinks.
+void draw_fallback_call(World& world, Plan& plan) {
+  plan.call_count = 1;
+  plan.clients.resize(world.draw_item<size_t>({3, 4, 4, 5, 6, 8}), plan.clients.front());
+  const size_t video_sender_count = world.draw_integer(1, 2);
+  for (size_t index = 0; index < plan.clients.size(); ++index) {
+    ClientPlan& client = plan.clients[index];
+    client.call = 0;
+    client.sends_video = index < video_sender_count;
+    client.follows_target_bit_rate = world.draw_chance(0.5);
+  }
+  if (auto& video = plan.scenario.media.front().video) {
+    video->bit_rate_mbps = world.draw_item<double>({0.5, 0.8, 1.5});
+    video->frame_size_coefficient_of_variation = 0.25;
+    video->keyframe_size_ratio = 3;
+  }
+  plan.mean_request_interval = 100s;
+}
+
 }  // namespace
 
 std::string_view get_name(Profile profile) {
-  constexpr std::string_view kNames[] = {"mixed_faults", "relay_faults", "site_faults",
-                                         "directory_faults"};
-  return kNames[static_cast<size_t>(profile)];
+  return kProfileNames[static_cast<size_t>(profile)];
 }
 
 void Plan::set_fault_end(SimTime time) {
@@ -49,29 +84,31 @@ void Plan::set_fault_end(SimTime time) {
 
 Plan draw_plan(World& world) {
   Plan plan;
-  plan.profile =
-      world.draw_item<Profile>({Profile::kMixedFaults, Profile::kMixedFaults, Profile::kMixedFaults,
-                                Profile::kRelayFaults, Profile::kRelayFaults, Profile::kSiteFaults,
-                                Profile::kDirectoryFaults, Profile::kDirectoryFaults});
+  plan.profile = world.draw_item<Profile>(
+      {Profile::kMixedFaults, Profile::kMixedFaults, Profile::kMixedFaults, Profile::kRelayFaults,
+       Profile::kRelayFaults, Profile::kSiteFaults, Profile::kDirectoryFaults,
+       Profile::kDirectoryFaults, Profile::kRelayPairs, Profile::kFallback});
   lab::Scenario& scenario = plan.scenario;
   draw_sites(world, scenario);
   if (plan.profile == Profile::kSiteFaults && scenario.sites.size() < 3) {
     plan.profile = Profile::kRelayFaults;
   }
-  if (plan.profile == Profile::kRelayFaults && world.draw_chance(0.2)) {
-    plan.home_link_loss_chance = 0.05;
-  }
-  scenario.media.push_back({.name = "sim", .video = lab::VideoProfile{.fps = 15}});
+  scenario.media.push_back({"sim",
+                            lab::AudioProfile{25, {{1, 0.1}, {40, 0.3}, {90, 0.4}, {160, 0.2}}},
+                            lab::VideoProfile{.bit_rate_mbps = kLowVideoMbps,
+                                              .fps = 15,
+                                              .frame_size_coefficient_of_variation = 0.6,
+                                              .keyframe_interval_s = 3,
+                                              .keyframe_size_ratio = 6,
+                                              .max_packet_bytes = kMaxPayloadBytes,
+                                              .min_bit_rate_mbps = kLowVideoMbps}});
   for (const double delay_ms : {1, 12, 30}) {
-    scenario.home_links.classes.push_back({.up_mbps = 1e3,
-                                           .down_mbps = 1e3,
-                                           .delay_ms = delay_ms,
-                                           .loss_percent = 100 * plan.home_link_loss_chance});
+    scenario.home_links.classes.push_back({.up_mbps = 1e3, .down_mbps = 1e3, .delay_ms = delay_ms});
   }
   plan.uses_ipv6 = world.draw_chance(0.2);
   plan.mtu_bytes = world.draw_item<size_t>({1280, 1400, 1500});
   plan.shard_count = world.draw_integer(1, 3);
-  plan.time_scale = world.draw_chance(0.02) ? 25 : 1;
+  plan.time_scale = plan.profile != Profile::kFallback && world.draw_chance(0.02) ? 25 : 1;
   plan.call_count = plan.time_scale > 1 ? 1 : world.draw_integer(1, 2);
   for (uint32_t call = 0; call < plan.call_count; ++call) {
     const bool is_full = plan.time_scale == 1 && world.draw_chance(0.02);
@@ -88,6 +125,30 @@ Plan draw_plan(World& world) {
                                                       : world.draw_item<Duration>({500ms, 2s, 8s}));
   plan.set_fault_end(kFaultDuration * plan.time_scale);
   return plan;
+}
+
+void draw_call_conditions(World& world, Plan& plan) {
+  lab::HomeLinks& links = plan.scenario.home_links;
+  links.queue_limit_ms = world.draw_item<double>({50, 200, 200, 1000});
+  if (plan.profile == Profile::kFallback) {
+    for (lab::HomeLinkClass& link : links.classes) {
+      draw_link_class(world, {1, 2, 5}, {20, 100}, {0, 0, 1}, link);
+    }
+    return draw_fallback_call(world, plan);
+  }
+  plan.muted_share = world.draw_item<double>({0, 0, 0.3, 0.8});
+  if (plan.profile == Profile::kDirectoryFaults || world.draw_chance(0.4)) return;
+  const bool has_loss = plan.profile == Profile::kRelayFaults && world.draw_chance(0.4);
+  for (lab::HomeLinkClass& link : links.classes) {
+    if (plan.profile == Profile::kMixedFaults) {
+      draw_link_class(world, {0.1, 0.3, 1, 5, 100}, {0.2, 1, 5, 100}, {0, 0, 1, 3, 10}, link);
+      link.reorder_percent = world.draw_item<double>({0, 0, 2});
+    } else {
+      // These profiles have time limits, so the links carry the whole call.
+      draw_link_class(world, {3, 5, 20, 100}, {20, 100},
+                      has_loss ? std::vector{1.0, 2.5, 5.0} : std::vector{0.0}, link);
+    }
+  }
 }
 
 }  // namespace listcast::sim

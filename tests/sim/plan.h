@@ -15,7 +15,11 @@ enum class Profile : uint8_t {
   kRelayFaults,      // One relay fault at a time, sometimes without a directory: P5 and P8.
   kSiteFaults,       // One site fails, or two sites are cut off from each other.
   kDirectoryFaults,  // Any directory faults, with healthy relays: P2 and P8.
+  kRelayPairs,       // Two relay faults less than a second apart.
+  kFallback,         // All relays are unreachable, and the uplinks cannot carry every copy: C5.
 };
+inline constexpr std::string_view kProfileNames[] = {
+    "mixed_faults", "relay_faults", "site_faults", "directory_faults", "relay_pairs", "fallback"};
 
 std::string_view get_name(Profile profile);
 
@@ -26,13 +30,13 @@ struct ClientPlan {
   bool sends_audio = true;
   bool sends_video = false;
   bool knows_site = true;
+  bool follows_target_bit_rate = true;
 };
 
 struct Plan {
   Profile profile = Profile::kMixedFaults;
   // What the lab's checker reads: sites, delays and link classes, and the faults as they happen.
   lab::Scenario scenario;
-  double home_link_loss_chance = 0;  // In each direction, until fault_end.
   bool uses_ipv6 = false;
   size_t mtu_bytes = 1500;
   uint32_t shard_count = 1;
@@ -41,6 +45,8 @@ struct Plan {
   // Stretches faults and pauses between requests, so that some runs reach the timeouts of minutes.
   int time_scale = 1;
   Duration mean_request_interval{};
+  // The share of the time before fault_end in which each member is muted.
+  double muted_share = 0;
   // Faults and requests start from 0 until fault_end, and every fault is over by then.
   SimTime fault_end{};
   // From here until media_end everything has to work again.
@@ -51,6 +57,10 @@ struct Plan {
   void set_fault_end(SimTime time);
 };
 
+// Its home links have only a delay, and nobody is muted.
 Plan draw_plan(World& world);
+// Adds the rates, queues, loss, video rate and muting that suit the profile. Rates and loss apply
+// from 0 until fault_end.
+void draw_call_conditions(World& world, Plan& plan);
 
 }  // namespace listcast::sim

@@ -29,15 +29,20 @@ void add_expectations(Plan& plan) {
   const lab::Window run{0, settled.to_s};
   expect.push_back({"P1", kAcknowledgedChangeLossCount, Comparison::kEqual, 0});
   expect.push_back({"P1", kUnrequestedRemovalCount, Comparison::kEqual, 0});
-  // Under random loss no time limit holds in every run.
-  if (plan.home_link_loss_chance == 0) {
+  // Under random loss or congestion no time limit holds in every run.
+  if (plan.profile != Profile::kFallback &&
+      std::ranges::none_of(plan.scenario.home_links.classes,
+                           [](const lab::HomeLinkClass& link) { return link.loss_percent > 0; })) {
     expect.push_back({"P2", kMembershipApplyMaxMs, Comparison::kAtMost, 2000, run});
   }
   if (plan.profile == Profile::kRelayFaults) {
     expect.push_back({"P5", kDeliveryGapMaxMs, Comparison::kAtMost, 1000, run});
   } else if (plan.profile == Profile::kSiteFaults) {
     expect.push_back({"site", kDeliveryGapMaxMs, Comparison::kAtMost, kMaxSiteGapMs, run});
-  } else {
+  } else if (plan.profile == Profile::kRelayPairs) {
+    expect.push_back({"P5", kDeliveryGapMaxMs, Comparison::kAtMost,
+                      1000 + to_milliseconds(FaultSchedule::kMaxPairSpacing), run});
+  } else if (plan.profile == Profile::kDirectoryFaults) {
     expect.push_back({"P8", kDeliveryRatio, Comparison::kAtLeast, 1, run});
   }
 }
@@ -118,10 +123,22 @@ void check_promises(Cluster& cluster, const Plan& plan, SimulationResult& result
 SimulationResult run_simulation(const SimulationOptions& options) {
   World world(options.seed, options.is_traced);
   Plan plan = draw_plan(world);
-  if (options.edit_plan) options.edit_plan(plan);
+  if (options.edit_plan) {
+    options.edit_plan(plan);
+  } else {
+    draw_call_conditions(world, plan);
+  }
   world.print_trace("profile {}, time scale {}", get_name(plan.profile), plan.time_scale);
   for (const std::vector<double>& delays_ms : plan.scenario.inter_site_one_way_delay_ms) {
     world.print_trace("one-way delays in ms: {:.1f}", fmt::join(delays_ms, " "));
+  }
+  for (const lab::HomeLinkClass& link : plan.scenario.home_links.classes) {
+    world.print_trace(
+        "link class: {} Mbps up, {} down, queue {} of {} ms, burst {}, jitter {} ms, loss {}% in "
+        "bursts of {}",
+        link.up_mbps, link.down_mbps, to_integer(link.queue),
+        plan.scenario.home_links.queue_limit_ms, link.burst_bytes.value_or(0), link.jitter_ms,
+        link.loss_percent, link.mean_burst_packets);
   }
   SimulationResult result{plan.profile};
   try {

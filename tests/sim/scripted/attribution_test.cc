@@ -14,7 +14,6 @@ size_t count_loss_verdicts(uint64_t seed, const NetworkRule& rule) {
   const auto edit_plan = [](Plan& plan) {
     plan.profile = Profile::kMixedFaults;
     plan.time_scale = 1;
-    plan.home_link_loss_chance = 0;
     plan.mean_request_interval = 5s;
     plan.set_fault_end(25s);
   };

@@ -15,7 +15,6 @@ void run_script(Profile profile, uint64_t seed_count, const std::function<void(P
     const auto prepare_plan = [&](Plan& plan) {
       plan.profile = profile;
       plan.time_scale = 1;
-      plan.home_link_loss_chance = 0;
       plan.call_count = 1;
       plan.mean_request_interval = 1000h;
       plan.clients.assign(3, {});
