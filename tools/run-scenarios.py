@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parent.parent
+SIMULATOR = REPOSITORY / "build/release/test-bin/listcast-sim"
 FAULT_ACTIONS = {"kill", "pause", "partition"}
 
 
@@ -23,12 +24,12 @@ class Run:
     faults: list[dict[str, Any]]
 
 
-def run_scenario(lab: Path, scenario: Path, seed: int, output_root: Path) -> Run:
+def run_scenario(runner: list[str], scenario: Path, seed: int, output_root: Path) -> Run:
     """Runs one seed. Keeps the media history, which is large, only if the run fails."""
     directory = output_root / f"{scenario.stem}-{seed}"
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
-    command = [str(lab), "run", str(scenario), "--seed", str(seed), "--output", str(directory)]
+    command = [*runner, str(scenario), "--seed", str(seed), "--output", str(directory)]
     process = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     (directory / "output.txt").write_text(process.stdout)
     is_success = process.returncode == 0
@@ -73,11 +74,13 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3, 4, 5])
     parser.add_argument("--jobs", type=int, default=1, help="concurrent runs (default: 1)")
     parser.add_argument("--lab", type=Path, default=REPOSITORY / "build/release/bin/listcast-lab")
+    parser.add_argument("--simulate", action="store_true", help="run on simulated time")
     parser.add_argument("--output", type=Path, default=REPOSITORY / "build/scenario-runs")
     arguments = parser.parse_args()
+    runner = [str(SIMULATOR), "--scenario"] if arguments.simulate else [str(arguments.lab), "run"]
     with ThreadPoolExecutor(arguments.jobs) as pool:
         futures = [
-            pool.submit(run_scenario, arguments.lab, scenario, seed, arguments.output)
+            pool.submit(run_scenario, runner, scenario, seed, arguments.output)
             for scenario in arguments.scenarios
             for seed in arguments.seeds
         ]

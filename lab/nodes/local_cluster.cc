@@ -28,7 +28,7 @@ LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::Generated
                               node_directory / "keys.toml",
                               output_directory / "logs",
                               node_directory,
-                              marker_directory_.get_path(),
+
                               tracks_unsynced_writes,
                               cpus.shared,
                               has_many_nodes(layout) ? kRelayNiceIncrement : 0};

@@ -5,7 +5,6 @@
 
 #include "admin/admin_client.h"
 #include "cluster/generate.h"
-#include "io/temporary_directory.h"
 #include "lab/nodes/node_process.h"
 
 namespace listcast::lab {
@@ -42,7 +41,6 @@ class LocalCluster final : public Cluster {
   const ClusterLayout& layout_;
   const cluster::ClusterConfig& config_;
   std::string admin_token_;
-  io::TemporaryDirectory marker_directory_{"/dev/shm"};
   // By node, followed by the monitor.
   std::vector<std::unique_ptr<NodeProcess>> processes_;
   size_t ready_count_ = 0;

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "base/random.h"
 #include "io/process_resources.h"
 #include "io/udp_socket.h"
 
@@ -31,6 +32,11 @@ io::FileDescriptor bind_unused_socket(const SocketAddress& address, int type) {
   return descriptor;
 }
 
+// A directory node finds no restart marker in a new scope, as after a reboot.
+std::string generate_marker_scope() {
+  return fmt::format("lab-{:016x}", SystemRandom()());
+}
+
 }  // namespace
 
 NodeProcess::NodeProcess(const NodeSettings& settings, const std::string& role,
@@ -49,9 +55,8 @@ NodeProcess::NodeProcess(const NodeSettings& settings, const std::string& role,
   const NodeDisk& disk = disk_.emplace(settings.disk_directory / name);
   arguments.insert(arguments.end(), {"--data-directory", disk.get_data_directory()});
   if (role != "directory") return;
-  marker_directory_ = settings.marker_directory / name;
-  clear_directory(marker_directory_);
-  arguments.insert(arguments.end(), {"--marker-directory", marker_directory_});
+  has_restart_marker_ = true;
+  arguments.insert(arguments.end(), {"--marker-scope", generate_marker_scope()});
   if (settings.tracks_unsynced_writes) spawn_options_.environment = disk.get_tracking_environment();
 }
 
@@ -101,7 +106,7 @@ void NodeProcess::hold_ports(const NodeLayout& node) {
 void NodeProcess::discard_unsynced_writes() {
   if (!disk_) return;
   disk_->discard_unsynced_writes();
-  clear_directory(marker_directory_);
+  if (has_restart_marker_) spawn_options_.arguments.back() = generate_marker_scope();
 }
 
 void NodeProcess::erase_disk() {

@@ -17,8 +17,6 @@ struct NodeSettings {
   std::filesystem::path keys_file;
   std::filesystem::path log_directory;
   std::filesystem::path disk_directory;
-  // On tmpfs. It stands for the memory of the directory nodes' machines.
-  std::filesystem::path marker_directory;
   bool tracks_unsynced_writes = false;
   std::vector<int> cpus;
   int relay_nice_increment = 0;
@@ -53,7 +51,7 @@ class NodeProcess final : public Node {
  private:
   std::string name_;
   io::SpawnOptions spawn_options_;
-  std::filesystem::path marker_directory_;
+  bool has_restart_marker_ = false;
   std::optional<NodeDisk> disk_;
   std::optional<io::ChildProcess> process_;
   std::optional<CpuThrottle> throttle_;

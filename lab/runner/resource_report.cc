@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "io/clock.h"
 #include "io/process_resources.h"
 
 namespace listcast::lab {
@@ -22,8 +21,7 @@ history::Validity report_validity(const std::string& component,
   return {component, lateness_p99_ms, total.packet_count, total.dropped_count};
 }
 
-NodeUsage::NodeUsage(const ClusterLayout& layout, const Cluster& cluster)
-    : start_time_(io::read_clock()) {
+NodeUsage::NodeUsage(const ClusterLayout& layout, const Cluster& cluster) {
   const auto add_process = [&](const std::string& role, const Node* process) {
     if (process) processes_[role].emplace_back(process, process->read_cpu_time().value_or(0ns));
   };
@@ -33,8 +31,7 @@ NodeUsage::NodeUsage(const ClusterLayout& layout, const Cluster& cluster)
   add_process("monitor", cluster.find_monitor());
 }
 
-void NodeUsage::print_usage() const {
-  const double elapsed_s = to_seconds(io::read_clock() - start_time_);
+void NodeUsage::print_usage(double elapsed_s) const {
   for (const auto& [role, processes] : processes_) {
     size_t running_count = 0;
     double core_count = 0;
@@ -50,6 +47,7 @@ void NodeUsage::print_usage() const {
       max_core_count = std::max(max_core_count, cores);
       max_resident_bytes = std::max(max_resident_bytes, process->read_resident_bytes().value_or(0));
     }
+    if (running_count == 0) continue;
     fmt::print("{}: {} running, {:.2f} cores, at most {:.2f} cores and {} MiB each\n", role,
                running_count, core_count, max_core_count, max_resident_bytes >> 20);
   }

@@ -18,10 +18,9 @@ class NodeUsage {
   NodeUsage(const ClusterLayout& layout, const Cluster& cluster);
 
   // Prints one line per role, over the nodes that are running.
-  void print_usage() const;
+  void print_usage(double elapsed_s) const;
 
  private:
-  TimePoint start_time_;
   // By role: each process with its initial CPU time.
   std::map<std::string, std::vector<std::pair<const Node*, Duration>>> processes_;
 };

@@ -254,7 +254,7 @@ void ScenarioRun::schedule_steps() {
   timeline_.add_step(scenario_.duration_s, [this] {
     generator_.stop_media();
     for (EmulatorThread* thread : list_emulator_threads()) thread->end_measurement();
-    if (usage_) usage_->print_usage();
+    if (usage_) usage_->print_usage(scenario_.duration_s);
   });
 
   for (size_t index = 0; index < scenario_.faults.size(); ++index) {

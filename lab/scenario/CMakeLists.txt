@@ -1,1 +1,2 @@
-listcast_add_library(lab_scenario listcast_emulation fmt::fmt nlohmann_json::nlohmann_json)
+listcast_add_library(lab_scenario listcast_emulation listcast_topology
+  fmt::fmt nlohmann_json::nlohmann_json)

@@ -180,8 +180,8 @@ HomeLinks parse_home_links(const JsonField& field) {
 
 CallGroup parse_call_group(const JsonField& field, const Scenario& scenario) {
   field.check_keys({"name", "count", "size_distribution", "site_locality", "media_shares",
-                    "home_site", "home_link_shares", "identifier_stride", "synchronized_frames",
-                    "excluded_from_churn_phases"});
+                    "home_site", "home_link_shares", "identifier_stride", "identifier_hash_share",
+                    "synchronized_frames", "excluded_from_churn_phases"});
   CallGroup group;
   group.name = field["name"].get_string();
   group.count = field["count"].get_integer();
@@ -208,6 +208,7 @@ CallGroup parse_call_group(const JsonField& field, const Scenario& scenario) {
   if (const auto stride = field.find_key("identifier_stride")) {
     group.identifier_stride = stride->get_integer(1, uint64_t{1} << 48);
   }
+  group.identifier_hash_share = field.get_number_or("identifier_hash_share", 1, 0.001, 1);
   group.synchronized_frames = field.get_flag("synchronized_frames");
   group.excluded_from_churn_phases = field.get_flag("excluded_from_churn_phases");
   return group;

@@ -60,6 +60,8 @@ struct CallGroup {
   Distribution home_link_shares;  // Values index HomeLinks::classes. Never empty.
   std::optional<size_t> home_site;
   uint64_t identifier_stride = 1;
+  // Only identifiers in this lowest share of the placement hash are used.
+  double identifier_hash_share = 1;
   bool synchronized_frames = false;
   bool excluded_from_churn_phases = false;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "topology/topology.h"
+
 namespace listcast::lab {
 namespace {
 
@@ -79,7 +81,11 @@ uint32_t Workload::add_call(size_t group) {
 
 uint32_t Workload::add_call(size_t group, size_t size, SiteLocality locality) {
   const CallGroup& settings = scenario_->calls[group];
-  last_identifier_ += settings.identifier_stride - last_identifier_ % settings.identifier_stride;
+  do {
+    last_identifier_ += settings.identifier_stride - last_identifier_ % settings.identifier_stride;
+  } while (settings.identifier_hash_share < 1 &&
+           topology::hash_call_name(std::to_string(last_identifier_)) * 0x1p-64 >
+               settings.identifier_hash_share);
   const auto index = static_cast<uint32_t>(calls_.size());
   calls_.push_back({index, std::to_string(last_identifier_), group,
                     settings.home_site ? *settings.home_site : draw_site(nullptr), locality});

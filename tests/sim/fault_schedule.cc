@@ -48,12 +48,14 @@ FaultSchedule::FaultSchedule(Cluster& cluster, Faults& faults, Plan& plan)
   std::vector<Injector> injectors = {
       &FaultSchedule::inject_replica_fault,   &FaultSchedule::inject_replica_partition,
       &FaultSchedule::inject_majority_outage, &FaultSchedule::inject_power_loss,
-      &FaultSchedule::inject_disk_rollback,   &FaultSchedule::inject_clock_step};
+      &FaultSchedule::inject_disk_rollback,   &FaultSchedule::inject_clock_step,
+      &FaultSchedule::inject_relay_load};
   if (plan.profile == Profile::kRelayFaults) {
     if (world_.draw_chance(0.4)) {
       world_.schedule_at(0s, [this] { inject_majority_outage(plan_.fault_end); });
     }
-    schedule_overlapping_faults({&FaultSchedule::inject_clock_step});
+    schedule_overlapping_faults(
+        {&FaultSchedule::inject_clock_step, &FaultSchedule::inject_relay_load});
     schedule_single_faults(world_.draw_duration(0s, 2s), &FaultSchedule::inject_single_relay_fault);
     return;
   }
@@ -211,6 +213,17 @@ void FaultSchedule::inject_slow_relay(Duration duration) {
   }
   faults_.disturb_network({&relay}, all_processes_,
                           {.added_delay = world_.draw_duration(10ms, 150ms)}, duration);
+}
+
+// Makes calls move to another relay, or to another site. That must lose nothing.
+void FaultSchedule::inject_relay_load(Duration duration) {
+  const RelayProcess& selected = draw_relay();
+  const bool is_whole_site = world_.draw_chance(0.3);
+  for (RelayProcess& relay : cluster_.relays) {
+    if (is_whole_site ? relay.get_site() != selected.get_site() : &relay != &selected) continue;
+    relay.set_background_utilization(world_.draw_item<double>({0.5, 0.95}));
+    world_.schedule_after(duration, [&relay] { relay.set_background_utilization(0); });
+  }
 }
 
 // Clients fall back to sending directly.

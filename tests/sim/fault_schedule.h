@@ -31,6 +31,7 @@ class FaultSchedule {
   void inject_single_relay_fault(Duration duration);
   void inject_relay_pair(Duration duration);
   void inject_slow_relay(Duration duration);
+  void inject_relay_load(Duration duration);
   void inject_relay_outage(Duration duration);
   void inject_replica_fault(Duration duration);
   void inject_replica_partition(Duration duration);

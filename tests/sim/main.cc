@@ -136,6 +136,9 @@ int main(int argc, char** argv) {
   app.add_option("--group", scenario.groups, "Run only these call groups")->needs(file);
   app.add_option("--call-count", scenario.call_count, "Replace the count of each group")
       ->needs(file);
+  app.add_option("--relay-speed", scenario.relay_speed, "Multiply the CPU capacity of every relay")
+      ->check(CLI::Range(0.001, 1000.0))
+      ->needs(file);
   app.add_option("--output", scenario.output_directory, "Keep the history in this directory")
       ->needs(file);
   CLI11_PARSE(app, argc, argv);

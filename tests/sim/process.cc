@@ -43,7 +43,6 @@ void Process::kill_process() {
 void Process::pause_process() {
   world_.print_trace("{} pauses", name_);
   state_ = State::kPaused;
-  pause_time_ = world_.get_time();
   timer_time_ = SimTime::max();
 }
 
@@ -52,9 +51,7 @@ void Process::resume_process() {
   world_.print_trace("{} resumes", name_);
   state_ = State::kRunning;
   if (world_.draw_chance(0.5)) handle_timeout();
-  handle_resume(world_.get_time() - pause_time_);
   for (const auto& input : std::exchange(paused_inputs_, {})) input();
-  handle_resume(0s);
   update_timer();
 }
 
@@ -67,13 +64,11 @@ void Process::step_wall_clock(Duration step) {
 void Process::receive_datagram(Datagram datagram) {
   if (state_ == State::kRunning) {
     handle_datagram(datagram);
-    overdue_timer_count_ = 0;
+    record_progress();
     update_timer();
   } else if (state_ == State::kPaused && paused_inputs_.size() < kMaxPausedInputCount) {
     paused_inputs_.emplace_back(
         [this, datagram = std::move(datagram)]() mutable { handle_datagram(datagram); });
-  } else if (state_ == State::kPaused) {
-    ++overflow_count_;
   }
 }
 

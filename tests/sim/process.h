@@ -28,8 +28,6 @@ class Process {
   size_t get_site() const { return site_; }
   bool is_running() const { return state_ == State::kRunning; }
   bool is_paused() const { return state_ == State::kPaused; }
-  // The datagrams that did not fit the receive buffer during pauses.
-  uint64_t get_overflow_count() const { return overflow_count_; }
   // Adds it to the target of a recorded fault.
   virtual void add_to_endpoints(history::Endpoints& endpoints) const {
     endpoints.nodes.push_back(name_);
@@ -62,14 +60,14 @@ class Process {
   virtual void handle_timeout() = 0;
   virtual TimePoint get_next_deadline() const = 0;
   virtual void handle_wall_clock_step() {}
-  // Called before the input that waited through a pause.
-  virtual void handle_resume(Duration /*pause_duration*/) {}
   virtual void send_datagram(uint16_t port, const SocketAddress& destination, ByteView bytes);
 
   // Runs `input` after `delay`, or when the process resumes. A kill discards it.
   void post_input(Duration delay, std::function<void()> input);
   // Call it after every call into the core.
   void update_timer();
+  // Tells the busy loop detection that the process has handled input.
+  void record_progress() { overdue_timer_count_ = 0; }
   TimePoint read_clock() const { return boot_time_ + world_.get_time(); }
   WallTime read_wall_clock() const { return wall_clock_origin_ + world_.get_time(); }
   World& get_world() const { return world_; }
@@ -90,8 +88,6 @@ class Process {
   WallTime wall_clock_origin_;
   SimTime timer_time_ = SimTime::max();
   size_t overdue_timer_count_ = 0;
-  uint64_t overflow_count_ = 0;
-  SimTime pause_time_{};
   std::vector<std::function<void()>> paused_inputs_;
 };
 

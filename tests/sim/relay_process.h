@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "relay/relay_core.h"
@@ -8,6 +9,8 @@
 
 namespace listcast::sim {
 
+// A relay core on one modeled thread: each datagram takes CPU time, and input waits in a receive
+// buffer while the thread is busy or paused.
 class RelayProcess final : public Process {
  public:
   RelayProcess(World& world, Network& network, const cluster::RelayNode& node, size_t site,
@@ -20,6 +23,13 @@ class RelayProcess final : public Process {
   std::vector<telemetry::PublishedVerdict> list_verdicts() const;
   // Modeled from the datagrams of all its processes so far.
   Duration get_cpu_time() const { return cpu_time_; }
+  // The datagrams that did not fit the receive buffer.
+  uint64_t get_overflow_count() const { return overflow_count_; }
+  // The thread does the work of `core_count` processors.
+  void set_cpu_capacity(double core_count) { core_count_ = core_count; }
+  // Stands for calls that are not simulated. It adds to the utilization that the core is told.
+  void set_background_utilization(double utilization);
+  void receive_datagram(Datagram datagram) override;
   // As SIGTERM does. Calls `handle_exit` once the relay has closed its sessions.
   void start_drain(std::function<void()> handle_exit);
 
@@ -27,10 +37,11 @@ class RelayProcess final : public Process {
   void create_core() override;
   void destroy_core() override { core_.reset(); }
   void handle_datagram(Datagram& datagram) override;
-  void handle_timeout() override { core_->handle_timeout(read_clock()); }
-  TimePoint get_next_deadline() const override { return core_->get_next_deadline(); }
-  void handle_resume(Duration pause_duration) override;
+  void handle_timeout() override;
+  TimePoint get_next_deadline() const override;
   void send_datagram(uint16_t port, const SocketAddress& destination, ByteView bytes) override;
+  void charge_datagram();
+  void report_load();
   void poll_drain(const std::function<void()>& handle_exit);
 
   RelayId id_;
@@ -39,7 +50,15 @@ class RelayProcess final : public Process {
   Socket peer_socket_;
   std::unique_ptr<relay::RelayCore> core_;
   Duration cpu_time_{};
-  bool has_backlog_ = false;
+  double core_count_ = 1;
+  double background_utilization_ = 0;
+  std::deque<std::pair<TimePoint, Datagram>> receive_buffer_;
+  uint64_t overflow_count_ = 0;
+  // By whether they were sent to the peer socket.
+  std::array<uint64_t, 2> unreported_overflow_counts_{};
+  TimePoint busy_end_time_;
+  TimePoint load_period_start_;
+  Duration busy_duration_{};  // Since load_period_start_.
 };
 
 }  // namespace listcast::sim

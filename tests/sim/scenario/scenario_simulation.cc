@@ -1,5 +1,6 @@
 #include "tests/sim/scenario/scenario_simulation.h"
 
+#include "io/temporary_directory.h"
 #include "lab/runner/run_command.h"
 #include "tests/sim/scenario/simulated_cluster.h"
 
@@ -11,7 +12,13 @@ constexpr double kInitialJoinsPerSecond = 1000;
 
 class SimulatedBackend final : public lab::Backend {
  public:
-  explicit SimulatedBackend(uint64_t seed) : world_(seed, /*is_traced=*/false) {}
+  SimulatedBackend(const lab::Scenario& scenario, double relay_speed)
+      : world_(scenario.seed, /*is_traced=*/false) {
+    for (const lab::Site& site : scenario.sites) {
+      relay_core_counts_.push_back(
+          relay_speed * site.relay_cores.value_or(scenario.environment.cores_per_machine));
+    }
+  }
 
   lab::Platform& get_platform() override { return platform_; }
   Random& get_random() override { return world_.get_random(); }
@@ -25,12 +32,14 @@ class SimulatedBackend final : public lab::Backend {
   std::unique_ptr<lab::Cluster> start_cluster(const lab::ClusterLayout& layout,
                                               const cluster::GeneratedCluster& cluster,
                                               const lab::NodeCpus& /*cpus*/) override {
-    return std::make_unique<SimulatedCluster>(world_, platform_, layout, cluster);
+    return std::make_unique<SimulatedCluster>(world_, platform_, layout, cluster,
+                                              relay_core_counts_);
   }
 
  private:
   World world_;
   SimulatedPlatform platform_{world_};
+  std::vector<double> relay_core_counts_;
 };
 
 void select_calls(const ScenarioOptions& options, lab::Scenario& scenario) {
@@ -56,7 +65,7 @@ int simulate_scenario(const ScenarioOptions& options) {
   lab::RunOptions run_options{options.output_directory.empty() ? temporary_directory.get_path()
                                                                : options.output_directory};
   run_options.relay.worker_count = 1;
-  SimulatedBackend backend(scenario.seed);
+  SimulatedBackend backend(scenario, options.relay_speed);
   return lab::run_and_check_scenario(scenario, options.scenario_file, run_options, backend);
 }
 

@@ -18,6 +18,8 @@ struct ScenarioOptions {
   std::vector<std::string> groups;
   // Replaces the count of each group that runs.
   std::optional<size_t> call_count;
+  // Multiplies the CPU capacity of every relay.
+  double relay_speed = 1;
 };
 
 // Prints what `listcast-lab run` prints, and returns its exit code. Throws on bad input.

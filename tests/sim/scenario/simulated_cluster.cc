@@ -19,7 +19,8 @@ NodeConfig use_listen_address(NodeConfig node) {
 
 SimulatedCluster::SimulatedCluster(World& world, SimulatedPlatform& platform,
                                    const lab::ClusterLayout& layout,
-                                   const cluster::GeneratedCluster& cluster)
+                                   const cluster::GeneratedCluster& cluster,
+                                   const std::vector<double>& relay_core_counts)
     : platform_(platform),
       config_(std::make_shared<const cluster::ClusterConfig>(cluster.config)),
       nodes_(layout.nodes.size()) {
@@ -35,6 +36,7 @@ SimulatedCluster::SimulatedCluster(World& world, SimulatedPlatform& platform,
   const auto topology = std::make_shared<const topology::Topology>(cluster.config);
   for (const cluster::RelayNode& node : config_->relays) {
     start_node(relays_, node, relay::RelayConfig{topology, cluster.keys});
+    relays_.back().set_machine_core_count(relay_core_counts[relays_.back().process.get_site()]);
   }
   for (const cluster::DirectoryNode& node : config_->directories) {
     start_node(replicas_, node, directory::ReplicaOptions{config_, cluster.keys, node.name},

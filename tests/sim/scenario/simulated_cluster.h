@@ -9,8 +9,10 @@ namespace listcast::sim {
 // The relays and directory nodes of a scenario. There is no monitor: verdicts come from the relays.
 class SimulatedCluster final : public lab::Cluster {
  public:
+  // `relay_core_counts` has the CPU capacity of each relay, by site.
   SimulatedCluster(World& world, SimulatedPlatform& platform, const lab::ClusterLayout& layout,
-                   const cluster::GeneratedCluster& cluster);
+                   const cluster::GeneratedCluster& cluster,
+                   const std::vector<double>& relay_core_counts);
 
   lab::Node* find_process(lab::EndpointIndex node) const override { return nodes_[node]; }
   const lab::Node* find_monitor() const override { return nullptr; }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "lab/nodes/cluster.h"
-#include "lab/timeline/target_resolver.h"
 #include "tests/sim/relay_process.h"
 #include "tests/sim/replica_process.h"
 
@@ -36,12 +35,22 @@ class SimulatedRelay final : public SimulatedNode<RelayProcess> {
  public:
   using SimulatedNode::SimulatedNode;
 
-  void set_cpu_limit(std::optional<double> /*core_count*/) override {
-    throw lab::StepError("relay_overload needs real processes");
+  void set_machine_core_count(double core_count) {
+    machine_core_count_ = core_count;
+    set_cpu_limit({});
+  }
+  void set_cpu_limit(std::optional<double> core_count) override {
+    process.set_cpu_capacity(
+        std::clamp(core_count.value_or(machine_core_count_), kMinCoreCount, machine_core_count_));
   }
   std::optional<Duration> read_cpu_time() const override {
     return has_process() ? std::optional(process.get_cpu_time()) : std::nullopt;
   }
+
+ private:
+  static constexpr double kMinCoreCount = 1e-4;
+
+  double machine_core_count_ = 1;
 };
 
 class SimulatedReplica final : public SimulatedNode<ReplicaProcess> {
