@@ -42,13 +42,9 @@ class RelayNode {
     const cluster::RelayNode& node = get_own_node(options_, config_);
     const uint32_t worker_count = config_.topology->get_config().relay.worker_count;
     for (uint32_t index = 0; index < worker_count; ++index) {
-      auto exchange_copy_rate = [this, previous = 0.0](double rate) mutable {
-        return copy_rate_ += rate - std::exchange(previous, rate);
-      };
-      workers_.push_back(
-          std::make_unique<RelayWorker>(node, index, config_, exchange_copy_rate, [this] {
-            loop_.post([this] { is_running_ = is_running_ && ++drained_count_ < workers_.size(); });
-          }));
+      workers_.push_back(std::make_unique<RelayWorker>(node, index, config_, ledger_, [this] {
+        loop_.post([this] { is_running_ = is_running_ && ++drained_count_ < workers_.size(); });
+      }));
     }
     pool_.emplace(workers_);
     api_ = start_relay_api(node.admin_address.get_listen_address(), config_.keys.admin,
@@ -134,7 +130,7 @@ class RelayNode {
   relay::RelayConfig config_;
   std::atomic<bool> is_draining_ = false;
   // The only value that the workers share.
-  std::atomic<double> copy_rate_ = 0;
+  std::shared_ptr<relay::LoadLedger> ledger_ = std::make_shared<relay::LoadLedger>();
   bool is_running_ = true;
   size_t drained_count_ = 0;
   std::vector<std::unique_ptr<RelayWorker>> workers_;

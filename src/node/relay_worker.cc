@@ -25,13 +25,12 @@ SocketAddress get_worker_address(const cluster::NodeAddress& address, uint16_t w
 
 RelayWorker::RelayWorker(const cluster::RelayNode& node, uint16_t worker_index,
                          const relay::RelayConfig& config,
-                         relay::CopyRateExchange exchange_copy_rate,
+                         std::shared_ptr<relay::LoadLedger> ledger,
                          std::function<void()> handle_drained)
     : client_socket_(get_worker_address(node.client_address, worker_index), kSocketOptions),
       peer_socket_(get_worker_address(node.peer_address, worker_index), kSocketOptions),
-      core_(io::read_clock(),
-            {node.id, worker_index, io::read_wall_clock, std::move(exchange_copy_rate)}, config,
-            client_socket_, peer_socket_, random_),
+      core_(io::read_clock(), {node.id, worker_index, io::read_wall_clock, std::move(ledger)},
+            config, client_socket_, peer_socket_, random_),
       handle_drained_(std::move(handle_drained)) {}
 
 RelayWorker::~RelayWorker() {
@@ -47,6 +46,11 @@ std::unique_lock<std::mutex> RelayWorker::lock_core() {
 void RelayWorker::apply_config(const relay::RelayConfig& config) {
   const std::unique_lock lock = lock_core();
   core_.apply_config(io::read_clock(), config);
+}
+
+void RelayWorker::set_load(const relay::Load& load) {
+  const std::unique_lock lock = lock_core();
+  core_.set_load(io::read_clock(), load);
 }
 
 void RelayWorker::start_drain() {
@@ -67,9 +71,8 @@ void RelayWorker::visit_core(const RelayWorkerVisitor& visitor) {
   visitor(core_.get_telemetry(), status);
 }
 
-RelayWorker::Schedule RelayWorker::run_once(TimePoint due_time, bool is_thread_busy) {
+RelayWorker::Schedule RelayWorker::run_once(TimePoint due_time) {
   const std::unique_lock lock = lock_core();
-  core_.set_thread_busy(is_thread_busy);
   read_time_ = std::max(read_time_, due_time);
   if (!has_unread_input_) backlog_start_ = read_time_;
   has_unread_input_ = !receive_datagrams();

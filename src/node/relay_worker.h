@@ -24,18 +24,19 @@ class RelayWorker {
 
   // Binds the sockets, or throws. `handle_drained` is called once, from run_once.
   RelayWorker(const cluster::RelayNode& node, uint16_t worker_index,
-              const relay::RelayConfig& config, relay::CopyRateExchange exchange_copy_rate,
+              const relay::RelayConfig& config, std::shared_ptr<relay::LoadLedger> ledger,
               std::function<void()> handle_drained);
   // Closes all sessions.
   ~RelayWorker();
 
   // Reads the sockets and sends what is due. `due_time` is when the caller's last wait for a
   // readable socket should have ended: the time before it counts neither as backlog nor as a pause.
-  Schedule run_once(TimePoint due_time, bool is_thread_busy);
+  Schedule run_once(TimePoint due_time);
 
   // After these two, the last Schedule is out of date.
   void apply_config(const relay::RelayConfig& config);
   void start_drain();
+  void set_load(const relay::Load& load);
 
   void visit_core(const RelayWorkerVisitor& visitor);
   std::array<int, 2> get_descriptors() const {

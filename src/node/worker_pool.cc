@@ -99,7 +99,7 @@ class WorkerPool::Thread {
       return std::nullopt;
     }
     const TimePoint start_time = io::read_clock();
-    const RelayWorker::Schedule schedule = pool_.workers_[index]->run_once(due_time_, is_busy_);
+    const RelayWorker::Schedule schedule = pool_.workers_[index]->run_once(due_time_);
     last_start_time = schedule.has_unread_input ? TimePoint::min() : start_time;
     return schedule;
   }
@@ -109,7 +109,7 @@ class WorkerPool::Thread {
     for (Assignment& assignment : assignments_) {
       RelayWorker::Schedule& schedule = assignment.schedule;
       if (assignment.is_ready || schedule.has_unread_input || schedule.deadline <= now) {
-        schedule = pool_.workers_[assignment.worker_index]->run_once(due_time_, is_busy_);
+        schedule = pool_.workers_[assignment.worker_index]->run_once(due_time_);
       }
       assignment.is_ready = true;
     }
@@ -133,8 +133,12 @@ class WorkerPool::Thread {
   void report_load() {
     const TimePoint now = io::read_clock();
     if (assignments_.empty() || now < report_time_ + ThreadScaler::kReportInterval) return;
-    is_busy_ = pool_.report_load(now, index_,
-                                 1 - to_seconds(sleep_duration_) / to_seconds(now - report_time_));
+    const double utilization = 1 - to_seconds(sleep_duration_) / to_seconds(now - report_time_);
+    pool_.report_load(now, index_, utilization);
+    for (const Assignment& assignment : assignments_) {
+      pool_.workers_[assignment.worker_index]->set_load(
+          {utilization, utilization * thread_count_ / pool_.wakeups_.size()});
+    }
     report_time_ = now;
     sleep_duration_ = 0ns;
   }
@@ -175,7 +179,6 @@ class WorkerPool::Thread {
   TimePoint due_time_;
   TimePoint report_time_;
   Duration sleep_duration_{};
-  bool is_busy_ = false;
   TokenBucket idle_wakeup_limit_{kIdleWakeupsPerSecond, kIdleWakeupBurstSize};
 };
 

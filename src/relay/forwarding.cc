@@ -24,6 +24,14 @@ bool can_forward(const Hop& from, const wire::MediaHeader& header, const Branch&
                                    std::ranges::any_of(branch.receivers, is_addressed_there)));
 }
 
+wire::MediaHeader make_branch_header(TimePoint now, const PacketRun& run, const Branch& branch) {
+  wire::MediaHeader header = run.header;
+  header.receivers = branch.receivers;
+  header.hop_limit = (run.from.is_client() ? kInitialHopLimit : header.hop_limit) - 1;
+  header.held_time += now - run.arrival_time;
+  return header;
+}
+
 telemetry::StreamId get_stream_id(const wire::MediaHeader& header) {
   return {header.call, header.sender, header.track};
 }
@@ -129,7 +137,6 @@ void RelayCore::forward_run(TimePoint now, PacketRun& run, bool has_overflowed) 
     run.convert_to_drop_notices();
   }
   if (header.media_class != wire::MediaClass::kControl) last_track_packet_time_ = now;
-  hold_policy_.count_copies(run.packets.size() * copy_count);
   if (run.is_bulk()) video_queue_.count_copies(packet_count * copy_count);
 
   send_copies(now, run, split, stream);
@@ -146,7 +153,7 @@ void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit
   const wire::MediaHeader& header = run.header;
   const link::SendOptions options =
       make_send_options(header.media_class, run.is_drop_notice, run.arrival_time,
-                        hold_policy_.get_downlink_deadline(now, header.held_time));
+                        hold_policy_.get_downlink_deadline(run.arrival_time, header.held_time));
   for (const wire::Receiver& receiver : split.get_local()) {
     Attachments::Downlink& downlink = *attachments_.find_downlink(header.call, receiver.member);
     if (downlink.denies_sender(header.sender)) {
@@ -172,7 +179,7 @@ void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit
       telemetry_.count_dropped(stream, DropReason::kHopLimit, run.packets.size());
       continue;
     }
-    wire::MediaHeader branch_header = make_branch_header(run, branch);
+    wire::MediaHeader branch_header = make_branch_header(now, run, branch);
     size_t sent_count = 0;
     for (const Packet& packet : run.packets) {
       PacketRun::apply_packet(packet, branch_header);
@@ -196,17 +203,9 @@ void RelayCore::forward_probe(TimePoint now, const PacketRun& run) {
   }
   for (const Branch& branch : split.get_branches()) {
     if (!can_forward(run.from, header, branch)) continue;
-    send_transit_record(now, run, branch.next_hop, make_branch_header(run, branch),
+    send_transit_record(now, run, branch.next_hop, make_branch_header(now, run, branch),
                         telemetry_.extend_probe(*probe, branch.next_hop));
   }
-}
-
-wire::MediaHeader RelayCore::make_branch_header(const PacketRun& run, const Branch& branch) const {
-  wire::MediaHeader header = run.header;
-  header.receivers = branch.receivers;
-  header.hop_limit = (run.from.is_client() ? kInitialHopLimit : header.hop_limit) - 1;
-  header.held_time += hold_policy_.get_read_delay();
-  return header;
 }
 
 bool RelayCore::send_transit_record(TimePoint now, const PacketRun& run, RelayId neighbor,

@@ -1,30 +1,47 @@
 #include "relay/hold_policy.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace listcast::relay {
 namespace {
 
-constexpr Duration kWindow = 50ms;
-// The relay's copies per second. Unbatched, the lower rate takes about a third of a core.
-constexpr double kLowRate = 55'000;
-constexpr double kHighRate = 75'000;
-// The ticks of a shorter hold cost more wakeups than they save sends.
-constexpr Duration kMinHoldTime = 500us;
+// Holding nearly halves the utilization, so it ends only well below where it starts.
+constexpr double kStartUtilization = 0.25;
+constexpr double kStopUtilization = 0.1;
+constexpr double kUtilizationGain = 0.2;
+// A thread that hardly sleeps saves nothing by waking less often. Shorter ticks then use the budget
+// more exactly (journal/cache-misses.md).
+constexpr double kBusyUtilization = 0.75;
+constexpr int kTickCount = 3;
+constexpr int kBusyTickCount = 6;
+constexpr int kLatePercent = 1;
+constexpr int kMarginGainDivisor = 8;
 
 }  // namespace
 
-void HoldPolicy::update_load(TimePoint now) {
-  if (now < window_start_ + kWindow) return;
-  const double rate = static_cast<double>(copy_count_) / to_seconds(now - window_start_);
-  // Follows a rise quickly, because a survivor's load doubles when its neighbor fails.
-  const double gain = now >= window_start_ + 10 * kWindow ? 1 : rate > 1.5 * rate_ ? 0.2 : 0.1;
-  rate_ += gain * (rate - rate_);
-  window_start_ = now;
-  copy_count_ = 0;
+void HoldPolicy::set_utilization(double thread_utilization) {
+  utilization_ += kUtilizationGain * (thread_utilization - utilization_);
+  is_holding_ = utilization_ > (is_holding_ ? kStopUtilization : kStartUtilization);
+}
 
-  const double relay_rate = exchange_ ? exchange_(rate_) : rate_;
-  const double fraction = std::clamp((relay_rate - kLowRate) / (kHighRate - kLowRate), 0.0, 1.0);
-  hold_time_ = from_seconds(fraction * to_seconds(max_hold_time_));
-  if (hold_time_ < kMinHoldTime) hold_time_ = 0ns;
+Duration HoldPolicy::get_tick() const {
+  if (!is_holding_) return 0ns;
+  return max_hold_time_ / (utilization_ > kBusyUtilization ? kBusyTickCount : kTickCount);
+}
+
+// The deadlines of an interval between two rounds are spread evenly over it. Those that lie more
+// than the margin before its end are late, and the margin follows their share.
+void HoldPolicy::begin_round(TimePoint now) {
+  const Duration interval = now - std::min(now, std::exchange(round_time_, now));
+  if (!is_holding_) {
+    margin_ = max_hold_time_ / kTickCount;
+    return;
+  }
+  // No margin covers a stall, and one above half of the budget would cost more than it gains.
+  const Duration late_time = std::clamp(interval - margin_, 0ns, get_tick());
+  margin_ = std::clamp(margin_ + (late_time - interval * kLatePercent / 100) / kMarginGainDivisor,
+                       0ns, max_hold_time_ / 2);
 }
 
 }  // namespace listcast::relay

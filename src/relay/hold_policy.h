@@ -1,57 +1,38 @@
 #pragma once
 
-#include <algorithm>
-#include <functional>
-
 #include "base/time.h"
 
 namespace listcast::relay {
 
-// Takes one worker's copies per second and returns the sum over all workers of its relay.
-using CopyRateExchange = std::function<double(double)>;
-
-// Decides how long a worker holds packets in order to send them as batches. Delay is spent only
-// when it saves much CPU: none at low load, and the whole budget well before saturation.
+// Decides how long a core holds packets in order to send them in batches
+// (journal/deadline-scheduling.md). Delay is spent only when it saves much CPU: none while the
+// thread is lightly used, and the whole budget well before saturation.
 //
-// The budget is divided into ticks. The driver reads its sockets and flushes once per tick, so a
-// packet has already waited up to one tick when it is read.
+// A core that holds packets reads and sends in rounds, one per tick. A packet leaves in the last
+// round that is expected to begin within its budget, which starts at its arrival in the kernel.
 class HoldPolicy {
  public:
-  explicit HoldPolicy(CopyRateExchange exchange) : exchange_(std::move(exchange)) {}
-
   void set_max_hold_time(Duration max_hold_time) { max_hold_time_ = max_hold_time; }
-  // A packet that was read late is held that much less.
-  void set_backlog_age(Duration age) { backlog_age_ = age; }
-  // A thread that hardly sleeps saves nothing by waking less often. Shorter ticks then use the
-  // budget more exactly (journal/cache-misses.md).
-  void set_thread_busy(bool is_busy) { tick_count_ = is_busy ? kBusyTickCount : kTickCount; }
-  void count_copies(size_t count) { copy_count_ += count; }
-  void update_load(TimePoint now);
+  void set_utilization(double thread_utilization);
+  // Call it whenever the core sends what is due.
+  void begin_round(TimePoint now);
 
   // Zero if packets are not held.
-  Duration get_tick() const { return hold_time_ / tick_count_; }
+  Duration get_tick() const;
 
-  // A copy for a relay link is not held beyond its tick, because such a link is busy enough to form
-  // batches. The rest of the budget is worth more on the last hop. The deadline lies most of a tick
-  // early, since a worker's turn within the tick varies.
-  TimePoint get_downlink_deadline(TimePoint now, Duration held_time) const {
-    return now + hold_time_ - get_read_delay() - held_time - get_tick() * 3 / 4;
+  // `held_time` is what earlier relays have spent. A copy for a relay link is not held beyond its
+  // round, because such a link is busy enough to form batches.
+  TimePoint get_downlink_deadline(TimePoint arrival_time, Duration held_time) const {
+    return is_holding_ ? arrival_time + max_hold_time_ - held_time - margin_ : arrival_time;
   }
-  // How long the packets of the current batch may have waited in the socket.
-  Duration get_read_delay() const { return std::max(get_tick(), backlog_age_); }
 
  private:
-  static constexpr int kTickCount = 3;
-  static constexpr int kBusyTickCount = 6;
-
-  CopyRateExchange exchange_;
   Duration max_hold_time_{};
-  Duration hold_time_{};
-  int tick_count_ = kTickCount;
-  Duration backlog_age_{};
-  TimePoint window_start_;
-  size_t copy_count_ = 0;
-  double rate_ = 0;
+  double utilization_ = 0;
+  bool is_holding_ = false;
+  TimePoint round_time_ = kNever;
+  // The 99th percentile of the time from a deadline to the next round.
+  Duration margin_{};
 };
 
 }  // namespace listcast::relay

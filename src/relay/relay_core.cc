@@ -27,7 +27,6 @@ RelayCore::RelayCore(TimePoint now, const RelayOptions& options, const RelayConf
       attachments_(config, options.read_wall_clock, *this, telemetry_, client_sink, random),
       neighbors_(now, options.relay, options.worker_index, config, *this, telemetry_, peer_sink,
                  random),
-      hold_policy_(options.exchange_copy_rate),
       ledger_(options.ledger ? options.ledger : std::make_shared<LoadLedger>()),
       sample_time_(now + telemetry::kSampleInterval) {
   hold_policy_.set_max_hold_time(settings_.max_hold_time);
@@ -42,8 +41,8 @@ void RelayCore::apply_config(TimePoint now, const RelayConfig& config) {
 }
 
 void RelayCore::set_backlog(TimePoint now, const Backlog& backlog) {
-  hold_policy_.set_backlog_age(backlog.age);
   input_delay_ = backlog.age;
+  telemetry_.note_delay(backlog.age);
   if (backlog.age > get_tick() + kReportedBacklogAge) {
     attachments_.get_endpoint().report_backlog(now + kBacklogReportDuration);
   }
@@ -57,6 +56,7 @@ void RelayCore::set_backlog(TimePoint now, const Backlog& backlog) {
 }
 
 void RelayCore::set_load(TimePoint now, const Load& load) {
+  hold_policy_.set_utilization(load.thread_utilization);
   overload_.set_utilization(std::max(load.thread_utilization, load.relay_utilization));
   ledger_->set_utilization(now, load.relay_utilization);
   offer_calls(now);
@@ -64,7 +64,7 @@ void RelayCore::set_load(TimePoint now, const Load& load) {
 
 void RelayCore::handle_timeout(TimePoint now) {
   forward_waiting_video(now);
-  hold_policy_.update_load(now);
+  hold_policy_.begin_round(now);
   attachments_.get_endpoint().report_hold(hold_policy_.get_tick() > 0ns);
   neighbors_.handle_timeout(now);
   const bool is_isolated = neighbors_.is_isolated(now);

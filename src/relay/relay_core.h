@@ -18,8 +18,6 @@ struct RelayOptions {
   uint16_t worker_index = 0;
   // For ticket expiry only.
   std::function<WallTime()> read_wall_clock;
-  // Needed only if the relay has several workers.
-  CopyRateExchange exchange_copy_rate;
   // Shared by all cores of the relay. A single core may leave it null.
   std::shared_ptr<LoadLedger> ledger;
 };
@@ -64,7 +62,6 @@ class RelayCore final : private MediaHandler {
   Duration get_tick() const { return hold_policy_.get_tick(); }
   // Whether the worker has forwarded audio or video in the last second.
   bool has_live_tracks(TimePoint now) const { return now - 1s < last_track_packet_time_; }
-  void set_thread_busy(bool is_busy) { hold_policy_.set_thread_busy(is_busy); }
   // If so, the driver should read and call handle_timeout again without waiting for the tick.
   bool has_waiting_video() const { return video_queue_.get_oldest_arrival_time() != kNever; }
   size_t get_attachment_count() const { return attachments_.get_count(); }
@@ -88,7 +85,6 @@ class RelayCore final : private MediaHandler {
   void forward_probe(TimePoint now, const PacketRun& run);
   void send_copies(TimePoint now, const PacketRun& run, const ListSplit& split,
                    telemetry::StreamCounters* stream);
-  wire::MediaHeader make_branch_header(const PacketRun& run, const Branch& branch) const;
   bool send_transit_record(TimePoint now, const PacketRun& run, RelayId neighbor,
                            const wire::MediaHeader& header, ByteView payload);
 

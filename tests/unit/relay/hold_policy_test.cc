@@ -2,34 +2,56 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
+
 namespace listcast::relay {
 namespace {
 
-Duration measure_tick(HoldPolicy& policy, size_t copies_per_millisecond) {
-  policy.set_max_hold_time(6ms);
-  for (TimePoint now{100s}; now < TimePoint{105s}; now += 1ms) {
-    policy.count_copies(copies_per_millisecond);
-    policy.update_load(now);
-  }
-  return policy.get_tick();
+constexpr Duration kBudget = 9ms;
+
+void settle_utilization(HoldPolicy& policy, double utilization) {
+  policy.set_max_hold_time(kBudget);
+  for (int report = 0; report < 30; ++report) policy.set_utilization(utilization);
 }
 
-TEST(HoldPolicyTest, AddsNoDelayAtLowLoad) {
-  HoldPolicy policy(nullptr);
-  EXPECT_EQ(measure_tick(policy, 50), 0ns);
+TEST(HoldPolicyTest, HoldsOnlyUnderLoadAndDoesNotUndoItsOwnSaving) {
+  HoldPolicy policy;
+  settle_utilization(policy, 0.2);
+  EXPECT_EQ(policy.get_tick(), 0ns);
   EXPECT_EQ(policy.get_downlink_deadline(TimePoint{1s}, 0ns), TimePoint{1s});
+  for (const auto& [utilization, tick] :
+       {std::pair{0.3, 3000us}, {0.14, 3000us}, {0.9, 1500us}, {0.05, 0us}}) {
+    settle_utilization(policy, utilization);
+    EXPECT_EQ(policy.get_tick(), tick) << utilization;
+  }
 }
 
-TEST(HoldPolicyTest, FollowsTheLoadOfAllWorkersAndSharesOneBudget) {
-  HoldPolicy policy([](double own_rate) { return 4 * own_rate; });
-  EXPECT_EQ(measure_tick(policy, 50), 2ms);
-  policy.set_thread_busy(true);
-  EXPECT_EQ(policy.get_tick(), 1ms);
-  // One tick passes before the read, and one in the previous relay.
-  EXPECT_LE(policy.get_downlink_deadline(TimePoint{1s}, policy.get_read_delay()),
-            TimePoint{1s + 4ms});
-  policy.set_backlog_age(4ms);
-  EXPECT_LE(policy.get_downlink_deadline(TimePoint{1s}, 0ns), TimePoint{1s + 2ms});
+TEST(HoldPolicyTest, RelaysShareOneBudget) {
+  HoldPolicy policy;
+  settle_utilization(policy, 0.5);
+  EXPECT_EQ(policy.get_downlink_deadline(TimePoint{1s}, 2ms) + 2ms,
+            policy.get_downlink_deadline(TimePoint{1s}, 0ms));
+}
+
+TEST(HoldPolicyTest, AboutOnePercentOfPacketsExceedTheBudgetHoweverLateTheRoundsAre) {
+  for (const Duration max_lateness : {100us, 1000us, 2500us}) {
+    HoldPolicy policy;
+    settle_utilization(policy, 0.9);
+    SeededRandom random(1);
+    TimePoint now{100s};
+    TimePoint arrival_time = now;
+    double packet_count = 0;
+    double late_count = 0;
+    for (int round = 0; round < 20'000; ++round) {
+      now += policy.get_tick() + random.draw_duration(0ns, max_lateness);
+      for (; policy.get_downlink_deadline(arrival_time, 0ns) <= now; arrival_time += 50us) {
+        ++packet_count;
+        if (now > arrival_time + kBudget) ++late_count;
+      }
+      policy.begin_round(now);
+    }
+    EXPECT_NEAR(late_count / packet_count, 0.01, 0.003) << max_lateness.count();
+  }
 }
 
 }  // namespace
