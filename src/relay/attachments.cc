@@ -236,7 +236,9 @@ void Attachments::sample_links(TimePoint now) {
     attachment.policer.decay_weights();
     if (now >= attachment.move_end) set_move_target(now, attachment, kNoRelay);
     const link::Session& session = *attachment.session;
-    attachment.may_be_active = attachment.may_be_active && session.is_active(now);
+    // A session that failed while it was active stays sampled, so that its outage is timed.
+    attachment.may_be_active =
+        attachment.may_be_active && (session.is_active(now) || !session.is_responsive());
     if (!attachment.may_be_active) continue;
     const uint32_t copy_count =
         std::exchange(find_downlink(attachment.hop.call, attachment.hop.member)->copy_count, 0);

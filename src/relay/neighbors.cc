@@ -32,6 +32,9 @@ constexpr link::EndpointOptions kEndpointOptions{
 // Exceeds the extra delay of a detour. Receivers wait for it only once it has begun to deliver.
 constexpr Duration kHoldDownDuration = 500ms;
 
+// The packet interval of one audio stream. All avoided links share it.
+constexpr Duration kLossProbeInterval = 20ms;
+
 Duration get_idle_interval(const RouteTable& routes) {
   return std::clamp<Duration>(1000ms * routes.get_links().size() / kKeepalivesPerSecond,
                               kMinIdleInterval, kMaxIdleInterval);
@@ -197,7 +200,20 @@ void Neighbors::handle_closed(TimePoint now, link::Session& session) {
   set_responsive(now, get_neighbor(session), false);
 }
 
+// Keepalives alone are too few to show whether an avoided link still loses datagrams. These probes
+// have no deadline, so a relay without media sends few.
+void Neighbors::send_loss_probe(TimePoint now) {
+  loss_probe_time_ = now + kLossProbeInterval;
+  const std::vector<LinkState>& links = routes_.get_links();
+  for (size_t count = 0; count < links.size(); ++count) {
+    const LinkState& link = links[++loss_probe_index_ % links.size()];
+    if (link.is_lossy && link.is_responsive) return get_session(link.neighbor).send_feedback(now);
+  }
+  loss_probe_time_ = now + telemetry::kSampleInterval;
+}
+
 void Neighbors::handle_timeout(TimePoint now) {
+  if (now >= loss_probe_time_) send_loss_probe(now);
   endpoint_.handle_timeout(now);
   last_timeout_time_ = now;
 }

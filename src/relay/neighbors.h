@@ -81,6 +81,7 @@ class Neighbors final : private link::EndpointHandler {
   static RelayId get_neighbor(const link::Session& session) { return RelayId(session.get_tag()); }
   // Whether the link has carried media in either direction in the last second.
   bool has_recent_media(TimePoint now, RelayId neighbor) const;
+  void send_loss_probe(TimePoint now);
   void remove_obsolete_links(TimePoint now);
   void update_slowness(TimePoint now, const link::Session& session);
   void update_isolation(TimePoint now);
@@ -110,6 +111,8 @@ class Neighbors final : private link::EndpointHandler {
   // From when on the relay counts as isolated. It starts that way.
   TimePoint isolation_time_ = TimePoint::min();
   TimePoint last_timeout_time_;
+  TimePoint loss_probe_time_;
+  size_t loss_probe_index_ = 0;
 };
 
 }  // namespace listcast::relay
