@@ -138,7 +138,12 @@ class LISTCAST_EXPORT Client {
 
   // Receiving. Every track of every sender that the source filter admits is delivered by default.
 
+  // The client does this by itself after a gap. Call it when a decoder fails for another reason.
   ErrorCode request_keyframe(std::uint32_t sender_id, std::uint8_t track_id);
+  // Limits how long a packet of the track waits for the repair of an earlier one, from 0 to the
+  // default of 800 ms.
+  ErrorCode set_repair_timeout(std::uint32_t sender_id, std::uint8_t track_id,
+                               std::chrono::milliseconds timeout);
   void set_video_preference(std::string_view identity, VideoPreference preference);
 
   MembershipState get_state() const;

@@ -270,6 +270,9 @@ LISTCAST_EXPORT ListcastStatus listcast_send(ListcastClient* client, uint8_t tra
 
 LISTCAST_EXPORT ListcastStatus listcast_request_keyframe(ListcastClient* client, uint32_t sender_id,
                                                          uint8_t track_id);
+LISTCAST_EXPORT ListcastStatus listcast_set_repair_timeout(ListcastClient* client,
+                                                           uint32_t sender_id, uint8_t track_id,
+                                                           uint32_t timeout_ms);
 LISTCAST_EXPORT ListcastStatus listcast_set_video_preference(ListcastClient* client,
                                                              const char* identity, bool is_enabled,
                                                              uint8_t max_layer, uint8_t priority);

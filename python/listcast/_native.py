@@ -181,6 +181,7 @@ _PARAMETER_TYPES: dict[str, list[Any]] = {
     "unpublish_track": [c_void_p, c_uint8],
     "send": [c_void_p, c_uint8, c_char_p, c_size_t, c_uint32, POINTER(c_uint64)],
     "request_keyframe": [c_void_p, c_uint32, c_uint8],
+    "set_repair_timeout": [c_void_p, c_uint32, c_uint8, c_uint32],
     "set_video_preference": [c_void_p, c_char_p, c_bool, c_uint8, c_uint8],
     "get_state": [c_void_p, POINTER(c_uint32)],
     "get_call_name": [c_void_p, POINTER(c_char_p)],

@@ -196,6 +196,15 @@ class Client:
             check_range("track_id", track_id),
         )
 
+    def set_repair_timeout(self, sender_id: int, track_id: int, timeout_ms: int) -> None:
+        """Limits how long a packet waits for the repair of an earlier one, from 0 to 800 ms."""
+        self._handle.call(
+            library.listcast_set_repair_timeout,
+            check_range("sender_id", sender_id, 2**32 - 1),
+            check_range("track_id", track_id),
+            check_range("timeout_ms", timeout_ms, 2**32 - 1),
+        )
+
     def set_video_preference(
         self, identity: str, *, is_enabled: bool = True, max_layer: int = 255, priority: int = 0
     ) -> None:

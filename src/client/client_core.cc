@@ -122,6 +122,15 @@ ErrorCode ClientCore::request_keyframe(TimePoint now, std::uint32_t sender_id,
   return media_session->request_keyframe(now, MemberId{sender_id}, track_id);
 }
 
+ErrorCode ClientCore::set_repair_timeout(TimePoint /*now*/, std::uint32_t sender_id,
+                                         std::uint8_t track_id, std::chrono::milliseconds timeout) {
+  if (timeout < 0ms || timeout > std::chrono::floor<std::chrono::milliseconds>(kMaxRepairDuration))
+    return ErrorCode::kInvalidArgument;
+  MediaSession* media_session = implementation_->find_media_session();
+  if (media_session == nullptr) return ErrorCode::kNotJoined;
+  return media_session->set_repair_timeout(MemberId{sender_id}, track_id, timeout);
+}
+
 void ClientCore::set_video_preference(TimePoint now, std::string_view identity,
                                       VideoPreference preference) {
   VideoPreferences& preferences = implementation_->settings.video_preferences;

@@ -95,6 +95,8 @@ class ClientCore {
   // Receiving. Every track of every sender that the source filter admits is delivered by default.
 
   ErrorCode request_keyframe(TimePoint now, std::uint32_t sender_id, std::uint8_t track_id);
+  ErrorCode set_repair_timeout(TimePoint now, std::uint32_t sender_id, std::uint8_t track_id,
+                               std::chrono::milliseconds timeout);
   void set_video_preference(TimePoint now, std::string_view identity, VideoPreference preference);
 
   MembershipState get_state() const;

@@ -1,6 +1,7 @@
 #include "client/media_session.h"
 
 #include "client/paths/direct_records.h"
+#include "client/send/media_forwarding.h"
 
 namespace listcast::client {
 namespace {
@@ -22,14 +23,13 @@ MediaSession::MediaSession(const Dependencies& dependencies, const topology::Top
       endpoint_(kEndpointOptions, *this, rate_controller_, dependencies.random),
       attachments_(topology, options, endpoint_, dependencies.random),
       direct_sessions_(key_pair_, peers_, endpoint_, rate_controller_),
-      router_(peers_, attachments_),
+      router_(peers_, attachments_, signer_),
       pacer_(router_),
       sender_(dependencies.settings.tracks, peers_, pacer_, dependencies.events,
               dependencies.statistics, topology.get_config().relay.telemetry),
       uplink_planner_(peers_, sender_, router_),
-      control_(peers_, attachments_, router_, sender_, dependencies.directory,
-               dependencies.statistics),
-      receiver_(peers_, attachments_, pacer_, dependencies.statistics),
+      control_(peers_, attachments_, router_, dependencies.directory, dependencies.statistics),
+      receiver_(peers_, router_, dependencies.events, dependencies.statistics),
       locator_publisher_(attachments_, peers_, dependencies.directory) {}
 
 void MediaSession::apply_roster(TimePoint now) {
@@ -52,8 +52,8 @@ void MediaSession::apply_roster(TimePoint now) {
   for (const membership::Member& other : roster.members) {
     Peer* peer = peers_.find_peer(other.id);
     if (peer == nullptr && other.id != member->id) {
-      peer = peers_.add_peer(other, dependencies_.events, dependencies_.statistics);
-      if (peer) receiver_.handle_new_peer(*peer);
+      peer = peers_.add_peer(other);
+      if (peer) receiver_.add_peer(now, *peer);
     }
     if (peer == nullptr) continue;
     membership::Locators locators = peer->member.locators;
@@ -109,17 +109,20 @@ uint64_t MediaSession::send_packet(TimePoint now, uint8_t track_id, ByteView pay
     sender_.activate_track(now, track_id);
     update_state(now);
   }
-  const Duration hint = attachments_.get_reorder_hint() - (now - attachments_.get_switch_time());
-  return sender_.send_packet(now, track_id, payload, flags, std::max(hint, 0ns));
+  return sender_.send_packet(now, track_id, payload, flags);
 }
 
 ErrorCode MediaSession::request_keyframe(TimePoint now, MemberId sender, uint8_t track_id) {
   Peer* peer = peers_.find_peer(sender);
   if (peer == nullptr || track_id >= kMaxTracksPerMember) return ErrorCode::kUnknownTrack;
-  auto& counts = peer->keyframe_request_counts;
-  counts.resize(std::max<size_t>(counts.size(), track_id + 1));
-  ++counts[track_id];
-  request_update(now);
+  receiver_.request_keyframe(now, *peer, track_id);
+  return ErrorCode::kOk;
+}
+
+ErrorCode MediaSession::set_repair_timeout(MemberId sender, uint8_t track_id, Duration timeout) {
+  Peer* peer = peers_.find_peer(sender);
+  if (peer == nullptr || track_id >= kMaxTracksPerMember) return ErrorCode::kUnknownTrack;
+  receiver_.set_max_wait(*peer, track_id, timeout);
   return ErrorCode::kOk;
 }
 
@@ -209,7 +212,15 @@ void MediaSession::handle_record(TimePoint now, link::Session& session, uint8_t 
     if (!media) {
       ++dependencies_.statistics.malformed_record_count;
     } else if (is_request) {
-      receiver_.handle_forwarding_request(now, peer, *media);
+      const auto packet = make_forwarded_packet(peers_, peer, *media);
+      // The last quarter of the backlog limit is kept for this member's own video.
+      if (packet && pacer_.get_backlog() < kMaxVideoBacklog * 3 / 4) {
+        pacer_.send_packet(now, *packet);
+        ++dependencies_.statistics.forwarded_packet_count;
+      }
+      if (std::ranges::count(media->header.receivers, member_->id, &wire::Receiver::member) > 0) {
+        receiver_.handle_signed_media(now, &peer, *media);
+      }
     } else {
       handle_media_record(now, peer.member.id, *media);
     }
@@ -237,6 +248,20 @@ void MediaSession::handle_health_change(TimePoint now, link::Session& session) {
     locator_publisher_.expedite_keepalive(now);
   }
   request_update(now);
+}
+
+void MediaSession::handle_record_expired(TimePoint now, link::Session& session, uint8_t type,
+                                         ByteView record) {
+  const bool is_direct = type == kDirectMediaRecord;
+  // What another relay session held has been replayed on the primary.
+  if (!session.is_responsive() || (!is_direct && &session != attachments_.get_primary_session()))
+    return;
+  const auto media =
+      wire::parse_media_record(is_direct ? wire::kDownlinkMediaRecord : type, record);
+  if (!media || media->payload.empty()) return;
+  sender_.handle_dropped_packet(now, media->header,
+                                is_direct ? to_bit(direct_sessions_.get_peer(session).slot)
+                                          : peers_.find_slots(media->header.receivers));
 }
 
 void MediaSession::handle_closed(TimePoint now, link::Session& session) {
@@ -275,6 +300,13 @@ void MediaSession::handle_media_record(TimePoint now, MemberId sender,
   if (is_media) {
     return receiver_.handle_media(now, sender, record);
   }
+  if (record.header.track == kRepairTrack) {
+    const Peer* peer = peers_.find_peer(sender);
+    const std::optional<RepairMessage> message = parse_repair_message(record.payload);
+    if (peer == nullptr || !message) return;
+    if (message->is_request()) return sender_.handle_repair_request(now, *peer, *message);
+    return receiver_.handle_repair_message(*peer, *message);
+  }
   const membership::RosterVersion version = dependencies_.directory.get_roster().version;
   if (control_.handle_message(now, sender, record.payload)) request_update(now);
   dependencies_.is_directory_changed |= dependencies_.directory.get_roster().version != version ||
@@ -285,13 +317,14 @@ void MediaSession::remove_peer(TimePoint now, Peer& peer) {
   control_.handle_departure(now, peer);
   direct_sessions_.close_sessions(now, peer);
   sender_.remove_receiver(peer.slot);
+  receiver_.remove_peer(peer);
   peers_.remove_peer(peer.slot);
 }
 
 void MediaSession::update_state(TimePoint now) {
   if (!member_) return;
   const ClientSettings& settings = dependencies_.settings;
-  attachments_.update_attachments(now);
+  const ReplayRequest replay = attachments_.update_attachments(now);
   dependencies_.is_directory_changed |= locator_publisher_.update_locators(now, *member_);
   sender_.update_tracks(now);
   proto::PeerState state = describe_local_state();
@@ -301,8 +334,11 @@ void MediaSession::update_state(TimePoint now) {
   const PeerMask rerouted_peers = router_.update_routes(now);
   // Video that was queued as one copy for the relay would now cost one per receiver.
   for_each_slot(rerouted_peers, [&](size_t slot) {
-    if (peers_.get_peer(slot).route == Route::kDirect) pacer_.remove_receiver(slot);
+    if (peers_.get_peer(slot).route == Route::kDirect) sender_.discard_video(slot);
   });
+  if (previous_mode == TransportMode::kConnecting && router_.is_ready()) {
+    sender_.handle_first_path(now);
+  }
   sender_.resume_immediately(router_.get_mode() != previous_mode ? ~0 : rerouted_peers);
 
   rate_controller_.set_mode(now, router_.get_mode());
@@ -311,9 +347,12 @@ void MediaSession::update_state(TimePoint now) {
   const auto downlink_demand = allocate_downlink(peers_, member_->id, settings.video_preferences,
                                                  rate_controller_.get_downlink_capacity());
   rate_controller_.set_demand(now, uplink_demand, downlink_demand);
+  sender_.replay_history(now, TrackKind::kAudio, replay.audio_start_time);
+  sender_.replay_history(now, TrackKind::kVideo, replay.video_start_time);
 
   if (const auto forwarder = uplink_planner_.get_forwarder()) {
     state.set_forwarder(to_integer(*forwarder));
+    state.set_signing_key(std::string(as_text(signer_.get_public_key())));
     state.set_forwarded_kbps(uplink_planner_.get_forwarded_kbps());
   }
   const bool is_sending = std::ranges::any_of(state.tracks(), [&](const proto::Track& track) {

@@ -57,6 +57,7 @@ class MediaSession final : private link::EndpointHandler {
   // `track_id` is published and not muted.
   uint64_t send_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
   ErrorCode request_keyframe(TimePoint now, MemberId sender, uint8_t track_id);
+  ErrorCode set_repair_timeout(MemberId sender, uint8_t track_id, Duration timeout);
   // Sends what is queued and tells the relays and peers. Only the destructor may follow.
   void close_sessions(TimePoint now);
 
@@ -79,6 +80,8 @@ class MediaSession final : private link::EndpointHandler {
   void handle_responsiveness_change(TimePoint now, link::Session& session) override {
     handle_health_change(now, session);
   }
+  void handle_record_expired(TimePoint now, link::Session& session, uint8_t type,
+                             ByteView record) override;
   void handle_closed(TimePoint now, link::Session& session) override;
   void handle_feedback(TimePoint now, link::Session& session,
                        const link::FeedbackSample& sample) override;
@@ -98,6 +101,7 @@ class MediaSession final : private link::EndpointHandler {
   // This member's roster entry, once the join is saved.
   std::optional<membership::Member> member_;
 
+  const ForwardingSigner signer_{crypto::derive_key(key_pair_.secret, "listcast forwarding", {})};
   PeerTable peers_;
   // The members below refer to each other, and use those references only after construction.
   RateController rate_controller_;

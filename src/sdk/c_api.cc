@@ -330,6 +330,16 @@ ListcastStatus listcast_request_keyframe(ListcastClient* client, uint32_t sender
   });
 }
 
+ListcastStatus listcast_set_repair_timeout(ListcastClient* client, uint32_t sender_id,
+                                           uint8_t track_id, uint32_t timeout_ms) {
+  return convert_exceptions([&] {
+    return convert_error(get_client(client).set_repair_timeout(
+                             sender_id, track_id, std::chrono::milliseconds(timeout_ms)),
+                         "sender_id {}, track_id {}, timeout_ms {}", sender_id, track_id,
+                         timeout_ms);
+  });
+}
+
 ListcastStatus listcast_set_video_preference(ListcastClient* client, const char* identity,
                                              bool is_enabled, uint8_t max_layer, uint8_t priority) {
   return convert_exceptions([&] {

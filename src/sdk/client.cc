@@ -107,6 +107,12 @@ ErrorCode Client::request_keyframe(uint32_t sender_id, uint8_t track_id) {
   return call_core(*driver_, *hosted_, &ClientCore::request_keyframe, sender_id, track_id);
 }
 
+ErrorCode Client::set_repair_timeout(uint32_t sender_id, uint8_t track_id,
+                                     std::chrono::milliseconds timeout) {
+  return call_core(*driver_, *hosted_, &ClientCore::set_repair_timeout, sender_id, track_id,
+                   timeout);
+}
+
 void Client::set_video_preference(std::string_view identity, VideoPreference preference) {
   call_core(*driver_, *hosted_, &ClientCore::set_video_preference, identity, preference);
 }

@@ -60,8 +60,9 @@ void parse_records(ByteView input) {
 
 class CoverageChecker final : public client::ReorderBuffer::Output {
  public:
-  void deliver_packet(uint64_t sequence, PacketFlags /*flags*/, ByteView /*payload*/) override {
-    report_gap({sequence, sequence + 1}, GapReason::kLost);
+  void deliver_packet(const client::PacketHeader& header, ByteView /*payload*/,
+                      const link::Payload& /*storage*/) override {
+    report_gap({header.sequence, header.sequence + 1}, GapReason::kLost);
   }
   void report_gap(client::SequenceRange range, GapReason /*reason*/) override {
     check_property(range.begin == next_sequence_ && !range.is_empty(),
@@ -78,9 +79,15 @@ std::vector<Bytes> make_packets() {
   for (const uint64_t sequence : {0ULL, 2ULL, 1ULL, 9ULL, 1ULL << 33}) {
     const client::SkipNotice notice{MemberId{1}, {4, 9}};
     client::PacketHeaderBuffer buffer;
-    append_part(
-        input, client::encode_packet_header({sequence}, {&notice, sequence == 9 ? 1U : 0U}, buffer),
-        "x");
+    wire::MediaHeaderBuffer header_buffer;
+    const ByteView header = wire::encode_media_header(
+        wire::kDownlinkMediaRecord, {.media_class = wire::MediaClass::kAudio, .sequence = sequence},
+        header_buffer);
+    append_part(input, header,
+                std::string(as_text(client::encode_packet_header(
+                    {sequence}, {&notice, sequence == 9 ? 1U : 0U}, buffer))) +
+                    "x");
+    append_part(input, client::encode_repair_message({.range = {sequence + 3, sequence + 5}}), "");
   }
   return {input};
 }
@@ -91,12 +98,17 @@ void receive_packets(ByteView input) {
   TimePoint now;
   split_parts(input, [&](ByteView part) {
     now += 10ms;
-    buffer.handle_timeout(now, checker);
-    const auto packet = client::parse_packet(part, MemberId{1});
+    if (part.empty()) buffer.abandon_first_range(checker);
+    if (const auto message = client::parse_repair_message(part)) {
+      buffer.add_gap(message->range, GapReason::kLost, checker);
+    }
+    const auto record = wire::parse_media_record(wire::kDownlinkMediaRecord, part);
+    const auto packet = record ? client::parse_packet(*record, MemberId{1}) : std::nullopt;
     if (!packet) return;
-    buffer.add_skipped_range(packet->skipped);
-    buffer.insert_packet(packet->header, packet->payload,
-                         {now + 25ms + packet->header.reorder_hint, now + 20ms}, checker);
+    buffer.add_gap(packet->skipped, GapReason::kSkipped, checker);
+    buffer.insert_packet(now, packet->header, packet->payload, checker);
+    check_property(buffer.is_waiting() != buffer.list_missing_ranges().empty(),
+                   "a packet waits only for missing ones");
   });
 }
 

@@ -37,7 +37,7 @@ endfunction()
 
 listcast_add_patched_simulator(sim_no_duplicate_filter receive/reorder_buffer.cc
   "if (header.sequence < next_sequence_) return false"
-  "if (header.sequence < next_sequence_) return output.deliver_packet(header.sequence, header.flags, payload), true")
+  "if (header.sequence < next_sequence_) return output.deliver_packet(header, payload, {}), true")
 listcast_add_patched_simulator(sim_no_leave_filter delivery_filter.cc
   " && peer->is_accepted" "")
 listcast_add_planted_bug_test(no_duplicate_filter P4 sim_no_duplicate_filter)

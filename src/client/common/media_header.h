@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "listcast/types.h"
+#include "wire/records.h"
 
 namespace listcast::client {
 
@@ -27,15 +28,18 @@ struct SkipNotice {
 };
 
 struct PacketHeader {
+  // The media record's header carries these two.
   uint64_t sequence = 0;
   PacketFlags flags;
-  // The sender moved to a faster path, so earlier packets may arrive up to this much later.
-  Duration reorder_hint{};
+  // The first packet of a keyframe, or of any frame of a track that has no keyframes.
+  bool starts_independent_frame = false;
+  // The source has paused lately, so a silence before this packet need not be an outage.
+  bool follows_pause = false;
 };
 
-inline constexpr Duration kMaxReorderHint = 510ms;
-// Leaves room in a relay's payload for the origin that a forwarding member adds.
-inline constexpr size_t kMaxPacketHeaderSize = 120;
+// Leaves room in a relay's payload for the origin and the signature of a forwarded packet.
+inline constexpr size_t kMaxPacketHeaderSize =
+    wire::kMaxMediaPayloadSize - kMaxPayloadBytes - 4 - 64;
 using PacketHeaderBuffer = std::array<uint8_t, kMaxPacketHeaderSize>;
 
 // Returns the used part of `buffer`. Each notice ends at or before header.sequence. Notices that
@@ -50,6 +54,6 @@ struct ParsedPacket {
   ByteView payload;
 };
 
-std::optional<ParsedPacket> parse_packet(ByteView bytes, MemberId receiver);
+std::optional<ParsedPacket> parse_packet(const wire::MediaRecord& record, MemberId receiver);
 
 }  // namespace listcast::client

@@ -8,8 +8,8 @@
 #include <memory>
 
 #include "client/control/control_channel.h"
-#include "client/receive/stream_receiver.h"
 #include "link/session.h"
+#include "listcast/types.h"
 #include "membership/roster.h"
 #include "wire/records.h"
 
@@ -30,9 +30,8 @@ constexpr uint16_t to_bit(size_t index) {
 enum class Route : uint8_t { kNone, kRelay, kDirect };
 
 struct Peer {
-  Peer(size_t slot_index, const membership::Member& roster_member, EventQueue& events,
-       ClientStatistics& statistics)
-      : slot(slot_index), member(roster_member), receiver(roster_member.id, events, statistics) {}
+  Peer(size_t slot_index, const membership::Member& roster_member)
+      : slot(slot_index), member(roster_member) {}
 
   // Returns the established direct session that both ends prefer, or null.
   link::Session* find_direct_session() const {
@@ -53,7 +52,6 @@ struct Peer {
   std::array<uint64_t, kMaxTracksPerMember> unreported_sequences{};
   Route route = Route::kNone;
   TimePoint last_receive_time = TimePoint::min();
-  StreamReceiver receiver;
 
   ControlChannel channel;
   // What the peer last told this client.
@@ -62,7 +60,6 @@ struct Peer {
   TrackMask withheld_tracks = 0;
   TrackMask declined_tracks = 0;
   uint32_t forwarding_offer_kbps = 0;
-  std::vector<uint32_t> keyframe_request_counts;
   // The state version that first named the current forwarder.
   uint64_t forwarder_state_version = 0;
 
@@ -89,15 +86,22 @@ class PeerTable {
     return nullptr;
   }
 
+  PeerMask find_slots(const wire::ReceiverList& receivers) const {
+    PeerMask slots = 0;
+    for (const wire::Receiver& receiver : receivers) {
+      if (const Peer* peer = find_peer(receiver.member)) slots |= to_bit(peer->slot);
+    }
+    return slots;
+  }
+
   Peer& get_peer(size_t slot) const { return *slots_[slot]; }
 
   // Returns null if every slot is in use.
-  Peer* add_peer(const membership::Member& member, EventQueue& events,
-                 ClientStatistics& statistics) {
+  Peer* add_peer(const membership::Member& member) {
     for (size_t slot = 0; slot < kMaxPeerCount; ++slot) {
       if (slots_[slot]) continue;
       ids_[slot] = member.id;
-      slots_[slot] = std::make_unique<Peer>(slot, member, events, statistics);
+      slots_[slot] = std::make_unique<Peer>(slot, member);
       return slots_[slot].get();
     }
     return nullptr;

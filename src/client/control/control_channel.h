@@ -36,6 +36,7 @@ class ControlChannel {
 
   uint64_t get_state_version() const { return state_version_; }
   uint64_t get_acknowledged_version() const { return acknowledged_version_; }
+  Duration get_round_trip_time() const { return round_trip_time_; }
   bool has_peer_state() const { return peer_state_version_ > 0; }
 
  private:

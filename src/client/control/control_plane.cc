@@ -17,8 +17,7 @@ bool is_valid_state(const proto::PeerState& state) {
     track_ids |= to_bit(track.id());
   }
   return std::cmp_equal(state.relays_size(), membership::Locators{}.relays.size()) &&
-         std::ranges::all_of(state.relays(), [](uint32_t id) { return id <= kMaxRelayId; }) &&
-         std::cmp_less_equal(state.keyframe_request_counts_size(), kMaxTracksPerMember);
+         std::ranges::all_of(state.relays(), [](uint32_t id) { return id <= kMaxRelayId; });
 }
 
 membership::Locators decode_locators(const proto::PeerState& state) {
@@ -46,11 +45,6 @@ const proto::Track* find_same_track(const proto::PeerState& state, const proto::
     return other.id() == track.id() && other.generation() == track.generation();
   });
   return found != state.tracks().end() ? &*found : nullptr;
-}
-
-uint32_t get_keyframe_request_count(const proto::PeerState& state, int track_id) {
-  return track_id < state.keyframe_request_counts_size() ? state.keyframe_request_counts(track_id)
-                                                         : 0;
 }
 
 }  // namespace
@@ -116,8 +110,6 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
     state.set_withheld_tracks(peer.withheld_tracks);
     state.set_declined_tracks(peer.declined_tracks);
     state.set_forwarding_offer_kbps(peer.forwarding_offer_kbps);
-    state.mutable_keyframe_request_counts()->Assign(peer.keyframe_request_counts.begin(),
-                                                    peer.keyframe_request_counts.end());
     peer.channel.set_state(now, state.SerializeAsString(), reports_failover);
     next_deadline_ = std::min(next_deadline_, peer.channel.get_next_deadline());
   }
@@ -180,14 +172,6 @@ void ControlPlane::apply_state(TimePoint now, Peer& peer, proto::PeerState state
     peer.channel.restart_retransmission(now);
   }
   compare_tracks(peer, state);
-  for (size_t id = 0; id < kMaxTracksPerMember; ++id) {
-    // A new receiver may have been listed, and sent a keyframe, before it was attached.
-    if ((is_first_state && peer.is_subscribed) ||
-        get_keyframe_request_count(state, id) !=
-            get_keyframe_request_count(peer.remote_state, id)) {
-      sender_.request_keyframe(now, id);
-    }
-  }
   peer.remote_state = std::move(state);
 }
 

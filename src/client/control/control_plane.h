@@ -3,7 +3,6 @@
 #include "client/control/removed_members.h"
 #include "client/control/roster_chunks.h"
 #include "client/paths/router.h"
-#include "client/send/media_sender.h"
 #include "membership/directory_client.h"
 
 namespace listcast::client {
@@ -12,12 +11,11 @@ namespace listcast::client {
 class ControlPlane {
  public:
   ControlPlane(PeerTable& peers, AttachmentSet& attachments, const Router& router,
-               MediaSender& sender, membership::DirectoryClient& directory,
-               ClientStatistics& statistics)
+               membership::DirectoryClient& directory, ClientStatistics& statistics)
       : peers_(peers),
         attachments_(attachments),
         router_(router),
-        sender_(sender),
+
         directory_(directory),
         statistics_(statistics) {}
 
@@ -53,7 +51,6 @@ class ControlPlane {
   PeerTable& peers_;
   AttachmentSet& attachments_;
   const Router& router_;
-  MediaSender& sender_;
   membership::DirectoryClient& directory_;
   ClientStatistics& statistics_;
   RosterAssembler roster_assembler_;

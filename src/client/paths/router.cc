@@ -12,7 +12,10 @@ void send_media_record(TimePoint now, link::Session* session, uint8_t type, uint
   wire::MediaHeaderBuffer buffer;
   session->send_record(now, type, wire::encode_media_header(encoding, header, buffer), payload,
                        {.is_priority = header.media_class != wire::MediaClass::kVideo,
-                        .is_media = header.media_class != wire::MediaClass::kControl});
+                        .is_media = header.media_class != wire::MediaClass::kControl,
+                        .reliability = header.is_probe ? link::Reliability::kUnreliable
+                                                       : link::Reliability::kRetransmit,
+                        .expiry_time = now + kMaxRepairDuration});
 }
 
 }  // namespace
@@ -137,14 +140,21 @@ size_t Router::estimate_wire_size(const OutgoingPacket& packet) const {
 
 void Router::send_packet(TimePoint now, const OutgoingPacket& packet) const {
   const auto [relayed, forwarded, direct] = split_receivers(packet);
-  wire::MediaHeader header{
-      .media_class = packet.media_class, .is_probe = packet.is_probe, .track = packet.track};
+  wire::MediaHeader header{.media_class = packet.media_class,
+                           .is_probe = packet.is_probe,
+                           .track = packet.track,
+                           .sequence = packet.sequence,
+                           .is_keyframe = packet.flags.is_keyframe,
+                           .is_end_of_frame = packet.flags.is_end_of_frame};
   const auto send_with_list = [&](link::Session* session, uint8_t type, PeerMask receivers,
                                   const Ingress& ingress) {
     header.receivers.clear();
     for_each_slot(receivers,
                   [&](size_t slot) { header.receivers.push_back(ingress.list_entries[slot]); });
-    send_media_record(now, session, type, wire::kUplinkMediaRecord, header, packet.payload);
+    send_media_record(now, session, type, wire::kUplinkMediaRecord, header,
+                      type == kForwardingRequestRecord
+                          ? signer_.sign_payload(header, packet.payload.get_bytes())
+                          : packet.payload);
   };
   if (relayed != 0) {
     send_with_list(find_session(main_ingress_), wire::kUplinkMediaRecord, relayed, main_ingress_);

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "client/common/peer.h"
+#include "client/common/forwarding_signature.h"
+#include "client/common/outgoing_packet.h"
 #include "client/paths/attachment_set.h"
 
 namespace listcast::client {
@@ -9,20 +10,12 @@ namespace listcast::client {
 inline constexpr size_t kPacketOverhead = 64;
 inline constexpr size_t kListEntrySize = sizeof(wire::Receiver);
 
-struct OutgoingPacket {
-  wire::MediaClass media_class = wire::MediaClass::kAudio;
-  bool is_probe = false;
-  TrackId track{};
-  PeerMask receivers = 0;
-  link::Payload payload;
-};
-
 // Decides how each peer is reached, and turns a packet into one record per next hop: one with the
 // Xcast list for each relay in use, one for a forwarding member, and one per direct receiver.
 class Router {
  public:
-  Router(const PeerTable& peers, const AttachmentSet& attachments)
-      : peers_(peers), attachments_(attachments) {}
+  Router(const PeerTable& peers, const AttachmentSet& attachments, const ForwardingSigner& signer)
+      : peers_(peers), attachments_(attachments), signer_(signer) {}
 
   // Sets Peer::route of every peer, and returns the peers whose route changed.
   PeerMask update_routes(TimePoint now);
@@ -63,6 +56,7 @@ class Router {
 
   const PeerTable& peers_;
   const AttachmentSet& attachments_;
+  const ForwardingSigner& signer_;
   TransportMode mode_ = TransportMode::kConnecting;
   PeerMask relayed_peers_ = 0;
   PeerMask direct_peers_ = 0;

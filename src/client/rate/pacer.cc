@@ -11,8 +11,6 @@ constexpr size_t kMaxQueuedSize = 4 << 20;
 // Audio alone can exceed the rate. That debt must not delay video for long once the rate has risen.
 constexpr Duration kMaxDebtDuration = 750ms;
 constexpr Duration kMaxPauseDuration = 50ms;
-// A longer backlog from before the first attachment would displace fresh video.
-constexpr Duration kMaxConnectingQueueTime = 200ms;
 // Bounds the wakeups per second.
 constexpr Duration kMinInterval = 1ms;
 
@@ -42,20 +40,11 @@ void Pacer::send_packet(TimePoint now, OutgoingPacket packet) {
   const bool is_paced =
       packet.media_class == wire::MediaClass::kVideo && (bucket_ || !queue_.empty());
   if (can_send() && !is_paced) return router_.send_packet(now, packet);
-  if (!router_.is_ready()) discard_video_before(now - kMaxConnectingQueueTime);
+  if (!router_.is_ready()) return;
   const size_t wire_size = router_.estimate_wire_size(packet);
   if (wire_size == 0 || queued_size_ + wire_size > kMaxQueuedSize) return;
   queued_size_ += wire_size;
   queue_.push_back({std::move(packet), now, wire_size});
-}
-
-void Pacer::discard_video_before(TimePoint time) {
-  std::erase_if(queue_, [&](const Entry& entry) {
-    const bool is_stale =
-        entry.enqueue_time < time && entry.packet.media_class == wire::MediaClass::kVideo;
-    if (is_stale) queued_size_ -= entry.wire_size;
-    return is_stale;
-  });
 }
 
 void Pacer::remove_receiver(size_t slot) {

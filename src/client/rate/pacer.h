@@ -13,7 +13,7 @@ namespace listcast::client {
 inline constexpr Duration kMaxVideoBacklog = 500ms;
 
 // Keeps the whole uplink, over all sessions, below a rate by delaying video. Without a rate it
-// passes every packet on at once. It also holds packets until the first relay has answered.
+// passes every packet on at once.
 class Pacer {
  public:
   explicit Pacer(const Router& router) : router_(router) {}
@@ -50,7 +50,6 @@ class Pacer {
     size_t wire_size = 0;
   };
 
-  void discard_video_before(TimePoint time);
   bool can_send() const { return router_.is_ready() && !holds_media_; }
   TimePoint get_pause_deadline() const;
 

@@ -1,113 +1,120 @@
 #include "client/receive/media_receiver.h"
 
+#include "client/common/forwarding_signature.h"
 #include "client/paths/direct_records.h"
 
 namespace listcast::client {
-namespace {
 
-// Every sender has learned of a new primary, and its old path has emptied, within this time.
-constexpr Duration kPathChangeDuration = 2s;
-constexpr size_t kMaxUnknownStreamCount = 32;
+template <typename Update>
+void MediaReceiver::update_track(const Peer& sender, uint8_t track_id, Update update) {
+  std::vector<TrackReceiver>& tracks = tracks_[sender.slot];
+  while (tracks.size() <= track_id) tracks.emplace_back(sender.member.id, tracks.size(), events_);
+  TrackReceiver& track = tracks[track_id];
+  track.set_round_trip_time(sender.channel.get_round_trip_time());
+  update(track);
+  next_deadline_ = std::min(next_deadline_, track.get_next_deadline());
+}
 
-}  // namespace
-
-void MediaReceiver::handle_new_peer(Peer& peer) {
-  std::erase_if(unknown_streams_, [&](const UnknownStream& stream) {
-    if (stream.sender != peer.member.id) return false;
-    peer.receiver.skip_until(stream.track_id, stream.next_sequence);
+void MediaReceiver::add_peer(TimePoint now, const Peer& peer) {
+  expire_early_records(now);
+  std::erase_if(early_records_, [&](const EarlyRecord& record) {
+    if (record.sender != peer.member.id) return false;
+    handle_media(now, record.sender, {record.header, record.payload.get_bytes()});
     return true;
   });
 }
 
 void MediaReceiver::handle_media(TimePoint now, MemberId sender, const wire::MediaRecord& record) {
-  const uint8_t track_id = to_integer(record.header.track);
-  if (track_id >= kFirstForwardedTrackId) {
-    return handle_forwarded_packet(now, sender, track_id - kFirstForwardedTrackId, record.payload);
-  }
-  const bool is_video = record.header.media_class == wire::MediaClass::kVideo;
-  handle_packet(now, sender, track_id, is_video ? TrackKind::kVideo : TrackKind::kAudio,
-                record.payload);
-}
-
-void MediaReceiver::handle_forwarding_request(TimePoint now, Peer& origin,
-                                              const wire::MediaRecord& record) {
-  const uint8_t track_id = to_integer(record.header.track);
-  if (track_id >= kMaxTracksPerMember ||
-      record.payload.size() + sizeof(MemberId) > wire::kMaxMediaPayloadSize) {
-    ++statistics_.malformed_record_count;
+  Peer* peer = peers_.find_peer(sender);
+  if (peer == nullptr) {
+    if (early_records_.size() < kMaxRepairPacketCount) {
+      early_records_.push_back({sender, now, record.header, link::Payload(record.payload)});
+      next_deadline_ = std::min(next_deadline_, now + kMaxRepairDuration);
+    } else {
+      ++statistics_.filtered_packet_count;
+    }
     return;
   }
-  PeerMask receivers = 0;
-  bool is_listed = false;
-  for (const wire::Receiver& receiver : record.header.receivers) {
-    is_listed |= receiver.member == member_;
-    if (const Peer* peer = peers_.find_peer(receiver.member)) receivers |= to_bit(peer->slot);
+  const uint8_t track_id = to_integer(record.header.track);
+  if (track_id < kFirstForwardedTrackId) {
+    handle_record(now, *peer, record);
+  } else if (!record.is_drop_notice()) {
+    ByteReader reader(record.payload);
+    Peer* origin = peers_.find_peer(reader.read<MemberId>());
+    wire::MediaRecord original{record.header, reader.read_remainder()};
+    original.header.track = static_cast<TrackId>(track_id - kFirstForwardedTrackId);
+    handle_signed_media(now, origin, original);
   }
-  // The last quarter of the backlog limit is kept for this member's own video.
-  if (receivers != 0 && origin.forwarding_offer_kbps > 0 &&
-      pacer_.get_backlog() < kMaxVideoBacklog * 3 / 4) {
-    std::array<uint8_t, sizeof(MemberId)> prefix{};
-    ByteWriter(prefix).write(origin.member.id);
-    pacer_.send_packet(now, {wire::MediaClass::kVideo, false,
-                             static_cast<TrackId>(kFirstForwardedTrackId + track_id), receivers,
-                             link::Payload(prefix, record.payload)});
-    ++statistics_.forwarded_packet_count;
+}
+
+void MediaReceiver::handle_signed_media(TimePoint now, Peer* origin, wire::MediaRecord record) {
+  const auto payload =
+      origin ? verify_forwarded_payload(as_bytes(origin->remote_state.signing_key()), record)
+             : std::nullopt;
+  if (!payload) {
+    ++statistics_.filtered_packet_count;
+    return;
   }
-  if (is_listed) handle_packet(now, origin.member.id, track_id, TrackKind::kVideo, record.payload);
+  record.payload = *payload;
+  handle_record(now, *origin, record);
+}
+
+void MediaReceiver::handle_repair_message(const Peer& sender, const RepairMessage& message) {
+  const bool is_lost = message.kind == RepairMessage::Kind::kLost;
+  update_track(sender, message.track_id, [&](TrackReceiver& track) {
+    track.add_gap(message.range, is_lost ? GapReason::kLost : GapReason::kSkipped);
+  });
+}
+
+void MediaReceiver::request_keyframe(TimePoint now, const Peer& sender, uint8_t track_id) {
+  update_track(sender, track_id, [&](TrackReceiver& track) {
+    router_.send_packet(now, make_repair_packet(sender, track.make_keyframe_request(now)));
+  });
+}
+
+void MediaReceiver::set_max_wait(const Peer& sender, uint8_t track_id, Duration max_wait) {
+  update_track(sender, track_id, [&](TrackReceiver& track) { track.set_max_wait(max_wait); });
 }
 
 void MediaReceiver::handle_timeout(TimePoint now) {
   if (now < next_deadline_) return;
-  next_deadline_ = kNever;
-  for (Peer& peer : peers_.list_peers()) {
-    peer.receiver.handle_timeout(now);
-    next_deadline_ = std::min(next_deadline_, peer.receiver.get_next_deadline());
+  expire_early_records(now);
+  next_deadline_ = early_records_.empty() ? kNever : now + kMaxRepairDuration;
+  for (const Peer& peer : peers_.list_peers()) {
+    std::vector<RepairMessage> requests;
+    for (TrackReceiver& track : tracks_[peer.slot]) {
+      track.handle_timeout(now, requests);
+      next_deadline_ = std::min(next_deadline_, track.get_next_deadline());
+    }
+    for (const RepairMessage& request : requests) {
+      router_.send_packet(now, make_repair_packet(peer, request));
+    }
   }
 }
 
-void MediaReceiver::handle_packet(TimePoint now, MemberId sender, uint8_t track_id, TrackKind kind,
-                                  ByteView bytes) {
-  const std::optional<ParsedPacket> packet = parse_packet(bytes, member_);
-  if (!packet || track_id >= kMaxTracksPerMember) {
+void MediaReceiver::handle_record(TimePoint now, Peer& sender, const wire::MediaRecord& record) {
+  const wire::MediaHeader& header = record.header;
+  const std::optional<ParsedPacket> packet = parse_packet(record, member_);
+  if ((!packet && !record.is_drop_notice()) || to_integer(header.track) >= kMaxTracksPerMember) {
     ++statistics_.malformed_record_count;
     return;
   }
-  Peer* peer = peers_.find_peer(sender);
-  if (peer == nullptr) {
-    ++statistics_.filtered_packet_count;
-    record_unknown_stream(sender, track_id, packet->header.sequence);
-    return;
-  }
-  peer->last_receive_time = now;
-  const bool is_path_changing = now - attachments_.get_switch_time() < kPathChangeDuration;
-  peer->receiver.handle_packet(now, track_id, kind, *packet,
-                               is_path_changing ? attachments_.get_reorder_hint() : 0ns);
-  next_deadline_ = std::min(next_deadline_, peer->receiver.get_next_deadline());
+  sender.last_receive_time = now;
+  const TrackKind kind =
+      header.media_class == wire::MediaClass::kVideo ? TrackKind::kVideo : TrackKind::kAudio;
+  update_track(sender, to_integer(header.track), [&](TrackReceiver& track) {
+    if (!packet) {
+      track.add_gap({header.sequence, header.sequence + header.dropped_count}, GapReason::kLost);
+    } else if (!track.handle_packet(now, kind, *packet)) {
+      ++statistics_.late_or_duplicate_packet_count;
+    }
+  });
 }
 
-void MediaReceiver::handle_forwarded_packet(TimePoint now, MemberId forwarder, uint8_t track_id,
-                                            ByteView bytes) {
-  ByteReader reader(bytes);
-  const Peer* origin = peers_.find_peer(reader.read<MemberId>());
-  // Without this check, any member could send in another's name.
-  if (origin == nullptr || !origin->remote_state.has_forwarder() ||
-      origin->remote_state.forwarder() != to_integer(forwarder)) {
-    ++statistics_.filtered_packet_count;
-    return;
-  }
-  handle_packet(now, origin->member.id, track_id, TrackKind::kVideo, reader.read_remainder());
-}
-
-void MediaReceiver::record_unknown_stream(MemberId sender, uint8_t track_id, uint64_t sequence) {
-  for (UnknownStream& stream : unknown_streams_) {
-    if (stream.sender != sender || stream.track_id != track_id) continue;
-    stream.next_sequence = std::max(stream.next_sequence, sequence + 1);
-    return;
-  }
-  if (unknown_streams_.size() == kMaxUnknownStreamCount) {
-    unknown_streams_.erase(unknown_streams_.begin());
-  }
-  unknown_streams_.push_back({sender, track_id, sequence + 1});
+void MediaReceiver::expire_early_records(TimePoint now) {
+  statistics_.filtered_packet_count += std::erase_if(
+      early_records_,
+      [&](const EarlyRecord& record) { return now - record.arrival_time >= kMaxRepairDuration; });
 }
 
 }  // namespace listcast::client

@@ -1,50 +1,59 @@
 #pragma once
 
-#include "client/rate/pacer.h"
+#include "client/paths/router.h"
+#include "client/receive/track_receiver.h"
 
 namespace listcast::client {
 
-// Takes the media records of every session to the sender's StreamReceiver, and forwards video for
-// members without a relay.
+// Takes the media records of every session to the TrackReceiver of their track, and the requests of
+// those to the senders.
 class MediaReceiver {
  public:
-  MediaReceiver(PeerTable& peers, const AttachmentSet& attachments, Pacer& pacer,
+  MediaReceiver(PeerTable& peers, const Router& router, EventQueue& events,
                 ClientStatistics& statistics)
-      : peers_(peers),
-        attachments_(attachments),
-        pacer_(pacer),
-
-        statistics_(statistics) {}
+      : peers_(peers), router_(router), events_(events), statistics_(statistics) {}
 
   void set_member(MemberId member) { member_ = member; }
-  void handle_new_peer(Peer& peer);
+  // Delivers what the peer sent before the roster listed it.
+  void add_peer(TimePoint now, const Peer& peer);
+  void remove_peer(const Peer& peer) { tracks_[peer.slot].clear(); }
 
   // `sender` is authenticated by the relay or by the direct session. `record` is audio or video.
   void handle_media(TimePoint now, MemberId sender, const wire::MediaRecord& record);
-  void handle_forwarding_request(TimePoint now, Peer& origin, const wire::MediaRecord& record);
+  // `record` has the track and the signed payload that `origin` gave its forwarder.
+  void handle_signed_media(TimePoint now, Peer* origin, wire::MediaRecord record);
+  // `message` is no request.
+  void handle_repair_message(const Peer& sender, const RepairMessage& message);
+
+  // `track_id` is below kMaxTracksPerMember in both.
+  void request_keyframe(TimePoint now, const Peer& sender, uint8_t track_id);
+  void set_max_wait(const Peer& sender, uint8_t track_id, Duration max_wait);
 
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const { return next_deadline_; }
 
  private:
-  // How far a track of a sender that the roster does not list yet has advanced.
-  struct UnknownStream {
+  // Media can overtake the roster that introduces its sender.
+  struct EarlyRecord {
     MemberId sender{};
-    uint8_t track_id = 0;
-    uint64_t next_sequence = 0;
+    TimePoint arrival_time;
+    wire::MediaHeader header;
+    link::Payload payload;
   };
 
-  void handle_packet(TimePoint now, MemberId sender, uint8_t track_id, TrackKind kind,
-                     ByteView bytes);
-  void handle_forwarded_packet(TimePoint now, MemberId forwarder, uint8_t track_id, ByteView bytes);
-  void record_unknown_stream(MemberId sender, uint8_t track_id, uint64_t sequence);
+  void handle_record(TimePoint now, Peer& sender, const wire::MediaRecord& record);
+  void expire_early_records(TimePoint now);
+  // Calls `update` with the track's receiver, and follows its deadline.
+  template <typename Update>
+  void update_track(const Peer& sender, uint8_t track_id, Update update);
 
   PeerTable& peers_;
-  const AttachmentSet& attachments_;
-  Pacer& pacer_;
+  const Router& router_;
+  EventQueue& events_;
   ClientStatistics& statistics_;
   MemberId member_{};
-  std::vector<UnknownStream> unknown_streams_;
+  std::array<std::vector<TrackReceiver>, kMaxPeerCount> tracks_;  // By slot and track id
+  std::vector<EarlyRecord> early_records_;
   TimePoint next_deadline_ = kNever;
 };
 

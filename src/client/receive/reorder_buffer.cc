@@ -3,68 +3,81 @@
 #include <algorithm>
 
 namespace listcast::client {
-namespace {
 
-// A sender announces one range per resumption, and a range lasts only for one reorder wait.
-constexpr size_t kMaxSkippedRangeCount = 32;
-
-}  // namespace
-
-void ReorderBuffer::add_skipped_range(SequenceRange range) {
+void ReorderBuffer::add_gap(SequenceRange range, GapReason reason, Output& output) {
   if (range.is_empty() || range.end <= next_sequence_) return;
-  if (skipped_ranges_.size() >= kMaxSkippedRangeCount) return;
-  if (std::ranges::find(skipped_ranges_, range) != skipped_ranges_.end()) return;
-  skipped_ranges_.insert(
-      std::ranges::upper_bound(skipped_ranges_, range.begin, {}, &SequenceRange::begin), range);
+  std::erase_if(declared_gaps_, [&](const DeclaredGap& gap) {
+    if (gap.reason != reason || gap.range.end < range.begin || range.end < gap.range.begin) {
+      return false;
+    }
+    range = {std::min(range.begin, gap.range.begin), std::max(range.end, gap.range.end)};
+    return true;
+  });
+  if (declared_gaps_.size() >= kMaxRepairPacketCount) return;
+  const auto position = std::ranges::partition_point(
+      declared_gaps_, [&](const DeclaredGap& gap) { return gap.range.begin <= range.begin; });
+  declared_gaps_.insert(position, {range, reason});
+  release_packets(0, output);
 }
 
-bool ReorderBuffer::insert_packet(const PacketHeader& header, ByteView payload, Deadlines deadlines,
+bool ReorderBuffer::insert_packet(TimePoint now, const PacketHeader& header, ByteView payload,
                                   Output& output) {
   if (header.sequence < next_sequence_) return false;
-  if (header.sequence == next_sequence_ && held_packets_.empty()) {
+  if (header.sequence == next_sequence_) {
     ++next_sequence_;
-    successor_time_ = deadlines.successor_time;
-    output.deliver_packet(header.sequence, header.flags, payload);
+    output.deliver_packet(header, payload, {});
+    if (is_waiting()) release_packets(0, output);
     return true;
   }
-  const auto position =
-      std::ranges::lower_bound(held_packets_, header.sequence, {}, &HeldPacket::sequence);
-  if (position != held_packets_.end() && position->sequence == header.sequence) return false;
+  const auto position = std::ranges::partition_point(held_packets_, [&](const HeldPacket& held) {
+    return held.header.sequence < header.sequence;
+  });
+  const bool is_newest = position == held_packets_.end();
+  if (!is_newest && position->header.sequence == header.sequence) return false;
   held_packets_.insert(position,
-                       {header.sequence, header.flags, deadlines, link::Payload(payload)});
-  release_packets(held_packets_.size() > kMaxHeldPacketCount ? 1 : 0, output);
+                       {header, is_newest ? now : position->arrival_time, link::Payload(payload)});
+  release_packets(held_packets_.size() > kMaxRepairPacketCount ? 1 : 0, output);
   return true;
 }
 
-void ReorderBuffer::handle_timeout(TimePoint now, Output& output) {
-  while (now >= next_deadline_) release_packets(1, output);
+uint64_t ReorderBuffer::get_first_missing_count() const {
+  return held_packets_.front().header.sequence - skip_declared_gaps(next_sequence_);
+}
+
+std::vector<SequenceRange> ReorderBuffer::list_missing_ranges() const {
+  std::vector<SequenceRange> ranges;
+  uint64_t sequence = next_sequence_;
+  for (const HeldPacket& packet : held_packets_) {
+    while ((sequence = skip_declared_gaps(sequence)) < packet.header.sequence) {
+      uint64_t end = packet.header.sequence;
+      for (const DeclaredGap& gap : declared_gaps_) {
+        if (gap.range.begin > sequence) end = std::min(end, gap.range.begin);
+      }
+      ranges.push_back({std::exchange(sequence, end), end});
+    }
+    sequence = packet.header.sequence + 1;
+  }
+  return ranges;
 }
 
 void ReorderBuffer::release_packets(size_t forced_count, Output& output) {
   size_t index = 0;
   for (; index < held_packets_.size(); ++index) {
     const HeldPacket& packet = held_packets_[index];
-    if (index >= forced_count && !is_skipped_until(packet.sequence)) break;
-    report_gaps_until(packet.sequence, output);
+    if (index >= forced_count && skip_declared_gaps(next_sequence_) < packet.header.sequence) break;
+    report_gaps_until(packet.header.sequence, output);
     ++next_sequence_;
-    successor_time_ = packet.deadlines.successor_time;
-    output.deliver_packet(packet.sequence, packet.flags, packet.payload.get_bytes());
+    output.deliver_packet(packet.header, packet.payload.get_bytes(), packet.payload);
   }
   held_packets_.erase(held_packets_.begin(), held_packets_.begin() + index);
-  std::erase_if(skipped_ranges_, [&](const auto& range) { return range.end <= next_sequence_; });
-  next_deadline_ = kNever;
-  for (const HeldPacket& packet : held_packets_) {
-    next_deadline_ = std::min(next_deadline_, packet.deadlines.release_time);
-  }
-  next_deadline_ = std::max(next_deadline_, successor_time_);
+  std::erase_if(declared_gaps_, [&](const auto& gap) { return gap.range.end <= next_sequence_; });
 }
 
-bool ReorderBuffer::is_skipped_until(uint64_t sequence) const {
-  uint64_t position = next_sequence_;
-  for (const SequenceRange& range : skipped_ranges_) {
-    if (range.begin <= position) position = std::max(position, range.end);
+uint64_t ReorderBuffer::skip_declared_gaps(uint64_t sequence) const {
+  for (const DeclaredGap& gap : declared_gaps_) {
+    if (gap.range.begin <= sequence) sequence = std::max(sequence, gap.range.end);
   }
-  return position >= sequence;
+  return sequence;
 }
 
 void ReorderBuffer::report_gaps_until(uint64_t sequence, Output& output) {
@@ -74,7 +87,8 @@ void ReorderBuffer::report_gaps_until(uint64_t sequence, Output& output) {
     next_sequence_ = gap.end;
     output.report_gap(gap, reason);
   };
-  for (const SequenceRange& range : skipped_ranges_) {
+  for (const auto& [range, reason] : declared_gaps_) {
+    if (reason != GapReason::kSkipped) continue;
     report_until(range.begin, GapReason::kLost);
     report_until(range.end, GapReason::kSkipped);
   }

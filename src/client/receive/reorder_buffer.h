@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "client/common/media_header.h"
+#include "client/common/repair_message.h"
 #include "link/payload.h"
 
 namespace listcast::client {
@@ -11,56 +11,56 @@ namespace listcast::client {
 // once, as a packet or as a gap.
 class ReorderBuffer {
  public:
-  // Beyond this many waiting packets, the oldest missing ones are reported as lost at once.
-  static constexpr size_t kMaxHeldPacketCount = 512;
-
   // Must not call back into the buffer.
   class Output {
    public:
     virtual ~Output() = default;
-    virtual void deliver_packet(uint64_t sequence, PacketFlags flags, ByteView payload) = 0;
+    // `storage` holds `payload` if the packet has waited, and is empty otherwise.
+    virtual void deliver_packet(const PacketHeader& header, ByteView payload,
+                                const link::Payload& storage) = 0;
     virtual void report_gap(SequenceRange range, GapReason reason) = 0;
   };
 
-  struct Deadlines {
-    // Until then the packet waits for its predecessors.
-    TimePoint release_time;
-    // Until then its direct successor is not overdue, so later packets keep waiting for it.
-    TimePoint successor_time = TimePoint::min();
-  };
+  // Declares that nothing should wait for the packets of `range`.
+  void add_gap(SequenceRange range, GapReason reason, Output& output);
 
-  // Declares that no packet of `range` will arrive, so nothing waits for it.
-  void add_skipped_range(SequenceRange range);
+  // Delivers the packet, or holds a copy until its predecessors arrive or are abandoned. Returns
+  // false for a duplicate or a packet that was already reported as a gap.
+  bool insert_packet(TimePoint now, const PacketHeader& header, ByteView payload, Output& output);
 
-  // Delivers the packet, or holds a copy until its predecessors arrive or until `deadlines` pass.
-  // Returns false for a duplicate or a packet that was already reported as a gap.
-  bool insert_packet(const PacketHeader& header, ByteView payload, Deadlines deadlines,
-                     Output& output);
+  // Reports what the first held packet waits for as lost.
+  void abandon_first_range(Output& output) { release_packets(1, output); }
 
-  // Reports the overdue packets as lost, and delivers those that waited for them.
-  void handle_timeout(TimePoint now, Output& output);
   uint64_t get_next_sequence() const { return next_sequence_; }
-  TimePoint get_next_deadline() const { return next_deadline_; }
+  bool is_waiting() const { return !held_packets_.empty(); }
+  // The next two require is_waiting().
+  uint64_t get_first_missing_count() const;
+  TimePoint get_first_arrival_time() const { return held_packets_.front().arrival_time; }
+  // Returns what the held packets wait for, in order.
+  std::vector<SequenceRange> list_missing_ranges() const;
 
  private:
   struct HeldPacket {
-    uint64_t sequence = 0;
-    PacketFlags flags;
-    Deadlines deadlines;
+    PacketHeader header;
+    // Of this packet, or of a later one that arrived before it.
+    TimePoint arrival_time;
     link::Payload payload;
+  };
+
+  struct DeclaredGap {
+    SequenceRange range;
+    GapReason reason;
   };
 
   // Delivers the first `forced_count` held packets, and the following ones that need not wait.
   void release_packets(size_t forced_count, Output& output);
-  bool is_skipped_until(uint64_t sequence) const;
+  // Returns the first sequence number from `sequence` on that is in no declared gap.
+  uint64_t skip_declared_gaps(uint64_t sequence) const;
   void report_gaps_until(uint64_t sequence, Output& output);
 
   uint64_t next_sequence_ = 0;
-  // Deadlines::successor_time of the last delivered packet.
-  TimePoint successor_time_ = TimePoint::min();
-  TimePoint next_deadline_ = kNever;
-  std::vector<HeldPacket> held_packets_;       // Ascending by sequence
-  std::vector<SequenceRange> skipped_ranges_;  // Ascending by begin
+  std::vector<HeldPacket> held_packets_;    // Ascending by sequence
+  std::vector<DeclaredGap> declared_gaps_;  // Ascending by range.begin
 };
 
 }  // namespace listcast::client

@@ -7,10 +7,10 @@ namespace {
 
 // A track without a packet for this long gives up its share of the uplink.
 constexpr Duration kActivityTimeout = 2s;
-// A skip notice is repeated in this many packets. If all are lost, the range is reported as lost.
+// A skip notice is repeated in this many packets. If all are lost, the receiver has to ask.
 constexpr uint64_t kNoticePacketCount = 32;
 // Keyframes are several times larger than other frames, so requests from all receivers are merged.
-constexpr Duration kMinKeyframeRequestInterval = 500ms;
+constexpr Duration kMinKeyframeRequestInterval = 300ms;
 
 }  // namespace
 
@@ -36,6 +36,7 @@ void MediaSender::update_tracks(TimePoint now) {
                .skipped_ranges = track.skipped_ranges};
     }
     if (is_active(now, id)) track.meter.close_interval(now);
+    update_interest(now, id);
     track.sibling_tracks = 0;
     for (size_t other_id = 0; other_id < tracks_.size(); ++other_id) {
       const TrackCatalog::Entry* other = catalog_.find_track(other_id);
@@ -55,7 +56,7 @@ bool MediaSender::is_active(TimePoint now, uint8_t track_id) const {
 
 void MediaSender::activate_track(TimePoint now, uint8_t track_id) {
   update_tracks(now);
-  tracks_[track_id].last_send_time = now;
+  tracks_[track_id].last_send_time = tracks_[track_id].pause_end_time = now;
 }
 
 void MediaSender::select_receivers(uint8_t track_id, PeerMask selected, PeerMask candidates) {
@@ -74,27 +75,34 @@ void MediaSender::remove_receiver(size_t slot) {
     track.selected &= ~to_bit(slot);
     track.listed &= ~to_bit(slot);
     track.awaiting_keyframe &= ~to_bit(slot);
+    track.interested &= ~to_bit(slot);
     track.skipped_ranges[slot] = {};
+    track.history.remove_receivers(to_bit(slot));
   }
   pacer_.remove_receiver(slot);
 }
 
 uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payload,
-                                  PacketFlags flags, Duration reorder_hint) {
+                                  PacketFlags flags) {
   Track& track = tracks_[track_id];
-  const bool is_video = catalog_.find_track(track_id)->config.kind == TrackKind::kVideo;
+  const bool is_video = is_video_track(track_id);
+  const bool starts_frame = !track.is_frame_open || (flags.is_keyframe && !track.is_keyframe);
   if (!is_video) {
     set_listed(track, track.selected);
-  } else if (!track.is_frame_open) {
+  } else if (starts_frame) {
     begin_frame(now, track_id, flags.is_keyframe);
   }
   track.is_frame_open = !flags.is_end_of_frame;
+  track.is_keyframe = flags.is_keyframe;
+  if (now - track.last_send_time > kMaxRepairDuration / 2) track.pause_end_time = now;
   track.last_send_time = now;
   track.meter.count_packet(now, payload.size() + kPacketOverhead);
   ++statistics_.sent_packet_count;
   statistics_.sent_payload_bytes += payload.size();
 
-  const PacketHeader header{track.next_sequence++, flags, reorder_hint};
+  const PacketHeader header{track.next_sequence++, flags,
+                            starts_frame && (flags.is_keyframe || !track.keyframe_sequence),
+                            now - track.pause_end_time < kMaxRepairDuration / 2};
   if (track.listed == 0) {
     if (track.awaiting_keyframe != 0 && track.sibling_tracks == 0) {
       ++statistics_.withheld_packet_count;
@@ -103,8 +111,15 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
   }
   const auto media_class = is_video ? wire::MediaClass::kVideo : wire::MediaClass::kAudio;
   PacketHeaderBuffer buffer;
-  pacer_.send_packet(now, {media_class, false, TrackId{track_id}, track.listed,
-                           link::Payload(encode_header(track, header, buffer), payload)});
+  const OutgoingPacket packet{media_class,
+                              false,
+                              TrackId{track_id},
+                              track.listed,
+                              link::Payload(encode_header(track, header, buffer), payload),
+                              header.sequence,
+                              flags};
+  track.history.add_packet(now, packet);
+  pacer_.send_packet(now, packet);
   if (sends_probes_ && now >= track.probe_time) {
     track.probe_time = now + telemetry::get_probe_interval(is_video);
     pacer_.send_packet(now, {media_class, true, TrackId{track_id}, track.listed, {}});
@@ -112,9 +127,112 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
   return header.sequence;
 }
 
-void MediaSender::request_keyframe(TimePoint now, uint8_t track_id) {
+void MediaSender::handle_first_path(TimePoint now) {
+  for (size_t id = 0; id < tracks_.size(); ++id) {
+    Track& track = tracks_[id];
+    if (!is_video_track(id) || track.listed == 0 ||
+        now - track.pause_end_time < kMinKeyframeRequestInterval)
+      continue;
+    // A new keyframe gives a picture sooner than this backlog.
+    track.history = {};
+    for_each_slot(track.listed, [&](size_t slot) { track.skipped_ranges[slot] = {}; });
+    set_listed(track, std::exchange(track.listed, 0));
+    request_keyframe(now, id);
+  }
+  replay_history(now, TrackKind::kAudio, TimePoint::min());
+  replay_history(now, TrackKind::kVideo, TimePoint::min());
+}
+
+void MediaSender::replay_history(TimePoint now, TrackKind kind, TimePoint since) {
+  for (size_t id = 0; id < tracks_.size(); ++id) {
+    if (is_video_track(id) != (kind == TrackKind::kVideo)) continue;
+    tracks_[id].history.replay_packets(now, since, tracks_[id].listed, [&](const auto& packet) {
+      pacer_.send_packet(now, packet);
+    });
+  }
+}
+
+void MediaSender::discard_video(size_t slot) {
+  for (size_t id = 0; id < tracks_.size(); ++id) {
+    if (is_video_track(id)) tracks_[id].history.remove_receivers(to_bit(slot));
+  }
+  pacer_.remove_receiver(slot);
+}
+
+void MediaSender::handle_repair_request(TimePoint now, const Peer& peer,
+                                        const RepairMessage& request) {
+  using enum RepairMessage::Kind;
+  const auto [kind, track_id, range] = request;
+  if (track_id >= tracks_.size() || !peer.is_subscribed) return;
+  Track& track = tracks_[track_id];
+  if (kind == kKeyframeRequest) {
+    if (!has_recent_keyframe(now, track, to_bit(peer.slot), range.begin))
+      request_keyframe(now, track_id);
+    return;
+  }
+  const auto send_packet = [&](const auto& packet) { pacer_.send_packet(now, packet); };
+  const SequenceRange skipped = track.skipped_ranges[peer.slot];
+  if (!skipped.is_empty() && range.begin < skipped.end) {
+    send_packet(make_repair_packet(peer, {kSkipped, track_id, skipped}));
+  }
+  SequenceRange lost = range;
+  if (!is_video_track(track_id) || !pacer_.is_overloaded()) {
+    lost.end = track.history.repair_range(now, range, to_bit(peer.slot),
+                                          peer.channel.get_round_trip_time(), send_packet);
+  }
+  if (lost.begin >= skipped.begin) lost.begin = std::max(lost.begin, skipped.end);
+  if (!lost.is_empty()) send_packet(make_repair_packet(peer, {kLost, track_id, lost}));
+}
+
+void MediaSender::handle_dropped_packet(TimePoint now, const wire::MediaHeader& header,
+                                        PeerMask receivers) {
+  const uint8_t track_id = to_integer(header.track);
+  if (track_id >= tracks_.size()) return;
+  pacer_.send_packet(now,
+                     {header.media_class, false, header.track, receivers, {}, header.sequence});
+  const std::optional<uint64_t> keyframe_sequence = tracks_[track_id].keyframe_sequence;
+  if (keyframe_sequence && *keyframe_sequence <= header.sequence) request_keyframe(now, track_id);
+}
+
+bool MediaSender::has_recent_keyframe(TimePoint now, Track& track, PeerMask peer,
+                                      uint64_t sequence) {
+  return track.keyframe_sequence >= sequence &&
+         track.history.find_packet(now, *track.keyframe_sequence, peer) != nullptr;
+}
+
+void MediaSender::update_interest(TimePoint now, uint8_t track_id) {
+  Track& track = tracks_[track_id];
+  PeerMask interested = 0;
+  for (const Peer& peer : peers_.list_peers()) {
+    const bool is_declined = (peer.remote_state.declined_tracks() & to_bit(track_id)) != 0;
+    if (peer.is_subscribed && peer.channel.has_peer_state() && !is_declined)
+      interested |= to_bit(peer.slot);
+  }
+  // A new member is listed before it has a path, so it may lack what it was sent until now.
+  const PeerMask added = interested & ~std::exchange(track.interested, interested);
+  const auto send_packet = [&](const auto& packet) { pacer_.send_packet(now, packet); };
+  if (added == 0 || track.next_sequence == 0) return;
+  if (!is_video_track(track_id))
+    return track.history.replay_packets(now, TimePoint::min(), added, send_packet);
+  for_each_slot(added, [&](size_t slot) {
+    if (!has_recent_keyframe(now, track, to_bit(slot), 0)) return request_keyframe(now, track_id);
+    // The newest packet shows the peer what to request, even if the source sends nothing more.
+    if (const auto* newest =
+            track.history.find_packet(now, track.next_sequence - 1, to_bit(slot))) {
+      OutgoingPacket packet = *newest;
+      packet.receivers = to_bit(slot);
+      send_packet(packet);
+    }
+  });
+}
+
+bool MediaSender::is_video_track(uint8_t track_id) const {
   const TrackCatalog::Entry* entry = catalog_.find_track(track_id);
-  if (!entry || entry->config.kind != TrackKind::kVideo || track_id >= tracks_.size()) return;
+  return entry != nullptr && entry->config.kind == TrackKind::kVideo;
+}
+
+void MediaSender::request_keyframe(TimePoint now, uint8_t track_id) {
+  if (!is_video_track(track_id) || catalog_.find_track(track_id)->is_muted) return;
   Track& track = tracks_[track_id];
   track.needs_keyframe = true;
   next_deadline_ = std::min(next_deadline_, std::max(now, track.keyframe_request_time));
@@ -132,13 +250,13 @@ void MediaSender::handle_timeout(TimePoint now) {
     }
     track.needs_keyframe = false;
     track.keyframe_request_time = now + kMinKeyframeRequestInterval;
-    if (is_active(now, id)) events_.push_event(KeyframeRequest{static_cast<uint8_t>(id)});
+    events_.push_event(KeyframeRequest{static_cast<uint8_t>(id)});
   }
 }
 
 void MediaSender::begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe) {
   Track& track = tracks_[track_id];
-  track.uses_keyframes |= is_keyframe;
+  if (is_keyframe) track.keyframe_sequence = track.next_sequence;
   if (pacer_.is_overloaded()) {
     // The following frames cannot be decoded without this one.
     track.awaiting_keyframe |= track.listed | track.selected;
@@ -154,7 +272,7 @@ void MediaSender::begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe)
     moving_to_other_layer |= tracks_[id].selected & ~tracks_[id].listed;
   });
   PeerMask added = track.selected & ~track.listed;
-  if (track.uses_keyframes && !is_keyframe) {
+  if (track.keyframe_sequence && !is_keyframe) {
     if (added != 0) request_keyframe(now, track_id);
     added &= ~(track.awaiting_keyframe | on_other_layer);
   }

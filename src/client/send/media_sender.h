@@ -1,8 +1,10 @@
 #pragma once
 
+#include "client/common/event_queue.h"
 #include "client/common/track_catalog.h"
 #include "client/rate/pacer.h"
 #include "client/send/rate_meter.h"
+#include "client/send/send_history.h"
 
 namespace listcast::client {
 
@@ -14,12 +16,16 @@ class MediaSender {
     uint32_t generation = 0;
     uint64_t next_sequence = 0;
     bool is_frame_open = false;
-    bool uses_keyframes = false;
+    bool is_keyframe = false;
+    // The first packet of the newest keyframe.
+    std::optional<uint64_t> keyframe_sequence;
     // The peers that the uplink allocation selects, and those that get the current frame.
     PeerMask selected = 0;
     PeerMask listed = 0;
     // Peers that are listed again only with a keyframe.
     PeerMask awaiting_keyframe = 0;
+    // Peers that are known to have a path and to accept the track.
+    PeerMask interested = 0;
     // The other layers of the simulcast group.
     TrackMask sibling_tracks = 0;
     // Per slot, the last range for which the peer was not listed.
@@ -27,8 +33,10 @@ class MediaSender {
     // Packets from this sequence number on carry no skip notice.
     uint64_t notice_end_sequence = 0;
 
+    SendHistory history;
     RateMeter meter;
     TimePoint last_send_time = TimePoint::min();
+    TimePoint pause_end_time;
     TimePoint probe_time = TimePoint::min();
     bool needs_keyframe = false;
     TimePoint keyframe_request_time = TimePoint::min();
@@ -58,15 +66,27 @@ class MediaSender {
   void resume_immediately(PeerMask peers);
   void remove_receiver(size_t slot);
 
-  uint64_t send_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags,
-                       Duration reorder_hint);
+  uint64_t send_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
+  // Sends what the application submitted before the first path existed.
+  void handle_first_path(TimePoint now);
+  // Resends the packets of `kind` that were first sent at `since` or later.
+  void replay_history(TimePoint now, TrackKind kind, TimePoint since);
+  // Video that was sent as one copy for the relay would cost one per receiver on direct sessions.
+  void discard_video(size_t slot);
+  void handle_repair_request(TimePoint now, const Peer& peer, const RepairMessage& request);
+  // The uplink has dropped a packet of `header`. Tells its receivers not to wait for it.
+  void handle_dropped_packet(TimePoint now, const wire::MediaHeader& header, PeerMask receivers);
 
-  void request_keyframe(TimePoint now, uint8_t track_id);
   // Reports the keyframe requests that are due.
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const { return next_deadline_; }
 
  private:
+  void request_keyframe(TimePoint now, uint8_t track_id);
+  // Whether `peer` was sent a keyframe from `sequence` on that repair can still complete.
+  static bool has_recent_keyframe(TimePoint now, Track& track, PeerMask peer, uint64_t sequence);
+  void update_interest(TimePoint now, uint8_t track_id);
+  bool is_video_track(uint8_t track_id) const;
   void begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe);
   static void set_listed(Track& track, PeerMask listed);
   ByteView encode_header(const Track& track, const PacketHeader& header,

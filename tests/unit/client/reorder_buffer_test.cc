@@ -14,12 +14,20 @@ using ::testing::ElementsAre;
 
 class ReorderBufferTest : public ::testing::Test, protected ReorderBuffer::Output {
  protected:
-  bool insert(uint64_t sequence, Duration release_time = 25ms) {
-    return buffer_.insert_packet({sequence}, as_bytes(std::to_string(sequence)),
-                                 {TimePoint(release_time)}, *this);
+  bool insert(uint64_t sequence, Duration arrival_time = {}) {
+    return buffer_.insert_packet(TimePoint(arrival_time), {sequence},
+                                 as_bytes(std::to_string(sequence)), *this);
   }
 
-  void deliver_packet(uint64_t sequence, PacketFlags /*flags*/, ByteView payload) override {
+  void abandon_ranges(Duration arrival_time) {
+    while (buffer_.is_waiting() && buffer_.get_first_arrival_time() <= TimePoint(arrival_time)) {
+      buffer_.abandon_first_range(*this);
+    }
+  }
+
+  void deliver_packet(const PacketHeader& header, ByteView payload,
+                      const link::Payload& /*storage*/) override {
+    const uint64_t sequence = header.sequence;
     EXPECT_EQ(as_text(payload), std::to_string(sequence));
     EXPECT_EQ(sequence, std::exchange(next_sequence_, sequence + 1));
     events_.push_back(std::to_string(sequence));
@@ -42,38 +50,39 @@ TEST_F(ReorderBufferTest, ReordersAndRemovesDuplicates) {
   EXPECT_TRUE(insert(0));
   EXPECT_FALSE(insert(0));
   EXPECT_THAT(events_, ElementsAre("0", "1"));
-  EXPECT_EQ(buffer_.get_next_deadline(), kNever);
+  EXPECT_FALSE(buffer_.is_waiting());
 }
 
-TEST_F(ReorderBufferTest, ReportsLossAtReleaseTimeAndDropsTheLatePacket) {
+TEST_F(ReorderBufferTest, ReportsLossWhenAbandonedAndDropsTheLatePacket) {
   insert(2, 25ms);
   insert(4, 40ms);
-  buffer_.handle_timeout(TimePoint(25ms), *this);
+  abandon_ranges(25ms);
   EXPECT_FALSE(insert(1));
   EXPECT_THAT(events_, ElementsAre("lost 2", "2"));
-  EXPECT_EQ(buffer_.get_next_deadline(), TimePoint(40ms));
+  EXPECT_EQ(buffer_.get_first_arrival_time(), TimePoint(40ms));
 }
 
 TEST_F(ReorderBufferTest, DoesNotWaitForSkippedRange) {
-  buffer_.add_skipped_range({0, 1000});
+  buffer_.add_gap({0, 1000}, GapReason::kSkipped, *this);
   insert(1000);
   EXPECT_THAT(events_, ElementsAre("skipped 1000", "1000"));
 }
 
 TEST_F(ReorderBufferTest, SeparatesLossFromSkippingInOneHole) {
-  buffer_.add_skipped_range({2, 7});
+  buffer_.add_gap({2, 7}, GapReason::kSkipped, *this);
   insert(8);
-  buffer_.handle_timeout(TimePoint(25ms), *this);
+  EXPECT_THAT(buffer_.list_missing_ranges(), ElementsAre(SequenceRange{0, 2}, SequenceRange{7, 8}));
+  abandon_ranges(25ms);
   EXPECT_THAT(events_, ElementsAre("lost 2", "skipped 5", "lost 1", "8"));
 }
 
 TEST_F(ReorderBufferTest, BoundsHeldPackets) {
-  for (uint64_t sequence = 1; sequence <= ReorderBuffer::kMaxHeldPacketCount; ++sequence) {
+  for (uint64_t sequence = 1; sequence <= kMaxRepairPacketCount; ++sequence) {
     insert(sequence);
   }
   EXPECT_TRUE(events_.empty());
-  insert(1000);
-  EXPECT_EQ(next_sequence_, ReorderBuffer::kMaxHeldPacketCount + 1);
+  insert(2 * kMaxRepairPacketCount);
+  EXPECT_EQ(next_sequence_, kMaxRepairPacketCount + 1);
 }
 
 TEST_F(ReorderBufferTest, DeliversExactlyThePacketsThatArriveWithinTheWaitAcrossPowersOfTwo) {
@@ -81,7 +90,7 @@ TEST_F(ReorderBufferTest, DeliversExactlyThePacketsThatArriveWithinTheWaitAcross
   Duration now{};
   for (const int exponent : {7, 16, 24, 32, 62}) {
     const uint64_t first = (uint64_t{1} << exponent) - 100;
-    buffer_.add_skipped_range({next_sequence_, first});
+    buffer_.add_gap({next_sequence_, first}, GapReason::kSkipped, *this);
     std::multimap<Duration, uint64_t> arrivals;
     std::set<std::string> expected;
     for (uint64_t offset = 0; offset < 200; ++offset) {
@@ -92,11 +101,11 @@ TEST_F(ReorderBufferTest, DeliversExactlyThePacketsThatArriveWithinTheWaitAcross
     }
     events_.clear();
     for (const auto& [time, sequence] : arrivals) {
-      buffer_.handle_timeout(TimePoint(time), *this);
-      insert(sequence, time + 25ms);
+      abandon_ranges(time - 25ms);
+      insert(sequence, time);
     }
     now += 1s;
-    buffer_.handle_timeout(TimePoint(now), *this);
+    abandon_ranges(now);
     std::erase_if(events_, [](const std::string& event) { return std::isalpha(event[0]); });
     EXPECT_EQ(std::set(events_.begin(), events_.end()), expected);
   }

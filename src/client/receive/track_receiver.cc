@@ -1,0 +1,124 @@
+#include "client/receive/track_receiver.h"
+
+#include <algorithm>
+
+namespace listcast::client {
+namespace {
+
+// Concealing a few audio packets is better than a longer silence. Video, and audio after an outage,
+// wait for up to kMaxRepairDuration.
+constexpr Duration kAudioRepairDuration = 140ms;
+// A longer interval between two frames is a pause of the track, and does not predict the next one.
+constexpr Duration kMaxFrameInterval = 100ms;
+
+}  // namespace
+
+bool TrackReceiver::handle_packet(TimePoint now, TrackKind kind, const ParsedPacket& packet) {
+  kind_ = kind;
+  const uint64_t next_sequence = buffer_.get_next_sequence();
+  add_gap(packet.skipped, GapReason::kSkipped);
+  const bool was_waiting = buffer_.is_waiting();
+  const TimePoint due_time = was_waiting ? estimate_due_time() : now;
+  if (!buffer_.insert_packet(now, packet.header, packet.payload, *this)) return false;
+  measure_frame_interval(now, packet.header);
+  if (buffer_.get_next_sequence() == next_sequence) {
+    if (packet.header.follows_pause || packet.skipped.end > next_sequence)
+      delivery_deadline_ = kNever;
+    return true;
+  }
+  // Only the first packet of a missing range shows how long its repair took.
+  if (was_waiting && next_sequence != repair_sequence_) {
+    repair_delay_ +=
+        (std::clamp<Duration>(now - due_time, 1ms, 2 * repair_delay_) - repair_delay_) / 8;
+  }
+  if (was_waiting) repair_sequence_ = packet.header.sequence + 1;
+  progress_time_ = now;
+  delivery_deadline_ = now + kMaxRepairDuration;
+  return true;
+}
+
+RepairMessage TrackReceiver::make_keyframe_request(TimePoint now) {
+  keyframe_repeat_time_ = now + round_trip_time_ + kMaxRepairDuration;
+  return {RepairMessage::Kind::kKeyframeRequest, track_id_, {buffer_.get_next_sequence()}};
+}
+
+void TrackReceiver::handle_timeout(TimePoint now, std::vector<RepairMessage>& requests) {
+  while (now >= get_abandon_deadline()) {
+    buffer_.abandon_first_range(*this);
+    delivery_deadline_ = now + kMaxRepairDuration;
+  }
+  if (now >= get_request_deadline()) {
+    request_time_ = now;
+    for (const SequenceRange range : buffer_.list_missing_ranges()) {
+      requests.push_back({RepairMessage::Kind::kPacketRequest, track_id_, range});
+      request_end_sequence_ = range.end;
+    }
+  }
+  if (now >= get_keyframe_deadline()) requests.push_back(make_keyframe_request(now));
+}
+
+TimePoint TrackReceiver::get_next_deadline() const {
+  return std::min({get_abandon_deadline(), get_request_deadline(), get_keyframe_deadline()});
+}
+
+void TrackReceiver::measure_frame_interval(TimePoint now, const PacketHeader& header) {
+  if (header.sequence < end_sequence_) return;
+  if (header.sequence == end_sequence_ && is_frame_complete_) {
+    frame_interval_ += (std::min(now - arrival_time_, kMaxFrameInterval) - frame_interval_) / 8;
+  }
+  end_sequence_ = header.sequence + 1;
+  is_frame_complete_ = header.flags.is_end_of_frame;
+  arrival_time_ = now;
+}
+
+// A silence before the first held packet was an outage if many packets are missing, and a pause of
+// the source if few are.
+TimePoint TrackReceiver::estimate_due_time() const {
+  const int64_t missing_count = std::min(buffer_.get_first_missing_count(), kMaxRepairPacketCount);
+  const Duration outage_duration = 2 * (missing_count - 1) * frame_interval_;
+  return std::max(progress_time_, buffer_.get_first_arrival_time() - outage_duration);
+}
+
+TimePoint TrackReceiver::get_abandon_deadline() const {
+  if (!buffer_.is_waiting()) return kNever;
+  const TimePoint arrival_time = buffer_.get_first_arrival_time();
+  const TimePoint due_time = estimate_due_time();
+  const bool can_conceal = kind_ == TrackKind::kAudio &&
+                           arrival_time - due_time < kMaxFrameInterval &&
+                           progress_time_ != TimePoint::min();
+  return std::min({due_time + (can_conceal ? kAudioRepairDuration : kMaxRepairDuration),
+                   arrival_time + max_wait_, delivery_deadline_});
+}
+
+TimePoint TrackReceiver::get_request_deadline() const {
+  if (!buffer_.is_waiting()) return kNever;
+  // The hops get the first chance, because their round trips are shorter.
+  const bool is_requested = buffer_.get_next_sequence() < request_end_sequence_;
+  const TimePoint answer_time = is_requested ? request_time_ + round_trip_time_ : TimePoint::min();
+  return std::max(estimate_due_time(), answer_time) + 2 * repair_delay_;
+}
+
+TimePoint TrackReceiver::get_keyframe_deadline() const {
+  // A request is repeated only while undecodable frames arrive.
+  const bool is_due =
+      needs_keyframe_ && kind_ == TrackKind::kVideo && arrival_time_ >= keyframe_repeat_time_;
+  return is_due ? arrival_time_ : kNever;
+}
+
+void TrackReceiver::deliver_packet(const PacketHeader& header, ByteView payload,
+                                   const link::Payload& storage) {
+  if (header.starts_independent_frame) {
+    needs_keyframe_ = false;
+    keyframe_repeat_time_ = TimePoint::min();
+  }
+  events_.push_packet(
+      {to_integer(sender_), {}, track_id_, kind_, header.sequence, header.flags, payload}, storage);
+}
+
+void TrackReceiver::report_gap(SequenceRange range, GapReason reason) {
+  needs_keyframe_ = true;
+  events_.push_event(
+      Gap{to_integer(sender_), {}, track_id_, range.begin, range.end - range.begin, reason});
+}
+
+}  // namespace listcast::client

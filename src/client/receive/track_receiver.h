@@ -1,0 +1,73 @@
+#pragma once
+
+#include "client/common/event_queue.h"
+#include "client/receive/reorder_buffer.h"
+
+namespace listcast::client {
+
+// Delivers one remote track to the application. It decides how long to wait for a missing packet,
+// and when to ask the sender for it or for a keyframe.
+class TrackReceiver final : private ReorderBuffer::Output {
+ public:
+  // `events` outlives the receiver.
+  TrackReceiver(MemberId sender, uint8_t track_id, EventQueue& events)
+      : sender_(sender), track_id_(track_id), events_(events) {}
+
+  // No packet waits longer than this for its predecessors.
+  void set_max_wait(Duration max_wait) { max_wait_ = std::min(max_wait, kMaxRepairDuration); }
+  // The round-trip time to the sender.
+  void set_round_trip_time(Duration round_trip_time) { round_trip_time_ = round_trip_time; }
+
+  // Returns false for a duplicate or a packet that was already reported as a gap.
+  bool handle_packet(TimePoint now, TrackKind kind, const ParsedPacket& packet);
+  // Declares that nothing should wait for the packets of `range`.
+  void add_gap(SequenceRange range, GapReason reason) { buffer_.add_gap(range, reason, *this); }
+  RepairMessage make_keyframe_request(TimePoint now);
+
+  // Appends the requests for the sender to `requests`.
+  void handle_timeout(TimePoint now, std::vector<RepairMessage>& requests);
+  TimePoint get_next_deadline() const;
+
+ private:
+  void measure_frame_interval(TimePoint now, const PacketHeader& header);
+  // When the first missing packet should have arrived.
+  TimePoint estimate_due_time() const;
+  TimePoint get_abandon_deadline() const;
+  TimePoint get_request_deadline() const;
+  TimePoint get_keyframe_deadline() const;
+
+  void deliver_packet(const PacketHeader& header, ByteView payload,
+                      const link::Payload& storage) override;
+  void report_gap(SequenceRange range, GapReason reason) override;
+
+  MemberId sender_;
+  uint8_t track_id_;
+  TrackKind kind_ = TrackKind::kAudio;
+  // Whether a gap has made the following frames undecodable.
+  bool needs_keyframe_ = false;
+  EventQueue& events_;
+  ReorderBuffer buffer_;
+  Duration max_wait_ = kMaxRepairDuration;
+  Duration round_trip_time_{};
+
+  // The newest packet's successor, and when that packet arrived.
+  uint64_t end_sequence_ = 0;
+  TimePoint arrival_time_;
+  bool is_frame_complete_ = false;
+  Duration frame_interval_{};
+  // When an arriving packet last advanced the delivery.
+  TimePoint progress_time_ = TimePoint::min();
+  // Bounds the time between two deliveries while the sender keeps sending to this receiver.
+  TimePoint delivery_deadline_ = kNever;
+  // The mean time by which a missing packet is late when a hop repairs it.
+  Duration repair_delay_ = 40ms;
+  // The successor of the last packet that arrived late.
+  uint64_t repair_sequence_ = 0;
+  // The missing packets below request_end_sequence_ were requested at request_time_.
+  uint64_t request_end_sequence_ = 0;
+  TimePoint request_time_;
+  // A keyframe that was requested earlier has arrived by this time.
+  TimePoint keyframe_repeat_time_ = TimePoint::min();
+};
+
+}  // namespace listcast::client
