@@ -158,7 +158,6 @@ void ClientPool::start_join(TimePoint now, Client& client) {
                    .identity = fmt::format("participant-{}@example.com", client.index),
                    .expiry = io::read_wall_clock() + 1h});
   client.core = std::make_unique<membership::DirectoryClient>(config_, client, random_);
-  client.core->set_call_has_senders(now, true);
   client.core->join(now,
                     {token, random_.generate_key(), {1, {RelayId{1}, RelayId{2}, RelayId{3}}}});
   update_client(now, client);

@@ -6,6 +6,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <cmath>
 #include <jwt/jwt.hpp>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
@@ -68,6 +69,25 @@ nlohmann::json decode_payload(std::string_view token) {
   throw TokenError("token algorithm must be HS256");
 }
 
+// RFC 7515 requires refusing an extension that is not understood, and none is.
+void check_critical_header(std::string_view token) {
+  std::string header;
+  if (!absl::WebSafeBase64Unescape(std::string(token.substr(0, token.find('.'))), &header)) {
+    throw TokenError("token is not a JWT: its header is malformed");
+  }
+  if (nlohmann::json::parse(header, nullptr, false).contains("crit")) {
+    throw TokenError("token header 'crit' names an extension that is not supported");
+  }
+}
+
+void check_audience(const nlohmann::json& payload) {
+  const auto audience = payload.find("aud");
+  if (audience == payload.end() || *audience == kAudience) return;
+  if (!audience->is_array() || std::count(audience->begin(), audience->end(), kAudience) == 0) {
+    throw TokenError(fmt::format("token claim 'aud' must be absent, or name \"{}\"", kAudience));
+  }
+}
+
 std::string read_name(const nlohmann::json& payload, const char* claim) {
   const auto value = payload.find(claim);
   if (value == payload.end() || !value->is_string() || !is_valid_name(value->get<std::string>())) {
@@ -90,8 +110,7 @@ WallTime read_time(const nlohmann::json& payload, const char* claim) {
   if (value == payload.end() || !value->is_number()) {
     throw TokenError(fmt::format("token claim '{}' must be a Unix time in seconds", claim));
   }
-  return std::chrono::system_clock::from_time_t(
-      static_cast<time_t>(std::clamp(value->get<double>(), 0.0, kMaxUnixTime)));
+  return WallTime(1ms * std::llround(1000 * std::clamp(value->get<double>(), 0.0, kMaxUnixTime)));
 }
 
 TokenClaims read_claims(const nlohmann::json& payload) {
@@ -102,7 +121,8 @@ TokenClaims read_claims(const nlohmann::json& payload) {
   claims.grants = {read_grant(payload, "publish", defaults.can_publish),
                    read_grant(payload, "subscribe", defaults.can_subscribe),
                    read_grant(payload, "share_address", defaults.can_share_address)};
-  claims.expiry = read_time(payload, "exp");
+  claims.expiry = std::chrono::floor<std::chrono::seconds>(read_time(payload, "exp"));
+  if (payload.contains("iat")) claims.issue_time = read_time(payload, "iat");
   return claims;
 }
 
@@ -135,6 +155,10 @@ std::string create_token(const cluster::TokenKey& key, const TokenClaims& claims
       .add_claim("publish", claims.grants.can_publish)
       .add_claim("subscribe", claims.grants.can_subscribe)
       .add_claim("share_address", claims.grants.can_share_address);
+  if (claims.issue_time) {
+    const int64_t issue_ms = claims.issue_time->time_since_epoch() / 1ms;
+    object.add_claim("iat", static_cast<double>(issue_ms) / 1000);
+  }
   return object.signature();
 }
 
@@ -146,6 +170,8 @@ TokenResult verify_token(const std::vector<cluster::TokenKey>& keys, std::string
       throw TokenError("token signature is not HS256 with any of the cluster's token keys");
     }
     const nlohmann::json payload = decode_payload(token);
+    check_critical_header(token);
+    check_audience(payload);
     TokenClaims claims = read_claims(payload);
     if (payload.contains("nbf")) {
       if (const WallTime start = read_time(payload, "nbf"); start > now + kNotBeforeLeeway) {

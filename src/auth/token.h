@@ -1,7 +1,7 @@
 // Access tokens: HS256 JWTs that a backend mints and the directory verifies.
 //
-// Claims: `call` (call name), `sub` (identity), `exp`, and optionally `nbf` and the booleans
-// `publish`, `subscribe` and `share_address`. Any configured key may have signed it.
+// Claims: `call` (call name), `sub` (identity), `exp`, and optionally `iat`, `nbf`, `aud` and the
+// booleans `publish`, `subscribe` and `share_address`. Any configured key may have signed it.
 #pragma once
 
 #include <optional>
@@ -17,6 +17,9 @@ namespace listcast::auth {
 inline constexpr size_t kMaxTokenSize = 4096;
 // The limit on call names and identities, in bytes.
 inline constexpr size_t kMaxNameSize = 128;
+
+// A token that has an `aud` claim must list this audience.
+inline constexpr const char* kAudience = "listcast";
 
 // The defaults apply to a token without the claim.
 struct Grants {
@@ -34,6 +37,8 @@ struct TokenClaims {
   Grants grants;
   // Truncated to whole seconds.
   WallTime expiry;
+  // Rounded to milliseconds. It decides whether a kick has revoked the token.
+  std::optional<WallTime> issue_time;
 };
 
 // Holds either `claims` or an `error` that names the cause.

@@ -40,7 +40,8 @@ class CreateTokenCommand final : public Command {
     check_name("--identity", claims_.identity);
     const cluster::ClusterKeys keys = options_.load_keys();
     cluster::require_keys(keys, cluster::KeyRole::kBackend);
-    claims_.expiry = io::read_wall_clock() + std::chrono::seconds(lifetime_seconds_);
+    claims_.issue_time = io::read_wall_clock();
+    claims_.expiry = *claims_.issue_time + std::chrono::seconds(lifetime_seconds_);
     const std::string token = auth::create_token(keys.token.front(), claims_);
     options_.print_result({{"token", token},
                            {"call", claims_.call},

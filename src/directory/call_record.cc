@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "directory/fair_share.h"
+#include "directory/revocation.h"
 #include "membership/protocol.h"
 #include "membership/roster_codec.h"
 
@@ -16,20 +18,27 @@ using Status = OperationResult::Status;
 
 // These outlast the retention time, so that a member that was offline learns why it was removed.
 constexpr int kRetainedDepartureCount = 4;
-// With 12 more for the members, the value still fits one link record.
-constexpr int kMaxDepartureCount = 180;
+// Revocations count as departures. With 12 more for the members, the value still fits one link
+// record.
+constexpr size_t kMaxDepartureCount = 180;
+// One identity gets at most 36 departures, and twelve that compete get 11 each.
+constexpr size_t kDepartureReserveFactor = 4;
 
 // A join, or the leave that cancels it, can be overtaken by the rejoin that followed it, and must
-// not remove that one. Both come from one host, so their clocks are comparable. Two hosts'
-// monotonic clocks are hardly ever this close, and then a retry succeeds within the retention time.
+// not remove that one.
 bool has_joined_later(const proto::CallValue& value, MemberId id, const Operation& operation) {
   const auto member =
       std::ranges::find(value.members(), to_integer(id), &proto::MemberSecret::member_id);
-  if (member == value.members().end() || member->join_time_us() < operation.join_time_us) {
-    return false;
+  if (member == value.members().end()) return false;
+  // Two hosts' joins are concurrent, so the one saved last wins. A leave can be retried for
+  // minutes.
+  if (member->clock_id() != operation.clock_id) {
+    return operation.kind == Kind::kLeave && member->join_version() > operation.join_start_version;
   }
+  if (member->join_time_us() < operation.join_time_us) return false;
   // Join, leave and join can share one clock reading.
   if (member->join_time_us() == operation.join_time_us) return operation.kind == Kind::kLeave;
+  // No request is delayed for longer, so a larger lead means a machine restored with its clock.
   const uint64_t lead_us = static_cast<uint64_t>(member->join_time_us()) - operation.send_time_us;
   return member->join_time_us() <= operation.send_time_us ||
          std::cmp_less(lead_us, to_microseconds(membership::kDepartureRetention));
@@ -58,11 +67,12 @@ const proto::Departure* find_departure(const proto::CallValue& value, uint64_t i
 }
 
 CallRecord::CallRecord(const std::string& call_name, ValuePointer base, uint64_t version,
-                       uint64_t obsolete_version, Random& random)
+                       uint64_t obsolete_version, WallTime now, Random& random)
     : call_name_(call_name),
       base_(base ? std::move(base) : std::make_shared<proto::CallValue>()),
       version_(version),
       obsolete_version_(obsolete_version),
+      now_(now),
       random_(random) {
   // Even a read of an unused name commits a versioned tombstone.
   if (base_->version() == 0) begin_change();
@@ -97,6 +107,7 @@ ValuePointer CallRecord::build_value() {
   departures.erase(std::remove_if(departures.begin(), retained,
                                   [&](const auto& departure) { return is_obsolete(departure); }),
                    retained);
+  erase_expired_revocations(value_, now_);
   membership::Roster& roster = get_roster();
   roster.call_name = call_name_;
   roster.call_id = CallId{value_.call_id()};
@@ -124,14 +135,19 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
     return {Status::kRefusedForAllAttempts,
             static_cast<RefusalReason>(departure->refusal_reason())};
   }
-  if (!can_add_departure()) return {Status::kRefused, RefusalReason::kOverloaded};
+  if (!can_add_departure(operation.identity_hash))
+    return {Status::kRefused, RefusalReason::kOverloaded};
   if (operation.kind == Kind::kResolveJoin)
     return refuse_join(operation, RefusalReason::kExpiredToken);
+  if (has_revoked_token(operation)) return refuse_join(operation, RefusalReason::kInvalidToken);
 
   membership::Roster& roster = get_roster();
   const Member* predecessor = roster.find_identity(operation.member.identity);
   if (predecessor == nullptr && roster.members.size() >= kMaxCallSize) {
-    return refuse_join(operation, RefusalReason::kCallFull);
+    const auto silent = std::ranges::find_if(
+        roster.members, [&](const Member& member) { return is_silent(member, operation); });
+    if (silent == roster.members.end()) return refuse_join(operation, RefusalReason::kCallFull);
+    remove_member(silent->id, RemovalReason::kExpired, 0);
   }
   if (predecessor != nullptr && has_joined_later(get_value(), predecessor->id, operation)) {
     return refuse_join(operation, RefusalReason::kNotMember);
@@ -145,6 +161,10 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
     value_.set_last_member_id(0);
     roster.removals.clear();
   }
+  proto::TokenTimes token = operation.token;
+  for (const proto::MemberSecret& secret : value_.members()) {
+    if (secret.identity_hash() == operation.identity_hash) merge_token_times(token, secret.token());
+  }
   if (predecessor != nullptr) remove_member(predecessor->id, RemovalReason::kReplaced, 0);
 
   value_.set_last_member_id(value_.last_member_id() + 1);
@@ -157,12 +177,16 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
   secret.set_address(membership::encode_address(operation.source_address));
   secret.set_join_version(version_);
   secret.set_join_time_us(operation.join_time_us);
+  secret.set_clock_id(operation.clock_id);
+  secret.set_identity_hash(operation.identity_hash);
+  *secret.mutable_token() = token;
   return {.status = Status::kSaved, .is_change = true};
 }
 
 OperationResult CallRecord::refuse_join(const Operation& operation, RefusalReason reason) {
   if (!operation.has_open_attempt) return {Status::kRefused, reason};
-  add_departure(operation.requester).set_refusal_reason(to_integer(reason));
+  add_departure(operation.requester, operation.identity_hash)
+      .set_refusal_reason(to_integer(reason));
   return {Status::kRefusedForAllAttempts, reason};
 }
 
@@ -172,11 +196,14 @@ OperationResult CallRecord::apply_leave(const Operation& operation) {
     return {.status = Status::kSaved, .is_change = true};
   }
   if (find_departure(get_value(), operation.requester) != nullptr) return {Status::kSaved};
-  if (!can_add_departure()) return {Status::kRefused, RefusalReason::kOverloaded};
-  add_departure(operation.requester).set_refusal_reason(to_integer(RefusalReason::kNotMember));
+  if (!can_add_departure(operation.identity_hash))
+    return {Status::kRefused, RefusalReason::kOverloaded};
+  add_departure(operation.requester, operation.identity_hash)
+      .set_refusal_reason(to_integer(RefusalReason::kNotMember));
   // The cancelled join would have replaced this member, for example that of a crashed process.
   const Member* predecessor = get_roster().find_identity(operation.member.identity);
-  if (predecessor == nullptr || has_joined_later(get_value(), predecessor->id, operation)) {
+  if (predecessor == nullptr || has_revoked_token(operation) ||
+      has_joined_later(get_value(), predecessor->id, operation)) {
     return {Status::kSaved};
   }
   remove_member(predecessor->id, RemovalReason::kReplaced, 0);
@@ -203,7 +230,7 @@ OperationResult CallRecord::apply_member_update(const Operation& operation) {
       return {Status::kSaved};
     member->locators = update.locators;
   } else {
-    if (update.identity != member->identity)
+    if (update.identity != member->identity || has_revoked_token(operation))
       return {Status::kRefused, RefusalReason::kInvalidToken};
     if (operation.token_sequence <= secret->token_sequence()) return {Status::kSaved};
     member->grants = update.grants;
@@ -213,6 +240,7 @@ OperationResult CallRecord::apply_member_update(const Operation& operation) {
   proto::MemberSecret& changed = *std::ranges::find(*value_.mutable_members(), operation.requester,
                                                     &proto::MemberSecret::incarnation);
   changed.set_address(membership::encode_address(operation.source_address));
+  merge_token_times(*changed.mutable_token(), operation.token);
   changed.set_token_sequence(std::max(changed.token_sequence(), operation.token_sequence));
   return {.status = Status::kSaved, .is_change = true};
 }
@@ -225,9 +253,7 @@ OperationResult CallRecord::apply_removal(const Operation& operation) {
   }
   const auto is_selected = [&](const Member& member) {
     if (operation.kind == Kind::kKick) return member.identity == operation.member.identity;
-    return operation.kind == Kind::kEnd ||
-           (operation.call_id == get_value().call_id() &&
-            std::ranges::count(operation.silent_members, to_integer(member.id)) > 0);
+    return operation.kind == Kind::kEnd || is_silent(member, operation);
   };
   std::vector<MemberId> selected;
   for (const Member& member : get_roster().members) {
@@ -237,6 +263,13 @@ OperationResult CallRecord::apply_removal(const Operation& operation) {
   const RemovalReason reason = operation.kind == Kind::kKick  ? RemovalReason::kKicked
                                : operation.kind == Kind::kEnd ? RemovalReason::kCallEnded
                                                               : RemovalReason::kExpired;
+  if (operation.kind == Kind::kKick) {
+    begin_change();
+    for (const proto::MemberSecret& secret : value_.members()) {
+      if (MemberId{secret.member_id()} != selected.front()) continue;
+      revoke_tokens(value_, hash_identity(operation.member.identity), secret.token(), now_);
+    }
+  }
   for (const MemberId id : selected) remove_member(id, reason, operation.requester);
   return {.status = Status::kSaved, .is_change = true};
 }
@@ -249,15 +282,18 @@ void CallRecord::remove_member(MemberId id, RemovalReason reason, uint64_t reque
   auto& secrets = *value_.mutable_members();
   const auto secret = std::ranges::find(secrets, to_integer(id), &proto::MemberSecret::member_id);
   if (secret == secrets.end()) return;
-  proto::Departure& departure = add_departure(secret->incarnation());
+  proto::Departure& departure = add_departure(secret->incarnation(), secret->identity_hash());
   departure.set_member_id(to_integer(id));
   departure.set_reason(to_integer(reason));
   departure.set_request_nonce(request_nonce);
-  if (reason != RemovalReason::kLeft) *departure.mutable_removed_member() = *secret;
+  if (reason != RemovalReason::kLeft) {
+    departure.mutable_removed_member()->set_incarnation(secret->incarnation());
+    departure.mutable_removed_member()->set_address(secret->address());
+  }
   secrets.erase(secret);
 }
 
-proto::Departure& CallRecord::add_departure(uint64_t incarnation) {
+proto::Departure& CallRecord::add_departure(uint64_t incarnation, uint32_t identity_hash) {
   begin_change();
   // Only the latest removals keep an address, which bounds the value's size.
   if (const int index = value_.departures_size() - int{kMaxCallSize}; index >= 0)
@@ -265,7 +301,7 @@ proto::Departure& CallRecord::add_departure(uint64_t incarnation) {
   proto::Departure& departure = *value_.add_departures();
   departure.set_incarnation(incarnation);
   departure.set_version(version_);
-
+  departure.set_identity_hash(identity_hash);
   return departure;
 }
 
@@ -273,10 +309,25 @@ bool CallRecord::is_obsolete(const proto::Departure& departure) const {
   return departure.version() <= obsolete_version_;
 }
 
-bool CallRecord::can_add_departure() const {
-  return std::ranges::count_if(get_value().departures(), [&](const auto& departure) {
-           return !is_obsolete(departure);
-         }) < kMaxDepartureCount;
+bool CallRecord::can_add_departure(uint32_t identity_hash) const {
+  size_t own_count = 0;
+  size_t total_count = get_value().revocations_size();
+  for (const proto::Departure& departure : get_value().departures()) {
+    if (is_obsolete(departure)) continue;
+    ++total_count;
+    own_count += departure.identity_hash() == identity_hash ? 1 : 0;
+  }
+  return is_within_fair_share(own_count, total_count, kMaxDepartureCount, kDepartureReserveFactor);
+}
+
+bool CallRecord::has_revoked_token(const Operation& operation) const {
+  return get_value().revocations_size() > 0 &&
+         is_token_revoked(get_value(), hash_identity(operation.member.identity), operation.token);
+}
+
+bool CallRecord::is_silent(const Member& member, const Operation& operation) const {
+  return operation.call_id == get_value().call_id() &&
+         std::ranges::count(operation.silent_members, to_integer(member.id)) > 0;
 }
 
 }  // namespace listcast::directory

@@ -15,7 +15,7 @@ class CallRecord {
   // `base` is null for an unused name. A change gets `version`, which is above the base's.
   // Departures up to `obsolete_version` are older than their retention time.
   CallRecord(const std::string& call_name, ValuePointer base, uint64_t version,
-             uint64_t obsolete_version, Random& random);
+             uint64_t obsolete_version, WallTime now, Random& random);
 
   // Leaves OperationResult::commit unset.
   OperationResult apply_operation(const Operation& operation);
@@ -35,14 +35,17 @@ class CallRecord {
   OperationResult apply_removal(const Operation& operation);
 
   void remove_member(MemberId id, membership::RemovalReason reason, uint64_t request_nonce);
-  proto::Departure& add_departure(uint64_t incarnation);
+  proto::Departure& add_departure(uint64_t incarnation, uint32_t identity_hash);
   bool is_obsolete(const proto::Departure& departure) const;
-  bool can_add_departure() const;
+  bool can_add_departure(uint32_t identity_hash) const;
+  bool has_revoked_token(const Operation& operation) const;
+  bool is_silent(const membership::Member& member, const Operation& operation) const;
 
   const std::string& call_name_;
   const ValuePointer base_;
   const uint64_t version_;
   const uint64_t obsolete_version_;
+  const WallTime now_;
   Random& random_;
   bool is_changed_ = false;
   proto::CallValue value_;

@@ -4,6 +4,7 @@
 
 #include "auth/ticket.h"
 #include "directory/call_record.h"
+#include "directory/revocation.h"
 #include "membership/protocol.h"
 #include "membership/roster_codec.h"
 
@@ -18,8 +19,6 @@ using Kind = Operation::Kind;
 constexpr Duration kJoinRefusalAfterPause = 1s;
 // Anyone can open a session, so one that presents no token soon is closed.
 constexpr Duration kAuthorizationTimeout = 10s;
-// A client that returns after this time has to reconnect, which takes two more round trips.
-constexpr Duration kSilenceTimeout = 3min;
 constexpr uint32_t kRetryAfterMilliseconds = 250;
 constexpr size_t kMaxPendingRequestCount = 128;
 // A node that is behind its socket drops handshakes, which cost as much as ten polls, before the
@@ -35,11 +34,11 @@ std::string describe_refusal(RefusalReason reason) {
     case RefusalReason::kExpiredToken:
       return "token expired before the join was saved";
     case RefusalReason::kInvalidToken:
-      return "token names another identity";
+      return "token was issued before its identity was kicked, or names another identity";
     case RefusalReason::kNotMember:
       return "a later join of the same identity, or a leave, came first";
     case RefusalReason::kOverloaded:
-      return "the directory is overloaded";
+      return "the directory is overloaded, or this identity makes too many requests";
     default:
       return "no majority of the call's directory replicas is reachable";
   }
@@ -48,10 +47,12 @@ std::string describe_refusal(RefusalReason reason) {
 }  // namespace
 
 ClientService::ClientService(NodeContext& context, Proposer& proposer, WatchService& watches,
-                             DatagramSink& sink)
+                             MemberExpiry& expiry, ChangeNotifier& notifier, DatagramSink& sink)
     : context_(context),
       proposer_(proposer),
       watches_(watches),
+      expiry_(expiry),
+      notifier_(notifier),
       endpoint_(membership::make_endpoint_options(), *this, sink, context.random) {}
 
 void ClientService::handle_pause() {
@@ -74,12 +75,12 @@ void ClientService::handle_timeout() {
     const auto client = clients_.find(*client_id);
     if (client == clients_.end()) continue;
     link::Session& session = *client->second.link;
-    const TimePoint end_time = session.get_last_receive_time() + kSilenceTimeout;
+    const TimePoint end_time = session.get_last_receive_time() + membership::kSilenceTimeout;
     if (client->second.shard != nullptr && context_.now < end_time) {
       silence_timers_.schedule(end_time, *client_id);
       continue;
     }
-    handle_closed(context_.now, session);
+    erase_client(client->second);
     endpoint_.close(context_.now, session);
   }
   endpoint_.handle_timeout(context_.now);
@@ -103,9 +104,14 @@ void ClientService::handle_established(TimePoint now, link::Session& session) {
 }
 
 void ClientService::handle_closed(TimePoint /*now*/, link::Session& session) {
-  const auto client = clients_.find(session.get_tag());
-  watches_.remove_watcher(client->second);
-  clients_.erase(client);
+  ClientSession& client = clients_.at(session.get_tag());
+  notifier_.handle_client_close(client);
+  erase_client(client);
+}
+
+void ClientService::erase_client(ClientSession& client) {
+  watches_.remove_watcher(client);
+  clients_.erase(clients_.find(client.id));
 }
 
 void ClientService::handle_record(TimePoint /*now*/, link::Session& session, uint8_t type,
@@ -159,13 +165,17 @@ std::optional<ClientService::Refusal> ClientService::authorize_session(ClientSes
   }
   // A member's token may have expired, or its key may have been retired, since it joined.
   const Register* entry = shard->find_register(request.call_name());
-  const bool is_known = entry != nullptr && entry->value != nullptr &&
-                        (find_member(*entry->value, request.incarnation()) != nullptr ||
-                         find_departure(*entry->value, request.incarnation()) != nullptr);
-  if (!is_known) {
-    Operation unused;
-    std::optional<Refusal> refusal = read_token(request, unused);
+  const proto::CallValue& value =
+      entry != nullptr && entry->value ? *entry->value : proto::CallValue::default_instance();
+  if (const auto* member = find_member(value, request.incarnation())) {
+    client.identity_hash = member->identity_hash();
+  } else if (const auto* departure = find_departure(value, request.incarnation())) {
+    client.identity_hash = departure->identity_hash();
+  } else {
+    Operation operation;
+    std::optional<Refusal> refusal = read_token(request, operation);
     if (refusal && refusal->reason != RefusalReason::kExpiredToken) return refusal;
+    client.identity_hash = operation.identity_hash;
   }
   client.shard = shard;
   client.call_name = request.call_name();
@@ -182,9 +192,11 @@ std::optional<ClientService::Refusal> ClientService::read_token(const Request& r
   if (!claims || claims->call != request.call_name()) {
     return Refusal{RefusalReason::kInvalidToken, "token names another call"};
   }
+  operation.identity_hash = static_cast<uint32_t>(hash_identity(claims->identity));
   if (token.is_expired) return Refusal{RefusalReason::kExpiredToken, token.error};
   operation.member.identity = claims->identity;
   operation.member.grants = claims->grants;
+  operation.token = get_token_times(*claims);
   return std::nullopt;
 }
 
@@ -258,10 +270,17 @@ void ClientService::submit_request(ClientSession& client, const Request& request
     pending->second = std::max(pending->second, request.attempt());
   } else {
     Operation operation{.requester = client.incarnation,
-                        .source_address = client.link->get_peer_address()};
+                        .identity_hash = client.identity_hash,
+                        .source_address = client.link->get_peer_address(),
+                        .clock_id = request.clock_id()};
     std::optional<Refusal> refusal = build_operation(request, operation);
     if (!refusal && client.pending_attempts.size() >= kMaxPendingRequestCount) {
       refusal = {RefusalReason::kOverloaded, "the client has too many requests in progress"};
+    }
+    if (!refusal && operation.kind == Kind::kJoin &&
+        !expiry_.prepare_join(*client.shard, client.call_name, operation)) {
+      refusal = {RefusalReason::kOverloaded,
+                 "the call is full, and its silent members are being checked"};
     }
     if (refusal) {
       return send_refusal(client, request_id, request.attempt(), Response::ATTEMPT_REFUSED,

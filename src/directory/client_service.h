@@ -2,6 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "directory/change_notifier.h"
 #include "directory/client_session.h"
 #include "directory/proposer.h"
 #include "directory/watch_service.h"
@@ -13,7 +14,7 @@ namespace listcast::directory {
 class ClientService final : private link::EndpointHandler {
  public:
   ClientService(NodeContext& context, Proposer& proposer, WatchService& watches,
-                DatagramSink& sink);
+                MemberExpiry& expiry, ChangeNotifier& notifier, DatagramSink& sink);
 
   // Joins may have waited in the socket buffer while this process was paused.
   void handle_pause();
@@ -36,6 +37,8 @@ class ClientService final : private link::EndpointHandler {
   void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
   void handle_closed(TimePoint now, link::Session& session) override;
 
+  void erase_client(ClientSession& client);
+
   // Each of the next three returns a refusal if the request cannot proceed.
   std::optional<Refusal> authorize_session(ClientSession& client, const Request& request);
   std::optional<Refusal> read_token(const Request& request, Operation& operation) const;
@@ -50,6 +53,8 @@ class ClientService final : private link::EndpointHandler {
   NodeContext& context_;
   Proposer& proposer_;
   WatchService& watches_;
+  MemberExpiry& expiry_;
+  ChangeNotifier& notifier_;
   link::Endpoint endpoint_;
   absl::node_hash_map<uint64_t, ClientSession> clients_;
   TimerQueue<uint64_t> silence_timers_;

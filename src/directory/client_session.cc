@@ -2,6 +2,7 @@
 
 #include "directory/call_record.h"
 #include "membership/protocol.h"
+#include "membership/roster_codec.h"
 
 namespace listcast::directory {
 
@@ -29,6 +30,12 @@ membership::proto::Response describe_commit(const Commit& commit, uint64_t incar
     }
   }
   return response;
+}
+
+void request_reconnection(DatagramSink& sink, const proto::MemberSecret& member) {
+  if (const std::optional<SocketAddress> address = membership::decode_address(member.address())) {
+    sink.send_datagram(*address, membership::make_reconnect_datagram(member.incarnation()));
+  }
 }
 
 void send_response(TimePoint now, ClientSession& client,

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/datagram_sink.h"
 #include "directory/shard.h"
 #include "link/session.h"
 #include "membership/messages.pb.h"
@@ -17,6 +18,8 @@ struct ClientSession {
   Shard* shard = nullptr;
   std::string call_name;
   uint64_t incarnation = 0;
+  // See Operation::identity_hash.
+  uint32_t identity_hash = 0;
   // The latest roster version that the client has, or gets with the answer to its join. 0 while it
   // is not known to have joined.
   uint64_t roster_version = 0;
@@ -40,6 +43,9 @@ struct ClientSession {
 // that it is not a member.
 membership::proto::Response describe_commit(const Commit& commit, uint64_t incarnation,
                                             uint64_t known_version);
+
+// Asks `member`, at its stored address and outside any session, to poll this replica.
+void request_reconnection(DatagramSink& sink, const proto::MemberSecret& member);
 
 void send_response(TimePoint now, ClientSession& client,
                    const membership::proto::Response& response);

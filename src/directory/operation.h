@@ -30,6 +30,11 @@ struct Operation {
   Kind kind{};
   // The requesting member's incarnation, or for kKick and kEnd a random nonce.
   uint64_t requester = 0;
+  // The low bits of the requester's hash_identity, by which it is limited. 0 for the backend and
+  // the node itself.
+  uint32_t identity_hash = 0;
+  // Set with `member.identity` by a client's request.
+  proto::TokenTimes token;
   // The fields that the kind sets or, for kKick and a kLeave that cancels a join, the identity.
   membership::Member member;
   SocketAddress source_address;
@@ -40,8 +45,11 @@ struct Operation {
   // When the join began and when the request was sent, on the client's monotonic clock.
   int64_t join_time_us = 0;
   int64_t send_time_us = 0;
+  uint64_t clock_id = 0;
+  // A kLeave that cancels a join: versions up to this one precede that join. The proposer sets it.
+  uint64_t join_start_version = 0;
   // kExpire removes those of `silent_members` in instance `call_id` that no voter has heard of for
-  // `silence`.
+  // `silence`. A kJoin of a full call removes one of them.
   uint64_t call_id = 0;
   std::vector<uint32_t> silent_members;
   Duration silence{};

@@ -19,6 +19,9 @@ enum class MessageType : uint8_t {
   kCopyRequest,
   kCopyChunk,
   kDelivery,
+  // Both carry a Delivery. The query asks which incarnations have its version.
+  kDeliveryQuery,
+  kDeliveryAnswer,
 };
 
 // Carries messages between the nodes that share a shard, and tracks each peer's boot id. A boot id

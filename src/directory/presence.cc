@@ -23,6 +23,10 @@ void Presence::record_poll(const std::string& call_name, const proto::CallValue&
   }
 }
 
+void Presence::add_members(const std::string& call_name, const proto::CallValue& value) {
+  record_poll(call_name, value, [](uint32_t) { return false; });
+}
+
 std::vector<uint32_t> Presence::list_silent_members(const std::string& call_name,
                                                     Duration silence) const {
   std::vector<uint32_t> silent_members;

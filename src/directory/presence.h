@@ -16,6 +16,8 @@ class Presence {
   // silence of those that are new.
   void record_poll(const std::string& call_name, const proto::CallValue& value,
                    const std::function<bool(uint32_t member_id)>& is_heard);
+  // Starts the silence of the members that have never polled this replica.
+  void add_members(const std::string& call_name, const proto::CallValue& value);
   // Returns the members of whom nothing was heard for `silence`.
   std::vector<uint32_t> list_silent_members(const std::string& call_name, Duration silence) const;
   // Fills in a promise's answer to VoteRequest::silence_seconds.

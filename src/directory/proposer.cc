@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "directory/call_record.h"
+#include "directory/fair_share.h"
 #include "membership/protocol.h"
 
 namespace listcast::directory {
@@ -50,13 +51,21 @@ Proposer::Priority Proposer::get_priority(Kind kind) {
   }
 }
 
+bool Proposer::has_queue_space(const Call& call, const Operation& operation) {
+  const size_t own_count = std::ranges::count_if(call.requests, [&](const Request& request) {
+    return request.operation.identity_hash == operation.identity_hash;
+  });
+  return is_within_fair_share(own_count, call.requests.size(),
+                              kMaxCallOperationCounts[get_priority(operation.kind)], 1);
+}
+
 void Proposer::submit_operation(Shard& shard, const std::string& call_name, Operation operation,
                                 ResultCallback handle_result) {
   const Priority priority = get_priority(operation.kind);
   const auto existing = calls_.find(call_name);
-  const bool is_overloaded = operation_count_ >= kMaxOperationCounts[priority] ||
-                             (existing != calls_.end() && existing->second.requests.size() >=
-                                                              kMaxCallOperationCounts[priority]);
+  const bool is_overloaded =
+      operation_count_ >= kMaxOperationCounts[priority] ||
+      (existing != calls_.end() && !has_queue_space(existing->second, operation));
   if (is_overloaded || !network_.has_majority(shard)) {
     if (!handle_result) return;
     return handle_result({Status::kRefused,
@@ -65,6 +74,11 @@ void Proposer::submit_operation(Shard& shard, const std::string& call_name, Oper
   Call& call = existing != calls_.end()
                    ? existing->second
                    : calls_.emplace(call_name, Call{call_name, &shard}).first->second;
+  if (operation.kind == Kind::kLeave) {
+    const uint64_t age_us = static_cast<uint64_t>(operation.send_time_us) - operation.join_time_us;
+    operation.join_start_version =
+        store_.get_past_counter(1us * static_cast<int64_t>(std::min<uint64_t>(age_us, 24h / 1us)));
+  }
   call.requests.push_back({std::move(operation), std::move(handle_result), context_.now});
   ++operation_count_;
   // A more urgent operation queues the call again, at its own priority.
@@ -283,21 +297,20 @@ void Proposer::begin_accept(Call& call, Round& round) {
   }
   CallRecord record(call.name, round.accepted.counter > round.purge_floor ? round.value : nullptr,
                     round.ballot.counter, store_.get_past_counter(membership::kDepartureRetention),
-                    context_.random);
+                    context_.get_wall_time(), context_.random);
   for (Request& request : call.requests) {
     if (request.stage == Request::Stage::kCommitted) continue;
-    // The timers may not have run yet after a pause of this process.
-    if (context_.now >= request.get_expiry_time()) {
+    Operation& operation = request.operation;
+    // The timers may not have run yet after a pause of this process. An operation that arrived
+    // during the prepare lacks its answers about presence.
+    if (context_.now >= request.get_expiry_time() || round.silence < operation.silence) {
       request.stage = Request::Stage::kWaiting;
       continue;
     }
     request.stage = Request::Stage::kInRound;
-    if (Operation& operation = request.operation; operation.kind == Kind::kExpire) {
-      std::erase_if(operation.silent_members, [&](uint32_t member_id) {
-        return round.is_presence_unknown || round.silence < operation.silence ||
-               std::ranges::count(round.heard_members, member_id) > 0;
-      });
-    }
+    std::erase_if(operation.silent_members, [&](uint32_t member_id) {
+      return round.is_presence_unknown || std::ranges::count(round.heard_members, member_id) > 0;
+    });
     request.result = record.apply_operation(request.operation);
     request.was_carried |= request.result.is_change;
   }
@@ -315,7 +328,7 @@ void Proposer::finish_accept(Call& call, Round& round) {
   });
   // Only a prepare of its own asks about presence.
   const bool has_waiting_expiry = std::ranges::any_of(call.requests, [](const Request& request) {
-    return request.stage == Request::Stage::kWaiting && request.operation.kind == Kind::kExpire;
+    return request.stage == Request::Stage::kWaiting && request.operation.silence > 0s;
   });
   if (!round.is_next_promised || !has_waiting_change || has_waiting_expiry) {
     return end_round(call, commit);

@@ -87,6 +87,7 @@ class Proposer {
   };
 
   static Priority get_priority(Operation::Kind kind);
+  static bool has_queue_space(const Call& call, const Operation& operation);
   void schedule_call(Call& call, TimePoint time);
   void advance_call(Call& call);
   void complete_requests(Call& call);

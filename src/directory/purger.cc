@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "membership/protocol.h"
+#include "directory/revocation.h"
 
 namespace listcast::directory {
 namespace {
@@ -10,20 +10,16 @@ namespace {
 // Together these pace the rewrites of one shard to about 130 per second.
 constexpr Duration kSweepStepInterval = 500ms;
 constexpr size_t kMaxRewritesPerStep = 64;
-// With no witness left, silence proves nothing until the members' tickets have expired too.
-constexpr Duration kAbandonmentTimeout = membership::kTicketLifetime;
 
 }  // namespace
 
 Purger::Purger(NodeContext& context, RegisterStore& store, PeerNetwork& network, Acceptor& acceptor,
-               Proposer& proposer, Presence& presence)
+               Proposer& proposer)
     : context_(context),
       store_(store),
       network_(network),
       acceptor_(acceptor),
-      proposer_(proposer),
-      presence_(presence),
-      presence_cleanup_time_(context.now) {
+      proposer_(proposer) {
   const Duration interval = context.options.purge_interval;
   for (Shard& shard : context.shards) {
     timers_.schedule(context.now + context.random.draw_duration(interval, 2 * interval), &shard);
@@ -54,16 +50,7 @@ void Purger::announce_purge_floor(const Shard& shard, uint64_t purge_floor) {
 }
 
 void Purger::handle_timeout() {
-  if (presence_cleanup_time_ <= context_.now) {
-    presence_cleanup_time_ = context_.now + context_.options.purge_interval;
-
-    presence_.erase_ended_calls();
-  }
   while (const std::optional<Shard*> shard = timers_.pop_due(context_.now)) check_shard(**shard);
-}
-
-TimePoint Purger::get_next_deadline() const {
-  return std::min(presence_cleanup_time_, timers_.get_next_deadline());
 }
 
 void Purger::check_shard(Shard& shard) {
@@ -72,7 +59,6 @@ void Purger::check_shard(Shard& shard) {
   if (sweep == sweeps_.end() && network_.has_majority(shard)) {
     // For the replicas that missed it.
     if (shard.purge_floor != 0) announce_purge_floor(shard, shard.purge_floor);
-    expire_abandoned_calls(shard);
     if (const uint64_t purge_floor = select_purge_floor(shard); purge_floor != 0) {
       const Sweep started{.ballot = {purge_floor, context_.boot_id},
                           .end_time = context_.now + 2 * interval};
@@ -94,31 +80,9 @@ void Purger::check_shard(Shard& shard) {
   timers_.schedule(context_.now + kSweepStepInterval, &shard);
 }
 
-void Purger::expire_abandoned_calls(Shard& shard) {
-  if (context_.now - context_.start_time < kAbandonmentTimeout) return;
-  for (const auto& [call_name, entry] : shard.registers) {
-    if (!entry.has_members()) continue;
-    // Starts the silence of members that have never polled this replica.
-    presence_.record_poll(call_name, *entry.value, [](uint32_t) { return false; });
-    std::vector<uint32_t> silent_members =
-        presence_.list_silent_members(call_name, kAbandonmentTimeout);
-    if (std::ssize(silent_members) < entry.value->members_size()) continue;
-    const ValuePointer value = entry.value;
-    proposer_.submit_operation(shard, call_name,
-                               {.kind = Operation::Kind::kExpire,
-                                .call_id = value->call_id(),
-                                .silent_members = std::move(silent_members),
-                                .silence = kAbandonmentTimeout},
-                               [this, name = call_name, value](const OperationResult& result) {
-                                 if (result.is_change) {
-                                   ++context_.counters.expiry_count;
-                                 } else if (result.commit) {
-                                   // Another replica hears the call.
-                                   presence_.record_poll(name, *value,
-                                                         [](uint32_t) { return true; });
-                                 }
-                               });
-  }
+bool Purger::is_live(const Register& entry) const {
+  return entry.has_members() ||
+         (entry.value && has_unexpired_revocation(*entry.value, context_.get_wall_time()));
 }
 
 uint64_t Purger::select_purge_floor(const Shard& shard) const {
@@ -127,7 +91,7 @@ uint64_t Purger::select_purge_floor(const Shard& shard) const {
   const uint64_t purge_floor = store_.get_past_counter((is_coordinator ? 1 : kMaxPurgeAgeFactor) *
                                                        context_.options.purge_interval);
   const bool has_garbage = std::ranges::any_of(shard.registers, [&](const auto& entry) {
-    return !entry.second.has_members() && entry.second.promised.counter <= purge_floor;
+    return !is_live(entry.second) && entry.second.promised.counter <= purge_floor;
   });
   return has_garbage && purge_floor > shard.purge_floor ? purge_floor : 0;
 }
@@ -137,7 +101,7 @@ bool Purger::rewrite_live_calls(Shard& shard, uint64_t purge_floor) {
   for (const auto& [call_name, entry] : shard.registers) {
     // An uncommitted value above the floor proves nothing, and hides the one that it replaced.
     const bool is_safe = entry.accepted.counter <= purge_floor
-                             ? !entry.has_members()
+                             ? !is_live(entry)
                              : entry.commit && entry.commit->ballot.counter > purge_floor;
     if (is_safe) continue;
     if (!proposer_.has_operations(call_name)) {

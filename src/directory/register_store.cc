@@ -94,6 +94,7 @@ void RegisterStore::load_state(const StoredState& state) {
     }
     Register& entry = get_or_create_register(*shard, call_name);
     entry.promised = entry.accepted = Ballot::decode(stored.accepted());
+    entry.is_delivery_overdue = stored.is_delivery_overdue();
     replace_value(context_, entry, std::move(value));
     counter_ = std::max(counter_, entry.accepted.counter);
   }
@@ -149,6 +150,13 @@ void RegisterStore::adopt_value(Shard& shard, const std::string& call_name, Ball
   entry.accepted = ballot;
   replace_value(context_, entry, std::move(value));
   mark_dirty(shard, call_name);
+}
+
+void RegisterStore::set_delivery_overdue(Shard& shard, const std::string& call_name,
+                                         bool is_overdue) {
+  Register& entry = get_or_create_register(shard, call_name);
+  if (std::exchange(entry.is_delivery_overdue, is_overdue) != is_overdue)
+    mark_dirty(shard, call_name);
 }
 
 void RegisterStore::raise_purge_floor(Shard& shard, uint64_t purge_floor) {
@@ -253,6 +261,7 @@ void RegisterStore::start_batch() {
     proto::StoredRegister stored;
     entry->accepted.encode(*stored.mutable_accepted());
     stored.set_value(entry->value->SerializeAsString());
+    stored.set_is_delivery_overdue(entry->is_delivery_overdue);
     write.value = stored.SerializeAsString();
   }
   batch_start_time_ = context_.now;

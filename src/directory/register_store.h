@@ -35,6 +35,7 @@ class RegisterStore {
   Register& get_or_create_register(Shard& shard, const std::string& call_name);
   // Stores `value` unless the register has a later one or `ballot` is void.
   void adopt_value(Shard& shard, const std::string& call_name, Ballot ballot, ValuePointer value);
+  void set_delivery_overdue(Shard& shard, const std::string& call_name, bool is_overdue);
   // Erases the values that `purge_floor` makes void.
   void raise_purge_floor(Shard& shard, uint64_t purge_floor);
   // Sets shard.is_recovered, then calls `handle_recovered`, once all adopted state is durable.

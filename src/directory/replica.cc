@@ -7,10 +7,10 @@
 
 #include "directory/acceptor.h"
 #include "directory/anti_entropy.h"
+#include "directory/change_notifier.h"
 #include "directory/client_service.h"
 #include "directory/purger.h"
 #include "directory/recovery.h"
-#include "directory/restart_notifier.h"
 #include "membership/roster_codec.h"
 
 namespace listcast::directory {
@@ -60,10 +60,11 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         anti_entropy_(context_, store_, network_),
         learner_(context_, store_, network_, *this),
         proposer_(context_, store_, network_, learner_),
-        purger_(context_, store_, network_, acceptor_, proposer_, presence_),
-        watches_(context_, network_, proposer_, presence_),
-        restart_notifier_(context_, watches_, environment.client_sink),
-        clients_(context_, proposer_, watches_, environment.client_sink) {}
+        purger_(context_, store_, network_, acceptor_, proposer_),
+        expiry_(context_, proposer_, presence_, environment.client_sink),
+        watches_(context_, network_, proposer_, presence_, expiry_),
+        notifier_(context_, store_, network_, proposer_, watches_, environment.client_sink),
+        clients_(context_, proposer_, watches_, expiry_, notifier_, environment.client_sink) {}
 
   Implementation& advance_time(TimePoint now) {
     const Duration gap = now - context_.now;
@@ -79,7 +80,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     anti_entropy_.handle_timeout();
     learner_.handle_timeout();
     watches_.handle_timeout();
-    restart_notifier_.handle_timeout();
+    expiry_.handle_timeout();
+    notifier_.handle_timeout();
     do {
       network_.deliver_local_messages();
       proposer_.handle_timeout();
@@ -94,8 +96,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     return std::min({purger_.get_next_deadline(), recovery_.get_next_deadline(),
                      anti_entropy_.get_next_deadline(), learner_.get_next_deadline(),
                      watches_.get_next_deadline(), proposer_.get_next_deadline(),
-                     network_.get_next_deadline(), restart_notifier_.get_next_deadline(),
-                     clients_.get_next_deadline()});
+                     network_.get_next_deadline(), expiry_.get_next_deadline(),
+                     notifier_.get_next_deadline(), clients_.get_next_deadline()});
   }
 
   void reload_config(ReplicaOptions options) {
@@ -174,7 +176,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
               if (request.phase() == proto::SWEEP)
                 return purger_.handle_sweep_request(sender, shard, request);
               acceptor_.handle_vote_request(sender, shard, request);
-              if (request.phase() == proto::ACCEPT) watches_.handle_accept(request.call_name());
+              if (request.phase() == proto::ACCEPT) handle_value(shard, request.call_name());
             });
       case MessageType::kVote:
         return dispatch_message<proto::Vote>(
@@ -207,15 +209,30 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
             sender, bytes, [&](Shard& shard, size_t, auto& chunk) {
               recovery_.handle_copy_chunk(sender, shard, chunk);
               anti_entropy_.handle_copy_chunk(shard, chunk);
-              for (const auto& entry : chunk.entries()) watches_.handle_accept(entry.call_name());
+              for (const auto& entry : chunk.entries()) handle_value(shard, entry.call_name());
             });
       case MessageType::kDelivery:
+        return dispatch_message<proto::Delivery>(sender, bytes,
+                                                 [&](Shard&, size_t, auto& delivery) {
+                                                   watches_.handle_delivery(delivery);
+                                                   notifier_.handle_delivery(delivery);
+                                                 });
+      case MessageType::kDeliveryQuery:
+        return dispatch_message<proto::Delivery>(sender, bytes, [&](Shard&, size_t, auto& query) {
+          notifier_.handle_delivery_query(sender, query);
+        });
+      case MessageType::kDeliveryAnswer:
         return dispatch_message<proto::Delivery>(
             sender, bytes,
-            [&](Shard&, size_t, auto& delivery) { watches_.handle_delivery(delivery); });
+            [&](Shard&, size_t, auto& delivery) { notifier_.handle_delivery(delivery); });
       default:
         ++context_.counters.malformed_message_count;
     }
+  }
+
+  void handle_value(Shard& shard, const std::string& call_name) {
+    watches_.handle_accept(call_name);
+    notifier_.handle_value(shard, call_name);
   }
 
   void handle_boot_change(NodeIndex node) override { recovery_.handle_boot_change(node); }
@@ -227,7 +244,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
 
   void handle_new_commit(Shard& shard, const std::string& call_name,
                          std::span<const uint64_t> served_incarnations) override {
-    restart_notifier_.handle_new_commit(shard, call_name);
+    notifier_.handle_new_commit(shard, call_name, served_incarnations);
     watches_.handle_new_commit(shard, call_name, served_incarnations);
   }
 
@@ -245,8 +262,9 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   Learner learner_;
   Proposer proposer_;
   Purger purger_;
+  MemberExpiry expiry_;
   WatchService watches_;
-  RestartNotifier restart_notifier_;
+  ChangeNotifier notifier_;
   ClientService clients_;
 };
 

@@ -66,6 +66,11 @@ struct Register {
   uint8_t remaining_resend_count = 0;
   bool is_resend_scheduled = false;
 
+  // Durable: some member has not confirmed a change in time.
+  bool is_delivery_overdue = false;
+  // In memory only: every member has confirmed this version.
+  uint64_t delivered_version = 0;
+
   bool has_members() const { return value != nullptr && value->members_size() > 0; }
   uint64_t get_committed_version() const { return commit ? commit->value->version() : 0; }
 };

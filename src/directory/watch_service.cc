@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "directory/call_record.h"
+#include "directory/fair_share.h"
 #include "membership/protocol.h"
 
 namespace listcast::directory {
@@ -22,8 +23,6 @@ constexpr double kMaxTimedPushBurst = 256;
 // A commit follows its accept within one round trip, and a resend within another. After that the
 // proposer is presumed dead.
 constexpr Duration kRepairDelay = 900ms;
-// A member expires when neither the directory nor any peer has heard it for this long: four polls.
-constexpr Duration kExpiryTimeout = 60s;
 // One token opens any number of sessions. This bounds their cost per commit.
 constexpr size_t kMaxWatcherCount = 256;
 
@@ -44,11 +43,12 @@ bool is_behind(const ClientSession& client, uint64_t version) {
 }  // namespace
 
 WatchService::WatchService(NodeContext& context, PeerNetwork& network, Proposer& proposer,
-                           Presence& presence)
+                           Presence& presence, MemberExpiry& expiry)
     : context_(context),
       network_(network),
       proposer_(proposer),
       presence_(presence),
+      expiry_(expiry),
       push_limiter_(kMaxTimedPushesPerSecond, kMaxTimedPushBurst) {}
 
 void WatchService::handle_poll(ClientSession& client, const membership::proto::Request& request) {
@@ -81,16 +81,14 @@ void WatchService::handle_poll(ClientSession& client, const membership::proto::R
     schedule_repair(client.call_name, call, now);
   }
   if (const proto::MemberSecret* member = find_member(*entry->value, client.incarnation)) {
-    presence_.record_poll(client.call_name, *entry->value, [&](uint32_t member_id) {
-      return member_id == member->member_id() ||
-             std::ranges::count(request.heard_members(), member_id) > 0;
-    });
-    expire_silent_members(call, client, *entry->value);
+    expiry_.handle_member_poll(client, member->member_id(), *entry->value, request);
   }
 }
 
 bool WatchService::add_watcher(Call& call, ClientSession& client, const Register* entry) {
-  if (call.watchers.size() >= kMaxWatcherCount) {
+  const size_t own_count =
+      std::ranges::count(call.watchers, client.identity_hash, &ClientSession::identity_hash);
+  if (!is_within_fair_share(own_count, call.watchers.size(), kMaxWatcherCount, 1)) {
     const bool is_member = entry != nullptr && entry->value != nullptr &&
                            find_member(*entry->value, client.incarnation) != nullptr;
     if (!is_member ||
@@ -112,11 +110,16 @@ void WatchService::remove_watcher(ClientSession& client) {
   if (call->second.watchers.empty()) calls_.erase(call);
 }
 
+std::span<ClientSession* const> WatchService::get_watchers(const std::string& call_name) const {
+  const auto call = calls_.find(call_name);
+  if (call == calls_.end()) return {};
+  return call->second.watchers;
+}
+
 std::vector<uint64_t> WatchService::list_watchers(const std::string& call_name) const {
   std::vector<uint64_t> incarnations;
-  if (const auto call = calls_.find(call_name); call != calls_.end()) {
-    for (const ClientSession* client : call->second.watchers)
-      incarnations.push_back(client->incarnation);
+  for (const ClientSession* client : get_watchers(call_name)) {
+    incarnations.push_back(client->incarnation);
   }
   return incarnations;
 }
@@ -130,7 +133,7 @@ void WatchService::handle_new_commit(Shard& shard, const std::string& call_name,
   for (ClientSession* client : call->second.watchers) {
     if (client->roster_version == 0) {
       observe_join(*client, *commit.value);
-      presence_.record_poll(call_name, *commit.value, [](uint32_t) { return false; });
+      presence_.add_members(call_name, *commit.value);
     }
     if (!is_behind(*client, version)) continue;
     client->push_count = 0;
@@ -187,7 +190,6 @@ TimePoint WatchService::get_next_deadline() const {
 void WatchService::send_watch_response(ClientSession& client,
                                        membership::proto::Response response) {
   response.set_ticket_key_id(context_.options.keys.ticket.front().id);
-  response.set_has_watch(true);
   response.set_lacks_majority(!network_.has_majority(*client.shard));
   response.set_unavailable_replicas(network_.get_unavailable_slots(*client.shard));
   if (context_.call_count >= context_.options.backoff_call_count) {
@@ -272,28 +274,6 @@ void WatchService::repair_commit(const std::string& call_name) {
     proposer_.submit_operation(shard, call_name, {.kind = Operation::Kind::kRewrite}, nullptr);
   }
   schedule_repair(call_name, call, context_.now + kRepairDelay / 2);
-}
-
-// Only a member that reached the directory throughout can testify that another one was silent. If
-// the directory is unreachable there is no such witness, and nobody expires.
-void WatchService::expire_silent_members(Call& call, const ClientSession& witness,
-                                         const proto::CallValue& value) {
-  if (context_.now < witness.connected_time + kExpiryTimeout ||
-      context_.now < call.next_expiry_time) {
-    return;
-  }
-  std::vector<uint32_t> silent_members =
-      presence_.list_silent_members(witness.call_name, kExpiryTimeout);
-  if (silent_members.empty()) return;
-  call.next_expiry_time = context_.now + membership::kPollInterval;
-  proposer_.submit_operation(*witness.shard, witness.call_name,
-                             {.kind = Operation::Kind::kExpire,
-                              .call_id = value.call_id(),
-                              .silent_members = std::move(silent_members),
-                              .silence = kExpiryTimeout},
-                             [this](const OperationResult& result) {
-                               if (result.is_change) ++context_.counters.expiry_count;
-                             });
 }
 
 }  // namespace listcast::directory

@@ -3,21 +3,23 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "directory/client_session.h"
+#include "directory/member_expiry.h"
 #include "directory/presence.h"
 #include "directory/proposer.h"
 
 namespace listcast::directory {
 
-// Pushes each commit to the call's watchers until they acknowledge it, and expires the members that
-// the watchers' polls show to be silent. The proposer pushes first, and the other replicas only if
-// it does not report success in time.
+// Pushes each commit to the call's watchers until they acknowledge it. The proposer pushes first,
+// and the other replicas only if it does not report success in time.
 class WatchService {
  public:
-  WatchService(NodeContext& context, PeerNetwork& network, Proposer& proposer, Presence& presence);
+  WatchService(NodeContext& context, PeerNetwork& network, Proposer& proposer, Presence& presence,
+               MemberExpiry& expiry);
 
   // Handles a POLL or an ACKNOWLEDGE of an authorized client.
   void handle_poll(ClientSession& client, const membership::proto::Request& request);
   void remove_watcher(ClientSession& client);
+  std::span<ClientSession* const> get_watchers(const std::string& call_name) const;
 
   // See Learner::Listener for both.
   std::vector<uint64_t> list_watchers(const std::string& call_name) const;
@@ -35,10 +37,9 @@ class WatchService {
     // The version whose delivery this replica has yet to report, or 0.
     uint64_t unreported_version = 0;
     bool is_repair_scheduled = false;
-    TimePoint next_expiry_time;
   };
 
-  // Returns false if the call has too many watchers.
+  // Returns false if the identity has too many watchers.
   bool add_watcher(Call& call, ClientSession& client, const Register* entry);
   void send_watch_response(ClientSession& client, membership::proto::Response response);
   void push_commit(ClientSession& client, const Commit& commit, bool is_poll_answer);
@@ -47,13 +48,12 @@ class WatchService {
   void report_delivery(const Shard& shard, const std::string& call_name, Call& call);
   void schedule_repair(const std::string& call_name, Call& call, TimePoint time);
   void repair_commit(const std::string& call_name);
-  void expire_silent_members(Call& call, const ClientSession& witness,
-                             const proto::CallValue& value);
 
   NodeContext& context_;
   PeerNetwork& network_;
   Proposer& proposer_;
   Presence& presence_;
+  MemberExpiry& expiry_;
   absl::flat_hash_map<std::string, Call> calls_;
   absl::flat_hash_map<uint64_t, ClientSession*> watchers_;
   // Early attempts come first, because late ones mostly go to clients that are unreachable.

@@ -1,96 +1,92 @@
 #include "membership/directory_client.h"
 
-#include "membership/incarnation.h"
+#include "membership/membership_session.h"
 
 namespace listcast::membership {
 
 DirectoryClient::DirectoryClient(std::shared_ptr<const cluster::ClusterConfig> cluster,
                                  DatagramSink& sink, Random& random)
-    : incarnation_(std::make_unique<Incarnation>(std::move(cluster), sink, random)) {}
+    : session_(std::make_unique<MembershipSession>(std::move(cluster), sink, random)) {}
 
 DirectoryClient::~DirectoryClient() = default;
 
 RequestId DirectoryClient::join(TimePoint now, JoinParameters parameters) {
-  return incarnation_->join(now, std::move(parameters));
+  return session_->join(now, std::move(parameters));
 }
 
 RequestId DirectoryClient::leave(TimePoint now) {
-  return incarnation_->leave(now);
+  return session_->leave(now);
 }
 
 RequestId DirectoryClient::set_source_filter(TimePoint now, const SourceFilter& filter) {
-  return incarnation_->set_source_filter(now, filter);
+  return session_->set_source_filter(now, filter);
 }
 
 RequestId DirectoryClient::read_membership(TimePoint now) {
-  return incarnation_->read_membership(now);
+  return session_->read_membership(now);
 }
 
 RequestId DirectoryClient::repeat_join(TimePoint now) {
-  return incarnation_->repeat_join(now);
+  return session_->repeat_join(now);
 }
 
 RequestId DirectoryClient::refresh_token(TimePoint now, const std::string& token) {
-  return incarnation_->refresh_token(now, token);
+  return session_->refresh_token(now, token);
 }
 
 void DirectoryClient::set_locators(TimePoint now, const Locators& locators) {
-  incarnation_->set_locators(now, locators);
+  session_->set_locators(now, locators);
 }
 
 void DirectoryClient::expedite_locator_update(TimePoint now) {
-  TimePoint& refresh_time = incarnation_->locator_refresh_time_;
+  TimePoint& refresh_time = session_->locator_refresh_time_;
   if (refresh_time != kNever) refresh_time = std::min(refresh_time, now);
 }
 
 void DirectoryClient::set_heard_member_source(HeardMemberSource source) {
-  incarnation_->heard_member_source_ = std::move(source);
+  session_->heard_member_source_ = std::move(source);
 }
 
 void DirectoryClient::handle_address_change(TimePoint now) {
-  incarnation_->handle_address_change(now);
+  session_->handle_address_change(now);
 }
 
 void DirectoryClient::send_keepalive(TimePoint now) {
-  incarnation_->connections_.send_keepalive(now);
-}
-
-void DirectoryClient::set_call_has_senders(TimePoint now, bool has_senders) {
-  incarnation_->connections_.set_may_back_off(now, !has_senders);
+  session_->connections_.send_keepalive(now);
 }
 
 void DirectoryClient::set_cluster(TimePoint now,
                                   std::shared_ptr<const cluster::ClusterConfig> cluster) {
-  incarnation_->connections_.set_cluster(now, std::move(cluster));
+  session_->connections_.set_cluster(now, std::move(cluster));
 }
 
 ByteView DirectoryClient::get_signed_roster() const {
-  return incarnation_->signed_roster_;
+  return session_->signed_roster_;
 }
 
 bool DirectoryClient::accept_signed_roster(TimePoint now, ByteView signed_roster) {
-  return incarnation_->accept_signed_roster(now, signed_roster);
+  return session_->accept_signed_roster(now, signed_roster);
 }
 
 void DirectoryClient::accept_removal_proof(TimePoint now, ByteView proof) {
-  incarnation_->accept_removal_proof(now, proof);
+  session_->accept_removal_proof(now, proof);
 }
 
 void DirectoryClient::handle_datagram(TimePoint now, const SocketAddress& source,
                                       MutableBytes datagram) {
-  incarnation_->handle_datagram(now, source, datagram);
+  session_->handle_datagram(now, source, datagram);
 }
 
 void DirectoryClient::handle_timeout(TimePoint now) {
-  incarnation_->handle_timeout(now);
+  session_->handle_timeout(now);
 }
 
 TimePoint DirectoryClient::get_next_deadline() const {
-  return incarnation_->get_next_deadline();
+  return session_->get_next_deadline();
 }
 
 std::optional<DirectoryEvent> DirectoryClient::poll_event() {
-  std::deque<DirectoryEvent>& events = incarnation_->events_;
+  std::deque<DirectoryEvent>& events = session_->events_;
   if (events.empty()) return std::nullopt;
   std::optional<DirectoryEvent> event = std::move(events.front());
   events.pop_front();
@@ -98,23 +94,23 @@ std::optional<DirectoryEvent> DirectoryClient::poll_event() {
 }
 
 bool DirectoryClient::is_member() const {
-  return incarnation_->state_ == Incarnation::State::kMember;
+  return session_->state_ == MembershipSession::State::kMember;
 }
 
 const Roster& DirectoryClient::get_roster() const {
-  return incarnation_->roster_;
+  return session_->roster_;
 }
 
 MemberId DirectoryClient::get_member_id() const {
-  return incarnation_->member_id_;
+  return session_->member_id_;
 }
 
 const auth::Ticket& DirectoryClient::get_ticket() const {
-  return incarnation_->ticket_;
+  return session_->ticket_;
 }
 
 uint64_t DirectoryClient::get_sent_request_count() const {
-  return incarnation_->connections_.get_sent_request_count();
+  return session_->connections_.get_sent_request_count();
 }
 
 }  // namespace listcast::membership

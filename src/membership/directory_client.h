@@ -41,12 +41,14 @@ struct JoinParameters {
   Key public_key{};
   Locators locators;
   SourceFilter filter;
+  // Equal for all clients whose `now` values are comparable. See io::read_clock_id.
+  uint64_t clock_id = 0;
 };
 
 // Returns the members from which anything, media or control, has arrived after `start_time`.
 using HeardMemberSource = std::function<std::vector<MemberId>(TimePoint start_time)>;
 
-class Incarnation;
+class MembershipSession;
 
 // One member incarnation's connection to the directory: it joins once, watches the roster until it
 // leaves or is removed, and is then finished. A rejoin uses a new object. Sans-I/O and
@@ -88,8 +90,8 @@ class DirectoryClient {
   void handle_address_change(TimePoint now);
   // Sends one unanswered datagram, which causes AddressChanged after a NAT rebinding.
   void send_keepalive(TimePoint now);
-  // Without senders, the client of a large directory retries silent replicas less often.
-  void set_call_has_senders(TimePoint now, bool has_senders);
+  // Has no effect.
+  void set_call_has_senders(TimePoint /*now*/, bool /*has_senders*/) {}
   // Replaces node addresses and directory keys.
   void set_cluster(TimePoint now, std::shared_ptr<const cluster::ClusterConfig> cluster);
 
@@ -119,7 +121,7 @@ class DirectoryClient {
   uint64_t get_sent_request_count() const;
 
  private:
-  std::unique_ptr<Incarnation> incarnation_;
+  std::unique_ptr<MembershipSession> session_;
 };
 
 inline constexpr size_t kMaxSignedRosterSize = 25'000;

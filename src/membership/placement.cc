@@ -46,14 +46,19 @@ std::vector<size_t> get_shard_nodes(const cluster::ClusterConfig& cluster, uint3
   return selected;
 }
 
-std::vector<size_t> get_call_nodes(const cluster::ClusterConfig& cluster,
-                                   std::string_view call_name) {
-  std::vector<size_t> selected = get_shard_nodes(cluster, get_shard_index(cluster, call_name));
+void sort_by_preference(const cluster::ClusterConfig& cluster, std::string_view call_name,
+                        std::vector<size_t>& nodes) {
   const uint64_t call_hash = topology::hash_call_name(call_name);
-  std::ranges::sort(selected, {}, [&](size_t index) {
+  std::ranges::sort(nodes, {}, [&](size_t index) {
     return compute_weight(call_hash, cluster.directories[index].name);
   });
-  return selected;
+}
+
+std::vector<size_t> get_call_nodes(const cluster::ClusterConfig& cluster,
+                                   std::string_view call_name) {
+  std::vector<size_t> nodes = get_shard_nodes(cluster, get_shard_index(cluster, call_name));
+  sort_by_preference(cluster, call_name, nodes);
+  return nodes;
 }
 
 }  // namespace listcast::membership

@@ -17,6 +17,12 @@ inline constexpr Duration kMaxPollGap = 40s;
 // that watch and does not poll again.
 inline constexpr Duration kEarlyWatchLifetime = 2s;
 
+// A replica closes a session that is silent for this long. Reconnecting takes two round trips.
+inline constexpr Duration kSilenceTimeout = 3min;
+// How often a client retries a silent replica, and a replica a member that lacks a change. With the
+// reset, the handshake and the poll, the member has the change within 2 s of being reachable.
+inline constexpr Duration kRetryInterval = 600ms;
+
 // How long the directory remembers that an incarnation has left, or was refused. That outlasts
 // every copy of its join: a replica holds a request for at most 5 s and refuses joins after a pause
 // of its own, and a datagram is assumed to live for less than 10 s.
@@ -33,8 +39,8 @@ constexpr size_t get_quorum_size(size_t replica_count) {
 // The options of both ends' endpoints. The credential is the one-byte id of the directory key.
 link::EndpointOptions make_endpoint_options();
 
-// A restarted replica has lost its sessions. It sends this datagram, outside any session, to ask a
-// member to reconnect. Only the member and the directory can compute it.
+// A replica sends this datagram, outside any session, to ask a member to reconnect. Only the member
+// and the directory can compute it.
 Bytes make_reconnect_datagram(uint64_t incarnation);
 
 }  // namespace listcast::membership

@@ -12,12 +12,9 @@ namespace {
 // A handshake takes one round trip, up to 340 ms between sites plus the home link. After this time
 // requests go to the next rank, and another replica is tried.
 constexpr Duration kConnectTimeout = 450ms;
-// A client without a majority applies changes within 2 s of regaining one: one retry interval and
-// up to four round trips (reset, handshake, poll, and a restarted replica's read of the call).
-constexpr Duration kMinRetryInterval = 600ms;
-// In a large directory those retries are a heavy load. There, in a call without senders, the
-// interval is this fraction of the time since the client last needed an answer. Senders never back
-// off, because pushes alone miss the 2 s after a long partition or a restart of the replicas.
+// In a large directory, retries every kRetryInterval are a heavy load. There the interval is this
+// fraction of the time since the client last needed an answer, and the replicas ask the members
+// that lack a change to reconnect.
 constexpr int kBackoffDivisor = 4;
 // How long a handshake keeps retrying in the background once a majority is healthy without it.
 constexpr Duration kSurplusGracePeriod = 1s;
@@ -163,8 +160,8 @@ void ReplicaConnections::send_keepalive(TimePoint now) {
   if (preferred != connections_.end()) preferred->session->send_keepalive(now);
 }
 
-void ReplicaConnections::set_may_back_off(TimePoint now, bool may_back_off) {
-  if (std::exchange(may_back_off_, may_back_off) == may_back_off) return;
+void ReplicaConnections::set_is_address_saved(TimePoint now, bool is_saved) {
+  if (std::exchange(is_address_saved_, is_saved) == is_saved) return;
   for (Connection& connection : connections_) {
     if (has_backed_off(now, connection)) connection.deadline = now;
   }
@@ -235,7 +232,7 @@ void ReplicaConnections::handle_record(TimePoint now, link::Session& session, ui
   // A replica that refuses the watch does not count towards the majority.
   if (confirms_watch || !is_watching_) {
     connection.unanswered_poll_count = 0;
-    connection.has_watch |= is_watching_ || response.has_watch();
+    connection.has_watch |= confirms_watch;
     connection.deadline = is_watching_ ? draw_poll_time(now) : kNever;
     if (std::exchange(connection.state, State::kHealthy) != State::kHealthy) {
       review_time_ = now;
@@ -344,8 +341,8 @@ void ReplicaConnections::handle_silence(TimePoint now, size_t rank) {
 }
 
 Duration ReplicaConnections::get_retry_interval(TimePoint now) const {
-  if (!may_back_off_) return kMinRetryInterval;
-  return std::max(kMinRetryInterval,
+  if (!is_address_saved_) return kRetryInterval;
+  return std::max(kRetryInterval,
                   std::min((now - backoff_start_) / kBackoffDivisor, max_retry_interval_));
 }
 

@@ -56,8 +56,9 @@ class ReplicaConnections final : private link::EndpointHandler {
   void poll_all(TimePoint now);
   // Sends a link keepalive to the healthy replica of the lowest rank.
   void send_keepalive(TimePoint now);
-  void set_may_back_off(TimePoint now, bool may_back_off);
-  // The replica at `source` says that it has restarted.
+  // The client backs off only while the replicas know where to ask it to reconnect.
+  void set_is_address_saved(TimePoint now, bool is_saved);
+  // The replica at `source` has no session with this client, and asks for one.
   void handle_reconnect_request(TimePoint now, const SocketAddress& source);
 
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
@@ -112,7 +113,7 @@ class ReplicaConnections final : private link::EndpointHandler {
   std::vector<Connection> connections_;
   bool is_watching_ = false;
   bool has_requests_ = false;
-  bool may_back_off_ = true;
+  bool is_address_saved_ = true;
   // When the set of open connections is next reviewed.
   TimePoint review_time_ = kNever;
   // When the client last began a request or had to register a watch.

@@ -27,11 +27,13 @@ std::string format_call_name(uint32_t call) {
 }
 
 ClientProcess::ClientProcess(World& world, Network& network, const Plan& plan, uint32_t participant,
-                             client::ClientOptions options)
+                             client::ClientOptions options,
+                             std::function<std::string()> create_token)
     : Process(world, network, lab::format_identity(participant), plan.clients[participant].site),
       plan_(plan),
       participant_(participant),
       options_(std::move(options)),
+      create_token_(std::move(create_token)),
       socket_(*this, 0),
       nat_(world.draw_chance(0.7) ? lab::NatFiltering::kAddressAndPortDependent
                                   : lab::NatFiltering::kEndpointIndependent,
@@ -109,6 +111,9 @@ void ClientProcess::join_call() {
         history::Incarnation{incarnation_, participant_, plan_.clients[participant_].call});
     if (is_muted_) get_world().get_history().add_event(history::Mute{get_time_ns(), incarnation_});
   }
+  // A kick has revoked the earlier tokens.
+  if (core_->get_state() == MembershipState::kIdle)
+    core_->refresh_token(read_clock(), create_token_());
   record_request(core_->join(read_clock()), RequestKind::kJoin);
 }
 

@@ -21,7 +21,7 @@ std::string format_call_name(uint32_t call);
 class ClientProcess final : public Process, private Listener {
  public:
   ClientProcess(World& world, Network& network, const Plan& plan, uint32_t participant,
-                client::ClientOptions options);
+                client::ClientOptions options, std::function<std::string()> create_token);
 
   uint32_t get_participant() const { return participant_; }
   RelaySelection get_relays() const { return core_ ? core_->get_relays() : RelaySelection(); }
@@ -70,6 +70,7 @@ class ClientProcess final : public Process, private Listener {
   const Plan& plan_;
   uint32_t participant_;
   client::ClientOptions options_;
+  std::function<std::string()> create_token_;
   Socket socket_;
   lab::Nat nat_;
   uint16_t public_port_ = 1024;

@@ -77,6 +77,8 @@ Cluster::Cluster(World& shared_world, const Plan& plan, DiskDefect defect)
         history::Node{node.name, history::NodeRole::kDirectory, replicas.size()});
     directory::ReplicaOptions options{config, generated.keys, node.name};
     options.purge_interval = kPurgeInterval;
+    // Half of the runs let clients back off, as a large directory does.
+    if (plan.clients.size() % 2 == 0) options.backoff_call_count = 0;
     replicas.emplace_back(world, network, node, topology->find_site(node.site).value_or(0),
                           std::move(options), defect);
     schedule_start(replicas.back(), World::kStartTime, World::kStartTime + 200ms);
@@ -91,13 +93,17 @@ Cluster::Cluster(World& shared_world, const Plan& plan, DiskDefect defect)
                       client.call, site, client.home_link_class,
                       client.sends_audio ? ", audio" : "", client.sends_video ? ", video" : "",
                       client.knows_site ? "" : ", not told its site");
-    const auth::TokenClaims claims{.call = format_call_name(client.call),
-                                   .identity = lab::format_identity(participant),
-                                   .expiry = kWallClockOrigin + 48h};
+    const auto create_token = [this, participant, call = client.call,
+                               key = generated.keys.token.front()] {
+      return auth::create_token(key, {.call = format_call_name(call),
+                                      .identity = lab::format_identity(participant),
+                                      .expiry = kWallClockOrigin + world.get_time() + 48h});
+    };
     clients.emplace_back(
         world, network, plan, participant,
-        client::ClientOptions{topology, auth::create_token(generated.keys.token.front(), claims),
-                              client.knows_site ? std::optional(site) : std::nullopt});
+        client::ClientOptions{topology, create_token(),
+                              client.knows_site ? std::optional(site) : std::nullopt},
+        create_token);
     network.add_home_links(clients.back().get_host(), client.home_link_class);
     schedule_start(clients.back(), kFirstJoinTime, kLastJoinTime);
   }

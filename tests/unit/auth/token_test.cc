@@ -35,13 +35,14 @@ std::string get_error(std::string_view token) {
 }
 
 TEST(TokenTest, ClaimsSurviveARoundTripWithAnyConfiguredKey) {
-  const TokenClaims claims{"call", "ann", {false, true, false}, kNow + 1min};
+  const TokenClaims claims{"call", "ann", {false, true, false}, kNow + 1min, kNow - 123ms};
   const std::string token = create_token(kKey, claims);
   for (const TokenResult& result :
        {verify_token({{"2", "other"}, kKey}, token, kNow), parse_token(token)}) {
     const TokenClaims actual = result.claims.value_or(TokenClaims{});
-    EXPECT_EQ(std::tie(actual.call, actual.identity, actual.grants, actual.expiry),
-              std::tie(claims.call, claims.identity, claims.grants, claims.expiry));
+    EXPECT_EQ(
+        std::tie(actual.call, actual.identity, actual.grants, actual.expiry, actual.issue_time),
+        std::tie(claims.call, claims.identity, claims.grants, claims.expiry, claims.issue_time));
   }
   EXPECT_TRUE(verify_token({kKey}, token, kNow + 1min).is_expired);
   EXPECT_FALSE(verify_token({{"1", "other"}}, token, kNow + 1min).is_expired);
@@ -69,6 +70,18 @@ TEST(TokenTest, EachDefectIsNamed) {
   EXPECT_THAT(get_error(sign_json("[1]")), HasSubstr("malformed"));
   EXPECT_THAT(get_error(sign_json("{}", R"({"alg":"none"})")), HasSubstr("HS256"));
   EXPECT_THAT(get_error(std::string(kMaxTokenSize + 1, 'a')), HasSubstr("limit is 4096"));
+}
+
+TEST(TokenTest, OtherAudienceAndCriticalExtensionAreRefused) {
+  const std::string claims = R"({"call":"c","sub":"a","exp":2e9)";
+  for (const char* audience : {R"("listcast")", R"(["billing","listcast"])"}) {
+    EXPECT_EQ(get_error(sign_json(claims + R"(,"aud":)" + audience + "}")), "");
+  }
+  for (const char* audience : {R"("billing")", R"(["billing"])", "[]", R"({"a":"listcast"})"}) {
+    EXPECT_THAT(get_error(sign_json(claims + R"(,"aud":)" + audience + "}")), HasSubstr("'aud'"));
+  }
+  EXPECT_THAT(get_error(sign_json(claims + "}", R"({"alg":"HS256","crit":["x"],"x":1})")),
+              HasSubstr("'crit'"));
 }
 
 TEST(TokenTest, NoAlteredOrTruncatedTokenVerifies) {

@@ -74,9 +74,58 @@ TEST_F(CleanupTest, NobodyExpiresBecauseTheDirectoryWasUnreachable) {
 TEST_F(CleanupTest, AbandonedCallEndsAfterItsTicketsExpired) {
   start_cluster(1);
   join("alice").port->is_stopped = true;
+  run_for(23h);
+  EXPECT_EQ(get_status(0).call_count, 1);
+  run_for(2h);
+  EXPECT_EQ(get_status(0).record_count, 0);
+}
+
+TEST_F(CleanupTest, AbandonedCallEndsEarlyWhileAnotherReachesTheDirectory) {
+  start_cluster(5);
+  join("alice").port->is_stopped = true;
+  join("bob", "other");
+  run_for(14min);
+  EXPECT_EQ(get_status(0).call_count, 2);
+  run_for(3min);
+  EXPECT_EQ(get_status(0).call_count, 1);
+  EXPECT_THAT(read_identities(0, "other"), ElementsAre("bob"));
+}
+
+TEST_F(CleanupTest, JoinsReplaceCrashedMembersOfAFullCall) {
+  for (const Duration delay : {1ms, 50ms}) {
+    network.delay = delay;
+    if (nodes.empty()) start_cluster();
+    const std::string call_name = std::to_string(delay.count());
+    for (size_t index = 0; index < kMaxCallSize; ++index) join(std::to_string(index), call_name);
+    for (TestClient& client : clients) client.port->is_stopped = true;
+    run_for(61s);
+    join("alice", call_name);
+    join("bob", call_name);
+    run_for(100s);
+    EXPECT_THAT(read_identities(0, call_name), ElementsAre("alice", "bob"));
+  }
+}
+
+TEST_F(CleanupTest, JoinRightAfterAnOutageReplacesNoLiveMember) {
+  backoff_call_count = 0;
+  start_cluster();
+  for (size_t index = 0; index < kMaxCallSize; ++index) join(std::to_string(index));
+  for (const TestNode& node : nodes) isolate_host(node.client_port);
+  run_for(20min);
+  heal_network();
+  TestClient& visitor = start_join(make_token("visitor"));
+  EXPECT_EQ(wait_for_result(visitor, visitor.join_id).reason, RefusalReason::kCallFull);
+  run_for(2min);
+  EXPECT_EQ(read_identities(0).size(), kMaxCallSize);
+}
+
+TEST_F(CleanupTest, RevocationIsPurgedAndTicketIsRenewedWithinADay) {
+  start_cluster(1);
+  join("alice");
+  run_admin_request(0, {AdminRequest::Action::kKick, "call", "alice"});
   TestClient& bob = join("bob", "other");
   run_for(23h);
-  EXPECT_EQ(get_status(0).call_count, 2);
+  EXPECT_EQ(get_status(0).record_count, 2);
   run_for(2h);
   EXPECT_EQ(get_status(0).record_count, 1);
   EXPECT_TRUE(bob.core->is_member());

@@ -352,12 +352,11 @@ TEST_P(PartitionTest, PartitionedMemberCatchesUpWithinTwoSeconds) {
   }
 }
 
-TEST_P(PartitionTest, SenderCatchesUpWithinTwoSecondsWithoutPushes) {
+TEST_P(PartitionTest, MemberCatchesUpWithinTwoSecondsWithoutPushes) {
   backoff_call_count = GetParam();
   network.delay = 170ms;
   start_cluster();
   TestClient& alice = join("alice");
-  alice.core->set_call_has_senders(network.now, true);
   for (const Duration outage : {50s, 70s, 200s, 310s}) {
     isolate_host(alice.port);
     TestClient& bob = join("bob");
@@ -372,6 +371,37 @@ TEST_P(PartitionTest, SenderCatchesUpWithinTwoSecondsWithoutPushes) {
     EXPECT_TRUE(wait_until([&] { return alice.core->get_roster() == bob.core->get_roster(); }, 2s));
     run_for(20s);
   }
+}
+
+TEST_P(PartitionTest, MemberLearnsOfAChangeLongAfterItsSessionsEnded) {
+  backoff_call_count = GetParam();
+  network.delay = 170ms;
+  start_cluster(5);
+  TestClient& alice = join("alice");
+  for (const bool is_kicked : {false, false, true}) {
+    isolate_host(alice.port);
+    run_for(250s);
+    TestClient& bob = join("bob");
+    bob.core->set_heard_member_source(
+        [&](TimePoint) { return std::vector{alice.core->get_member_id()}; });
+    if (is_kicked) run_admin_request(0, {AdminRequest::Action::kKick, "call", "alice"});
+    run_for(20s);
+    heal_network();
+    EXPECT_TRUE(wait_until([&] { return alice.core->get_roster() == bob.core->get_roster(); }, 2s));
+    EXPECT_EQ(alice.removal.has_value(), is_kicked);
+  }
+}
+
+TEST_F(FaultTest, UnwatchedReplicasStopNotifyingMembersThatHaveTheChange) {
+  start_cluster(5);
+  join("alice");
+  join("bob");
+  const size_t unwatched = get_node(4);
+  run_admin_request(unwatched, {AdminRequest::Action::kKick, "call", "bob"});
+  run_for(3s);
+  const size_t datagram_count = nodes[unwatched].client_port->datagram_count;
+  run_for(1min);
+  EXPECT_EQ(nodes[unwatched].client_port->datagram_count, datagram_count);
 }
 
 TEST_P(PartitionTest, RequestAfterAPartitionDoesNotWaitForTheNextPoll) {

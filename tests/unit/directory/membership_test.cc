@@ -132,10 +132,12 @@ TEST_F(MembershipTest, LargestCallFitsOneRecord) {
   for (size_t index = 0; index < filter.kMaxIdentityCount; ++index) {
     filter.identities.emplace_back(filter.kMaxTotalSize / filter.kMaxIdentityCount, 'f');
   }
-  // Fills the list of departures, and then the call.
+  // Fills the lists of departures and revocations, and then the call.
   network.delay = 1ms;
-  for (int index = 0; index < 175; ++index) join("transient", call_name).port->is_stopped = true;
-  leave(join("transient", call_name));
+  for (int index = 0; index < 115; ++index) {
+    join(std::to_string(index), call_name);
+    run_admin_request(0, {Action::kKick, call_name, std::to_string(index)});
+  }
   for (size_t index = 0; index < kMaxCallSize; ++index) {
     TestClient& client = join(std::string(auth::kMaxNameSize, 'a' + index), call_name);
     EXPECT_EQ(wait_for_result(client, client.core->set_source_filter(network.now, filter)).outcome,

@@ -149,18 +149,21 @@ WallTime DirectoryTest::get_wall_time() const {
 
 std::string DirectoryTest::make_token(const std::string& identity, const std::string& call_name,
                                       Duration lifetime, auth::Grants grants) const {
-  return auth::create_token(keys.token.front(),
-                            {call_name, identity, grants, get_wall_time() + lifetime});
+  return auth::create_token(keys.token.front(), {call_name, identity, grants,
+                                                 get_wall_time() + lifetime, get_wall_time()});
 }
 
-TestClient& DirectoryTest::start_join(const std::string& token) {
+TestClient& DirectoryTest::start_join(const std::string& token, uint64_t clock_id) {
   TestClient& client = clients.emplace_back();
   client.port = &network.bind(clients.size());
   client.core = std::make_unique<membership::DirectoryClient>(config, *client.port, random);
   network.connect(*client.port, *client.core);
-  client.join_id = client.core->join(
-      network.now,
-      {token, random.generate_key(), {.version = 1, .relays = {RelayId{1}, RelayId{2}}}});
+  client.join_id =
+      client.core->join(network.now, {token,
+                                      random.generate_key(),
+                                      {.version = 1, .relays = {RelayId{1}, RelayId{2}}},
+                                      {},
+                                      clock_id});
   return client;
 }
 

@@ -1,9 +1,10 @@
-#include "membership/incarnation.h"
+#include "membership/membership_session.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
+#include "crypto/keys.h"
 #include "membership/protocol.h"
 #include "membership/roster_codec.h"
 #include "membership/signed_roster.h"
@@ -35,6 +36,14 @@ proto::Request make_request(proto::Request::Kind kind) {
   return request;
 }
 
+// The directory cannot link one host's calls by the result.
+uint64_t derive_call_clock_id(uint64_t clock_id, std::string_view call_name) {
+  Key secret{};
+  ByteWriter(secret).write(clock_id);
+  const Key hash = crypto::derive_key(secret, "listcast clock 1", as_bytes(call_name));
+  return ByteReader(hash).read<uint64_t>();
+}
+
 std::string describe_filter_limits() {
   return fmt::format("a source filter holds at most {} valid identities of {} bytes in total",
                      SourceFilter::kMaxIdentityCount, SourceFilter::kMaxTotalSize);
@@ -42,13 +51,13 @@ std::string describe_filter_limits() {
 
 }  // namespace
 
-Incarnation::Incarnation(std::shared_ptr<const cluster::ClusterConfig> cluster, DatagramSink& sink,
-                         Random& random)
+MembershipSession::MembershipSession(std::shared_ptr<const cluster::ClusterConfig> cluster,
+                                     DatagramSink& sink, Random& random)
     : random_(random),
       connections_(std::move(cluster), *this, sink, random),
       tracker_(connections_, *this, random) {}
 
-RequestId Incarnation::join(TimePoint now, JoinParameters parameters) {
+RequestId MembershipSession::join(TimePoint now, JoinParameters parameters) {
   if (state_ != State::kIdle) {
     return refuse_request(Operation::kJoin, RefusalReason::kInvalidRequest,
                           "join was already called");
@@ -64,6 +73,7 @@ RequestId Incarnation::join(TimePoint now, JoinParameters parameters) {
   state_ = State::kJoining;
   join_time_ = now;
   claims_ = std::move(*token.claims);
+  clock_id_ = derive_call_clock_id(parameters.clock_id, claims_.call);
   token_ = std::move(parameters.token);
   locators_ = parameters.locators;
   secret_id_ = random_() | 1;
@@ -73,13 +83,14 @@ RequestId Incarnation::join(TimePoint now, JoinParameters parameters) {
   proto::Request request = make_request(proto::Request::JOIN);
   request.set_token(token_);
   request.set_join_time_us(to_microseconds(now.time_since_epoch()));
+  request.set_clock_id(clock_id_);
   request.set_public_key(parameters.public_key.data(), parameters.public_key.size());
   encode_locators(locators_, *request.mutable_locators());
   encode_filter(parameters.filter, *request.mutable_filter());
   return join_id_ = add_request(now, std::move(request), Operation::kJoin);
 }
 
-RequestId Incarnation::leave(TimePoint now) {
+RequestId MembershipSession::leave(TimePoint now) {
   if (state_ == State::kIdle || state_ == State::kFinished) {
     events_.emplace_back(RequestResult{.request_id = ++last_request_id_,
                                        .operation = Operation::kLeave,
@@ -93,12 +104,13 @@ RequestId Incarnation::leave(TimePoint now) {
     request.set_cancels_join(true);
     request.set_token(token_);
     request.set_join_time_us(to_microseconds(join_time_.time_since_epoch()));
+    request.set_clock_id(clock_id_);
     request.set_has_open_attempt(requests_.contains(join_id_));
   }
   return add_request(now, std::move(request), Operation::kLeave);
 }
 
-void Incarnation::cancel_join(TimePoint now) {
+void MembershipSession::cancel_join(TimePoint now) {
   state_ = State::kCancelling;
   if (!tracker_.has_open_attempt(join_id_)) {
     requests_.erase(join_id_);
@@ -111,7 +123,7 @@ void Incarnation::cancel_join(TimePoint now) {
   tracker_.remove_request(now, join_id_);
 }
 
-RequestId Incarnation::set_source_filter(TimePoint now, const SourceFilter& filter) {
+RequestId MembershipSession::set_source_filter(TimePoint now, const SourceFilter& filter) {
   if (!filter.is_valid()) {
     return refuse_request(Operation::kSetSourceFilter, RefusalReason::kInvalidRequest,
                           describe_filter_limits());
@@ -122,7 +134,7 @@ RequestId Incarnation::set_source_filter(TimePoint now, const SourceFilter& filt
   return add_member_request(now, std::move(request), Operation::kSetSourceFilter);
 }
 
-RequestId Incarnation::refresh_token(TimePoint now, const std::string& token) {
+RequestId MembershipSession::refresh_token(TimePoint now, const std::string& token) {
   const auth::TokenResult parsed = auth::parse_token(token);
   if (!parsed.claims) {
     return refuse_request(Operation::kRefreshToken, RefusalReason::kInvalidToken, parsed.error);
@@ -138,16 +150,16 @@ RequestId Incarnation::refresh_token(TimePoint now, const std::string& token) {
   return add_member_request(now, std::move(request), Operation::kRefreshToken);
 }
 
-RequestId Incarnation::read_membership(TimePoint now) {
+RequestId MembershipSession::read_membership(TimePoint now) {
   return add_member_request(now, make_request(proto::Request::READ), Operation::kReadMembership);
 }
 
-RequestId Incarnation::repeat_join(TimePoint now) {
+RequestId MembershipSession::repeat_join(TimePoint now) {
   return add_member_request(now, make_request(proto::Request::RENEW), Operation::kRepeatJoin);
 }
 
-RequestId Incarnation::add_member_request(TimePoint now, proto::Request request,
-                                          Operation operation) {
+RequestId MembershipSession::add_member_request(TimePoint now, proto::Request request,
+                                                Operation operation) {
   if (!is_active()) {
     return refuse_request(operation, RefusalReason::kNotMember, "not a member of the call");
   }
@@ -158,22 +170,23 @@ RequestId Incarnation::add_member_request(TimePoint now, proto::Request request,
   return add_request(now, std::move(request), operation);
 }
 
-void Incarnation::set_locators(TimePoint now, const Locators& locators) {
+void MembershipSession::set_locators(TimePoint now, const Locators& locators) {
   if (!is_active() || locators.version <= locators_.version) return;
   locators_ = locators;
   if (locator_refresh_time_ != kNever) return;
   locator_refresh_time_ = now + random_.draw_duration(kMinLocatorDelay, kMaxLocatorDelay);
 }
 
-void Incarnation::handle_address_change(TimePoint now) {
+void MembershipSession::handle_address_change(TimePoint now) {
   if (state_ != State::kMember) return;
   connections_.poll_all(now);
-  // The update also stores the address to which a restarted replica sends its reconnect request.
+  connections_.set_is_address_saved(now, false);
+  // The update also stores the address to which a replica sends its reconnect request.
   locator_refresh_time_ = std::min(locator_refresh_time_,
                                    now + random_.draw_duration(kMinAddressDelay, kMaxAddressDelay));
 }
 
-bool Incarnation::accept_signed_roster(TimePoint now, ByteView signed_roster) {
+bool MembershipSession::accept_signed_roster(TimePoint now, ByteView signed_roster) {
   if (state_ != State::kMember || signed_roster.size() > kMaxSignedRosterSize) return false;
   std::optional<Roster> roster = parse_newer_roster(signed_roster);
   if (!roster || !has_valid_signature(connections_.get_cluster().directory_keys, signed_roster)) {
@@ -183,7 +196,7 @@ bool Incarnation::accept_signed_roster(TimePoint now, ByteView signed_roster) {
   return true;
 }
 
-void Incarnation::accept_removal_proof(TimePoint now, ByteView proof) {
+void MembershipSession::accept_removal_proof(TimePoint now, ByteView proof) {
   if (state_ != State::kMember || is_leaving_) return;
   const std::optional<Roster> summary =
       verify_removal_proof(connections_.get_cluster().directory_keys, proof);
@@ -197,8 +210,8 @@ void Incarnation::accept_removal_proof(TimePoint now, ByteView proof) {
                  summary->version);
 }
 
-void Incarnation::handle_datagram(TimePoint now, const SocketAddress& source,
-                                  MutableBytes datagram) {
+void MembershipSession::handle_datagram(TimePoint now, const SocketAddress& source,
+                                        MutableBytes datagram) {
   if (is_active() && std::ranges::equal(datagram, reconnect_datagram_)) {
     connections_.handle_reconnect_request(now, source);
   } else {
@@ -206,7 +219,7 @@ void Incarnation::handle_datagram(TimePoint now, const SocketAddress& source,
   }
 }
 
-void Incarnation::handle_timeout(TimePoint now) {
+void MembershipSession::handle_timeout(TimePoint now) {
   if (locator_refresh_time_ <= now) {
     locator_refresh_time_ = kNever;
     proto::Request request = make_request(proto::Request::SET_LOCATORS);
@@ -225,20 +238,20 @@ void Incarnation::handle_timeout(TimePoint now) {
   connections_.handle_timeout(now);
 }
 
-TimePoint Incarnation::get_next_deadline() const {
+TimePoint MembershipSession::get_next_deadline() const {
   return std::min({locator_refresh_time_, renewal_time_, unreachable_report_time_,
                    tracker_.get_next_deadline(), connections_.get_next_deadline()});
 }
 
-RequestId Incarnation::refuse_request(Operation operation, RefusalReason reason,
-                                      std::string message) {
+RequestId MembershipSession::refuse_request(Operation operation, RefusalReason reason,
+                                            std::string message) {
   events_.emplace_back(
       RequestResult{++last_request_id_, operation, Outcome::kRefused, reason, std::move(message)});
   return last_request_id_;
 }
 
-RequestId Incarnation::add_request(TimePoint now, proto::Request request,
-                                   std::optional<Operation> operation) {
+RequestId MembershipSession::add_request(TimePoint now, proto::Request request,
+                                         std::optional<Operation> operation) {
   const RequestId id = ++last_request_id_;
   const bool needs_membership = operation != Operation::kJoin && operation != Operation::kLeave;
   if (operation) requests_[id] = {*operation, request.token()};
@@ -247,12 +260,13 @@ RequestId Incarnation::add_request(TimePoint now, proto::Request request,
   return id;
 }
 
-void Incarnation::replace_internal_request(TimePoint now, RequestId& id, proto::Request request) {
+void MembershipSession::replace_internal_request(TimePoint now, RequestId& id,
+                                                 proto::Request request) {
   tracker_.remove_request(now, id);
   id = add_request(now, std::move(request), std::nullopt);
 }
 
-void Incarnation::report_saved(TimePoint now, RequestId id, RosterVersion version) {
+void MembershipSession::report_saved(TimePoint now, RequestId id, RosterVersion version) {
   tracker_.remove_request(now, id);
   const auto entry = requests_.find(id);
   if (entry == requests_.end()) return;
@@ -262,7 +276,7 @@ void Incarnation::report_saved(TimePoint now, RequestId id, RosterVersion versio
   requests_.erase(entry);
 }
 
-void Incarnation::finish_membership(TimePoint now) {
+void MembershipSession::finish_membership(TimePoint now) {
   state_ = State::kFinished;
   for (const auto& [id, request] : std::exchange(requests_, {})) {
     tracker_.remove_request(now, id);
@@ -280,13 +294,13 @@ void Incarnation::finish_membership(TimePoint now) {
   connections_.close_connections(now);
 }
 
-void Incarnation::handle_removal(TimePoint now, RemovalReason reason, RosterVersion version) {
+void MembershipSession::handle_removal(TimePoint now, RemovalReason reason, RosterVersion version) {
   final_version_ = version;
   if (!is_leaving_) events_.emplace_back(MemberRemoved{reason});
   finish_membership(now);
 }
 
-std::optional<Roster> Incarnation::parse_newer_roster(ByteView signed_roster) const {
+std::optional<Roster> MembershipSession::parse_newer_roster(ByteView signed_roster) const {
   std::optional<Roster> roster = parse_signed_roster(signed_roster);
   if (roster && roster->call_name == claims_.call && roster->version > roster_.version) {
     return roster;
@@ -294,7 +308,7 @@ std::optional<Roster> Incarnation::parse_newer_roster(ByteView signed_roster) co
   return std::nullopt;
 }
 
-void Incarnation::adopt_roster(TimePoint now, Roster roster, ByteView signed_roster) {
+void MembershipSession::adopt_roster(TimePoint now, Roster roster, ByteView signed_roster) {
   const bool is_same_call = roster_.version == 0 || roster.call_id == roster_.call_id;
   roster_ = std::move(roster);
   signed_roster_.assign(signed_roster.begin(), signed_roster.end());
@@ -309,7 +323,7 @@ void Incarnation::adopt_roster(TimePoint now, Roster roster, ByteView signed_ros
   handle_removal(now, is_listed ? removal->reason : RemovalReason::kUnknown, roster_.version);
 }
 
-bool Incarnation::adopt_ticket(TimePoint now, const proto::Response& response) {
+bool MembershipSession::adopt_ticket(TimePoint now, const proto::Response& response) {
   const std::optional<Key> secret = decode_key(response.ticket_secret());
   if (!secret) return false;
   const ByteView credential = as_bytes(response.ticket_credential());
@@ -319,7 +333,7 @@ bool Incarnation::adopt_ticket(TimePoint now, const proto::Response& response) {
   return true;
 }
 
-void Incarnation::complete_request(TimePoint now, proto::Request& request, bool needs_token) {
+void MembershipSession::complete_request(TimePoint now, proto::Request& request, bool needs_token) {
   request.set_call_name(claims_.call);
   request.set_incarnation(secret_id_);
   request.set_roster_version(roster_.version);
@@ -332,7 +346,8 @@ void Incarnation::complete_request(TimePoint now, proto::Request& request, bool 
   }
 }
 
-void Incarnation::handle_response(TimePoint now, size_t rank, const proto::Response& response) {
+void MembershipSession::handle_response(TimePoint now, size_t rank,
+                                        const proto::Response& response) {
   if (response.status() != proto::Response::SAVED) {
     return tracker_.handle_response(now, rank, response);
   }
@@ -353,13 +368,17 @@ void Incarnation::handle_response(TimePoint now, size_t rank, const proto::Respo
              renewal_time_ > now + kMaxRotationDelay) {
     renewal_time_ = now + random_.draw_duration(1s, kMaxRotationDelay);
   }
+  if (locator_request_id_ != 0 && response.request_id() == locator_request_id_ &&
+      locator_refresh_time_ == kNever) {
+    connections_.set_is_address_saved(now, true);
+  }
   report_saved(now, response.request_id(), response.roster_version());
   if (response.is_push()) {
     connections_.send_request(now, rank, make_request(proto::Request::ACKNOWLEDGE));
   }
 }
 
-void Incarnation::handle_saved_join(TimePoint now, const proto::Response& response) {
+void MembershipSession::handle_saved_join(TimePoint now, const proto::Response& response) {
   const ByteView signed_roster = as_bytes(response.signed_roster());
   std::optional<Roster> roster = parse_newer_roster(signed_roster);
   if (!roster || !adopt_ticket(now, response)) return;
@@ -373,13 +392,14 @@ void Incarnation::handle_saved_join(TimePoint now, const proto::Response& respon
   adopt_roster(now, std::move(*roster), signed_roster);
 }
 
-void Incarnation::handle_removal_response(TimePoint now, const proto::Response& response) {
+void MembershipSession::handle_removal_response(TimePoint now, const proto::Response& response) {
   const auto request = requests_.find(response.request_id());
   const bool answers_leave =
       request != requests_.end() && request->second.operation == Operation::kLeave;
   const bool answers_join = state_ == State::kJoining && response.request_id() == join_id_;
-  const bool is_news = state_ == State::kMember && response.roster_version() >= roster_.version;
-  if (is_leaving_ ? !answers_leave : !(answers_join || is_news)) return;
+  const bool is_current_version =
+      state_ == State::kMember && response.roster_version() >= roster_.version;
+  if (is_leaving_ ? !answers_leave : !(answers_join || is_current_version)) return;
   if (state_ != State::kMember && response.removal().member_id() != 0) {
     member_id_ = MemberId{response.removal().member_id()};
     report_saved(now, join_id_, response.roster_version());
@@ -396,11 +416,11 @@ void Incarnation::handle_removal_response(TimePoint now, const proto::Response& 
                  response.roster_version());
 }
 
-void Incarnation::handle_session_loss(TimePoint now, size_t rank) {
+void MembershipSession::handle_session_loss(TimePoint now, size_t rank) {
   tracker_.handle_session_loss(now, rank);
 }
 
-void Incarnation::handle_outcome(TimePoint now, RequestResult result) {
+void MembershipSession::handle_outcome(TimePoint now, RequestResult result) {
   const auto entry = requests_.find(result.request_id);
   if (entry == requests_.end()) return;
   result.operation = entry->second.operation;

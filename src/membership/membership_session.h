@@ -11,10 +11,10 @@ namespace listcast::membership {
 
 // The state machine behind a DirectoryClient, whose header documents the public functions: one
 // member from its join until it has left or been removed.
-class Incarnation final : ReplicaConnections::Listener, RequestTracker::Listener {
+class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Listener {
  public:
-  Incarnation(std::shared_ptr<const cluster::ClusterConfig> cluster, DatagramSink& sink,
-              Random& random);
+  MembershipSession(std::shared_ptr<const cluster::ClusterConfig> cluster, DatagramSink& sink,
+                    Random& random);
   RequestId join(TimePoint now, JoinParameters parameters);
   RequestId leave(TimePoint now);
   RequestId set_source_filter(TimePoint now, const SourceFilter& filter);
@@ -74,6 +74,7 @@ class Incarnation final : ReplicaConnections::Listener, RequestTracker::Listener
   bool is_leaving_ = false;
   bool is_join_reported_ = false;
   TimePoint join_time_;
+  uint64_t clock_id_ = 0;
   auth::TokenClaims claims_;
   std::string token_;
   uint64_t secret_id_ = 0;

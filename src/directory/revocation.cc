@@ -1,0 +1,91 @@
+#include "directory/revocation.h"
+
+#include <algorithm>
+
+#include "crypto/keys.h"
+
+namespace listcast::directory {
+namespace {
+
+// Covers the tokens that the directory has never seen, up to this lifetime.
+constexpr Duration kMinRevocationLifetime = 24h;
+constexpr int kMaxRevocationCount = 64;
+constexpr uint64_t kAllIdentities = 0;
+
+int64_t to_unix_milliseconds(WallTime time) {
+  return time.time_since_epoch() / 1ms;
+}
+
+void merge_revocation(proto::Revocation& revocation, const proto::Revocation& other) {
+  merge_token_times(*revocation.mutable_last_token(), other.last_token());
+  revocation.set_end_ms(std::max(revocation.end_ms(), other.end_ms()));
+}
+
+}  // namespace
+
+uint64_t hash_identity(std::string_view identity) {
+  const Key hash = crypto::derive_key({}, "listcast identity 1", as_bytes(identity));
+  return ByteReader(hash).read<uint64_t>() | 1;
+}
+
+proto::TokenTimes get_token_times(const auth::TokenClaims& claims) {
+  proto::TokenTimes times;
+  times.set_issue_ms(to_unix_milliseconds(claims.issue_time.value_or(WallTime())));
+  times.set_expiry_ms(to_unix_milliseconds(claims.expiry));
+  return times;
+}
+
+void merge_token_times(proto::TokenTimes& times, const proto::TokenTimes& other) {
+  times.set_issue_ms(std::max(times.issue_ms(), other.issue_ms()));
+  times.set_expiry_ms(std::max(times.expiry_ms(), other.expiry_ms()));
+}
+
+void revoke_tokens(proto::CallValue& value, uint64_t identity_hash,
+                   const proto::TokenTimes& presented, WallTime now) {
+  proto::Revocation revocation;
+  revocation.set_identity_hash(identity_hash);
+  revocation.mutable_last_token()->set_issue_ms(to_unix_milliseconds(now));
+  merge_token_times(*revocation.mutable_last_token(), presented);
+  revocation.set_end_ms(
+      std::max(presented.expiry_ms(), to_unix_milliseconds(now + kMinRevocationLifetime)));
+
+  auto& revocations = *value.mutable_revocations();
+  const auto earlier =
+      std::ranges::find(revocations, identity_hash, &proto::Revocation::identity_hash);
+  if (earlier != revocations.end()) return merge_revocation(*earlier, revocation);
+  revocations.Add(std::move(revocation));
+  if (revocations.size() <= kMaxRevocationCount) return;
+  // Fails closed: the oldest two become one that applies to every identity.
+  merge_revocation(revocations[1], revocations[0]);
+  revocations[1].set_identity_hash(kAllIdentities);
+  revocations.erase(revocations.begin());
+}
+
+bool is_token_revoked(const proto::CallValue& value, uint64_t identity_hash,
+                      const proto::TokenTimes& token) {
+  return std::ranges::any_of(value.revocations(), [&](const proto::Revocation& revocation) {
+    const proto::TokenTimes& last = revocation.last_token();
+    // Without an issue time, only a later expiry shows that the token is a new one.
+    return (revocation.identity_hash() == identity_hash ||
+            revocation.identity_hash() == kAllIdentities) &&
+           (token.issue_ms() != 0 ? token.issue_ms() <= last.issue_ms()
+                                  : token.expiry_ms() <= last.expiry_ms());
+  });
+}
+
+bool has_unexpired_revocation(const proto::CallValue& value, WallTime now) {
+  return std::ranges::any_of(value.revocations(), [&](const proto::Revocation& revocation) {
+    return revocation.end_ms() > to_unix_milliseconds(now);
+  });
+}
+
+void erase_expired_revocations(proto::CallValue& value, WallTime now) {
+  auto& revocations = *value.mutable_revocations();
+  const auto is_expired = [&](const proto::Revocation& revocation) {
+    return revocation.end_ms() <= to_unix_milliseconds(now);
+  };
+  revocations.erase(std::remove_if(revocations.begin(), revocations.end(), is_expired),
+                    revocations.end());
+}
+
+}  // namespace listcast::directory

@@ -1,0 +1,123 @@
+// Kicks, limits and joins from several hosts, which all apply to an identity.
+#include "tests/unit/directory/test_directory.h"
+
+namespace listcast::directory {
+namespace {
+
+class IdentityTest : public DirectoryTest {
+ protected:
+  void kick_member(const std::string& identity) {
+    EXPECT_EQ(run_admin_request(0, {AdminRequest::Action::kKick, "call", identity}).status,
+              AdminResult::Status::kSaved);
+  }
+
+  // Returns kNone if the join is saved.
+  RefusalReason try_join(const std::string& token) {
+    TestClient& client = start_join(token);
+    return wait_for_result(client, client.join_id, true).reason;
+  }
+};
+
+TEST_F(IdentityTest, TokensIssuedBeforeAKickStayRefusedAfterTheCallEnded) {
+  purge_interval = 20s;
+  start_cluster();
+  const std::string used_token = make_token("alice");
+  ASSERT_EQ(try_join(used_token), RefusalReason::kNone);
+  const std::string unused_token = make_token("alice", "call", 5h);
+  const std::string other_token = make_token("bob");
+  kick_member("alice");
+  EXPECT_EQ(try_join(used_token), RefusalReason::kInvalidToken);
+  // Ended calls in every shard cause purges.
+  for (int index = 0; index < 20; ++index) leave(join("carol", std::to_string(index)));
+  run_for(3min);
+  EXPECT_EQ(get_status(0).record_count, 1);
+  EXPECT_EQ(try_join(other_token), RefusalReason::kNone);
+  EXPECT_EQ(try_join(unused_token), RefusalReason::kInvalidToken);
+
+  TestClient& readmitted = join("alice");
+  EXPECT_EQ(
+      wait_for_result(readmitted, readmitted.core->refresh_token(network.now, used_token)).reason,
+      RefusalReason::kInvalidToken);
+  leave(start_join(used_token));
+  EXPECT_THAT(read_identities(0), ElementsAre("bob", "alice"));
+}
+
+TEST_F(IdentityTest, TokenWithoutIssueTimeNeedsALaterExpiryAfterAKick) {
+  start_cluster();
+  const auto create_token = [&] {
+    return auth::create_token(keys.token.front(), {"call", "alice", {}, get_wall_time() + 1h});
+  };
+  const std::string token = create_token();
+  ASSERT_EQ(try_join(token), RefusalReason::kNone);
+  kick_member("alice");
+  run_for(1s);
+  EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken);
+  EXPECT_EQ(try_join(create_token()), RefusalReason::kNone);
+}
+
+TEST_F(IdentityTest, NoRevocationIsForgottenAmongManyKicks) {
+  start_cluster();
+  std::vector<std::string> tokens;
+  for (int index = 0; index < 80; ++index) {
+    ASSERT_EQ(try_join(tokens.emplace_back(make_token(std::to_string(index)))),
+              RefusalReason::kNone);
+    kick_member(std::to_string(index));
+  }
+  for (const std::string& token : tokens) EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken);
+}
+
+TEST_F(IdentityTest, RejoinLoopBlocksNoOtherIdentity) {
+  network.delay = 1ms;
+  start_cluster();
+  for (int index = 0; index < 250; ++index) {
+    start_join(make_token("looping"));
+    run_for(10ms);
+  }
+  EXPECT_EQ(try_join(make_token("alice")), RefusalReason::kNone);
+  EXPECT_EQ(try_join(make_token("looping")), RefusalReason::kOverloaded);
+  run_for(21s);
+  EXPECT_EQ(try_join(make_token("looping")), RefusalReason::kNone);
+}
+
+TEST_F(IdentityTest, CancelledJoinsWithAnExpiredTokenBlockNoOtherIdentity) {
+  network.delay = 2ms;
+  start_cluster();
+  for (int index = 0; index < 250; ++index) {
+    TestClient& client = start_join(make_token("former", "call", -1h));
+    // The join is sent, and not answered yet.
+    run_for(5ms);
+    client.core->leave(network.now);
+  }
+  run_for(1s);
+  EXPECT_EQ(try_join(make_token("alice")), RefusalReason::kNone);
+}
+
+TEST_F(IdentityTest, JoinTimesOfDifferentHostsAreNotCompared) {
+  start_cluster();
+  TestClient& laptop = start_join(make_token("alice"), 1);
+  isolate_host(laptop.port);
+  run_for(100ms);
+  // The phone's clock reads later than the laptop's did.
+  TestClient& phone = join("alice");
+  heal_network();
+  EXPECT_EQ(wait_for_result(laptop, laptop.join_id).outcome, Outcome::kSaved);
+  EXPECT_TRUE(wait_until([&] { return phone.removal == RemovalReason::kReplaced; }, 1s));
+}
+
+TEST_F(IdentityTest, CancelledJoinRemovesOnlyAnEarlierMemberOfAnotherHost) {
+  start_cluster();
+  TestClient& laptop = start_join(make_token("alice"), 1);
+  isolate_host(laptop.port);
+  const RequestId leave_id = laptop.core->leave(network.now);
+  run_for(30s);
+  join("alice");
+  run_for(5s);
+  heal_network();
+  EXPECT_EQ(wait_for_result(laptop, leave_id, true).outcome, Outcome::kSaved);
+  EXPECT_THAT(read_identities(0), ElementsAre("alice"));
+  leave(start_join(make_token("alice"), 1));
+  EXPECT_THAT(read_identities(0), IsEmpty());
+}
+
+}  // namespace
+}  // namespace listcast::directory
