@@ -27,7 +27,7 @@ ENVIRONMENT = {
     "PYTHONPATH": str(SOURCE_DIRECTORY / "python"),
     "LISTCAST_LIBRARY": str(BUILD_DIRECTORY / "lib" / "liblistcast.so"),
 }
-BATCH_INTERVALS_US = (0, 1, 10000)
+BATCH_INTERVALS_US = (0, 6000)
 PEER_COUNT = 11
 PEER_SECONDS = 3600
 # Not a multiple of the frame or audio interval, so that the peers' packets arrive apart.

@@ -85,6 +85,7 @@ struct ClientOptions {
   std::string site;
   // The UDP address to bind, such as "192.0.2.1:0" or "[::]:5004". If empty, any address and port.
   std::string local_address;
+  AudioDuplication audio_duplication = AudioDuplication::kOnSuspicion;
 };
 
 // One participant: one identity in one call, on one UDP socket.

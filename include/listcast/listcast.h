@@ -62,6 +62,7 @@ enum {
 };
 enum { LISTCAST_TRACK_AUDIO, LISTCAST_TRACK_VIDEO };
 enum { LISTCAST_TRACK_PUBLISHED, LISTCAST_TRACK_MUTE_CHANGED, LISTCAST_TRACK_UNPUBLISHED };
+enum { LISTCAST_DUPLICATE_ON_SUSPICION, LISTCAST_DUPLICATE_ALWAYS };
 enum { LISTCAST_GAP_LOST, LISTCAST_GAP_SKIPPED };
 enum { LISTCAST_MODE_CONNECTING, LISTCAST_MODE_RELAY, LISTCAST_MODE_MIXED, LISTCAST_MODE_DIRECT };
 enum {
@@ -92,8 +93,9 @@ typedef struct ListcastContextOptions {
 typedef struct ListcastClientOptions {
   size_t struct_size;
   const char* token;
-  const char* site;           // Optional
-  const char* local_address;  // Optional
+  const char* site;            // Optional
+  const char* local_address;   // Optional
+  uint32_t audio_duplication;  // LISTCAST_DUPLICATE_*
 } ListcastClientOptions;
 
 typedef struct ListcastTrackConfig {

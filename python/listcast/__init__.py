@@ -15,6 +15,7 @@ from .context import Context
 from .types import (
     MAX_PAYLOAD_BYTES,
     UNLIMITED_BIT_RATE,
+    AudioDuplication,
     ErrorCode,
     Event,
     Gap,
@@ -43,6 +44,7 @@ from .types import (
 __all__ = [
     "MAX_PAYLOAD_BYTES",
     "UNLIMITED_BIT_RATE",
+    "AudioDuplication",
     "Client",
     "Context",
     "ErrorCode",

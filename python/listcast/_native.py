@@ -48,7 +48,12 @@ class ContextOptions(SizedStructure):
 
 
 class ClientOptions(SizedStructure):
-    _fields_ = [("token", c_char_p), ("site", c_char_p), ("local_address", c_char_p)]
+    _fields_ = [
+        ("token", c_char_p),
+        ("site", c_char_p),
+        ("local_address", c_char_p),
+        ("audio_duplication", c_uint32),
+    ]
 
 
 class TrackConfig(SizedStructure):

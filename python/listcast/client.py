@@ -9,7 +9,15 @@ from ._event_queue import EventQueue
 from ._handle import Handle
 from ._native import check_range, decode_text, encode_text, library
 from .context import Context
-from .types import Event, MembershipState, Roster, Statistics, TrackKind, TransportMode
+from .types import (
+    AudioDuplication,
+    Event,
+    MembershipState,
+    Roster,
+    Statistics,
+    TrackKind,
+    TransportMode,
+)
 
 EventType = TypeVar("EventType", bound=Event)
 _handler_keys = itertools.count(1)
@@ -47,6 +55,7 @@ class Client:
         *,
         site: str = "",
         local_address: str = "",
+        audio_duplication: AudioDuplication = AudioDuplication.ON_SUSPICION,
         on_event: Optional[Callable[[Event], None]] = None,
     ) -> None:
         self._queue = EventQueue()
@@ -55,6 +64,7 @@ class Client:
             token=encode_text("token", token),
             site=encode_text("site", site),
             local_address=encode_text("local_address", local_address),
+            audio_duplication=check_range("audio_duplication", audio_duplication),
         )
         callbacks = _native.Callbacks(user_data=key, **_events.CALLBACKS)
         pointer = ctypes.c_void_p()

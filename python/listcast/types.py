@@ -84,6 +84,11 @@ class TransportMode(IntEnum):
     DIRECT = 3
 
 
+class AudioDuplication(IntEnum):
+    ON_SUSPICION = 0
+    ALWAYS = 1
+
+
 class WithholdReason(IntEnum):
     UPLINK_CAPACITY = 0
     RECEIVER_REQUEST = 1

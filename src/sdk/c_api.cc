@@ -38,6 +38,7 @@ static_assert(LISTCAST_STATE_LEAVING == to_integer(MembershipState::kLeaving));
 static_assert(LISTCAST_REMOVAL_FAILED == to_integer(RemovalReason::kFailed));
 static_assert(LISTCAST_TRACK_VIDEO == to_integer(TrackKind::kVideo));
 static_assert(LISTCAST_TRACK_UNPUBLISHED == to_integer(TrackEvent::kUnpublished));
+static_assert(LISTCAST_DUPLICATE_ALWAYS == to_integer(AudioDuplication::kAlways));
 static_assert(LISTCAST_GAP_SKIPPED == to_integer(GapReason::kSkipped));
 static_assert(LISTCAST_MODE_DIRECT == to_integer(TransportMode::kDirect));
 static_assert(LISTCAST_WITHHELD_UNREACHABLE == to_integer(WithholdReason::kUnreachable));
@@ -189,12 +190,14 @@ ListcastStatus listcast_create_client(ListcastContext* context,
   return convert_exceptions([&] {
     *require_pointer(client, "client") = nullptr;
     const auto copy = read_struct(options, "options");
-    *client =
-        new ListcastClient(require_pointer(context, "context")->context,
-                           {.token = require_pointer(copy.token, "options->token"),
-                            .site = read_optional_text(copy.site),
-                            .local_address = read_optional_text(copy.local_address)},
-                           callbacks ? read_struct(callbacks, "callbacks") : ListcastCallbacks{});
+    *client = new ListcastClient(
+        require_pointer(context, "context")->context,
+        {.token = require_pointer(copy.token, "options->token"),
+         .site = read_optional_text(copy.site),
+         .local_address = read_optional_text(copy.local_address),
+         .audio_duplication = require_enumerator(copy.audio_duplication, AudioDuplication::kAlways,
+                                                 "audio_duplication")},
+        callbacks ? read_struct(callbacks, "callbacks") : ListcastCallbacks{});
   });
 }
 

@@ -171,6 +171,7 @@ HostedClient& Driver::create_client(const ClientOptions& options, Listener& list
         fmt::format("local_address {:?} is not an IP address and port", options.local_address));
   }
   client::ClientOptions core_options{.topology = topology_, .token = options.token};
+  core_options.audio_duplication = options.audio_duplication;
   if (!options.site.empty()) core_options.site = options.site;
   const auto hosted =
       std::make_shared<HostedClient>(std::move(core_options), *local_address, listener);
