@@ -1,6 +1,7 @@
 """The Python package, and through it the C interface, against a running cluster."""
 
 import asyncio
+import os
 import re
 import subprocess
 import sys
@@ -250,7 +251,7 @@ def test_interpreter_exit_leaves_the_call(
 def test_library_exports_only_its_interface() -> None:
     command = ["nm", "--dynamic", "--defined-only", "--demangle", "--just-symbols"]
     output = subprocess.check_output([*command, BUILD_DIRECTORY / "lib/liblistcast.so"], text=True)
-    symbols = {line.split("@")[0] for line in output.splitlines()} - {"LISTCAST_0"}
+    symbols = {line.split("@")[0] for line in output.splitlines()} - {"LISTCAST_0", "LISTCAST_CXX_3"}
     methods = {name for name in symbols if re.match(r"listcast::(Client|Context)::", name)}
     header = (SOURCE_DIRECTORY / "include/listcast/listcast.h").read_text()
     assert methods and symbols - methods == set(re.findall(r"\b(listcast_\w+)\(", header))
@@ -286,8 +287,9 @@ print(*client.get_roster().members)
 def test_forked_process_leaves_its_parent_in_the_call(
     cluster: Cluster, mint_token: MintToken
 ) -> None:
-    command = [sys.executable, "-c", FORKING_PROGRAM, str(cluster.cluster_file), mint_token("ann")]
-    output = subprocess.check_output(command, text=True, timeout=TIMEOUT_SECONDS)
+    command = [sys.executable, "-Bc", FORKING_PROGRAM, str(cluster.cluster_file), mint_token("ann")]
+    environment = {**os.environ, "PYTHONPATH": str(SOURCE_DIRECTORY / "python")}
+    output = subprocess.check_output(command, env=environment, text=True, timeout=TIMEOUT_SECONDS)
     assert output.split() == ["INVALID_STATE", "ann"]
 
 
