@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 BUILD_DIRECTORY := build/release
 
-.PHONY: bench-peer build configure demo package test test-clone sanitize fuzz lint model clean
+.PHONY: bench-peer build configure demo package test test-clone test-scenarios sanitize fuzz lint model clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-lab
@@ -34,6 +34,13 @@ test: configure
 	tools/unpack-package prometheus
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --no-tests=error
+
+# The part of `make test` that runs scenario files: on simulated time, and a few on real processes.
+test-scenarios: configure
+	tools/install-packages test
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast-lab listcast-sim
+	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --no-tests=error \
+	  -R '^scenario\.|^e2e\.fault_scenarios'
 
 # The unit tests and a simulator batch under ASan with UBSan. The unit and SDK tests under TSan, apart
 # from the long single-threaded ones. TSan cannot see the synchronization inside Debian's libraries.

@@ -71,6 +71,7 @@ void add_run_options(CLI::App& run, Arguments& arguments) {
       ->check(CLI::Range(1, 64));
   run.add_option("--relay-hold-ms", arguments.max_hold_time_ms, "The relays' batching budget")
       ->check(CLI::Range(0.0, 100.0));
+  run.add_flag("--two-path-audio", options.duplicates_audio, "Always send audio on two paths");
   run.add_flag("!--no-telemetry", options.relay.telemetry, "Turn the relays' telemetry off");
 }
 

@@ -72,9 +72,9 @@ class Benchmark {
       run_flood("flood of requests", FloodKind::kRequests);
     }
     if (has_phase("outage")) {
-      nodes_.signal_nodes(SIGSTOP);
+      nodes_.set_paused(true);
       fmt::print("all nodes paused: peak {:.0f} datagrams/s\n", sample_peak_datagram_rate(30s));
-      nodes_.signal_nodes(SIGCONT);
+      nodes_.set_paused(false);
       run_phase("after the pause", make_light_workload(20s));
     }
     if (has_phase("node-loss")) {

@@ -8,10 +8,8 @@
 #include "cluster/cluster_file.h"
 #include "cluster/keys_file.h"
 #include "io/clock.h"
-#include "io/process_resources.h"
 #include "lab/network/batch_sender.h"
 #include "lab/network/socket_group.h"
-#include "lab/nodes/process_cpu.h"
 
 namespace listcast::bench {
 namespace {
@@ -26,8 +24,7 @@ admin::AdminClient make_admin_client(const cluster::GeneratedCluster& cluster, s
 
 }  // namespace
 
-NodeGroup::NodeGroup(uint32_t node_count, uint32_t replica_count, Duration round_trip_time)
-    : processes_(node_count) {
+NodeGroup::NodeGroup(uint32_t node_count, uint32_t replica_count, Duration round_trip_time) {
   cluster::ClusterSpec spec{.directory = {.replica_count = replica_count}};
   for (uint32_t index = 0; index < node_count; ++index) {
     spec.sites.push_back({fmt::format("site-{}", index), "", 1, 1});
@@ -44,30 +41,21 @@ NodeGroup::NodeGroup(uint32_t node_count, uint32_t replica_count, Duration round
       forward_peer_traffic(stop_token, round_trip_time / 2);
     });
   }
-  cluster::save_cluster_config(directory_.get_path() / "cluster.toml", cluster_.config);
-  cluster::save_cluster_keys(directory_.get_path() / "keys.toml", cluster_.keys);
-  for (size_t index = 0; index < node_count; ++index) start_node(index);
+  const std::filesystem::path& path = directory_.get_path();
+  const lab::NodeSettings settings{io::get_executable_path().replace_filename("listcast"),
+                                   path / "cluster.toml", path / "keys.toml", path, path};
+  cluster::save_cluster_config(settings.cluster_file, cluster_.config);
+  cluster::save_cluster_keys(settings.keys_file, cluster_.keys);
+  for (const cluster::DirectoryNode& node : cluster_.config.directories) {
+    processes_.emplace_back(settings, "directory", node.name).start_process();
+  }
   for (size_t index = 0; index < node_count; ++index) wait_until_ready(index);
 }
 
-void NodeGroup::start_node(size_t index) {
-  const std::filesystem::path& path = directory_.get_path();
-  processes_[index].emplace(io::SpawnOptions{
-      .arguments = {io::get_executable_path().replace_filename("listcast"), "directory",
-                    "--cluster", path / "cluster.toml", "--keys", path / "keys.toml", "--name",
-                    cluster_.config.directories[index].name, "--data-directory",
-                    get_data_directory(index), "--marker-scope", path},
-      .log_file = path / "nodes.log"});
-}
-
-void NodeGroup::signal_nodes(int signal_number) {
-  for (auto& process : processes_) {
-    if (process) process->send_signal(signal_number);
+void NodeGroup::set_paused(bool is_paused) {
+  for (lab::NodeProcess& process : processes_) {
+    is_paused ? process.pause_process() : process.resume_process();
   }
-}
-
-void NodeGroup::erase_disk(size_t index) {
-  std::filesystem::remove_all(get_data_directory(index));
 }
 
 void NodeGroup::wait_until_ready(size_t index) const {
@@ -82,7 +70,7 @@ void NodeGroup::wait_until_ready(size_t index) const {
 uint64_t NodeGroup::sum_counter(const char* name) const {
   uint64_t sum = 0;
   for (size_t index = 0; index < get_size(); ++index) {
-    if (!processes_[index]) continue;
+    if (!processes_[index].has_process()) continue;
     sum += make_admin_client(cluster_, index)
                .get_json("/v1/status")["counters"]
                .at(name)
@@ -94,7 +82,7 @@ uint64_t NodeGroup::sum_counter(const char* name) const {
 Duration NodeGroup::sum_cpu_time() const {
   Duration sum{};
   for (const auto& process : processes_) {
-    if (process) sum += lab::read_process_cpu_time(process->get_pid());
+    sum += process.read_cpu_time().value_or(0s);
   }
   return sum;
 }
@@ -102,13 +90,9 @@ Duration NodeGroup::sum_cpu_time() const {
 size_t NodeGroup::get_max_resident_bytes() const {
   size_t max_bytes = 0;
   for (const auto& process : processes_) {
-    if (process) max_bytes = std::max(max_bytes, io::read_resident_bytes(process->get_pid()));
+    max_bytes = std::max(max_bytes, process.read_resident_bytes().value_or(0));
   }
   return max_bytes;
-}
-
-std::filesystem::path NodeGroup::get_data_directory(size_t index) const {
-  return directory_.get_path() / cluster_.config.directories[index].name;
 }
 
 // Forwards from the sender's advertised address to the receiver's listen address.

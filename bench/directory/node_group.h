@@ -1,12 +1,12 @@
 #pragma once
 
-#include <optional>
+#include <deque>
 #include <thread>
 
 #include "cluster/generate.h"
-#include "io/child_process.h"
 #include "io/temporary_directory.h"
 #include "lab/layout/loopback_block.h"
+#include "lab/nodes/node_process.h"
 
 namespace listcast::bench {
 
@@ -17,10 +17,10 @@ class NodeGroup {
 
   size_t get_size() const { return processes_.size(); }
   const cluster::GeneratedCluster& get_cluster() const { return cluster_; }
-  void start_node(size_t index);
-  void kill_node(size_t index) { processes_[index].reset(); }
-  void signal_nodes(int signal_number);
-  void erase_disk(size_t index);
+  void start_node(size_t index) { processes_[index].start_process(); }
+  void kill_node(size_t index) { processes_[index].kill_process(); }
+  void set_paused(bool is_paused);
+  void erase_disk(size_t index) { processes_[index].erase_disk(); }
   void wait_until_ready(size_t index) const;
 
   // These cover the running nodes.
@@ -29,13 +29,12 @@ class NodeGroup {
   size_t get_max_resident_bytes() const;
 
  private:
-  std::filesystem::path get_data_directory(size_t index) const;
   void forward_peer_traffic(const std::stop_token& stop_token, Duration delay) const;
 
   lab::LoopbackBlock addresses_;
   io::TemporaryDirectory directory_;
   cluster::GeneratedCluster cluster_;
-  std::vector<std::optional<io::ChildProcess>> processes_;
+  std::deque<lab::NodeProcess> processes_;
   std::jthread proxy_;
 };
 

@@ -24,8 +24,10 @@ client::ClientOptions create_client_options(const MachineContext& machine,
   const auth::TokenClaims claims{.call = call.name,
                                  .identity = format_identity(plan.index),
                                  .expiry = machine.platform.read_wall_clock() + kTokenLifetime};
-  return {machine.topology, auth::create_token(machine.token_key, claims),
-          machine.scenario.sites[plan.site].name};
+  client::ClientOptions options{machine.topology, auth::create_token(machine.token_key, claims),
+                                machine.scenario.sites[plan.site].name};
+  if (machine.duplicates_audio) options.audio_duplication = AudioDuplication::kAlways;
+  return options;
 }
 
 uint32_t get_send_flags(const MediaPacket& packet) {

@@ -13,6 +13,8 @@ struct GeneratorOptions {
   std::filesystem::path history_directory;
   // An estimate for this machine over the whole run.
   size_t client_count = 0;
+  // Sends audio on two paths at all times.
+  bool duplicates_audio = false;
 };
 
 // Runs the participants whose slot index modulo the thread count is `thread_index`.

@@ -24,6 +24,7 @@ struct MachineContext {
   const ParticipantAddresses& addresses;
   std::shared_ptr<const topology::Topology> topology;
   cluster::TokenKey token_key;
+  bool duplicates_audio = false;
   bool records_uplink_bytes = false;
   bool records_downlink_bytes = false;
   // By participant: the relay identifier that the SDK reports as primary, or 0.

@@ -28,7 +28,7 @@ class NodeProcess final : public Node {
   // `role` is the subcommand: relay, directory or monitor. Does not start the process.
   NodeProcess(const NodeSettings& settings, const std::string& role, const std::string& name);
 
-  const std::string& get_name() const { return name_; }
+  bool has_process() const { return process_.has_value(); }
   void start_process() override;
   void begin_kill() override;
   void kill_process() override;

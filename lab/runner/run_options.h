@@ -23,6 +23,7 @@ struct RunOptions {
   bool uses_gro = false;
   // Scenarios are defined on the defaults. Other values are for comparisons.
   cluster::RelayConfig relay;
+  bool duplicates_audio = false;
 };
 
 }  // namespace listcast::lab

@@ -114,7 +114,7 @@ ScenarioRun::ScenarioRun(const Scenario& scenario, const RunOptions& options, Ba
       generator_(platform_, scenario, layout_, topology_, cluster_.keys.token.front(),
                  participant_capacity_,
                  {cpu_plan_.generator_thread_count, options.uses_gro, history_directory_,
-                  cpu_plan_.client_count}),
+                  cpu_plan_.client_count, options.duplicates_audio}),
       resolver_(scenario, layout_, population_,
                 options.machines.is_distributed() ? static_cast<TrafficView&>(prediction_)
                                                   : static_cast<TrafficView&>(sampler_)) {

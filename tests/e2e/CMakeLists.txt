@@ -13,3 +13,5 @@ foreach(test_file IN LISTS test_files)
 endforeach()
 # If its Python proxy stalls for 75 ms, the relays reroute the stream that it measures.
 set_tests_properties(e2e.copy_count PROPERTIES RUN_SERIAL TRUE)
+# Its load grows with the number of cores.
+set_tests_properties(e2e.fault_scenarios PROPERTIES RUN_SERIAL TRUE)

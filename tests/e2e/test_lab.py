@@ -1,8 +1,4 @@
-"""Runs listcast-lab on real node processes.
-
-A busy machine can make a run invalid through lateness alone, so these tests assert on the checks
-and on the history, and accept no other reason for invalidity.
-"""
+"""Runs listcast-lab on real node processes."""
 
 import csv
 import json
@@ -12,34 +8,16 @@ import time
 from pathlib import Path
 from typing import Any
 
-from harness.local_cluster import BUILD_DIRECTORY
 from harness.processes import is_running, list_children
+from lab_runs import LAB, SCENARIO_DIRECTORY, assert_checks_pass, read_events, run_lab
 
-LAB = BUILD_DIRECTORY / "bin" / "listcast-lab"
-SCENARIO_FILE = Path(__file__).parents[2] / "scenarios" / "every-action.json"
+SCENARIO_FILE = SCENARIO_DIRECTORY / "every-action.json"
 
 
 def write_scenario(directory: Path, **changes: Any) -> Path:
     path = directory / "scenario.json"
     path.write_text(json.dumps({**json.loads(SCENARIO_FILE.read_text()), **changes}))
     return path
-
-
-def run_lab(*arguments: object) -> subprocess.CompletedProcess[str]:
-    return subprocess.run([LAB, *map(str, arguments)], capture_output=True, text=True, timeout=200)
-
-
-def read_events(directory: Path, event_type: str) -> list[dict[str, Any]]:
-    events = (json.loads(line) for path in directory.rglob("*.events.jsonl")
-              for line in path.read_text().splitlines())
-    return [event for event in events if event["type"] == event_type]
-
-
-def assert_checks_pass(result: subprocess.CompletedProcess[str], directory: Path) -> None:
-    report = json.loads(result.stdout.splitlines()[-1])
-    assert {check["status"] for check in report["checks"]} == {"pass"}, result.stdout
-    assert read_events(directory, "run_error") == []
-    assert result.returncode == (0 if report["valid"] else 1)
 
 
 def test_every_action_runs_and_keeps_the_safety_promises(tmp_path: Path) -> None:

@@ -139,6 +139,8 @@ int main(int argc, char** argv) {
   app.add_option("--relay-speed", scenario.relay_speed, "Multiply the CPU capacity of every relay")
       ->check(CLI::Range(0.001, 1000.0))
       ->needs(file);
+  app.add_flag("--two-path-audio", scenario.duplicates_audio, "Always send audio on two paths")
+      ->needs(file);
   app.add_option("--output", scenario.output_directory, "Keep the history in this directory")
       ->needs(file);
   CLI11_PARSE(app, argc, argv);

@@ -30,7 +30,7 @@ def check_directory_load(history: History, timeline: Timeline) -> Check:
     return check
 
 
-def check_uplink_load(history: History) -> Check:
+def check_uplink_load(history: History, timeline: Timeline) -> Check:
     check = Check("C5 offered load fits the uplink")
     samples = history.media[history.media["kind"] == UPLINK_BYTES]
     for (participant,), records in group_records(samples, "owner").items():
@@ -38,8 +38,16 @@ def check_uplink_load(history: History) -> Check:
         times = records["time_ns"] / 1e9
         totals = np.cumsum(records["argument"], dtype=np.int64)
         window_bytes = totals - np.interp(times - UPLINK_WINDOW_S, times, totals, left=0)
-        capacity_bytes = history.get_home_link(participant)["up_mbps"] * 1e6 / 8 * UPLINK_WINDOW_S
-        ratio = window_bytes.max() / capacity_bytes
+        class_mbps = history.get_home_link(participant)["up_mbps"]
+        megabits = np.full(len(times), float(class_mbps * UPLINK_WINDOW_S))
+        for fault in timeline.get_faults("link_rate"):
+            if any((hop["kind"], hop["participant"]) == ("uplink", participant)
+                   for hop in fault.hops):
+                overlap_s = (np.clip(times, fault.start, fault.end)
+                             - np.clip(times - UPLINK_WINDOW_S, fault.start, fault.end))
+                megabits += (fault.step["rate_mbps"] - class_mbps) * overlap_s
+        ratios = window_bytes / (megabits * 1e6 / 8)
+        ratio = ratios.max()
         check.add_case(ratio <= 1, f"participant {participant}: {ratio:.2f} times its capacity "
-                       f"until {times[window_bytes.argmax()]:.1f} s", ratio)
+                       f"until {times[ratios.argmax()]:.1f} s", ratio)
     return check

@@ -1,1 +1,16 @@
 listcast_add_library(sim_scenario listcast_sim listcast_lab_runner)
+
+# Runs scenarios/<path>.json on simulated time, so the result does not depend on the machine's load.
+function(listcast_add_scenario_test path)
+  string(REPLACE "/" "." name scenario.${path})
+  add_test(NAME ${name}
+    COMMAND listcast-sim --scenario ${PROJECT_SOURCE_DIR}/scenarios/${path}.json ${ARGN})
+  set_tests_properties(${name} PROPERTIES LABELS scenario)
+endfunction()
+
+file(GLOB fault_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/faults/*.json)
+foreach(fault_file IN LISTS fault_files)
+  cmake_path(GET fault_file STEM stem)
+  listcast_add_scenario_test(faults/${stem} --call-count 12)
+endforeach()
+listcast_add_scenario_test(every-action)

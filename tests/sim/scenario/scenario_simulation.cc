@@ -65,6 +65,7 @@ int simulate_scenario(const ScenarioOptions& options) {
   lab::RunOptions run_options{options.output_directory.empty() ? temporary_directory.get_path()
                                                                : options.output_directory};
   run_options.relay.worker_count = 1;
+  run_options.duplicates_audio = options.duplicates_audio;
   SimulatedBackend backend(scenario, options.relay_speed);
   return lab::run_and_check_scenario(scenario, options.scenario_file, run_options, backend);
 }

@@ -20,6 +20,7 @@ struct ScenarioOptions {
   std::optional<size_t> call_count;
   // Multiplies the CPU capacity of every relay.
   double relay_speed = 1;
+  bool duplicates_audio = false;
 };
 
 // Prints what `listcast-lab run` prints, and returns its exit code. Throws on bad input.

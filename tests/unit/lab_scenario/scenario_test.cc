@@ -53,6 +53,18 @@ TEST(ScenarioTest, ResolvesNamesAndKeepsValues) {
   EXPECT_EQ(get_name(scenario.expect[1].metric), "attribution_delay_max_s");
 }
 
+TEST(ScenarioTest, ParsesCallQualityKeys) {
+  const Scenario scenario = load_scenario(EVERY_KEY_PATH);
+  const emulation::LinkConfig link = get_link_config(scenario.home_links, 1, Direction::kUp);
+  EXPECT_EQ(link.bits_per_second, 3e6);
+  EXPECT_EQ(link.queue, emulation::QueueDiscipline::kPolicer);
+  EXPECT_EQ(link.burst_bytes, 6000U);
+  EXPECT_EQ(scenario.sites[0].relay_cores, 2U);
+  EXPECT_EQ(scenario.media[0].video.value_or(VideoProfile()).min_bit_rate_mbps, 0.2);
+  EXPECT_EQ(scenario.faults[12].rate_mbps, 0.6);
+  EXPECT_EQ(scenario.faults[13].pause_ms, 130);
+}
+
 TEST(ScenarioTest, AppliesReducedProfile) {
   const Scenario scenario = load_scenario(EVERY_KEY_PATH, true);
   EXPECT_EQ(scenario.calls[0].count, 4U);
@@ -85,6 +97,9 @@ TEST(ScenarioTest, NamesBadValueAndItsPath) {
       {"/faults/11/target/fault", "absent", "unknown fault id \"absent\""},
       {"/faults/7/id", "cut", "duplicate id \"cut\""},
       {"/faults/7/loss_percent", 101, "from 0 to 100, got 101"},
+      {"/faults/13/pause_ms", 151, "faults[13].pause_ms"},
+      {"/home_links/classes/1/queue", "red", "unknown value \"red\""},
+      {"/media/full/video/min_bit_rate_mbps", 2, "min_bit_rate_mbps"},
       {"/expect/0/metric", "speed", "expect[0].metric: unknown value \"speed\""},
       {"/expect/0/threshold", nullptr, "missing key \"threshold\""},
       {"/expect/0/window_s/1", 0, "expect[0].window_s[1]"},
