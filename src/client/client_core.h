@@ -28,6 +28,8 @@ struct ClientOptions {
   // Name of the nearest site. Without it, the client measures the round-trip time to each site.
   std::optional<std::string> site;
   AudioDuplication audio_duplication = AudioDuplication::kOnSuspicion;
+  // See membership::JoinParameters::clock_id.
+  uint64_t clock_id = 0;
 };
 
 // The sans-I/O state machine of one participant (one call name and identity) on one UDP socket.

@@ -79,7 +79,7 @@ RequestId ClientCore::Implementation::join(TimePoint now) {
   current_ = memberships_.emplace_back(std::move(membership)).get();
   const membership::RequestId id = current_->directory.join(
       now, {options_.token, current_->media_session->get_public_key(),
-            current_->media_session->get_locators(), settings.source_filter});
+            current_->media_session->get_locators(), settings.source_filter, options_.clock_id});
   current_->join_id = id;
   return track_request(*current_, id, RequestKind::kJoin, options_.token);
 }

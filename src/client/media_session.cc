@@ -253,8 +253,10 @@ void MediaSession::handle_health_change(TimePoint now, link::Session& session) {
 void MediaSession::handle_record_expired(TimePoint now, link::Session& session, uint8_t type,
                                          ByteView record) {
   const bool is_direct = type == kDirectMediaRecord;
-  // What another relay session held has been replayed on the primary.
-  if (!session.is_responsive() || (!is_direct && &session != attachments_.get_primary_session()))
+  // What another relay session held has been replayed on the current one.
+  const RelayPath* media_path = attachments_.find_path(attachments_.get_plan().media_relay);
+  if (!session.is_responsive() ||
+      (!is_direct && (!media_path || &session != media_path->find_session())))
     return;
   const auto media =
       wire::parse_media_record(is_direct ? wire::kDownlinkMediaRecord : type, record);

@@ -90,8 +90,6 @@ class DirectoryClient {
   void handle_address_change(TimePoint now);
   // Sends one unanswered datagram, which causes AddressChanged after a NAT rebinding.
   void send_keepalive(TimePoint now);
-  // Has no effect.
-  void set_call_has_senders(TimePoint /*now*/, bool /*has_senders*/) {}
   // Replaces node addresses and directory keys.
   void set_cluster(TimePoint now, std::shared_ptr<const cluster::ClusterConfig> cluster);
 

@@ -11,6 +11,7 @@
 
 #include "cluster/reload.h"
 #include "io/clock.h"
+#include "io/clock_id.h"
 
 namespace listcast::sdk {
 namespace {
@@ -171,6 +172,7 @@ HostedClient& Driver::create_client(const ClientOptions& options, Listener& list
         fmt::format("local_address {:?} is not an IP address and port", options.local_address));
   }
   client::ClientOptions core_options{.topology = topology_, .token = options.token};
+  core_options.clock_id = io::read_clock_id();
   core_options.audio_duplication = options.audio_duplication;
   if (!options.site.empty()) core_options.site = options.site;
   const auto hosted =

@@ -7,7 +7,7 @@
 #include <functional>
 #include <memory>
 
-#include "client/control/control_channel.h"
+#include "client/common/control_channel.h"
 #include "link/session.h"
 #include "listcast/types.h"
 #include "membership/roster.h"

@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
-#include "client/control/control.pb.h"
+#include "client/common/control.pb.h"
 
 namespace listcast::client {
 

@@ -331,15 +331,7 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
     failover_count_ += is_primary_unconfirmed_ ? 1 : 0;
   }
   is_primary_unconfirmed_ &= get_primary().get_reachability(now) != Reachability::kResponsive;
-  if (plan.media_relay != previous.media_relay) {
-    // By the triangle inequality, the old path is at most this much longer than the new one.
-    reorder_hint_ =
-        has_failed(previous.media_relay)
-            ? 0ns
-            : get_path(previous.media_relay).get_latest_rtt() + 2 * kTiming.answer_margin;
-    switch_time_ = now;
-    replay.video_start_time = replay_start_time_;
-  }
+  if (plan.media_relay != previous.media_relay) replay.video_start_time = replay_start_time_;
   for (const RelayId relay : {plan.media_relay, plan.duplicate_relay}) {
     if (relay != kNoRelay && relay != previous.media_relay && relay != previous.duplicate_relay) {
       replay.audio_start_time = replay_start_time_;

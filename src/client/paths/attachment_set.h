@@ -73,10 +73,6 @@ class AttachmentSet {
   bool expects_relay_loss() const;
   // Whether the client has standbys, and all of them have failed, drain or are isolated.
   bool has_lost_standbys() const;
-  // How much later than its successors a packet on the previous path can arrive, and since when.
-  // The hint is zero if that relay failed or is isolated.
-  Duration get_reorder_hint() const { return reorder_hint_; }
-  TimePoint get_switch_time() const { return switch_time_; }
   uint64_t get_failover_count() const { return failover_count_; }
 
  private:
@@ -115,8 +111,6 @@ class AttachmentSet {
   // Set from the first doubt in the media relay until a responsive one has taken over.
   TimePoint replay_start_time_ = kNever;
   TimePoint duplication_end_time_;
-  Duration reorder_hint_{};
-  TimePoint switch_time_;
   TimePoint next_deadline_ = kNever;
   uint64_t failover_count_ = 0;
 };

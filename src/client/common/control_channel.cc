@@ -1,4 +1,4 @@
-#include "client/control/control_channel.h"
+#include "client/common/control_channel.h"
 
 #include <algorithm>
 

@@ -3,8 +3,8 @@
 #include <optional>
 #include <string>
 
+#include "client/common/control.pb.h"
 #include "client/common/timing_profile.h"
-#include "client/control/control.pb.h"
 
 namespace listcast::client {
 
