@@ -35,7 +35,13 @@ struct ReceivedBatch {
   size_t datagram_size = 0;
   // When the kernel received it, on the wall clock, if the socket records that.
   WallTime arrival_time;
+  // How long it waited before it was read, or 0 if that is unknown.
+  Duration read_delay{};
 };
+
+inline size_t count_datagrams(ByteView batch, size_t datagram_size) {
+  return (batch.size() + datagram_size - 1) / datagram_size;
+}
 
 // Calls `handle_datagram` with each datagram of `batch`.
 template <typename Span, typename Handler>

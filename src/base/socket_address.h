@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 
 namespace listcast {
 
@@ -13,6 +14,9 @@ namespace listcast {
 struct SocketAddress {
   std::array<uint8_t, 16> ip{};
   uint16_t port = 0;
+  // For the source of a datagram that a node's wildcard socket received: the local IP address that
+  // it reached. Datagrams to a copy of this address leave from there. Comparisons ignore it.
+  std::array<uint8_t, 16> local_ip{};
 
   // Parses "192.0.2.1:7000" or "[2001:db8::1]:7000".
   static std::optional<SocketAddress> parse(std::string_view text);
@@ -22,13 +26,20 @@ struct SocketAddress {
   static SocketAddress from_ipv4(uint32_t ipv4, uint16_t port);
 
   bool is_ipv4() const;
+  // 0.0.0.0 or ::
+  bool is_wildcard() const { return is_ipv4() ? get_ipv4() == 0 : ip == decltype(ip){}; }
   // Returns the IPv4 address in host byte order.
   uint32_t get_ipv4() const;
   SocketAddress with_port(uint16_t new_port) const { return {ip, new_port}; }
   std::string get_host() const;
   std::string to_string() const;
 
-  friend auto operator<=>(const SocketAddress&, const SocketAddress&) = default;
+  friend bool operator==(const SocketAddress& left, const SocketAddress& right) {
+    return left.port == right.port && left.ip == right.ip;
+  }
+  friend auto operator<=>(const SocketAddress& left, const SocketAddress& right) {
+    return std::tie(left.ip, left.port) <=> std::tie(right.ip, right.port);
+  }
 
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const SocketAddress& address) {

@@ -4,7 +4,10 @@
 #include <netinet/in.h>
 #include <netinet/udp.h>
 
+#include <bit>
 #include <memory>
+
+#include "io/clock.h"
 
 namespace listcast::io {
 namespace {
@@ -13,13 +16,15 @@ constexpr size_t kMaxReceivedBatchSize = 65536;
 // Keeps the buffers' first lines out of the same cache sets.
 constexpr size_t kReceiveBufferStride = kMaxReceivedBatchSize + 1536;
 
+using ControlBuffer = std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) +
+                                           CMSG_SPACE(sizeof(in6_pktinfo))>;
+
 // One thread's recvmmsg arguments. Pages of `data` that no batch has reached stay unmapped.
 struct ReceiveBuffers {
   struct Slot {
     sockaddr_storage source;
     iovec vector;
-    alignas(
-        cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> control;
+    alignas(cmsghdr) ControlBuffer control;
   };
 
   ReceiveBuffers() {
@@ -55,6 +60,11 @@ ReceivedBatch parse_message(mmsghdr& message) {
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
       const auto time = read_control_value<timespec>(*control);
       batch.arrival_time = WallTime(time.tv_sec * 1s + time.tv_nsec * 1ns);
+    } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_PKTINFO) {
+      const in_addr local = read_control_value<in_pktinfo>(*control).ipi_spec_dst;
+      batch.source.local_ip = SocketAddress::from_ipv4(ntohl(local.s_addr), 0).ip;
+    } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
+      batch.source.local_ip = read_control_value<decltype(SocketAddress::ip)>(*control);
     }
   }
   return batch;
@@ -68,6 +78,37 @@ int set_option(int descriptor, int level, int name, int value) {
 void set_buffer_size(int descriptor, int privileged_name, int name, int size) {
   if (set_option(descriptor, SOL_SOCKET, privileged_name, size) == 0) return;
   check_system_call(set_option(descriptor, SOL_SOCKET, name, size), "set socket buffer size");
+}
+
+// `message.msg_control` is a ControlBuffer.
+void append_control_value(msghdr& message, int level, int type, const auto& value) {
+  auto* header =
+      reinterpret_cast<cmsghdr*>(static_cast<char*>(message.msg_control) + message.msg_controllen);
+  header->cmsg_len = CMSG_LEN(sizeof(value));
+  header->cmsg_level = level;
+  header->cmsg_type = type;
+  std::memcpy(CMSG_DATA(header), &value, sizeof(value));
+  message.msg_controllen += CMSG_SPACE(sizeof(value));
+}
+
+void append_source_address(msghdr& message, const SocketAddress& source) {
+  if (source.is_ipv4()) {
+    append_control_value(message, IPPROTO_IP, IP_PKTINFO,
+                         in_pktinfo{.ipi_spec_dst = {htonl(source.get_ipv4())}});
+  } else {
+    append_control_value(message, IPPROTO_IPV6, IPV6_PKTINFO,
+                         in6_pktinfo{std::bit_cast<in6_addr>(source.ip)});
+  }
+}
+
+// bind alone accepts any address if net.ipv4.ip_nonlocal_bind is set. Nothing is sent.
+bool is_local_address(const SocketAddress& address) {
+  const int family = address.is_ipv4() ? AF_INET : AF_INET6;
+  const FileDescriptor descriptor(socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sockaddr_storage native;
+  const socklen_t size = to_native_address(address.with_port(0), family, native);
+  return bind(descriptor.get(), reinterpret_cast<sockaddr*>(&native), size) == 0 &&
+         connect(descriptor.get(), reinterpret_cast<sockaddr*>(&native), size) == 0;
 }
 
 }  // namespace
@@ -100,7 +141,8 @@ SocketAddress from_native_address(const sockaddr_storage& native) {
 UdpSocket::UdpSocket(const SocketAddress& address, const UdpSocketOptions& options)
     : family_(address.is_ipv4() ? AF_INET : AF_INET6),
       descriptor_(check_system_call(socket(family_, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                                    "create UDP socket for " + address.to_string())) {
+                                    "create UDP socket for " + address.to_string())),
+      records_arrival_time_(options.records_arrival_time) {
   const int descriptor = descriptor_.get();
   // PMTUDISC_PROBE sets Don't Fragment and ignores ICMP: the link layer discovers the path MTU.
   check_system_call(set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE),
@@ -118,28 +160,60 @@ UdpSocket::UdpSocket(const SocketAddress& address, const UdpSocketOptions& optio
   if (options.records_arrival_time) {
     check_system_call(set_option(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1), "SO_TIMESTAMPNS");
   }
+  if (options.advertised_address && address.is_wildcard()) {
+    check_system_call(family_ == AF_INET
+                          ? set_option(descriptor, IPPROTO_IP, IP_PKTINFO, 1)
+                          : set_option(descriptor, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1),
+                      "IP_PKTINFO");
+    default_source_ = is_local_address(*options.advertised_address) ? *options.advertised_address
+                                                                    : SocketAddress();
+  }
+  const auto share_port = [&] {
+    check_system_call(set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, 1), "SO_REUSEPORT");
+  };
+  if (options.sharing == PortSharing::kAdditional) share_port();
   sockaddr_storage native;
   const socklen_t size = to_native_address(address, family_, native);
   check_system_call(bind(descriptor, reinterpret_cast<sockaddr*>(&native), size),
                     "bind UDP address " + address.to_string());
+  if (options.sharing == PortSharing::kFirst) share_port();
+}
+
+void UdpSocket::set_send_buffer_size(int size) {
+  set_buffer_size(descriptor_.get(), SO_SNDBUFFORCE, SO_SNDBUF, size);
 }
 
 void UdpSocket::send_datagram_batch(const SocketAddress& destination, ByteView batch,
                                     size_t datagram_size) {
-  const size_t datagram_count = (batch.size() + datagram_size - 1) / datagram_size;
+  if (try_send_batch(destination, batch, datagram_size) == SendResult::kBufferFull) {
+    statistics_.send_failure_count += count_datagrams(batch, datagram_size);
+  }
+}
+
+SendResult UdpSocket::try_send_batch(const SocketAddress& destination, ByteView batch,
+                                     size_t datagram_size) {
+  const size_t datagram_count = count_datagrams(batch, datagram_size);
   const int error = send_message(destination, batch, datagram_size);
+  if (error == EAGAIN) return SendResult::kBufferFull;
   if (error == 0) {
     statistics_.sent_datagram_count += datagram_count;
-  } else if (datagram_count > 1 && (error == EIO || error == EINVAL || error == EMSGSIZE)) {
+    return SendResult::kSent;
+  }
+  if (datagram_count > 1 && (error == EIO || error == EINVAL || error == EMSGSIZE)) {
     // Whether segmentation works depends on the route's device, so it is tried again next time.
     ++statistics_.segmentation_fallback_count;
+    const uint64_t failure_count = statistics_.send_failure_count;
     split_datagram_batch(batch, datagram_size,
                          [&](ByteView datagram) { send_datagram(destination, datagram); });
-  } else if (error == EMSGSIZE) {
-    ++statistics_.oversized_datagram_count;
-  } else {
-    statistics_.send_failure_count += datagram_count;
+    return statistics_.send_failure_count == failure_count ? SendResult::kSent
+                                                           : SendResult::kFailed;
   }
+  if (error == EMSGSIZE) {
+    ++statistics_.oversized_datagram_count;
+    return SendResult::kOversized;
+  }
+  statistics_.send_failure_count += datagram_count;
+  return SendResult::kFailed;
 }
 
 int UdpSocket::send_message(const SocketAddress& destination, ByteView batch,
@@ -150,16 +224,17 @@ int UdpSocket::send_message(const SocketAddress& destination, ByteView batch,
                  .msg_namelen = to_native_address(destination, family_, native),
                  .msg_iov = &vector,
                  .msg_iovlen = 1};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(uint16_t))> control{};
+  alignas(cmsghdr) ControlBuffer control{};
+  message.msg_control = control.data();
   if (batch.size() > datagram_size) {
-    message.msg_control = control.data();
-    message.msg_controllen = control.size();
-    cmsghdr* header = CMSG_FIRSTHDR(&message);
-    header->cmsg_len = CMSG_LEN(sizeof(uint16_t));
-    header->cmsg_level = SOL_UDP;
-    header->cmsg_type = UDP_SEGMENT;
-    const auto segment_size = static_cast<uint16_t>(datagram_size);
-    std::memcpy(CMSG_DATA(header), &segment_size, sizeof(segment_size));
+    append_control_value(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(datagram_size));
+  }
+  if (default_source_) {
+    const SocketAddress reached{destination.local_ip};
+    const SocketAddress& source = reached.is_wildcard() ? *default_source_ : reached;
+    if (!source.is_wildcard() && source.is_ipv4() == destination.is_ipv4()) {
+      append_source_address(message, source);
+    }
   }
   ++statistics_.send_call_count;
   return sendmsg(descriptor_.get(), &message, 0) < 0 ? errno : 0;
@@ -167,14 +242,17 @@ int UdpSocket::send_message(const SocketAddress& destination, ByteView batch,
 
 std::span<const ReceivedBatch> UdpSocket::receive_batch() {
   thread_local const auto buffers = std::make_unique_for_overwrite<ReceiveBuffers>();
+  const TimePoint now = records_arrival_time_ ? read_clock() : TimePoint();
+  const WallTime wall_time = records_arrival_time_ ? read_wall_clock() : WallTime();
   const size_t count = std::max(
       0, recvmmsg(descriptor_.get(), buffers->messages.data(), kReceiveBatchSize, 0, nullptr));
   for (size_t index = 0; index < count; ++index) {
-    const ReceivedBatch& batch = buffers->batches[index] = parse_message(buffers->messages[index]);
-    statistics_.received_datagram_count +=
-        (batch.bytes.size() + batch.datagram_size - 1) / batch.datagram_size;
+    ReceivedBatch& batch = buffers->batches[index] = parse_message(buffers->messages[index]);
+    batch.read_delay = std::clamp(wall_time - batch.arrival_time, 0ns, now - last_empty_time_);
+    statistics_.received_datagram_count += count_datagrams(batch.bytes, batch.datagram_size);
     buffers->reset_slot(index);
   }
+  if (count < kReceiveBatchSize) last_empty_time_ = now;
   return {buffers->batches.data(), count};
 }
 
@@ -183,7 +261,7 @@ ReceiveBufferState UdpSocket::read_receive_buffer() const {
   socklen_t size = sizeof(information);
   getsockopt(descriptor_.get(), SOL_SOCKET, SO_MEMINFO, information.data(), &size);
   return {static_cast<double>(information[SK_MEMINFO_RMEM_ALLOC]) / information[SK_MEMINFO_RCVBUF],
-          information[SK_MEMINFO_DROPS]};
+          information[SK_MEMINFO_DROPS], static_cast<int>(information[SK_MEMINFO_RCVBUF] / 2)};
 }
 
 SocketAddress UdpSocket::get_local_address() const {

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <cstring>
+#include <optional>
 #include <span>
 
 #include "base/datagram_sink.h"
@@ -23,13 +24,22 @@ Value read_control_value(const cmsghdr& control) {
   return value;
 }
 
+// Sockets of one process can share a port (SO_REUSEPORT). The first fails if the port is in use.
+enum class PortSharing : uint8_t { kNone, kFirst, kAdditional };
+
+enum class SendResult : uint8_t { kSent, kBufferFull, kOversized, kFailed };
+
 struct UdpSocketOptions {
   // Requested size of each kernel buffer. Above net.core.rmem_max it needs CAP_NET_ADMIN.
   int buffer_size = 4 * 1024 * 1024;
   // Lets the kernel deliver consecutive datagrams of one sender as one batch (UDP GRO).
   bool receives_batches = false;
-  // Fills ReceivedBatch::arrival_time.
+  // Fills ReceivedBatch::arrival_time and read_delay.
   bool records_arrival_time = false;
+  // For a node. If it binds a wildcard address, replies leave from the address that the request
+  // reached (SocketAddress::local_ip), and other datagrams from this one if the host has it.
+  std::optional<SocketAddress> advertised_address;
+  PortSharing sharing = PortSharing::kNone;
 };
 
 struct UdpSocketStatistics {
@@ -47,8 +57,10 @@ struct UdpSocketStatistics {
 struct ReceiveBufferState {
   // The used fraction.
   double fill = 0;
-  // How many batches the kernel has dropped because the buffer was full.
+  // How many batches the kernel has dropped because the buffer was full or a checksum wrong.
   uint32_t overflow_count = 0;
+  // What the kernel granted of UdpSocketOptions::buffer_size.
+  int size = 0;
 };
 
 // A bound, non-blocking UDP socket that never fragments. "[::]" binds IPv4 and IPv6.
@@ -61,6 +73,9 @@ class UdpSocket final : public DatagramSink {
 
   void send_datagram_batch(const SocketAddress& destination, ByteView batch,
                            size_t datagram_size) override;
+  // After kBufferFull, nothing has been sent or counted as a failure.
+  SendResult try_send_batch(const SocketAddress& destination, ByteView batch, size_t datagram_size);
+  void set_send_buffer_size(int size);
 
   // Returns up to kReceiveBatchSize waiting batches; fewer means that the socket is empty. They
   // stay valid until this thread calls receive_batch again, on any socket.
@@ -78,6 +93,11 @@ class UdpSocket final : public DatagramSink {
 
   int family_;
   FileDescriptor descriptor_;
+  // For a socket that selects its source address: the default, where :: lets the kernel choose.
+  std::optional<SocketAddress> default_source_;
+  bool records_arrival_time_;
+  // Bounds read_delay, which a step of the wall clock would otherwise falsify.
+  TimePoint last_empty_time_;
   UdpSocketStatistics statistics_;
 };
 

@@ -1,2 +1,3 @@
 listcast_add_library(node
-  listcast_admin listcast_cluster listcast_directory listcast_io listcast_relay spdlog::spdlog)
+  listcast_admin listcast_cluster listcast_directory listcast_io listcast_relay
+  PkgConfig::netlink spdlog::spdlog)

@@ -13,8 +13,8 @@
 #include "io/clock.h"
 #include "io/event_loop.h"
 #include "io/signal_reader.h"
-#include "io/udp_socket.h"
 #include "node/directory_api.h"
+#include "node/node_socket.h"
 
 namespace listcast::node {
 namespace {
@@ -69,9 +69,9 @@ class DirectoryNode {
         // The name does not depend on the data directory, so that switching back to an earlier
         // data directory counts as an old disk.
         marker_name_(fmt::format("{} {} {}", config_.cluster->name, options.name, marker_scope)),
-        client_socket_(get_own_node(config_).client_address.get_listen_address(),
-                       kClientSocketOptions),
-        peer_socket_(get_own_node(config_).peer_address.get_listen_address(), kPeerSocketOptions) {
+        client_socket_(
+            bind_node_socket(get_own_node(config_).client_address, kClientSocketOptions)),
+        peer_socket_(bind_node_socket(get_own_node(config_).peer_address, kPeerSocketOptions)) {
     describe_config();
     start_replica();
     loop_.add_reader(signals_.get_descriptor(), [this] { handle_signal(); });

@@ -9,7 +9,7 @@ namespace {
 // One stream's loss on a hop whose average hides it. Higher, because a busy hop has many streams.
 constexpr double kStreamLossRatio = 0.005;
 
-// The kernel counts a dropped batch (UDP GRO) once, whatever its length.
+// The kernel counts a dropped batch (UDP GRO or GSO) once, whatever its length.
 constexpr uint64_t kMaxBatchLength = 64;
 // A drop shows as link loss only after the socket's backlog has drained and the loss has settled.
 constexpr int64_t kDropVisibilitySeconds = 6;
@@ -30,13 +30,15 @@ Evidence get_window_evidence(TimePoint now, const LinkLoss& loss) {
 
 // Returns the packets that reached the relay and those that it dropped. The kernel's count of
 // batches and the links' `overflow_loss_count` of datagrams describe the same drops.
+// The kernel's counters include the datagrams of strangers and of other processes. Its drops are
+// evidence only as far as authenticated sessions miss datagrams.
 LossCount count_relay_loss(uint64_t read_count, uint64_t overflow_loss_count,
                            const std::array<uint64_t, kRelayFaultCount>& drop_counts) {
-  const uint64_t batch_count = drop_counts[to_integer(DropReason::kClientSocketOverflow)] +
-                               drop_counts[to_integer(DropReason::kPeerSocketOverflow)];
-  const uint64_t unread_count = std::max(batch_count, overflow_loss_count);
-  return {read_count + unread_count,
-          std::reduce(drop_counts.begin(), drop_counts.end()) - batch_count + unread_count};
+  LossCount count{read_count + overflow_loss_count, overflow_loss_count};
+  for (size_t index = 0; index < kRelayFaultCount; ++index) {
+    if (!is_kernel_drop(DropReason(index))) count.lost += drop_counts[index];
+  }
+  return count;
 }
 
 }  // namespace
@@ -96,11 +98,12 @@ VerdictDetail* Attribution::evaluate_hop(TimePoint now, const VerdictKey& key,
   return is_lossy ? raise_verdict(now, key, evidence, loss) : nullptr;
 }
 
-void Attribution::update_drop_windows(TimePoint now, const RelayCounters& counters) {
+void Attribution::add_counts(TimePoint now, const RelayCounters& previous,
+                             const RelayCounters& current) {
+  round_read_count_ += current.received_record_count - previous.received_record_count;
   for (size_t index = 0; index < kRelayFaultCount; ++index) {
-    const uint64_t count = counters.drop_counts[index];
-    if (count == previous_drop_counts_[index]) continue;
-    const uint64_t increment = count - std::exchange(previous_drop_counts_[index], count);
+    const uint64_t increment = current.drop_counts[index] - previous.drop_counts[index];
+    if (increment == 0) continue;
     drop_windows_[index].add(now, 0, increment);
     round_drop_counts_[index] += increment;
   }
@@ -110,18 +113,24 @@ uint64_t Attribution::count_recent_drops(TimePoint now, DropReason reason) const
   return drop_windows_[to_integer(reason)].get_sum(now, kDropVisibilitySeconds).lost;
 }
 
+LossAllowance Attribution::get_allowance(TimePoint now, const Hop& hop) const {
+  return {kMaxBatchLength * count_recent_drops(now, get_overflow_reason(hop)) +
+              count_recent_drops(now, DropReason::kInterfaceReceiveOverflow),
+          count_recent_send_failures(now)};
+}
+
 bool Attribution::is_overflowing(TimePoint now, const Hop& hop) const {
-  return count_recent_drops(now, get_overflow_reason(hop)) > 0;
+  return get_allowance(now, hop).inbound_count > 0;
 }
 
 uint64_t Attribution::count_recent_send_failures(TimePoint now) const {
-  return count_recent_drops(now, DropReason::kSendFailure);
+  return count_recent_drops(now, DropReason::kSendFailure) +
+         kMaxBatchLength * count_recent_drops(now, DropReason::kInterfaceSendOverflow);
 }
 
 void Attribution::sample_link(TimePoint now, const Hop& hop,
                               const link::SessionStatistics& statistics, bool is_responsive,
                               const SocketAddress& peer_address, RelayCounters& counters) {
-  update_drop_windows(now, counters);
   if (hop.is_client()) {
     sample_client(now, hop, statistics, is_responsive, peer_address, counters);
   } else {
@@ -134,10 +143,8 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay,
                                   RelayCounters& counters) {
   Neighbor& neighbor = neighbors_[relay];
   if (now < neighbor.send_failure_end_time) neighbor.meter.discard_pending_loss();
-  const LinkIncrement increment = neighbor.meter.add_sample(
-      now, statistics,
-      {kMaxBatchLength * count_recent_drops(now, DropReason::kPeerSocketOverflow),
-       count_recent_send_failures(now)});
+  const LinkIncrement increment =
+      neighbor.meter.add_sample(now, statistics, get_allowance(now, Hop::for_relay(relay)));
   // A session that is down refuses records; that is the neighbor's failure, not this relay's.
   const bool is_working = is_responsive && neighbor.is_responsive;
   counters
@@ -191,10 +198,8 @@ void Attribution::sample_client(TimePoint now, const Hop& hop,
                                 const SocketAddress& address, RelayCounters& counters) {
   std::unique_ptr<Client>& client = clients_[hop];
   if (client == nullptr) client = std::make_unique<Client>();
-  const LinkIncrement increment = client->meter.add_sample(
-      now, statistics,
-      {kMaxBatchLength * count_recent_drops(now, DropReason::kClientSocketOverflow),
-       count_recent_send_failures(now)});
+  const LinkIncrement increment =
+      client->meter.add_sample(now, statistics, get_allowance(now, hop));
   // Total silence is an outage of unknown location, not evidence against the home link.
   if (!is_responsive && increment.inbound.sent == 0) client->meter.discard_pending_loss();
   const LossCount congestion{increment.outbound.sent + increment.queue_drop_count,
@@ -234,9 +239,11 @@ void Attribution::sample_client(TimePoint now, const Hop& hop,
 void Attribution::record_overflow_loss(TimePoint now, const LinkMeter& meter,
                                        const LinkIncrement& increment) {
   round_overflow_loss_count_ += increment.overflow_loss_count;
-  const LossCount overflow_loss = meter.get_overflow_loss().get_sum(now);
-  overflow_loss_count_ += overflow_loss.lost;
-  has_significant_overflow_loss_ |= is_significant(overflow_loss, kHopLossRatio);
+  for (const LossWindow* window : {&meter.get_overflow_loss(), &meter.get_send_loss()}) {
+    const LossCount loss = window->get_sum(now);
+    overflow_loss_count_ += loss.lost;
+    has_significant_overflow_loss_ |= is_significant(loss, kHopLossRatio);
+  }
 }
 
 void Attribution::remove_link(const Hop& hop) {
@@ -247,41 +254,35 @@ void Attribution::remove_link(const Hop& hop) {
   }
 }
 
-void Attribution::finish_round(TimePoint now, const RelayCounters& counters, Duration max_delay) {
-  update_drop_windows(now, counters);
-  judge_relay_loss(now, counters);
-  judge_relay_delay(now, max_delay);
+void Attribution::finish_round(TimePoint now) {
+  judge_relay_loss(now);
+  judge_relay_delay(now, std::exchange(round_max_delay_, {}));
   round_drop_counts_ = {};
   round_overflow_loss_count_ = 0;
   calls_.remove_idle_calls(now);
   verdicts_.end_idle_episodes(now);
 }
 
-void Attribution::judge_relay_loss(TimePoint now, const RelayCounters& counters) {
-  const uint64_t received_count = counters.received_record_count;
-  const uint64_t round_read_count =
-      received_count - std::exchange(previous_received_count_, received_count);
+void Attribution::judge_relay_loss(TimePoint now) {
+  const uint64_t round_read_count = std::exchange(round_read_count_, 0);
   received_window_.add(now, round_read_count, 0);
   relay_loss_periods_.add_sample(
       now, count_relay_loss(round_read_count, round_overflow_loss_count_, round_drop_counts_), {});
 
   Evidence evidence{.overflow_loss_count = std::exchange(overflow_loss_count_, 0),
                     .worst_stream = worst_relay_stream_.get_loss(now)};
-  uint64_t drop_count = 0;
   for (size_t index = 0; index < kRelayFaultCount; ++index) {
-    drop_count += evidence.drop_counts[index] = drop_windows_[index].get_sum(now).lost;
+    evidence.drop_counts[index] = drop_windows_[index].get_sum(now).lost;
   }
-  const uint64_t batch_count = evidence.drop_counts[to_integer(DropReason::kClientSocketOverflow)] +
-                               evidence.drop_counts[to_integer(DropReason::kPeerSocketOverflow)];
   const uint64_t read_count = received_window_.get_sum(now).sent;
   evidence.count = count_relay_loss(read_count, evidence.overflow_loss_count, evidence.drop_counts);
 
   const VerdictKey key{VerdictKind::kLoss, {HopType::kRelay, relay_}};
-  if (std::exchange(has_significant_overflow_loss_, false) && batch_count > 0) {
+  if (std::exchange(has_significant_overflow_loss_, false)) {
     VerdictDetail* detail = raise_verdict(now, key, evidence, relay_loss_periods_.get_latest());
     // The kernel drops the datagrams of any call.
     if (round_overflow_loss_count_ > 0) calls_.copy_calls(detail->calls);
-  } else if (drop_count > 0 && read_count > 0) {
+  } else if (read_count > 0) {
     evaluate_hop(now, key, evidence, relay_loss_periods_.get_latest());
   }
 }

@@ -21,13 +21,16 @@ class Attribution {
  public:
   explicit Attribution(RelayId relay);
 
+  // Takes what one of the relay's threads has counted since its previous call.
+  void add_counts(TimePoint now, const RelayCounters& previous, const RelayCounters& current);
   // Adds the session's queue drops and home-link totals to `counters`.
   void sample_link(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
                    bool is_responsive, const SocketAddress& peer_address, RelayCounters& counters);
   void remove_link(const Hop& hop);
-  // Judges the relay itself, and ends the verdicts that no longer hold. `max_delay` is the longest
-  // that a packet waited in the relay during this round.
-  void finish_round(TimePoint now, const RelayCounters& counters, Duration max_delay);
+  // Takes how long a packet waited in the relay.
+  void note_delay(Duration delay) { round_max_delay_ = std::max(round_max_delay_, delay); }
+  // Judges the relay itself, and ends the verdicts that no longer hold.
+  void finish_round(TimePoint now);
 
   // Evidence from probes: one stream's loss on the link from `neighbor`, or inside this relay.
   void note_link_stream(TimePoint now, RelayId neighbor, const StreamLoss& loss);
@@ -91,10 +94,10 @@ class Attribution {
   void sample_client(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
                      bool is_responsive, const SocketAddress& address, RelayCounters& counters);
   void judge_link_outage(TimePoint now, const PathHop& hop, bool has_input, Neighbor& neighbor);
-  void judge_relay_loss(TimePoint now, const RelayCounters& counters);
+  void judge_relay_loss(TimePoint now);
   void judge_relay_delay(TimePoint now, Duration max_delay);
   void record_overflow_loss(TimePoint now, const LinkMeter& meter, const LinkIncrement& increment);
-  void update_drop_windows(TimePoint now, const RelayCounters& counters);
+  LossAllowance get_allowance(TimePoint now, const Hop& hop) const;
   uint64_t count_recent_drops(TimePoint now, DropReason reason) const;
   // Raises or extends the verdict if `evidence` supports it, and returns it. Otherwise null.
   VerdictDetail* evaluate_hop(TimePoint now, const VerdictKey& key, const Evidence& evidence,
@@ -111,15 +114,15 @@ class Attribution {
   DelayMeter delay_meter_;
 
   std::array<LossWindow, kRelayFaultCount> drop_windows_;
-  std::array<uint64_t, kRelayFaultCount> previous_drop_counts_{};
-  // This round's drops by reason, and the inbound datagrams that its socket overflow explains.
+  uint64_t round_read_count_ = 0;
+  Duration round_max_delay_{};
+  // This round's drops by reason, and the missing datagrams that the kernel's drops explain.
   std::array<uint64_t, kRelayFaultCount> round_drop_counts_{};
   uint64_t round_overflow_loss_count_ = 0;
   LossPeriodTracker relay_loss_periods_;
   LossWindow received_window_;
-  uint64_t previous_received_count_ = 0;
   WorstStream worst_relay_stream_;
-  // Over this round's links: the loss that socket overflow explains, and whether one link's share
+  // Over this round's links: the loss that the kernel's drops explain, and whether one link's share
   // alone would have been a verdict.
   uint64_t overflow_loss_count_ = 0;
   bool has_significant_overflow_loss_ = false;

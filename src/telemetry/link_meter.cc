@@ -73,6 +73,11 @@ LinkIncrement LinkMeter::add_sample(TimePoint now, const link::SessionStatistics
       std::min(allowance.inbound_count,
                subtract_saturating(statistics.inbound.lost_count, previous.inbound.lost_count));
   overflow_loss_.add(now, increment.inbound.sent, increment.overflow_loss_count);
+  const uint64_t send_loss_count =
+      std::min(allowance.outbound_count,
+               subtract_saturating(outbound.lost_count, previous.outbound.lost_count));
+  send_loss_.add(now, increment.outbound.sent, send_loss_count);
+  increment.overflow_loss_count += send_loss_count;
   return increment;
 }
 

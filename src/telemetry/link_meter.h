@@ -44,6 +44,8 @@ class LinkMeter {
   const LinkLoss& get_outbound() const { return outbound_.loss; }
   // Inbound datagrams that are missing but were within the allowance.
   const LossWindow& get_overflow_loss() const { return overflow_loss_; }
+  // The same for outbound datagrams.
+  const LossWindow& get_send_loss() const { return send_loss_; }
   uint32_t get_epoch() const { return previous_.epoch; }
   Duration get_rtt() const { return previous_.smoothed_rtt; }
 
@@ -67,6 +69,7 @@ class LinkMeter {
   DirectionMeter inbound_;
   DirectionMeter outbound_;
   LossWindow overflow_loss_;
+  LossWindow send_loss_;
 };
 
 }  // namespace listcast::telemetry

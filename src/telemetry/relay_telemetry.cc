@@ -20,7 +20,8 @@ RelayTelemetry::RelayTelemetry(const TelemetryOptions& options)
     : options_(options),
       sent_record_counts_(kMaxRelayId + 1),
       streams_(options.stream_capacity),
-      attribution_(options.relay),
+      shared_(options.shared ? options.shared : std::make_shared<SharedAttribution>(options.relay)),
+      attribution_(shared_->attribution),
       degradations_(kPathTimeout, kMaxActiveEpisodeCount, kMaxEndedEpisodeCount),
       failovers_(kFailoverTimeout, kMaxActiveEpisodeCount, kMaxEndedEpisodeCount) {}
 
@@ -51,6 +52,7 @@ std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const 
 
 ProbeBlock RelayTelemetry::measure_stream(const ReceivedProbe& probe, const Hop& from,
                                           const BranchCounters& upstream) {
+  const std::lock_guard lock(shared_->mutex);
   const TimePoint now = probe.time;
   StreamPath& path = *probe.path;
   if (upstream.has_send_failures) attribution_.note_upstream_send_failure(now, from.relay);
@@ -90,6 +92,7 @@ ProbeBlock RelayTelemetry::measure_stream(const ReceivedProbe& probe, const Hop&
 }
 
 ByteView RelayTelemetry::extend_probe(const ReceivedProbe& probe, RelayId to) {
+  const std::lock_guard lock(shared_->mutex);
   attribution_.note_outbound_call(probe.time, to, probe.stream.call);
   BranchCounters branch{.has_send_failures =
                             attribution_.count_recent_send_failures(probe.time) > 0};
@@ -104,6 +107,7 @@ ByteView RelayTelemetry::extend_probe(const ReceivedProbe& probe, RelayId to) {
 RelayTelemetry::PathHops RelayTelemetry::list_path_hops(TimePoint now, const StreamId& stream,
                                                         const StreamPath& path,
                                                         MemberId receiver) const {
+  const std::lock_guard lock(shared_->mutex);
   PathHops hops;
   Hop upstream = Hop::for_client(stream.call, stream.sender);
   for (const ProbeBlock& block : path.blocks) {
@@ -128,6 +132,7 @@ void RelayTelemetry::consume_probe(const ReceivedProbe& probe, MemberId receiver
   if (loss_ratio < kDegradedLossRatio || lost_count < kMinLostCount) return;
 
   const Hop& client = hops.back().hop.peer;
+  const std::lock_guard lock(shared_->mutex);
   Duration loss_age = attribution_.get_downlink_loss_age(probe.time, client);
   for (const ProbeBlock& block : probe.path->blocks) loss_age = std::min(loss_age, block.loss_age);
   const TimePoint loss_time = probe.time - loss_age;
@@ -151,12 +156,42 @@ void RelayTelemetry::sample_link(TimePoint now, const Hop& hop,
                                  const link::SessionStatistics& statistics, bool is_responsive,
                                  const SocketAddress& peer_address) {
   if (!options_.is_enabled && hop.is_client()) return;
+  const std::lock_guard lock(shared_->mutex);
+  report_counts(now);
   attribution_.sample_link(now, hop, statistics, is_responsive, peer_address, counters_);
+}
+
+void RelayTelemetry::remove_link(const Hop& hop) {
+  const std::lock_guard lock(shared_->mutex);
+  attribution_.remove_link(hop);
+}
+
+void RelayTelemetry::report_counts(TimePoint now) {
+  const std::lock_guard lock(shared_->mutex);
+  attribution_.note_delay(std::exchange(max_delay_, {}));
+  attribution_.add_counts(now, std::exchange(reported_counters_, counters_), counters_);
+}
+
+void RelayTelemetry::count_kernel_drops(TimePoint now, DropReason reason, uint64_t count) {
+  if (count == 0) return;
+  count_dropped(reason, count);
+  report_counts(now);
+}
+
+void RelayTelemetry::transfer_calls(const std::function<bool(CallId)>& is_moved,
+                                    RelayTelemetry& target) {
+  streams_.transfer_streams(is_moved, target.streams_);
+  for (auto entry = paths_.begin(); entry != paths_.end();) {
+    if (const auto path = entry++; is_moved(path->first.first.call)) {
+      target.paths_.insert(paths_.extract(path));
+    }
+  }
 }
 
 void RelayTelemetry::record_failover(TimePoint now, CallId call, RelayId primary, RelayId backup) {
   if (backup != kNoRelay) ++counters_.failover_record_count;
   if (!options_.is_enabled) return;
+  const std::lock_guard lock(shared_->mutex);
   // A client may list any relay id, so only neighbors start an episode.
   if (primary != options_.relay && !attribution_.is_neighbor(primary)) return;
   if (FailoverDetail* detail =
@@ -167,7 +202,11 @@ void RelayTelemetry::record_failover(TimePoint now, CallId call, RelayId primary
 
 void RelayTelemetry::handle_timeout(TimePoint now) {
   if (!options_.is_enabled) return;
-  attribution_.finish_round(now, counters_, std::exchange(max_delay_, {}));
+  report_counts(now);
+  if (options_.is_primary) {
+    const std::lock_guard lock(shared_->mutex);
+    attribution_.finish_round(now);
+  }
   degradations_.end_idle_episodes(now);
   failovers_.end_idle_episodes(now);
   if (now < next_sweep_time_) return;
@@ -178,10 +217,12 @@ void RelayTelemetry::handle_timeout(TimePoint now) {
 }
 
 bool RelayTelemetry::is_link_lossy(RelayId neighbor) const {
+  const std::lock_guard lock(shared_->mutex);
   return options_.is_enabled && attribution_.is_link_avoided(neighbor);
 }
 
 Snapshot RelayTelemetry::take_snapshot(TimePoint now, TimePoint since) const {
+  const std::lock_guard lock(shared_->mutex);
   Snapshot snapshot{.time = now,
                     .counters = counters_,
                     .links = attribution_.list_links(now),
@@ -190,9 +231,21 @@ Snapshot RelayTelemetry::take_snapshot(TimePoint now, TimePoint since) const {
                     .failovers = failovers_.list_episodes(now, since)};
   for (LinkSnapshot& link : snapshot.links) {
     link.is_avoided = is_link_lossy(link.neighbor);
+    if (!options_.is_primary) link = {link.neighbor};
     link.sent_record_count = sent_record_counts_[to_integer(link.neighbor) & kMaxRelayId];
   }
   return snapshot;
+}
+
+std::vector<Verdict> RelayTelemetry::list_verdicts(TimePoint now, TimePoint since) const {
+  if (!options_.is_enabled || !options_.is_primary) return {};
+  const std::lock_guard lock(shared_->mutex);
+  return attribution_.list_verdicts(now, since);
+}
+
+void RelayTelemetry::copy_calls(CallSet& calls) const {
+  const std::lock_guard lock(shared_->mutex);
+  attribution_.copy_calls(calls);
 }
 
 std::vector<Trace> RelayTelemetry::list_traces(TimePoint now, CallId call) const {

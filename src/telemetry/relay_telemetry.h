@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <mutex>
 #include <vector>
 
 #include "link/types.h"
@@ -12,12 +13,25 @@
 
 namespace listcast::telemetry {
 
+// What all threads of a relay share. Only probes, samples and readers lock it.
+struct SharedAttribution {
+  explicit SharedAttribution(RelayId relay) : attribution(relay) {}
+
+  std::recursive_mutex mutex;
+  Attribution attribution;
+};
+
 struct TelemetryOptions {
   RelayId relay{};
   // Off keeps only relay and link totals: no stream counters, probes, verdicts or link avoidance.
   bool is_enabled = true;
   // Over ten times the streams that cross a mean relay of the design target.
   size_t stream_capacity = 20'000;
+  // A relay with one thread may leave it null.
+  std::shared_ptr<SharedAttribution> shared;
+  // True for one thread per relay. Its rounds judge the relay, and only its snapshots have links'
+  // counters and verdicts.
+  bool is_primary = true;
 };
 
 // A probe between receive_probe and the end of its forwarding. It does not outlive the record.
@@ -28,8 +42,8 @@ struct ReceivedProbe {
   StreamPath* path = nullptr;
 };
 
-// One relay worker's counters, traces and verdicts. Sans-I/O and single-threaded, in bounded
-// memory.
+// The counters and traces of one relay thread, and the verdicts of its relay. Sans-I/O, in bounded
+// memory. One thread at a time uses an instance.
 class RelayTelemetry {
  public:
   explicit RelayTelemetry(const TelemetryOptions& options);
@@ -80,6 +94,9 @@ class RelayTelemetry {
     counters_.drop_counts[to_integer(reason)] += count;
   }
 
+  // Counts drops in the kernel. The other threads' next samples take them into account.
+  void count_kernel_drops(TimePoint now, DropReason reason, uint64_t count);
+
   // Takes the place of count_received for a probe. A client's payload is ignored. Returns nothing
   // if the probe is to be discarded.
   std::optional<ReceivedProbe> receive_probe(TimePoint now, const StreamId& id, const Hop& from,
@@ -92,7 +109,10 @@ class RelayTelemetry {
 
   void sample_link(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
                    bool is_responsive, const SocketAddress& peer_address);
-  void remove_link(const Hop& hop) { attribution_.remove_link(hop); }
+  void remove_link(const Hop& hop);
+  // Moves the counters and traces of the calls that satisfy `is_moved` to another thread's
+  // instance.
+  void transfer_calls(const std::function<bool(CallId)>& is_moved, RelayTelemetry& target);
 
   // Records a list entry of `call` whose primary is unusable. `backup` is the relay that it was
   // rewritten to, or kNoRelay if it was dropped. Call it for every such entry.
@@ -111,17 +131,16 @@ class RelayTelemetry {
   // Includes the episodes that are active or were last seen at or after `since`.
   Snapshot take_snapshot(TimePoint now, TimePoint since = kNever) const;
   // Returns only the verdicts of a snapshot, at a cost that is independent of the link count.
-  std::vector<Verdict> list_verdicts(TimePoint now, TimePoint since = kNever) const {
-    return options_.is_enabled ? attribution_.list_verdicts(now, since) : std::vector<Verdict>();
-  }
+  std::vector<Verdict> list_verdicts(TimePoint now, TimePoint since = kNever) const;
   // Adds the calls whose media crosses this relay to `calls`.
-  void copy_calls(CallSet& calls) const { attribution_.copy_calls(calls); }
+  void copy_calls(CallSet& calls) const;
   // Returns the paths of the call's flows that leave the overlay at this relay.
   std::vector<Trace> list_traces(TimePoint now, CallId call) const;
 
  private:
   using PathHops = absl::InlinedVector<HopMeasurement, 2 * kMaxProbeBlockCount + 1>;
 
+  void report_counts(TimePoint now);
   ProbeBlock measure_stream(const ReceivedProbe& probe, const Hop& from,
                             const BranchCounters& upstream);
   PathHops list_path_hops(TimePoint now, const StreamId& stream, const StreamPath& path,
@@ -133,8 +152,11 @@ class RelayTelemetry {
   StreamTable streams_;
   absl::flat_hash_map<std::pair<StreamId, RelayId>, std::unique_ptr<StreamPath>> paths_;
   TimePoint next_sweep_time_;
-  Duration max_delay_{};  // In this sampling round
-  Attribution attribution_;
+  Duration max_delay_{};  // Since report_counts
+  std::shared_ptr<SharedAttribution> shared_;
+  Attribution& attribution_;
+  // What `attribution_` has of `counters_`.
+  RelayCounters reported_counters_;
   EpisodeLog<Hop, DegradationDetail> degradations_;
   EpisodeLog<FailoverKey, FailoverDetail> failovers_;
   ProbeBuffer probe_buffer_{};

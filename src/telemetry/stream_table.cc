@@ -7,6 +7,15 @@ StreamCounters* StreamTable::insert_stream(const StreamId& id) {
   return &streams_.emplace(id, StreamCounters{.generation = next_generation_++}).first->second;
 }
 
+void StreamTable::transfer_streams(const std::function<bool(CallId)>& is_moved,
+                                   StreamTable& target) {
+  absl::erase_if(streams_, [&](const auto& entry) {
+    if (!is_moved(entry.first.call)) return false;
+    if (StreamCounters* stream = target.find_or_insert(entry.first)) *stream = entry.second;
+    return true;
+  });
+}
+
 void StreamTable::remove_idle_streams() {
   absl::erase_if(streams_, [](const auto& entry) { return !entry.second.is_used; });
   for (auto& [id, stream] : streams_) stream.is_used = false;

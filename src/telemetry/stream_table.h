@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
+
 #include "telemetry/types.h"
 
 namespace listcast::telemetry {
@@ -57,6 +59,9 @@ class StreamTable {
   }
 
   void prefetch_stream(const StreamId& id) const { streams_.prefetch(id); }
+
+  // Moves the streams of the calls that satisfy `is_moved` to `target`.
+  void transfer_streams(const std::function<bool(CallId)>& is_moved, StreamTable& target);
 
   // Removes the streams that were not used since the previous call.
   void remove_idle_streams();

@@ -58,6 +58,8 @@ enum class DropReason : uint8_t {
   // The relay's own fault.
   kClientSocketOverflow,  // Counted in batches by the kernel
   kPeerSocketOverflow,
+  kInterfaceReceiveOverflow,  // These two count the packets of all the host's processes.
+  kInterfaceSendOverflow,
   kSendFailure,    // The kernel refused a datagram.
   kQueueOverflow,  // The queue to a responsive neighbor dropped a record. sample_link counts these.
   kExpired,        // The record waited too long in the relay, for example during a pause.
@@ -74,8 +76,10 @@ enum class DropReason : uint8_t {
   kReplayed,
 };
 
-inline constexpr std::array<std::string_view, 15> kDropReasonNames = {"client_socket_overflow",
+inline constexpr std::array<std::string_view, 17> kDropReasonNames = {"client_socket_overflow",
                                                                       "peer_socket_overflow",
+                                                                      "interface_receive_overflow",
+                                                                      "interface_send_overflow",
                                                                       "send_failure",
                                                                       "queue_overflow",
                                                                       "expired",
@@ -92,6 +96,10 @@ inline constexpr std::array<std::string_view, 15> kDropReasonNames = {"client_so
 inline constexpr size_t kDropReasonCount = kDropReasonNames.size();
 inline constexpr size_t kRelayFaultCount = to_integer(DropReason::kDownlinkCongestion);
 static_assert(to_integer(DropReason::kReplayed) + 1 == kDropReasonCount);
+
+constexpr bool is_kernel_drop(DropReason reason) {
+  return reason <= DropReason::kSendFailure;
+}
 
 constexpr bool is_relay_fault(DropReason reason) {
   return to_integer(reason) < kRelayFaultCount;

@@ -68,6 +68,7 @@ class MediaLoad:
         call_count: int,
         prefix: str = "load",
         first_member_context: Optional[listcast.Context] = None,
+        has_backups: bool = True,
     ) -> None:
         self.context = listcast.Context(cluster_file)
         contexts = [first_member_context or self.context] + [self.context] * (len(sites) - 1)
@@ -85,7 +86,8 @@ class MediaLoad:
         self._thread = threading.Thread(target=self._send_media, daemon=True)
         self._thread.start()
         self.wait_for_delivery()
-        wait_until(lambda: all(relays[1] for relays in self.list_relays()))
+        if has_backups:
+            wait_until(lambda: all(relays[1] for relays in self.list_relays()))
         self.start_window()
 
     def __enter__(self) -> "MediaLoad":
@@ -186,10 +188,13 @@ def start_load(
     prefix: str = "load",
     sites: Optional[list[str]] = None,
     first_member_context: Optional[listcast.Context] = None,
+    has_backups: bool = True,
 ) -> MediaLoad:
     key = cluster.read_keys()["token"][0]
     sites = sites or cluster.sites
-    return MediaLoad(cluster.cluster_file, key, sites, call_count, prefix, first_member_context)
+    return MediaLoad(
+        cluster.cluster_file, key, sites, call_count, prefix, first_member_context, has_backups
+    )
 
 
 def distribute_files(cluster: Cluster, load: MediaLoad) -> None:

@@ -64,7 +64,8 @@ class Cluster:
     """A generated cluster in which every node has its own loopback address and process.
 
     Nodes are named site-0-relay-0, site-0-directory-0 and monitor-0. `settings` is TOML for the
-    [relay] and [directory] tables.
+    [relay] and [directory] tables. `host_addresses` replaces the loopback addresses: the monitor's,
+    then those of each site's relays and directory nodes.
     """
 
     def __init__(
@@ -75,6 +76,7 @@ class Cluster:
         replica_count: int = 3,
         settings: str = "",
         is_ipv6: bool = False,
+        host_addresses: Optional[list[str]] = None,
     ) -> None:
         self.directory = directory
         self.cluster_file = directory / "cluster.toml"
@@ -88,6 +90,8 @@ class Cluster:
         self._hosts: Iterator[str] = (str(first_host + index) for index in itertools.count())
         if is_ipv6:
             self._hosts = itertools.repeat("::1")
+        if host_addresses:
+            self._hosts = iter(host_addresses)
         self.first_port = generator.choice(FIRST_PORTS)
 
         hosts = f'name = "test"\nfirst_port = {self.first_port}\n'

@@ -225,6 +225,22 @@ TEST_F(OutageTest, ReportsADelayAsItsOwnOnlyIfAllLinksShareIt) {
   EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
 }
 
+TEST_F(RelayTelemetryTest, KernelDropsAreEvidenceOnlyIfSessionsMissDatagrams) {
+  const auto run_with_kernel_drops = [&](uint64_t outbound_lost_count) {
+    run_rounds(6, [&] {
+      for (size_t index = 0; is_kernel_drop(DropReason(index)); ++index) {
+        telemetry.count_kernel_drops(now, DropReason(index), 5);
+      }
+      sample_traffic(kClient, 0, outbound_lost_count);
+    });
+  };
+  run_with_kernel_drops(0);
+  EXPECT_THAT(list_verdict_keys(), IsEmpty());
+  run_with_kernel_drops(40);
+  EXPECT_THAT(list_verdict_keys(),
+              testing::ElementsAre(VerdictKey{VerdictKind::kLoss, {HopType::kRelay, kRelay}}));
+}
+
 TEST_F(RelayTelemetryTest, MergesTheWorkersVerdictsOnOneLink) {
   run_rounds(5, [&] { sample_traffic(Hop::for_relay(kNeighbor), 5, 0); });
   const Snapshot worker = telemetry.take_snapshot(now);
