@@ -125,3 +125,22 @@ show data that the disk lacks, so a start without a matching marker rewrites the
 cpp-jwt encodes and decodes tokens, but compares signatures in variable time and reads the system clock. The
 signature is therefore checked first, in constant time, against every key, and no unsigned JSON is parsed on
 a node.
+
+## One rule for muted and speaking members
+
+Muted members backed off and could miss P2 by 17 s; senders kept it and flooded a recovering directory. A client
+cannot tell its own partition from an outage, so no client-side rule gives both.
+
+| Option | Finding (arithmetic) |
+|---|---|
+| Nobody backs off | 1.7 million datagrams per second during an outage |
+| Retry only a majority, as slowly as 2 s allows | Still 13 times the normal rate |
+| Members take turns | Misses P2 when only one of them regains the directory. |
+| A restarted replica wakes every member | A burst of handshakes |
+| **Replicas track who lacks a change, and ask those members to reconnect** | The cost follows the changes, and an outage has none. |
+
+The earlier pushes failed because they lived in sessions. A version that is unconfirmed after 1 s now sets a stored
+flag, so the duty survives a restart; a flag for every change would double the writes. A replica that the member does
+not watch never gets an acknowledgement, so it asks its peers, with backoff: at a constant rate, ten crashed members
+per second would cause 135,000 messages per second. The 1 s is the least that keeps a normal change at a 340 ms round
+trip (0.72 s) from counting as overdue.
