@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <cstring>
 #include <span>
+#include <stdexcept>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -41,6 +43,10 @@ void prefetch_object(const Object& object) {
   prefetch_memory(&object, sizeof(Object));
 }
 
+// A varint has 7 bits per byte, low bits first, and the high bit set in all bytes but the last.
+// Nine bytes hold 63 bits, so the sum of two parsed values cannot overflow.
+inline constexpr size_t kMaxVarintSize = 9;
+
 // Reads little-endian values from untrusted input. A read past the end returns zero or an empty
 // view and makes is_valid() false, so a parser checks once, after its last read.
 class ByteReader {
@@ -67,6 +73,17 @@ class ByteReader {
     return bytes;
   }
 
+  uint64_t read_varint() {
+    uint64_t value = 0;
+    for (size_t index = 0; index < kMaxVarintSize; ++index) {
+      const auto byte = read<uint8_t>();
+      value |= uint64_t{byte & 0x7fU} << 7 * index;
+      if (byte < 0x80) return value;
+    }
+    read_bytes(SIZE_MAX);
+    return 0;
+  }
+
   ByteView read_remainder() { return read_bytes(remaining_.size()); }
   size_t get_remaining_size() const { return remaining_.size(); }
   bool is_valid() const { return valid_; }
@@ -76,28 +93,43 @@ class ByteReader {
   bool valid_ = true;
 };
 
-// Writes little-endian values. The caller sizes the buffer for everything that it writes.
+// Writes little-endian values. The caller sizes the buffer for everything that it writes: a write
+// past the end writes nothing and throws std::length_error.
 class ByteWriter {
  public:
-  explicit ByteWriter(MutableBytes buffer) : begin_(buffer.data()), end_(buffer.data()) {}
+  explicit ByteWriter(MutableBytes buffer) : buffer_(buffer) {}
 
   template <typename Value>
   void write(const Value& value) {
-    std::memcpy(end_, &value, sizeof(Value));
-    end_ += sizeof(Value);
+    std::memcpy(advance_position(sizeof(Value)), &value, sizeof(Value));
   }
 
   void write_bytes(ByteView bytes) {
-    if (bytes.empty()) return;
-    std::memcpy(end_, bytes.data(), bytes.size());
-    end_ += bytes.size();
+    if (!bytes.empty()) std::memcpy(advance_position(bytes.size()), bytes.data(), bytes.size());
   }
 
-  ByteView get_written() const { return {begin_, end_}; }
+  // `value` is below 2^63.
+  void write_varint(uint64_t value) {
+    for (; value >= 0x80; value >>= 7) write<uint8_t>(value | 0x80);
+    write<uint8_t>(value);
+  }
+
+  ByteView get_written() const { return buffer_.first(size_); }
 
  private:
-  uint8_t* begin_;
-  uint8_t* end_;
+  uint8_t* advance_position(size_t size) {
+    if (size > buffer_.size() - size_) throw_overflow(size, buffer_.size() - size_);
+    size_ += size;
+    return buffer_.data() + size_ - size;
+  }
+
+  [[noreturn, gnu::cold, gnu::noinline]] static void throw_overflow(size_t size, size_t free_size) {
+    throw std::length_error("ByteWriter: size " + std::to_string(size) + " exceeds the free size " +
+                            std::to_string(free_size));
+  }
+
+  MutableBytes buffer_;
+  size_t size_ = 0;
 };
 
 }  // namespace listcast

@@ -13,11 +13,17 @@ constexpr double kMaxResetsPerSecond = 20'000;
 constexpr double kHandshakeBurstSeconds = 0.25;
 // A client needs one. The limit keeps one ticket from using up the handshake limiter.
 constexpr size_t kMaxPendingSessionsPerCredential = 8;
+// Keeps the replays of one request from using up that limit.
+constexpr size_t kMaxAddressesPerRequest = kMaxPendingSessionsPerCredential / 2;
 
 }  // namespace
 
 Channel get_channel(ByteView datagram) {
   return Channel(ByteReader(datagram).read<uint8_t>() >> 3 & 1);
+}
+
+bool is_session_datagram(ByteView datagram) {
+  return !datagram.empty() && get_datagram_type(datagram[0]) == DatagramType::kData;
 }
 
 Endpoint::Endpoint(const EndpointOptions& options, EndpointHandler& handler, DatagramSink& sink,
@@ -41,23 +47,61 @@ Session& Endpoint::connect(TimePoint now, const SocketAddress& address, ByteView
   return session;
 }
 
-void Endpoint::set_pacing_rate(TimePoint now, double bits_per_second) {
-  for (const auto& [id, session] : sessions_) session->queue_.set_pacing_rate(now, bits_per_second);
+void Endpoint::set_pacing_rate(TimePoint now, double bits_per_second, Duration burst_duration) {
+  pacer_.set_rate(now, bits_per_second, burst_duration);
+  if (!paced_sessions_.empty()) paced_sessions_[0]->schedule_flush(now);
+}
+
+void Endpoint::end_pacing_turn(TimePoint now, Session& session, bool is_waiting) {
+  std::erase(paced_sessions_, &session);
+  if (is_waiting) paced_sessions_.push_back(&session);
+  session.awaits_pacing_turn_ = is_waiting;
+  if (!paced_sessions_.empty()) paced_sessions_[0]->schedule_flush(now);
+}
+
+void Endpoint::transfer_sessions(TimePoint now, const std::bitset<256>& slots, Endpoint& target) {
+  std::vector<uint32_t> ids;
+  for (const auto& [id, session] : sessions_) {
+    if (slots[get_slot(id)] && !target.sessions_.contains(id)) ids.push_back(id);
+  }
+  // The map's order differs between runs.
+  std::ranges::sort(ids);
+  for (const uint32_t id : ids) {
+    Session& session = *target.sessions_.insert(sessions_.extract(id)).position->second;
+    if (session.awaits_pacing_turn_) end_pacing_turn(now, session, /*is_waiting=*/false);
+    timers_.cancel(session);
+    if (session.acceptance_) {
+      remove_pending_session(session);
+      target
+          .pending_sessions_[get_pending_key(session.credential_,
+                                             session.acceptance_->ephemeral_key)]
+          .push_back(&session);
+    }
+    if (std::erase(initiated_sessions_, &session) > 0)
+      target.initiated_sessions_.push_back(&session);
+    session.copy_payloads();
+    session.endpoint_ = &target;
+    session.update_timer(now);
+  }
+}
+
+HandshakeParameters Endpoint::get_handshake_parameters() const {
+  return {options_.max_record_size, options_.reports_packet_results};
 }
 
 void Endpoint::close(TimePoint now, Session& session) {
   if (session.state_ == Session::State::kClosed) return;
   if (session.is_established()) {
-    session.queue_.set_pacing_rate(now, 0);
-    if (session.queue_.get_deadline() != kNever) session.liveness_.request_feedback();
-    session.flush(now);
-    session.send_control(session.peer_address_, ControlType::kClose, 0);
+    session.flush_before_close(now);
+    session.send_control(now, session.peer_address_, ControlType::kClose, 0);
   }
-  destroy_session(session);
+  destroy_session(now, session);
 }
 
-void Endpoint::handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram) {
+void Endpoint::handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
+                               Duration read_delay) {
   detect_pause(now);
+  arrival_time_ = now - read_delay;
   if (datagram.empty() || get_channel(datagram) != options_.channel) {
     ++statistics_.malformed_count;
     return;
@@ -87,7 +131,7 @@ void Endpoint::handle_batches(TimePoint now, std::span<const ReceivedBatch> batc
   prefetch_senders(batches);
   for (const ReceivedBatch& batch : batches) {
     split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
-      handle_datagram(now, batch.source, datagram);
+      handle_datagram(now, batch.source, datagram, batch.read_delay);
     });
   }
 }
@@ -118,7 +162,7 @@ void Endpoint::dispatch_data(TimePoint now, const SocketAddress& source, Mutable
   } else if (get_datagram_type(datagram[0]) == DatagramType::kData) {
     session->handle_data(now, source, datagram);
   } else {
-    session->handle_mtu_probe(datagram);
+    session->handle_mtu_probe(now, datagram);
   }
 }
 
@@ -143,14 +187,17 @@ void Endpoint::accept_handshake(TimePoint now, const SocketAddress& source, Byte
   if (const auto pending =
           pending_sessions_.find(get_pending_key(request->credential, request->ephemeral_key));
       pending != pending_sessions_.end()) {
+    // A request that is repeated from a new address, as after a NAT rebinding, gets new keys. That
+    // keeps "has the keys" a proof of the address.
+    size_t address_count = 0;
     for (const Session* session : pending->second) {
       if (session->acceptance_->ephemeral_key != request->ephemeral_key) continue;
-      // Answering only the first address keeps "has the keys" a proof of that address.
       if (session->peer_address_ == source)
-        sink_.send_datagram(source, session->acceptance_->response);
-      return;
+        return sink_.send_datagram(source, session->acceptance_->response);
+      ++address_count;
     }
-    if (pending->second.size() == kMaxPendingSessionsPerCredential) {
+    if (address_count == kMaxAddressesPerRequest ||
+        pending->second.size() >= kMaxPendingSessionsPerCredential) {
       ++statistics_.rate_limited_handshake_count;
       return;
     }
@@ -168,8 +215,9 @@ void Endpoint::accept_handshake(TimePoint now, const SocketAddress& source, Byte
 
   const uint32_t id = responder ? generate_session_id(get_slot(request->session_id)) : 0;
   Bytes response;
-  const auto result =
-      responder ? responder->write_response(options_.channel, id, random_, response) : std::nullopt;
+  const auto result = responder ? responder->write_response(options_.channel, id, random_, response,
+                                                            get_handshake_parameters())
+                                : std::nullopt;
   if (!result) {
     ++statistics_.refused_handshake_count;
     return;
@@ -216,8 +264,9 @@ Session* Endpoint::find_session(uint32_t id) {
   return session != sessions_.end() ? session->second.get() : nullptr;
 }
 
-void Endpoint::destroy_session(Session& session) {
+void Endpoint::destroy_session(TimePoint now, Session& session) {
   session.state_ = Session::State::kClosed;
+  if (session.awaits_pacing_turn_) end_pacing_turn(now, session, /*is_waiting=*/false);
   timers_.cancel(session);
   if (session.acceptance_) remove_pending_session(session);
   if (session.is_initiator_) std::erase(initiated_sessions_, &session);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <bitset>
 #include <memory>
 
 #include "base/datagram_sink.h"
@@ -95,6 +96,8 @@ struct EndpointOptions {
   // A peer that fails may not have forwarded what it acknowledged last. get_unacknowledged_records
   // includes the records that were acknowledged within this time of the latest acknowledgement.
   Duration acknowledged_retention{};
+  // A record without priority expires after waiting this long for the pacer.
+  Duration max_queue_delay = 400ms;
 };
 
 // Dropped datagrams and other events, cumulative.
@@ -134,8 +137,14 @@ class Endpoint {
   // Sends what is queued, tells the peer, and invalidates `session`.
   void close(TimePoint now, Session& session);
 
-  // Decrypts `datagram` in place.
-  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  // Moves the sessions of `slots` to `target`, which has the same options and no session of those
+  // slots. Pointers to them stay valid, and they share no payload with others afterwards. No
+  // handler is called. Both endpoints must be idle.
+  void transfer_sessions(TimePoint now, const std::bitset<256>& slots, Endpoint& target);
+
+  // Decrypts `datagram` in place. It has waited for `read_delay` in the socket.
+  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
+                       Duration read_delay = {});
   // The same for each datagram of `batches`, with fewer cache misses.
   void handle_batches(TimePoint now, std::span<const ReceivedBatch> batches);
 
@@ -146,7 +155,8 @@ class Endpoint {
 
   // Paces all sessions without a rate of their own together, like Session::set_pacing_rate. They
   // take turns.
-  void set_pacing_rate(TimePoint now, double bits_per_second);
+  void set_pacing_rate(TimePoint now, double bits_per_second,
+                       Duration burst_duration = kDefaultBurstDuration);
 
   // For an overload: until `end`, records without priority are not repaired in either direction.
   void suspend_bulk_repair(TimePoint end) { bulk_repair_suspension_end_ = end; }
@@ -156,6 +166,8 @@ class Endpoint {
   // Tells peers whether this process spends the delay budget on batching. If not, they may.
   void report_hold(bool holds_packets) { holds_packets_ = holds_packets; }
 
+  // In handle_record: when the datagram that completed the record reached the socket.
+  TimePoint get_arrival_time() const { return arrival_time_; }
   size_t get_session_count() const { return sessions_.size(); }
   const EndpointStatistics& get_statistics() const { return statistics_; }
 
@@ -164,7 +176,7 @@ class Endpoint {
 
   uint32_t generate_session_id(uint8_t slot);
   Session& add_session(uint32_t id, const SocketAddress& address, bool is_initiator);
-  void destroy_session(Session& session);
+  void destroy_session(TimePoint now, Session& session);
   void accept_handshake(TimePoint now, const SocketAddress& source, ByteView datagram);
   absl::string_view get_pending_key(ByteView credential, const Key& ephemeral_key) const;
   void remove_pending_session(const Session& session);
@@ -173,6 +185,12 @@ class Endpoint {
   void dispatch_reset(TimePoint now, const SocketAddress& source, ByteView datagram);
   Session* find_session(uint32_t id);
   void detect_pause(TimePoint now);
+  HandshakeParameters get_handshake_parameters() const;
+  bool has_pacing_turn(const Session& session) const {
+    return paced_sessions_.empty() || paced_sessions_[0] == &session;
+  }
+  // Removes `session` from paced_sessions_, and appends it if `is_waiting`.
+  void end_pacing_turn(TimePoint now, Session& session, bool is_waiting);
 
   // prefetch.cc
   void prefetch_senders(std::span<const ReceivedBatch> batches);
@@ -189,10 +207,17 @@ class Endpoint {
   // Closed sessions stay allocated until the call that closed them has returned.
   std::vector<std::unique_ptr<Session>> closed_sessions_;
   TimerHeap<Session> timers_;
+  Pacer pacer_;
+  // The sessions that wait for pacer_. Only the first may use it.
+  std::vector<Session*> paced_sessions_;
+  // Reused by the sessions, and empty between their calls.
+  std::vector<Fragment> lost_fragments_;
+  std::vector<PacketResult> packet_results_;
   TokenBucket handshake_limiter_;
   TokenBucket reset_limiter_;
   // When this process last resumed from a pause. Silence before then says nothing about peers.
   TimePoint resume_time_ = TimePoint::min();
+  TimePoint arrival_time_;
   TimePoint backlog_end_ = TimePoint::min();
   TimePoint bulk_repair_suspension_end_ = TimePoint::min();
   bool holds_packets_ = true;

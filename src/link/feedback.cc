@@ -1,6 +1,5 @@
 #include "link/feedback.h"
 
-#include <algorithm>
 #include <utility>
 
 namespace listcast::link {
@@ -11,76 +10,109 @@ constexpr Duration kMaxRtt = 1s;
 // With rarer samples, smoothing would keep the delay of one busy moment in the timeouts for
 // minutes.
 constexpr Duration kMaxRttSampleAge = 1200ms;
-
-uint32_t to_wire_time(TimePoint time) {
-  return to_microseconds(time.time_since_epoch());
-}
-
-Duration subtract_wire_times(uint32_t later, uint32_t earlier) {
-  return std::chrono::microseconds(static_cast<int32_t>(later - earlier));
-}
-
-// Advances `counter` to the next value whose low 32 bits are `truncated`.
-void advance_counter(uint64_t& counter, uint32_t truncated) {
-  counter += static_cast<uint32_t>(truncated - counter);
-}
+constexpr Duration kMinRttWindow = 10s;
+// The number of datagrams that a loss ratio averages.
+constexpr float kLossWindow = 256;
 
 }  // namespace
 
-FeedbackFrame FeedbackCodec::build_frame(TimePoint now, uint8_t flags,
-                                         const DirectionCounters& inbound) {
-  if (std::exchange(has_new_echo_, false)) flags |= kEchoFlag;
-  return {flags,
-          to_wire_time(now),
-          peer_send_time_,
-          receive_time_,
-          static_cast<uint32_t>(inbound.expected_count),
-          static_cast<uint32_t>(inbound.received_count),
-          static_cast<uint32_t>(inbound.received_bytes),
-          static_cast<uint32_t>(inbound.lost_count)};
+void write_feedback_frame(const FeedbackFrame& frame, ByteWriter& writer) {
+  const DirectionCounters& inbound = frame.inbound;
+  writer.write(frame.flags);
+  writer.write(frame.echoed_send_time);
+  writer.write(frame.echoed_arrival_time);
+  for (const uint64_t value :
+       {frame.first_unresolved, inbound.expected_count,
+        inbound.expected_count - inbound.received_count, inbound.received_bytes, inbound.lost_count,
+        inbound.expected_record_count, inbound.lost_record_count}) {
+    writer.write_varint(value);
+  }
 }
 
-FeedbackSample FeedbackCodec::read_frame(TimePoint now, const FeedbackFrame& frame,
-                                         SessionStatistics& statistics) {
-  receive_time_ = to_wire_time(now);
-  if (clock_offset_) {
-    peer_time_ += subtract_wire_times(frame.send_time, peer_send_time_);
-  } else {
-    clock_offset_ = frame.send_time - receive_time_;
+std::optional<FeedbackFrame> parse_feedback_frame(ByteView body) {
+  ByteReader reader(body);
+  FeedbackFrame frame{reader.read<uint8_t>(), reader.read<uint32_t>(), reader.read<uint32_t>(),
+                      reader.read_varint()};
+  DirectionCounters& inbound = frame.inbound;
+  uint64_t missing_count = 0;
+  for (uint64_t* value :
+       {&inbound.expected_count, &missing_count, &inbound.received_bytes, &inbound.lost_count,
+        &inbound.expected_record_count, &inbound.lost_record_count}) {
+    *value = reader.read_varint();
   }
-  peer_send_time_ = frame.send_time;
-  has_new_echo_ = true;
+  if (!reader.is_valid() || std::max(missing_count, inbound.lost_count) > inbound.expected_count ||
+      inbound.lost_record_count > inbound.expected_record_count) {
+    return std::nullopt;
+  }
+  inbound.received_count = inbound.expected_count - missing_count;
+  return frame;
+}
 
+void PathEstimator::LossAverage::add_counters(const DirectionCounters& counters) {
+  const auto advance = [](uint32_t& count, uint32_t value) {
+    return static_cast<float>(value - std::exchange(count, value));
+  };
+  const float expected_count = advance(expected_count_, counters.expected_count);
+  const float missing_count = expected_count - advance(received_count_, counters.received_count);
+  ratio_ = (ratio_ * kLossWindow + missing_count) / (kLossWindow + expected_count);
+}
+
+TimePoint PathEstimator::expand_peer_time(TimePoint arrival_time, uint32_t wire_time) {
+  const uint32_t local_time = to_wire_time(arrival_time);
+  if (!clock_offset_) clock_offset_ = wire_time - local_time;
+  return arrival_time + subtract_wire_times(wire_time - *clock_offset_, local_time);
+}
+
+FeedbackFrame PathEstimator::build_frame(uint8_t flags, uint64_t first_unresolved,
+                                         const DirectionCounters& inbound) {
+  if (std::exchange(has_new_echo_, false)) flags |= kEchoFlag;
+  inbound_loss_.add_counters(inbound);
+  return {flags, peer_send_time_, arrival_time_, first_unresolved, inbound};
+}
+
+FeedbackSample PathEstimator::read_frame(TimePoint arrival_time, TimePoint peer_time,
+                                         const FeedbackFrame& frame,
+                                         SessionStatistics& statistics) {
+  // The counters never decrease, whatever the peer reports.
   DirectionCounters& outbound = statistics.outbound;
-  advance_counter(outbound.expected_count, frame.expected_count);
-  advance_counter(outbound.received_count, frame.received_count);
-  advance_counter(outbound.received_bytes, frame.received_bytes);
-  advance_counter(outbound.lost_count, frame.lost_count);
-  outbound.expected_count = std::min(outbound.expected_count, statistics.sent_datagram_count);
-  outbound.received_count = std::min(outbound.received_count, outbound.expected_count);
-  outbound.lost_count = std::min(outbound.lost_count, outbound.expected_count);
+  for (const auto counter :
+       {&DirectionCounters::expected_count, &DirectionCounters::received_count,
+        &DirectionCounters::received_bytes, &DirectionCounters::lost_count,
+        &DirectionCounters::expected_record_count, &DirectionCounters::lost_record_count}) {
+    outbound.*counter = std::max(outbound.*counter, frame.inbound.*counter);
+  }
+  outbound_loss_.add_counters(outbound);
 
-  FeedbackSample sample{
-      .inbound_delay = subtract_wire_times(receive_time_, frame.send_time - *clock_offset_),
-      .peer_time = peer_time_,
-      .outbound = outbound,
-      .is_peer_backlogged = (frame.flags & kBacklogFlag) != 0,
-      .may_peer_hold = (frame.flags & kNoHoldFlag) == 0};
+  FeedbackSample sample{.inbound_delay = arrival_time - peer_time,
+                        .peer_time = peer_time.time_since_epoch(),
+                        .outbound = outbound,
+                        .is_peer_backlogged = (frame.flags & kBacklogFlag) != 0,
+                        .may_peer_hold = (frame.flags & kNoHoldFlag) == 0};
   if ((frame.flags & kEchoFlag) != 0) {
-    sample.outbound_delay =
-        subtract_wire_times(frame.echoed_receive_time - *clock_offset_, frame.echoed_send_time);
-    const Duration rtt =
-        std::clamp<Duration>(sample.inbound_delay + *sample.outbound_delay, 0ns, kMaxRtt);
-    sample.rtt = rtt;
+    sample.outbound_delay = subtract_wire_times(
+        frame.echoed_arrival_time - clock_offset_.value_or(0), frame.echoed_send_time);
+    sample.rtt = std::clamp<Duration>(sample.inbound_delay + *sample.outbound_delay, 0ns, kMaxRtt);
     // Rounded up, so that a frame never seems older than the probe that it carried.
     sample.outbound_send_time =
-        now + 1us - subtract_wire_times(receive_time_, frame.echoed_send_time);
-    if (now - kMaxRttSampleAge > std::exchange(rtt_sample_time_, now)) {
-      statistics.smoothed_rtt = std::min(statistics.smoothed_rtt, rtt);
-    }
-    statistics.smoothed_rtt += (rtt - statistics.smoothed_rtt) / 8;
+        arrival_time + 1us -
+        subtract_wire_times(to_wire_time(arrival_time), frame.echoed_send_time);
+    add_rtt_sample(arrival_time, *sample.rtt, statistics.smoothed_rtt);
   }
   return sample;
+}
+
+void PathEstimator::add_rtt_sample(TimePoint now, Duration rtt, Duration& smoothed_rtt) {
+  if (now - kMaxRttSampleAge > std::exchange(rtt_sample_time_, now)) {
+    smoothed_rtt = std::min(smoothed_rtt, rtt);
+  }
+  // RFC 6298
+  rtt_variation_ += (std::chrono::abs(rtt - smoothed_rtt) - rtt_variation_) / 4;
+  smoothed_rtt += (rtt - smoothed_rtt) / 8;
+  if (now >= min_rtt_window_end_) {
+    min_rtts_ = {rtt, min_rtts_[0]};
+    min_rtt_window_end_ = now + kMinRttWindow;
+  }
+  min_rtts_[0] = std::min(min_rtts_[0], rtt);
 }
 
 }  // namespace listcast::link

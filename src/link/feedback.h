@@ -1,28 +1,83 @@
 #pragma once
 
+#include <algorithm>
+
 #include "link/format.h"
 
 namespace listcast::link {
 
-// Writes and reads the measurements in feedback frames, for one epoch of a session.
-class FeedbackCodec {
- public:
-  // `flags` are the liveness flags.
-  FeedbackFrame build_frame(TimePoint now, uint8_t flags, const DirectionCounters& inbound);
+// The fields of a feedback frame (docs/protocol.md).
+struct FeedbackFrame {
+  static constexpr size_t kMaxSize = 9 + 7 * kMaxVarintSize;
 
+  uint8_t flags = 0;
+  // Wire times: when the newest datagram that the sender has received was sent, and arrived.
+  uint32_t echoed_send_time = 0;
+  uint32_t echoed_arrival_time = 0;
+  // The sender needs no result for its datagrams below this counter.
+  uint64_t first_unresolved = 0;
+  DirectionCounters inbound;
+};
+
+void write_feedback_frame(const FeedbackFrame& frame, ByteWriter& writer);
+std::optional<FeedbackFrame> parse_feedback_frame(ByteView body);
+
+// Measures a path's delays and loss from timestamps and feedback frames, for one epoch.
+class PathEstimator {
+ public:
+  // Returns a datagram's send time on the peer's clock, which is shifted so that the epoch's first
+  // datagram has no delay.
+  TimePoint expand_peer_time(TimePoint arrival_time, uint32_t wire_time);
+  // The datagram with the highest counter so far has arrived.
+  void handle_newest_datagram(TimePoint arrival_time, uint32_t wire_time) {
+    peer_send_time_ = wire_time;
+    arrival_time_ = to_wire_time(arrival_time);
+    has_new_echo_ = true;
+  }
+
+  // `flags` are the liveness flags.
+  FeedbackFrame build_frame(uint8_t flags, uint64_t first_unresolved,
+                            const DirectionCounters& inbound);
   // Updates `statistics.outbound` and `statistics.smoothed_rtt`. The caller passes only the frames
   // of datagrams that no later feedback has overtaken.
-  FeedbackSample read_frame(TimePoint now, const FeedbackFrame& frame,
+  FeedbackSample read_frame(TimePoint arrival_time, TimePoint peer_time, const FeedbackFrame& frame,
                             SessionStatistics& statistics);
 
+  Duration get_min_rtt() const { return std::min(min_rtts_[0], min_rtts_[1]); }
+  Duration get_rtt_variation() const { return rtt_variation_; }
+  double get_inbound_loss_ratio() const { return inbound_loss_.get_ratio(); }
+  double get_outbound_loss_ratio() const { return outbound_loss_.get_ratio(); }
+  // Whether one of the last thousand datagrams or so was lost.
+  bool is_inbound_lossy() const { return inbound_loss_.is_lossy(); }
+  bool is_outbound_lossy() const { return outbound_loss_.is_lossy(); }
+
  private:
-  // The peer's clock minus ours when its first frame arrived, modulo 2^32 microseconds.
+  class LossAverage {
+   public:
+    void add_counters(const DirectionCounters& counters);
+    double get_ratio() const { return std::clamp(ratio_, 0.0F, 1.0F); }
+    bool is_lossy() const { return ratio_ > 1e-4F; }
+
+   private:
+    uint32_t expected_count_ = 0;
+    uint32_t received_count_ = 0;
+    float ratio_ = 0;
+  };
+
+  void add_rtt_sample(TimePoint now, Duration rtt, Duration& smoothed_rtt);
+
+  // The peer's wire time minus ours when its first datagram arrived.
   std::optional<uint32_t> clock_offset_;
-  Duration peer_time_{};
   uint32_t peer_send_time_ = 0;
-  uint32_t receive_time_ = 0;
-  TimePoint rtt_sample_time_ = TimePoint::min();
+  uint32_t arrival_time_ = 0;
   bool has_new_echo_ = false;
+  LossAverage inbound_loss_;
+  LossAverage outbound_loss_;
+  TimePoint rtt_sample_time_ = TimePoint::min();
+  Duration rtt_variation_{};
+  // Of the current and the previous window.
+  std::array<Duration, 2> min_rtts_{Duration::max(), Duration::max()};
+  TimePoint min_rtt_window_end_ = TimePoint::min();
 };
 
 }  // namespace listcast::link

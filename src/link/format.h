@@ -7,7 +7,7 @@
 
 namespace listcast::link {
 
-inline constexpr uint8_t kProtocolVersion = 1;
+inline constexpr uint8_t kProtocolVersion = 2;
 
 enum class DatagramType : uint8_t {
   kHandshakeRequest,
@@ -41,38 +41,78 @@ constexpr DatagramType get_datagram_type(uint8_t first_byte) {
   return DatagramType(first_byte & 7);
 }
 
-// Data and probe datagrams: first byte, truncated counter (3), receiver's session id (4), sealed
-// frames, tag.
 inline constexpr size_t kDataHeaderSize = 8;
-inline constexpr size_t kDatagramOverhead = kDataHeaderSize + crypto::kTagSize;
 inline constexpr int kCounterBits = 24;
 inline constexpr uint64_t kMtuProbeNonceBase = uint64_t{1} << 63;
 
+// Starts every datagram.
 struct DataHeader {
   uint32_t first_byte : 8;
-  uint32_t counter : kCounterBits;
+  uint32_t counter : kCounterBits;  // Truncated. 0 in handshakes and resets
   uint32_t session_id;
 };
-static_assert(sizeof(DataHeader) == kDataHeaderSize);
+static_assert(sizeof(DataHeader) == kDataHeaderSize && kSlotOffset == kDataHeaderSize - 1);
 
-// A frame starts with a 16-bit word: type (high 4 bits) and body size (low 12 bits). Types from
-// kFirstRecordType up are whole records.
-inline constexpr size_t kFrameHeaderSize = 2;
-inline constexpr uint8_t kPaddingFrame = 0;  // Ends the datagram
-inline constexpr uint8_t kFeedbackFrame = 1;
-inline constexpr uint8_t kFragmentFrame = 2;
-inline constexpr uint8_t kControlFrame = 3;
+// A wire time is in microseconds, truncated to this many bits.
+inline constexpr int kTimeBits = 30;
 
-constexpr uint16_t encode_frame_header(uint8_t type, size_t body_size) {
-  return type << 12 | body_size;
+constexpr uint32_t to_wire_time(TimePoint time) {
+  return static_cast<uint32_t>(to_microseconds(time.time_since_epoch())) % (1U << kTimeBits);
+}
+constexpr Duration subtract_wire_times(uint32_t later, uint32_t earlier) {
+  constexpr int kShift = 32 - kTimeBits;
+  return std::chrono::microseconds(static_cast<int32_t>((later - earlier) << kShift) >> kShift);
 }
 
-// Precedes a part of a record that is cut across datagrams.
-struct [[gnu::packed]] FragmentHeader {
-  uint16_t record_id;
+// Starts the plaintext of a data datagram. Frames follow.
+struct DataPrefix {
+  uint32_t send_time : kTimeBits;
+  // Another datagram follows at once or at the pacing rate, so its absence shows a lost tail.
+  uint32_t has_successor : 1;
+  uint32_t is_padding : 1;
+};
+
+inline constexpr size_t kDatagramOverhead = kDataHeaderSize + sizeof(DataPrefix) + crypto::kTagSize;
+
+// A frame is its type (varint), its body size (2) and its body. Unknown types are ignored.
+enum class FrameType : uint8_t {
+  kPadding,  // Has no size, and ends the datagram
+  kFeedback,
+  kAcknowledgement,
+  kControl,
+  // The record's Reliability is added to these two.
+  kWholeRecord = 8,
+  kRecordFragment = 12,
+};
+
+// Of the types above.
+inline constexpr size_t kFrameHeaderSize = 3;
+
+constexpr FrameType encode_record_frame_type(Reliability reliability, bool is_whole) {
+  const FrameType base = is_whole ? FrameType::kWholeRecord : FrameType::kRecordFragment;
+  return FrameType(static_cast<uint8_t>(base) + static_cast<uint8_t>(reliability));
+}
+constexpr Reliability get_frame_reliability(uint64_t frame_type) {
+  return Reliability(frame_type % 4);
+}
+constexpr bool is_whole_record_frame(uint64_t frame_type) {
+  return frame_type < static_cast<uint8_t>(FrameType::kRecordFragment);
+}
+constexpr bool is_record_frame(uint64_t frame_type) {
+  return frame_type / 8 == 1 && get_frame_reliability(frame_type) <= Reliability::kLatestValue;
+}
+
+// Starts the body of a record frame.
+struct RecordHeader {
+  uint32_t record_type : 8;
+  // Counts the records of one direction. A retransmission keeps it.
+  uint32_t record_id : kCounterBits;
+};
+
+// Follows the RecordHeader of a fragment.
+struct FragmentHeader {
   uint16_t record_size;
   uint16_t offset;
-  uint8_t record_type;
 };
 
 enum class ControlType : uint8_t {
@@ -94,18 +134,9 @@ inline constexpr uint8_t kSilenceFlag = 4;          // The sender has stopped he
 inline constexpr uint8_t kEchoFlag = 8;             // The echo fields are new
 inline constexpr uint8_t kBacklogFlag = 16;         // The sender has been reading late
 inline constexpr uint8_t kNoHoldFlag = 32;  // The sender forwards packets without holding them
-
-// Times are in microseconds. Times and counters are truncated to 32 bits.
-struct [[gnu::packed]] FeedbackFrame {
-  uint8_t flags;
-  uint32_t send_time;
-  uint32_t echoed_send_time;     // Of the latest feedback frame that the sender received
-  uint32_t echoed_receive_time;  // When it received that frame
-  uint32_t expected_count;
-  uint32_t received_count;
-  uint32_t received_bytes;
-  uint32_t lost_count;
-};
+inline constexpr uint8_t kSuspicionFlag =
+    64;  // The sender misses a few of the receiver's datagrams
+inline constexpr uint8_t kNoBulkRepairFlag = 128;  // The sender is overloaded
 
 template <typename Frame>
 ByteView as_frame_bytes(const Frame& frame) {

@@ -6,10 +6,17 @@
 
 namespace listcast::link {
 
+// What one end tells the other in its handshake message. Unknown parameters are ignored.
+struct HandshakeParameters {
+  size_t max_record_size = kMaxRecordSize;
+  bool requests_arrival_times = false;
+};
+
 struct HandshakeResult {
   Key send_key{};
   Key receive_key{};
   uint32_t peer_session_id = 0;
+  HandshakeParameters peer_parameters;
 };
 
 // One attempt of an initiator. Its request may be sent any number of times.
@@ -17,7 +24,8 @@ class HandshakeInitiator {
  public:
   // Throws std::invalid_argument if `credential` is too long or `key` is no valid public key.
   HandshakeInitiator(Channel channel, HandshakePattern pattern, ByteView credential, const Key& key,
-                     uint32_t session_id, Random& random);
+                     uint32_t session_id, Random& random,
+                     const HandshakeParameters& parameters = {});
 
   ByteView get_request() const { return request_; }
   std::optional<HandshakeResult> read_response(ByteView datagram) const;
@@ -50,14 +58,17 @@ class HandshakeResponder {
 
   // Fills `response`, which is no larger than the request.
   std::optional<HandshakeResult> write_response(Channel channel, uint32_t session_id,
-                                                Random& random, Bytes& response);
+                                                Random& random, Bytes& response,
+                                                const HandshakeParameters& parameters = {});
 
  private:
-  HandshakeResponder(const crypto::NoiseHandshake& noise, uint32_t peer_session_id)
-      : noise_(noise), peer_session_id_(peer_session_id) {}
+  HandshakeResponder(const crypto::NoiseHandshake& noise, uint32_t peer_session_id,
+                     const HandshakeParameters& peer_parameters)
+      : noise_(noise), peer_session_id_(peer_session_id), peer_parameters_(peer_parameters) {}
 
   crypto::NoiseHandshake noise_;
   uint32_t peer_session_id_;
+  HandshakeParameters peer_parameters_;
 };
 
 }  // namespace listcast::link

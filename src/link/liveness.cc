@@ -6,10 +6,6 @@
 namespace listcast::link {
 namespace {
 
-// Feedback of an active session shares a datagram with records after the first interval, and goes
-// alone after the second. With audio every 20 ms it never needs a datagram of its own.
-constexpr Duration kMinFeedbackInterval = 30ms;
-constexpr Duration kMaxFeedbackInterval = 45ms;
 // While the peer sends media, the timeout is this multiple of its longest recent pause.
 constexpr int kPauseMultiple = 3;
 // The answer to a later repetition would arrive after the probe's timeout. Because this is a time,
@@ -28,7 +24,7 @@ void Liveness::start(TimePoint now) {
   handle_datagram(now);
   last_feedback_time_ = now;
   active_since_ = probe_since_ = now;
-  is_peer_active_ = false;
+  is_peer_active_ = misses_echo_ = has_unacknowledged_ = false;
   is_responsive_ = true;
   has_pending_feedback_ = true;
   // The responder establishes the session on this end's first datagram, which is repeated until
@@ -43,18 +39,26 @@ void Liveness::handle_feedback(TimePoint now, uint8_t flags) {
     has_pending_feedback_ = true;
   }
   if ((flags & kEchoFlag) != 0) last_echo_time_ = now;
+  if ((flags & kSuspicionFlag) != 0) {
+    misses_echo_ = true;
+  } else if ((flags & kEchoFlag) != 0) {
+    misses_echo_ = false;
+  }
   if ((flags & kSilenceFlag) != 0) {
     is_responsive_ = false;
-  } else if (!is_responsive_ && (flags & kEchoFlag) != 0) {
+  } else if (!is_responsive_ && (flags & kEchoFlag) != 0 && echoed_send_time_ >= failure_time_) {
     // A new echo proves both directions. The peer needs the same proof.
     is_responsive_ = true;
     has_pending_feedback_ = true;
   }
 }
 
-void Liveness::check_silence(TimePoint now, Duration rtt, TimePoint resume_time) {
-  if (now >= get_echo_deadline(rtt, resume_time)) is_responsive_ = false;
-  if (now < get_silence_time(rtt, resume_time)) return;
+void Liveness::check_silence(TimePoint now, const TimingProfile& profile) {
+  if (now >= get_suspicion_time(profile)) misses_datagrams_ = has_pending_feedback_ = true;
+  if (now >= get_echo_suspicion_time(profile)) misses_echo_ = true;
+  if (is_responsive_) failure_time_ = now;
+  if (now >= get_echo_deadline(profile)) is_responsive_ = false;
+  if (now < get_silence_time(profile)) return;
   is_silent_ = true;
   is_responsive_ = false;
   has_pending_feedback_ = true;
@@ -69,20 +73,51 @@ TimePoint Liveness::get_feedback_time(Duration rtt) const {
   if (has_pending_feedback_) return last_feedback_time_;
   if (sends_frequently(last_feedback_time_)) return last_feedback_time_ + kMaxFeedbackInterval;
   if (!sends_requests()) return kNever;
-  if ((is_responsive_ && !is_awaiting_answer()) || (retries_slowly_ && is_silent_)) {
+  if ((is_responsive_ && !is_awaiting_answer() && !has_unacknowledged_) ||
+      (retries_slowly_ && is_silent_)) {
     return last_feedback_time_ + idle_interval_;
   }
   const Duration backoff = is_awaiting_answer() ? (last_feedback_time_ - request_time_) / 2 : 0ns;
-  return last_feedback_time_ +
-         std::min(std::max(backoff, kMinRetryInterval + rtt), get_max_retry_interval());
+  const Duration margin =
+      has_unacknowledged_ && is_responsive_ ? kMaxFeedbackInterval : kMinRetryInterval;
+  return last_feedback_time_ + std::min(std::max(backoff, margin + rtt), get_max_retry_interval());
 }
 
-TimePoint Liveness::get_silence_time(Duration rtt, TimePoint resume_time) const {
+TimePoint Liveness::get_suspicion_time(const TimingProfile& profile) const {
+  if (misses_datagrams_ || !is_responsive_) return kNever;
+  // A peer whose media stops, or that only receives, pauses for a feedback interval. Two such
+  // intervals pass whenever one of its datagrams is lost.
+  constexpr Duration kMinTimeout = kMaxFeedbackInterval * 4 / 3;
+  constexpr Duration kMaxTimeout = kMinTimeout + kMaxFeedbackInterval;
+  const TimePoint start = std::max(last_receive_time_, profile.resume_time);
+  if (is_peer_active_) return start + std::clamp(2 * longest_pause_, kMinTimeout, kMaxTimeout);
+  const bool expects_feedback =
+      echoed_send_time_ >= active_since_ && start + kMaxTimeout < active_until_;
+  return expects_feedback ? start + kMaxTimeout : kNever;
+}
+
+// The first datagrams after an idle time, or an urgent probe, are answered at once.
+TimePoint Liveness::get_echo_suspicion_time(const TimingProfile& profile) const {
+  if (misses_echo_ || !is_responsive_) return kNever;
+  const auto get_time = [&](TimePoint send_time) {
+    return std::max(send_time + profile.rtt, profile.resume_time) + kMaxFeedbackInterval;
+  };
+  if (echoed_send_time_ < active_since_ && get_time(active_since_) < active_until_) {
+    return get_time(active_since_);
+  }
+  return !is_probe_answered_ && is_probing_urgently(get_time(probe_since_)) &&
+                 echoed_send_time_ < probe_since_
+             ? get_time(probe_since_)
+             : kNever;
+}
+
+TimePoint Liveness::get_silence_time(const TimingProfile& profile) const {
+  const auto& [rtt, resume_time, timeouts] = profile;
   if (is_silent_) return kNever;
   const TimePoint start = std::max(last_receive_time_, resume_time);
   if (is_peer_active_) {
-    return start + std::clamp(kPauseMultiple * longest_pause_, timeouts_.min_silence,
-                              kActiveSilenceTimeout);
+    return start +
+           std::clamp(kPauseMultiple * longest_pause_, timeouts.min_silence, kActiveSilenceTimeout);
   }
   const TimePoint answer_deadline = get_answer_deadline(rtt, start + kActiveSilenceTimeout);
   if (answer_deadline != kNever) return answer_deadline;
@@ -91,7 +126,8 @@ TimePoint Liveness::get_silence_time(Duration rtt, TimePoint resume_time) const 
                   is_awaiting_answer() ? std::max(start, request_time_) + timeout : kNever);
 }
 
-TimePoint Liveness::get_echo_deadline(Duration rtt, TimePoint resume_time) const {
+TimePoint Liveness::get_echo_deadline(const TimingProfile& profile) const {
+  const auto& [rtt, resume_time, timeouts] = profile;
   if (!is_responsive_) return kNever;
   // A peer that has not seen the active flag does not detect silence, but may be heard.
   const TimePoint first_echo_deadline =
@@ -99,39 +135,42 @@ TimePoint Liveness::get_echo_deadline(Duration rtt, TimePoint resume_time) const
   if (echoed_send_time_ < active_since_ && first_echo_deadline < active_until_) {
     return first_echo_deadline;
   }
-  if (!timeouts_.echo) return kNever;
-  return get_answer_deadline(rtt, std::max(last_echo_time_, resume_time) + *timeouts_.echo);
+  if (!timeouts.echo) return kNever;
+  return get_answer_deadline(rtt, std::max(last_echo_time_, resume_time) + *timeouts.echo);
 }
 
 // An idle peer needs a round trip to answer our active flag or probe.
 TimePoint Liveness::get_answer_deadline(Duration rtt, TimePoint earliest_time) const {
   const TimePoint active_time =
       std::max(earliest_time, active_since_ + rtt + kActiveSilenceTimeout);
-  if (active_time < active_until_) return active_time;
   const TimePoint probe_time = std::max(earliest_time, probe_since_ + rtt + kActiveSilenceTimeout);
-  return is_probing_urgently(probe_time) ? probe_time : kNever;
+  return std::min(active_time < active_until_ ? active_time : kNever,
+                  is_probing_urgently(probe_time) ? probe_time : kNever);
 }
 
 bool Liveness::is_feedback_due(TimePoint now, Duration rtt, bool has_records) const {
-  return now >= get_feedback_time(rtt) || (has_records && sends_frequently(now) &&
-                                           now >= last_feedback_time_ + kMinFeedbackInterval);
+  if (now >= get_feedback_time(rtt)) return true;
+  return has_records && (sends_frequently(now) ? now >= last_feedback_time_ + kMinFeedbackInterval
+                                               : needs_acknowledgement_);
 }
 
 uint8_t Liveness::begin_feedback(TimePoint now) {
   // Pending feedback is an answer or a notification. Asking for an answer to it would never end.
   const bool requests_answer =
-      !sends_frequently(now) && (is_probing(now) || (sends_requests() && !has_pending_feedback_));
+      !sends_frequently(now) &&
+      (is_probing(now) || needs_acknowledgement_ || (sends_requests() && !has_pending_feedback_));
   if (requests_answer && !is_awaiting_answer()) request_time_ = now;
-  has_pending_feedback_ = false;
+  has_pending_feedback_ = needs_acknowledgement_ = false;
   last_feedback_time_ = now;
   return (now < active_until_ ? kActiveFlag : 0) |
          (requests_answer || is_probing(now) ? kAnswerRequestedFlag : 0) |
-         (is_silent_ ? kSilenceFlag : 0);
+         (is_silent_ ? kSilenceFlag : 0) | (misses_datagrams_ ? kSuspicionFlag : 0);
 }
 
-TimePoint Liveness::get_deadline(Duration rtt, TimePoint resume_time) const {
-  return std::min({get_feedback_time(rtt), get_silence_time(rtt, resume_time),
-                   get_echo_deadline(rtt, resume_time)});
+TimePoint Liveness::get_deadline(const TimingProfile& profile) const {
+  return std::min({get_feedback_time(profile.rtt), get_silence_time(profile),
+                   get_echo_deadline(profile), get_suspicion_time(profile),
+                   get_echo_suspicion_time(profile)});
 }
 
 }  // namespace listcast::link

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "link/format.h"
+#include "link/timing.h"
 
 namespace listcast::link {
 
@@ -20,6 +21,14 @@ struct FailureTimeouts {
   std::optional<Duration> echo;
 };
 
+// What a session's timeouts derive from, besides the peer's packet intervals.
+struct TimingProfile {
+  Duration rtt{};
+  // When this process last resumed from a pause. Earlier silence says nothing about the peer.
+  TimePoint resume_time;
+  const FailureTimeouts& timeouts;
+};
+
 // Decides when a session sends feedback, and whether it works in both directions.
 //
 // An end that sends media is active: it flags its feedback, and both ends then send feedback
@@ -27,9 +36,8 @@ struct FailureTimeouts {
 // for a round trip. An idle session costs one exchange per idle interval, started by the initiator.
 class Liveness {
  public:
-  // `timeouts` outlives this object.
-  Liveness(bool is_initiator, Duration idle_interval, const FailureTimeouts& timeouts)
-      : idle_interval_(idle_interval), timeouts_(timeouts), is_initiator_(is_initiator) {}
+  Liveness(bool is_initiator, Duration idle_interval)
+      : idle_interval_(idle_interval), is_initiator_(is_initiator) {}
 
   // Starts an epoch in the responsive state.
   void start(TimePoint now);
@@ -70,27 +78,35 @@ class Liveness {
   Duration get_idle_interval() const { return idle_interval_; }
 
   void request_feedback() { has_pending_feedback_ = true; }
+  // A record that needs an acknowledgement is queued. Without frequent feedback, it asks for one.
+  void request_acknowledgement() { needs_acknowledgement_ = true; }
+  // While records are unacknowledged, requests for feedback are repeated. Each shows a lost tail.
+  void set_has_unacknowledged(bool has_unacknowledged) { has_unacknowledged_ = has_unacknowledged; }
 
-  void handle_datagram(TimePoint now) {
+  // Returns true if the datagram ends a silence, which the peer then learns at once.
+  bool handle_datagram(TimePoint now) {
     const Duration pause = now - std::exchange(last_receive_time_, now);
     if (is_peer_active_ && pause < kActiveSilenceTimeout &&
         (pause > longest_pause_ || now > longest_pause_time_ + kPauseMemory)) {
       longest_pause_ = pause;
       longest_pause_time_ = now;
     }
-    is_silent_ = false;
+    if (!is_silent_ && !misses_datagrams_) return false;
+    is_silent_ = misses_datagrams_ = false;
+    return has_pending_feedback_ = true;
   }
   void handle_feedback(TimePoint now, uint8_t flags);
-  // Silence counts from `resume_time` at the earliest.
-  void check_silence(TimePoint now, Duration rtt, TimePoint resume_time);
+  void check_silence(TimePoint now, const TimingProfile& profile);
 
   // Returns whether feedback is due, or nearly due and able to share a datagram with records.
   bool is_feedback_due(TimePoint now, Duration rtt, bool has_records) const;
   // Returns the flags of a feedback frame that is sent now.
   uint8_t begin_feedback(TimePoint now);
 
-  TimePoint get_deadline(Duration rtt, TimePoint resume_time) const;
+  TimePoint get_deadline(const TimingProfile& profile) const;
   bool is_responsive() const { return is_responsive_; }
+  bool is_peer_active() const { return is_peer_active_; }
+  bool is_suspect() const { return misses_datagrams_ || misses_echo_; }
   bool carries_media(TimePoint now) const {
     return now < active_until_ || (is_peer_active_ && !is_silent_);
   }
@@ -113,15 +129,18 @@ class Liveness {
   bool sends_frequently(TimePoint time) const;
   bool is_awaiting_answer() const { return request_time_ > last_receive_time_; }
   // A responder repeats a request only until it has detected silence.
-  bool sends_requests() const { return is_initiator_ || (is_awaiting_answer() && !is_silent_); }
+  bool sends_requests() const {
+    return is_initiator_ || ((is_awaiting_answer() || has_unacknowledged_) && !is_silent_);
+  }
   TimePoint get_feedback_time(Duration rtt) const;
-  TimePoint get_silence_time(Duration rtt, TimePoint resume_time) const;
-  TimePoint get_echo_deadline(Duration rtt, TimePoint resume_time) const;
+  TimePoint get_silence_time(const TimingProfile& profile) const;
+  TimePoint get_echo_deadline(const TimingProfile& profile) const;
+  TimePoint get_suspicion_time(const TimingProfile& profile) const;
+  TimePoint get_echo_suspicion_time(const TimingProfile& profile) const;
   // Returns kNever unless this end sends media or probes urgently until then.
   TimePoint get_answer_deadline(Duration rtt, TimePoint earliest_time) const;
 
   Duration idle_interval_;
-  const FailureTimeouts& timeouts_;
   // The longest recent time between two datagrams of an active peer, failures aside.
   Duration longest_pause_{};
   TimePoint longest_pause_time_;
@@ -132,6 +151,8 @@ class Liveness {
   TimePoint last_probe_time_ = TimePoint::min();
   Duration max_retry_interval_ = 2s;
   TimePoint last_receive_time_;
+  // When the session was last known to be responsive. An older echo proves nothing.
+  TimePoint failure_time_ = TimePoint::min();
   TimePoint last_echo_time_;
   TimePoint echoed_send_time_ = TimePoint::min();
   TimePoint last_feedback_time_;
@@ -145,6 +166,11 @@ class Liveness {
   bool is_silent_ = false;
   bool is_responsive_ = false;
   bool has_pending_feedback_ = false;
+  bool needs_acknowledgement_ = false;
+  bool has_unacknowledged_ = false;
+  // The inbound and the outbound half of a suspicion.
+  bool misses_datagrams_ = false;
+  bool misses_echo_ = false;
 };
 
 }  // namespace listcast::link

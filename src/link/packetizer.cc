@@ -1,137 +1,125 @@
 #include "link/packetizer.h"
 
+#include "link/path_mtu.h"
+#include "link/timing.h"
+
 namespace listcast::link {
-namespace {
 
-constexpr size_t kFragmentOverhead = kFrameHeaderSize + sizeof(FragmentHeader);
-// Less free space than this is padded rather than filled with a fragment.
-constexpr size_t kMinFragmentFrameSize = 32;
-// A batch may hold this much padding per byte. It keeps a home downlink within 10% of its payload.
-constexpr double kMaxPaddingRatio = 0.07;
+static_assert(kMaxBatchSize / (PathMtu::kBaseMtu - 48) < kMaxBatchDatagramCount);
 
-}  // namespace
-
-void seal_datagram(const crypto::Aead& cipher, DataHeader header, uint64_t nonce,
-                   MutableBytes datagram) {
-  header.counter = nonce % (1 << kCounterBits);
-  ByteWriter(datagram).write(header);
-  cipher.seal(nonce, datagram.first(kDataHeaderSize), datagram.subspan(kDataHeaderSize));
-}
-
-void Packetizer::begin(SendState& state, size_t max_datagram_size, bool allows_fragmentation) {
+void Packetizer::begin(TimePoint now, SendState& state, size_t max_datagram_size,
+                       DatagramSink& sink, const SocketAddress& destination) {
+  now_ = now;
   state_ = &state;
+  sink_ = &sink;
+  destination_ = &destination;
   max_datagram_size_ = max_datagram_size;
-  allows_fragmentation_ = allows_fragmentation;
-  current_size_ = kDatagramOverhead;
-  pieces_.clear();
-  datagrams_.clear();
+  header_overhead_ = get_header_overhead(destination);
+  closed_wire_size_ = size_ = 0;
+  first_counter_ = state.next_counter;
+  is_open_ = false;
 }
 
-void Packetizer::add_frame(uint8_t type, ByteView body) {
-  const size_t frame_size = kFrameHeaderSize + body.size();
-  const size_t free_size = max_datagram_size_ - current_size_;
-  if (frame_size > free_size &&
-      (!allows_fragmentation_ || free_size < kMinFragmentFrameSize || type < kFirstRecordType)) {
-    finish_datagram();
-  }
-  if (current_size_ + frame_size <= max_datagram_size_) {
-    add_piece(type, body, frame_size);
-    return;
-  }
-  FragmentHeader fragment{state_->next_record_id++, static_cast<uint16_t>(body.size()), 0, type};
-  while (true) {
-    const size_t size =
-        std::min(body.size(), max_datagram_size_ - current_size_ - kFragmentOverhead);
-    add_piece(kFragmentFrame, body.first(size), kFragmentOverhead + size).fragment = fragment;
-    body = body.subspan(size);
-    if (body.empty()) return;
-    fragment.offset += size;
-    finish_datagram();
-  }
+inline ByteWriter Packetizer::append_frame(FrameType type, size_t body_size) {
+  ByteWriter writer({&batch_[size_], kFrameHeaderSize + body_size});
+  size_ += kFrameHeaderSize + body_size;
+  writer.write(static_cast<uint8_t>(type));
+  writer.write(static_cast<uint16_t>(body_size));
+  return writer;
 }
 
-void Packetizer::add_padding(size_t size) {
-  for (size_t added_size = 0; added_size < size; added_size += max_datagram_size_) {
-    current_size_ = max_datagram_size_;
-    finish_datagram();
-  }
+void Packetizer::add_frame(FrameType type, ByteView body) {
+  if (get_free_size() < kFrameHeaderSize + body.size()) open_datagram();
+  append_frame(type, body.size()).write_bytes(body);
 }
 
-inline Packetizer::Piece& Packetizer::add_piece(uint8_t frame_type, ByteView data,
-                                                size_t frame_size) {
-  current_size_ += frame_size;
-  Piece& piece = pieces_.emplace_back();
-  piece.data = data;
-  piece.frame_type = frame_type;
-  return piece;
-}
-
-void Packetizer::finish_datagram() {
-  if (current_size_ == kDatagramOverhead) return;
-  datagrams_.push_back({pieces_.size(), current_size_});
-  current_size_ = kDatagramOverhead;
-}
-
-// Returns the end of the longest batch from `begin` that is within the padding limit, and sets
-// `datagram_size`. The last datagram of a batch needs no padding.
-size_t Packetizer::find_batch_end(size_t begin, size_t& datagram_size) const {
-  const size_t limit =
-      std::min(datagrams_.size(),
-               begin + std::min(kMaxBatchDatagramCount, kMaxBatchSize / max_datagram_size_));
-  size_t end = begin;
-  size_t largest_size = 0;
-  size_t preceding_size = 0;
-  for (size_t index = begin; index < limit; ++index) {
-    const size_t size = datagrams_[index].size;
-    largest_size = std::max(largest_size, size);
-    const size_t padding_size = (index - begin) * largest_size - preceding_size;
-    preceding_size += size;
-    if (static_cast<double>(padding_size) <=
-        kMaxPaddingRatio * static_cast<double>(preceding_size)) {
-      end = index + 1;
-      datagram_size = largest_size;
+void Packetizer::add_fragment(Fragment fragment, RepairBuffer& repair_buffer) {
+  constexpr size_t kRecordOverhead = kFrameHeaderSize + sizeof(RecordHeader);
+  constexpr size_t kFragmentOverhead = kRecordOverhead + sizeof(FragmentHeader);
+  if (fragment.loss_count == 0) {
+    fragment.record_id = state_->next_record_id++;
+    if (fragment.reliability == Reliability::kRetransmit) {
+      fragment.expiry_time = std::min(fragment.expiry_time, now_ + kMaxRepairAge);
     }
   }
-  return end;
+  fragment.time = now_;
+  const ByteView record = fragment.record.get_bytes();
+  const RecordHeader header{fragment.type, fragment.record_id % (1 << kCounterBits)};
+  for (size_t remaining_size = fragment.size;; fragment.offset += fragment.size) {
+    if (get_free_size() <= kFragmentOverhead) open_datagram();
+    const size_t free_size = get_free_size();
+    const bool is_whole =
+        remaining_size == record.size() && kRecordOverhead + remaining_size <= free_size;
+    fragment.size =
+        is_whole ? remaining_size : std::min(remaining_size, free_size - kFragmentOverhead);
+    fragment.counter = state_->next_counter;
+    ByteWriter writer = append_frame(
+        encode_record_frame_type(fragment.reliability, is_whole),
+        (is_whole ? kRecordOverhead : kFragmentOverhead) - kFrameHeaderSize + fragment.size);
+    writer.write(header);
+    if (!is_whole)
+      writer.write(FragmentHeader{static_cast<uint16_t>(record.size()), fragment.offset});
+    writer.write_bytes(record.subspan(fragment.offset, fragment.size));
+    remaining_size -= fragment.size;
+    if (remaining_size == 0) break;
+    if (fragment.reliability != Reliability::kUnreliable) repair_buffer.add_fragment(fragment);
+  }
+  if (fragment.reliability != Reliability::kUnreliable)
+    repair_buffer.add_fragment(std::move(fragment));
 }
 
-void Packetizer::write_datagram(size_t index, MutableBytes output) {
-  ByteWriter writer(output.subspan(kDataHeaderSize));
-  for (size_t piece_index = index == 0 ? 0 : datagrams_[index - 1].piece_end;
-       piece_index < datagrams_[index].piece_end; ++piece_index) {
-    const Piece& piece = pieces_[piece_index];
-    if (piece.frame_type == kFragmentFrame) {
-      writer.write(encode_frame_header(kFragmentFrame, sizeof(FragmentHeader) + piece.data.size()));
-      writer.write(piece.fragment);
-    } else {
-      writer.write(encode_frame_header(piece.frame_type, piece.data.size()));
+void Packetizer::add_padding(size_t wire_size) {
+  while (get_wire_size() <= wire_size) {
+    if (get_free_size() == 0) {
+      open_datagram();
+      is_padding_ = true;
     }
-    writer.write_bytes(piece.data);
+    fill_datagram();
   }
-  std::fill(output.begin() + kDataHeaderSize + writer.get_written().size(),
-            output.end() - crypto::kTagSize, kPaddingFrame);
 }
 
-Packetizer::Totals Packetizer::send(DatagramSink& sink, const SocketAddress& destination) {
-  finish_datagram();
-  Totals totals{.datagram_count = datagrams_.size()};
-  for (size_t index = 0; index < datagrams_.size();) {
-    size_t datagram_size = 0;
-    const size_t end = find_batch_end(index, datagram_size);
-    size_t batch_size = 0;
-    for (; index < end; ++index) {
-      const size_t size = index + 1 < end ? datagram_size : datagrams_[index].size;
-      write_datagram(index, {&batch_[batch_size], size});
-      batch_size += size;
-    }
-    const MutableBytes batch(batch_.data(), batch_size);
-    split_datagram_batch(batch, datagram_size, [&](MutableBytes datagram) {
-      seal_datagram(state_->cipher, state_->header, state_->next_counter++, datagram);
-    });
-    sink.send_datagram_batch(destination, batch, datagram_size);
-    totals.size += batch_size;
+void Packetizer::finish(bool has_successor) {
+  if (!is_open_) return;
+  close_datagram(has_successor);
+  send_batch();
+}
+
+void Packetizer::fill_datagram() {
+  const size_t free_size = get_free_size();
+  if (free_size > 0) std::memset(&batch_[size_], 0, free_size);
+  size_ += free_size;
+}
+
+void Packetizer::open_datagram() {
+  if (is_open_) {
+    fill_datagram();
+    close_datagram(/*has_successor=*/true);
+    if (size_ + max_datagram_size_ > batch_.size()) send_batch();
   }
-  return totals;
+  datagram_offset_ = size_;
+  size_ += kDataHeaderSize + sizeof(DataPrefix);
+  is_open_ = true;
+  is_padding_ = false;
+}
+
+void Packetizer::close_datagram(bool has_successor) {
+  ByteWriter({&batch_[datagram_offset_ + kDataHeaderSize], sizeof(DataPrefix)})
+      .write(DataPrefix{to_wire_time(now_), has_successor, is_padding_});
+  size_ += crypto::kTagSize;
+  const size_t wire_size = size_ - datagram_offset_ + header_overhead_;
+  closed_wire_size_ += wire_size;
+  if (state_->log) state_->log->add_datagram(now_, wire_size, is_padding_);
+  ++state_->next_counter;
+  is_open_ = false;
+}
+
+// Encrypting after all copies lets their stores complete before the cipher reads them.
+void Packetizer::send_batch() {
+  const MutableBytes batch(batch_.data(), std::exchange(size_, 0));
+  split_datagram_batch(batch, max_datagram_size_, [&](MutableBytes datagram) {
+    state_->cipher.seal_datagram(state_->header, first_counter_++, datagram);
+  });
+  sink_->send_datagram_batch(*destination_, batch, std::min(batch.size(), max_datagram_size_));
 }
 
 }  // namespace listcast::link

@@ -1,67 +1,69 @@
 #pragma once
 
-#include <vector>
-
 #include "base/datagram_sink.h"
-#include "link/format.h"
+#include "link/datagram_cipher.h"
+#include "link/repair_buffer.h"
+#include "link/sent_datagram_log.h"
 
 namespace listcast::link {
 
-// The sending half of a session's keys and counters.
+// The sending half of an epoch's keys and counters.
 struct SendState {
-  crypto::Aead cipher;
   // Has the first byte and the peer's session id.
   DataHeader header{};
   uint64_t next_counter = 0;
-  uint16_t next_record_id = 0;
+  uint32_t next_record_id = 0;
+  // Null unless the endpoint reports packet results.
+  std::unique_ptr<SentDatagramLog> log;
+  DatagramCipher cipher;
 };
 
-// Seals `datagram`, whose frames are in place, and writes its header.
-void seal_datagram(const crypto::Aead& cipher, DataHeader header, uint64_t nonce,
-                   MutableBytes datagram);
-
-// Packs frames into datagrams, and datagrams into as few equal-sized batches as it can. A trip
-// through the kernel costs several times as much as one more datagram in a batch.
+// Packs frames into datagrams and sends them. Records are cut so that every datagram but the last
+// is full, which makes them one batch: a trip through the kernel costs several times as much as one
+// more datagram in a batch.
 class Packetizer {
  public:
-  struct Totals {
-    size_t datagram_count = 0;
-    size_t size = 0;
-  };
+  // The arguments stay valid until finish().
+  void begin(TimePoint now, SendState& state, size_t max_datagram_size, DatagramSink& sink,
+             const SocketAddress& destination);
+  // `body` fits in one datagram.
+  void add_frame(FrameType type, ByteView body);
+  // Writes `fragment`, and moves its parts to `repair_buffer` unless it is unreliable.
+  void add_fragment(Fragment fragment, RepairBuffer& repair_buffer);
+  // Fills datagrams until get_wire_size() exceeds `wire_size`.
+  void add_padding(size_t wire_size);
+  // Sends the rest. `has_successor` announces that the pacer releases another datagram soon.
+  void finish(bool has_successor);
 
-  // Starts a batch. With `allows_fragmentation`, records are cut to fill every datagram, which
-  // gives one batch without padding but lets one lost datagram damage two more records. Otherwise
-  // only a record that exceeds a datagram is cut.
-  void begin(SendState& state, size_t max_datagram_size, bool allows_fragmentation);
-  // `body` stays valid until send().
-  void add_frame(uint8_t type, ByteView body);
-  // Adds full datagrams of padding, at least `size` bytes in all.
-  void add_padding(size_t size);
-  Totals send(DatagramSink& sink, const SocketAddress& destination);
+  // The bytes since begin(), with IP and UDP headers.
+  size_t get_wire_size() const {
+    return closed_wire_size_ +
+           (is_open_ ? size_ - datagram_offset_ + crypto::kTagSize + header_overhead_ : 0);
+  }
 
  private:
-  struct Piece {
-    ByteView data;
-    uint8_t frame_type;
-    FragmentHeader fragment;  // Only for kFragmentFrame
-  };
+  size_t get_free_size() const {
+    return is_open_ ? datagram_offset_ + max_datagram_size_ - crypto::kTagSize - size_ : 0;
+  }
+  // Returns a writer for the body of a new frame, which fits in the open datagram.
+  ByteWriter append_frame(FrameType type, size_t body_size);
+  void fill_datagram();
+  void open_datagram();
+  void close_datagram(bool has_successor);
+  void send_batch();
 
-  struct Datagram {
-    size_t piece_end;
-    size_t size;
-  };
-
-  Piece& add_piece(uint8_t frame_type, ByteView data, size_t frame_size);
-  void finish_datagram();
-  size_t find_batch_end(size_t begin, size_t& datagram_size) const;
-  void write_datagram(size_t index, MutableBytes output);
-
+  TimePoint now_;
   SendState* state_ = nullptr;
+  DatagramSink* sink_ = nullptr;
+  const SocketAddress* destination_ = nullptr;
   size_t max_datagram_size_ = 0;
-  bool allows_fragmentation_ = false;
-  size_t current_size_ = 0;
-  std::vector<Piece> pieces_;
-  std::vector<Datagram> datagrams_;
+  size_t header_overhead_ = 0;
+  size_t closed_wire_size_ = 0;
+  size_t datagram_offset_ = 0;
+  size_t size_ = 0;
+  uint64_t first_counter_ = 0;
+  bool is_open_ = false;
+  bool is_padding_ = false;
   alignas(64) std::array<uint8_t, kMaxBatchSize> batch_;
 };
 

@@ -21,14 +21,17 @@ void PathMtu::begin_round(TimePoint now, bool verifies) {
   remaining_attempt_count_ = kAttemptCount;
   probe_time_ = now;
   if (verifies) {
-    next_verification_time_ = now + kVerificationInterval;
+    verification_count_ =
+        now - kSearchInterval > verification_time_ ? 0 : std::min(verification_count_ + 1, 4);
+    verification_time_ = now;
   } else {
     next_search_time_ = now + kSearchInterval;
   }
 }
 
-void PathMtu::handle_loss(TimePoint now) {
-  if (mtu_ > kBaseMtu && probe_time_ == kNever && now >= next_verification_time_) {
+void PathMtu::handle_loss(TimePoint now, bool is_severe) {
+  const Duration interval = kVerificationInterval * (is_severe ? 1 : 1 << verification_count_);
+  if (mtu_ > kBaseMtu && probe_time_ == kNever && now >= verification_time_ + interval) {
     begin_round(now, /*verifies=*/true);
   }
 }

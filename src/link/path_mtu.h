@@ -19,8 +19,9 @@ class PathMtu {
   void handle_media(TimePoint now) {
     if (now >= next_search_time_ && probe_time_ == kNever) begin_round(now, /*verifies=*/false);
   }
-  // Checks that the path still carries the current size.
-  void handle_loss(TimePoint now);
+  // Checks that the path still carries the current size. A path that does not loses every full
+  // datagram, so each check that succeeds doubles the time until the next, unless `is_severe`.
+  void handle_loss(TimePoint now, bool is_severe);
   void handle_acknowledgement(size_t size);
 
   // Returns the sizes to probe now, valid until the next call.
@@ -32,8 +33,9 @@ class PathMtu {
   size_t mtu_ = kBaseMtu;
   TimePoint probe_time_ = kNever;
   TimePoint next_search_time_ = TimePoint::min();
-  TimePoint next_verification_time_ = TimePoint::min();
-  int remaining_attempt_count_ = 0;
+  TimePoint verification_time_ = TimePoint::min();
+  uint8_t verification_count_ = 0;
+  uint8_t remaining_attempt_count_ = 0;
   bool is_verifying_ = false;
 };
 

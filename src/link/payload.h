@@ -30,6 +30,8 @@ class Payload {
     if (block_ != nullptr && --block_->reference_count == 0) release_block(block_);
   }
 
+  explicit operator bool() const { return block_ != nullptr; }
+
   ByteView get_bytes() const {
     if (block_ == nullptr) return {};
     return {reinterpret_cast<const uint8_t*>(block_ + 1), block_->size};

@@ -15,6 +15,7 @@ void Session::prefetch_for_enqueue() const {
 void Session::prefetch_for_flush() const {
   if (!epoch_) return;
   epoch_->send.cipher.prefetch_key();
+  epoch_->repair_buffer.prefetch_entries();
   queue_.prefetch_records();
 }
 
@@ -45,8 +46,7 @@ void Endpoint::prefetch_due_sessions(TimePoint now) const {
   timers_.visit_due_items(now, [](const Session& session) { prefetch_object(session); });
   timers_.visit_due_items(now, [](const Session& session) {
     if (!session.epoch_) return;
-    prefetch_object(session.epoch_->send);
-    prefetch_object(session.epoch_->feedback);
+    prefetch_object(*session.epoch_);
     session.queue_.prefetch_entries();
   });
 }

@@ -1,37 +1,74 @@
 #pragma once
 
-#include <array>
 #include <optional>
+#include <vector>
 
 #include "link/format.h"
 #include "link/payload.h"
+#include "link/sequence_set.h"
 
 namespace listcast::link {
 
 struct Record {
   uint8_t type = 0;
-  Payload payload;
+  // Points into the frame or into `storage`.
+  ByteView bytes;
+  Payload storage;
 };
 
-// Joins the fragments of a few records at a time, in buffers from the shared pool, which are
-// likely in the cache. The replay window has already removed duplicates, so a record is complete
-// when its fragments' sizes add up.
+// Turns one epoch's record frames into records: it joins fragments, which may overlap, and removes
+// duplicates and outdated latest values.
 class Reassembler {
  public:
-  // Returns the record that the fragment frame `body` completes. Ignores a fragment that is
-  // malformed or part of a record above `max_record_size`.
-  std::optional<Record> add_fragment(ByteView body, size_t max_record_size);
+  // Partial records use up to `max_size` bytes.
+  Reassembler(size_t max_record_size, size_t max_size, size_t max_gap_count)
+      : record_ids_(max_gap_count), max_record_size_(max_record_size), max_size_(max_size) {}
+
+  // Returns the record that the frame completes, if it is new. Sets `is_malformed` if the frame is
+  // malformed or its record is too large.
+  std::optional<Record> add_frame(TimePoint now, uint64_t frame_type, ByteView body,
+                                  bool& is_malformed);
+
+  // Gives up on old records, and updates the record counts in `counters`.
+  void update_counters(TimePoint now, DirectionCounters& counters);
 
  private:
-  struct Slot {
-    Payload payload;
-    uint16_t missing_size = 0;  // 0 in a free slot
-    uint16_t record_id = 0;
+  struct Range {
+    uint16_t begin = 0;
+    uint16_t end = 0;
   };
 
-  Slot& select_slot(const FragmentHeader& header);
+  struct PartialRecord {
+    uint64_t id = 0;
+    TimePoint time;
+    Payload payload;
+    // The bytes before this offset have arrived.
+    uint16_t prefix_size = 0;
+    // Those that have arrived beyond it, by ascending begin.
+    std::vector<Range> later_ranges;
 
-  std::array<Slot, 8> slots_;
+    // Returns whether the record is complete.
+    bool add_bytes(uint16_t offset, ByteView data);
+  };
+
+  struct LatestValue {
+    uint8_t type = 0;
+    // The id of the newest delivered record, plus one.
+    uint64_t id_end = 0;
+  };
+
+  // Returns the complete record, or a null payload.
+  Payload add_fragment(TimePoint now, uint64_t id, const FragmentHeader& header, ByteView data);
+  void remove_oldest_partial_records(size_t count);
+  LatestValue& get_latest_value(uint8_t type);
+
+  SequenceSet record_ids_;
+  // By ascending id. Without loss it has at most one.
+  std::vector<PartialRecord> partial_records_;
+  size_t size_ = 0;
+  size_t max_record_size_;
+  size_t max_size_;
+  std::vector<LatestValue> latest_values_;
 };
 
 }  // namespace listcast::link

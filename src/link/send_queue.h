@@ -1,57 +1,59 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
-#include "base/token_bucket.h"
 #include "link/packetizer.h"
-#include "link/payload.h"
+#include "link/repair_buffer.h"
 
 namespace listcast::link {
 
-// A session's waiting records: two priorities, one flush deadline and an optional pacer.
+// A session's waiting records and repairs. They leave in this order: priority records and their
+// repairs, other repairs, other records. The last two are "bulk" and obey the pacer.
 class SendQueue {
  public:
-  void push(TimePoint now, uint8_t type, Payload record, const SendOptions& options);
+  explicit SendQueue(Duration max_delay) : max_delay_(max_delay) {}
 
-  // Adds all priority records, and the others that the pacer allows, to `packetizer`. Returns how
-  // many records it dropped because they had waited too long.
-  size_t select_records(TimePoint now, Packetizer& packetizer);
-  // Removes the selected records after they were sent as `wire_size` bytes.
-  void remove_selected(TimePoint now, size_t wire_size);
+  void push_record(TimePoint now, uint8_t type, Payload record, const SendOptions& options);
+  void push_repair(Fragment fragment, TimePoint deadline);
+  void remove_latest_value(uint8_t type);
+  // Removes the repairs, whose record ids belong to one epoch.
+  void remove_repairs();
 
-  void set_pacing_rate(TimePoint now, double bits_per_second);
-  // Returns when the next record is due.
-  TimePoint get_deadline() const {
-    return std::min(priority_deadline_,
-                    pacer_ && !bulk_entries_.empty() ? get_paced_deadline() : bulk_deadline_);
-  }
+  // Writes all priority fragments, and bulk ones until the batch exceeds `allowance` bytes. Moves
+  // those that may need repair to `repair_buffer`, and appends expired ones to `expired`.
+  void write_fragments(TimePoint now, double allowance, Packetizer& packetizer,
+                       RepairBuffer& repair_buffer, std::vector<Fragment>& expired);
+
+  TimePoint get_priority_deadline() const { return priority_deadline_; }
+  // Regardless of the pacer.
+  TimePoint get_bulk_deadline() const { return bulk_deadline_; }
+  TimePoint get_bulk_expiry_time() const;
   size_t get_size() const { return size_; }
-  Duration get_delay(TimePoint now) const {
-    return bulk_entries_.empty() ? 0ns : now - bulk_entries_[0].enqueue_time;
-  }
+  Duration get_delay(TimePoint now) const { return bulk_.empty() ? 0ns : now - bulk_[0].time; }
 
   // Start loading the queue's entries, and later the records that they point to, into the cache.
   void prefetch_entries() const;
   void prefetch_records() const;
 
+  template <typename Visitor>
+  void visit_fragments(const Visitor& visit) const {
+    for (const auto* queue : {&bulk_repairs_, &priority_, &bulk_}) queue->visit_items(visit);
+  }
+  template <typename Visitor>
+  void modify_fragments(const Visitor& modify) {
+    for (auto* queue : {&bulk_repairs_, &priority_, &bulk_}) queue->modify_items(modify);
+  }
+
  private:
-  struct Entry {
-    Payload record;
-    TimePoint enqueue_time;
-    uint32_t size;
-    uint8_t type;
-  };
+  void remove_fragment(Fragment& fragment);
 
-  TimePoint get_paced_deadline() const;
-
-  std::vector<Entry> priority_entries_;
-  std::vector<Entry> bulk_entries_;
-  size_t selected_bulk_count_ = 0;
+  RingBuffer<Fragment> priority_;
+  RingBuffer<Fragment> bulk_;
   size_t size_ = 0;
   TimePoint priority_deadline_ = kNever;
   TimePoint bulk_deadline_ = kNever;
-  std::optional<TokenBucket> pacer_;
+  Duration max_delay_;
+  RingBuffer<Fragment> bulk_repairs_;
 };
 
 }  // namespace listcast::link

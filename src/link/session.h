@@ -3,14 +3,15 @@
 #include <memory>
 
 #include "base/socket_address.h"
+#include "link/arrival_tracker.h"
 #include "link/feedback.h"
 #include "link/handshake.h"
 #include "link/liveness.h"
 #include "link/loss_counter.h"
+#include "link/pacer.h"
 #include "link/path_mtu.h"
 #include "link/payload.h"
 #include "link/reassembler.h"
-#include "link/replay_window.h"
 #include "link/send_queue.h"
 #include "link/timer_heap.h"
 #include "link/types.h"
@@ -26,7 +27,7 @@ struct PendingRecord {
   SendOptions options;
 };
 
-// An encrypted, unreliable record stream to one peer. Its Endpoint owns it.
+// An encrypted, unordered record stream to one peer. Its Endpoint owns it.
 class Session {
  public:
   // Queues the record `header` + `payload`. With an empty `header`, `payload` is not copied.
@@ -40,9 +41,13 @@ class Session {
   // Starts loading what send_record uses into the cache.
   void prefetch_for_enqueue() const;
 
-  // Sends about `size` bytes of padding (64 KiB at most) in full datagrams from the next
-  // handle_timeout: at once, or at `bits_per_second`. The pacer does not hold them back.
-  void send_padding(TimePoint now, size_t size, double bits_per_second = 0);
+  // Sends about `size` bytes of padding (64 KiB at most) at the next handle_timeout, unpaced.
+  void send_padding(TimePoint now, size_t size);
+
+  // For `duration`, sets the rate of this session's pacer, which may be the endpoint's, to
+  // `bits_per_second`, and fills what records leave of it with padding. Sessions that share the
+  // pacer and probe take turns. A zero `duration` ends a probe.
+  void start_capacity_probe(TimePoint now, double bits_per_second, Duration duration);
 
   // The bytes of the records that wait, and how long the oldest one without priority has waited.
   size_t get_queue_size() const { return queue_.get_size(); }
@@ -56,8 +61,10 @@ class Session {
   void suspend_bulk_repair(TimePoint end) { bulk_repair_suspension_end_ = end; }
 
   // Holds back records without priority to keep the session, IP and UDP headers included, below
-  // `bits_per_second`. Records that wait longer than 400 ms are dropped. 0 turns pacing off.
-  void set_pacing_rate(TimePoint now, double bits_per_second);
+  // `bits_per_second`, in bursts of up to `burst_duration`. Everything that the session sends
+  // counts, repairs too. 0 turns pacing off.
+  void set_pacing_rate(TimePoint now, double bits_per_second,
+                       Duration burst_duration = kDefaultBurstDuration);
 
   // Requests feedback, or retries the handshake, at the next handle_timeout. The session counts as
   // active for a second. Use it to learn quickly whether an idle peer is alive.
@@ -91,7 +98,7 @@ class Session {
   bool is_responsive() const { return is_established() && liveness_.is_responsive(); }
   SessionHealth get_health(TimePoint now) const;
   // Whether get_health's state is kSuspect. Cheap enough for each packet.
-  bool is_suspect() const { return false; }
+  bool is_suspect() const { return is_responsive() && liveness_.is_suspect(); }
   // Whether either end sent media or called probe_peer() in the last second.
   bool is_active(TimePoint now) const { return liveness_.is_active(now); }
   // Whether either end sent media in the last second.
@@ -122,14 +129,29 @@ class Session {
 
   // The keys and counters that one handshake starts.
   struct Epoch {
+    // What a flush without feedback uses.
+    RepairBuffer repair_buffer;
     SendState send;
-    crypto::Aead receive_cipher;
-    FeedbackCodec feedback;
+
+    PathEstimator estimator;
+    ArrivalTracker arrivals;
+    Reassembler reassembler;
+    DatagramCipher receive_cipher;
+    LossCounter loss_counter;
     uint64_t next_feedback_counter = 0;
     uint32_t mtu_probe_count = 0;
-    LossCounter loss_counter;
-    ReplayWindow replay_window;
-    Reassembler reassembler;
+    bool is_peer_overloaded = false;
+    // Whether the peer has sent a record that it would repair.
+    bool does_peer_repair = false;
+  };
+
+  // The data datagram whose frames are being handled.
+  struct InboundDatagram {
+    uint64_t counter = 0;
+    TimePoint arrival_time;
+    TimePoint peer_time;
+    // From its feedback frame: our datagrams up to this send time should have arrived.
+    TimePoint due_send_time = TimePoint::min();
   };
 
   // An initiator's handshake in progress. The previous epoch stays usable meanwhile.
@@ -168,40 +190,67 @@ class Session {
 
   // session_receive.cc
   void handle_data(TimePoint now, const SocketAddress& source, MutableBytes datagram);
-  void handle_mtu_probe(MutableBytes datagram);
-  void handle_frames(TimePoint now, uint64_t counter, ByteView frames);
-  void handle_feedback(TimePoint now, uint64_t counter, const FeedbackFrame& frame);
+  void handle_mtu_probe(TimePoint now, MutableBytes datagram);
+  void handle_frames(TimePoint now, InboundDatagram& datagram, ByteView frames);
+  // These three return false if `body` is malformed.
+  bool handle_record_frame(TimePoint now, uint64_t frame_type, ByteView body);
+  bool handle_feedback(TimePoint now, InboundDatagram& datagram, ByteView body);
+  bool handle_acknowledgement(TimePoint now, const InboundDatagram& datagram, ByteView body);
   void handle_control(TimePoint now, const ControlFrame& frame);
   void challenge_path(TimePoint now, const SocketAddress& address);
 
   // session.cc
   void begin_probe(TimePoint now, bool is_urgent);
   void handle_timeout(TimePoint now);
-  void flush(TimePoint now);
-  void send_control(const SocketAddress& destination, ControlType type, uint64_t value);
-  void send_mtu_probes(TimePoint now);
-  Packetizer& begin_batch(bool allows_fragmentation);
-  size_t send_batch(Packetizer& packetizer, const SocketAddress& destination);
+  HealthState get_health_state() const;
+  void report_health_change(TimePoint now);
+  TimingProfile get_timing_profile() const;
+  TimePoint get_loss_report_time() const;
   void update_timer(TimePoint now);
   void advance_timer(TimePoint deadline);
+
+  // session_send.cc
+  // Returns the session's own pacer, or else the endpoint's.
+  Pacer& get_pacer() const;
+  TimePoint get_flush_time() const;
+  void schedule_flush(TimePoint now) { advance_timer(std::max(now, get_flush_time())); }
+  void flush(TimePoint now, std::vector<Fragment>& expired);
+  void flush_before_close(TimePoint now);
+  void add_feedback(TimePoint now, Packetizer& packetizer);
+  // Queues the repair of the endpoint's lost_fragments_, or appends them to `expired`.
+  void repair_lost_fragments(TimePoint now, std::vector<Fragment>& expired);
+  void report_expired(TimePoint now, std::span<const Fragment> expired);
+  void send_control(TimePoint now, const SocketAddress& destination, ControlType type,
+                    uint64_t value);
+  void send_mtu_probes(TimePoint now);
+  Packetizer& begin_batch(TimePoint now, const SocketAddress& destination);
+  void finish_batch(TimePoint now, Packetizer& packetizer, bool has_successor);
+  void copy_payloads();
 
   // prefetch.cc
   void prefetch_for_flush() const;
 
   // send_record uses only the members before epoch_.
-  Endpoint& endpoint_;
+  Endpoint* endpoint_;
   uint32_t timer_index_ = kNotScheduled;
   State state_;
   bool is_initiator_;
   bool discovers_mtu_ = true;
+  // Whether the session is in Endpoint::paced_sessions_.
+  bool awaits_pacing_turn_ = false;
+  // The lower of both ends' limits.
+  uint32_t max_record_size_ = 0;
+  // What the handler knows.
+  HealthState reported_health_ = HealthState::kDown;
   uint64_t tag_ = 0;
   TimePoint last_media_time_ = TimePoint::min();
+  // kNever without a capacity probe.
+  TimePoint padding_end_ = kNever;
+  std::unique_ptr<Pacer> pacer_;
   SendQueue queue_;
   Liveness liveness_;
   PathMtu path_mtu_;
   std::unique_ptr<Epoch> epoch_;
-  // Records are not cut before this time, because the peer has reported loss.
-  TimePoint lossy_until_ = TimePoint::min();
   TimePoint bulk_repair_suspension_end_ = TimePoint::min();
   size_t pending_padding_size_ = 0;
   SocketAddress peer_address_;

@@ -26,11 +26,12 @@ void Session::set_credential(ByteView credential, const Key& key) {
 }
 
 void Session::begin_attempt(TimePoint send_time) {
-  const EndpointOptions& options = endpoint_.options_;
-  attempt_ = std::make_unique<Attempt>(
-      Attempt{{options.channel, options.pattern, credential_, key_, id_, endpoint_.random_},
-              TimePoint::min(),
-              send_time});
+  const EndpointOptions& options = endpoint_->options_;
+  attempt_ =
+      std::make_unique<Attempt>(Attempt{{options.channel, options.pattern, credential_, key_, id_,
+                                         endpoint_->random_, endpoint_->get_handshake_parameters()},
+                                        TimePoint::min(),
+                                        send_time});
   advance_timer(send_time);
 }
 
@@ -49,19 +50,19 @@ void Session::send_handshake_request(TimePoint now) {
                       2 * liveness_.get_max_retry_interval(), idle_interval});
   ++attempt_->send_count;
   attempt_->send_time = now;
-  attempt_->retry_time = now + endpoint_.random_.draw_duration(interval * 3 / 4, interval * 5 / 4);
-  endpoint_.sink_.send_datagram(peer_address_, attempt_->handshake.get_request());
+  attempt_->retry_time = now + endpoint_->random_.draw_duration(interval * 3 / 4, interval * 5 / 4);
+  endpoint_->sink_.send_datagram(peer_address_, attempt_->handshake.get_request());
 }
 
 void Session::repeat_handshake_request() {
-  if (attempt_) endpoint_.sink_.send_datagram(peer_address_, attempt_->handshake.get_request());
+  if (attempt_) endpoint_->sink_.send_datagram(peer_address_, attempt_->handshake.get_request());
 }
 
 void Session::handle_handshake_response(TimePoint now, ByteView datagram) {
   if (!attempt_) return;
   const std::optional<HandshakeResult> result = attempt_->handshake.read_response(datagram);
   if (!result) {
-    ++endpoint_.statistics_.authentication_failure_count;
+    ++endpoint_->statistics_.authentication_failure_count;
     return;
   }
   // repeat_handshake_request can precede the first scheduled request, which sets send_time.
@@ -86,10 +87,22 @@ void Session::handle_reset(TimePoint now, uint32_t peer_session_id) {
 }
 
 void Session::begin_epoch(const HandshakeResult& result) {
-  const DataHeader header{encode_first_byte(endpoint_.options_.channel, DatagramType::kData), 0,
+  const DataHeader header{encode_first_byte(endpoint_->options_.channel, DatagramType::kData), 0,
                           result.peer_session_id};
+  const EndpointOptions& options = endpoint_->options_;
+  // One gap per datagram of a full queue.
+  const size_t max_gap_count = options.max_queue_size / PathMtu::kBaseMtu;
   epoch_ = std::make_unique<Epoch>(
-      Epoch{{crypto::Aead(result.send_key), header}, crypto::Aead(result.receive_key)});
+      Epoch{.send = {.header = header,
+                     .log = options.reports_packet_results ? std::make_unique<SentDatagramLog>()
+                                                           : nullptr,
+                     .cipher = DatagramCipher(result.send_key)},
+            .arrivals = {max_gap_count, result.peer_parameters.requests_arrival_times,
+                         options.reports_packet_results},
+            .reassembler = {options.max_record_size, options.max_queue_size, max_gap_count},
+            .receive_cipher = DatagramCipher(result.receive_key)});
+  max_record_size_ = std::min(options.max_record_size, result.peer_parameters.max_record_size);
+  queue_.remove_repairs();
   path_mtu_ = {};
   statistics_ = {.epoch = statistics_.epoch + 1,
                  .dropped_record_count = statistics_.dropped_record_count,
@@ -99,38 +112,39 @@ void Session::begin_epoch(const HandshakeResult& result) {
 void Session::mark_established(TimePoint now) {
   if (acceptance_) {
     statistics_.smoothed_rtt = std::clamp(now - acceptance_->time, 0ns, kMaxInitialRtt);
-    endpoint_.remove_pending_session(*this);
+    endpoint_->remove_pending_session(*this);
     acceptance_.reset();
   }
   state_ = State::kEstablished;
+  reported_health_ = HealthState::kResponsive;
   liveness_.start(now);
   advance_timer(now);
-  endpoint_.handler_.handle_established(now, *this);
+  endpoint_->handler_.handle_established(now, *this);
 }
 
 // The peer closed the session, or has been silent for so long that it has expired there too.
 void Session::handle_disconnection(TimePoint now) {
   const bool was_established = is_established();
   if (!is_initiator_) {
-    endpoint_.destroy_session(*this);
-    if (was_established) endpoint_.handler_.handle_closed(now, *this);
+    endpoint_->destroy_session(now, *this);
+    if (was_established) endpoint_->handler_.handle_closed(now, *this);
     return;
   }
-  const bool was_responsive = is_responsive();
   state_ = State::kConnecting;
+  if (awaits_pacing_turn_) endpoint_->end_pacing_turn(now, *this, /*is_waiting=*/false);
   if (!attempt_) {
     begin_attempt(now +
-                  endpoint_.random_.draw_duration(kFirstRetryInterval, 2 * kFirstRetryInterval));
+                  endpoint_->random_.draw_duration(kFirstRetryInterval, 2 * kFirstRetryInterval));
   }
   update_timer(now);
-  if (was_responsive) endpoint_.handler_.handle_responsiveness_change(now, *this);
+  report_health_change(now);
 }
 
 TimePoint Session::get_expiry_time() const {
   if (state_ == State::kPending) return acceptance_->time + kPendingTimeout;
   if (state_ != State::kEstablished) return kNever;
   const Duration idle_interval =
-      std::max(liveness_.get_idle_interval(), endpoint_.options_.idle_interval);
+      std::max(liveness_.get_idle_interval(), endpoint_->options_.idle_interval);
   return liveness_.get_last_receive_time() + 3 * idle_interval + kExpiryMargin;
 }
 

@@ -5,14 +5,9 @@
 namespace listcast::link {
 namespace {
 
-// A link must be free of loss for this long before records are cut again.
-constexpr Duration kLossMemory = 10s;
-constexpr Duration kChallengeInterval = 50ms;
 constexpr size_t kControlDatagramSize = kDatagramOverhead + kFrameHeaderSize + sizeof(ControlFrame);
-
-bool open_datagram(const crypto::Aead& cipher, uint64_t nonce, MutableBytes datagram) {
-  return cipher.open(nonce, datagram.first(kDataHeaderSize), datagram.subspan(kDataHeaderSize));
-}
+// A path that loses more than this may have stopped carrying full datagrams.
+constexpr double kSevereLossRatio = 0.2;
 
 uint64_t count_lost(const DirectionCounters& counters) {
   return counters.expected_count - counters.received_count;
@@ -21,85 +16,145 @@ uint64_t count_lost(const DirectionCounters& counters) {
 }  // namespace
 
 void Session::handle_data(TimePoint now, const SocketAddress& source, MutableBytes datagram) {
-  epoch_->receive_cipher.prefetch_key();
-  ReplayWindow& window = epoch_->replay_window;
-  const uint64_t counter = window.expand_counter(ByteReader(datagram).read<DataHeader>().counter);
-  if (!open_datagram(epoch_->receive_cipher, counter, datagram)) {
-    ++endpoint_.statistics_.authentication_failure_count;
+  const uint64_t counter =
+      epoch_->arrivals.expand_counter(ByteReader(datagram).read<DataHeader>().counter);
+  if (!epoch_->receive_cipher.open_datagram(counter, datagram)) {
+    ++endpoint_->statistics_.authentication_failure_count;
     return;
   }
-  if (!window.insert(counter)) {
-    ++endpoint_.statistics_.replayed_count;
+  ByteReader reader(
+      datagram.subspan(kDataHeaderSize, datagram.size() - kDataHeaderSize - crypto::kTagSize));
+  const auto prefix = reader.read<DataPrefix>();
+  const TimePoint arrival_time = endpoint_->arrival_time_;
+  InboundDatagram inbound{counter, arrival_time,
+                          epoch_->estimator.expand_peer_time(arrival_time, prefix.send_time)};
+  const uint32_t wire_size = datagram.size() + get_header_overhead(source);
+  if (!epoch_->arrivals.add_arrival(
+          now, {counter,
+                prefix.has_successor != 0,
+                {inbound.peer_time, arrival_time, wire_size, prefix.is_padding != 0}})) {
+    ++endpoint_->statistics_.replayed_count;
     return;
   }
-  DirectionCounters& inbound = statistics_.inbound;
-  epoch_->loss_counter.count_datagram(now, counter, inbound);
-  inbound.received_bytes += datagram.size() + get_header_overhead(source);
-  liveness_.handle_datagram(now);
+  epoch_->loss_counter.count_datagram(now, counter, statistics_.inbound);
+  statistics_.inbound.received_bytes += wire_size;
+  const bool is_newest = counter + 1 == statistics_.inbound.expected_count;
+  if (is_newest) epoch_->estimator.handle_newest_datagram(arrival_time, prefix.send_time);
+  if (liveness_.handle_datagram(now)) advance_timer(now);
 
   if (state_ == State::kPending) mark_established(now);
-  if (source != peer_address_ && counter + 1 == inbound.expected_count &&
-      datagram.size() >= kControlDatagramSize && is_established()) {
+  if (source != peer_address_ && is_newest && datagram.size() >= kControlDatagramSize &&
+      is_established()) {
     challenge_path(now, source);
   }
-  handle_frames(now, counter,
-                datagram.subspan(kDataHeaderSize, datagram.size() - kDatagramOverhead));
-}
-
-void Session::handle_mtu_probe(MutableBytes datagram) {
-  const uint64_t nonce = kMtuProbeNonceBase + ByteReader(datagram).read<DataHeader>().counter;
-  if (!open_datagram(epoch_->receive_cipher, nonce, datagram)) {
-    ++endpoint_.statistics_.authentication_failure_count;
-  } else if (is_established()) {
-    send_control(peer_address_, ControlType::kMtuProbeAck, datagram.size());
+  handle_frames(now, inbound, reader.read_remainder());
+  if (!is_established()) return;
+  if (epoch_->next_feedback_counter == counter + 1 || reported_health_ != get_health_state()) {
+    // An answer cancels the retry timer, which would otherwise cost a wakeup.
+    update_timer(now);
+    report_health_change(now);
+  } else if (const TimePoint time = get_loss_report_time(); time != kNever) {
+    advance_timer(std::max(now, time));
   }
 }
 
-void Session::handle_frames(TimePoint now, uint64_t counter, ByteView frames) {
-  const size_t max_record_size = endpoint_.options_.max_record_size;
+void Session::handle_mtu_probe(TimePoint now, MutableBytes datagram) {
+  const uint64_t nonce = kMtuProbeNonceBase + ByteReader(datagram).read<DataHeader>().counter;
+  if (!epoch_->receive_cipher.open_datagram(nonce, datagram)) {
+    ++endpoint_->statistics_.authentication_failure_count;
+  } else if (is_established()) {
+    send_control(now, peer_address_, ControlType::kMtuProbeAck, datagram.size());
+  }
+}
+
+void Session::handle_frames(TimePoint now, InboundDatagram& datagram, ByteView frames) {
   ByteReader reader(frames);
-  while (is_established() && reader.get_remaining_size() >= kFrameHeaderSize) {
-    const auto header = reader.read<uint16_t>();
-    const uint8_t type = header >> 12;
-    if (type == kPaddingFrame) return;
-    const ByteView body = reader.read_bytes(header & 0xfff);
-    if (!reader.is_valid() || body.size() > max_record_size) {
-      ++endpoint_.statistics_.malformed_count;
-    } else if (type >= kFirstRecordType) {
-      endpoint_.handler_.handle_record(now, *this, type, body);
-    } else if (type == kFragmentFrame) {
-      if (const auto record = epoch_->reassembler.add_fragment(body, max_record_size)) {
-        endpoint_.handler_.handle_record(now, *this, record->type, record->payload.get_bytes());
-      }
-    } else if (type == kFeedbackFrame && body.size() >= sizeof(FeedbackFrame)) {
-      handle_feedback(now, counter, ByteReader(body).read<FeedbackFrame>());
-    } else if (type == kControlFrame && body.size() >= sizeof(ControlFrame)) {
+  while (is_established() && reader.get_remaining_size() > 0) {
+    const uint64_t type = reader.read_varint();
+    const auto has_type = [&](FrameType expected) {
+      return type == static_cast<uint8_t>(expected);
+    };
+    if (has_type(FrameType::kPadding)) return;
+    const ByteView body = reader.read_bytes(reader.read<uint16_t>());
+    bool is_valid = true;
+    if (!reader.is_valid()) {
+      is_valid = false;
+    } else if (is_record_frame(type)) {
+      is_valid = handle_record_frame(now, type, body);
+    } else if (has_type(FrameType::kFeedback)) {
+      is_valid = handle_feedback(now, datagram, body);
+    } else if (has_type(FrameType::kAcknowledgement)) {
+      is_valid = handle_acknowledgement(now, datagram, body);
+    } else if (has_type(FrameType::kControl) && body.size() >= sizeof(ControlFrame)) {
       handle_control(now, ByteReader(body).read<ControlFrame>());
     }
+    if (!is_valid) ++endpoint_->statistics_.malformed_count;
   }
 }
 
-void Session::handle_feedback(TimePoint now, uint64_t counter, const FeedbackFrame& frame) {
-  if (counter < epoch_->next_feedback_counter) return;
-  epoch_->next_feedback_counter = counter + 1;
+bool Session::handle_record_frame(TimePoint now, uint64_t frame_type, ByteView body) {
+  epoch_->does_peer_repair |= get_frame_reliability(frame_type) != Reliability::kUnreliable;
+  bool is_malformed = false;
+  if (const auto record = epoch_->reassembler.add_frame(now, frame_type, body, is_malformed)) {
+    endpoint_->handler_.handle_record(now, *this, record->type, record->bytes);
+  }
+  return !is_malformed;
+}
+
+bool Session::handle_feedback(TimePoint now, InboundDatagram& datagram, ByteView body) {
+  const std::optional<FeedbackFrame> frame = parse_feedback_frame(body);
+  if (!frame || frame->inbound.expected_count > statistics_.sent_datagram_count) return false;
+  if (datagram.counter < epoch_->next_feedback_counter) return true;
+  epoch_->next_feedback_counter = datagram.counter + 1;
+  epoch_->is_peer_overloaded = (frame->flags & kNoBulkRepairFlag) != 0;
+  epoch_->arrivals.set_first_unresolved(frame->first_unresolved);
 
   const uint64_t previous_lost_count = count_lost(statistics_.outbound);
-  const FeedbackSample sample = epoch_->feedback.read_frame(now, frame, statistics_);
-  if (count_lost(statistics_.outbound) > previous_lost_count) {
-    lossy_until_ = now + kLossMemory;
-    path_mtu_.handle_loss(now);
-  }
-  const bool was_responsive = is_responsive();
-  if (sample.rtt) liveness_.handle_echo(sample.outbound_send_time);
-  liveness_.handle_feedback(now, frame.flags);
+  const FeedbackSample sample =
+      epoch_->estimator.read_frame(datagram.arrival_time, datagram.peer_time, *frame, statistics_);
   // If only full datagrams vanish, the feedback in them does too, and the peer reports silence.
-  if ((frame.flags & kSilenceFlag) != 0) path_mtu_.handle_loss(now);
-  // An answer cancels the retry timer, which would otherwise cost a wakeup.
-  update_timer(now);
+  const bool is_unheard = (frame->flags & kSilenceFlag) != 0;
+  if (is_unheard || count_lost(statistics_.outbound) > previous_lost_count) {
+    path_mtu_.handle_loss(
+        now, is_unheard || epoch_->estimator.get_outbound_loss_ratio() > kSevereLossRatio);
+  }
+  datagram.due_send_time = datagram.arrival_time - sample.rtt.value_or(statistics_.smoothed_rtt);
+  if (sample.rtt) liveness_.handle_echo(sample.outbound_send_time);
+  liveness_.handle_feedback(now, frame->flags);
 
-  if (was_responsive != is_responsive())
-    endpoint_.handler_.handle_responsiveness_change(now, *this);
-  if (is_established()) endpoint_.handler_.handle_feedback(now, *this, sample);
+  report_health_change(now);
+  if (is_established()) endpoint_->handler_.handle_feedback(now, *this, sample);
+  return true;
+}
+
+bool Session::handle_acknowledgement(TimePoint now, const InboundDatagram& datagram,
+                                     ByteView body) {
+  Acknowledgement acknowledgement;
+  if (!parse_acknowledgement(body, acknowledgement) ||
+      acknowledgement.end > epoch_->send.next_counter) {
+    return false;
+  }
+  RepairBuffer& buffer = epoch_->repair_buffer;
+  buffer.handle_acknowledgement(now, acknowledgement, endpoint_->options_.acknowledged_retention,
+                                endpoint_->lost_fragments_);
+  if (acknowledgement.is_tail_missing) {
+    buffer.handle_missing_tail(acknowledgement.end, datagram.due_send_time,
+                               endpoint_->lost_fragments_);
+  }
+  liveness_.set_has_unacknowledged(buffer.has_unacknowledged());
+  std::vector<Fragment> expired;
+  if (!endpoint_->lost_fragments_.empty()) {
+    repair_lost_fragments(now, expired);
+    update_timer(now);
+  }
+  if (epoch_->send.log) {
+    std::vector<PacketResult>& results = endpoint_->packet_results_;
+    epoch_->send.log->handle_acknowledgement(acknowledgement, datagram.peer_time, results);
+    if (!results.empty()) endpoint_->handler_.handle_acknowledgements(now, *this, results);
+    results.clear();
+  }
+  report_expired(now, expired);
+  return true;
 }
 
 void Session::handle_control(TimePoint now, const ControlFrame& frame) {
@@ -108,9 +163,9 @@ void Session::handle_control(TimePoint now, const ControlFrame& frame) {
       handle_disconnection(now);
       break;
     case ControlType::kPathChallenge:
-      send_control(peer_address_, ControlType::kPathResponse, frame.value);
+      send_control(now, peer_address_, ControlType::kPathResponse, frame.value);
       path_mtu_ = {};
-      endpoint_.handler_.handle_local_migration(now, *this);
+      endpoint_->handler_.handle_local_migration(now, *this);
       break;
     case ControlType::kPathResponse:
       if (!challenge_ || challenge_->value != frame.value) break;
@@ -119,7 +174,7 @@ void Session::handle_control(TimePoint now, const ControlFrame& frame) {
       path_mtu_ = {};
       liveness_.request_feedback();
       advance_timer(now);
-      endpoint_.handler_.handle_peer_migration(now, *this);
+      endpoint_->handler_.handle_peer_migration(now, *this);
       break;
     case ControlType::kMtuProbeAck:
       path_mtu_.handle_acknowledgement(frame.value + get_header_overhead(peer_address_));
@@ -131,12 +186,12 @@ void Session::handle_control(TimePoint now, const ControlFrame& frame) {
 
 // Until `address` has answered, it gets one challenge per datagram at most, and nothing else.
 void Session::challenge_path(TimePoint now, const SocketAddress& address) {
-  if (challenge_ && now < challenge_->send_time + kChallengeInterval) return;
+  if (challenge_ && now < challenge_->send_time + kMaxFeedbackInterval) return;
   if (!challenge_ || challenge_->address != address) {
-    challenge_ = std::make_unique<PathChallenge>(PathChallenge{address, endpoint_.random_()});
+    challenge_ = std::make_unique<PathChallenge>(PathChallenge{address, endpoint_->random_()});
   }
   challenge_->send_time = now;
-  send_control(address, ControlType::kPathChallenge, challenge_->value);
+  send_control(now, address, ControlType::kPathChallenge, challenge_->value);
 }
 
 }  // namespace listcast::link

@@ -8,9 +8,8 @@
 
 namespace listcast::link {
 
-// Record types 0 to 3 belong to the link layer. Each channel defines the meaning of the rest.
+// Each channel defines its record types, up to 255. The lower ones are reserved.
 inline constexpr uint8_t kFirstRecordType = 4;
-inline constexpr uint8_t kLastRecordType = 15;
 inline constexpr size_t kMaxRecordSize = 32 * 1024;
 inline constexpr size_t kMaxCredentialSize = 64;
 
@@ -19,6 +18,9 @@ enum class Channel : uint8_t { kMedia, kDirectory };
 
 // Returns the channel that `datagram` claims to belong to.
 Channel get_channel(ByteView datagram);
+// Returns whether `datagram` claims to carry frames. Only authenticated peers are sent such
+// datagrams.
+bool is_session_datagram(ByteView datagram);
 
 // Selects the handshake and its key. Both ends must agree.
 enum class HandshakePattern : uint8_t {
@@ -52,7 +54,7 @@ struct SendOptions {
   TimePoint deadline{};
   Reliability reliability = Reliability::kUnreliable;
   // The record is neither sent nor repaired after this time. Whatever its value, a record waits
-  // for the pacer for 400 ms and is repaired for 1 s at most. kLatestValue ignores it.
+  // for EndpointOptions::max_queue_delay and is repaired for 1 s at most. kLatestValue ignores it.
   TimePoint expiry_time = kNever;
 };
 
@@ -65,7 +67,7 @@ struct PacketResult {
   std::optional<TimePoint> arrival_time;
   // With IP and UDP headers. For a lost inbound datagram, that of a later one.
   uint32_t wire_size = 0;
-  // Whether Session::send_padding caused the datagram.
+  // Whether the datagram has nothing but padding.
   bool is_padding = false;
 };
 

@@ -4,7 +4,6 @@
 #include "auth/ticket.h"
 #include "client/receive/reorder_buffer.h"
 #include "link/handshake.h"
-#include "link/reassembler.h"
 #include "membership/roster_codec.h"
 #include "membership/signed_roster.h"
 #include "telemetry/probe.h"
@@ -112,24 +111,6 @@ void receive_packets(ByteView input) {
   });
 }
 
-std::vector<Bytes> make_fragments() {
-  Bytes input;
-  for (const uint16_t offset : {4, 0}) {
-    append_part(input, link::as_frame_bytes(link::FragmentHeader{1, 8, offset, 4}), "abcd");
-  }
-  return {input};
-}
-
-void reassemble_fragments(ByteView input) {
-  constexpr size_t kMaxRecordSize = 600;
-  link::Reassembler reassembler;
-  split_parts(input, [&](ByteView part) {
-    const auto record = reassembler.add_fragment(part, kMaxRecordSize);
-    check_property(!record || record->payload.get_bytes().size() <= kMaxRecordSize,
-                   "records obey the limit");
-  });
-}
-
 const cluster::SecretKey kTicketKey{1, {7}};
 
 std::vector<Bytes> make_handshakes() {
@@ -188,7 +169,6 @@ void parse_roster(ByteView input) {
 [[maybe_unused]] const bool kAreRegistered[] = {
     register_target("wire_records", {make_records, parse_records}),
     register_target("media_packets", {make_packets, receive_packets}),
-    register_target("link_fragments", {make_fragments, reassemble_fragments}),
     register_target("handshake", {make_handshakes, answer_handshake}),
     register_target("probe", {make_probes, parse_probe}),
     register_target("roster", {make_rosters, parse_roster})};

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "tests/unit/link/link_fixture.h"
 
 namespace listcast::link {
@@ -159,6 +161,7 @@ TEST_F(FastDetectionTest, RaisesNoFalseAlarmWhenMediaStartsAndStops) {
     run_stream(random.draw_below(2) == 0 ? client : server, random.draw_duration(1ms, 7s));
     network.run_for(random.draw_duration(0s, 3s));
   }
+  EXPECT_EQ(client.suspicion_count + server.suspicion_count, 0);
   EXPECT_EQ(client.failure_count + server.failure_count, 0);
 }
 
@@ -170,6 +173,7 @@ TEST_F(LinkTest, RaisesNoFalseAlarmWhenMediaStartsAndStops) {
     run_stream(random.draw_below(2) == 0 ? client : server, random.draw_duration(1ms, 500ms));
     network.run_for(random.draw_duration(0s, 3s));
   }
+  EXPECT_EQ(client.suspicion_count + server.suspicion_count, 0);
   EXPECT_EQ(client.failure_count + server.failure_count, 0);
 }
 
@@ -294,6 +298,79 @@ TEST_F(LinkTest, FollowsAnAddressChangeOfAReceiveOnlyPeer) {
   run_stream(server, 100ms);
   EXPECT_EQ(client.records.size(), 5);
   EXPECT_EQ(client.session->get_statistics().epoch, 1);
+}
+
+TEST_F(LinkTest, AddressChangeDuringTheHandshakeCostsOneRetry) {
+  client.endpoint->connect(network.now, server.port.address, {}, kKey);
+  network.run_for(network.delay + 1ms);
+  client.port.address.port = 2;
+  network.run_for(300ms);
+  ASSERT_NE(server.session, nullptr);
+  EXPECT_EQ(server.session->get_peer_address(), client.port.address);
+}
+
+TEST_F(LinkTest, CountsAVersion1PeerWithoutAnswering) {
+  Bytes request(58);
+  request[0] = 0x10;
+  server.endpoint->handle_datagram(network.now, client.port.address, request);
+  EXPECT_EQ(server.endpoint->get_statistics().unsupported_version_count, 1);
+  EXPECT_EQ(server.port.datagram_count, 0);
+}
+
+TEST_F(LinkTest, EveryDatagramCarriesTheSlot) {
+  std::set<DatagramType> types;
+  network.filter = [&](const MemoryNetwork::Datagram& datagram) {
+    EXPECT_EQ(datagram.bytes.at(kSlotOffset), 201);
+    types.insert(get_datagram_type(datagram.bytes[0]));
+    return true;
+  };
+  client.session = &client.endpoint->connect(network.now, server.port.address, {}, kKey, 201);
+  run_stream(client, 200ms);
+  server.restart();
+  run_stream(client, 200ms);
+  EXPECT_EQ(types.size(), 5);
+  EXPECT_EQ(server.session->get_slot(), 201);
+}
+
+TEST_F(LinkTest, TransferredSessionKeepsItsKeysAndRepairs) {
+  connect();
+  drop_from(server, 1);
+  server.send(Bytes(100, 7), kAudio);
+  network.run_for(1ms);
+  Peer successor(network, 2);
+  server.endpoint->transfer_sessions(network.now, 2, *successor.endpoint);
+  EXPECT_EQ(server.endpoint->get_session_count(), 1);
+  server.endpoint->transfer_sessions(network.now, 1, *successor.endpoint);
+  server.restart();
+  server.port.is_stopped = true;
+  run_stream(client, 200ms);
+  EXPECT_EQ(client.records, std::vector<Bytes>{Bytes(100, 7)});
+  EXPECT_EQ(successor.records.size(), 10);
+  EXPECT_EQ(client.session->get_statistics().epoch, 1);
+}
+
+TEST_F(LinkTest, BothEndsSuspectAShortOutageWithoutFailing) {
+  connect();
+  run_stream(server, 1s);
+  EXPECT_EQ(client.suspicion_count + server.suspicion_count, 0);
+  block_from(server);
+  run_stream(server, 60ms);
+  EXPECT_TRUE(client.session->is_suspect());
+  EXPECT_EQ(server.session->get_health(network.now).state, HealthState::kSuspect);
+  network.filter = nullptr;
+  run_stream(server, 80ms);
+  EXPECT_FALSE(client.session->is_suspect() || server.session->is_suspect());
+  EXPECT_EQ(client.failure_count + server.failure_count, 0);
+}
+
+TEST_F(LinkTest, FirstMediaOnAnIdleSessionFindsADeadPeer) {
+  connect();
+  network.run_for(5s);
+  server.port.is_stopped = true;
+  run_stream(client, 2 * network.delay + 60ms);
+  EXPECT_TRUE(client.session->is_suspect());
+  run_stream(client, 100ms);
+  EXPECT_FALSE(client.session->is_responsive());
 }
 
 TEST_F(LinkTest, CloseAndSilenceRemoveTheAcceptedSession) {

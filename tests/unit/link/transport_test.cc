@@ -5,12 +5,6 @@
 namespace listcast::link {
 namespace {
 
-Bytes draw_record(Random& random, size_t size) {
-  Bytes record(size);
-  random.fill(record);
-  return record;
-}
-
 TEST_F(LinkTest, DeliversRecordsOfEverySizeInOrder) {
   connect();
   SeededRandom random(1);
@@ -77,31 +71,6 @@ TEST_F(LinkTest, SendsHeldRecordsAsOneBatchAtTheEarliestDeadline) {
   EXPECT_EQ(client.port.batch_count, batch_count + 1);
 }
 
-TEST_F(LinkTest, LosesOneRecordPerDatagramOnALossyLink) {
-  connect();
-  run_stream(client, 200ms);
-  int index = 0;
-  size_t dropped_count = 0;
-  network.filter = [&](const MemoryNetwork::Datagram& datagram) {
-    const bool drops = get_datagram_type(datagram.bytes[0]) == DatagramType::kData &&
-                       datagram.bytes.size() > 1000 && ++index % 20 == 0;
-    dropped_count += drops ? 1 : 0;
-    return !drops;
-  };
-  const auto send_frames = [&] {
-    server.records.clear();
-    dropped_count = 0;
-    for (int count = 1; count <= 600; ++count) {
-      client.send(Bytes(1100));
-      if (count % 6 == 0) network.run_for(33ms);
-    }
-  };
-  send_frames();
-  send_frames();
-  EXPECT_EQ(dropped_count, 30);
-  EXPECT_EQ(server.records.size(), 600 - dropped_count);
-}
-
 TEST_F(LinkTest, FollowsThePathMtuWithoutCountingProbesAsLoss) {
   size_t mtu = 1400;
   network.filter = [&](const auto& datagram) { return datagram.bytes.size() + 28 <= mtu; };
@@ -156,20 +125,21 @@ TEST_F(LinkTest, ReportsItsBacklogToThePeer) {
   EXPECT_FALSE(client.samples.back().is_peer_backlogged);
 }
 
-TEST(ReplayWindowTest, MatchesASetAcrossCounterWraparound) {
+TEST(SequenceSetTest, MatchesASetAcrossCounterWraparound) {
   SeededRandom random(3);
-  ReplayWindow window;
+  SequenceSet numbers(100);
   std::set<uint64_t> received;
   uint64_t highest = 0;
   while (highest < uint64_t{3} << kCounterBits) {
     const uint64_t step = random.draw_below(random.draw_below(2) == 0 ? 10 : 10'000);
-    const uint64_t counter =
+    const uint64_t number =
         random.draw_below(2) == 0 ? highest + step : highest - std::min(step, highest);
-    highest = std::max(highest, counter);
-    ASSERT_EQ(window.expand_counter(counter % (1 << kCounterBits)), counter);
-    const bool is_expected =
-        highest - counter < ReplayWindow::kSize && received.insert(counter).second;
-    ASSERT_EQ(window.insert(counter), is_expected) << "counter " << counter;
+    highest = std::max(highest, number);
+    ASSERT_EQ(numbers.expand_number(number % (1 << kCounterBits)), number);
+    const bool is_new = number >= numbers.get_forgotten_end() && received.insert(number).second;
+    ASSERT_EQ(numbers.contains(number), !is_new) << "number " << number;
+    if (is_new) numbers.insert({}, number);
+    ASSERT_LE(numbers.get_gaps().size(), 100);
   }
 }
 

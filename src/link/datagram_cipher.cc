@@ -1,0 +1,37 @@
+#include "link/datagram_cipher.h"
+
+#include "crypto/keys.h"
+
+namespace listcast::link {
+
+DatagramCipher::Generation::Generation(const Key& secret, uint64_t generation_index)
+    : aead(crypto::derive_key(secret, "listcast link 2 key", {})),
+      index(generation_index),
+      next_secret(crypto::derive_key(secret, "listcast link 2 next", {})) {}
+
+void DatagramCipher::seal_datagram(DataHeader header, uint64_t counter, MutableBytes datagram) {
+  while (current_.index < get_generation_index(counter)) {
+    current_ = Generation(current_.next_secret, current_.index + 1);
+  }
+  header.counter = counter % (1 << kCounterBits);
+  ByteWriter(datagram).write(header);
+  current_.aead.seal(counter, datagram.first(kDataHeaderSize), datagram.subspan(kDataHeaderSize));
+}
+
+bool DatagramCipher::open_datagram(uint64_t counter, MutableBytes datagram) {
+  const auto open_with = [&](const Generation& generation) {
+    return generation.aead.open(counter, datagram.first(kDataHeaderSize),
+                                datagram.subspan(kDataHeaderSize));
+  };
+  const uint64_t index = get_generation_index(counter);
+  if (index == current_.index) return open_with(current_);
+  if (previous_ && index == previous_->index) return open_with(*previous_);
+  if (index != current_.index + 1) return false;
+  if (!next_) next_ = std::make_unique<Generation>(current_.next_secret, index);
+  if (!open_with(*next_)) return false;
+  std::swap(current_, *next_);
+  previous_ = std::move(next_);
+  return true;
+}
+
+}  // namespace listcast::link

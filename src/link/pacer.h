@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "base/token_bucket.h"
+
+namespace listcast::link {
+
+// Long enough to form batches, and short against a home router's queue.
+inline constexpr Duration kDefaultBurstDuration = 10ms;
+
+// Limits the wire rate of one session, or of all sessions of an endpoint.
+class Pacer {
+ public:
+  // 0 turns the limit off.
+  void set_rate(TimePoint now, double bits_per_second, Duration burst_duration);
+  // Replaces the rate until `end`.
+  void start_capacity_probe(TimePoint now, double bits_per_second, TimePoint end);
+
+  bool is_limiting() const { return bucket_.has_value(); }
+  // Returns how many bytes may be sent. One more record may be sent unless this is negative.
+  double get_allowance(TimePoint now);
+  void charge_bytes(TimePoint now, size_t wire_size);
+  // Returns when to send next. Requires is_limiting().
+  TimePoint get_release_time() const;
+
+ private:
+  void update_bucket(TimePoint now);
+
+  std::optional<TokenBucket> bucket_;
+  double bits_per_second_ = 0;
+  Duration burst_duration_{};
+  double probe_bits_per_second_ = 0;
+  TimePoint probe_end_ = kNever;  // kNever without a probe
+  double max_deficit_ = 0;
+};
+
+}  // namespace listcast::link

@@ -1,0 +1,98 @@
+#include "link/repair_buffer.h"
+
+#include "link/timing.h"
+
+namespace listcast::link {
+namespace {
+
+// The budget may fall this far below zero, so that a session with little traffic can repair it. For
+// priority records it may fall twice as far, so they are repaired when nothing else is.
+constexpr double kMaxBudgetDeficit = 6000;
+// If more datagrams than this are overdue together, the path has stalled. If it has lost them, a
+// later datagram shows that.
+constexpr uint32_t kMaxTailDatagramCount = 4;
+
+}  // namespace
+
+Fragment RepairBuffer::pop_oldest() {
+  size_ -= get_cost(unacknowledged_[0]);
+  return unacknowledged_.pop_front();
+}
+
+void RepairBuffer::handle_acknowledgement(TimePoint now, const Acknowledgement& acknowledgement,
+                                          Duration retention, std::vector<Fragment>& lost) {
+  const auto get_distance = [&](size_t index) {
+    return static_cast<int32_t>(acknowledgement.end - unacknowledged_[index].counter);
+  };
+  size_t count = 0;
+  for (; count < unacknowledged_.size() && get_distance(count) > 0; ++count) {
+    unacknowledged_[count].record.prefetch_bytes(0);
+  }
+  if (count == 0) return;
+  while (!retained_.empty() && retained_[0].time < now - retention) retained_.pop_front();
+  for (; count > 0; --count) {
+    const bool is_received = acknowledgement.is_received(acknowledgement.end - get_distance(0));
+    Fragment fragment = pop_oldest();
+    if (!fragment.record) continue;
+    if (!is_received) {
+      lost.push_back(std::move(fragment));
+    } else if (retention > 0ns) {
+      retained_.push_back(std::move(fragment)).time = now;
+    }
+  }
+}
+
+void RepairBuffer::handle_missing_tail(uint64_t counter, TimePoint send_time,
+                                       std::vector<Fragment>& lost) {
+  size_t count = 0;
+  for (; count < unacknowledged_.size() && unacknowledged_[count].time <= send_time; ++count) {
+    if (static_cast<uint32_t>(unacknowledged_[count].counter - counter) >= kMaxTailDatagramCount) {
+      return;
+    }
+  }
+  for (; count > 0; --count) {
+    if (Fragment fragment = pop_oldest(); fragment.record) lost.push_back(std::move(fragment));
+  }
+}
+
+void RepairBuffer::enforce_limits(TimePoint now, size_t max_size, std::vector<Fragment>& lost) {
+  const TimePoint oldest_time = now - kMaxRepairAge;
+  while (!retained_.empty() && retained_[0].time < oldest_time) retained_.pop_front();
+  while (size_ > max_size || (size_ > 0 && unacknowledged_[0].time < oldest_time)) {
+    Fragment fragment = pop_oldest();
+    if (fragment.record && fragment.reliability == Reliability::kLatestValue) {
+      lost.push_back(std::move(fragment));
+    }
+  }
+  budget_ /= 1 + to_seconds(now - std::exchange(decay_time_, now)) / to_seconds(kMaxResultAge);
+}
+
+bool RepairBuffer::try_charge_repair(TimePoint now, const Fragment& fragment) {
+  if (now >= fragment.expiry_time ||
+      budget_ < -kMaxBudgetDeficit * (fragment.is_priority ? 2 : 1)) {
+    return false;
+  }
+  budget_ -= fragment.size;
+  return true;
+}
+
+uint64_t RepairBuffer::get_first_unresolved(uint64_t next_counter) const {
+  if (unacknowledged_.empty()) return next_counter;
+  return next_counter - static_cast<uint32_t>(next_counter - unacknowledged_[0].counter);
+}
+
+void RepairBuffer::remove_latest_value(uint8_t type) {
+  unacknowledged_.modify_items([&](Fragment& fragment) {
+    if (fragment.is_latest_value_of(type)) fragment.record = {};
+  });
+}
+
+void RepairBuffer::prefetch_entries() const {
+  if (unacknowledged_.empty()) return;
+  prefetch_object(unacknowledged_[0]);
+  for (size_t index = 0; index < 8; ++index) {
+    prefetch_object(unacknowledged_[unacknowledged_.size() + index]);
+  }
+}
+
+}  // namespace listcast::link

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <vector>
+
+#include "link/acknowledgement.h"
+#include "link/fragment.h"
+#include "link/ring_buffer.h"
+
+namespace listcast::link {
+
+// The sent fragments of one epoch that may need repair, bounded by age and bytes, and the budget
+// that bounds the repair.
+class RepairBuffer {
+ public:
+  // Fragments are added in the order of their counters.
+  void add_fragment(Fragment fragment) {
+    size_ += get_cost(fragment);
+    if (fragment.loss_count == 0) budget_ += kRepairShare * fragment.size;
+    unacknowledged_.push_back(std::move(fragment));
+  }
+
+  // Removes the fragments that `acknowledgement` resolves, and appends the lost ones to `lost`.
+  // Received ones are retained for `retention`.
+  void handle_acknowledgement(TimePoint now, const Acknowledgement& acknowledgement,
+                              Duration retention, std::vector<Fragment>& lost);
+  // Datagram `counter` is overdue, as is any other that was sent by `send_time`.
+  void handle_missing_tail(uint64_t counter, TimePoint send_time, std::vector<Fragment>& lost);
+  // Removes fragments that are too old or exceed `max_size`, and appends those of kLatestValue
+  // records to `lost`.
+  void enforce_limits(TimePoint now, size_t max_size, std::vector<Fragment>& lost);
+
+  // Returns whether the budget allows sending `fragment` again, and then charges it.
+  bool try_charge_repair(TimePoint now, const Fragment& fragment);
+
+  bool has_unacknowledged() const { return !unacknowledged_.empty(); }
+  // Returns the oldest counter whose result is needed, or `next_counter`.
+  uint64_t get_first_unresolved(uint64_t next_counter) const;
+
+  void remove_latest_value(uint8_t type);
+  void prefetch_entries() const;
+
+  template <typename Visitor>
+  void visit_fragments(const Visitor& visit) const {
+    retained_.visit_items(visit);
+    unacknowledged_.visit_items(visit);
+  }
+  template <typename Visitor>
+  void modify_fragments(const Visitor& modify) {
+    retained_.modify_items(modify);
+    unacknowledged_.modify_items(modify);
+  }
+
+ private:
+  // Repairs per byte of first transmissions. It covers 20% of loss, and bounds the extra load on a
+  // path that drops because it is full.
+  static constexpr double kRepairShare = 0.25;
+
+  static size_t get_cost(const Fragment& fragment) { return sizeof(Fragment) + fragment.size; }
+  Fragment pop_oldest();
+
+  RingBuffer<Fragment> unacknowledged_;
+  size_t size_ = 0;
+  // In bytes. It decays toward zero, so it follows the recent rate.
+  double budget_ = 0;
+  TimePoint decay_time_;
+  // Their time is that of their acknowledgement.
+  RingBuffer<Fragment> retained_;
+};
+
+}  // namespace listcast::link

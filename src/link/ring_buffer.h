@@ -1,0 +1,58 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+#include <utility>
+
+namespace listcast::link {
+
+// A FIFO queue with random access. Unlike std::deque, it allocates nothing while it is unused or
+// once it has grown to its working size.
+template <typename Item>
+class RingBuffer {
+ public:
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+  Item& operator[](size_t index) { return items_[(head_ + index) & (capacity_ - 1)]; }
+  const Item& operator[](size_t index) const { return items_[(head_ + index) & (capacity_ - 1)]; }
+
+  Item& push_back(Item item) {
+    if (size_ == capacity_) grow_capacity();
+    return (*this)[size_++] = std::move(item);
+  }
+
+  Item pop_front() {
+    Item item = std::move((*this)[0]);
+    // An emptied queue restarts at the beginning, so that it touches few cache lines.
+    head_ = --size_ == 0 ? 0 : head_ + 1;
+    return item;
+  }
+
+  // Calls `visit` with each of the first `max_count` items.
+  template <typename Visitor>
+  void visit_items(const Visitor& visit, size_t max_count = SIZE_MAX) const {
+    for (size_t index = 0; index < std::min(size(), max_count); ++index) visit((*this)[index]);
+  }
+  template <typename Visitor>
+  void modify_items(const Visitor& modify) {
+    for (size_t index = 0; index < size(); ++index) modify((*this)[index]);
+  }
+
+ private:
+  void grow_capacity() {
+    const uint32_t capacity = std::max<uint32_t>(2, 2 * capacity_);
+    auto items = std::make_unique<Item[]>(capacity);
+    for (size_t index = 0; index < size_; ++index) items[index] = std::move((*this)[index]);
+    items_ = std::move(items);
+    capacity_ = capacity;
+    head_ = 0;
+  }
+
+  std::unique_ptr<Item[]> items_;
+  uint32_t capacity_ = 0;  // A power of two
+  uint32_t head_ = 0;
+  uint32_t size_ = 0;
+};
+
+}  // namespace listcast::link

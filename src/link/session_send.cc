@@ -1,0 +1,272 @@
+// A session's send path: queueing, pacing and repair.
+#include <absl/container/flat_hash_set.h>
+
+#include "link/endpoint.h"
+#include "link/session.h"
+
+namespace listcast::link {
+
+bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Payload& payload,
+                          const SendOptions& options) {
+  const size_t size = header.size() + payload.get_bytes().size();
+  // The last eighth of the queue is reserved for priority records.
+  const size_t max_queue_size = endpoint_->options_.max_queue_size;
+  const size_t queue_limit = options.is_priority ? max_queue_size : max_queue_size / 8 * 7;
+  // A latest value replaces its predecessor, so its type bounds its memory.
+  const bool is_latest_value = options.reliability == Reliability::kLatestValue;
+  if (!is_established() || size > max_record_size_ ||
+      (queue_.get_size() + size > queue_limit && !is_latest_value)) {
+    ++statistics_.dropped_record_count;
+    return false;
+  }
+  if (is_latest_value) {
+    queue_.remove_latest_value(type);
+    epoch_->repair_buffer.remove_latest_value(type);
+  }
+  if (options.reliability != Reliability::kUnreliable) liveness_.request_acknowledgement();
+  const TimePoint previous_deadline =
+      options.is_priority ? queue_.get_priority_deadline() : queue_.get_bulk_deadline();
+  queue_.push_record(now, type, header.empty() ? payload : Payload(header, payload.get_bytes()),
+                     options);
+  if (options.is_media) {
+    last_media_time_ = now;
+    if (discovers_mtu_) path_mtu_.handle_media(now);
+    if (liveness_.mark_active(now)) send_feedback(now);
+  } else if (options.probes_peer && !is_active(now)) {
+    begin_probe(now, /*is_urgent=*/false);
+  }
+  if (std::max(now, options.deadline) < previous_deadline) schedule_flush(now);
+  return true;
+}
+
+bool Session::send_record(TimePoint now, uint8_t type, ByteView record) {
+  return send_record(now, type, {}, Payload(record), {});
+}
+
+void Session::send_padding(TimePoint now, size_t size) {
+  if (!is_established()) return;
+  pending_padding_size_ = std::min(pending_padding_size_ + size, kMaxBatchSize);
+  send_feedback(now);
+}
+
+void Session::set_pacing_rate(TimePoint now, double bits_per_second, Duration burst_duration) {
+  if (!pacer_) pacer_ = std::make_unique<Pacer>();
+  pacer_->set_rate(now, bits_per_second, burst_duration);
+  if (is_established()) schedule_flush(now);
+}
+
+void Session::start_capacity_probe(TimePoint now, double bits_per_second, Duration duration) {
+  if (!is_established()) return;
+  if (!pacer_ && !endpoint_->pacer_.is_limiting()) pacer_ = std::make_unique<Pacer>();
+  padding_end_ = bits_per_second > 0 ? now + duration : now;
+  Pacer& pacer = endpoint_->pacer_.is_limiting() ? get_pacer() : *pacer_;
+  pacer.start_capacity_probe(now, bits_per_second, padding_end_);
+  advance_timer(now);
+}
+
+Pacer& Session::get_pacer() const {
+  return pacer_ && pacer_->is_limiting() ? *pacer_ : endpoint_->pacer_;
+}
+
+TimePoint Session::get_flush_time() const {
+  // Padding is always due.
+  TimePoint bulk_time = padding_end_ == kNever ? queue_.get_bulk_deadline() : TimePoint::min();
+  if (const Pacer& pacer = get_pacer(); bulk_time != kNever && pacer.is_limiting()) {
+    if (awaits_pacing_turn_ && !endpoint_->has_pacing_turn(*this)) {
+      bulk_time = kNever;
+    } else if (awaits_pacing_turn_ || &pacer != &endpoint_->pacer_) {
+      bulk_time = std::max(bulk_time, pacer.get_release_time());
+    }
+    bulk_time = std::min({bulk_time, queue_.get_bulk_expiry_time(), padding_end_});
+  }
+  return std::min(queue_.get_priority_deadline(), bulk_time);
+}
+
+void Session::flush(TimePoint now, std::vector<Fragment>& expired) {
+  Pacer& pacer = get_pacer();
+  const bool is_due = now >= get_flush_time();
+  const double allowance = pacer.get_allowance(now);
+  const bool is_shared = &pacer == &endpoint_->pacer_ && pacer.is_limiting();
+  const bool may_send_bulk = allowance >= 0 && (!is_shared || endpoint_->has_pacing_turn(*this));
+  if (now >= padding_end_ || !pacer.is_limiting()) padding_end_ = kNever;
+  const auto has_due_bulk = [&] {
+    return now >= queue_.get_bulk_deadline() || padding_end_ != kNever;
+  };
+  const bool has_records =
+      now >= queue_.get_priority_deadline() || (is_due && may_send_bulk && has_due_bulk());
+  // A loss report is repeated with all records until the peer has acted on it.
+  const bool has_feedback =
+      liveness_.is_feedback_due(now, statistics_.smoothed_rtt, has_records) ||
+      now >= get_loss_report_time() ||
+      (has_records && epoch_->does_peer_repair && epoch_->arrivals.has_unconfirmed_loss());
+  if (!is_due && !has_feedback) return;
+  if (has_feedback) {
+    endpoint_->handler_.prepare_feedback(now, *this);
+    epoch_->repair_buffer.enforce_limits(now, 2 * endpoint_->options_.max_queue_size,
+                                         endpoint_->lost_fragments_);
+    repair_lost_fragments(now, expired);
+  }
+
+  Packetizer& packetizer = begin_batch(now, peer_address_);
+  if (has_feedback) add_feedback(now, packetizer);
+  // Feedback is charged afterwards, so that it never takes a turn by itself.
+  const double limit =
+      may_send_bulk ? allowance + static_cast<double>(packetizer.get_wire_size()) : -1;
+  queue_.write_fragments(now, limit, packetizer, epoch_->repair_buffer, expired);
+  if (padding_end_ != kNever && may_send_bulk) {
+    packetizer.add_padding(static_cast<size_t>(std::min<double>(limit, kMaxBatchSize)));
+  }
+  if (pending_padding_size_ > 0) packetizer.add_padding(std::exchange(pending_padding_size_, 0));
+  finish_batch(now, packetizer, /*has_successor=*/has_due_bulk());
+  liveness_.set_has_unacknowledged(epoch_->repair_buffer.has_unacknowledged());
+
+  const bool is_waiting = is_shared && has_due_bulk();
+  if (is_waiting != awaits_pacing_turn_ || (is_waiting && may_send_bulk)) {
+    endpoint_->end_pacing_turn(now, *this, is_waiting);
+  }
+}
+
+void Session::flush_before_close(TimePoint now) {
+  std::vector<Fragment> expired;
+  Packetizer& packetizer = begin_batch(now, peer_address_);
+  queue_.write_fragments(now, std::numeric_limits<double>::infinity(), packetizer,
+                         epoch_->repair_buffer, expired);
+  finish_batch(now, packetizer, /*has_successor=*/false);
+}
+
+void Session::add_feedback(TimePoint now, Packetizer& packetizer) {
+  const uint8_t flags = liveness_.begin_feedback(now) |
+                        (now < endpoint_->backlog_end_ ? kBacklogFlag : 0) |
+                        (endpoint_->holds_packets_ ? 0 : kNoHoldFlag) |
+                        (now < endpoint_->bulk_repair_suspension_end_ ? kNoBulkRepairFlag : 0);
+  const SendState& send = epoch_->send;
+  const uint64_t first_unresolved =
+      std::min(epoch_->repair_buffer.get_first_unresolved(send.next_counter),
+               send.log ? send.log->get_first_unresolved() : send.next_counter);
+  epoch_->reassembler.update_counters(now, statistics_.inbound);
+
+  std::array<uint8_t, std::max(FeedbackFrame::kMaxSize, Acknowledgement::kMaxSize)> buffer;
+  ByteWriter writer(buffer);
+  write_feedback_frame(epoch_->estimator.build_frame(flags, first_unresolved, statistics_.inbound),
+                       writer);
+  packetizer.add_frame(FrameType::kFeedback, writer.get_written());
+
+  Acknowledgement acknowledgement;
+  epoch_->arrivals.build_acknowledgement(now, epoch_->estimator.is_inbound_lossy(),
+                                         acknowledgement);
+  writer = ByteWriter(buffer);
+  write_acknowledgement(acknowledgement, writer);
+  packetizer.add_frame(FrameType::kAcknowledgement, writer.get_written());
+}
+
+void Session::repair_lost_fragments(TimePoint now, std::vector<Fragment>& expired) {
+  const bool repairs_bulk =
+      !epoch_->is_peer_overloaded &&
+      now >= std::max(bulk_repair_suspension_end_, endpoint_->bulk_repair_suspension_end_);
+  for (Fragment& fragment : endpoint_->lost_fragments_) {
+    fragment.loss_count += fragment.loss_count < UINT8_MAX ? 1 : 0;
+    TimePoint deadline = now;
+    if (fragment.reliability == Reliability::kLatestValue) {
+      // The peer may have given up on the other parts.
+      queue_.remove_latest_value(fragment.type);
+      epoch_->repair_buffer.remove_latest_value(fragment.type);
+      fragment.offset = 0;
+      fragment.size = fragment.record.get_bytes().size();
+      // It travels with the retries of a failed session, and adds none.
+      if (!is_responsive()) deadline = kNever;
+    } else if ((!fragment.is_priority && !repairs_bulk) ||
+               !epoch_->repair_buffer.try_charge_repair(now, fragment)) {
+      expired.push_back(std::move(fragment));
+      continue;
+    }
+    statistics_.repair_bytes += fragment.size;
+    liveness_.request_acknowledgement();
+    queue_.push_repair(std::move(fragment), deadline);
+  }
+  endpoint_->lost_fragments_.clear();
+}
+
+void Session::report_expired(TimePoint now, std::span<const Fragment> expired) {
+  const uint8_t* previous_record = nullptr;
+  for (const Fragment& fragment : expired) {
+    if (fragment.loss_count == 0) ++statistics_.dropped_record_count;
+    const ByteView record = fragment.record.get_bytes();
+    if (std::exchange(previous_record, record.data()) != record.data() && is_established()) {
+      endpoint_->handler_.handle_record_expired(now, *this, fragment.type, record);
+    }
+  }
+}
+
+std::vector<PendingRecord> Session::get_unacknowledged_records(TimePoint now) const {
+  std::vector<PendingRecord> records;
+  absl::flat_hash_set<const uint8_t*> visited;
+  const auto add_record = [&](const Fragment& fragment) {
+    if (fragment.record && fragment.reliability == Reliability::kRetransmit &&
+        now < fragment.expiry_time && visited.insert(fragment.record.get_bytes().data()).second) {
+      records.push_back({fragment.type,
+                         fragment.record,
+                         {.is_priority = fragment.is_priority,
+                          .reliability = Reliability::kRetransmit,
+                          .expiry_time = fragment.expiry_time}});
+    }
+  };
+  if (epoch_) epoch_->repair_buffer.visit_fragments(add_record);
+  queue_.visit_fragments(add_record);
+  return records;
+}
+
+void Session::copy_payloads() {
+  // The fragments of one record are adjacent, and keep sharing it.
+  Payload original;
+  Payload copy;
+  const auto copy_payload = [&](Fragment& fragment) {
+    if (!fragment.record) return;
+    if (fragment.record.get_bytes().data() != original.get_bytes().data()) {
+      original = fragment.record;
+      copy = Payload(original.get_bytes());
+    }
+    fragment.record = copy;
+  };
+  if (epoch_) epoch_->repair_buffer.modify_fragments(copy_payload);
+  queue_.modify_fragments(copy_payload);
+}
+
+void Session::send_control(TimePoint now, const SocketAddress& destination, ControlType type,
+                           uint64_t value) {
+  const ControlFrame frame{type, value};
+  Packetizer& packetizer = begin_batch(now, destination);
+  packetizer.add_frame(FrameType::kControl, as_frame_bytes(frame));
+  finish_batch(now, packetizer, /*has_successor=*/false);
+}
+
+Packetizer& Session::begin_batch(TimePoint now, const SocketAddress& destination) {
+  // All sessions of a thread share one, so that its buffer stays in the cache.
+  thread_local const auto packetizer = std::make_unique<Packetizer>();
+  statistics_.max_datagram_size = path_mtu_.get_mtu() - get_header_overhead(peer_address_);
+  packetizer->begin(now, epoch_->send, statistics_.max_datagram_size, endpoint_->sink_,
+                    destination);
+  return *packetizer;
+}
+
+void Session::finish_batch(TimePoint now, Packetizer& packetizer, bool has_successor) {
+  packetizer.finish(has_successor);
+  statistics_.sent_datagram_count = epoch_->send.next_counter;
+  statistics_.sent_bytes += packetizer.get_wire_size();
+  get_pacer().charge_bytes(now, packetizer.get_wire_size());
+}
+
+void Session::send_mtu_probes(TimePoint now) {
+  for (const size_t mtu : path_mtu_.select_probes(now, statistics_.smoothed_rtt)) {
+    // The probe counter is not expanded by its receiver, so it must not wrap.
+    if (epoch_->mtu_probe_count == 1 << kCounterBits) return;
+    std::array<uint8_t, PathMtu::kMaxMtu> buffer{};
+    const MutableBytes probe(buffer.data(), mtu - get_header_overhead(peer_address_));
+    DataHeader header = epoch_->send.header;
+    header.first_byte = encode_first_byte(endpoint_->options_.channel, DatagramType::kMtuProbe);
+    epoch_->send.cipher.seal_datagram(header, kMtuProbeNonceBase + epoch_->mtu_probe_count++,
+                                      probe);
+    endpoint_->sink_.send_datagram(peer_address_, probe);
+  }
+}
+
+}  // namespace listcast::link
