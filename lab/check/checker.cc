@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "lab/check/attribution_metrics.h"
+#include "lab/check/call_history_metrics.h"
 #include "lab/check/flow_metrics.h"
 #include "lab/check/gap_report.h"
 #include "lab/check/load_metrics.h"
@@ -92,6 +93,10 @@ Measurement measure_metric(const RunModel& model, const Expectation& expectation
       return measure_relay_imbalance(model, expectation);
     case Metric::kAttributionDelayMaxS:
       return measure_attribution_delay(model, expectation, drops, flows.get_flow_losses());
+    case Metric::kMissingHistoryRowCount:
+      return count_missing_history_rows(model, expectation);
+    case Metric::kFalseHistoryRowCount:
+      return count_false_history_rows(model, expectation, drops, relay_losses);
     case Metric::kFalseBlameCount:
     case Metric::kAdjacentLinkBlameCount:
       return count_wrong_verdicts(model, expectation, drops, relay_losses);

@@ -34,6 +34,16 @@ bool DropIndex::has_drop(const Hop& hop, const Interval& interval) const {
           model_.get_faults().get_failure_time(hop.from).overlaps(interval));
 }
 
+uint64_t DropIndex::count_drops(const Hop& hop, const Interval& interval) const {
+  uint64_t count = 0;
+  for (const HopSample* sample : get_drops(hop).samples) {
+    if (interval.contains(sample->from_ns) && interval.contains(sample->time_ns)) {
+      count += sample->dropped_count;
+    }
+  }
+  return count;
+}
+
 bool DropIndex::has_relay_link_drop(const std::string& relay, const Interval& interval) const {
   const auto entry = relay_link_drop_times_.find(relay);
   return entry != relay_link_drop_times_.end() && entry->second.overlaps(interval);

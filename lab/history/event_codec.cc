@@ -16,10 +16,10 @@ constexpr std::string_view kRequestKindNames[] = {"join",        "leave",       
 constexpr std::string_view kResultNames[] = {"saved", "refused", "unknown"};
 constexpr std::string_view kHopKindNames[] = {"uplink", "downlink", "relay", "relay_link"};
 constexpr std::string_view kEventNames[] = {
-    "node",           "call",       "participant", "incarnation",      "request",
-    "outcome",        "roster",     "removal",     "final_call",       "fault",
-    "relay_use",      "hop_sample", "cpu_sample",  "verdict",          "verdict_poll",
-    "directory_load", "validity",   "run_error",   "keyframe_request", "mute"};
+    "node",       "call",      "participant",      "incarnation", "request",      "outcome",
+    "roster",     "removal",   "final_call",       "fault",       "relay_use",    "hop_sample",
+    "cpu_sample", "verdict",   "verdict_poll",     "history_row", "history_read", "directory_load",
+    "validity",   "run_error", "keyframe_request", "mute"};
 static_assert(std::size(kEventNames) == std::variant_size_v<Event>);
 
 size_t find_name(const nlohmann::json& value, std::span<const std::string_view> names) {
@@ -63,6 +63,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HopSample, time_ns, from_ns, hop, packet_coun
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CpuSample, time_ns, node, cpu_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Verdict, time_ns, hop, is_loss)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VerdictPoll, time_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryRow, time_ns, from_ns, call, kind, hop, lost_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryRead, call)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DirectoryLoad, time_ns, request_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Validity, component, lateness_p99_ms, packet_count,
                                    dropped_count)

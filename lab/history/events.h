@@ -175,6 +175,21 @@ struct VerdictPoll {
   int64_t time_ns = 0;
 };
 
+// One row of the monitor's history of a call, read after the drain. It ends at time_ns.
+struct HistoryRow {
+  int64_t time_ns = 0;
+  int64_t from_ns = 0;
+  uint32_t call = 0;
+  std::string kind;  // As in docs/monitoring.md
+  Hop hop;
+  uint64_t lost_count = 0;
+};
+
+// The monitor answered for this call. Without any, the metrics of history rows are `unsupported`.
+struct HistoryRead {
+  uint32_t call = 0;
+};
+
 // Client requests to the directory in the at most 100 ms before time_ns. Samples add up.
 struct DirectoryLoad {
   int64_t time_ns = 0;
@@ -194,8 +209,9 @@ struct RunError {
   std::string message;
 };
 
-using Event = std::variant<Node, Call, Participant, Incarnation, Request, Outcome, Roster, Removal,
-                           FinalCall, AppliedFault, RelayUse, HopSample, CpuSample, Verdict,
-                           VerdictPoll, DirectoryLoad, Validity, RunError, KeyframeRequest, Mute>;
+using Event =
+    std::variant<Node, Call, Participant, Incarnation, Request, Outcome, Roster, Removal, FinalCall,
+                 AppliedFault, RelayUse, HopSample, CpuSample, Verdict, VerdictPoll, HistoryRow,
+                 HistoryRead, DirectoryLoad, Validity, RunError, KeyframeRequest, Mute>;
 
 }  // namespace listcast::lab::history

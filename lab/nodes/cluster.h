@@ -58,6 +58,10 @@ class Cluster {
 
   // Returns the active verdicts, or nothing if the operator API does not answer. Thread-safe.
   virtual std::optional<std::vector<telemetry::PublishedVerdict>> fetch_verdicts() const = 0;
+  // Returns the body of the monitor's answer, or nothing if there is none.
+  virtual std::optional<std::string> fetch_call_history(const std::string& /*call_name*/) const {
+    return {};
+  }
   // Reads the directory's record of each call. The result lacks those not read by `deadline`.
   virtual std::vector<history::FinalCall> read_final_calls(
       const std::vector<const PlannedCall*>& calls, TimePoint deadline) = 0;

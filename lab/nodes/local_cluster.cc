@@ -69,6 +69,16 @@ std::optional<std::string> LocalCluster::find_unready_node() {
   return {};
 }
 
+std::optional<std::string> LocalCluster::fetch_call_history(const std::string& call_name) const {
+  try {
+    return create_admin_client(layout_.monitor_address)
+        .send_request(admin::Method::kGet, "/v1/history", {{"call", call_name}})
+        .body;
+  } catch (const admin::HttpError&) {
+    return {};
+  }
+}
+
 std::optional<std::vector<telemetry::PublishedVerdict>> LocalCluster::fetch_verdicts() const {
   try {
     return telemetry::parse_verdicts(

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "lab/nodes/cluster_generation.h"
+#include "lab/runner/call_history_reader.h"
 #include "lab/runner/cpu_plan.h"
 #include "lab/runner/load_log.h"
 #include "lab/runner/resource_report.h"
@@ -148,6 +149,10 @@ void ScenarioRun::execute_run() {
   // A change that was acknowledged after its call had been read would count as lost.
   generator_.finish_run();
   record_final_calls();
+  if (poller_) {
+    record_call_histories(scenario_, population_.get_workload(), *nodes_,
+                          generator_.get_addresses(), events_);
+  }
 
   for (EmulatorThread* thread : proxy_.list_threads()) thread->stop_thread();
   const std::string prefix = options_.machines.is_distributed() ? get_machine_name() + ' ' : "";

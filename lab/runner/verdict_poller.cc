@@ -9,22 +9,21 @@ namespace {
 // Adds at most this much to a measured attribution delay.
 constexpr Duration kPollInterval = 250ms;
 
-history::Hop to_hop(const telemetry::PublishedVerdict& verdict,
-                    const ParticipantAddresses& addresses) {
-  if (verdict.hop_type == telemetry::HopType::kRelay) {
-    return {history::HopKind::kRelay, 0, verdict.relay};
+}  // namespace
+
+history::Hop to_hop(const telemetry::PublishedHop& hop, const ParticipantAddresses& addresses) {
+  if (hop.hop_type == telemetry::HopType::kRelay) {
+    return {history::HopKind::kRelay, 0, hop.relay};
   }
-  if (verdict.hop_type == telemetry::HopType::kRelayLink) {
-    return {history::HopKind::kRelayLink, 0, verdict.from_relay, verdict.relay};
+  if (hop.hop_type == telemetry::HopType::kRelayLink) {
+    return {history::HopKind::kRelayLink, 0, hop.from_relay, hop.relay};
   }
-  const std::optional<SocketAddress> address = SocketAddress::parse(verdict.client_address);
+  const std::optional<SocketAddress> address = SocketAddress::parse(hop.client_address);
   const auto location = address ? addresses.find_participant(*address) : std::nullopt;
-  return {verdict.hop_type == telemetry::HopType::kUplink ? history::HopKind::kUplink
-                                                          : history::HopKind::kDownlink,
+  return {hop.hop_type == telemetry::HopType::kUplink ? history::HopKind::kUplink
+                                                      : history::HopKind::kDownlink,
           location ? location->participant : kUnknownParticipant};
 }
-
-}  // namespace
 
 VerdictPoller::VerdictPoller(Platform& platform, const Cluster& cluster,
                              const ParticipantAddresses& addresses,

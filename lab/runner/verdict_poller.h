@@ -9,6 +9,8 @@
 
 namespace listcast::lab {
 
+history::Hop to_hop(const telemetry::PublishedHop& hop, const ParticipantAddresses& addresses);
+
 // Copies the active verdicts into the history, in a loop of its own.
 class VerdictPoller {
  public:

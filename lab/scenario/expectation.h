@@ -39,6 +39,8 @@ enum class Metric : uint8_t {
   kAttributionDelayMaxS,
   kFalseBlameCount,
   kAdjacentLinkBlameCount,
+  kMissingHistoryRowCount,
+  kFalseHistoryRowCount,
   kDecodableFrameRatio,
   kFrameAddedDelayP99Ms,
   kFreezeCountPerMinute,

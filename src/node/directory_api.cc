@@ -247,7 +247,7 @@ HttpResponse run_admin_request(const DirectoryAccess& access, const AdminRequest
     case AdminResult::Status::kSaved:
       return admin::make_json_response(format_roster(result.roster));
     case AdminResult::Status::kNotFound:
-      if (result.roster.members.empty() && result.roster.version > 0) {
+      if (result.roster.members.empty() && result.roster.call_id != CallId{}) {
         throw HttpError(404, fmt::format("call '{}' has ended", request.call_name), "call_ended");
       }
       throw HttpError(404, result.roster.members.empty()

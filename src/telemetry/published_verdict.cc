@@ -20,20 +20,21 @@ Enum parse_enumerator(std::span<const std::string_view> names, const std::string
 
 }  // namespace
 
+PublishedHop parse_hop(const nlohmann::json& hop) {
+  return {.hop_type = parse_enumerator<HopType>(kHopTypeNames, hop.at("type")),
+          .relay = hop.at(hop.contains("from") ? "to" : "relay"),
+          .from_relay = hop.value("from", ""),
+          .call = parse_call_id(hop.value("call_id", "0")),
+          .member = MemberId{hop.value("member", uint32_t{0})},
+          .client_address = hop.value("address", "")};
+}
+
 std::vector<PublishedVerdict> parse_verdicts(const nlohmann::json& response) {
   std::vector<PublishedVerdict> verdicts;
   for (const nlohmann::json& verdict : response.at("verdicts")) {
-    const nlohmann::json& hop = verdict.at("hop");
-    const bool is_link = hop.contains("from");
-    verdicts.push_back(
-        {.kind = parse_enumerator<VerdictKind>(kVerdictKindNames, verdict.at("kind")),
-         .hop_type = parse_enumerator<HopType>(kHopTypeNames, hop.at("type")),
-         .relay = hop.at(is_link ? "to" : "relay"),
-         .from_relay = hop.value("from", ""),
-         .call = parse_call_id(hop.value("call_id", "0")),
-         .member = MemberId{hop.value("member", uint32_t{0})},
-         .client_address = hop.value("address", ""),
-         .loss_percent = verdict.value("loss_percent", 0.0)});
+    verdicts.push_back({parse_hop(verdict.at("hop")),
+                        parse_enumerator<VerdictKind>(kVerdictKindNames, verdict.at("kind")),
+                        verdict.value("loss_percent", 0.0)});
   }
   return verdicts;
 }

@@ -8,9 +8,8 @@
 
 namespace listcast::telemetry {
 
-// What an active verdict of the operator API names (docs/monitoring.md).
-struct PublishedVerdict {
-  VerdictKind kind = VerdictKind::kLoss;
+// What an event of the operator API names (docs/monitoring.md).
+struct PublishedHop {
   HopType hop_type = HopType::kRelay;
   // The relay itself, the receiving end of a relay link, or the relay of a home link.
   std::string relay;
@@ -20,9 +19,15 @@ struct PublishedVerdict {
   CallId call{};
   MemberId member{};
   std::string client_address;
+};
+
+struct PublishedVerdict : PublishedHop {
+  VerdictKind kind = VerdictKind::kLoss;
   double loss_percent = 0;
 };
 
+// Parses the `hop` of an event. Throws if it is malformed.
+PublishedHop parse_hop(const nlohmann::json& hop);
 // Parses the response to GET /v1/verdicts, of a monitor or of a relay. Throws if it is malformed.
 std::vector<PublishedVerdict> parse_verdicts(const nlohmann::json& response);
 

@@ -1,0 +1,181 @@
+#include "lab/check/call_history_metrics.h"
+
+#include <fmt/format.h>
+
+#include "lab/history/event_codec.h"
+
+namespace listcast::lab::check {
+namespace {
+
+using history::HistoryRow;
+using history::Hop;
+using history::HopKind;
+
+// Between a fault and its row: a poll, a sampling round and the time for loss to settle.
+constexpr int64_t kToleranceNs = 2 * kSecond;
+// A link without media notices its failure only by its keepalives.
+constexpr int64_t kIdleDetectionNs = 12 * kSecond;
+// A call is known on a hop after one audio probe and one poll.
+constexpr int64_t kDiscoveryNs = 3500 * kMillisecond;
+// A shorter silence may be recorded as loss.
+constexpr int64_t kMinOutageNs = 1500 * kMillisecond;
+// The shortest stall that is always reported as slow.
+constexpr double kMinStallMs = 125;
+// From this many drops, a row must have at least half of them.
+constexpr uint64_t kMinComparableDropCount = 100;
+
+Interval get_vicinity(int64_t time_ns) {
+  return {time_ns - kToleranceNs, time_ns + kToleranceNs};
+}
+
+bool has_history_reads(const RunModel& model) {
+  return !model.get_history().get_events<history::HistoryRead>().empty();
+}
+
+Hop reverse_link(const Hop& link) {
+  if (link.kind == HopKind::kRelayLink) return {link.kind, 0, link.to, link.from};
+  return {link.kind == HopKind::kUplink ? HopKind::kDownlink : HopKind::kUplink, link.participant};
+}
+
+// Whether `span` acted on the relay, or on either direction of the link, because a session needs
+// both. A home link's relay is not recorded.
+bool is_hop_faulted(const FaultSpan& span, const Hop& hop) {
+  const bool is_partition = span.action == FaultAction::kPartition;
+  if (hop.kind == HopKind::kRelay) return !is_partition && span.targets.contains(hop.from);
+  if (span.hops.contains(hop) || span.hops.contains(reverse_link(hop))) return true;
+  if (hop.kind != HopKind::kRelayLink) {
+    return span.targets.contains(hop.participant) || span.side_b.contains(hop.participant);
+  }
+  return (span.targets.contains(hop.from) && span.side_b.contains(hop.to)) ||
+         (span.targets.contains(hop.to) && span.side_b.contains(hop.from));
+}
+
+// Whether `span` is severe enough to need a row, and hit a flow that had kept its relays for long
+// enough to be known on them.
+bool is_flow_interrupted(const RunModel& model, const FaultSpan& span, const Member& sender,
+                         const Member& receiver) {
+  const FaultModel& faults = model.get_faults();
+  const Fault& fault = model.get_scenario().faults[span.fault];
+  const int64_t start_ns = span.interval.from;
+  const Interval before{start_ns - kDiscoveryNs, start_ns};
+  const Interval whole{before.from, start_ns + kMinOutageNs};
+  const auto is_resumed_early = [&](const auto& target) { return target.second.to < whole.to; };
+  if (span.interval.to < whole.to || (!span.hops.empty() && fault.loss_percent < 100) ||
+      fault.action == FaultAction::kRelayOverload ||
+      (fault.action == FaultAction::kRelayStall && fault.pause_ms < kMinStallMs) ||
+      (fault.action == FaultAction::kPause &&
+       std::ranges::any_of(span.targets, is_resumed_early))) {
+    return false;
+  }
+  for (const Member* member : {&sender, &receiver}) {
+    if (member->join_ack_ns > whole.from || member->end_ns < whole.to ||
+        faults.get_downtime(member->get_participant()).overlaps(whole)) {
+      return false;
+    }
+  }
+  const uint32_t source = sender.get_participant();
+  const uint32_t destination = receiver.get_participant();
+  const std::vector<FaultModel::Path> paths = faults.list_paths(source, destination, before);
+  return paths.size() == 1 && paths[0].interval == before && !paths[0].ingress.empty() &&
+         !paths[0].egress.empty() &&
+         faults.get_faulted_use(span, source, destination).contains(start_ns);
+}
+
+bool is_call_interrupted(const RunModel& model, const FaultSpan& span, uint32_t call) {
+  for (const Member* sender : model.get_call_members(call)) {
+    for (const Member* receiver : model.get_call_members(call)) {
+      if (sender != receiver && is_flow_interrupted(model, span, *sender, *receiver)) return true;
+    }
+  }
+  return false;
+}
+
+bool is_outage_real(const RunModel& model, const HistoryRow& row, const DropIndex& drops) {
+  const FaultModel& faults = model.get_faults();
+  const Hop& hop = row.hop;
+  Interval start = get_vicinity(row.from_ns);
+  if (hop.kind == HopKind::kRelay) return faults.get_failure_time(hop.from).overlaps(start);
+  if (hop.kind == HopKind::kRelayLink) {
+    start.from -= kIdleDetectionNs;
+  } else if (faults.get_downtime(hop.participant).overlaps(start) ||
+             drops.is_mostly_dropping(hop, start.to) ||
+             drops.is_mostly_dropping(reverse_link(hop), start.to)) {
+    return true;
+  }
+  return std::ranges::any_of(faults.get_spans(), [&](const FaultSpan& span) {
+    const bool is_link_fault = span.action == FaultAction::kPartition || !span.hops.empty();
+    return is_link_fault && span.interval.overlaps(start) && is_hop_faulted(span, hop);
+  });
+}
+
+bool is_loss_real(const RunModel& model, const HistoryRow& row, const DropIndex& drops,
+                  const RelayLosses& relay_losses) {
+  const Hop& hop = row.hop;
+  // A stream's loss is known only two probes later.
+  const int64_t delay_ns = row.kind == "degraded" ? 3 * kToleranceNs : kToleranceNs;
+  const Interval period{row.from_ns - delay_ns, row.time_ns + kToleranceNs};
+  if (hop.kind == HopKind::kRelay) {
+    return drops.has_drop(hop, period) || relay_losses.has_loss(hop.from, period);
+  }
+  if (row.kind == "degraded") return drops.has_drop(hop, period);
+  const uint64_t inner_count = drops.count_drops(hop, {row.from_ns, row.time_ns});
+  return drops.has_drop(hop, get_vicinity(row.from_ns)) &&
+         drops.has_drop(hop, get_vicinity(std::min(row.time_ns, model.get_end_ns() - kSecond))) &&
+         (row.time_ns >= model.get_end_ns() - kToleranceNs ||
+          row.lost_count <= drops.count_drops(hop, {period.from - kSecond, period.to + kSecond})) &&
+         (inner_count < kMinComparableDropCount || 2 * row.lost_count >= inner_count);
+}
+
+}  // namespace
+
+Measurement count_missing_history_rows(const RunModel& model, const Expectation& expectation) {
+  if (!has_history_reads(model)) return {.is_supported = false};
+  std::map<uint32_t, std::vector<const HistoryRow*>> rows;
+  for (const HistoryRow& row : model.get_history().get_events<HistoryRow>()) {
+    if (row.kind == "unreachable" || row.kind == "slow") rows[row.call].push_back(&row);
+  }
+  Interval window = model.get_window(expectation);
+  window.to -= kToleranceNs;  // With the drain, the time to record a fault and name its calls
+  Measurement result;
+  for (const FaultSpan& span : model.get_faults().get_spans()) {
+    if (!window.contains(span.interval.from)) continue;
+    const auto names_fault = [&](const HistoryRow* row) {
+      return is_hop_faulted(span, row->hop) &&
+             get_vicinity(span.interval.from).overlaps({row->from_ns, row->time_ns});
+    };
+    for (const auto& call : model.get_history().get_events<history::Call>()) {
+      if (!is_call_interrupted(model, span, call.call)) continue;
+      result.value = result.value.value_or(0);
+      if (std::ranges::any_of(rows[call.call], names_fault)) continue;
+      result.count_violation([&] {
+        return fmt::format("call {} has no row for the {} at {:.1f} s", call.name,
+                           get_name(span.action), to_seconds(span.interval.from));
+      });
+    }
+  }
+  return result;
+}
+
+Measurement count_false_history_rows(const RunModel& model, const Expectation& expectation,
+                                     const DropIndex& drops, const RelayLosses& relay_losses) {
+  if (!has_history_reads(model)) return {.is_supported = false};
+  // The lab's clients vanish after the run.
+  const Interval window = model.get_violation_window(expectation)
+                              .intersect({.to = convert_seconds(model.get_scenario().duration_s)});
+  Measurement result{0};
+  for (const HistoryRow& row : model.get_history().get_events<HistoryRow>()) {
+    if (!window.contains(row.from_ns) || row.kind == "slow" || row.kind == "congestion") continue;
+    const bool is_outage = row.kind == "unreachable" || row.kind == "failover";
+    if (is_outage ? is_outage_real(model, row, drops)
+                  : is_loss_real(model, row, drops, relay_losses)) {
+      continue;
+    }
+    result.count_violation([&] {
+      return fmt::format("{} {} from {:.1f} to {:.1f} s", row.kind, format_hop(row.hop),
+                         to_seconds(row.from_ns), to_seconds(row.time_ns));
+    });
+  }
+  return result;
+}
+
+}  // namespace listcast::lab::check

@@ -1,0 +1,19 @@
+// Compares the monitor's history of each call with the injected faults and the emulator's drops.
+#pragma once
+
+#include "lab/check/drop_index.h"
+#include "lab/check/measurement.h"
+#include "lab/check/relay_losses.h"
+
+namespace listcast::lab::check {
+
+// Counts the pairs of a call and a crash, stall or dead link that interrupted it, for which the
+// call has no row that names the faulted hop.
+Measurement count_missing_history_rows(const RunModel& model, const Expectation& expectation);
+
+// Counts the rows whose hop had no such fault at their start, or whose loss differs from the
+// emulator's in time or amount. `slow` and `congestion` rows are not judged.
+Measurement count_false_history_rows(const RunModel& model, const Expectation& expectation,
+                                     const DropIndex& drops, const RelayLosses& relay_losses);
+
+}  // namespace listcast::lab::check
