@@ -23,6 +23,7 @@ class ClientService final : private link::EndpointHandler {
   void handle_datagram(const SocketAddress& source, MutableBytes datagram, Duration queue_delay);
   void handle_timeout();
   TimePoint get_next_deadline() const;
+  const link::EndpointStatistics& get_statistics() const { return endpoint_.get_statistics(); }
 
  private:
   using Request = membership::proto::Request;

@@ -80,6 +80,7 @@ class PeerNetwork final : private link::EndpointHandler {
   bool has_local_messages() const { return !local_messages_.empty(); }
   void handle_timeout();
   TimePoint get_next_deadline() const;
+  const link::EndpointStatistics& get_statistics() const { return endpoint_.get_statistics(); }
 
  private:
   struct Peer {

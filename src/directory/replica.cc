@@ -143,6 +143,9 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
                          .queued_request_count = proposer_.get_operation_count(),
                          .peers = network_.list_peers(),
                          .counters = context_.counters};
+    status.counters.unsupported_version_count =
+        clients_.get_statistics().unsupported_version_count +
+        network_.get_statistics().unsupported_version_count;
     for (const Shard& shard : context_.shards) {
       status.recovered_shard_count += shard.is_recovered;
       status.available_shard_count += network_.is_available(shard);

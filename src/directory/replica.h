@@ -83,6 +83,7 @@ struct ReplicaCounters {
   // Client datagrams that had waited too long in the socket.
   uint64_t shed_datagram_count = 0;
   uint64_t malformed_message_count = 0;
+  uint64_t unsupported_version_count = 0;  // Datagrams
   uint64_t ballot_conflict_count = 0;
   uint64_t pushed_roster_count = 0;
   // Expiries that this node proposed. One may remove several members.

@@ -34,7 +34,7 @@ struct CounterField {
 };
 
 // /v1/status names each NAME_count, and /metrics listcast_directory_NAME_total.
-constexpr std::array<CounterField, 12> kCounterFields = {{
+constexpr std::array<CounterField, 13> kCounterFields = {{
     {"request", "Client requests, polls included.", &ReplicaCounters::request_count},
     {"poll", "Polls and roster acknowledgements.", &ReplicaCounters::poll_count},
     {"acknowledged_change", "Changes acknowledged.", &ReplicaCounters::acknowledged_change_count},
@@ -43,6 +43,8 @@ constexpr std::array<CounterField, 12> kCounterFields = {{
     {"shed_datagram", "Client datagrams dropped because the node was behind.",
      &ReplicaCounters::shed_datagram_count},
     {"malformed_message", "Messages dropped.", &ReplicaCounters::malformed_message_count},
+    {"unsupported_version", "Datagrams of another protocol version.",
+     &ReplicaCounters::unsupported_version_count},
     {"ballot_conflict", "Rounds aborted.", &ReplicaCounters::ballot_conflict_count},
     {"pushed_roster", "Rosters pushed to clients.", &ReplicaCounters::pushed_roster_count},
     {"expiry", "Removals of silent members.", &ReplicaCounters::expiry_count},

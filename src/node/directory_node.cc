@@ -15,6 +15,7 @@
 #include "io/signal_reader.h"
 #include "node/directory_api.h"
 #include "node/node_socket.h"
+#include "node/version_warning.h"
 
 namespace listcast::node {
 namespace {
@@ -269,6 +270,7 @@ class DirectoryNode {
     if (now < status_log_time_) return;
     status_log_time_ = now + kStatusLogInterval;
     const directory::ReplicaStatus status = replica_->get_status();
+    version_warning_.check_count(now, status.counters.unsupported_version_count);
     std::string summary =
         fmt::format("{} of {} shards are recovered and {} have a majority",
                     status.recovered_shard_count, status.shard_count, status.available_shard_count);
@@ -300,6 +302,7 @@ class DirectoryNode {
   TimePoint retry_time_;
   TimePoint status_log_time_;
   std::string logged_summary_;
+  VersionWarning version_warning_;
   // Both are null after a storage failure, until the retry.
   std::unique_ptr<directory::DiskStorage> storage_;
   std::unique_ptr<directory::Replica> replica_;

@@ -88,10 +88,11 @@ RelayCore::InvalidDatagramCounts RelayCore::count_invalid_datagrams() {
   for (const link::Endpoint* endpoint :
        {&attachments_.get_endpoint(), &neighbors_.get_endpoint()}) {
     const link::EndpointStatistics& statistics = endpoint->get_statistics();
-    counts[0] += statistics.malformed_count + statistics.unsupported_version_count;
+    counts[0] += statistics.malformed_count;
     counts[1] += statistics.authentication_failure_count + statistics.unknown_session_count +
                  statistics.refused_handshake_count + statistics.rate_limited_handshake_count;
     counts[2] += statistics.replayed_count;
+    counts[3] += statistics.unsupported_version_count;
   }
   return counts;
 }
@@ -99,7 +100,7 @@ RelayCore::InvalidDatagramCounts RelayCore::count_invalid_datagrams() {
 void RelayCore::sample_counters(TimePoint now) {
   using telemetry::DropReason;
   constexpr std::array kReasons{DropReason::kMalformed, DropReason::kUnauthenticated,
-                                DropReason::kReplayed};
+                                DropReason::kReplayed, DropReason::kUnsupportedVersion};
   const InvalidDatagramCounts counts = count_invalid_datagrams();
   for (size_t index = 0; index < kReasons.size(); ++index) {
     telemetry_.count_dropped(kReasons[index], counts[index] - reported_drop_counts_[index]);

@@ -70,8 +70,8 @@ class RelayCore final : private MediaHandler {
  private:
   // What ListSplit asks about the packet that is being forwarded.
   struct Network;
-  // Malformed, unauthenticated and replayed.
-  using InvalidDatagramCounts = std::array<uint64_t, 3>;
+  // Malformed, unauthenticated, replayed and of another version.
+  using InvalidDatagramCounts = std::array<uint64_t, 4>;
 
   // forwarding.cc
   void handle_media(TimePoint now, const telemetry::Hop& from,

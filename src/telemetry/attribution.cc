@@ -28,10 +28,9 @@ Evidence get_window_evidence(TimePoint now, const LinkLoss& loss) {
   return {loss.raw.get_sum(now), loss.residual.get_sum(now)};
 }
 
-// Returns the packets that reached the relay and those that it dropped. The kernel's count of
-// batches and the links' `overflow_loss_count` of datagrams describe the same drops.
-// The kernel's counters include the datagrams of strangers and of other processes. Its drops are
-// evidence only as far as authenticated sessions miss datagrams.
+// Returns the packets that reached the relay and those that it dropped. The kernel's counters
+// include the datagrams of strangers and of other processes. Its drops are evidence only as far as
+// authenticated sessions miss datagrams.
 LossCount count_relay_loss(uint64_t read_count, uint64_t overflow_loss_count,
                            const std::array<uint64_t, kRelayFaultCount>& drop_counts) {
   LossCount count{read_count + overflow_loss_count, overflow_loss_count};
@@ -184,9 +183,9 @@ void Attribution::judge_link_outage(TimePoint now, const PathHop& hop, bool has_
   }
   const auto outage = neighbor.outage_detector.get_outage(now);
   if (!outage) return;
+  neighbor.meter.discard_pending_loss();
   // The neighbor judges the other direction.
   if (outage->is_outbound_only) return;
-  neighbor.meter.discard_pending_loss();
   if (outage->follows_own_stall && now - outage->start_time < kReconnectTimeout) return;
   VerdictDetail* detail =
       verdicts_.extend_episode(now, {VerdictKind::kUnreachable, hop}, {outage->start_time, now});
@@ -230,7 +229,9 @@ void Attribution::sample_client(TimePoint now, const Hop& hop,
     client->is_call_interrupted = calls_.has_call(hop.call);
   }
   const auto outage = client->outage_detector.get_outage(now);
-  if (!outage || outage->follows_own_stall || !client->is_call_interrupted) return;
+  if (!outage) return;
+  client->meter.discard_pending_loss();
+  if (outage->follows_own_stall || !client->is_call_interrupted) return;
   const HopType type = outage->is_outbound_only ? HopType::kDownlink : HopType::kUplink;
   name_client(verdicts_.extend_episode(now, {VerdictKind::kUnreachable, {type, relay_, hop}},
                                        {outage->start_time, now}));

@@ -7,6 +7,8 @@ namespace {
 
 // A path or a degradation outlives two lost audio probes.
 constexpr Duration kPathTimeout = 6500ms;
+// Spans one lost audio probe.
+constexpr Duration kMaxProbeGap = 4500ms;
 // Senders list a failed primary until they learn the new locator; pauses in that are one failover.
 constexpr Duration kFailoverTimeout = 5s;
 // A flow is degraded from this loss on its whole path.
@@ -43,6 +45,11 @@ std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const 
   }
   StreamPath& path = *entry->second;
   const ReceivedProbe probe{now, id, streams_.find_or_insert(id), &path};
+  // The stream has been elsewhere, so drops since its last probe here are not recent.
+  if (now - path.probe_time > kMaxProbeGap) {
+    path.previous.reset();
+    path.pending_packet_count = 0;
+  }
   path.probe_time = now;
   path.receivers.clear();
   path.blocks.assign(upstream->blocks.begin(), upstream->blocks.begin() + upstream->block_count);

@@ -72,11 +72,12 @@ enum class DropReason : uint8_t {
   kRateLimited,
   kDeniedSender,
   kMalformed,
+  kUnsupportedVersion,
   kUnauthenticated,
   kReplayed,
 };
 
-inline constexpr std::array<std::string_view, 17> kDropReasonNames = {"client_socket_overflow",
+inline constexpr std::array<std::string_view, 18> kDropReasonNames = {"client_socket_overflow",
                                                                       "peer_socket_overflow",
                                                                       "interface_receive_overflow",
                                                                       "interface_send_overflow",
@@ -91,6 +92,7 @@ inline constexpr std::array<std::string_view, 17> kDropReasonNames = {"client_so
                                                                       "rate_limited",
                                                                       "denied_sender",
                                                                       "malformed",
+                                                                      "unsupported_version",
                                                                       "unauthenticated",
                                                                       "replayed"};
 inline constexpr size_t kDropReasonCount = kDropReasonNames.size();

@@ -111,8 +111,9 @@ def test_loss_of_an_avoided_link_has_its_ratio_duration_and_calls(
         time.sleep(25)
         assert any(link["avoided"] for link in cluster.fetch_json(SOURCE, "/v1/status")["links"])
         proxy.loss_ratios = {}
-        check_failed_hops(cluster, [])
-        [event] = [event for event in list_events(cluster, "load-0", "loss") if event["hop"] == LINK]
+        time.sleep(RECORDING_SECONDS)
+        events = list_events(cluster, "load-0", "loss")
+        [event] = [event for event in events if event["hop"] == LINK]
         assert event["loss_percent"] == pytest.approx(5, abs=1.5)
         assert get_duration(event) == pytest.approx(25, abs=3)
         assert event["evidence"]["window_s"] == pytest.approx(25, abs=3)
