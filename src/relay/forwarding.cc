@@ -13,6 +13,8 @@ using telemetry::Hop;
 constexpr uint8_t kInitialHopLimit = 5;
 // Enough runs to overlap their cache misses, and few enough to stay in the cache.
 constexpr size_t kMaxRunCount = 24;
+// A drop notice waits for the next audio packet instead of causing a send.
+constexpr Duration kNoticeHoldTime = 20ms;
 
 bool can_forward(const Hop& from, const wire::MediaHeader& header, const Branch& branch) {
   // Sending an entry back unchanged would start a loop. A rewritten entry has no backup.
@@ -151,9 +153,10 @@ void RelayCore::forward_run(TimePoint now, PacketRun& run, bool has_overflowed) 
 void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit& split,
                             telemetry::StreamCounters* stream) {
   const wire::MediaHeader& header = run.header;
-  const link::SendOptions options =
-      make_send_options(header.media_class, run.is_drop_notice, run.arrival_time,
-                        hold_policy_.get_downlink_deadline(run.arrival_time, header.held_time));
+  const link::SendOptions options = make_send_options(
+      header.media_class, run.is_drop_notice, run.arrival_time,
+      run.is_drop_notice ? now + kNoticeHoldTime
+                         : hold_policy_.get_downlink_deadline(run.arrival_time, header.held_time));
   for (const wire::Receiver& receiver : split.get_local()) {
     Attachments::Downlink& downlink = *attachments_.find_downlink(header.call, receiver.member);
     if (downlink.denies_sender(header.sender)) {

@@ -12,10 +12,9 @@ constexpr Duration kTargetDelay = 25ms;
 // Outlasts simultaneous keyframes of all senders. Shedding those would only cause more of them.
 constexpr Duration kPeriod = 400ms;
 constexpr Duration kFullQueuePeriod = kPeriod / 4;
-// Shedding aims at the first utilization, and readmission at the second. In between the cutoff
-// stays, because each change costs the affected tracks a keyframe.
-constexpr double kSheddingUtilization = 0.9;
-constexpr double kReadmissionUtilization = 0.85;
+constexpr double kTargetUtilization = 0.95;
+// Shedding leaves room to empty the queue within this time.
+constexpr Duration kDrainTime = 2s;
 // Audio and control are shed only from this weight on: over seven audio tracks in a full call.
 constexpr uint8_t kMinUnprotectedWeight = 13;
 
@@ -31,14 +30,19 @@ void OverloadController::set_queue_state(TimePoint now, Duration delay, bool is_
   max_delay_ = std::max(max_delay_, delay);
   if (now < period_start_ + (is_full ? kFullQueuePeriod : kPeriod)) return;
 
-  // A queue that has halved is the rest of a burst.
-  if (is_full || (min_delay_ >= kTargetDelay && delay > max_delay_ / 2)) {
-    cutoff_rank_ = std::min(cutoff_rank_, compute_cutoff_rank(compute_service_ratio(now, delay) *
-                                                              kSheddingUtilization));
-  } else {
-    const double utilization = utilization_sum_ / std::max(utilization_count_, 1);
-    cutoff_rank_ = std::max(
-        cutoff_rank_, compute_cutoff_rank(kReadmissionUtilization / std::max(utilization, 1e-3)));
+  const double work_rate = (compute_work(cutoff_rank_) + 1) / to_seconds(now - period_start_);
+  if (!is_full && min_delay_ < kTargetDelay) {
+    // Batches shrink with the load, so the utilization alone understates the room.
+    const double utilization =
+        std::min(utilization_sum_ / std::max(utilization_count_, 1), work_rate / capacity_);
+    cutoff_rank_ = std::max(cutoff_rank_,
+                            compute_cutoff_rank(kTargetUtilization / std::max(utilization, 1e-3)));
+  } else if (is_full ||
+             delay > max_delay_ / 2) {  // A queue that has halved is the rest of a burst.
+    capacity_ = work_rate;
+    const double utilization = kTargetUtilization - to_seconds(delay) / to_seconds(kDrainTime);
+    cutoff_rank_ = std::min(cutoff_rank_,
+                            compute_cutoff_rank(utilization * compute_service_ratio(now, delay)));
   }
   begin_period(now, delay);
 }

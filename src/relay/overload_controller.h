@@ -59,6 +59,8 @@ class OverloadController {
   void begin_period(TimePoint now, Duration delay);
 
   size_t cutoff_rank_ = kRankCount;
+  // The work per second of the last period in which the core was saturated.
+  double capacity_ = 1;
   // kNever while nothing is shed and the queue is short.
   TimePoint period_start_ = kNever;
   Duration initial_delay_{};

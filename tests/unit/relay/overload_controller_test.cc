@@ -60,7 +60,7 @@ TEST(OverloadControllerTest, ShedsAFixedSetOfTracksKeepsTheCoreBusyAndRecoversWi
   for (const double load : {1.2, 2.0, 5.0}) {
     SCOPED_TRACE(load);
     QueueModel model;
-    model.apply_load(load, 3s);
+    model.apply_load(load, 4s);
     EXPECT_LT(model.apply_load(load, 30s), 50ms);
     EXPECT_GT(model.busy_time, 0.85 * 30);
     EXPECT_EQ(model.change_count, 0);
