@@ -13,8 +13,9 @@ using telemetry::Hop;
 constexpr uint8_t kInitialHopLimit = 5;
 // Enough runs to overlap their cache misses, and few enough to stay in the cache.
 constexpr size_t kMaxRunCount = 24;
-// A drop notice waits for the next audio packet instead of causing a send.
-constexpr Duration kNoticeHoldTime = 20ms;
+// An overloaded core spends delay on larger batches before it sheds more. A drop notice is held for
+// as long, so that it leaves with the next audio packet.
+constexpr Duration kOverloadHoldTime = 20ms;
 
 bool can_forward(const Hop& from, const wire::MediaHeader& header, const Branch& branch) {
   // Sending an entry back unchanged would start a loop. A rewritten entry has no backup.
@@ -153,10 +154,12 @@ void RelayCore::forward_run(TimePoint now, PacketRun& run, bool has_overflowed) 
 void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit& split,
                             telemetry::StreamCounters* stream) {
   const wire::MediaHeader& header = run.header;
-  const link::SendOptions options = make_send_options(
-      header.media_class, run.is_drop_notice, run.arrival_time,
-      run.is_drop_notice ? now + kNoticeHoldTime
-                         : hold_policy_.get_downlink_deadline(run.arrival_time, header.held_time));
+  const TimePoint deadline =
+      run.is_drop_notice || overload_.is_overloaded()
+          ? now + kOverloadHoldTime
+          : hold_policy_.get_downlink_deadline(run.arrival_time, header.held_time);
+  const link::SendOptions options =
+      make_send_options(header.media_class, run.is_drop_notice, run.arrival_time, deadline);
   for (const wire::Receiver& receiver : split.get_local()) {
     Attachments::Downlink& downlink = *attachments_.find_downlink(header.call, receiver.member);
     if (downlink.denies_sender(header.sender)) {

@@ -26,7 +26,7 @@ class OverloadController {
   // Counts `packet_count` packets with `header`, each of which would cause `copy_count` copies.
   // Returns false if they are to be shed.
   bool admit_packets(const wire::MediaHeader& header, size_t packet_count, size_t copy_count) {
-    return period_start_ == kNever || count_packets(header, packet_count, copy_count);
+    return !is_overloaded() || count_packets(header, packet_count, copy_count);
   }
 
   // Returns whether a notice of shed packets may have `copy_count` copies. Notices get a fixed
@@ -42,6 +42,8 @@ class OverloadController {
   }
   // Whether video should not be repaired. This begins before the shedding.
   bool suspends_repair(TimePoint now) const;
+  // Whether the core sheds, or packets wait for longer than the target.
+  bool is_overloaded() const { return period_start_ != kNever; }
   bool is_shedding() const { return cutoff_rank_ < kRankCount; }
 
  private:

@@ -68,6 +68,7 @@ TEST_F(PlacementTest, OverloadedRelayKeepsItsClientsIfNoNeighborHasRoom) {
     ASSERT_EQ(list_moved_calls(0).size(), 8);
     ASSERT_FALSE(clients[0].primary_status.is_draining);
   }
+  network.run_for(100ms);
   EXPECT_EQ(clients[0].deliveries.size(), clients[1].next_sequence);
 }
 
