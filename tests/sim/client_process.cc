@@ -39,6 +39,7 @@ ClientProcess::ClientProcess(World& world, Network& network, const Plan& plan, u
                                   : lab::NatFiltering::kEndpointIndependent,
            kNatMappingTimeout),
       media_profile_(plan.scenario.media.front()) {
+  options_.clock_id = get_host() + 1;
   if (!plan.clients[participant].sends_audio) media_profile_.audio.reset();
   if (!plan.clients[participant].sends_video) media_profile_.video.reset();
   world.get_history().add_event(
