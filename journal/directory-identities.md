@@ -42,3 +42,6 @@ Join times of two hosts were compared as if from one clock, so a second device c
 the replicas' counters at the handshake fails when the handshake is delayed too. A join now names its clock (kernel
 boot id and time namespace, hashed with the call name). Across clocks a join always replaces, and a cancelling leave
 converts its own age to a version.
+
+*Wrong guess:* that `listcast token create` could write a fractional `iat`, which RFC 7519 allows. PyJWT 2.6 refuses
+it during its own second, so the fraction is in `precise_iat`.

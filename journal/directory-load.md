@@ -144,3 +144,15 @@ flag, so the duty survives a restart; a flag for every change would double the w
 not watch never gets an acknowledgement, so it asks its peers, with backoff: at a constant rate, ten crashed members
 per second would cause 135,000 messages per second. The 1 s is the least that keeps a normal change at a 340 ms round
 trip (0.72 s) from counting as overdue.
+
+Measured with 20,000 clients and five nodes on 8 cores, one run each:
+
+| | 0.2.0 (senders) | Now |
+|---|---|---|
+| Peak datagrams/s in a 30 s pause of all nodes; after it | 181,858; 127,606 | 22,497; 19,791 |
+| Socket overflows | 1,344 | 0 |
+| Join p99 and slowest change after the pause | 664 ms; 888 ms | 649 ms; **1,576 ms** |
+| Cores when idle; at 2,000 changes/s; after the pause | 0.15; 1.45; 0.78 | 0.18; 1.44; **1.08** |
+
+At this size the old flood did no harm yet, and backing off made the slowest change slower. The idle cost includes
+catch-up and the write made every second.

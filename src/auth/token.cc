@@ -18,6 +18,8 @@ namespace {
 constexpr auto kNotBeforeLeeway = 60s;
 // The year 2223. Later times overflow WallTime.
 constexpr double kMaxUnixTime = 8e9;
+// Overrides `iat`.
+constexpr const char* kPreciseIssueClaim = "precise_iat";
 
 struct TokenError : std::runtime_error {
   using std::runtime_error::runtime_error;
@@ -122,7 +124,9 @@ TokenClaims read_claims(const nlohmann::json& payload) {
                    read_grant(payload, "subscribe", defaults.can_subscribe),
                    read_grant(payload, "share_address", defaults.can_share_address)};
   claims.expiry = std::chrono::floor<std::chrono::seconds>(read_time(payload, "exp"));
-  if (payload.contains("iat")) claims.issue_time = read_time(payload, "iat");
+  for (const char* claim : {"iat", kPreciseIssueClaim}) {
+    if (payload.contains(claim)) claims.issue_time = read_time(payload, claim);
+  }
   return claims;
 }
 
@@ -156,8 +160,10 @@ std::string create_token(const cluster::TokenKey& key, const TokenClaims& claims
       .add_claim("subscribe", claims.grants.can_subscribe)
       .add_claim("share_address", claims.grants.can_share_address);
   if (claims.issue_time) {
-    const int64_t issue_ms = claims.issue_time->time_since_epoch() / 1ms;
-    object.add_claim("iat", static_cast<double>(issue_ms) / 1000);
+    // Some libraries refuse a fractional `iat` during its own second.
+    object.add_claim("iat", std::chrono::system_clock::to_time_t(*claims.issue_time))
+        .add_claim(kPreciseIssueClaim,
+                   static_cast<double>(claims.issue_time->time_since_epoch() / 1ms) / 1000);
   }
   return object.signature();
 }
