@@ -18,22 +18,6 @@ constexpr Duration kHeldTimeUnit = 100us;
 constexpr double kLoadScale = UINT16_MAX;
 static_assert(sizeof(Receiver) == 8, "a list entry is copied to the wire as it is");
 
-void write_sequence(ByteWriter& writer, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) writer.write<uint8_t>(value | 0x80);
-  writer.write<uint8_t>(value);
-}
-
-// Returns a value above kMaxSequence if the varint has more than nine bytes.
-uint64_t read_sequence(ByteReader& reader) {
-  uint64_t value = 0;
-  for (int shift = 0; shift < 63; shift += 7) {
-    const auto byte = reader.read<uint8_t>();
-    value |= uint64_t{byte & 0x7fU} << shift;
-    if (byte < 0x80) return value;
-  }
-  return UINT64_MAX;
-}
-
 bool read_receivers(ByteReader& reader, ReceiverList& receivers) {
   const auto count = reader.read<uint8_t>();
   if (count == 0 || count > kMaxReceiverCount) return false;
@@ -78,7 +62,7 @@ ByteView encode_media_header(uint8_t record_type, const MediaHeader& header,
                         (header.is_end_of_frame ? kEndOfFrameFlag : 0) |
                         (header.dropped_count != 1 ? kDroppedCountFlag : 0));
   writer.write(header.track);
-  write_sequence(writer, header.sequence);
+  writer.write_varint(header.sequence);
   if (header.dropped_count != 1) writer.write(header.dropped_count);
   if (record_type != kUplinkMediaRecord) writer.write(header.sender);
   if (record_type == kTransitMediaRecord) {
@@ -106,7 +90,7 @@ std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView reco
   header.is_keyframe = (flags & kKeyframeFlag) != 0;
   header.is_end_of_frame = (flags & kEndOfFrameFlag) != 0;
   header.track = reader.read<TrackId>();
-  header.sequence = read_sequence(reader);
+  header.sequence = reader.read_varint();
   if ((flags & kDroppedCountFlag) != 0) header.dropped_count = reader.read<uint8_t>();
   if (record_type != kUplinkMediaRecord) header.sender = reader.read<MemberId>();
   if (record_type == kTransitMediaRecord) {

@@ -19,8 +19,8 @@ inline constexpr uint8_t kAttachmentStatusRecord = 7;    // Relay to client
 inline constexpr uint8_t kDownlinkControlRecord = 8;     // Client to relay
 inline constexpr uint8_t kRouteAdvertisementRecord = 9;  // Relay to relay
 inline constexpr uint8_t kDeniedSendersRecord = 10;      // Client to relay
-inline constexpr uint8_t kPlacementRecord = 14;          // Relay to relay
 inline constexpr uint8_t kTicketRenewalRecord = 15;      // Client to relay
+inline constexpr uint8_t kPlacementRecord = 16;          // Relay to relay
 
 inline constexpr size_t kMaxReceiverCount = kMaxCallSize - 1;
 // The opaque payload: 2,048 bytes of application data and the SDK's end-to-end header.

@@ -97,7 +97,8 @@ class TestClient final : private link::EndpointHandler {
     primary_session->send_record(
         network_.now, wire::kUplinkMediaRecord,
         wire::encode_media_header(wire::kUplinkMediaRecord, header, buffer),
-        link::Payload(Bytes(1000)), {.is_media = true});
+        link::Payload(Bytes(1000)),
+        {.is_media = true, .reliability = link::Reliability::kRetransmit});
   }
 
   wire::Receiver entry;

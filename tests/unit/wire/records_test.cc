@@ -9,7 +9,7 @@ namespace {
 
 using ::testing::ElementsAreArray;
 
-MediaHeader draw_header(Random& random, size_t receiver_count) {
+MediaHeader generate_header(Random& random, size_t receiver_count) {
   MediaHeader header{MediaClass(random.draw_below(3)),
                      random.draw_below(2) == 1,
                      TrackId(random()),
@@ -39,7 +39,7 @@ Bytes encode_record(uint8_t type, const MediaHeader& header, size_t payload_size
 TEST(MediaRecordTest, TransitRecordsRoundTrip) {
   SeededRandom random(1);
   for (int iteration = 0; iteration < 1000; ++iteration) {
-    const MediaHeader header = draw_header(random, 1 + random.draw_below(kMaxReceiverCount));
+    const MediaHeader header = generate_header(random, 1 + random.draw_below(kMaxReceiverCount));
     const size_t payload_size = random.draw_below(kMaxMediaPayloadSize + 1);
     const Bytes record = encode_record(kTransitMediaRecord, header, payload_size);
     const MediaRecord parsed = parse_media_record(kTransitMediaRecord, record).value();
@@ -56,7 +56,7 @@ TEST(MediaRecordTest, TransitRecordsRoundTrip) {
 
 TEST(MediaRecordTest, HeaderSizesMatchTheProtocolDocument) {
   SeededRandom random(1);
-  MediaHeader header = draw_header(random, kMaxReceiverCount);
+  MediaHeader header = generate_header(random, kMaxReceiverCount);
   header.sequence = 10'000;
   header.dropped_count = 1;
   EXPECT_EQ(encode_record(kUplinkMediaRecord, header, 0).size(), 93);
@@ -72,7 +72,7 @@ TEST(MediaRecordTest, RejectsInvalidRecords) {
   const auto parses = [](const Bytes& record) {
     return parse_media_record(kUplinkMediaRecord, record).has_value();
   };
-  MediaHeader header = draw_header(random, 2);
+  MediaHeader header = generate_header(random, 2);
   Bytes record = encode_record(kUplinkMediaRecord, header, 0);
   EXPECT_TRUE(parses(record));
   while (!record.empty()) {
@@ -80,7 +80,7 @@ TEST(MediaRecordTest, RejectsInvalidRecords) {
     EXPECT_FALSE(parses(record)) << "truncated to " << record.size();
   }
   EXPECT_FALSE(parses(encode_record(kUplinkMediaRecord, header, kMaxMediaPayloadSize + 1)));
-  EXPECT_FALSE(parses(encode_record(kUplinkMediaRecord, draw_header(random, 0), 10)));
+  EXPECT_FALSE(parses(encode_record(kUplinkMediaRecord, generate_header(random, 0), 10)));
   header.sequence = kMaxSequence + 1;
   EXPECT_FALSE(parses(encode_record(kUplinkMediaRecord, header, 10)));
   header.sequence = kMaxSequence;
