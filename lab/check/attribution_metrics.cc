@@ -14,11 +14,13 @@ using history::Verdict;
 // A verdict is justified by a drop at most this long before it.
 constexpr int64_t kBlameMemoryNs = 20 * kSecond;
 constexpr uint64_t kMinMediaPacketCount = 10 * kMinMediaPacketsPerSecond;
+// What one video flow of 100 packets per second loses at 1% in 10 s.
+constexpr uint64_t kMinLargePacketDropCount = 10;
 
 class AttributionTimer {
  public:
   AttributionTimer(const RunModel& model, const DropIndex& drops)
-      : faults_(model.get_faults()), drops_(drops) {
+      : scenario_(model.get_scenario()), faults_(model.get_faults()), drops_(drops) {
     for (const Verdict& verdict : model.get_history().get_events<Verdict>()) {
       if (verdict.is_loss || drops_.is_mostly_dropping(verdict.hop, verdict.time_ns))
         verdict_times_[verdict.hop].push_back(verdict.time_ns);
@@ -68,6 +70,7 @@ class AttributionTimer {
         span_ratio = std::max(span_ratio, drops_.get_sustained_loss(hop, span->interval, 1));
         if (!drops_.has_drop(hop, span->interval)) continue;
         hops.insert(hop);
+        has_lossy_flow |= has_lossy_large_packets(*span, hop);
         has_lost_media |= hop.kind == HopKind::kRelay || drops_.has_media_drop(hop, span->interval);
       }
       loss_ratio += span_ratio;
@@ -96,6 +99,15 @@ class AttributionTimer {
   const Measurement& get_result() const { return result_; }
 
  private:
+  // Repair hides the loss of a flow of large packets from its receiver, and the other flows hide it
+  // in the link's average.
+  bool has_lossy_large_packets(const FaultSpan& span, const Hop& hop) const {
+    const Fault& fault = scenario_.faults[span.fault];
+    return fault.min_packet_bytes > 0 && fault.loss_percent > 100 * kSustainedLossRatio &&
+           drops_.get_sustained_loss(hop, span.interval, kMinMediaPacketCount) > 0 &&
+           drops_.count_drops(hop, span.interval) >= kMinLargePacketDropCount;
+  }
+
   void require_any(const std::set<Hop>& hops, int64_t start_ns) {
     if (hops.empty()) return;
     double delay_s = kInfinity;
@@ -110,6 +122,7 @@ class AttributionTimer {
     });
   }
 
+  const Scenario& scenario_;
   const FaultModel& faults_;
   const DropIndex& drops_;
   std::map<Hop, std::vector<int64_t>> verdict_times_;

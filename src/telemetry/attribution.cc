@@ -168,24 +168,24 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay,
       is_significant(evidence.count, kHopLossRatio)) {
     neighbor.inbound_calls.copy_calls(detail->calls);
   }
-  judge_link_outage(now, hop, increment.inbound.sent > 0, neighbor);
+  judge_link_outage(now, hop, increment.unsettled_inbound, neighbor);
   neighbor.inbound_calls.remove_idle_calls(now);
   neighbor.outbound_calls.remove_idle_calls(now);
 }
 
-void Attribution::judge_link_outage(TimePoint now, const PathHop& hop, bool has_input,
+void Attribution::judge_link_outage(TimePoint now, const PathHop& hop, const LossCount& input,
                                     Neighbor& neighbor) {
   if (neighbor.outage_detector.add_sample(
-          now, {neighbor.is_responsive, has_input, delay_meter_.follows_stall(now)})) {
+          now, {neighbor.is_responsive, input, delay_meter_.follows_stall(now)})) {
     neighbor.interrupted_calls.clear();
     neighbor.inbound_calls.copy_calls(neighbor.interrupted_calls);
     neighbor.outbound_calls.copy_calls(neighbor.interrupted_calls);
   }
   const auto outage = neighbor.outage_detector.get_outage(now);
   if (!outage) return;
-  neighbor.meter.discard_pending_loss();
+  if (outage->replaces_loss(now)) neighbor.meter.discard_pending_loss();
   // The neighbor judges the other direction.
-  if (outage->is_outbound_only) return;
+  if (outage->is_outbound_only()) return;
   if (outage->follows_own_stall && now - outage->start_time < kReconnectTimeout) return;
   VerdictDetail* detail =
       verdicts_.extend_episode(now, {VerdictKind::kUnreachable, hop}, {outage->start_time, now});
@@ -225,14 +225,14 @@ void Attribution::sample_client(TimePoint now, const Hop& hop,
   evaluate_home_link(VerdictKind::kCongestion, HopType::kDownlink, client->congestion);
 
   if (client->outage_detector.add_sample(
-          now, {is_responsive, increment.inbound.sent > 0, delay_meter_.follows_stall(now)})) {
+          now, {is_responsive, increment.unsettled_inbound, delay_meter_.follows_stall(now)})) {
     client->is_call_interrupted = calls_.has_call(hop.call);
   }
   const auto outage = client->outage_detector.get_outage(now);
   if (!outage) return;
-  client->meter.discard_pending_loss();
+  if (outage->replaces_loss(now)) client->meter.discard_pending_loss();
   if (outage->follows_own_stall || !client->is_call_interrupted) return;
-  const HopType type = outage->is_outbound_only ? HopType::kDownlink : HopType::kUplink;
+  const HopType type = outage->is_outbound_only() ? HopType::kDownlink : HopType::kUplink;
   name_client(verdicts_.extend_episode(now, {VerdictKind::kUnreachable, {type, relay_, hop}},
                                        {outage->start_time, now}));
 }

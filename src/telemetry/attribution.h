@@ -93,7 +93,8 @@ class Attribution {
                        bool is_responsive, RelayCounters& counters);
   void sample_client(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
                      bool is_responsive, const SocketAddress& address, RelayCounters& counters);
-  void judge_link_outage(TimePoint now, const PathHop& hop, bool has_input, Neighbor& neighbor);
+  void judge_link_outage(TimePoint now, const PathHop& hop, const LossCount& input,
+                         Neighbor& neighbor);
   void judge_relay_loss(TimePoint now);
   void judge_relay_delay(TimePoint now, Duration max_delay);
   void record_overflow_loss(TimePoint now, const LinkMeter& meter, const LinkIncrement& increment);

@@ -9,7 +9,7 @@ namespace {
 // loss is unknown.
 constexpr Duration kMaxSampleGap = 1500ms;
 // The link layer counts a record as lost at most this long after it counted the datagram.
-constexpr Duration kMaxResidualLossDelay = 3s;
+constexpr Duration kMaxResidualLossDelay = 4s;
 
 uint64_t subtract_saturating(uint64_t value, uint64_t subtrahend) {
   return value - std::min(value, subtrahend);
@@ -62,6 +62,10 @@ LinkIncrement LinkMeter::add_sample(TimePoint now, const link::SessionStatistics
   increment.inbound = inbound_.add_counters(
       now, subtract_saturating(statistics.inbound.expected_count, previous.inbound.expected_count),
       allowance.inbound_count, previous.inbound, statistics.inbound);
+  increment.unsettled_inbound = {
+      increment.inbound.sent,
+      subtract_saturating(increment.inbound.sent,
+                          statistics.inbound.received_count - previous.inbound.received_count)};
   link::DirectionCounters outbound = statistics.outbound;
   outbound.lost_count = std::min(outbound.lost_count, statistics.sent_datagram_count);
   increment.outbound = outbound_.add_counters(

@@ -17,6 +17,8 @@ struct LossAllowance {
 struct LinkIncrement {
   LossCount inbound;
   LossCount outbound;
+  // Like `inbound`, but with every gap at once, although a reordered datagram may still fill it.
+  LossCount unsettled_inbound;
   uint64_t queue_drop_count = 0;
   // Missing inbound datagrams that were within the allowance.
   uint64_t overflow_loss_count = 0;

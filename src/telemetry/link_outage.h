@@ -14,8 +14,8 @@ class LinkOutageDetector {
  public:
   struct Sample {
     bool is_responsive = false;
-    // Datagrams arrived since the previous sample.
-    bool has_input = false;
+    // Since the previous sample: the advance of the peer's datagram counter, and the gaps in it.
+    LossCount input;
     // This relay has just been stalled, so the peer may have given the session up.
     bool follows_own_stall = false;
   };
@@ -23,8 +23,12 @@ class LinkOutageDetector {
   struct Outage {
     TimePoint start_time;
     bool follows_own_stall = false;
-    // Datagrams kept arriving, so only the direction to the peer has failed.
-    bool is_outbound_only = false;
+    LossCount input;
+
+    // Most datagrams kept arriving, so only the direction to the peer has failed.
+    bool is_outbound_only() const { return input.sent > 2 * input.lost; }
+    // The drops of a shorter outage also count as a burst of loss.
+    bool replaces_loss(TimePoint now) const { return now - start_time >= 2 * kMinOutageDuration; }
   };
 
   // Returns whether an outage begins with this sample.
@@ -33,7 +37,7 @@ class LinkOutageDetector {
       responsive_time_ = now;
       outage_.reset();
     } else if (outage_) {
-      outage_->is_outbound_only |= sample.has_input;
+      outage_->input += sample.input;
     } else if (responsive_time_) {
       outage_ = {std::max(*responsive_time_, now - kSampleInterval), sample.follows_own_stall};
       return true;
@@ -47,7 +51,7 @@ class LinkOutageDetector {
   }
 
  private:
-  // Two samples in a row. A shorter silence counts as loss.
+  // Two samples in a row.
   static constexpr Duration kMinOutageDuration = 2 * kSampleInterval;
 
   std::optional<TimePoint> responsive_time_;

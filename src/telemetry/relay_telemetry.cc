@@ -27,6 +27,11 @@ RelayTelemetry::RelayTelemetry(const TelemetryOptions& options)
       degradations_(kPathTimeout, kMaxActiveEpisodeCount, kMaxEndedEpisodeCount),
       failovers_(kFailoverTimeout, kMaxActiveEpisodeCount, kMaxEndedEpisodeCount) {}
 
+void RelayTelemetry::count_repaired(TimePoint now, const StreamId& id, RelayId neighbor) {
+  const auto entry = paths_.find({id, neighbor});
+  if (entry != paths_.end()) entry->second->link_repairs.add(now, 0, 1);
+}
+
 std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const StreamId& id,
                                                            const Hop& from, ByteView payload) {
   if (!options_.is_enabled) return std::nullopt;
@@ -89,10 +94,16 @@ ProbeBlock RelayTelemetry::measure_stream(const ReceivedProbe& probe, const Hop&
                                                       std::max(0.01, 1 - overflow_ratio));
     block.inside_relay += {overflow_count, overflow_count};
   } else {
-    // Stream counts also miss packets that were reordered or dropped in the upstream queue, so they
-    // count against the link only while its datagram counters show drops.
-    if (block.link.lost == 0) block.link_residual.lost = 0;
-    attribution_.note_link_stream(now, from.relay, {probe.stream, block.link_residual});
+    // Stream counts also include packets that were reordered or dropped in the upstream queue, so
+    // they count against the link only as far as its own counters show drops.
+    block.link_residual.lost =
+        std::min(block.link_residual.lost, meter.get_inbound().residual.get_sum(now).lost);
+    const uint64_t raw_lost_count = block.link_residual.lost + path.link_repairs.get_sum(now).lost;
+    attribution_.note_link_stream(
+        now, from.relay,
+        {probe.stream,
+         {block.link_residual.sent,
+          std::min({raw_lost_count, block.link.lost, block.link_residual.sent})}});
   }
   attribution_.note_relay_stream(now, {probe.stream, block.inside_relay});
   return block;

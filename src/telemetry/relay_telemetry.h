@@ -97,6 +97,9 @@ class RelayTelemetry {
   // Counts drops in the kernel. The other threads' next samples take them into account.
   void count_kernel_drops(TimePoint now, DropReason reason, uint64_t count);
 
+  // Counts a media record that the link from `neighbor` delivered late, as it does after a repair.
+  void count_repaired(TimePoint now, const StreamId& id, RelayId neighbor);
+
   // Takes the place of count_received for a probe. A client's payload is ignored. Returns nothing
   // if the probe is to be discarded.
   std::optional<ReceivedProbe> receive_probe(TimePoint now, const StreamId& id, const Hop& from,

@@ -32,7 +32,8 @@ struct StreamPath {
   // are still missing at the next, so repair and reordering cancel out. Negative if packets
   // overtook the probe.
   int64_t pending_packet_count = 0;
-  LossWindow link;  // After repair
+  LossWindow link;          // After repair
+  LossWindow link_repairs;  // Its lost packets are those that arrived late.
   LossWindow inside_relay;
   // The latest probe: its blocks, this relay's last, and the local receivers that it listed.
   absl::InlinedVector<ProbeBlock, 2> blocks;

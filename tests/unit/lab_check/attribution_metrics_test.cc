@@ -49,6 +49,13 @@ TEST_F(AttributionMetricsTest, AcceptsUnreachableForLinkThatDropsEverything) {
   EXPECT_EQ(measure_metric(kAttributionDelayMaxS), 2);
 }
 
+TEST_F(AttributionMetricsTest, NeedsAVerdictForRepairedLossOfLargePackets) {
+  add_drops(link, 5, 30, 1);
+  add_fault(5, {.action = FaultAction::kLinkLoss, .loss_percent = 1.5, .min_packet_bytes = 1000},
+            {.hops = {link}});
+  EXPECT_TRUE(std::isinf(measure_metric(kAttributionDelayMaxS)));
+}
+
 TEST_F(AttributionMetricsTest, AddsSmallLossesOfListedFaults) {
   const Hop downlink{HopKind::kDownlink, 1};
   const size_t first = add_loss(link, 7);

@@ -93,7 +93,8 @@ TEST_F(OverlayTest, CountsBadInputAndKeepsServingOthers) {
   network.deliver_after(0ms, {sender.port.address, get_relay(1).client_port.address, Bytes(200)});
   EXPECT_LE(measure_stream_gap(sender, receiver, 1s), 20ms);
   EXPECT_EQ(receiver.deliveries.size(), 50);
-  EXPECT_EQ(get_relay(1).get_drop_count(DropReason::kMalformed), 3);
+  EXPECT_EQ(get_relay(1).get_drop_count(DropReason::kMalformed), 2);
+  EXPECT_EQ(get_relay(1).get_drop_count(DropReason::kUnsupportedVersion), 1);
   EXPECT_GT(get_relay(1).get_drop_count(DropReason::kUnauthenticated), 0);
 }
 

@@ -49,19 +49,22 @@ TEST(AttributionTest, FindsTwoPercentVideoLossWithinFourSeconds) {
 }
 
 TEST(AttributionTest, FindsOneStreamsLossThatTheLinkAverageHides) {
-  std::vector<int> rates(40, kVideoRate);
-  rates[0] = kAudioRate;
-  Path path(1, rates);
-  path.run_for(kWarmUp);
-  path.relay_link = {.loss_ratio = 0.02, .stream_index = 0};
-  path.run_for(kAttributionTimeout);
-  const std::vector<Verdict> verdicts = path.list_loss_verdicts();
-  ASSERT_EQ(verdicts.size(), 1);
-  EXPECT_EQ(verdicts[0].key.hop, Path::get_link_hop());
-  const Evidence& evidence = verdicts[0].detail.current;
-  EXPECT_LT(evidence.count.get_ratio(), 0.0005);
-  EXPECT_EQ(evidence.worst_stream.value_or(StreamLoss{}).stream, Path::get_stream_id(0));
-  EXPECT_THAT(verdicts[0].detail.calls, ElementsAre(Path::get_stream_id(0).call));
+  for (const bool is_repaired : {false, true}) {
+    SCOPED_TRACE(is_repaired);
+    std::vector<int> rates(40, kVideoRate);
+    rates[0] = kAudioRate;
+    Path path(1, rates);
+    path.run_for(kWarmUp);
+    path.relay_link = {.loss_ratio = 0.02, .stream_index = 0, .is_repaired = is_repaired};
+    path.run_for(kAttributionTimeout);
+    const std::vector<Verdict> verdicts = path.list_loss_verdicts();
+    ASSERT_EQ(verdicts.size(), 1);
+    EXPECT_EQ(verdicts[0].key.hop, Path::get_link_hop());
+    const Evidence& evidence = verdicts[0].detail.current;
+    EXPECT_LT(evidence.count.get_ratio(), 0.0005);
+    EXPECT_EQ(evidence.worst_stream.value_or(StreamLoss{}).stream, Path::get_stream_id(0));
+    EXPECT_THAT(verdicts[0].detail.calls, ElementsAre(Path::get_stream_id(0).call));
+  }
 }
 
 TEST(AttributionTest, NamesAHopOfAPathWhoseSmallLossesAddUp) {

@@ -149,9 +149,9 @@ class OutageTest : public RelayTelemetryTest {
     });
   }
 
-  void run_failed_rounds(int round_count, uint64_t received_count = 0) {
+  void run_failed_rounds(int round_count, uint64_t received_count = 0, uint64_t missing_count = 0) {
     run_rounds(round_count, [&] {
-      statistics.inbound.expected_count += received_count;
+      statistics.inbound.expected_count += received_count + missing_count;
       statistics.inbound.received_count += received_count;
       for (const Hop& hop : {neighbor, kClient})
         telemetry.sample_link(now, hop, statistics, false, {});
@@ -184,6 +184,11 @@ TEST_F(OutageTest, DoesNotNameADirectionThatStillDelivers) {
   EXPECT_THAT(list_verdict_keys(),
               testing::ElementsAre(
                   VerdictKey{VerdictKind::kUnreachable, {HopType::kDownlink, kRelay, kClient}}));
+}
+
+TEST_F(OutageTest, NamesADirectionThatDeliversOnlyAFewDatagrams) {
+  run_failed_rounds(4, 1, 19);
+  EXPECT_THAT(list_verdict_keys(), testing::Contains(dead_link));
 }
 
 TEST_F(OutageTest, ReportsItsOwnStallInsteadOfItsLinks) {

@@ -85,9 +85,12 @@ void SimulatedPath::transmit(Wire& wire, const Impairment& impairment, size_t in
   }
   const bool is_reordered = std::bernoulli_distribution(impairment.reorder_ratio)(random_);
   timers_.emplace(now_ + impairment.delay + (is_reordered ? impairment.reorder_delay : 0ms),
-                  [this, &wire, counter, epoch = wire.epoch, deliver = std::move(deliver)] {
+                  [=, this, &wire, epoch = wire.epoch, deliver = std::move(deliver)] {
                     if (epoch != wire.epoch) return;
                     wire.loss_counter.count_datagram(now_, counter, wire.received);
+                    if (is_retransmission && &wire == &link_) {
+                      egress_.count_repaired(now_, get_stream_id(index), kIngress);
+                    }
                     deliver();
                   });
 }
