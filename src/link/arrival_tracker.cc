@@ -15,7 +15,7 @@ bool ArrivalTracker::add_arrival(TimePoint now, const Arrival& arrival) {
   if (arrival.counter >= counters_.get_end()) {
     if (tail_deadline_ != kNever && arrival.counter == counters_.get_end()) {
       successor_interval_ = std::max(std::min(now - newest_time_, kMaxFeedbackInterval),
-                                     successor_interval_ - successor_interval_ / 32);
+                                     successor_interval_ - successor_interval_ / 512);
     }
     newest_time_ = now;
     tail_deadline_ = arrival.has_successor ? now + successor_interval_ + kTimerGranularity : kNever;
@@ -76,6 +76,7 @@ void ArrivalTracker::settle_gaps(TimePoint now) {
 void ArrivalTracker::build_acknowledgement(TimePoint now, bool is_lossy,
                                            Acknowledgement& acknowledgement) {
   const uint64_t first_timed = std::exchange(previous_settled_end_, settled_end_);
+  const uint64_t previous_lost_end = lost_end_;
   settle_gaps(now);
   counters_.forget_gaps_before(now - kMaxResultAge);
 
@@ -87,6 +88,9 @@ void ArrivalTracker::build_acknowledgement(TimePoint now, bool is_lossy,
     // The report is not repeated, but a late successor is still measured.
     tail_deadline_ = kNever - 1ns;
   }
+  // The report of a loss is as likely to be lost, so it is sent twice.
+  const bool is_new_loss = lost_end_ != previous_lost_end || acknowledgement.is_tail_missing;
+  repetition_time_ = is_new_loss ? now + kRepetitionInterval : kNever;
   const auto gaps = counters_.get_gaps();
   for (auto gap = gaps.rbegin(); gap != gaps.rend() && gap->end > acknowledgement.begin; ++gap) {
     if (gap->end > settled_end_) continue;

@@ -32,9 +32,9 @@ class ArrivalTracker {
   // Returns when an acknowledgement is due that must not wait for the feedback interval. A missing
   // tail counts only on a lossy link, since on any other it is a delay.
   TimePoint get_report_time(bool is_lossy) const {
-    return settled_end_ == counters_.get_end() && tail_deadline_ == kNever
-               ? kNever
-               : compute_report_time(is_lossy);
+    const bool is_settled = settled_end_ == counters_.get_end() && tail_deadline_ == kNever;
+    return is_settled ? repetition_time_
+                      : std::min(repetition_time_, compute_report_time(is_lossy));
   }
   // Whether the peer may not know of a reported loss yet.
   bool has_unconfirmed_loss() const { return first_unresolved_ < lost_end_; }
@@ -64,6 +64,7 @@ class ArrivalTracker {
   // A decaying maximum of the time between a datagram and its announced successor.
   Duration successor_interval_{};
   TimePoint newest_time_;
+  TimePoint repetition_time_ = kNever;
   TimePoint tail_deadline_ = kNever;
   std::unique_ptr<ArrivalTimes> arrival_times_;
   bool collects_results_;

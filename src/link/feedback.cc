@@ -54,6 +54,7 @@ void PathEstimator::LossAverage::add_counters(const DirectionCounters& counters)
   };
   const float expected_count = advance(expected_count_, counters.expected_count);
   const float missing_count = expected_count - advance(received_count_, counters.received_count);
+  if (expected_count > 0 && std::exchange(excludes_loss_, false)) return;
   ratio_ = (ratio_ * kLossWindow + missing_count) / (kLossWindow + expected_count);
 }
 

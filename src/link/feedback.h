@@ -50,11 +50,19 @@ class PathEstimator {
   // Whether one of the last thousand datagrams or so was lost.
   bool is_inbound_lossy() const { return inbound_loss_.is_lossy(); }
   bool is_outbound_lossy() const { return outbound_loss_.is_lossy(); }
+  // Such a path is full, or no longer carries full datagrams.
+  bool is_outbound_loss_severe() const { return outbound_loss_.get_ratio() > 0.2; }
+  // Keeps the datagrams that are missing now out of the loss ratios, because the path is down.
+  void exclude_outage() {
+    inbound_loss_.exclude_next_loss();
+    outbound_loss_.exclude_next_loss();
+  }
 
  private:
   class LossAverage {
    public:
     void add_counters(const DirectionCounters& counters);
+    void exclude_next_loss() { excludes_loss_ = true; }
     double get_ratio() const { return std::clamp(ratio_, 0.0F, 1.0F); }
     bool is_lossy() const { return ratio_ > 1e-4F; }
 
@@ -62,6 +70,7 @@ class PathEstimator {
     uint32_t expected_count_ = 0;
     uint32_t received_count_ = 0;
     float ratio_ = 0;
+    bool excludes_loss_ = false;
   };
 
   void add_rtt_sample(TimePoint now, Duration rtt, Duration& smoothed_rtt);

@@ -35,7 +35,8 @@ void Liveness::start(TimePoint now) {
 void Liveness::handle_feedback(TimePoint now, uint8_t flags) {
   const bool was_peer_active = std::exchange(is_peer_active_, (flags & kActiveFlag) != 0);
   if (is_peer_active_) peer_active_time_ = now;
-  if ((flags & kAnswerRequestedFlag) != 0 || (is_peer_active_ && !was_peer_active)) {
+  if ((flags & (kAnswerRequestedFlag | kSuspicionFlag)) != 0 ||
+      (is_peer_active_ && !was_peer_active)) {
     has_pending_feedback_ = true;
   }
   if ((flags & kEchoFlag) != 0) last_echo_time_ = now;
@@ -71,7 +72,11 @@ bool Liveness::sends_frequently(TimePoint time) const {
 
 TimePoint Liveness::get_feedback_time(Duration rtt) const {
   if (has_pending_feedback_) return last_feedback_time_;
-  if (sends_frequently(last_feedback_time_)) return last_feedback_time_ + kMaxFeedbackInterval;
+  if (sends_frequently(last_feedback_time_)) {
+    // More datagrams tell a burst of loss from a failure before the silence timeout.
+    const bool is_urgent = is_responsive_ && misses_datagrams_;
+    return last_feedback_time_ + (is_urgent ? kRepetitionInterval : kMaxFeedbackInterval);
+  }
   if (!sends_requests()) return kNever;
   if ((is_responsive_ && !is_awaiting_answer() && !has_unacknowledged_) ||
       (retries_slowly_ && is_silent_)) {
@@ -112,9 +117,11 @@ TimePoint Liveness::get_echo_suspicion_time(const TimingProfile& profile) const 
 }
 
 TimePoint Liveness::get_silence_time(const TimingProfile& profile) const {
-  const auto& [rtt, resume_time, timeouts] = profile;
+  const auto& [rtt, resume_time, timeouts, is_lossy] = profile;
   if (is_silent_) return kNever;
-  const TimePoint start = std::max(last_receive_time_, resume_time);
+  // On a lossy home link, a burst can take several feedback datagrams. Suspicion covers the wait.
+  const TimePoint start = std::max(last_receive_time_, resume_time) +
+                          (is_lossy && !timeouts.echo ? kActiveSilenceTimeout : 0ns);
   if (is_peer_active_) {
     return start +
            std::clamp(kPauseMultiple * longest_pause_, timeouts.min_silence, kActiveSilenceTimeout);
@@ -127,7 +134,7 @@ TimePoint Liveness::get_silence_time(const TimingProfile& profile) const {
 }
 
 TimePoint Liveness::get_echo_deadline(const TimingProfile& profile) const {
-  const auto& [rtt, resume_time, timeouts] = profile;
+  const auto& [rtt, resume_time, timeouts, is_lossy] = profile;
   if (!is_responsive_) return kNever;
   // A peer that has not seen the active flag does not detect silence, but may be heard.
   const TimePoint first_echo_deadline =
@@ -164,7 +171,7 @@ uint8_t Liveness::begin_feedback(TimePoint now) {
   last_feedback_time_ = now;
   return (now < active_until_ ? kActiveFlag : 0) |
          (requests_answer || is_probing(now) ? kAnswerRequestedFlag : 0) |
-         (is_silent_ ? kSilenceFlag : 0) | (misses_datagrams_ ? kSuspicionFlag : 0);
+         (is_silent_ ? kSilenceFlag : 0) | (misses_datagrams_ && !is_silent_ ? kSuspicionFlag : 0);
 }
 
 TimePoint Liveness::get_deadline(const TimingProfile& profile) const {

@@ -27,6 +27,8 @@ struct TimingProfile {
   // When this process last resumed from a pause. Earlier silence says nothing about the peer.
   TimePoint resume_time;
   const FailureTimeouts& timeouts;
+  // Whether either direction has recently lost datagrams, outages aside.
+  bool is_lossy = false;
 };
 
 // Decides when a session sends feedback, and whether it works in both directions.

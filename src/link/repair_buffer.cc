@@ -76,6 +76,13 @@ bool RepairBuffer::try_charge_repair(TimePoint now, const Fragment& fragment) {
   return true;
 }
 
+bool RepairBuffer::try_charge_copy(const Fragment& fragment) {
+  // The reserve can repair everything that is in flight.
+  if (budget_ < static_cast<double>(size_)) return false;
+  budget_ -= fragment.size;
+  return true;
+}
+
 uint64_t RepairBuffer::get_first_unresolved(uint64_t next_counter) const {
   if (unacknowledged_.empty()) return next_counter;
   return next_counter - static_cast<uint32_t>(next_counter - unacknowledged_[0].counter);

@@ -31,6 +31,8 @@ class RepairBuffer {
 
   // Returns whether the budget allows sending `fragment` again, and then charges it.
   bool try_charge_repair(TimePoint now, const Fragment& fragment);
+  // The same for a redundant copy, which leaves a reserve for repairs.
+  bool try_charge_copy(const Fragment& fragment);
 
   bool has_unacknowledged() const { return !unacknowledged_.empty(); }
   // Returns the oldest counter whose result is needed, or `next_counter`.
@@ -39,6 +41,14 @@ class RepairBuffer {
   void remove_latest_value(uint8_t type);
   void prefetch_entries() const;
 
+  // Visits the unacknowledged fragments of datagram `counter` and later ones.
+  template <typename Visitor>
+  void visit_fragments_from(uint64_t counter, const Visitor& visit) const {
+    size_t index = unacknowledged_.size();
+    while (index > 0 && static_cast<int32_t>(unacknowledged_[index - 1].counter - counter) >= 0)
+      --index;
+    for (; index < unacknowledged_.size(); ++index) visit(unacknowledged_[index]);
+  }
   template <typename Visitor>
   void visit_fragments(const Visitor& visit) const {
     retained_.visit_items(visit);

@@ -92,7 +92,8 @@ void Session::report_health_change(TimePoint now) {
 }
 
 TimingProfile Session::get_timing_profile() const {
-  return {statistics_.smoothed_rtt, endpoint_->resume_time_, endpoint_->options_.failure_timeouts};
+  return {statistics_.smoothed_rtt, endpoint_->resume_time_, endpoint_->options_.failure_timeouts,
+          epoch_->estimator.is_inbound_lossy() || epoch_->estimator.is_outbound_lossy()};
 }
 
 // A peer that neither repairs nor sends media has no use for a quick report.

@@ -132,6 +132,8 @@ class Session {
     // What a flush without feedback uses.
     RepairBuffer repair_buffer;
     SendState send;
+    // The first counter of the latest flush.
+    uint64_t flush_counter = 0;
 
     PathEstimator estimator;
     ArrivalTracker arrivals;
@@ -217,6 +219,9 @@ class Session {
   void flush(TimePoint now, std::vector<Fragment>& expired);
   void flush_before_close(TimePoint now);
   void add_feedback(TimePoint now, Packetizer& packetizer);
+  bool sends_redundancy(TimePoint now) const;
+  void add_redundancy(TimePoint now, uint64_t first_counter, Packetizer& packetizer);
+  bool repairs_bulk(TimePoint now) const;
   // Queues the repair of the endpoint's lost_fragments_, or appends them to `expired`.
   void repair_lost_fragments(TimePoint now, std::vector<Fragment>& expired);
   void report_expired(TimePoint now, std::span<const Fragment> expired);

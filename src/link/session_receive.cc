@@ -6,8 +6,6 @@ namespace listcast::link {
 namespace {
 
 constexpr size_t kControlDatagramSize = kDatagramOverhead + kFrameHeaderSize + sizeof(ControlFrame);
-// A path that loses more than this may have stopped carrying full datagrams.
-constexpr double kSevereLossRatio = 0.2;
 
 uint64_t count_lost(const DirectionCounters& counters) {
   return counters.expected_count - counters.received_count;
@@ -40,6 +38,7 @@ void Session::handle_data(TimePoint now, const SocketAddress& source, MutableByt
   statistics_.inbound.received_bytes += wire_size;
   const bool is_newest = counter + 1 == statistics_.inbound.expected_count;
   if (is_newest) epoch_->estimator.handle_newest_datagram(arrival_time, prefix.send_time);
+  if (reported_health_ == HealthState::kDown) epoch_->estimator.exclude_outage();
   if (liveness_.handle_datagram(now)) advance_timer(now);
 
   if (state_ == State::kPending) mark_established(now);
@@ -115,8 +114,7 @@ bool Session::handle_feedback(TimePoint now, InboundDatagram& datagram, ByteView
   // If only full datagrams vanish, the feedback in them does too, and the peer reports silence.
   const bool is_unheard = (frame->flags & kSilenceFlag) != 0;
   if (is_unheard || count_lost(statistics_.outbound) > previous_lost_count) {
-    path_mtu_.handle_loss(
-        now, is_unheard || epoch_->estimator.get_outbound_loss_ratio() > kSevereLossRatio);
+    path_mtu_.handle_loss(now, is_unheard || epoch_->estimator.is_outbound_loss_severe());
   }
   datagram.due_send_time = datagram.arrival_time - sample.rtt.value_or(statistics_.smoothed_rtt);
   if (sample.rtt) liveness_.handle_echo(sample.outbound_send_time);

@@ -109,7 +109,11 @@ void Session::flush(TimePoint now, std::vector<Fragment>& expired) {
 
   Packetizer& packetizer = begin_batch(now, peer_address_);
   if (has_feedback) add_feedback(now, packetizer);
-  // Feedback is charged afterwards, so that it never takes a turn by itself.
+  const uint64_t previous_flush_counter =
+      std::exchange(epoch_->flush_counter, epoch_->send.next_counter);
+  if (may_send_bulk && sends_redundancy(now))
+    add_redundancy(now, previous_flush_counter, packetizer);
+  // These frames are charged afterwards, so that they never take a turn by themselves.
   const double limit =
       may_send_bulk ? allowance + static_cast<double>(packetizer.get_wire_size()) : -1;
   queue_.write_fragments(now, limit, packetizer, epoch_->repair_buffer, expired);
@@ -159,10 +163,39 @@ void Session::add_feedback(TimePoint now, Packetizer& packetizer) {
   packetizer.add_frame(FrameType::kAcknowledgement, writer.get_written());
 }
 
+// Redundancy hides random loss, and would add to the loss of a full queue or an overloaded node.
+bool Session::sends_redundancy(TimePoint now) const {
+  const PathEstimator& estimator = epoch_->estimator;
+  return estimator.is_outbound_lossy() && !estimator.is_outbound_loss_severe() &&
+         repairs_bulk(now) &&
+         statistics_.smoothed_rtt - estimator.get_min_rtt() < kMaxFeedbackInterval;
+}
+
+// The copies ride on a batch that leaves anyway. The original's result decides about the repair.
+void Session::add_redundancy(TimePoint now, uint64_t first_counter, Packetizer& packetizer) {
+  RepairBuffer& buffer = epoch_->repair_buffer;
+  buffer.visit_fragments_from(first_counter, [&](const Fragment& fragment) {
+    if (fragment.reliability != Reliability::kRetransmit || now >= fragment.expiry_time) return;
+    const bool is_audio =
+        fragment.is_priority && fragment.size <= statistics_.max_datagram_size / 4;
+    const bool is_last_attempt =
+        fragment.loss_count >
+        (fragment.time + 2 * statistics_.smoothed_rtt < fragment.expiry_time ? 1 : 0);
+    if (!is_audio && !(is_last_attempt && buffer.try_charge_copy(fragment))) return;
+    statistics_.repair_bytes += fragment.size;
+    Fragment copy = fragment;
+    copy.reliability = Reliability::kUnreliable;
+    copy.loss_count = 1;
+    packetizer.add_fragment(std::move(copy), buffer);
+  });
+}
+
+bool Session::repairs_bulk(TimePoint now) const {
+  return !epoch_->is_peer_overloaded &&
+         now >= std::max(bulk_repair_suspension_end_, endpoint_->bulk_repair_suspension_end_);
+}
+
 void Session::repair_lost_fragments(TimePoint now, std::vector<Fragment>& expired) {
-  const bool repairs_bulk =
-      !epoch_->is_peer_overloaded &&
-      now >= std::max(bulk_repair_suspension_end_, endpoint_->bulk_repair_suspension_end_);
   for (Fragment& fragment : endpoint_->lost_fragments_) {
     fragment.loss_count += fragment.loss_count < UINT8_MAX ? 1 : 0;
     TimePoint deadline = now;
@@ -174,7 +207,7 @@ void Session::repair_lost_fragments(TimePoint now, std::vector<Fragment>& expire
       fragment.size = fragment.record.get_bytes().size();
       // It travels with the retries of a failed session, and adds none.
       if (!is_responsive()) deadline = kNever;
-    } else if ((!fragment.is_priority && !repairs_bulk) ||
+    } else if ((!fragment.is_priority && !repairs_bulk(now)) ||
                !epoch_->repair_buffer.try_charge_repair(now, fragment)) {
       expired.push_back(std::move(fragment));
       continue;

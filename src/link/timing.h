@@ -11,6 +11,8 @@ inline constexpr Duration kTimerGranularity = 1ms;
 // alone after the second. With audio every 20 ms it never needs a datagram of its own.
 inline constexpr Duration kMinFeedbackInterval = 25ms;
 inline constexpr Duration kMaxFeedbackInterval = 45ms;
+// A repetition this much later is unlikely to share the fate of its original.
+inline constexpr Duration kRepetitionInterval = 10ms;
 // Media this late is useless to a conversation. A record is not repaired after this time.
 inline constexpr Duration kMaxRepairAge = 1s;
 // Exceeds the queue of any home link. The result of an older datagram or record is final.

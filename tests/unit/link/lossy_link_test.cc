@@ -102,15 +102,15 @@ TEST_P(LossyLinkTest, RepairsEverythingInTime) {
       client.suspicion_count + server.suspicion_count, client.failure_count + server.failure_count);
   EXPECT_LE(video.get_added_delay(0.99), loss_case.max_video_delay);
   EXPECT_LE(audio.get_added_delay(0.99), loss_case.max_audio_delay);
-  EXPECT_LE(std::max(video.get_added_delay(1), audio.get_added_delay(1)), kMaxRepairAge);
+  EXPECT_LE(std::max(video.get_added_delay(1), audio.get_added_delay(1)), 400ms);
   EXPECT_LE(byte_ratio, loss_case.max_byte_ratio);
 }
 
 const LossCase kLossCases[] = {
     {"clean", {}, 1ms, 1ms, 1.06},
-    {"loss_1", {.loss_percent = 1}, 40ms, 100ms, 1.15},
+    {"loss_1", {.loss_percent = 1}, 40ms, 20ms, 1.15},
     {"wifi", {.jitter = 15ms, .loss_percent = 2.5, .mean_burst_packets = 3}, 80ms, 100ms, 1.15},
-    {"loss_10", {.loss_percent = 10}, 130ms, 100ms, 1.3}};
+    {"loss_10", {.loss_percent = 10}, 80ms, 50ms, 1.3}};
 
 INSTANTIATE_TEST_SUITE_P(HomeLinks, LossyLinkTest,
                          ::testing::Combine(::testing::ValuesIn(kLossCases), ::testing::Bool()),
