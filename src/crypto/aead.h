@@ -8,11 +8,14 @@ namespace listcast::crypto {
 
 inline constexpr size_t kTagSize = 16;
 
-// AES-256-GCM with the nonce layout of the Noise specification. The caller never seals twice with
+class AeadBackend;
+
+// AES-GCM with the nonce layout of the Noise specification. The caller never seals twice with
 // one `nonce`.
 class Aead {
  public:
-  explicit Aead(const Key& key);
+  // `key` has 16 or 32 bytes.
+  explicit Aead(ByteView key);
   Aead(Aead&&) noexcept;
   Aead& operator=(Aead&&) noexcept;
   ~Aead();
@@ -28,16 +31,7 @@ class Aead {
   void prefetch_key() const;
 
  private:
-  struct State;
-
-  static std::array<uint8_t, 12> encode_nonce(uint64_t nonce) {
-    std::array<uint8_t, 12> bytes{};
-    const uint64_t big_endian = __builtin_bswap64(nonce);
-    std::memcpy(&bytes[4], &big_endian, sizeof(big_endian));
-    return bytes;
-  }
-
-  std::unique_ptr<State> state_;
+  std::unique_ptr<AeadBackend> backend_;
 };
 
 }  // namespace listcast::crypto

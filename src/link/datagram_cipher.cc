@@ -5,7 +5,7 @@
 namespace listcast::link {
 
 DatagramCipher::Generation::Generation(const Key& secret, uint64_t generation_index)
-    : aead(crypto::derive_key(secret, "listcast link 2 key", {})),
+    : aead(ByteView(crypto::derive_key(secret, "listcast link 2 key", {})).first(128 / 8)),
       index(generation_index),
       next_secret(crypto::derive_key(secret, "listcast link 2 next", {})) {}
 

@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include "crypto/aead.h"
+#include "crypto/backends/aead_backend.h"
 
 namespace listcast::crypto {
 
-struct Aead::State {};
-
-Aead::Aead(const Key& /*key*/) {}
+Aead::Aead(ByteView /*key*/) {}
 Aead::Aead(Aead&&) noexcept = default;
 Aead& Aead::operator=(Aead&&) noexcept = default;
 Aead::~Aead() = default;

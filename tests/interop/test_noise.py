@@ -51,7 +51,7 @@ def create_cipher(noise_cipher: Any, generation: int) -> AESGCM:
     secret = noise_cipher._key  # dissononce has no accessor
     for _ in range(generation):
         secret = hmac.digest(secret, b"listcast link 2 next", "sha256")
-    return AESGCM(hmac.digest(secret, b"listcast link 2 key", "sha256"))
+    return AESGCM(hmac.digest(secret, b"listcast link 2 key", "sha256")[:16])
 
 
 def encode_nonce(counter: int) -> bytes:

@@ -1,65 +1,67 @@
 #include <intel-ipsec-mb.h>
 #include <sodium.h>
 
-#include <stdexcept>
-
 #include "crypto/aead.h"
+#include "crypto/backends/aead_backend.h"
 
 namespace listcast::crypto {
 namespace {
 
-// Returns the table of the fastest functions that this processor supports. The direct GCM
-// functions keep no state in it, so threads share it.
-const IMB_MGR& get_manager() {
-  static const IMB_MGR* const manager = [] {
+// Returns the table of the fastest functions that this processor supports, or null if it supports
+// none. The direct GCM functions keep no state in it, so threads share it.
+const IMB_MGR* find_manager() {
+  static const IMB_MGR* const manager = []() -> IMB_MGR* {
     IMB_MGR* created = alloc_mb_mgr(0);
-    if (created == nullptr) throw std::bad_alloc();
-    init_mb_mgr_auto(created, nullptr);
-    if (const int error = imb_get_errno(created); error != 0) {
-      throw std::runtime_error(std::string("init_mb_mgr_auto: ") + imb_get_strerror(error));
+    if (created == nullptr) return nullptr;
+    if ((created->features & IMB_CPUFLAGS_SSE) == IMB_CPUFLAGS_SSE) {
+      init_mb_mgr_auto(created, nullptr);
+      if (imb_get_errno(created) == 0) return created;
     }
-    return created;
+    free_mb_mgr(created);
+    return nullptr;
   }();
-  return *manager;
+  return manager;
 }
+
+class IpsecMbBackend final : public AeadBackend {
+ public:
+  IpsecMbBackend(const IMB_MGR& manager, ByteView key)
+      : encrypt_(key.size() == 16 ? manager.gcm128_enc : manager.gcm256_enc),
+        decrypt_(key.size() == 16 ? manager.gcm128_dec : manager.gcm256_dec) {
+    (key.size() == 16 ? manager.gcm128_pre : manager.gcm256_pre)(key.data(), &expanded_key_);
+  }
+  ~IpsecMbBackend() override { sodium_memzero(&expanded_key_, sizeof(expanded_key_)); }
+
+  void seal(const Nonce& nonce, ByteView associated_data, MutableBytes message) const override {
+    transform(encrypt_, nonce, associated_data, message, message.last(kTagSize).data());
+  }
+
+  bool open(const Nonce& nonce, ByteView associated_data, MutableBytes message) const override {
+    std::array<uint8_t, kTagSize> tag{};
+    transform(decrypt_, nonce, associated_data, message, tag.data());
+    return crypto_verify_16(tag.data(), message.last(kTagSize).data()) == 0;
+  }
+
+ private:
+  void transform(aes_gcm_enc_dec_t function, const Nonce& nonce, ByteView associated_data,
+                 MutableBytes message, uint8_t* tag) const {
+    gcm_context_data context;
+    function(&expanded_key_, &context, message.data(), message.data(), message.size() - kTagSize,
+             nonce.data(), associated_data.data(), associated_data.size(), tag, kTagSize);
+  }
+
+  aes_gcm_enc_dec_t encrypt_;
+  aes_gcm_enc_dec_t decrypt_;
+  alignas(64) gcm_key_data expanded_key_{};
+};
+
+static_assert(sizeof(IpsecMbBackend) >= kIpsecMbBackendSize);
 
 }  // namespace
 
-struct Aead::State {
-  gcm_key_data expanded_key;
-
-  ~State() { sodium_memzero(&expanded_key, sizeof(expanded_key)); }
-};
-
-Aead::Aead(const Key& key) : state_(std::make_unique<State>()) {
-  IMB_AES256_GCM_PRE(&get_manager(), key.data(), &state_->expanded_key);
-}
-
-Aead::Aead(Aead&&) noexcept = default;
-Aead& Aead::operator=(Aead&&) noexcept = default;
-Aead::~Aead() = default;
-
-void Aead::prefetch_key() const {
-  prefetch_memory(state_.get(), sizeof(State));
-}
-
-void Aead::seal(uint64_t nonce, ByteView associated_data, MutableBytes message) const {
-  const size_t text_size = message.size() - kTagSize;
-  gcm_context_data context;
-  IMB_AES256_GCM_ENC(&get_manager(), &state_->expanded_key, &context, message.data(),
-                     message.data(), text_size, encode_nonce(nonce).data(), associated_data.data(),
-                     associated_data.size(), &message[text_size], kTagSize);
-}
-
-bool Aead::open(uint64_t nonce, ByteView associated_data, MutableBytes message) const {
-  if (message.size() < kTagSize) return false;
-  const size_t text_size = message.size() - kTagSize;
-  gcm_context_data context;
-  std::array<uint8_t, kTagSize> tag{};
-  IMB_AES256_GCM_DEC(&get_manager(), &state_->expanded_key, &context, message.data(),
-                     message.data(), text_size, encode_nonce(nonce).data(), associated_data.data(),
-                     associated_data.size(), tag.data(), kTagSize);
-  return crypto_verify_16(tag.data(), &message[text_size]) == 0;
+std::unique_ptr<AeadBackend> create_ipsec_mb_backend(ByteView key) {
+  const IMB_MGR* manager = find_manager();
+  return manager != nullptr ? std::make_unique<IpsecMbBackend>(*manager, key) : nullptr;
 }
 
 }  // namespace listcast::crypto

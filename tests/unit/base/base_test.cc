@@ -39,5 +39,27 @@ TEST(TokenBucketTest, RefillsAtItsRateUpToItsCapacity) {
   EXPECT_DOUBLE_EQ(bucket.get_tokens(start + 1h), 5);
 }
 
+TEST(ByteWriterTest, RefusesToWritePastTheEnd) {
+  Bytes buffer(8);
+  ByteWriter writer(MutableBytes(buffer).first(3));
+  writer.write_varint(300);
+  EXPECT_THROW(writer.write(uint16_t{0xffff}), std::length_error);
+  EXPECT_THROW(writer.write_bytes(as_bytes("ab")), std::length_error);
+  EXPECT_EQ(buffer, (Bytes{0xac, 2, 0, 0, 0, 0, 0, 0}));
+}
+
+TEST(ByteReaderTest, RejectsTruncatedAndOverlongVarints) {
+  for (size_t size = 1; size <= kMaxVarintSize + 1; ++size) {
+    Bytes bytes(size, 0xff);
+    ByteReader truncated(bytes);
+    truncated.read_varint();
+    EXPECT_FALSE(truncated.is_valid());
+    bytes.back() = 0x7f;
+    ByteReader reader(bytes);
+    EXPECT_EQ(reader.read_varint(), size <= kMaxVarintSize ? (uint64_t{1} << 7 * size) - 1 : 0);
+    EXPECT_EQ(reader.is_valid(), size <= kMaxVarintSize);
+  }
+}
+
 }  // namespace
 }  // namespace listcast

@@ -1,0 +1,46 @@
+#include "crypto/aead.h"
+
+#include "crypto/backends/aead_backend.h"
+
+namespace listcast::crypto {
+namespace {
+
+AeadBackend::Nonce encode_nonce(uint64_t nonce) {
+  AeadBackend::Nonce bytes{};
+  const uint64_t big_endian = __builtin_bswap64(nonce);
+  std::memcpy(&bytes[4], &big_endian, sizeof(big_endian));
+  return bytes;
+}
+
+}  // namespace
+
+Aead::Aead(ByteView key) {
+  if (key.size() != 16 && key.size() != 32) {
+    throw std::invalid_argument("key has " + std::to_string(key.size()) +
+                                " bytes, expected 16 or 32");
+  }
+#ifdef LISTCAST_HAS_IPSEC_MB
+  backend_ = create_ipsec_mb_backend(key);
+#endif
+  if (!backend_) backend_ = create_openssl_backend(key);
+}
+
+Aead::Aead(Aead&&) noexcept = default;
+Aead& Aead::operator=(Aead&&) noexcept = default;
+Aead::~Aead() = default;
+
+// A virtual call would wait for the first cache miss.
+void Aead::prefetch_key() const {
+  prefetch_memory(backend_.get(), kIpsecMbBackendSize);
+}
+
+void Aead::seal(uint64_t nonce, ByteView associated_data, MutableBytes message) const {
+  backend_->seal(encode_nonce(nonce), associated_data, message);
+}
+
+bool Aead::open(uint64_t nonce, ByteView associated_data, MutableBytes message) const {
+  return message.size() >= kTagSize &&
+         backend_->open(encode_nonce(nonce), associated_data, message);
+}
+
+}  // namespace listcast::crypto

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.h"
+
+namespace listcast::crypto {
+
+// One library's AES-GCM with one key. `message` ends with the tag.
+class AeadBackend {
+ public:
+  using Nonce = std::array<uint8_t, 12>;
+
+  virtual ~AeadBackend() = default;
+  virtual void seal(const Nonce& nonce, ByteView associated_data, MutableBytes message) const = 0;
+  virtual bool open(const Nonce& nonce, ByteView associated_data, MutableBytes message) const = 0;
+};
+
+// `key` has 16 or 32 bytes.
+std::unique_ptr<AeadBackend> create_openssl_backend(ByteView key);
+// Returns null if the processor lacks AES-NI.
+std::unique_ptr<AeadBackend> create_ipsec_mb_backend(ByteView key);
+
+// The size of that backend's object, which holds the key schedule.
+inline constexpr size_t kIpsecMbBackendSize = 1088;
+
+}  // namespace listcast::crypto
