@@ -110,11 +110,6 @@ void ClientCore::flush(TimePoint now) {
     media_session->flush_sessions(now);
 }
 
-bool ClientCore::can_delay_reads() const {
-  const MediaSession* media_session = implementation_->find_media_session();
-  return media_session != nullptr && !media_session->may_relay_hold();
-}
-
 ErrorCode ClientCore::request_keyframe(TimePoint now, std::uint32_t sender_id,
                                        std::uint8_t track_id) {
   MediaSession* media_session = implementation_->find_media_session();

@@ -91,8 +91,6 @@ class ClientCore {
 
   // Sends what send() has queued without waiting for handle_timeout.
   void flush(TimePoint now);
-  // Whether the relay leaves the delay budget unused, so that the driver may read in batches.
-  bool can_delay_reads() const;
 
   // Receiving. Every track of every sender that the source filter admits is delivered by default.
 

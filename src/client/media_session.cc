@@ -11,7 +11,9 @@ constexpr Duration kActiveUpdateInterval = 500ms;
 
 // Only the other members of the call ever connect to a client.
 constexpr link::EndpointOptions kEndpointOptions{.max_session_count = 128,
-                                                 .max_handshakes_per_second = 100};
+                                                 .max_handshakes_per_second = 100,
+                                                 .reports_packet_results = true,
+                                                 .max_queue_delay = kMaxRepairDuration};
 
 }  // namespace
 
@@ -19,15 +21,14 @@ MediaSession::MediaSession(const Dependencies& dependencies, const topology::Top
                            const AttachmentOptions& options)
     : dependencies_(dependencies),
       key_pair_(crypto::KeyPair::generate(dependencies.random)),
-      rate_controller_(dependencies.sink, pacer_, peers_, attachments_),
-      endpoint_(kEndpointOptions, *this, rate_controller_, dependencies.random),
+      endpoint_(kEndpointOptions, *this, dependencies.sink, dependencies.random),
       attachments_(topology, options, endpoint_, dependencies.random),
-      direct_sessions_(key_pair_, peers_, endpoint_, rate_controller_),
+      direct_sessions_(key_pair_, peers_, endpoint_, dependencies.sink),
       router_(peers_, attachments_, signer_),
-      pacer_(router_),
-      sender_(dependencies.settings.tracks, peers_, pacer_, dependencies.events,
+      rate_controller_(endpoint_, peers_, attachments_),
+      sender_(dependencies.settings.tracks, peers_, router_, rate_controller_, dependencies.events,
               dependencies.statistics, topology.get_config().relay.telemetry),
-      uplink_planner_(peers_, sender_, router_),
+      uplink_planner_(peers_, sender_, router_, rate_controller_),
       control_(peers_, attachments_, router_, dependencies.directory, dependencies.statistics),
       receiver_(peers_, router_, dependencies.events, dependencies.statistics),
       locator_publisher_(attachments_, peers_, dependencies.directory) {}
@@ -61,7 +62,6 @@ void MediaSession::apply_roster(TimePoint now) {
     peer->member = other;
     peer->member.locators = locators;
     peer->is_subscribed = membership::is_subscribed(other, *member);
-    if (!peer->is_subscribed) pacer_.remove_receiver(peer->slot);
     peer->channel.set_roster_version(now, roster.version);
   }
   apply_settings(now);
@@ -127,7 +127,6 @@ ErrorCode MediaSession::set_repair_timeout(MemberId sender, uint8_t track_id, Du
 }
 
 void MediaSession::close_sessions(TimePoint now) {
-  pacer_.handle_timeout(now);
   for (Peer& peer : peers_.list_peers()) direct_sessions_.close_sessions(now, peer);
   attachments_.close_sessions(now);
 }
@@ -135,13 +134,11 @@ void MediaSession::close_sessions(TimePoint now) {
 void MediaSession::handle_datagram(TimePoint now, const SocketAddress& source,
                                    MutableBytes datagram) {
   if (!member_) return;
-  rate_controller_.count_received_datagram(now, source, datagram.size());
   endpoint_.handle_datagram(now, source, datagram);
 }
 
 void MediaSession::handle_timeout(TimePoint now) {
   if (!member_) return;
-  rate_controller_.handle_timeout(now);
   receiver_.handle_timeout(now);
   sender_.handle_timeout(now);
   if (now >= std::min({update_time_, attachments_.get_next_deadline(),
@@ -154,17 +151,14 @@ void MediaSession::handle_timeout(TimePoint now) {
 }
 
 void MediaSession::flush_sessions(TimePoint now) {
-  pacer_.handle_timeout(now);
   endpoint_.handle_timeout(now);
-  rate_controller_.commit_sent_bytes(now);
 }
 
 TimePoint MediaSession::get_next_deadline() const {
   if (has_unreported_update_) return TimePoint{};
   return std::min({update_time_, endpoint_.get_next_deadline(), attachments_.get_next_deadline(),
-                   direct_sessions_.get_next_deadline(), rate_controller_.get_next_deadline(),
-                   receiver_.get_next_deadline(), sender_.get_next_deadline(),
-                   control_.get_next_deadline(), pacer_.get_next_deadline()});
+                   direct_sessions_.get_next_deadline(), receiver_.get_next_deadline(),
+                   sender_.get_next_deadline(), control_.get_next_deadline()});
 }
 
 void MediaSession::fill_statistics(ClientStatistics& statistics) const {
@@ -188,7 +182,7 @@ std::optional<Key> MediaSession::find_handshake_key(TimePoint /*now*/, ByteView 
 }
 
 void MediaSession::handle_established(TimePoint now, link::Session& session) {
-  rate_controller_.handle_established(session);
+  rate_controller_.handle_established(now, session);
   request_update(now);
   if (session.get_tag() != kRelaySessionTag) {
     if (Peer* peer = direct_sessions_.handle_established(now, session)) {
@@ -214,8 +208,8 @@ void MediaSession::handle_record(TimePoint now, link::Session& session, uint8_t 
     } else if (is_request) {
       const auto packet = make_forwarded_packet(peers_, peer, *media);
       // The last quarter of the backlog limit is kept for this member's own video.
-      if (packet && pacer_.get_backlog() < kMaxVideoBacklog * 3 / 4) {
-        pacer_.send_packet(now, *packet);
+      if (packet && rate_controller_.get_backlog() < kMaxVideoBacklog * 3 / 4) {
+        router_.send_packet(now, *packet);
         ++dependencies_.statistics.forwarded_packet_count;
       }
       if (std::ranges::count(media->header.receivers, member_->id, &wire::Receiver::member) > 0) {
@@ -275,8 +269,20 @@ void MediaSession::handle_feedback(TimePoint now, link::Session& session,
                                    const link::FeedbackSample& sample) {
   if (session.get_tag() == kRelaySessionTag && sample.rtt) {
     attachments_.handle_answer(now, session, *sample.rtt);
+    if (sample.is_peer_backlogged) rate_controller_.handle_relay_backlog(now);
   }
-  if (rate_controller_.handle_feedback(now, session, sample)) request_update(now);
+}
+
+void MediaSession::handle_acknowledgements(TimePoint now, link::Session& session,
+                                           std::span<const link::PacketResult> results) {
+  rate_controller_.handle_acknowledgements(now, session, results);
+  if (rate_controller_.needs_allocation()) request_update(now);
+}
+
+void MediaSession::handle_arrivals(TimePoint now, link::Session& session,
+                                   std::span<const link::PacketResult> results) {
+  rate_controller_.handle_arrivals(now, session, results);
+  if (rate_controller_.needs_allocation()) request_update(now);
 }
 
 void MediaSession::handle_local_migration(TimePoint now, link::Session& /*session*/) {
@@ -343,14 +349,18 @@ void MediaSession::update_state(TimePoint now) {
   }
   sender_.resume_immediately(router_.get_mode() != previous_mode ? ~0 : rerouted_peers);
 
-  rate_controller_.set_mode(now, router_.get_mode());
-  const auto uplink_demand = uplink_planner_.update_plan(now, member_->id, state.tracks(),
-                                                         rate_controller_.get_uplink_capacity());
+  const auto uplink_demand = uplink_planner_.update_plan(now, member_->id, state.tracks());
   const auto downlink_demand = allocate_downlink(peers_, member_->id, settings.video_preferences,
                                                  rate_controller_.get_downlink_capacity());
-  rate_controller_.set_demand(now, uplink_demand, downlink_demand);
-  sender_.replay_history(now, TrackKind::kAudio, replay.audio_start_time);
-  sender_.replay_history(now, TrackKind::kVideo, replay.video_start_time);
+  rate_controller_.set_demand(uplink_demand, downlink_demand);
+  sender_.replay_history(now, TrackKind::kAudio, replay.audio_start_time, ~rerouted_peers);
+  // If all relays have failed, a replay to each in turn would fill the uplink.
+  video_replay_time_ = std::min(video_replay_time_, replay.video_start_time);
+  const RelayPath* media_path = attachments_.find_path(attachments_.get_plan().media_relay);
+  if (media_path != nullptr && media_path->get_reachability(now) == Reachability::kResponsive) {
+    sender_.replay_history(now, TrackKind::kVideo, std::exchange(video_replay_time_, kNever),
+                           ~rerouted_peers);
+  }
 
   if (const auto forwarder = uplink_planner_.get_forwarder()) {
     state.set_forwarder(to_integer(*forwarder));

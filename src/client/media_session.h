@@ -69,7 +69,6 @@ class MediaSession final : private link::EndpointHandler {
 
   // Sets the fields that describe the current state and are not counted in place.
   void fill_statistics(ClientStatistics& statistics) const;
-  bool may_relay_hold() const { return rate_controller_.may_relay_hold(); }
   uint64_t get_failover_count() const { return attachments_.get_failover_count(); }
 
  private:
@@ -85,6 +84,10 @@ class MediaSession final : private link::EndpointHandler {
   void handle_closed(TimePoint now, link::Session& session) override;
   void handle_feedback(TimePoint now, link::Session& session,
                        const link::FeedbackSample& sample) override;
+  void handle_acknowledgements(TimePoint now, link::Session& session,
+                               std::span<const link::PacketResult> results) override;
+  void handle_arrivals(TimePoint now, link::Session& session,
+                       std::span<const link::PacketResult> results) override;
   void handle_local_migration(TimePoint now, link::Session& session) override;
 
   void handle_address_change(TimePoint now);
@@ -103,13 +106,11 @@ class MediaSession final : private link::EndpointHandler {
 
   const ForwardingSigner signer_{crypto::derive_key(key_pair_.secret, "listcast forwarding", {})};
   PeerTable peers_;
-  // The members below refer to each other, and use those references only after construction.
-  RateController rate_controller_;
   link::Endpoint endpoint_;
   AttachmentSet attachments_;
   DirectSessions direct_sessions_;
   Router router_;
-  Pacer pacer_;
+  RateController rate_controller_;
   MediaSender sender_;
   UplinkPlanner uplink_planner_;
   ControlPlane control_;
@@ -117,6 +118,7 @@ class MediaSession final : private link::EndpointHandler {
   LocatorPublisher locator_publisher_;
 
   TimePoint update_time_ = kNever;
+  TimePoint video_replay_time_ = kNever;
   TimePoint migration_time_ = TimePoint::min();
   bool has_unreported_update_ = false;
   TransportStatus reported_status_;

@@ -11,7 +11,7 @@ namespace {
 constexpr double kFirstGain = 1.25;
 constexpr double kLaterGain = 1.6;
 // A difference of rates that exceeds the error of their measurement.
-constexpr double kSignificantRatio = 1.08;
+constexpr double kSignificantRatio = 1.05;
 constexpr Duration kMinQueueGrowth = 5ms;
 constexpr Duration kMinSearchInterval = 2s;
 // For sources that need no higher rate.

@@ -6,7 +6,6 @@
 namespace listcast::congestion {
 namespace {
 
-constexpr Duration kMinUpdateInterval = kMeasurementInterval / 5;
 constexpr Duration kHistoryDuration = 5 * kMeasurementInterval;
 // Audio and the least video.
 constexpr double kMinBitsPerSecond = 150e3;
@@ -20,13 +19,14 @@ constexpr double kMaxCleanLossRatio = 0.005;
 // multiple of the demand.
 constexpr double kMinUnlimitedBitsPerSecond = 15e6;
 constexpr double kMinUnlimitedDemandRatio = 3;
+// The rate has recovered from draining a queue after this time.
+constexpr Duration kMaxDipDuration = 1500ms;
 // Spans several keyframe intervals.
 constexpr Duration kCarriedRateDecayTime = 30s;
 
 }  // namespace
 
 void CongestionController::update_rate(TimePoint now, Duration round_trip_time) {
-  if (now - update_time_ < kMinUpdateInterval) return;
   const size_t retained_count = get_recent_samples(history_, kHistoryDuration).size();
   history_.erase(history_.begin(), history_.end() - retained_count);
   merger_.release_samples(now, history_);
@@ -62,6 +62,12 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
   follow_delay(observation, is_queue_standing && !capacity,
                is_loss_overflow && compute_loss_ratio(observation.new_samples) > 0);
   probe_capacity(observation);
+
+  if (now >= peak_period_end_time_) {
+    peak_period_end_time_ = now + kMaxDipDuration;
+    peak_rates_ = {0, peak_rates_[0]};
+  }
+  if (get_rate()) peak_rates_[0] = std::max(peak_rates_[0], limit_.bits_per_second);
 }
 
 std::optional<double> CongestionController::measure_own_queue() const {
@@ -70,7 +76,7 @@ std::optional<double> CongestionController::measure_own_queue() const {
         return !sample.is_lost && sample.get_queue_delay() < kStandingQueueDelay;
       });
   const Samples queued(last_unqueued.base(), history_.end());
-  if (queued.empty()) return std::nullopt;
+  if (queued.empty() || queued.front().entry_time <= remote_backlog_time_) return std::nullopt;
   const Duration duration = queued.back().departure_time - queued.front().departure_time;
   const double rate =
       compute_delivery_rate(queued) / (1 - loss_classifier_.get_random_loss_ratio());
@@ -142,9 +148,11 @@ void CongestionController::probe_capacity(const Observation& observation) {
   const bool is_at_bound =
       rate >=
       std::min(limit_.capacity, kMaxUnusedRateRatio * observation.delivered_bits_per_second);
+  // An encoder that follows the rate hides its demand.
+  const bool is_rate_needed = demand_.is_restricted || 3 * demand_.bits_per_second > 2 * rate;
   if (is_at_bound && demand_.bits_per_second > 0 && !loss_classifier_.is_testing() &&
       (queue_delay_ < kStandingQueueDelay || (is_competing() && rate >= limit_.capacity)) &&
-      prober_.is_search_due(observation.time, demand_.is_restricted)) {
+      prober_.is_search_due(observation.time, is_rate_needed)) {
     prober_.start_search(observation, rate, get_unlimited_threshold());
   }
 }
@@ -158,6 +166,13 @@ void CongestionController::limit_to_carried_rate() {
 std::optional<double> CongestionController::get_rate() const {
   if (limit_.bits_per_second == kUnlimited) return std::nullopt;
   return limit_.bits_per_second;
+}
+
+std::optional<double> CongestionController::get_sustained_rate() const {
+  const Limit& limit = loss_classifier_.is_testing() ? limit_before_loss_test_ : limit_;
+  if (limit.bits_per_second == kUnlimited) return std::nullopt;
+  const double rate = std::max({limit.bits_per_second, peak_rates_[0], peak_rates_[1]});
+  return std::min(rate, limit.capacity) * (1 - get_random_loss_ratio());
 }
 
 double CongestionController::get_unlimited_threshold() const {

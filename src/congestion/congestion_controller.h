@@ -34,15 +34,24 @@ class CongestionController {
   void add_packet(TimePoint now, PathId path_id, const PacketFeedback& packet) {
     merger_.add_packet(now, path_id, packet);
   }
-  // Call after each group of packets. `round_trip_time` is without queues.
+  // The remote clock or the route has changed.
+  void remove_path(PathId path_id) { merger_.remove_path(path_id); }
+  bool is_update_due(TimePoint now) const { return now - update_time_ >= kMeasurementInterval / 5; }
+  // Call after a group of packets, if it is due. `round_trip_time` is without queues.
   void update_rate(TimePoint now, Duration round_trip_time);
 
+  // The recent delays may be the remote process's, and so measure no capacity.
+  void handle_remote_backlog(TimePoint now) { remote_backlog_time_ = now; }
   void set_demand(Demand demand) { demand_ = demand; }
   // Limits an unlimited link to what it has recently carried, if the demand exceeds that.
   void limit_to_carried_rate();
 
   // In bits per second, with IP and UDP headers. Absent without a limit.
   std::optional<double> get_rate() const;
+  // For choices that are expensive to change: the rate without its short dips and without the share
+  // that repairs of random loss take.
+  std::optional<double> get_sustained_rate() const;
+  double get_random_loss_ratio() const { return loss_classifier_.get_random_loss_ratio(); }
   std::optional<ProbeRequest> poll_probe_request() { return prober_.poll_request(); }
   Duration get_queue_delay() const { return queue_delay_; }
   bool is_competing() const { return competition_.is_competing(); }
@@ -74,8 +83,12 @@ class CongestionController {
   Demand demand_;
   Limit limit_;
   Limit limit_before_loss_test_;
+  // The highest rates of the current period and of the previous one.
+  std::array<double, 2> peak_rates_{};
+  TimePoint peak_period_end_time_;
   std::vector<Sample> history_;
   TimePoint update_time_;
+  TimePoint remote_backlog_time_ = TimePoint::min();
   Duration queue_delay_{};
   // A decaying maximum.
   double carried_bits_per_second_ = 0;

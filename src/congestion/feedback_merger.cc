@@ -12,7 +12,9 @@ constexpr Duration kBaseDelayPeriod = 15s;
 // A path that carries media reports several times in this time.
 constexpr Duration kMaxFeedbackAge = 2 * kMeasurementInterval;
 // More than half, so that one of two equal paths is no majority.
-constexpr double kMajorityShare = 0.6;
+constexpr double kSenderMajorityShare = 0.6;
+// One remote sender with a queue of its own may supply nearly all of a receiver's bytes.
+constexpr double kReceiverMajorityShare = 0.95;
 
 }  // namespace
 
@@ -33,7 +35,11 @@ void FeedbackMerger::add_packet(TimePoint now, PathId path_id, const PacketFeedb
   path->last_entry_time = entry_time;
   pending_samples_.insert(
       std::ranges::upper_bound(pending_samples_, entry_time, {}, &Sample::entry_time),
-      {entry_time, entry_time + queue_delay, packet.size, !packet.arrival_time});
+      {entry_time, std::min(now, entry_time + queue_delay), packet.size, !packet.arrival_time});
+}
+
+void FeedbackMerger::remove_path(PathId path_id) {
+  std::erase_if(paths_, [&](const Path& path) { return path.id == path_id; });
 }
 
 void FeedbackMerger::add_arrival(TimePoint now, Path& path, const Arrival& arrival) {
@@ -50,7 +56,8 @@ void FeedbackMerger::release_samples(TimePoint now, std::vector<Sample>& samples
                 [&](const Path& path) { return now - path.feedback_time > kBaseDelayPeriod; });
   TimePoint end_time = kNever;
   for (Path& path : paths_) {
-    if (now - path.feedback_time <= kMaxFeedbackAge) {
+    // After a keepalive, no further feedback is to be expected.
+    if (now - path.feedback_time <= kMaxFeedbackAge && path.recent_arrivals.size() > 3) {
       end_time = std::min(end_time, path.last_entry_time);
     }
     // One arrival before the interval stays, so that the backlog of a stall is no standing queue.
@@ -83,7 +90,8 @@ Duration FeedbackMerger::compute_queue_delay(TimePoint now) const {
     total_size += size;
   }
   std::ranges::sort(delays_and_sizes, std::greater{});
-  double remaining_size = total_size * kMajorityShare;
+  double remaining_size =
+      total_size * (side_ == Side::kSender ? kSenderMajorityShare : kReceiverMajorityShare);
   for (const auto& [delay, size] : delays_and_sizes) {
     remaining_size -= size;
     if (remaining_size <= 0) return std::max(delay, 0ns);

@@ -17,7 +17,7 @@ struct PacketFeedback {
   uint32_t size = 0;                     // With IP and UDP headers
 };
 
-// Names one remote clock and one route. A new session needs a new id.
+// Names one remote clock and one route.
 using PathId = uint64_t;
 
 // Turns the feedback of all paths through one bottleneck into one sequence of samples.
@@ -26,6 +26,7 @@ class FeedbackMerger {
   explicit FeedbackMerger(Side side) : side_(side) {}
 
   void add_packet(TimePoint now, PathId path_id, const PacketFeedback& packet);
+  void remove_path(PathId path_id);
   // Appends the samples up to the time that every active path has reported.
   void release_samples(TimePoint now, std::vector<Sample>& samples);
   // Returns the queue delay that most of the bytes have had throughout the last measurement

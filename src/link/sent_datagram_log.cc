@@ -26,7 +26,8 @@ void SentDatagramLog::handle_acknowledgement(const Acknowledgement& acknowledgem
     if (!acknowledgement.is_received(--counter)) continue;
     PacketResult& result = results[index - 1];
     // An arrival time that was only in lost acknowledgements gets the delay of a neighbor.
-    if (age_index < acknowledgement.arrival_ages.size()) {
+    result.is_arrival_time_estimated = age_index >= acknowledgement.arrival_ages.size();
+    if (!result.is_arrival_time_estimated) {
       delay_ = peer_time - acknowledgement.arrival_ages[age_index++] - result.send_time;
     }
     result.arrival_time = result.send_time + delay_;

@@ -69,6 +69,8 @@ struct PacketResult {
   uint32_t wire_size = 0;
   // Whether the datagram has nothing but padding.
   bool is_padding = false;
+  // The peer's report of the time was lost, so the datagram is given the delay of a neighbor.
+  bool is_arrival_time_estimated = false;
 };
 
 enum class HealthState : uint8_t {

@@ -124,8 +124,10 @@ bool Attachments::handle_downlink_control(TimePoint now, Attachment& attachment,
   const auto control = wire::parse_downlink_control(record);
   if (!control) return false;
   attachment.session->set_pacing_rate(now, control->pacing_rate_kbps * 1000.0);
-  if (control->padding_size > 0 && attachment.policer.admit_padding(now, control->padding_size)) {
-    attachment.session->send_padding(now, control->padding_size);
+  const size_t probe_size = size_t{control->probe_rate_kbps} * control->probe_duration_ms / 8;
+  if (control->probe_rate_kbps > 0 && attachment.policer.admit_padding(now, probe_size)) {
+    attachment.session->start_capacity_probe(now, control->probe_rate_kbps * 1000.0,
+                                             control->probe_duration_ms * 1ms);
   }
   return true;
 }

@@ -133,12 +133,14 @@ std::optional<AttachmentStatus> parse_attachment_status(ByteView record) {
 }
 
 Bytes encode_downlink_control(const DownlinkControl& control) {
-  return encode_values(control.pacing_rate_kbps, control.padding_size);
+  return encode_values(control.pacing_rate_kbps, control.probe_rate_kbps,
+                       control.probe_duration_ms);
 }
 
 std::optional<DownlinkControl> parse_downlink_control(ByteView record) {
   ByteReader reader(record);
-  const DownlinkControl control{reader.read<uint32_t>(), reader.read<uint16_t>()};
+  const DownlinkControl control{reader.read<uint32_t>(), reader.read<uint32_t>(),
+                                reader.read<uint16_t>()};
   return reader.is_valid() ? std::optional(control) : std::nullopt;
 }
 

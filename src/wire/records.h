@@ -127,8 +127,10 @@ std::optional<AttachmentStatus> parse_attachment_status(ByteView record);
 struct DownlinkControl {
   // The relay paces video to keep the attachment below this rate. 0 turns pacing off.
   uint32_t pacing_rate_kbps = 0;
-  // The relay sends this much padding once, back to back, as a capacity probe.
-  uint16_t padding_size = 0;
+  // Unless 0, the relay starts a capacity probe: it sends at this rate, with padding, for the
+  // duration. The probe replaces a running one.
+  uint32_t probe_rate_kbps = 0;
+  uint16_t probe_duration_ms = 0;
 };
 
 Bytes encode_downlink_control(const DownlinkControl& control);

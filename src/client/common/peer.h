@@ -59,6 +59,7 @@ struct Peer {
   // What this client tells the peer; see proto::PeerState.
   TrackMask withheld_tracks = 0;
   TrackMask declined_tracks = 0;
+  uint32_t video_limit_kbps = 0;
   uint32_t forwarding_offer_kbps = 0;
   // The state version that first named the current forwarder.
   uint64_t forwarder_state_version = 0;

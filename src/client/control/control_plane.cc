@@ -109,6 +109,7 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
   for (Peer& peer : peers_.list_peers()) {
     state.set_withheld_tracks(peer.withheld_tracks);
     state.set_declined_tracks(peer.declined_tracks);
+    state.set_video_limit_kbps(peer.video_limit_kbps);
     state.set_forwarding_offer_kbps(peer.forwarding_offer_kbps);
     peer.channel.set_state(now, state.SerializeAsString(), reports_failover);
     next_deadline_ = std::min(next_deadline_, peer.channel.get_next_deadline());

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/common/peer.h"
+#include "congestion/congestion_controller.h"
 
 namespace listcast::client {
 
@@ -26,9 +27,11 @@ struct LayerChoice {
   size_t current_count = 0;
 };
 
-// The share of a link's capacity that new media may fill. The rest lets the queue behind a
-// keyframe drain.
-inline constexpr double kFillRatio = 0.9;
+using congestion::kFillRatio;
+
+// One receiver's downlink does not push video below this rate if others could receive more. A
+// downlink gets fewer videos of this rate rather than more of a lower one.
+inline constexpr double kMinSharedVideoBitsPerSecond = 512e3;
 
 // Stand in for a track's rate in the half second until its sender has measured it.
 inline constexpr double kAssumedAudioBitsPerSecond = 64e3;

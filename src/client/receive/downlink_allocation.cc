@@ -36,12 +36,33 @@ void append_choices(const Peer& peer, VideoPreference preference, bool is_limite
   }
 }
 
+// Divides `budget` equally among as many of `choices` as can get kMinSharedVideoBitsPerSecond. A
+// source that uses less than half of its share leaves the rest to the others.
+void request_video_limits(const PeerTable& peers, std::span<const LayerChoice> choices,
+                          double budget) {
+  if (choices.empty() || budget <= 0) return;
+  choices =
+      choices.first(std::clamp<size_t>(budget / kMinSharedVideoBitsPerSecond, 1, choices.size()));
+  const double equal_share = budget / choices.size();
+  size_t limited_count = choices.size();
+  for (const LayerChoice& choice : choices) {
+    const double reserved_rate = 2 * choice.layers.back().bits_per_second;
+    if (reserved_rate >= equal_share || limited_count == 1) continue;
+    budget -= reserved_rate;
+    --limited_count;
+  }
+  // Steps of 6% keep small changes from causing messages.
+  const double kbps = std::exp2(std::floor(std::log2(budget / limited_count / 1000) * 12) / 12);
+  for (const LayerChoice& choice : choices) {
+    if (choice.layers.size() == 1) peers.get_peer(choice.slot).video_limit_kbps += std::ceil(kbps);
+  }
+}
+
 }  // namespace
 
-RateController::Demand allocate_downlink(const PeerTable& peers, MemberId member,
-                                         const VideoPreferences& preferences,
-                                         std::optional<double> capacity) {
-  RateController::Demand demand;
+Demand allocate_downlink(const PeerTable& peers, MemberId member,
+                         const VideoPreferences& preferences, std::optional<double> capacity) {
+  Demand demand;
   double budget = capacity ? *capacity * kFillRatio : std::numeric_limits<double>::infinity();
   std::map<uint8_t, std::vector<LayerChoice>, std::greater<>> choices_by_priority;
   for (Peer* peer : list_peers_after(peers, member)) {
@@ -60,12 +81,14 @@ RateController::Demand allocate_downlink(const PeerTable& peers, MemberId member
     // A restricted receiver also declines the tracks that it does not know of yet.
     const bool is_restricted =
         capacity || !preference.is_enabled || preference.max_layer != VideoPreference{}.max_layer;
+    peer->video_limit_kbps = 0;
     peer->declined_tracks = is_restricted ? std::numeric_limits<TrackMask>::max() : 0;
   }
 
   for (auto& [priority, choices] : choices_by_priority) {
     // Video that is flowing keeps its share, because every switch costs a keyframe.
     std::ranges::stable_sort(choices, std::greater{}, &LayerChoice::current_count);
+    if (capacity) request_video_limits(peers, choices, budget);
     budget = fit_layers(choices, std::max(budget, 0.0));
     for (const LayerChoice& choice : choices) {
       demand.bits_per_second += choice.layers.back().bits_per_second;

@@ -11,9 +11,9 @@ namespace listcast::client {
 using VideoPreferences = std::map<std::string, VideoPreference, std::less<>>;
 
 // Sets Peer::declined_tracks so that all audio, and the video that `preferences` allow, fit
-// `capacity`. Without a capacity, only the preferences decline anything.
-RateController::Demand allocate_downlink(const PeerTable& peers, MemberId member,
-                                         const VideoPreferences& preferences,
-                                         std::optional<double> capacity);
+// `capacity`. Without a capacity, only the preferences decline anything. Also sets
+// Peer::video_limit_kbps, which asks senders without layers to make their video fit.
+Demand allocate_downlink(const PeerTable& peers, MemberId member,
+                         const VideoPreferences& preferences, std::optional<double> capacity);
 
 }  // namespace listcast::client

@@ -79,7 +79,6 @@ void MediaSender::remove_receiver(size_t slot) {
     track.skipped_ranges[slot] = {};
     track.history.remove_receivers(to_bit(slot));
   }
-  pacer_.remove_receiver(slot);
 }
 
 uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payload,
@@ -119,10 +118,10 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
                               header.sequence,
                               flags};
   track.history.add_packet(now, packet);
-  pacer_.send_packet(now, packet);
+  router_.send_packet(now, packet);
   if (sends_probes_ && now >= track.probe_time) {
     track.probe_time = now + telemetry::get_probe_interval(is_video);
-    pacer_.send_packet(now, {media_class, true, TrackId{track_id}, track.listed, {}});
+    router_.send_packet(now, {media_class, true, TrackId{track_id}, track.listed, {}});
   }
   return header.sequence;
 }
@@ -143,12 +142,17 @@ void MediaSender::handle_first_path(TimePoint now) {
   replay_history(now, TrackKind::kVideo, TimePoint::min());
 }
 
-void MediaSender::replay_history(TimePoint now, TrackKind kind, TimePoint since) {
+void MediaSender::replay_history(TimePoint now, TrackKind kind, TimePoint since,
+                                 PeerMask receivers) {
+  for (const Peer& peer : peers_.list_peers()) {
+    if (peer.route == Route::kDirect) receivers &= ~to_bit(peer.slot);
+  }
+
   for (size_t id = 0; id < tracks_.size(); ++id) {
     if (is_video_track(id) != (kind == TrackKind::kVideo)) continue;
-    tracks_[id].history.replay_packets(now, since, tracks_[id].listed, [&](const auto& packet) {
-      pacer_.send_packet(now, packet);
-    });
+    tracks_[id].history.replay_packets(
+        now, since, tracks_[id].listed & receivers,
+        [&](const auto& packet) { router_.send_packet(now, packet); });
   }
 }
 
@@ -156,7 +160,6 @@ void MediaSender::discard_video(size_t slot) {
   for (size_t id = 0; id < tracks_.size(); ++id) {
     if (is_video_track(id)) tracks_[id].history.remove_receivers(to_bit(slot));
   }
-  pacer_.remove_receiver(slot);
 }
 
 void MediaSender::handle_repair_request(TimePoint now, const Peer& peer,
@@ -170,13 +173,13 @@ void MediaSender::handle_repair_request(TimePoint now, const Peer& peer,
       request_keyframe(now, track_id);
     return;
   }
-  const auto send_packet = [&](const auto& packet) { pacer_.send_packet(now, packet); };
+  const auto send_packet = [&](const auto& packet) { router_.send_packet(now, packet); };
   const SequenceRange skipped = track.skipped_ranges[peer.slot];
   if (!skipped.is_empty() && range.begin < skipped.end) {
     send_packet(make_repair_packet(peer, {kSkipped, track_id, skipped}));
   }
   SequenceRange lost = range;
-  if (!is_video_track(track_id) || !pacer_.is_overloaded()) {
+  if (!is_video_track(track_id) || !rate_controller_.is_overloaded()) {
     lost.end = track.history.repair_range(now, range, to_bit(peer.slot),
                                           peer.channel.get_round_trip_time(), send_packet);
   }
@@ -188,8 +191,8 @@ void MediaSender::handle_dropped_packet(TimePoint now, const wire::MediaHeader& 
                                         PeerMask receivers) {
   const uint8_t track_id = to_integer(header.track);
   if (track_id >= tracks_.size()) return;
-  pacer_.send_packet(now,
-                     {header.media_class, false, header.track, receivers, {}, header.sequence});
+  router_.send_packet(now,
+                      {header.media_class, false, header.track, receivers, {}, header.sequence});
   const std::optional<uint64_t> keyframe_sequence = tracks_[track_id].keyframe_sequence;
   if (keyframe_sequence && *keyframe_sequence <= header.sequence) request_keyframe(now, track_id);
 }
@@ -210,7 +213,7 @@ void MediaSender::update_interest(TimePoint now, uint8_t track_id) {
   }
   // A new member is listed before it has a path, so it may lack what it was sent until now.
   const PeerMask added = interested & ~std::exchange(track.interested, interested);
-  const auto send_packet = [&](const auto& packet) { pacer_.send_packet(now, packet); };
+  const auto send_packet = [&](const auto& packet) { router_.send_packet(now, packet); };
   if (added == 0 || track.next_sequence == 0) return;
   if (!is_video_track(track_id))
     return track.history.replay_packets(now, TimePoint::min(), added, send_packet);
@@ -257,7 +260,7 @@ void MediaSender::handle_timeout(TimePoint now) {
 void MediaSender::begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe) {
   Track& track = tracks_[track_id];
   if (is_keyframe) track.keyframe_sequence = track.next_sequence;
-  if (pacer_.is_overloaded()) {
+  if (rate_controller_.is_overloaded()) {
     // The following frames cannot be decoded without this one.
     track.awaiting_keyframe |= track.listed | track.selected;
     return set_listed(track, 0);
@@ -273,7 +276,10 @@ void MediaSender::begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe)
   });
   PeerMask added = track.selected & ~track.listed;
   if (track.keyframe_sequence && !is_keyframe) {
-    if (added != 0) request_keyframe(now, track_id);
+    // Behind a longer backlog, the keyframe would cause the next drop.
+    if (added != 0 && rate_controller_.get_backlog() < kMaxVideoBacklog / 4) {
+      request_keyframe(now, track_id);
+    }
     added &= ~(track.awaiting_keyframe | on_other_layer);
   }
   track.awaiting_keyframe &= ~added;

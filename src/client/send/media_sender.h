@@ -2,7 +2,8 @@
 
 #include "client/common/event_queue.h"
 #include "client/common/track_catalog.h"
-#include "client/rate/pacer.h"
+#include "client/paths/router.h"
+#include "client/rate/rate_controller.h"
 #include "client/send/rate_meter.h"
 #include "client/send/send_history.h"
 
@@ -42,11 +43,13 @@ class MediaSender {
     TimePoint keyframe_request_time = TimePoint::min();
   };
 
-  MediaSender(const TrackCatalog& catalog, const PeerTable& peers, Pacer& pacer, EventQueue& events,
+  MediaSender(const TrackCatalog& catalog, const PeerTable& peers, const Router& router,
+              const RateController& rate_controller, EventQueue& events,
               ClientStatistics& statistics, bool sends_probes)
       : catalog_(catalog),
         peers_(peers),
-        pacer_(pacer),
+        router_(router),
+        rate_controller_(rate_controller),
         events_(events),
         statistics_(statistics),
         sends_probes_(sends_probes) {}
@@ -70,7 +73,7 @@ class MediaSender {
   // Sends what the application submitted before the first path existed.
   void handle_first_path(TimePoint now);
   // Resends the packets of `kind` that were first sent at `since` or later.
-  void replay_history(TimePoint now, TrackKind kind, TimePoint since);
+  void replay_history(TimePoint now, TrackKind kind, TimePoint since, PeerMask receivers = ~0);
   // Video that was sent as one copy for the relay would cost one per receiver on direct sessions.
   void discard_video(size_t slot);
   void handle_repair_request(TimePoint now, const Peer& peer, const RepairMessage& request);
@@ -94,7 +97,8 @@ class MediaSender {
 
   const TrackCatalog& catalog_;
   const PeerTable& peers_;
-  Pacer& pacer_;
+  const Router& router_;
+  const RateController& rate_controller_;
   EventQueue& events_;
   ClientStatistics& statistics_;
   const bool sends_probes_;

@@ -111,11 +111,13 @@ UplinkAllocation allocate_uplink(const UplinkRequest& request) {
   UplinkAllocation allocation;
   const double audio_rate = allocate_audio(request, allocation);
   allocation.demand = audio_rate + request.forwarded_bits_per_second;
-  allocation.video_budget = request.capacity.value_or(kUnlimitedCapacity) * kFillRatio - audio_rate;
+  allocation.audio_bits_per_second = audio_rate;
+  const double video_budget =
+      request.capacity.value_or(kUnlimitedCapacity) * kFillRatio - audio_rate;
   const double listed_budget =
-      std::min(allocation.video_budget, request.forwarder_capacity.value_or(kUnlimitedCapacity));
+      std::min(video_budget, request.forwarder_capacity.value_or(kUnlimitedCapacity));
   allocation.forwarding_budget =
-      allocation.video_budget - allocate_listed_video(request, listed_budget, allocation);
+      video_budget - allocate_listed_video(request, listed_budget, allocation);
   allocate_direct_video(request, allocation.forwarding_budget - request.forwarded_bits_per_second,
                         allocation);
   return allocation;

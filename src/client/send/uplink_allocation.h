@@ -40,8 +40,8 @@ struct UplinkAllocation {
   std::array<PeerMask, kMaxTracksPerMember> receivers{};  // Indexed by track id
   // The rate of the video that is sent with a list.
   double listed_bits_per_second = 0;
-  // The budget that is left after all audio, and after the listed video too.
-  double video_budget = 0;
+  double audio_bits_per_second = 0;
+  // The budget that is left after all audio and the listed video.
   double forwarding_budget = 0;
   // The rate that would give every receiver its best layer.
   double demand = 0;

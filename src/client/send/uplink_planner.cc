@@ -12,6 +12,7 @@ constexpr double kMaxOfferKbps = 20'000;
 constexpr double kPayloadRatio = 0.9;
 constexpr double kMinTargetBitRate = 100e3;
 constexpr double kTargetChangeThreshold = 0.05;
+constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
 
 bool is_forwarded_here(const Peer& peer, MemberId member) {
   return peer.route == Route::kDirect && peer.remote_state.has_forwarder() &&
@@ -28,18 +29,21 @@ size_t count_video_copies(const UplinkRequest& request, const UplinkAllocation& 
 
 }  // namespace
 
-RateController::Demand UplinkPlanner::update_plan(TimePoint now, MemberId member,
-                                                  const Tracks& tracks,
-                                                  std::optional<double> capacity) {
+Demand UplinkPlanner::update_plan(TimePoint now, MemberId member, const Tracks& tracks) {
   const std::vector<Peer*> ordered_peers = list_peers_after(peers_, member);
   UplinkRequest request = build_request(now, tracks, ordered_peers);
-  request.capacity = capacity;
+  request.capacity = rate_controller_.get_uplink_capacity();
   for (const Peer* peer : ordered_peers) {
     if (!is_forwarded_here(*peer, member)) continue;
     request.forwarded_bits_per_second +=
         1000.0 * std::min(peer->remote_state.forwarded_kbps(), peer->forwarding_offer_kbps);
   }
   UplinkAllocation allocation = allocate_uplink(request);
+  if (!request.direct_receivers.empty() &&
+      rate_controller_.require_uplink_proof(now, {allocation.demand})) {
+    request.capacity = rate_controller_.get_uplink_capacity();
+    allocation = allocate_uplink(request);
+  }
   select_forwarder(request, ordered_peers, allocation);
   offer_forwarding(member, ordered_peers, allocation.forwarding_budget);
   apply_allocation(now, tracks, allocation);
@@ -198,18 +202,35 @@ void UplinkPlanner::list_withheld_tracks(const UplinkRequest& request,
   }
 }
 
+double UplinkPlanner::find_receiver_limit(const UplinkRequest& request) const {
+  // A lower layer serves such a receiver at no cost to the others.
+  const auto has_layers = [](const auto& source) { return source.size() > 1; };
+  if (std::ranges::any_of(request.video_sources, has_layers)) return kUnlimitedRate;
+  std::vector<double> limits;
+  for (const Peer& peer : peers_.list_peers()) {
+    const double limit = peer.remote_state.video_limit_kbps() * 1000.0;
+    if (peer.is_subscribed) limits.push_back(limit > 0 ? limit : kUnlimitedRate);
+  }
+  if (limits.empty()) return kUnlimitedRate;
+  std::ranges::sort(limits);
+  return *std::ranges::lower_bound(limits, std::min(limits.back(), kMinSharedVideoBitsPerSecond));
+}
+
 void UplinkPlanner::update_target_bit_rate(const UplinkRequest& request,
                                            const UplinkAllocation& allocation) {
-  // In a mixed call the direct copies must not lower the quality that the other members get.
-  const bool is_direct = router_.get_mode() == TransportMode::kDirect;
-  const size_t copy_count =
-      is_direct && !forwarder_ ? std::max<size_t>(request.direct_receivers.size(), 1) : 1;
-  if (!request.capacity) {
+  double rate = find_receiver_limit(request);
+  if (const auto capacity = rate_controller_.get_encoder_capacity()) {
+    // In a mixed call the direct copies must not lower the quality that the other members get.
+    const bool is_direct = router_.get_mode() == TransportMode::kDirect;
+    const size_t copy_count =
+        is_direct && !forwarder_ ? std::max<size_t>(request.direct_receivers.size(), 1) : 1;
+    rate = std::min(rate, (*capacity * kFillRatio - allocation.audio_bits_per_second) / copy_count);
+  }
+  if (rate == kUnlimitedRate) {
     target_bit_rate_ = kUnlimitedBitRate;
     return;
   }
-  const double target =
-      std::max(kMinTargetBitRate, allocation.video_budget * kPayloadRatio / copy_count);
+  const double target = std::max(kMinTargetBitRate, rate * kPayloadRatio);
   if (std::abs(target - static_cast<double>(target_bit_rate_)) > target * kTargetChangeThreshold) {
     target_bit_rate_ = target;
   }

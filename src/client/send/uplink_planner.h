@@ -12,12 +12,12 @@ class UplinkPlanner {
  public:
   using Tracks = google::protobuf::RepeatedPtrField<proto::Track>;
 
-  UplinkPlanner(const PeerTable& peers, MediaSender& sender, Router& router)
-      : peers_(peers), sender_(sender), router_(router) {}
+  UplinkPlanner(const PeerTable& peers, MediaSender& sender, Router& router,
+                RateController& rate_controller)
+      : peers_(peers), sender_(sender), router_(router), rate_controller_(rate_controller) {}
 
   // `tracks` is the local catalog. Sets the peers' withheld_tracks and forwarding_offer_kbps.
-  RateController::Demand update_plan(TimePoint now, MemberId member, const Tracks& tracks,
-                                     std::optional<double> capacity);
+  Demand update_plan(TimePoint now, MemberId member, const Tracks& tracks);
 
   std::optional<MemberId> get_forwarder() const { return forwarder_; }
   uint32_t get_forwarded_kbps() const { return forwarded_kbps_; }
@@ -34,11 +34,14 @@ class UplinkPlanner {
   void offer_forwarding(MemberId member, const std::vector<Peer*>& ordered_peers, double budget);
   void apply_allocation(TimePoint now, const Tracks& tracks, const UplinkAllocation& allocation);
   void list_withheld_tracks(const UplinkRequest& request, const UplinkAllocation& allocation);
+  // Returns the video rate that the receivers' downlinks allow, which may be infinite.
+  double find_receiver_limit(const UplinkRequest& request) const;
   void update_target_bit_rate(const UplinkRequest& request, const UplinkAllocation& allocation);
 
   const PeerTable& peers_;
   MediaSender& sender_;
   Router& router_;
+  RateController& rate_controller_;
   std::optional<MemberId> forwarder_;
   uint32_t forwarded_kbps_ = 0;
   std::vector<WithheldTrack> withheld_tracks_;

@@ -261,19 +261,6 @@ TEST_P(HomeLinkTest, JoinerWithDeadLocalRelaysSendsNoStaleVideo) {
   EXPECT_EQ(joiner.core.get_statistics().withheld_packet_count, 0);
 }
 
-TEST_P(HomeLinkTest, OnlyRelayWithoutHoldLetsTheDriverDelayReads) {
-  add_participants(12, 1);
-  const ClientCore& core = participants_[0].core;
-  EXPECT_FALSE(core.can_delay_reads());
-  start_call({});
-  EXPECT_TRUE(core.can_delay_reads());
-  for (int index = 0; index < 10'000; ++index) {
-    participants_[1].send_packet(kAudio, 100);
-    run_for(100us);
-  }
-  EXPECT_FALSE(core.can_delay_reads());
-}
-
 TEST_P(HomeLinkTest, JoinerOnNarrowLinkStaysWithinItsUplink) {
   add_participants_with_uplink(7, 100e6);
   start_call();

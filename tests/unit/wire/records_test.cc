@@ -107,9 +107,10 @@ TEST(ControlRecordTest, RoundTrips) {
   EXPECT_EQ(std::tie(offer.kind, offer.relay_load, offer.call),
             std::tuple(PlacementKind::kOffer, 1.0, CallId{9}));
   EXPECT_NEAR(offer.call_load, 0.001, 1e-5);
-  const auto control = parse_downlink_control(encode_downlink_control({4000, 9000})).value();
-  EXPECT_EQ(std::pair(control.pacing_rate_kbps, control.padding_size),
-            std::pair(4000U, uint16_t{9000}));
+  const auto control = parse_downlink_control(encode_downlink_control({4000, 9000, 100})).value();
+  EXPECT_EQ(
+      std::tuple(control.pacing_rate_kbps, control.probe_rate_kbps, control.probe_duration_ms),
+      std::tuple(4000U, 9000U, uint16_t{100}));
 
   const RouteAdvertisement advertisement{7, {RelayId{1}, RelayId{600}}, {RelayId{2}}, 5000};
   Bytes record = encode_route_advertisement(advertisement);
