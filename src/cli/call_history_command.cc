@@ -122,7 +122,7 @@ class CallHistoryCommand final : public Command {
 };
 
 const Registration<CallHistoryCommand> kCallHistory(
-    "call history", "Show a call's past loss and failovers, and the hops at fault");
+    "call history", "Show a call's past outages, stalls and loss, and the hops at fault");
 
 }  // namespace
 }  // namespace listcast::cli

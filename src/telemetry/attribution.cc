@@ -196,7 +196,11 @@ void Attribution::sample_client(TimePoint now, const Hop& hop,
                                 const link::SessionStatistics& statistics, bool is_responsive,
                                 const SocketAddress& address, RelayCounters& counters) {
   std::unique_ptr<Client>& client = clients_[hop];
-  if (client == nullptr) client = std::make_unique<Client>();
+  if (client == nullptr) {
+    client = std::make_unique<Client>();
+    // An idle attachment is not sampled, but it has worked.
+    client->outage_detector.add_sample(now, {.is_responsive = true});
+  }
   const LinkIncrement increment =
       client->meter.add_sample(now, statistics, get_allowance(now, hop));
   // Total silence is an outage of unknown location, not evidence against the home link.
