@@ -168,6 +168,8 @@ class Endpoint {
 
   // In handle_record: when the datagram that completed the record reached the socket.
   TimePoint get_arrival_time() const { return arrival_time_; }
+  // During handle_record: whether a later record came first, as happens after a repair.
+  bool is_record_late() const { return is_record_late_; }
   size_t get_session_count() const { return sessions_.size(); }
   const EndpointStatistics& get_statistics() const { return statistics_; }
 
@@ -218,6 +220,7 @@ class Endpoint {
   // When this process last resumed from a pause. Silence before then says nothing about peers.
   TimePoint resume_time_ = TimePoint::min();
   TimePoint arrival_time_;
+  bool is_record_late_ = false;
   TimePoint backlog_end_ = TimePoint::min();
   TimePoint bulk_repair_suspension_end_ = TimePoint::min();
   bool holds_packets_ = true;

@@ -14,6 +14,8 @@ struct Record {
   // Points into the frame or into `storage`.
   ByteView bytes;
   Payload storage;
+  // A later record was complete first.
+  bool is_late = false;
 };
 
 // Turns one epoch's record frames into records: it joins fragments, which may overlap, and removes

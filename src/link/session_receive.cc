@@ -95,6 +95,7 @@ bool Session::handle_record_frame(TimePoint now, uint64_t frame_type, ByteView b
   epoch_->does_peer_repair |= get_frame_reliability(frame_type) != Reliability::kUnreliable;
   bool is_malformed = false;
   if (const auto record = epoch_->reassembler.add_frame(now, frame_type, body, is_malformed)) {
+    endpoint_->is_record_late_ = record->is_late;
     endpoint_->handler_.handle_record(now, *this, record->type, record->bytes);
   }
   return !is_malformed;
