@@ -23,7 +23,6 @@ struct Arguments {
   std::optional<uint64_t> seed;
   std::vector<std::string> hosts;
   double start_time_s = 0;
-  std::optional<uint32_t> relay_worker_count;
   std::optional<double> max_hold_time_ms;
   RunOptions options;
   RelayCosts costs;
@@ -67,7 +66,7 @@ void add_run_options(CLI::App& run, Arguments& arguments) {
   run.add_option("--proxy-threads", options.proxy_thread_count, "Default: from the load")
       ->check(CLI::Range(1, 1024));
   run.add_flag("!--no-pinning", options.pins_threads, "Never give emulator threads their own CPUs");
-  run.add_option("--relay-workers", arguments.relay_worker_count, "Workers per relay")
+  run.add_option("--relay-threads", options.relay.max_thread_count, "The most threads per relay")
       ->check(CLI::Range(1, 64));
   run.add_option("--relay-hold-ms", arguments.max_hold_time_ms, "The relays' batching budget")
       ->check(CLI::Range(0.0, 100.0));
@@ -75,7 +74,7 @@ void add_run_options(CLI::App& run, Arguments& arguments) {
   run.add_flag("!--no-telemetry", options.relay.telemetry, "Turn the relays' telemetry off");
 }
 
-RunOptions complete_options(const Scenario& scenario, const Arguments& arguments) {
+RunOptions complete_options(const Arguments& arguments) {
   RunOptions options = arguments.options;
   if (options.program.empty())
     options.program = io::get_executable_path().parent_path() / "listcast";
@@ -91,8 +90,6 @@ RunOptions complete_options(const Scenario& scenario, const Arguments& arguments
     }
     options.machines.hosts.push_back(address->get_ipv4());
   }
-  options.relay.worker_count =
-      arguments.relay_worker_count.value_or(choose_relay_worker_count(scenario, options.machines));
   return options;
 }
 
@@ -130,7 +127,7 @@ int execute_command(int argument_count, char** argument_values) {
   Scenario scenario = load_scenario(arguments.scenario_file, arguments.is_reduced);
   scenario.seed = arguments.seed.value_or(scenario.seed);
   if (run.parsed()) {
-    RunOptions options = complete_options(scenario, arguments);
+    RunOptions options = complete_options(arguments);
     ProcessBackend backend(scenario, options);
     return run_and_check_scenario(scenario, arguments.scenario_file, options, backend);
   }

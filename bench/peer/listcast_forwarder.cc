@@ -63,7 +63,6 @@ class ClientTransport final : public Transport, private Listener {
 
 cluster::GeneratedCluster write_cluster_files(const TrialOptions& options) {
   cluster::ClusterSpec spec{.sites = {{std::string(kSite), "region", 1, 1}}};
-  spec.relay.worker_count = options.worker_count.value_or(spec.relay.worker_count);
   spec.relay.telemetry = options.has_telemetry;
   if (options.max_hold_time_ms)
     spec.relay.max_hold_time = from_seconds(*options.max_hold_time_ms / 1000);

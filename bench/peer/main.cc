@@ -129,8 +129,6 @@ int run_main(int argument_count, char** arguments) {
   app.add_option("--duration", options.duration_s, "Seconds")->check(CLI::Range(1, 600));
   app.add_option("--seed", options.seed);
   app.add_option("--cores", core_count, "Forwarder CPUs")->check(CLI::Range(1, 16));
-  app.add_option("--workers", options.worker_count, "Listcast's worker_count")
-      ->check(CLI::Range(1, 16));
   app.add_option("--max-hold-time-ms", options.max_hold_time_ms);
   app.add_flag("--audio-only", options.is_audio_only);
   app.add_flag("--simultaneous-keyframes", options.has_simultaneous_keyframes);

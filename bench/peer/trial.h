@@ -21,7 +21,6 @@ struct TrialOptions {
   bool has_simultaneous_keyframes = false;
   double duration_s = 10;
   uint64_t seed = 1;
-  std::optional<uint32_t> worker_count;
   std::vector<int> forwarder_cpus;
   std::vector<int> generator_cpus;
   // Receivers use UDP GRO.

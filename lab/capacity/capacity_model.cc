@@ -43,10 +43,9 @@ struct SiteTotals {
 std::string format_capacity_model(const Scenario& scenario, const RelayCosts& costs) {
   const Population population(scenario);
   const ClusterLayout layout =
-      create_cluster_layout(scenario, {}, kUnusedLoopbackBlock, population.participants.size(), 1);
+      create_cluster_layout(scenario, {}, kUnusedLoopbackBlock, population.participants.size());
   SystemRandom random;
-  const topology::Topology topology(
-      generate_lab_cluster(scenario, layout, {.worker_count = 1}, random).config);
+  const topology::Topology topology(generate_lab_cluster(scenario, layout, {}, random).config);
   const std::vector<PredictedLoad> loads =
       PredictedTraffic(scenario, layout, topology, population).predict_load().relays;
 

@@ -22,7 +22,7 @@ size_t divide_rounding_up(size_t dividend, size_t divisor) {
 }
 
 // Returns the number of relay machines.
-size_t add_relays(const Scenario& scenario, uint16_t worker_count, ClusterLayout& layout) {
+size_t add_relays(const Scenario& scenario, ClusterLayout& layout) {
   const size_t relays_per_machine = std::max<size_t>(scenario.environment.relays_per_machine, 1);
   size_t first_machine = 0;
   for (size_t site = 0; site < scenario.sites.size(); ++site) {
@@ -31,8 +31,7 @@ size_t add_relays(const Scenario& scenario, uint16_t worker_count, ClusterLayout
       layout.nodes.push_back({.name = fmt::format("{}-relay-{}", scenario.sites[site].name, i),
                               .site = site,
                               .machine = machine,
-                              .relay_machine = machine,
-                              .port_count = worker_count});
+                              .relay_machine = machine});
     }
     first_machine += divide_rounding_up(scenario.sites[site].relay_count, relays_per_machine);
   }
@@ -85,24 +84,21 @@ void assign_addresses(uint32_t loopback_block, ClusterLayout& layout) {
   std::vector<uint16_t> next_ports(machines.get_count(), machines.first_port);
   uint32_t loopback = loopback_block + 1;
   // Returns an address that other machines reach.
-  const auto allocate_address = [&](size_t machine, uint16_t loopback_port, uint16_t port_count) {
+  const auto allocate_address = [&](size_t machine, uint16_t loopback_port) {
     if (!machines.is_distributed()) return SocketAddress::from_ipv4(loopback, loopback_port);
-    next_ports[machine] += port_count;
-    return SocketAddress::from_ipv4(machines.hosts[machine], next_ports[machine] - port_count);
+    return SocketAddress::from_ipv4(machines.hosts[machine], next_ports[machine]++);
   };
-  layout.monitor_address = allocate_address(layout.monitor_machine, kAdminPort, 1);
+  layout.monitor_address = allocate_address(layout.monitor_machine, kAdminPort);
   for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {
     NodeLayout& node = layout.nodes[index];
     ++loopback;
     if (!machines.is_distributed()) node.machine = 0;
-    node.client_address = allocate_address(node.machine, kClientPort, node.port_count);
-    node.admin_address = allocate_address(node.machine, kAdminPort, 1);
-    node.peer_tunnel_address = allocate_address(node.machine, 0, node.port_count);
+    node.client_address = allocate_address(node.machine, kClientPort);
+    node.admin_address = allocate_address(node.machine, kAdminPort);
+    node.peer_tunnel_address = allocate_address(node.machine, 0);
     node.peer_listen_address = SocketAddress::from_ipv4(loopback, kPeerListenPort);
     node.peer_advertised_address = SocketAddress::from_ipv4(loopback, kPeerAdvertisedPort);
-    for (uint16_t offset = 0; offset < node.port_count; ++offset) {
-      layout.node_by_client_address[add_port_offset(node.client_address, offset)] = index;
-    }
+    layout.node_by_client_address[node.client_address] = index;
   }
 }
 
@@ -114,10 +110,9 @@ size_t count_local_nodes(const ClusterLayout& layout) {
 }
 
 ClusterLayout create_cluster_layout(const Scenario& scenario, const Machines& machines,
-                                    uint32_t loopback_block, size_t participant_count,
-                                    uint16_t relay_worker_count) {
+                                    uint32_t loopback_block, size_t participant_count) {
   ClusterLayout layout{.machines = machines};
-  const size_t relay_machine_count = add_relays(scenario, relay_worker_count, layout);
+  const size_t relay_machine_count = add_relays(scenario, layout);
   add_directories(scenario, participant_count, layout);
   if (machines.is_distributed()) {
     const Environment& environment = scenario.environment;

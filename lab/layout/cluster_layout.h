@@ -27,10 +27,6 @@ struct Machines {
   size_t get_count() const { return is_distributed() ? hosts.size() : 1; }
 };
 
-inline SocketAddress add_port_offset(const SocketAddress& address, uint16_t offset) {
-  return address.with_port(address.port + offset);
-}
-
 struct NodeLayout {
   std::string name;
   bool is_relay = true;
@@ -38,8 +34,6 @@ struct NodeLayout {
   size_t machine = 0;
   // Relays with equal values form one `relay_machine` target.
   size_t relay_machine = 0;
-  // Each UDP address stands for this many consecutive ports, one per worker.
-  uint16_t port_count = 1;
   SocketAddress client_address;
   SocketAddress admin_address;
   // The node binds the listen address. The proxy binds the other two.
@@ -60,7 +54,6 @@ struct ClusterLayout {
   // Relays come first. A relay's identifier in the cluster file is its index plus 1.
   std::vector<NodeLayout> nodes;
   size_t relay_count = 0;
-  // Includes the port of every worker.
   absl::flat_hash_map<SocketAddress, EndpointIndex> node_by_client_address;
   size_t monitor_machine = 0;
   SocketAddress monitor_address;
@@ -78,7 +71,6 @@ inline bool has_many_nodes(const ClusterLayout& layout) {
 // `loopback_block` is the first address of a reserved /16 block. Throws std::invalid_argument if
 // `machines` or the sites do not match the scenario's `environment`.
 ClusterLayout create_cluster_layout(const Scenario& scenario, const Machines& machines,
-                                    uint32_t loopback_block, size_t participant_count,
-                                    uint16_t relay_worker_count);
+                                    uint32_t loopback_block, size_t participant_count);
 
 }  // namespace listcast::lab

@@ -33,18 +33,15 @@ NodeProxy::NodeProxy(Platform& platform, const ClusterLayout& layout, size_t thr
     const NodeLayout& node = layout.nodes[index];
     // All links to one node belong to one thread, which is the only writer of their counters.
     Sockets& sockets = threads_[index % thread_count]->get_sockets();
-    for (uint16_t offset = 0; offset < node.port_count; ++offset) {
-      Port port{index, layout.is_local(node), add_port_offset(node.peer_listen_address, offset),
-                add_port_offset(node.peer_advertised_address, offset),
-                add_port_offset(node.peer_tunnel_address, offset)};
-      const uint32_t tag = ports_.size();
-      port.advertised_descriptor = sockets.open_socket(port.advertised_address, tag).descriptor;
-      if (port.is_local && layout.machines.is_distributed()) {
-        port.tunnel_descriptor = sockets.open_socket(port.tunnel_address, tag).descriptor;
-      }
-      port_by_source_[port.is_local ? port.listen_address : port.tunnel_address] = tag;
-      ports_.push_back(port);
+    Port port{index, layout.is_local(node), node.peer_listen_address, node.peer_advertised_address,
+              node.peer_tunnel_address};
+    const uint32_t tag = ports_.size();
+    port.advertised_descriptor = sockets.open_socket(port.advertised_address, tag).descriptor;
+    if (port.is_local && layout.machines.is_distributed()) {
+      port.tunnel_descriptor = sockets.open_socket(port.tunnel_address, tag).descriptor;
     }
+    port_by_source_[port.is_local ? port.listen_address : port.tunnel_address] = tag;
+    ports_.push_back(port);
   }
   for (const auto& thread : threads_) thread->start_thread("proxy");
 }

@@ -35,7 +35,7 @@ class NodeProxy {
  private:
   class Worker;
 
-  // The peer port of one worker of one node.
+  // The peer port of one node.
   struct Port {
     EndpointIndex node = 0;
     bool is_local = false;

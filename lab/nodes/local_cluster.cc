@@ -94,11 +94,9 @@ std::vector<uint64_t> LocalCluster::read_relay_drop_counts() const {
   for (EndpointIndex relay = 0; relay < layout_.relay_count; ++relay) {
     const NodeLayout& node = layout_.nodes[relay];
     if (!layout_.is_local(node)) continue;
-    for (uint16_t offset = 0; offset < node.port_count; ++offset) {
-      for (const SocketAddress& address : {node.client_address, node.peer_listen_address}) {
-        const auto entry = drop_counts.find(add_port_offset(address, offset));
-        if (entry != drop_counts.end()) totals[relay] += entry->second;
-      }
+    for (const SocketAddress& address : {node.client_address, node.peer_listen_address}) {
+      const auto entry = drop_counts.find(address);
+      if (entry != drop_counts.end()) totals[relay] += entry->second;
     }
   }
   return totals;

@@ -95,10 +95,8 @@ void NodeProcess::set_cpu_limit(std::optional<double> core_count) {
 
 void NodeProcess::hold_ports(const NodeLayout& node) {
   held_ports_.clear();
-  for (uint16_t offset = 0; offset < node.port_count; ++offset) {
-    for (const SocketAddress& address : {node.client_address, node.peer_listen_address}) {
-      held_ports_.push_back(bind_unused_socket(add_port_offset(address, offset), SOCK_DGRAM));
-    }
+  for (const SocketAddress& address : {node.client_address, node.peer_listen_address}) {
+    held_ports_.push_back(bind_unused_socket(address, SOCK_DGRAM));
   }
   held_ports_.push_back(bind_unused_socket(node.admin_address, SOCK_STREAM));
 }

@@ -151,12 +151,4 @@ ScopedAffinity::~ScopedAffinity() {
   set_thread_affinity(pthread_self(), previous_cpus_);
 }
 
-uint32_t choose_relay_worker_count(const Scenario& scenario, const Machines& machines) {
-  size_t relay_count = 0;
-  for (const Site& site : scenario.sites) relay_count += site.relay_count;
-  if (machines.is_distributed()) relay_count = scenario.environment.relays_per_machine;
-  const bool is_crowded = relay_count > 2 * scenario.environment.cores_per_machine;
-  return is_crowded ? 1 : cluster::RelayConfig().worker_count;
-}
-
 }  // namespace listcast::lab

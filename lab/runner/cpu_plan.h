@@ -40,8 +40,4 @@ class ScopedAffinity {
   std::vector<int> previous_cpus_;
 };
 
-// Returns the product's default, or 1 if the scenario's machines have under half a core per relay.
-// Such a relay cannot use a second thread, and every worker keeps its own links alive.
-uint32_t choose_relay_worker_count(const Scenario& scenario, const Machines& machines);
-
 }  // namespace listcast::lab

@@ -40,11 +40,6 @@ int run_and_check_scenario(const Scenario& scenario, const std::filesystem::path
   prepare_output_directory(options.output_directory, scenario_file);
   fmt::print("{}, seed {}, output in {}\n", scenario.name, scenario.seed,
              options.output_directory.string());
-  if (const uint32_t default_count = cluster::RelayConfig().worker_count;
-      options.relay.worker_count != default_count) {
-    fmt::print("relays run with worker_count {}, not the default of {}\n",
-               options.relay.worker_count, default_count);
-  }
   io::raise_descriptor_limit();  // Each participant of a distributed run has its own socket.
   std::signal(SIGPIPE, SIG_IGN);
   try {

@@ -106,7 +106,7 @@ ScenarioRun::ScenarioRun(const Scenario& scenario, const RunOptions& options, Ba
       backend_(backend),
       signals_(signals),
       layout_(create_cluster_layout(scenario, options.machines, backend.get_loopback_block(),
-                                    initial_count_, options.relay.worker_count)),
+                                    initial_count_)),
       cpu_plan_(backend.plan_cpus(
           layout_, population_.get_workload(),
           static_cast<double>(participant_capacity_) / std::max<size_t>(initial_count_, 1))),

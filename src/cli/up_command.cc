@@ -113,8 +113,9 @@ class UpCommand final : public Command {
         ->check(CLI::Range(1U, 32U));
     app.add_option("--replicas", spec_.directory.replica_count, "Number of directory replicas")
         ->check(CLI::IsMember({1, 3, 5}));
-    app.add_option("--workers", spec_.relay.worker_count, "Worker threads per relay")
-        ->check(CLI::Range(1U, cluster::kMaxWorkerCount));
+    app.add_option("--max-threads,--workers", spec_.relay.max_thread_count,
+                   "The most forwarding threads per relay")
+        ->check(CLI::Range(1U, cluster::kMaxThreadCount));
     app.add_option("--state-directory", state_directory_,
                    "Where to write the cluster file, keys, data and logs")
         ->type_name("DIRECTORY");

@@ -30,39 +30,32 @@ bool is_port_free(const SocketAddress& address, int socket_type) {
   return true;
 }
 
-// Returns the first of `port_count` consecutive ports in [begin, end) that are all available.
+// Returns the first available port in [begin, end).
 template <typename Predicate>
-std::optional<uint16_t> find_port_range(uint32_t begin, uint32_t end, uint32_t port_count,
-                                        const Predicate& is_available) {
-  uint32_t range_begin = begin;
+std::optional<uint16_t> find_port(uint32_t begin, uint32_t end, const Predicate& is_available) {
   for (uint32_t port = begin; port < end; ++port) {
-    if (!is_available(static_cast<uint16_t>(port))) range_begin = port + 1;
-    if (port + 1 - range_begin >= port_count) return static_cast<uint16_t>(range_begin);
+    if (is_available(static_cast<uint16_t>(port))) return static_cast<uint16_t>(port);
   }
   return std::nullopt;
 }
 
 [[noreturn]] void throw_no_free_port(const SocketAddress& host, const AddressRequest& request) {
-  throw ConfigError(fmt::format("{} has no {} consecutive free ports for {}", host.get_host(),
-                                request.port_count, request.node_name));
+  throw ConfigError(fmt::format("{} has no free port for {}", host.get_host(), request.node_name));
 }
 
 std::set<uint16_t> list_used_ports(const ClusterConfig& config, const SocketAddress& host) {
   std::set<uint16_t> ports;
-  const auto add_ports = [&](const NodeAddress& address, uint32_t port_count) {
-    if (address.advertised.ip != host.ip) return;
-    for (uint32_t index = 0; index < port_count; ++index) {
-      ports.insert(address.advertised.port + index);
-    }
+  const auto add_port = [&](const NodeAddress& address) {
+    if (address.advertised.ip == host.ip) ports.insert(address.advertised.port);
   };
-  const auto add_node = [&](const auto& node, uint32_t port_count) {
-    add_ports(node.client_address, port_count);
-    add_ports(node.peer_address, port_count);
-    add_ports(node.admin_address, 1);
+  const auto add_node = [&](const auto& node) {
+    add_port(node.client_address);
+    add_port(node.peer_address);
+    add_port(node.admin_address);
   };
-  for (const RelayNode& relay : config.relays) add_node(relay, config.relay.worker_count);
-  for (const DirectoryNode& node : config.directories) add_node(node, 1);
-  for (const MonitorNode& monitor : config.monitors) add_ports(monitor.admin_address, 1);
+  for (const RelayNode& relay : config.relays) add_node(relay);
+  for (const DirectoryNode& node : config.directories) add_node(node);
+  for (const MonitorNode& monitor : config.monitors) add_port(monitor.admin_address);
   return ports;
 }
 
@@ -85,9 +78,8 @@ AddressAllocator make_free_port_allocator(const SocketAddress& host) {
                           request.port_kind == PortKind::kAdmin ? SOCK_STREAM : SOCK_DGRAM);
     };
     for (const uint32_t begin : {*next_port, kFreePortsBegin}) {
-      if (const auto port =
-              find_port_range(begin, kFreePortsEnd, request.port_count, is_available)) {
-        *next_port = *port + request.port_count;
+      if (const auto port = find_port(begin, kFreePortsEnd, is_available)) {
+        *next_port = *port + 1;
         return NodeAddress{host.with_port(*port)};
       }
     }
@@ -99,11 +91,11 @@ AddressAllocator make_next_port_allocator(const ClusterConfig& config, const Soc
                                           const std::optional<SocketAddress>& listen_host,
                                           uint16_t first_port) {
   return [=, used_ports = list_used_ports(config, host)](const AddressRequest& request) mutable {
-    const auto port = find_port_range(
-        first_port + 1000 * to_integer(request.port_kind), UINT16_MAX + 1, request.port_count,
-        [&](uint16_t candidate) { return !used_ports.contains(candidate); });
+    const auto port =
+        find_port(first_port + 1000 * to_integer(request.port_kind), UINT16_MAX + 1,
+                  [&](uint16_t candidate) { return !used_ports.contains(candidate); });
     if (!port) throw_no_free_port(host, request);
-    for (uint32_t index = 0; index < request.port_count; ++index) used_ports.insert(*port + index);
+    used_ports.insert(*port);
     NodeAddress address{host.with_port(*port)};
     if (listen_host) address.listen = listen_host->with_port(*port);
     return address;

@@ -21,8 +21,6 @@ struct AddressRequest {
   // Counts the nodes of all kinds, from 0.
   size_t node_index = 0;
   PortKind port_kind{};
-  // The number of consecutive ports: the worker count for a relay's UDP addresses, otherwise 1.
-  uint32_t port_count = 1;
 };
 
 using AddressAllocator = std::function<NodeAddress(const AddressRequest&)>;

@@ -26,7 +26,6 @@ struct RelayNode {
   std::string site;
   // The relay's share of its site's calls, relative to the other relays of the site.
   uint32_t weight = 1;
-  // Worker w uses port + w of both UDP addresses.
   NodeAddress client_address;
   NodeAddress peer_address;
   NodeAddress admin_address;
@@ -51,14 +50,19 @@ struct Site {
   std::string region;
 };
 
+inline constexpr uint32_t kMaxThreadCount = 64;
+
 // Settings that all relays share.
 struct RelayConfig {
-  uint32_t worker_count = 4;
+  // A relay starts no more forwarding threads than this, nor than it has processors.
+  uint32_t max_thread_count = kMaxThreadCount;
   // The longest time that relays, all together, hold a packet in order to batch it.
   Duration max_hold_time = 7500us;
   // How long a draining relay waits for its clients to move.
   Duration drain_timeout = 10s;
   bool telemetry = true;
+  // Has no effect. Files of 0.2.0 state it, and keep it when they are rewritten. 0 if absent.
+  uint32_t worker_count = 0;
 };
 
 struct DirectoryConfig {

@@ -42,14 +42,14 @@ size_t count_nodes(const ClusterConfig& config) {
 }
 
 template <typename Node>
-void assign_addresses(Node& node, NodeKind kind, size_t node_index, uint32_t udp_port_count,
+void assign_addresses(Node& node, NodeKind kind, size_t node_index,
                       const AddressAllocator& allocate_address) {
-  const auto allocate_port = [&](PortKind port_kind, uint32_t port_count) {
-    return allocate_address({kind, node.name, node.site, node_index, port_kind, port_count});
+  const auto allocate_port = [&](PortKind port_kind) {
+    return allocate_address({kind, node.name, node.site, node_index, port_kind});
   };
-  node.client_address = allocate_port(PortKind::kClient, udp_port_count);
-  node.peer_address = allocate_port(PortKind::kPeer, udp_port_count);
-  node.admin_address = allocate_port(PortKind::kAdmin, 1);
+  node.client_address = allocate_port(PortKind::kClient);
+  node.peer_address = allocate_port(PortKind::kPeer);
+  node.admin_address = allocate_port(PortKind::kAdmin);
 }
 
 }  // namespace
@@ -58,8 +58,7 @@ RelayNode& add_relay(ClusterConfig& config, const std::string& site,
                      const AddressAllocator& allocate_address) {
   RelayNode relay{find_unused_name(config.relays, site + "-relay-"),
                   RelayId{find_unused_id(config.relays, kMaxRelayId)}, site};
-  assign_addresses(relay, NodeKind::kRelay, count_nodes(config), config.relay.worker_count,
-                   allocate_address);
+  assign_addresses(relay, NodeKind::kRelay, count_nodes(config), allocate_address);
   return config.relays.emplace_back(std::move(relay));
 }
 
@@ -67,19 +66,19 @@ DirectoryNode& add_directory(ClusterConfig& config, const std::string& site,
                              const AddressAllocator& allocate_address) {
   DirectoryNode node{find_unused_name(config.directories, site + "-directory-"),
                      find_unused_id(config.directories, UINT16_MAX), site};
-  assign_addresses(node, NodeKind::kDirectory, count_nodes(config), 1, allocate_address);
+  assign_addresses(node, NodeKind::kDirectory, count_nodes(config), allocate_address);
   return config.directories.emplace_back(std::move(node));
 }
 
 MonitorNode& add_monitor(ClusterConfig& config, const AddressAllocator& allocate_address) {
   MonitorNode monitor{find_unused_name(config.monitors, "monitor-")};
   monitor.admin_address = allocate_address(
-      {NodeKind::kMonitor, monitor.name, "", count_nodes(config), PortKind::kAdmin, 1});
+      {NodeKind::kMonitor, monitor.name, "", count_nodes(config), PortKind::kAdmin});
   return config.monitors.emplace_back(std::move(monitor));
 }
 
 void move_directory(DirectoryNode& node, const AddressAllocator& allocate_address) {
-  assign_addresses(node, NodeKind::kDirectory, 0, 1, allocate_address);
+  assign_addresses(node, NodeKind::kDirectory, 0, allocate_address);
 }
 
 void remove_relay(ClusterConfig& config, std::string_view name) {

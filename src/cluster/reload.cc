@@ -27,7 +27,6 @@ std::string hash_text(std::string_view text) {
 
 void check_reload(const ClusterConfig& previous, const ClusterConfig& next) {
   check_unchanged("name", previous.name, next.name);
-  check_unchanged("relay.worker_count", previous.relay.worker_count, next.relay.worker_count);
   check_unchanged("directory.shard_count", previous.directory.shard_count,
                   next.directory.shard_count);
   check_unchanged("directory.replica_count", previous.directory.replica_count,

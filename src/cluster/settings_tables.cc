@@ -13,7 +13,9 @@ Duration read_duration(const TableReader& table, std::string_view key, Duration 
 }
 
 void read_relay_settings(const TableReader& table, RelayConfig& relay) {
-  table.allow_keys({"worker_count", "max_hold_time_ms", "drain_timeout_s", "telemetry"});
+  table.allow_keys(
+      {"max_thread_count", "worker_count", "max_hold_time_ms", "drain_timeout_s", "telemetry"});
+  relay.max_thread_count = table.read_integer<uint32_t>("max_thread_count", relay.max_thread_count);
   relay.worker_count = table.read_integer<uint32_t>("worker_count", relay.worker_count);
   relay.max_hold_time = read_duration(table, "max_hold_time_ms", 1ms, relay.max_hold_time, 20ms);
   relay.drain_timeout = read_duration(table, "drain_timeout_s", 1s, relay.drain_timeout, 1h);
@@ -35,10 +37,18 @@ void read_settings(const TableReader& root, ClusterConfig& config) {
 }
 
 std::string format_settings(const ClusterConfig& config) {
+  std::string thread_settings;
+  if (config.relay.worker_count != 0) {
+    thread_settings += fmt::format("worker_count = {}\n", config.relay.worker_count);
+  }
+  if (config.relay.max_thread_count != kMaxThreadCount) {
+    thread_settings += fmt::format("max_thread_count = {}\n", config.relay.max_thread_count);
+  }
   return fmt::format(
-      "\n[relay]\nworker_count = {}\nmax_hold_time_ms = {}\ndrain_timeout_s = {}\ntelemetry = {}\n"
+      "\n[relay]\n{}max_hold_time_ms = {}\ndrain_timeout_s = {}\ntelemetry = "
+      "{}\n"
       "\n[directory]\nshard_count = {}\nreplica_count = {}\n",
-      config.relay.worker_count, to_milliseconds(config.relay.max_hold_time),
+      thread_settings, to_milliseconds(config.relay.max_hold_time),
       to_seconds(config.relay.drain_timeout), config.relay.telemetry, config.directory.shard_count,
       config.directory.replica_count);
 }

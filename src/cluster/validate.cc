@@ -35,14 +35,9 @@ class UniqueValues {
   std::map<std::string, std::string> key_paths_;
 };
 
-bool is_wildcard(const SocketAddress& address) {
-  return address.is_ipv4() ? address.get_ipv4() == 0 : address.ip == SocketAddress().ip;
-}
-
-void check_ports(const std::string& key_path, const SocketAddress& address, uint32_t port_count) {
-  const uint32_t last_first_port = UINT16_MAX + 1 - port_count;
-  if (address.port >= 1 && address.port <= last_first_port) return;
-  throw KeyError(key_path, fmt::format("expected a port from 1 to {}, found {}", last_first_port,
+void check_port(const std::string& key_path, const SocketAddress& address) {
+  if (address.port != 0) return;
+  throw KeyError(key_path, fmt::format("expected a port from 1 to {}, found {}", UINT16_MAX,
                                        address.to_string()));
 }
 
@@ -70,7 +65,7 @@ class Validator {
     for (size_t index = 0; index < config_.relays.size(); ++index) {
       const RelayNode& relay = config_.relays[index];
       const std::string path = fmt::format("relays[{}]", index);
-      check_node(path, relay, config_.relays.front(), config_.relay.worker_count);
+      check_node(path, relay, config_.relays.front());
       check_range(path + ".id", to_integer(relay.id), 1, kMaxRelayId);
       ids.add_value(path + ".id", std::to_string(to_integer(relay.id)));
       check_range(path + ".weight", relay.weight, 1, kMaxRelayWeight);
@@ -88,7 +83,7 @@ class Validator {
     for (size_t index = 0; index < config_.directories.size(); ++index) {
       const DirectoryNode& node = config_.directories[index];
       const std::string path = fmt::format("directories[{}]", index);
-      check_node(path, node, config_.directories.front(), 1);
+      check_node(path, node, config_.directories.front());
       check_range(path + ".id", node.id, 1, UINT16_MAX);
       ids.add_value(path + ".id", std::to_string(node.id));
     }
@@ -103,7 +98,7 @@ class Validator {
     for (size_t index = 0; index < config_.monitors.size(); ++index) {
       const std::string path = fmt::format("monitors[{}]", index);
       node_names_.add_name(path, config_.monitors[index].name);
-      check_address(path + ".admin", config_.monitors[index].admin_address, 1, tcp_addresses_);
+      check_address(path + ".admin", config_.monitors[index].admin_address, tcp_addresses_);
     }
   }
 
@@ -120,15 +115,14 @@ class Validator {
 
  private:
   template <typename Node>
-  void check_node(const std::string& path, const Node& node, const Node& first_node,
-                  uint32_t port_count) {
+  void check_node(const std::string& path, const Node& node, const Node& first_node) {
     node_names_.add_name(path, node.name);
     if (find_node(config_.sites, node.site) == nullptr) {
       throw KeyError(path + ".site", fmt::format("{:?} is not in [[sites]]", node.site));
     }
-    check_address(path + ".client", node.client_address, port_count, udp_addresses_);
-    check_address(path + ".peer", node.peer_address, port_count, udp_addresses_);
-    check_address(path + ".admin", node.admin_address, 1, tcp_addresses_);
+    check_address(path + ".client", node.client_address, udp_addresses_);
+    check_address(path + ".peer", node.peer_address, udp_addresses_);
+    check_address(path + ".admin", node.admin_address, tcp_addresses_);
     // A node sends to its peers from one socket.
     if (node.peer_address.advertised.is_ipv4() != first_node.peer_address.advertised.is_ipv4()) {
       throw KeyError(path + ".peer_address",
@@ -139,21 +133,17 @@ class Validator {
   }
 
   static void check_address(const std::string& prefix, const NodeAddress& address,
-                            uint32_t port_count, UniqueValues& used_addresses) {
+                            UniqueValues& used_addresses) {
     const std::string key_path = prefix + "_address";
     const SocketAddress& advertised = address.advertised;
-    if (is_wildcard(advertised)) {
+    if (advertised.is_wildcard()) {
       throw KeyError(key_path,
                      fmt::format("others cannot reach {}; a wildcard belongs in {}_listen",
                                  advertised.to_string(), prefix));
     }
-    check_ports(key_path, advertised, port_count);
-    if (address.listen) check_ports(prefix + "_listen", *address.listen, port_count);
+    check_port(key_path, advertised);
+    if (address.listen) check_port(prefix + "_listen", *address.listen);
     used_addresses.add_value(key_path, advertised.to_string());
-    for (uint32_t worker = 1; worker < port_count; ++worker) {
-      used_addresses.add_value(key_path,
-                               advertised.with_port(advertised.port + worker).to_string());
-    }
   }
 
   const ClusterConfig& config_;
@@ -185,7 +175,7 @@ SocketAddress parse_host(const std::string& key_path, const std::string& text) {
 
 void validate_settings(const ClusterConfig& config) {
   validate_name("name", config.name);
-  check_range("relay.worker_count", config.relay.worker_count, 1, kMaxWorkerCount);
+  check_range("relay.max_thread_count", config.relay.max_thread_count, 1, kMaxThreadCount);
   check_range("directory.shard_count", config.directory.shard_count, 1, kMaxShardCount);
   const uint32_t replica_count = config.directory.replica_count;
   if (replica_count != 1 && replica_count != 3 && replica_count != 5) {

@@ -10,7 +10,6 @@ namespace listcast::cluster {
 
 inline constexpr size_t kMaxNameSize = 63;
 inline constexpr size_t kMaxSiteCount = 255;
-inline constexpr uint32_t kMaxWorkerCount = 64;
 inline constexpr uint32_t kMaxRelayWeight = 1000;
 inline constexpr uint32_t kMaxShardCount = 1024;
 

@@ -18,7 +18,7 @@ uint64_t compute_weight(uint64_t key, std::string_view name) {
 }  // namespace
 
 uint32_t get_shard_index(const cluster::ClusterConfig& cluster, std::string_view call_name) {
-  // Mixed again so that the shard is independent of the call's relay and worker.
+  // Mixed again so that the shard is independent of the call's relay.
   return compute_weight(1, call_name) % cluster.directory.shard_count;
 }
 

@@ -17,7 +17,7 @@ namespace {
 using admin::HttpRequest;
 using nlohmann::json;
 
-// A trace scans a worker's stream paths on the forwarding thread.
+// A trace scans a thread's stream paths on the forwarding thread.
 constexpr double kTracesPerSecond = 10;
 constexpr double kTraceBurstCount = 20;
 constexpr uint64_t kMaxEpisodeCount = 10'000;
@@ -43,16 +43,19 @@ class RelayApi {
         {"neighbor_count", state.snapshot.links.size()},
         {"live_neighbor_count",
          std::ranges::count_if(state.snapshot.links, &telemetry::LinkSnapshot::is_responsive)},
-        {"attachment_count", state.workers.attachment_count},
+        {"attachment_count", state.threads.attachment_count},
+        {"thread_count", state.host.active_thread_count},
+        {"utilization", state.host.utilization},
+        {"receive_buffer_bytes", state.host.receive_buffer_size},
         {"counters",
          {{"received_record_count", counters.received_record_count},
           {"delivered_record_count", counters.delivered_record_count},
           {"forwarded_record_count", counters.forwarded_record_count},
           {"failover_record_count", counters.failover_record_count},
           {"probe_count", counters.probe_count},
-          {"received_datagram_count", state.workers.received_datagram_count},
-          {"sent_datagram_count", state.workers.sent_datagram_count},
-          {"send_call_count", state.workers.send_call_count}}}};
+          {"received_datagram_count", state.threads.received_datagram_count},
+          {"sent_datagram_count", state.threads.sent_datagram_count},
+          {"send_call_count", state.threads.send_call_count}}}};
     for (size_t index = 0; index < telemetry::kDropReasonCount; ++index) {
       status["drops"][std::string(telemetry::kDropReasonNames[index])] =
           counters.drop_counts[index];
@@ -69,11 +72,11 @@ class RelayApi {
     std::vector<telemetry::Snapshot> snapshots;
     const bool lists_calls = request.get_integer_parameter("calls", 1, 0) == 1;
     telemetry::CallSet calls;
-    access_.visit_workers([&](const telemetry::RelayTelemetry& worker, const RelayWorkerStatus&) {
-      snapshots.push_back({.verdicts = worker.list_verdicts(io::read_clock())});
-      if (lists_calls) worker.copy_calls(calls);
+    access_.visit_threads([&](const telemetry::RelayTelemetry& thread, const RelayThreadStatus&) {
+      snapshots.push_back({.verdicts = thread.list_verdicts(io::read_clock())});
+      if (lists_calls) thread.copy_calls(calls);
     });
-    for (const auto& worker : snapshots) telemetry::merge_snapshot(worker, snapshot);
+    for (const auto& thread : snapshots) telemetry::merge_snapshot(thread, snapshot);
     const size_t omitted_count = telemetry::limit_episodes(get_limit(request), snapshot);
     json response = format_events("verdicts", snapshot.verdicts);
     response["total_count"] = snapshot.verdicts.size() + omitted_count;
@@ -105,8 +108,8 @@ class RelayApi {
       throw admin::HttpError(429, "the relay answers at most 10 trace requests per second");
     }
     std::vector<telemetry::Trace> traces;
-    access_.visit_workers([&](const telemetry::RelayTelemetry& worker, const RelayWorkerStatus&) {
-      std::ranges::move(worker.list_traces(io::read_clock(), call), std::back_inserter(traces));
+    access_.visit_threads([&](const telemetry::RelayTelemetry& thread, const RelayThreadStatus&) {
+      std::ranges::move(thread.list_traces(io::read_clock(), call), std::back_inserter(traces));
     });
     const auto topology = access_.get_topology();
     const telemetry::ApiFormat format = make_format(*topology);
@@ -122,8 +125,8 @@ class RelayApi {
 
   std::optional<std::string> check_readiness() {
     if (access_.is_draining()) return "the relay is draining";
-    // A stalled worker makes the check time out.
-    access_.visit_workers([](const auto&, const auto&) {});
+    // A stalled thread makes the check time out.
+    access_.visit_threads([](const auto&, const auto&) {});
     return std::nullopt;
   }
 
@@ -161,18 +164,18 @@ class RelayApi {
     return {{"time", telemetry::to_unix_seconds(io::read_wall_clock())}, {key, std::move(events)}};
   }
 
-  // Workers only copy; merging and formatting stay on the HTTP thread.
+  // Threads only copy; merging and formatting stay on the HTTP thread.
   RelayState collect_state(TimePoint since = kNever) {
-    RelayState state{.is_draining = access_.is_draining()};
+    RelayState state{.host = access_.get_host_status(), .is_draining = access_.is_draining()};
     std::vector<telemetry::Snapshot> snapshots;
-    access_.visit_workers(
-        [&](const telemetry::RelayTelemetry& worker, const RelayWorkerStatus& status) {
-          snapshots.push_back(worker.take_snapshot(io::read_clock(), since));
-          state.workers.attachment_count += status.attachment_count;
-          state.workers.received_datagram_count += status.received_datagram_count;
-          state.workers.sent_datagram_count += status.sent_datagram_count;
-          state.workers.send_call_count += status.send_call_count;
-          state.workers.segmentation_fallback_count += status.segmentation_fallback_count;
+    access_.visit_threads(
+        [&](const telemetry::RelayTelemetry& thread, const RelayThreadStatus& status) {
+          snapshots.push_back(thread.take_snapshot(io::read_clock(), since));
+          state.threads.attachment_count += status.attachment_count;
+          state.threads.received_datagram_count += status.received_datagram_count;
+          state.threads.sent_datagram_count += status.sent_datagram_count;
+          state.threads.send_call_count += status.send_call_count;
+          state.threads.segmentation_fallback_count += status.segmentation_fallback_count;
         });
     for (const auto& snapshot : snapshots) telemetry::merge_snapshot(snapshot, state.snapshot);
     return state;

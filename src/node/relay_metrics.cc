@@ -29,13 +29,22 @@ void write_totals(const RelayState& state, const Labels& labels, MetricsWriter& 
               counters.failover_record_count);
   add_counter("probes", "Telemetry probes received.", counters.probe_count);
   add_counter("received_datagrams", "UDP datagrams received.",
-              state.workers.received_datagram_count);
-  add_counter("sent_datagrams", "UDP datagrams sent.", state.workers.sent_datagram_count);
-  add_counter("send_calls", "Send system calls.", state.workers.send_call_count);
+              state.threads.received_datagram_count);
+  add_counter("sent_datagrams", "UDP datagrams sent.", state.threads.sent_datagram_count);
+  add_counter("send_calls", "Send system calls.", state.threads.send_call_count);
   add_counter("segmentation_fallbacks", "Batches resent one by one because UDP GSO failed.",
-              state.workers.segmentation_fallback_count);
+              state.threads.segmentation_fallback_count);
+  add_counter("slot_moves", "Moves of slots between threads.", state.host.slot_move_count);
+  writer.add_gauge("listcast_relay_threads", "Forwarding threads in use.",
+                   state.host.active_thread_count, labels);
+  writer.add_gauge("listcast_relay_utilization_ratio",
+                   "Use of the processors or of the interface, whichever is higher.",
+                   state.host.utilization, labels);
+  writer.add_gauge("listcast_relay_receive_buffer_bytes",
+                   "Receive buffer per socket, which net.core.rmem_max limits.",
+                   state.host.receive_buffer_size, labels);
   writer.add_gauge("listcast_relay_attachments", "Client attachments, standby ones included.",
-                   state.workers.attachment_count, labels);
+                   state.threads.attachment_count, labels);
   writer.add_gauge("listcast_relay_draining", "1 while the relay drains.", state.is_draining,
                    labels);
 

@@ -6,10 +6,11 @@
 
 namespace listcast::node {
 
-// The sum over a relay's workers.
+// The sum over a relay's threads.
 struct RelayState {
   telemetry::Snapshot snapshot;
-  RelayWorkerStatus workers;
+  RelayThreadStatus threads;
+  RelayHostStatus host;
   bool is_draining = false;
 };
 

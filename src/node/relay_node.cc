@@ -9,12 +9,15 @@
 #include "cluster/key_roles.h"
 #include "cluster/keys_file.h"
 #include "cluster/reload.h"
+#include "io/clock.h"
 #include "io/event_loop.h"
 #include "io/signal_reader.h"
-#include "node/worker_pool.h"
+#include "node/relay_thread_pool.h"
 
 namespace listcast::node {
 namespace {
+
+constexpr Duration kDrainPollInterval = 50ms;
 
 const cluster::RelayNode& get_own_node(const NodeOptions& options,
                                        const relay::RelayConfig& config) {
@@ -34,42 +37,40 @@ relay::RelayConfig load_config(const NodeOptions& options) {
   return config;
 }
 
-// The workers, the HTTP API and the signals of one relay process.
+// The forwarding threads, the HTTP API and the signals of one relay process.
 class RelayNode {
  public:
   explicit RelayNode(const NodeOptions& options)
       : options_(options), config_(load_config(options)) {
     const cluster::RelayNode& node = get_own_node(options_, config_);
-    const uint32_t worker_count = config_.topology->get_config().relay.worker_count;
-    for (uint32_t index = 0; index < worker_count; ++index) {
-      workers_.push_back(std::make_unique<RelayWorker>(node, index, config_, ledger_, [this] {
-        loop_.post([this] { is_running_ = is_running_ && ++drained_count_ < workers_.size(); });
-      }));
-    }
-    pool_.emplace(workers_);
+    pool_.emplace(node, config_, [this] { loop_.post([this] { pool_->sample_interfaces(); }); });
     api_ = start_relay_api(node.admin_address.get_listen_address(), config_.keys.admin,
                            {node.id,
                             [this] {
                               const std::lock_guard lock(config_mutex_);
                               return config_.topology;
                             },
-                            [this](const RelayWorkerVisitor& visitor) {
-                              for (const auto& worker : workers_) worker->visit_core(visitor);
+                            [this](const RelayThreadVisitor& visitor) {
+                              pool_->visit_threads([&](RelayThread& thread) {
+                                visitor(thread.get_core().get_telemetry(), thread.get_status());
+                              });
                             },
                             [this] { return is_draining_.load(); }, [this] { start_drain(); },
                             [this] {
                               const std::lock_guard lock(config_mutex_);
                               return cluster::compute_fingerprint(config_.keys,
                                                                   cluster::KeyRole::kRelay);
-                            }});
+                            },
+                            [this] { return pool_->get_host_status(); }});
     loop_.add_reader(signals_.get_descriptor(), [this] { handle_signal(); });
-    spdlog::info("relay {} (id {}) serves clients on {} with {} worker(s)", node.name,
-                 to_integer(node.id), node.client_address.get_listen_address().to_string(),
-                 worker_count);
+    spdlog::info("relay {} (id {}) serves clients on {}", node.name, to_integer(node.id),
+                 node.client_address.get_listen_address().to_string());
   }
 
   void run() {
-    while (is_running_) loop_.run_once(kNever);
+    while (is_running_ && !(is_draining_ && pool_->is_drained())) {
+      loop_.run_once(is_draining_ ? io::read_clock() + kDrainPollInterval : kNever);
+    }
     spdlog::info("relay {} stops", options_.name);
   }
 
@@ -88,16 +89,15 @@ class RelayNode {
   void start_drain() {
     if (is_draining_.exchange(true)) return;
     spdlog::info("relay {} drains", options_.name);
-    for (const auto& worker : workers_) worker->start_drain();
-    pool_->wake_threads();
+    pool_->start_drain();
+    loop_.post([] {});
   }
 
   void reload_config() {
     try {
       relay::RelayConfig config = load_config(options_);
       check_reloadable(config);
-      for (const auto& worker : workers_) worker->apply_config(config);
-      pool_->wake_threads();
+      pool_->apply_config(config);
       api_->set_tokens(config.keys.admin);
       const std::lock_guard lock(config_mutex_);
       config_ = std::move(config);
@@ -112,13 +112,14 @@ class RelayNode {
     const auto get_fixed_settings = [this](const relay::RelayConfig& source) {
       const cluster::RelayNode& node = get_own_node(options_, source);
       const cluster::RelayConfig& settings = source.topology->get_config().relay;
-      return std::tuple(node.id, node.client_address.get_listen_address(),
-                        node.peer_address.get_listen_address(),
-                        node.admin_address.get_listen_address(), settings.telemetry);
+      return std::tuple(
+          node.id, node.client_address.get_listen_address(), node.peer_address.get_listen_address(),
+          node.admin_address.get_listen_address(), settings.telemetry, settings.max_thread_count);
     };
     if (get_fixed_settings(config) != get_fixed_settings(config_)) {
       throw cluster::ConfigError(
-          "a change of this relay's id or listen addresses, or of telemetry, needs a restart");
+          "a change of this relay's id or listen addresses, of telemetry or of max_thread_count, "
+          "needs a restart");
     }
   }
 
@@ -129,12 +130,8 @@ class RelayNode {
   std::mutex config_mutex_;
   relay::RelayConfig config_;
   std::atomic<bool> is_draining_ = false;
-  // The only value that the workers share.
-  std::shared_ptr<relay::LoadLedger> ledger_ = std::make_shared<relay::LoadLedger>();
   bool is_running_ = true;
-  size_t drained_count_ = 0;
-  std::vector<std::unique_ptr<RelayWorker>> workers_;
-  std::optional<WorkerPool> pool_;
+  std::optional<RelayThreadPool> pool_;
   std::unique_ptr<admin::AdminServer> api_;
 };
 

@@ -80,7 +80,7 @@ bool RelaySocket::try_send(const SocketAddress& destination, ByteView batch, siz
 
 // A stranger can make a reset or a handshake response fail, by forging an unroutable source.
 void RelaySocket::count_send_failure(ByteView batch, size_t datagram_size) {
-  if (link::get_datagram_type(batch[0]) != link::DatagramType::kData) return;
+  if (!link::is_session_datagram(batch)) return;
   drop_counts_.send_failure_count += count_datagrams(batch, datagram_size);
 }
 
@@ -101,12 +101,12 @@ std::span<const ReceivedBatch> RelaySocket::receive_batch() {
 
 // The kernel has one counter for overflows and wrong checksums. Only reading empties the buffer, so
 // after an overflow either it is still full or a read has found it so.
-const SocketDropCounts& RelaySocket::read_drop_counts() {
+SocketDropCounts RelaySocket::take_drop_counts() {
   const io::ReceiveBufferState state = socket_.read_receive_buffer();
   const bool is_overflow = std::exchange(may_have_overflowed_, false) || state.fill > kOverflowFill;
   (is_overflow ? drop_counts_.overflow_count : drop_counts_.corrupt_count) +=
       state.overflow_count - std::exchange(kernel_drop_count_, state.overflow_count);
-  return drop_counts_;
+  return std::exchange(drop_counts_, {});
 }
 
 }  // namespace listcast::node

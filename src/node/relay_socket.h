@@ -8,7 +8,7 @@
 
 namespace listcast::node {
 
-// Drops at one socket, cumulative.
+// Drops at one socket.
 struct SocketDropCounts {
   // Batches that the kernel dropped while the receive buffer was filling up.
   uint64_t overflow_count = 0;
@@ -24,7 +24,7 @@ class RelaySocket final : public DatagramSink {
  public:
   // Holds simultaneous keyframes of every sender, or 100 ms of a saturated thread's input.
   static constexpr int kReceiveBufferSize = 16 * 1024 * 1024;
-  // Datagram counts, indexed by slot.
+  // Work in units of one datagram, indexed by slot.
   using SlotCounts = std::array<uint32_t, 256>;
 
   // Throws std::system_error.
@@ -47,7 +47,8 @@ class RelaySocket final : public DatagramSink {
   // What the kernel granted of kReceiveBufferSize.
   int get_receive_buffer_size() const { return receive_buffer_size_; }
 
-  const SocketDropCounts& read_drop_counts();
+  // Returns the drops since the previous call.
+  SocketDropCounts take_drop_counts();
   // The caller may reset these.
   SlotCounts& get_sent_counts() { return sent_counts_; }
   SlotCounts& get_received_counts() { return received_counts_; }
@@ -71,7 +72,7 @@ class RelaySocket final : public DatagramSink {
   std::deque<WaitingBatch> send_queue_;
   size_t send_queue_size_ = 0;
   double buffer_fill_ = 0;
-  // Since the last read_drop_counts.
+  // Since the last take_drop_counts.
   bool may_have_overflowed_ = false;
   uint32_t kernel_drop_count_ = 0;
   SocketDropCounts drop_counts_;

@@ -37,7 +37,8 @@ std::optional<Key> Attachments::find_handshake_key(TimePoint /*now*/, ByteView c
 
 void Attachments::handle_established(TimePoint now, link::Session& session) {
   const auto ticket = auth::open_ticket(ticket_keys_, session.get_credential());
-  if (!ticket) {  // A reload removed the key during the handshake.
+  // A reload may remove the key during the handshake. In a wrong slot, no packet would find it.
+  if (!ticket || session.get_slot() != topology::get_call_slot(ticket->claims.call)) {
     endpoint_.close(now, session);
     return;
   }
@@ -79,7 +80,7 @@ bool Attachments::handle_uplink_media(TimePoint now, Attachment& attachment, Byt
       return true;
     }
   }
-  media_handler_.handle_media(now, attachment.hop, *media);
+  media_handler_.handle_media(now, endpoint_.get_arrival_time(), attachment.hop, *media);
   return true;
 }
 
@@ -166,6 +167,19 @@ void Attachments::remove_attachment(const link::Session& session) {
 void Attachments::close_attachment(TimePoint now, link::Session& session) {
   remove_attachment(session);
   endpoint_.close(now, session);
+}
+
+void Attachments::transfer_slots(TimePoint now, const std::bitset<256>& slots,
+                                 Attachments& target) {
+  endpoint_.transfer_sessions(now, slots, target.endpoint_);
+  for (const Attachment& attachment : std::exchange(attachments_, {})) {
+    Attachments& owner = slots[attachment.session->get_slot()] ? target : *this;
+    attachment.session->set_tag(owner.attachments_.size());
+    owner.attachments_.push_back(attachment);
+    if (&owner == this) continue;
+    target.downlinks_.insert(downlinks_.extract({attachment.hop.call, attachment.hop.member}));
+  }
+  target.latest_ticket_expiry_ = std::max(target.latest_ticket_expiry_, latest_ticket_expiry_);
 }
 
 void Attachments::close_all(TimePoint now) {

@@ -53,6 +53,7 @@ class Attachments final : private link::EndpointHandler {
   void move_calls(TimePoint now, const absl::flat_hash_map<CallId, RelayId>& moves);
   // Returns the calls that have media here.
   std::vector<LoadLedger::CallWork> list_calls(TimePoint now) const;
+  void transfer_slots(TimePoint now, const std::bitset<256>& slots, Attachments& target);
   void close_all(TimePoint now);
 
   void handle_timeout(TimePoint now) { endpoint_.handle_timeout(now); }

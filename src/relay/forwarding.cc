@@ -61,18 +61,19 @@ struct RelayCore::Network {
 };
 
 void RelayCore::handle_client_batches(TimePoint now, std::span<const ReceivedBatch> batches) {
-  attachments_.get_endpoint().handle_batches(now, batches);
+  dispatch_batches(now, batches, attachments_.get_endpoint());
   forward_runs(now);
 }
 
 void RelayCore::handle_peer_batches(TimePoint now, std::span<const ReceivedBatch> batches) {
-  neighbors_.get_endpoint().handle_batches(now, batches);
+  dispatch_batches(now, batches, neighbors_.get_endpoint());
   forward_runs(now);
 }
 
 // Forwarding has three stages, each of which prefetches for the next: this one for the hash tables,
 // and forward_runs for the receivers' sessions.
-void RelayCore::handle_media(TimePoint now, const Hop& from, const wire::MediaRecord& record) {
+void RelayCore::handle_media(TimePoint now, TimePoint arrival_time, const Hop& from,
+                             const wire::MediaRecord& record) {
   if (!runs_.empty() && runs_.back().try_append(from, record)) return;
   if (runs_.size() == kMaxRunCount) forward_runs(now);
   last_media_time_ = now;
@@ -81,7 +82,7 @@ void RelayCore::handle_media(TimePoint now, const Hop& from, const wire::MediaRe
   for (const wire::Receiver& receiver : header.receivers) {
     if (receiver.primary == self_) attachments_.prefetch_downlink(header.call, receiver.member);
   }
-  runs_.emplace_back(now - input_delay_, from, record);
+  runs_.emplace_back(arrival_time, from, record);
 }
 
 void RelayCore::forward_runs(TimePoint now) {

@@ -14,10 +14,15 @@ struct [[gnu::packed]] LinkCredential {
   RelayId responder;
 };
 
-inline Key derive_link_key(const cluster::SecretKey& key, ByteView credential,
-                           uint16_t worker_index) {
-  return crypto::derive_key(crypto::derive_key(key.secret, "listcast relay link 1", credential),
-                            "worker", link::as_frame_bytes(worker_index));
+inline Key derive_link_key(const cluster::SecretKey& key, ByteView credential) {
+  return crypto::derive_key(key.secret, "listcast relay link 1", credential);
+}
+
+inline std::pair<LinkCredential, Key> issue_link_credential(const cluster::ClusterKeys& keys,
+                                                            RelayId initiator, RelayId responder) {
+  const cluster::SecretKey& key = keys.relay_link.front();
+  const LinkCredential credential{key.id, initiator, responder};
+  return {credential, derive_link_key(key, link::as_frame_bytes(credential))};
 }
 
 }  // namespace listcast::relay

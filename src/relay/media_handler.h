@@ -12,7 +12,7 @@ class MediaHandler {
   virtual ~MediaHandler() = default;
 
   // In `record`, call, sender and weight are set and trustworthy.
-  virtual void handle_media(TimePoint now, const telemetry::Hop& from,
+  virtual void handle_media(TimePoint now, TimePoint arrival_time, const telemetry::Hop& from,
                             const wire::MediaRecord& record) = 0;
 
   // The hop `to` was responsive, and is now suspect or down. It may not have forwarded `records`.

@@ -1,4 +1,4 @@
-// The sessions to a worker's neighbors, and their timers.
+// The control sessions to a relay's neighbors, and their timers.
 #include "relay/neighbors.h"
 
 #include <algorithm>
@@ -8,7 +8,7 @@
 namespace listcast::relay {
 namespace {
 
-// A worker's keepalives have a fixed rate, so their interval grows with its link count.
+// A relay's keepalives have a fixed rate, so their interval grows with its link count.
 constexpr int kKeepalivesPerSecond = 16;
 constexpr Duration kMaxIdleInterval = 10s;
 // So do its probes, whatever fails. One that is answered late costs about twelve datagrams.
@@ -46,11 +46,13 @@ double get_probe_burst_size(const RouteTable& routes) {
 
 }  // namespace
 
-Neighbors::Neighbors(TimePoint now, RelayId self, uint16_t worker_index, const RelayConfig& config,
-                     MediaHandler& media_handler, telemetry::RelayTelemetry& telemetry,
-                     DatagramSink& sink, Random& random)
+Neighbors::Neighbors(TimePoint now, RelayId self, CoreGroup& group, size_t core_index,
+                     const RelayConfig& config, MediaHandler& media_handler,
+                     telemetry::RelayTelemetry& telemetry, DatagramSink& sink, Random& random)
     : self_(self),
-      worker_index_(worker_index),
+      group_(group),
+      core_index_(core_index),
+      random_(random),
       config_(config),
       media_handler_(media_handler),
       telemetry_(telemetry),
@@ -59,11 +61,16 @@ Neighbors::Neighbors(TimePoint now, RelayId self, uint16_t worker_index, const R
       probe_budget_(kProbesPerSecond, get_probe_burst_size(routes_)) {
   apply_config(now, config);
   for (const LinkState& link : routes_.get_links()) {
-    if (link.neighbor < self_) endpoint_.announce_start(get_peer_address(link.neighbor));
+    if (has_control_sessions() && link.neighbor < self_)
+      endpoint_.announce_start(get_peer_address(link.neighbor));
   }
 }
 
 void Neighbors::apply_config(TimePoint now, const RelayConfig& config) {
+  if (!has_control_sessions()) {
+    config_ = config;
+    return add_peers();
+  }
   RouteTable routes(config.topology, self_);
   for (const LinkState& link : routes_.get_links()) {
     const RelayId neighbor = link.neighbor;
@@ -83,12 +90,19 @@ void Neighbors::apply_config(TimePoint now, const RelayConfig& config) {
   }
   config_ = config;
   routes_ = std::move(routes);
+  published_version_ = {};
+  add_peers();
   for (const LinkState& link : routes_.get_links()) {
-    peers_.resize(std::max<size_t>(peers_.size(), to_integer(link.neighbor) + 1));
     if (self_ < link.neighbor) open_link(now, link.neighbor);
   }
   probe_budget_.set_rate(now, kProbesPerSecond, get_probe_burst_size(routes_));
   handle_link_change(now);
+}
+
+void Neighbors::add_peers() {
+  if (routes_.get_links().empty()) return;
+  peers_.resize(
+      std::max<size_t>(peers_.size(), to_integer(routes_.get_links().back().neighbor) + 1));
 }
 
 bool Neighbors::has_recent_media(TimePoint now, RelayId neighbor) const {
@@ -113,26 +127,32 @@ void Neighbors::remove_obsolete_links(TimePoint now) {
 
 // Opens the link, or gives an open one the current key for its next handshake.
 void Neighbors::open_link(TimePoint now, RelayId neighbor) {
-  const cluster::SecretKey& key = config_.keys.relay_link.front();
-  const LinkCredential credential{key.id, self_, neighbor};
-  const ByteView bytes = link::as_frame_bytes(credential);
   link::Session*& session = peers_[to_integer(neighbor)].session;
-  const Key link_key = derive_link_key(key, bytes, worker_index_);
   if (session != nullptr) {
-    session->set_credential(bytes, link_key);
-    return;
+    const auto [credential, key] = issue_link_credential(config_.keys, self_, neighbor);
+    return session->set_credential(link::as_frame_bytes(credential), key);
   }
-  session = &endpoint_.connect(now, get_peer_address(neighbor), bytes, link_key);
-  session->set_tag(to_integer(neighbor));
+  session = &connect_session(now, neighbor, kControlSlot);
   session->set_idle_interval(now, get_idle_interval(routes_));
+}
+
+link::Session& Neighbors::connect_session(TimePoint now, RelayId neighbor, uint8_t slot) {
+  const auto [credential, key] = issue_link_credential(config_.keys, self_, neighbor);
+  link::Session& session = endpoint_.connect(now, get_peer_address(neighbor),
+                                             link::as_frame_bytes(credential), key, slot);
+  session.set_tag(to_integer(neighbor));
+  return session;
 }
 
 void Neighbors::close_link(TimePoint now, RelayId neighbor) {
   link::Session*& session = peers_[to_integer(neighbor)].session;
   if (session != nullptr) endpoint_.close(now, *std::exchange(session, nullptr));
+  reset_data_sessions(neighbor);
 }
 
 void Neighbors::close_all(TimePoint now) {
+  close_data_sessions(now, [](const DataSession&) { return true; });
+  if (!has_control_sessions()) return;
   for (const LinkState& link : routes_.get_links()) {
     close_link(now, link.neighbor);
     routes_.modify_link(link.neighbor).is_responsive = false;
@@ -140,29 +160,33 @@ void Neighbors::close_all(TimePoint now) {
 }
 
 SocketAddress Neighbors::get_peer_address(RelayId neighbor) const {
-  const SocketAddress& address = config_.topology->find_relay(neighbor)->peer_address.advertised;
-  return address.with_port(address.port + worker_index_);
+  return config_.topology->find_relay(neighbor)->peer_address.advertised;
 }
 
 std::optional<Key> Neighbors::find_handshake_key(TimePoint /*now*/, ByteView credential) {
   if (credential.size() != sizeof(LinkCredential)) return std::nullopt;
   const auto fields = ByteReader(credential).read<LinkCredential>();
   const cluster::SecretKey* key = cluster::find_key(config_.keys.relay_link, fields.key_id);
-  if (key == nullptr || fields.responder != self_ || fields.initiator >= self_ ||
+  if (key == nullptr || fields.responder != self_ ||
       routes_.find_link(fields.initiator) == nullptr) {
     return std::nullopt;
   }
-  return derive_link_key(*key, credential, worker_index_);
+  return derive_link_key(*key, credential);
 }
 
 void Neighbors::handle_established(TimePoint now, link::Session& session) {
   const auto credential = ByteReader(session.get_credential()).read<LinkCredential>();
   const RelayId neighbor =
       credential.initiator == self_ ? credential.responder : credential.initiator;
-  if (routes_.find_link(neighbor) == nullptr) {  // A reload overtook the handshake.
-    endpoint_.close(now, session);
-    return;
+  const bool is_control_session = session.get_slot() == kControlSlot;
+  // A reload may overtake the handshake.
+  if (routes_.find_link(neighbor) == nullptr ||
+      (is_control_session && credential.initiator > credential.responder)) {
+    remove_data_session(now, session);
+    return endpoint_.close(now, session);
   }
+  if (!is_control_session) return establish_data_session(now, neighbor, session);
+  reset_data_sessions(neighbor);
   Peer& peer = peers_[to_integer(neighbor)];
   if (peer.session != &session) close_link(now, neighbor);
   peer = {.session = &session, .idle_interval = get_idle_interval(routes_)};
@@ -173,18 +197,17 @@ void Neighbors::handle_established(TimePoint now, link::Session& session) {
   link.is_suspect = link.is_slow = false;
   link.rtt = session.get_statistics().smoothed_rtt;
   set_responsive(now, neighbor, true);
+  update_link_health(now, neighbor);
 }
 
 void Neighbors::handle_record(TimePoint now, link::Session& session, uint8_t type,
                               ByteView record) {
   if (type == wire::kTransitMediaRecord) {
-    if (const auto media = wire::parse_media_record(type, record)) {
-      if (media->header.media_class != wire::MediaClass::kControl) {
-        peers_[session.get_tag()].media_receive_time = now;
-      }
-      return media_handler_.handle_media(now, telemetry::Hop::for_relay(get_neighbor(session)),
-                                         *media);
+    if (record.empty()) {  // The neighbor sends media on a data session.
+      peers_[session.get_tag()].media_receive_time = now;
+      return;
     }
+    if (dispatch_media(now, endpoint_.get_arrival_time(), get_neighbor(session), record)) return;
   } else if (type == wire::kRouteAdvertisementRecord) {
     if (auto advertisement = wire::parse_route_advertisement(record)) {
       return handle_advertisement(now, get_neighbor(session), std::move(*advertisement));
@@ -196,8 +219,12 @@ void Neighbors::handle_record(TimePoint now, link::Session& session, uint8_t typ
 }
 
 void Neighbors::handle_closed(TimePoint now, link::Session& session) {
-  peers_[to_integer(get_neighbor(session))].session = nullptr;
-  set_responsive(now, get_neighbor(session), false);
+  if (session.get_slot() != kControlSlot) return remove_data_session(now, session);
+  const RelayId neighbor = get_neighbor(session);
+  peers_[to_integer(neighbor)].session = nullptr;
+  set_responsive(now, neighbor, false);
+  update_link_health(now, neighbor);
+  reset_data_sessions(neighbor);
 }
 
 // Keepalives alone are too few to show whether an avoided link still loses datagrams. These probes
@@ -213,24 +240,26 @@ void Neighbors::send_loss_probe(TimePoint now) {
 }
 
 void Neighbors::handle_timeout(TimePoint now) {
-  if (now >= loss_probe_time_) send_loss_probe(now);
+  if (!data_sessions_.empty() && now >= data_report_time_) maintain_data_sessions(now);
+  if (has_control_sessions() && now >= loss_probe_time_) send_loss_probe(now);
   endpoint_.handle_timeout(now);
   last_timeout_time_ = now;
 }
 
 TimePoint Neighbors::get_next_deadline() const {
-  return std::min(endpoint_.get_next_deadline(),
-                  isolation_time_ > last_timeout_time_ ? isolation_time_ : kNever);
+  return std::min({endpoint_.get_next_deadline(),
+                   data_sessions_.empty() ? kNever : data_report_time_,
+                   isolation_time_ > last_timeout_time_ ? isolation_time_ : kNever});
 }
 
 void Neighbors::sample_links(TimePoint now) {
+  if (!has_control_sessions()) return;
   remove_obsolete_links(now);
   // By then every neighbor of a dead relay has noticed, even over an idle link, and said so.
   const Duration settle_time = 2 * get_idle_interval(routes_) + 2s;
   for (const LinkState& link : routes_.get_links()) {
     const Peer& peer = peers_[to_integer(link.neighbor)];
-    const link::SessionStatistics statistics =
-        peer.session != nullptr ? peer.session->get_statistics() : link::SessionStatistics{};
+    const link::SessionStatistics statistics = sum_link_statistics(peer);
     telemetry_.sample_link(now, telemetry::Hop::for_relay(link.neighbor), statistics,
                            link.is_responsive, get_peer_address(link.neighbor));
     if (link.is_held_down && now >= peer.failure_time + kHoldDownDuration) {

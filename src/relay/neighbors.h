@@ -2,6 +2,7 @@
 
 #include "link/endpoint.h"
 #include "relay/advertisement_schedule.h"
+#include "relay/core_group.h"
 #include "relay/media_handler.h"
 #include "relay/media_transport.h"
 #include "relay/relay_config.h"
@@ -14,13 +15,16 @@ inline constexpr Duration kMinIdleInterval = 1s;
 // Above the feedback interval, which is all that remains when a link's media ends.
 inline constexpr Duration kMinSilenceTimeout = 75ms;
 
-// A worker's links to the same worker of its neighbor relays, and the routes over them. Of two
-// neighbors, the one with the lower id connects.
+// One core's view of the links to the neighbor relays, and the routes over them.
+//
+// A link has one control session, between the two relays' cores 0, which the relay with the lower
+// id opens. It carries liveness, advertisements and the media of any core without a data session. A
+// core other than 0 opens a data session while it has media for the neighbor, and both ends use it.
 class Neighbors final : private link::EndpointHandler {
  public:
-  Neighbors(TimePoint now, RelayId self, uint16_t worker_index, const RelayConfig& config,
-            MediaHandler& media_handler, telemetry::RelayTelemetry& telemetry, DatagramSink& sink,
-            Random& random);
+  Neighbors(TimePoint now, RelayId self, CoreGroup& group, size_t core_index,
+            const RelayConfig& config, MediaHandler& media_handler,
+            telemetry::RelayTelemetry& telemetry, DatagramSink& sink, Random& random);
 
   // Opens and closes links as needed, and those that carry media only once it has ended.
   void apply_config(TimePoint now, const RelayConfig& config);
@@ -34,21 +38,48 @@ class Neighbors final : private link::EndpointHandler {
   void sample_links(TimePoint now);
 
   Route find_route(RelayId destination) { return routes_.find_route(destination); }
-  // `neighbor` is the next hop of a current route.
-  link::Session& get_session(RelayId neighbor) { return *peers_[to_integer(neighbor)].session; }
   // Returns false if there is no session to `neighbor`, or if it refuses the record.
   bool send_record(TimePoint now, RelayId neighbor, uint8_t type, const link::Payload& record,
                    const link::SendOptions& options) {
-    link::Session* session = peers_[to_integer(neighbor)].session;
-    return session != nullptr && session->send_record(now, type, {}, record, options);
+    link::Session* session = peers_[to_integer(neighbor)].media_session;
+    return session != nullptr && options.is_media
+               ? session->send_record(now, type, {}, record, options)
+               : send_on_control_session(now, neighbor, type, record, options);
   }
+  // Passes a transit media record to the core that owns its call. Returns false if it is malformed.
+  bool dispatch_media(TimePoint now, TimePoint arrival_time, RelayId neighbor, ByteView record);
+  // Takes any message other than MisdirectedDatagram and InboundMedia.
+  void handle_message(TimePoint now, const CoreMessage& message);
+  // Core 0 publishes its routes if they have changed, and another core adopts them.
+  void synchronize_routing(TimePoint now);
+  void transfer_slots(TimePoint now, const SlotSet& slots, Neighbors& target);
+
   const RouteTable& get_routes() const { return routes_; }
   bool is_isolated(TimePoint now) const { return now >= isolation_time_; }
   link::Endpoint& get_endpoint() { return endpoint_; }
 
  private:
-  struct Peer {
+  struct DataSession {
+    RelayId neighbor{};
     link::Session* session = nullptr;
+    // When it was opened or last carried media.
+    TimePoint use_time;
+    bool was_established = false;
+    link::SessionStatistics reported_statistics;
+  };
+
+  struct Peer {
+    // The control session, in core 0.
+    link::Session* session = nullptr;
+    // The data session that this core's media takes, if it has one.
+    link::Session* media_session = nullptr;
+    bool is_control_suspect = false;
+    // Responsive and not suspect, for this core.
+    bool is_healthy = false;
+
+    // Only core 0 uses the rest. The first is the sum over all data sessions in this epoch.
+    link::SessionStatistics data_statistics;
+    TimePoint activity_record_time;
     // What this end offers. It is fixed per epoch, so that both ends always use the same minimum.
     Duration idle_interval{};
     AdvertisementSchedule schedule;
@@ -79,6 +110,11 @@ class Neighbors final : private link::EndpointHandler {
   void prepare_feedback(TimePoint now, link::Session& session) override;
 
   static RelayId get_neighbor(const link::Session& session) { return RelayId(session.get_tag()); }
+  bool has_control_sessions() const { return core_index_ == 0; }
+  // The link to `neighbor` is responsive.
+  link::Session& get_session(RelayId neighbor) { return *peers_[to_integer(neighbor)].session; }
+  void add_peers();
+  link::Session& connect_session(TimePoint now, RelayId neighbor, uint8_t slot);
   // Whether the link has carried media in either direction in the last second.
   bool has_recent_media(TimePoint now, RelayId neighbor) const;
   void send_loss_probe(TimePoint now);
@@ -96,14 +132,35 @@ class Neighbors final : private link::EndpointHandler {
   bool probe_link(TimePoint now, RelayId neighbor);
   void handle_link_change(TimePoint now);
 
+  // neighbors_data_sessions.cc
+  bool send_on_control_session(TimePoint now, RelayId neighbor, uint8_t type,
+                               const link::Payload& record, const link::SendOptions& options);
+  void open_data_session(TimePoint now, RelayId neighbor);
+  void establish_data_session(TimePoint now, RelayId neighbor, link::Session& session);
+  void close_data_sessions(TimePoint now, const std::function<bool(const DataSession&)>& is_closed);
+  void remove_data_session(TimePoint now, const link::Session& session);
+  // Closes the link's data sessions in all cores.
+  void reset_data_sessions(RelayId neighbor);
+  void maintain_data_sessions(TimePoint now);
+  void report_data_session(TimePoint now, DataSession& data);
+  void handle_data_session_report(TimePoint now, const DataSessionReport& report);
+  static link::SessionStatistics sum_link_statistics(const Peer& peer);
+  void update_link_health(TimePoint now, RelayId neighbor);
+
   RelayId self_;
-  uint16_t worker_index_;
+  CoreGroup& group_;
+  size_t core_index_;
+  Random& random_;
   RelayConfig config_;
   MediaHandler& media_handler_;
   telemetry::RelayTelemetry& telemetry_;
   link::Endpoint endpoint_;
   RouteTable routes_;
   std::vector<Peer> peers_;  // Indexed by RelayId
+  std::vector<DataSession> data_sessions_;
+  TimePoint data_report_time_;
+  // The generation of the routes and the isolation time that the other cores have.
+  std::pair<uint64_t, TimePoint> published_version_;
   uint32_t advertisement_version_ = 0;
   // Limits all datagrams that link failures cause, here or at a neighbor.
   TokenBucket probe_budget_;

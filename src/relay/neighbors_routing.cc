@@ -1,4 +1,4 @@
-// How link failures, probes and advertisements change a worker's routes.
+// How link failures, probes and advertisements change a relay's routes.
 #include <algorithm>
 
 #include "relay/neighbors.h"
@@ -27,11 +27,12 @@ constexpr Duration kSlowQueueDelay = 60ms;
 
 void Neighbors::handle_health_change(TimePoint now, link::Session& session) {
   const RelayId neighbor = get_neighbor(session);
-  const bool was_suspect =
-      std::exchange(routes_.modify_link(neighbor).is_suspect, session.is_suspect());
-  if (was_suspect || (session.is_responsive() && !session.is_suspect())) return;
-  media_handler_.handle_path_suspect(now, telemetry::Hop::for_relay(neighbor),
-                                     session.get_unacknowledged_records(now));
+  const bool is_control_session = session.get_slot() == kControlSlot;
+  if (is_control_session) peers_[to_integer(neighbor)].is_control_suspect = session.is_suspect();
+  update_link_health(now, neighbor);
+  if (!is_control_session && !session.is_responsive()) {
+    close_data_sessions(now, [&](const DataSession& data) { return data.session == &session; });
+  }
 }
 
 // An idle neighbor answers late in order to save wakeups, so only a link in use becomes slow.
@@ -47,6 +48,7 @@ void Neighbors::update_slowness(TimePoint now, const link::Session& session) {
 }
 
 void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& session) {
+  if (session.get_slot() != kControlSlot) return;
   set_responsive(now, get_neighbor(session), session.is_responsive());
   if (session.is_responsive() || !has_recent_media(now, get_neighbor(session))) return;
   // The failure may be wider. Test the idle links now rather than one by one as detours fail. The
@@ -71,6 +73,7 @@ void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& sessi
 
 void Neighbors::handle_feedback(TimePoint now, link::Session& session,
                                 const link::FeedbackSample& sample) {
+  if (session.get_slot() != kControlSlot) return;
   const RelayId neighbor = get_neighbor(session);
   update_slowness(now, session);
   auto& echo_times = peers_[to_integer(neighbor)].echo_times;

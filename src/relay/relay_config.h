@@ -7,7 +7,7 @@
 
 namespace listcast::relay {
 
-// What a relay worker reads from the cluster and keys files. A reload replaces it.
+// What a relay reads from the cluster and keys files. A reload replaces it.
 struct RelayConfig {
   std::shared_ptr<const topology::Topology> topology;
   // `ticket` and `relay_link` are not empty.

@@ -1,4 +1,4 @@
-// A relay worker's life cycle and timers. forwarding.cc has its data path.
+// A core's life cycle and timers. forwarding.cc has its data path.
 #include "relay/relay_core.h"
 
 namespace listcast::relay {
@@ -10,7 +10,7 @@ constexpr Duration kDrainIdleTimeout = 500ms;
 constexpr Duration kMinDrainDuration = 1500ms;
 // A client's rate control ignores less delay than this.
 constexpr Duration kReportedBacklogAge = 10ms;
-// Spans the stalls of a worker that is near saturation.
+// Spans the stalls of a thread that is near saturation.
 constexpr Duration kBacklogReportDuration = 500ms;
 // Above this fill a receive buffer is about to drop datagrams of every sender.
 constexpr double kCriticalBufferFill = 0.5;
@@ -20,14 +20,18 @@ constexpr double kCriticalBufferFill = 0.5;
 RelayCore::RelayCore(TimePoint now, const RelayOptions& options, const RelayConfig& config,
                      DatagramSink& client_sink, DatagramSink& peer_sink, Random& random)
     : self_(options.relay),
+      group_(options.group ? options.group : std::make_shared<CoreGroup>(options.relay)),
+      index_(group_->add_core()),
       start_time_(now),
       topology_(config.topology),
       settings_(config.topology->get_config().relay),
-      telemetry_({.relay = options.relay, .is_enabled = settings_.telemetry}),
+      telemetry_({.relay = options.relay,
+                  .is_enabled = settings_.telemetry,
+                  .shared = group_->get_attribution(),
+                  .is_primary = index_ == 0}),
       attachments_(config, options.read_wall_clock, *this, telemetry_, client_sink, random),
-      neighbors_(now, options.relay, options.worker_index, config, *this, telemetry_, peer_sink,
-                 random),
-      ledger_(options.ledger ? options.ledger : std::make_shared<LoadLedger>()),
+      neighbors_(now, options.relay, *group_, index_, config, *this, telemetry_, peer_sink, random),
+      ledger_(group_->get_ledger()),
       sample_time_(now + telemetry::kSampleInterval) {
   hold_policy_.set_max_hold_time(settings_.max_hold_time);
 }
@@ -63,6 +67,7 @@ void RelayCore::set_load(TimePoint now, const Load& load) {
 }
 
 void RelayCore::handle_timeout(TimePoint now) {
+  handle_messages(now);
   forward_waiting_video(now);
   hold_policy_.begin_round(now);
   attachments_.get_endpoint().report_hold(hold_policy_.get_tick() > 0ns);
@@ -76,9 +81,11 @@ void RelayCore::handle_timeout(TimePoint now) {
   }
   attachments_.handle_timeout(now);
   if (now >= sample_time_) sample_counters(now);
+  if (index_ == 0) neighbors_.synchronize_routing(now);
 }
 
 TimePoint RelayCore::get_next_deadline() const {
+  if (group_->has_messages(index_)) return start_time_;
   return std::min({sample_time_, video_queue_.get_oldest_arrival_time(),
                    neighbors_.get_next_deadline(), attachments_.get_next_deadline()});
 }

@@ -15,29 +15,29 @@ class ListSplit;
 struct RelayOptions {
   // In the topology, also after a reload.
   RelayId relay{};
-  uint16_t worker_index = 0;
   // For ticket expiry only.
   std::function<WallTime()> read_wall_clock;
   // Shared by all cores of the relay. A single core may leave it null.
-  std::shared_ptr<LoadLedger> ledger;
+  std::shared_ptr<CoreGroup> group;
 };
 
-// One worker of a relay. Sans-I/O and single-threaded. It forwards by the list in each packet and
-// keeps no forwarding state per call or stream.
+// One thread's part of a relay. Sans-I/O and single-threaded. It forwards by the list in each
+// packet and keeps no forwarding state per call or stream.
 class RelayCore final : private MediaHandler {
  public:
-  // The sinks are the worker's client and peer sockets. They and `random` outlive the core.
+  // The sinks are the thread's client and peer sockets. They and `random` outlive the core.
   RelayCore(TimePoint now, const RelayOptions& options, const RelayConfig& config,
             DatagramSink& client_sink, DatagramSink& peer_sink, Random& random);
 
   // These decrypt in place. Batches cost much less than their datagrams one by one.
   void handle_client_batches(TimePoint now, std::span<const ReceivedBatch> batches);
   void handle_peer_batches(TimePoint now, std::span<const ReceivedBatch> batches);
+  // These take Backlog::age as the read delay.
   void handle_client_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram) {
-    handle_client_batches(now, {{{source, datagram, datagram.size()}}});
+    handle_client_batches(now, {{{source, datagram, datagram.size(), {}, input_delay_}}});
   }
   void handle_peer_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram) {
-    handle_peer_batches(now, {{{source, datagram, datagram.size()}}});
+    handle_peer_batches(now, {{{source, datagram, datagram.size(), {}, input_delay_}}});
   }
   // Applies to the datagrams that follow.
   void set_backlog(TimePoint now, const Backlog& backlog);
@@ -50,6 +50,10 @@ class RelayCore final : private MediaHandler {
 
   void apply_config(TimePoint now, const RelayConfig& config);
 
+  // Moves `slots` to another core of the group, with their sessions and waiting packets. They
+  // belong to this core and exclude kControlSlot. Neither core may run during the call.
+  void transfer_slots(TimePoint now, const SlotSet& slots, RelayCore& target);
+
   // Asks the clients to move. Forwarding continues.
   void start_drain(TimePoint now);
   // Whether a drain has moved all traffic away, or has reached its deadline.
@@ -60,7 +64,7 @@ class RelayCore final : private MediaHandler {
   // If this is not zero, the driver may read and call handle_timeout just once per tick. A wakeup
   // costs as much as forwarding several packets.
   Duration get_tick() const { return hold_policy_.get_tick(); }
-  // Whether the worker has forwarded audio or video in the last second.
+  // Whether the core has forwarded audio or video in the last second.
   bool has_live_tracks(TimePoint now) const { return now - 1s < last_track_packet_time_; }
   // If so, the driver should read and call handle_timeout again without waiting for the tick.
   bool has_waiting_video() const { return video_queue_.get_oldest_arrival_time() != kNever; }
@@ -74,7 +78,7 @@ class RelayCore final : private MediaHandler {
   using InvalidDatagramCounts = std::array<uint64_t, 4>;
 
   // forwarding.cc
-  void handle_media(TimePoint now, const telemetry::Hop& from,
+  void handle_media(TimePoint now, TimePoint arrival_time, const telemetry::Hop& from,
                     const wire::MediaRecord& record) override;
   void handle_path_suspect(TimePoint now, const telemetry::Hop& to,
                            std::span<const link::PendingRecord> records) override;
@@ -88,6 +92,11 @@ class RelayCore final : private MediaHandler {
   bool send_transit_record(TimePoint now, const PacketRun& run, RelayId neighbor,
                            const wire::MediaHeader& header, ByteView payload);
 
+  // slot_transfer.cc
+  void dispatch_batches(TimePoint now, std::span<const ReceivedBatch> batches,
+                        link::Endpoint& endpoint);
+  void handle_messages(TimePoint now);
+
   // placement.cc
   bool handle_peer_record(TimePoint now, RelayId neighbor, uint8_t type, ByteView record) override;
   void prepare_peer_feedback(TimePoint now, RelayId neighbor, link::Session& session) override;
@@ -99,6 +108,8 @@ class RelayCore final : private MediaHandler {
   void sample_counters(TimePoint now);
 
   RelayId self_;
+  std::shared_ptr<CoreGroup> group_;
+  size_t index_;  // In `group_`
   TimePoint start_time_;
   std::shared_ptr<const topology::Topology> topology_;
   cluster::RelayConfig settings_;
@@ -114,6 +125,7 @@ class RelayCore final : private MediaHandler {
   absl::flat_hash_map<RelayId, TimePoint> load_report_times_;
   // How long the datagrams that are being handled have waited.
   Duration input_delay_{};
+  std::vector<CoreMessage> messages_;
   std::vector<PacketRun> runs_;
   VideoQueue video_queue_;
   TimePoint sample_time_;

@@ -56,6 +56,8 @@ class RouteTable {
   // Returns the state of the link to `neighbor`, which exists, and invalidates the routes.
   LinkState& modify_link(RelayId neighbor);
   const LinkState* find_link(RelayId neighbor) const;
+  // Changes with any link.
+  uint64_t get_generation() const { return generation_; }
   void add_link(const LinkState& link);
   void remove_link(RelayId neighbor);
 

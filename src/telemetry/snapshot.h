@@ -1,4 +1,4 @@
-// Copies of one relay worker's telemetry, which other threads may read.
+// Copies of one relay thread's telemetry, which other threads may read.
 #pragma once
 
 #include <absl/container/btree_set.h>

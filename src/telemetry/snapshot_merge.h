@@ -4,8 +4,7 @@
 
 namespace listcast::telemetry {
 
-// Adds one worker's snapshot to `total`. Workers carry disjoint calls over the same links, so
-// counters add up, and their active verdicts on one hop become one verdict.
-void merge_snapshot(const Snapshot& worker, Snapshot& total);
+// Adds one thread's snapshot to `total`, starting with the primary thread's.
+void merge_snapshot(const Snapshot& thread, Snapshot& total);
 
 }  // namespace listcast::telemetry

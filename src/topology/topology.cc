@@ -117,13 +117,9 @@ std::vector<RelayId> Topology::rank_relays(SiteIndex site, uint64_t call_hash) c
   return ranking;
 }
 
-std::optional<SocketAddress> Topology::find_client_address(RelayId relay,
-                                                           uint64_t call_hash) const {
+std::optional<SocketAddress> Topology::find_client_address(RelayId relay) const {
   const cluster::RelayNode* node = find_relay(relay);
-  if (node == nullptr) return std::nullopt;
-  const SocketAddress& address = node->client_address.advertised;
-  return address.with_port(address.port +
-                           static_cast<uint32_t>(call_hash) % config_.relay.worker_count);
+  return node != nullptr ? std::optional(node->client_address.advertised) : std::nullopt;
 }
 
 }  // namespace listcast::topology

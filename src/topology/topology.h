@@ -12,7 +12,7 @@ namespace listcast::topology {
 // Index into ClusterConfig::sites.
 using SiteIndex = uint16_t;
 
-// Returns the hash of a call name that selects relays, worker and shard. Stable across versions.
+// Returns the hash of a call name that selects relays and shard. Stable across versions.
 uint64_t hash_call_name(std::string_view call_name);
 
 // Returns the slot of the call's sessions, by which a relay assigns the call to a thread. Call ids
@@ -43,9 +43,8 @@ class Topology {
   // hash. The rest follow in an order specific to the call, which spreads backups over the site.
   std::vector<RelayId> rank_relays(SiteIndex site, uint64_t call_hash) const;
 
-  // Returns the address of the worker of `relay` that serves the call, or nothing for an unknown
-  // relay.
-  std::optional<SocketAddress> find_client_address(RelayId relay, uint64_t call_hash) const;
+  // Returns nothing for an unknown relay.
+  std::optional<SocketAddress> find_client_address(RelayId relay) const;
 
  private:
   struct Placement {

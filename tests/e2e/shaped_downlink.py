@@ -6,7 +6,6 @@ import threading
 
 from harness.local_cluster import Cluster
 
-RELAY_WORKER_COUNT = 4
 IP_AND_UDP_HEADER_SIZE = 28
 QUEUE_LIMIT_SECONDS = 0.2
 
@@ -22,16 +21,15 @@ class ShapedDownlink:
         self._client_address = ("", 0)
         self._queue_end_time = 0.0
         for relay in cluster.read_nodes("relay").values():
-            host, first_port = relay["client_address"].split(":")
+            host, port = relay["client_address"].split(":")
             (proxy_host,) = cluster.allocate_hosts(1)
             self.cluster_text = self.cluster_text.replace(
-                f'"{host}:{first_port}"', f'"{proxy_host}:{first_port}"'
+                f'"{host}:{port}"', f'"{proxy_host}:{port}"'
             )
-            for port in range(int(first_port), int(first_port) + RELAY_WORKER_COUNT):
-                proxy = socket.socket(type=socket.SOCK_DGRAM)
-                proxy.bind((proxy_host, port))
-                self._sockets.append(proxy)
-                self._loop.add_reader(proxy, self._forward_datagram, proxy, (host, port))
+            proxy = socket.socket(type=socket.SOCK_DGRAM)
+            proxy.bind((proxy_host, int(port)))
+            self._sockets.append(proxy)
+            self._loop.add_reader(proxy, self._forward_datagram, proxy, (host, int(port)))
         self._thread = threading.Thread(target=self._loop.run_forever)
 
     def __enter__(self) -> "ShapedDownlink":

@@ -96,13 +96,13 @@ def test_mistake_is_named_and_changes_nothing(cluster, arguments, exit_code, mes
 
 
 def test_validate_compares_with_keys_and_previous_file(cluster, make_cluster):
-    other = make_cluster(settings="[relay]\nworker_count = 2")
+    other = make_cluster(settings="[directory]\nshard_count = 2")
     result = cluster.run_command("cluster", "validate", "--keys", other.keys_file, exit_code=2)
     assert "do not match" in result.stderr
     result = other.run_command(
         "cluster", "validate", "--previous", cluster.cluster_file, exit_code=2
     )
-    assert "relay.worker_count: cannot change from 4 to 2" in result.stderr
+    assert "directory.shard_count: cannot change from 64 to 2" in result.stderr
 
 
 def test_rotation_of_one_key_leaves_the_others(make_cluster):

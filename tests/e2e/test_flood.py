@@ -20,7 +20,7 @@ FLOODER = BUILD_DIRECTORY / "test-bin" / "relay_flooder"
 FLOOD_SECONDS = 4
 MAX_FAILOVER_GAP = 1
 MAX_MEMORY_GROWTH_BYTES = 64 << 20
-# Four workers' video queues, at the fill from which they shed everything.
+# Four threads' video queues, at the fill from which they shed everything.
 VIDEO_QUEUE_BYTES = 4 * 16384 * 1500
 # More than a node's HTTP threads.
 SILENT_CONNECTION_COUNT = 32

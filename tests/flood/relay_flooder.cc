@@ -10,12 +10,13 @@
 #include "io/clock.h"
 #include "io/udp_socket.h"
 #include "link/endpoint.h"
+#include "topology/topology.h"
 #include "wire/records.h"
 
 namespace listcast {
 namespace {
 
-constexpr size_t kCallsPerWorker = 4;
+constexpr size_t kCallCount = 16;
 constexpr size_t kGarbageSize = 64;
 // More than the relay accepts while it remembers one, so that each costs it a key exchange.
 constexpr size_t kRequestCount = 200 * kMaxBatchDatagramCount;
@@ -28,8 +29,8 @@ class Flooder final : private link::EndpointHandler {
     const cluster::RelayNode* relay = cluster::find_node(config.relays, relay_name);
     if (relay == nullptr) throw std::invalid_argument("no relay is named " + relay_name);
     relay_ = relay->id;
-    client_addresses_ = list_ports(relay->client_address.advertised, config.relay.worker_count);
-    peer_addresses_ = list_ports(relay->peer_address.advertised, config.relay.worker_count);
+    client_address_ = require_loopback(relay->client_address.advertised);
+    peer_address_ = require_loopback(relay->peer_address.advertised);
   }
 
   // Random bytes behind every valid first byte, to the client and peer ports.
@@ -40,9 +41,7 @@ class Flooder final : private link::EndpointHandler {
       datagrams[index * kGarbageSize] =
           link::encode_first_byte(link::Channel::kMedia, link::DatagramType(index % 8));
     }
-    std::vector<SocketAddress> addresses = client_addresses_;
-    addresses.insert(addresses.end(), peer_addresses_.begin(), peer_addresses_.end());
-    repeat_datagrams(datagrams, kGarbageSize, addresses);
+    repeat_datagrams(datagrams, kGarbageSize, {client_address_, peer_address_});
   }
 
   // Distinct requests with one ticket, made with its secret if `is_authentic`.
@@ -55,7 +54,7 @@ class Flooder final : private link::EndpointHandler {
           is_authentic ? ticket.secret : Key{}, index, random_);
       std::ranges::copy(handshake.get_request(), std::back_inserter(requests));
     }
-    repeat_datagrams(requests, requests.size() / kRequestCount, client_addresses_);
+    repeat_datagrams(requests, requests.size() / kRequestCount, {client_address_});
   }
 
   // Full calls whose members are all attached to the relay, and never read what it delivers.
@@ -80,13 +79,11 @@ class Flooder final : private link::EndpointHandler {
   }
 
  private:
-  static std::vector<SocketAddress> list_ports(const SocketAddress& first, uint32_t count) {
-    if (!first.is_ipv4() || first.get_ipv4() >> 24 != 127) {
-      throw std::invalid_argument(first.to_string() + " is not a loopback address");
+  static SocketAddress require_loopback(const SocketAddress& address) {
+    if (!address.is_ipv4() || address.get_ipv4() >> 24 != 127) {
+      throw std::invalid_argument(address.to_string() + " is not a loopback address");
     }
-    std::vector<SocketAddress> addresses(count, first);
-    for (uint32_t index = 0; index < count; ++index) addresses[index].port += index;
-    return addresses;
+    return address;
   }
 
   auth::Ticket issue_ticket(uint64_t call, uint32_t member) const {
@@ -106,12 +103,12 @@ class Flooder final : private link::EndpointHandler {
 
   std::vector<link::Session*> connect_calls() {
     std::vector<link::Session*> sessions;
-    for (size_t call = 0; call < kCallsPerWorker * client_addresses_.size(); ++call) {
+    for (size_t call = 0; call < kCallCount; ++call) {
       for (uint32_t member = 1; member <= kMaxCallSize; ++member) {
         const auth::Ticket ticket = issue_ticket(call, member);
-        sessions.push_back(&endpoint_.connect(io::read_clock(),
-                                              client_addresses_[call % client_addresses_.size()],
-                                              ticket.credential, ticket.secret));
+        sessions.push_back(&endpoint_.connect(io::read_clock(), client_address_, ticket.credential,
+                                              ticket.secret,
+                                              topology::get_call_slot(CallId{call})));
       }
     }
     while (!std::ranges::all_of(sessions, &link::Session::is_established)) {
@@ -129,8 +126,8 @@ class Flooder final : private link::EndpointHandler {
 
   cluster::SecretKey ticket_key_;
   RelayId relay_{};
-  std::vector<SocketAddress> client_addresses_;
-  std::vector<SocketAddress> peer_addresses_;
+  SocketAddress client_address_;
+  SocketAddress peer_address_;
   SystemRandom random_;
   io::UdpSocket socket_{SocketAddress::from_ipv4(0x7f000001, 0)};
   link::Endpoint endpoint_{{}, *this, socket_, random_};

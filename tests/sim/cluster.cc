@@ -21,8 +21,6 @@ cluster::GeneratedCluster generate_cluster(World& world, const Plan& plan,
     spec.sites.push_back({site.name, site.region, static_cast<uint32_t>(site.relay_count)});
   }
   for (const size_t site : scenario.replica_sites) ++spec.sites[site].directory_count;
-  // Workers are independent planes, so one stands for all.
-  spec.relay.worker_count = 1;
   spec.directory.shard_count = plan.shard_count;
   spec.directory.replica_count = scenario.replica_sites.size();
   cluster::GeneratedCluster generated = cluster::generate_cluster(

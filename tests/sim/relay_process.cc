@@ -28,7 +28,7 @@ RelayProcess::RelayProcess(World& world, Network& network, const cluster::RelayN
 
 void RelayProcess::create_core() {
   core_ = std::make_unique<relay::RelayCore>(
-      read_clock(), relay::RelayOptions{id_, 0, [this] { return read_wall_clock(); }}, config_,
+      read_clock(), relay::RelayOptions{id_, [this] { return read_wall_clock(); }}, config_,
       client_socket_, peer_socket_, get_world().get_random());
   receive_buffer_.clear();
   unreported_overflow_counts_ = {};

@@ -5,7 +5,6 @@ import random
 import selectors
 import socket
 import threading
-import tomllib
 from typing import Container
 
 from .local_cluster import Cluster
@@ -38,24 +37,20 @@ class UdpProxy:
         self._is_stopping = False
 
         text = cluster.cluster_file.read_text()
-        worker_count = tomllib.loads(text)["relay"]["worker_count"]
         key = f"{port_name}_address"
         self._names: dict[Address, str] = {}
         for name, node in cluster.read_nodes().items():
             if key not in node:
                 continue
-            host, first_port = parse_address(node[key])
-            port_count = worker_count if node["kind"] == "relay" else 1
-            ports = range(first_port, first_port + port_count)
-            self._names.update({(host, port): name for port in ports})
+            host, port = parse_address(node[key])
+            self._names[host, port] = name
             if name not in nodes:
                 continue
             [proxy_host] = cluster.allocate_hosts(1)
-            for port in ports:
-                self._open_socket((proxy_host, port + PORT_OFFSET), (host, port), None)
+            self._open_socket((proxy_host, port + PORT_OFFSET), (host, port), None)
             line = f'{key} = "{node[key]}"\n'
             assert line in text
-            advertised_line = f'{key} = "{proxy_host}:{first_port + PORT_OFFSET}"\n'
+            advertised_line = f'{key} = "{proxy_host}:{port + PORT_OFFSET}"\n'
             text = text.replace(line, f'{advertised_line}{port_name}_listen = "{node[key]}"\n')
         cluster.cluster_file.write_text(text)
         self._thread = threading.Thread(target=self._forward_datagrams, daemon=True)

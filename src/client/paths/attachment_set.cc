@@ -56,9 +56,9 @@ void AttachmentSet::set_topology(TimePoint now, const topology::Topology& topolo
   }
   for (RelayPath& path : paths_) {
     path.set_site(topology.find_site(path.get_relay()));
-    const auto address = topology.find_client_address(path.get_relay(), options_.call_hash);
+    const auto address = topology.find_client_address(path.get_relay());
     if (path.find_session() && address &&
-        address != previous.find_client_address(path.get_relay(), options_.call_hash)) {
+        address != previous.find_client_address(path.get_relay())) {
       close_path(now, path);
       connect_path(now, path);
     }
@@ -213,7 +213,7 @@ RelayPath& AttachmentSet::get_path(const link::Session& session) {
 
 void AttachmentSet::connect_path(TimePoint now, RelayPath& path) {
   if (path.find_session() || !ticket_) return;
-  const auto address = topology_->find_client_address(path.get_relay(), options_.call_hash);
+  const auto address = topology_->find_client_address(path.get_relay());
   if (!address) return;
   link::Session& session =
       endpoint_.connect(now, *address, ticket_->credential, ticket_->secret, slot_);

@@ -28,7 +28,7 @@ std::vector<RelayId> rank_candidate_relays(const topology::Topology& topology,
   const auto distant_sites = std::stable_partition(
       other_sites.begin(), other_sites.end(),
       [&](auto site) { return sites[site].region == sites[home_site].region; });
-  // The modulus is prime so that the rotation is independent of the worker and shard choice.
+  // The modulus is prime so that the rotation is independent of the shard choice.
   const auto rotate_by_call = [&](auto begin, auto end) {
     if (begin != end) std::rotate(begin, begin + call_hash % 65521 % (end - begin), end);
   };

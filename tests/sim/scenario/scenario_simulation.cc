@@ -64,7 +64,6 @@ int simulate_scenario(const ScenarioOptions& options) {
   const io::TemporaryDirectory temporary_directory;
   lab::RunOptions run_options{options.output_directory.empty() ? temporary_directory.get_path()
                                                                : options.output_directory};
-  run_options.relay.worker_count = 1;
   run_options.duplicates_audio = options.duplicates_audio;
   SimulatedBackend backend(scenario, options.relay_speed);
   return lab::run_and_check_scenario(scenario, options.scenario_file, run_options, backend);

@@ -12,7 +12,6 @@ constexpr uint32_t kFirstParticipantHost = 0x0b000001;
 CallFixture::CallFixture() {
   cluster_ = cluster::generate_cluster(
       {.sites = {{"a", "east", 2, 0}, {"b", "east", 2, 0}, {"c", "west", 2, 1}},
-       .relay = {.worker_count = 1},
        .directory = {.shard_count = 1}},
       cluster::make_host_per_node_allocator(kFirstNodeHost), random_);
   topology_ = std::make_shared<topology::Topology>(cluster_.config);
@@ -111,7 +110,7 @@ void CallFixture::kill_relay(Relay& relay) {
 
 void CallFixture::start_relay(Relay& relay) {
   relay.core = std::make_unique<relay::RelayCore>(
-      now(), relay::RelayOptions{relay.id, 0, [] { return kWallTime; }},
+      now(), relay::RelayOptions{relay.id, [] { return kWallTime; }},
       relay::RelayConfig{topology_, cluster_.keys}, *relay.client_port, *relay.peer_port, random_);
   relay.client_port->is_stopped = relay.peer_port->is_stopped = false;
   relay.client_port->handle_datagram = [&](const SocketAddress& source, MutableBytes datagram) {

@@ -86,8 +86,8 @@ TEST(ClusterFileTest, ErrorsNameFileLineKeyAndValue) {
       {"192.0.2.1:7000", "[::]:7000", "a wildcard belongs in relays[0].client_listen"},
       {"192.0.2.1:7000", "192.0.2.1:0", "f:11: relays[0].client_address: expected"},
       {"1:9001", "1:9000", "f:21: directories[0].admin_address: 192.0.2.1:9000 is already used"},
-      {"[directory]", "[relay]\nworker_count = 5\n[directory]",
-       "f:20: directories[0].client_address: 192.0.2.1:7004 is already used by relays[0].client"},
+      {"1:7004", "1:7000",
+       "directories[0].client_address: 192.0.2.1:7000 is already used by relays[0].client"},
       {"[directory]", "[relay]\nmax_hold_time_ms = nan\n[directory]",
        "f:4: relay.max_hold_time_ms: expected a number from 0 to 20, found nan"},
       {"[directory]", "[relay]\ndrain_timeout_s = \"5s\"\n[directory]",
@@ -162,8 +162,7 @@ TEST(ReloadTest, RefusesChangesThatMoveCalls) {
       check_reload(previous, parse_cluster_config(text));
     };
   };
-  EXPECT_THAT(check_change("worker_count = 4", "worker_count = 2"),
-              throws_config_error("relay.worker_count: cannot change from 4 to 2"));
+  EXPECT_NO_THROW(check_change("[relay]", "[relay]\nworker_count = 2")());
   EXPECT_THAT(check_change("shard_count = 64", "shard_count = 8"),
               throws_config_error("shard_count"));
   EXPECT_THAT(check_change("replica_count = 3", "replica_count = 1"),

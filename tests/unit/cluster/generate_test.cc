@@ -10,7 +10,7 @@ constexpr const char* kHostsFile = R"(name = "test"
 listen_host = "0.0.0.0"
 monitors = ["192.0.2.1"]
 [relay]
-worker_count = 4
+max_thread_count = 4
 [[sites]]
 name = "paris"
 relays = ["192.0.2.1", "192.0.2.1", "192.0.2.2"]
@@ -25,10 +25,10 @@ ClusterConfig generate_config(const std::string& hosts_text) {
 TEST(HostsFileTest, NodesOnOneHostGetDistinctPortsInTheRangeOfTheirKind) {
   const ClusterConfig config = generate_config(kHostsFile);
   EXPECT_EQ(config.relays.at(1).name, "paris-relay-1");
-  EXPECT_EQ(config.relays.at(1).client_address.advertised.to_string(), "192.0.2.1:7004");
-  EXPECT_EQ(config.relays.at(1).peer_address.get_listen_address().to_string(), "0.0.0.0:8004");
+  EXPECT_EQ(config.relays.at(1).client_address.advertised.to_string(), "192.0.2.1:7001");
+  EXPECT_EQ(config.relays.at(1).peer_address.get_listen_address().to_string(), "0.0.0.0:8001");
   EXPECT_EQ(config.relays.at(2).client_address.advertised.to_string(), "192.0.2.2:7000");
-  EXPECT_EQ(config.directories.at(0).client_address.advertised.to_string(), "192.0.2.1:7008");
+  EXPECT_EQ(config.directories.at(0).client_address.advertised.to_string(), "192.0.2.1:7002");
   EXPECT_EQ(config.monitors.at(0).admin_address.advertised.to_string(), "192.0.2.1:9003");
   EXPECT_EQ(config.directory.replica_count, 3);
 }
@@ -39,8 +39,8 @@ TEST(HostsFileTest, ErrorsNameTheLine) {
   };
   EXPECT_THAT(generate_with("192.0.2.2", "host2"),
               throws_config_error("f:8: sites[0].relays: expected an IP address"));
-  EXPECT_THAT(generate_with("= 4", "= 0"), throws_config_error("f:5: relay.worker_count"));
-  EXPECT_THAT(generate_with("= 4", "= 100000"), throws_config_error("f:5: relay.worker_count"));
+  EXPECT_THAT(generate_with("= 4", "= 0"), throws_config_error("f:5: relay.max_thread_count"));
+  EXPECT_THAT(generate_with("= 4", "= 100000"), throws_config_error("f:5: relay.max_thread_count"));
   EXPECT_THAT(generate_with("[relay]", "[directory]\nreplica_count = 5\n[relay]"),
               throws_config_error("f:5: directory.replica_count: 5 replicas"));
 }
@@ -51,7 +51,7 @@ TEST(EditTest, NewRelayDoesNotTakeTheIdOfARemovedOne) {
   const RelayNode& relay =
       add_relay(config, "a", make_next_port_allocator(config, parse_host("host", "10.0.0.2")));
   EXPECT_EQ(relay.id, RelayId{7});
-  EXPECT_EQ(relay.client_address.advertised.port, 7004);
+  EXPECT_EQ(relay.client_address.advertised.port, 7001);
   EXPECT_NO_THROW(validate_cluster_config(config));
 }
 

@@ -17,7 +17,7 @@ constexpr Duration kReceiveTimeout = 10s;
 TEST(NodeProxyTest, DelaysABatchAndForwardsItFromTheAdvertisedAddress) {
   const LoopbackBlock block;
   const ClusterLayout layout =
-      create_cluster_layout(load_reference_scenario(), {}, block.get_first_address(), 1, 1);
+      create_cluster_layout(load_reference_scenario(), {}, block.get_first_address(), 1);
   const NodeLayout& source = layout.nodes[0];
   const NodeLayout& destination = layout.nodes[4];
   SystemPlatform platform;

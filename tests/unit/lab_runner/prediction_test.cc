@@ -11,10 +11,9 @@ namespace {
 TEST(PredictedTrafficTest, ConservesPackets) {
   const Scenario scenario = load_reference_scenario();
   const Population population(scenario);
-  const ClusterLayout layout = create_cluster_layout(scenario, {}, 0x7f400000, 1000, 1);
+  const ClusterLayout layout = create_cluster_layout(scenario, {}, 0x7f400000, 1000);
   SeededRandom random(1);
-  const topology::Topology topology(
-      generate_lab_cluster(scenario, layout, {.worker_count = 1}, random).config);
+  const topology::Topology topology(generate_lab_cluster(scenario, layout, {}, random).config);
   const Prediction prediction =
       PredictedTraffic(scenario, layout, topology, population).predict_load();
 

@@ -19,7 +19,7 @@ class TargetTest : public ::testing::Test, public TrafficView {
   }
 
   const Scenario scenario = load_reference_scenario();
-  const ClusterLayout layout = create_cluster_layout(scenario, {}, 0x7f400000, 1000, 1);
+  const ClusterLayout layout = create_cluster_layout(scenario, {}, 0x7f400000, 1000);
   Population population{scenario};
   TargetResolver resolver{scenario, layout, population, *this};
 };

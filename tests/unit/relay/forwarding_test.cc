@@ -31,13 +31,15 @@ TEST_F(OverlayTest, TransitRelayForwardsCallsItHasNeverSeenInConstantMemory) {
   start_overlay(2, 8);
   // The test takes the place of relay 1, so that it can send packets of any number of calls.
   class Origin final : public MediaHandler {
-    void handle_media(TimePoint /*now*/, const telemetry::Hop& /*from*/,
+    void handle_media(TimePoint /*now*/, TimePoint /*arrival_time*/, const telemetry::Hop& /*from*/,
                       const wire::MediaRecord& /*record*/) override {}
   } origin;
   telemetry::RelayTelemetry origin_telemetry({RelayId{1}});
   SeededRandom random(99);
   MemoryNetwork::Port& port = get_relay(1).peer_port;
-  Neighbors neighbors(network.now, RelayId{1}, 0, config, origin, origin_telemetry, port, random);
+  CoreGroup group(RelayId{1});
+  Neighbors neighbors(network.now, RelayId{1}, group, group.add_core(), config, origin,
+                      origin_telemetry, port, random);
   network.connect(port, neighbors.get_endpoint());
   network.run_for(1s);
   constexpr RelayId kDestination{13};

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <map>
 
 #include "auth/ticket.h"
 #include "cluster/generate.h"
@@ -28,19 +29,41 @@ class TestRelay {
         random_(to_integer(node.id)) {
     restart();
     client_port.handle_datagram = [this](const SocketAddress& source, MutableBytes bytes) {
-      core->handle_client_datagram(network_.now, source, bytes);
+      steer_datagram(bytes).handle_client_datagram(network_.now, source, bytes);
     };
     peer_port.handle_datagram = [this](const SocketAddress& source, MutableBytes bytes) {
-      core->handle_peer_datagram(network_.now, source, bytes);
+      steer_datagram(bytes).handle_peer_datagram(network_.now, source, bytes);
     };
-    peer_port.handle_timeout = [this] { core->handle_timeout(network_.now); };
-    peer_port.get_next_deadline = [this] { return core->get_next_deadline(); };
+    peer_port.handle_timeout = [this] {
+      core->handle_timeout(network_.now);
+      for (const auto& other : other_cores) other->handle_timeout(network_.now);
+    };
+    peer_port.get_next_deadline = [this] {
+      TimePoint deadline = core->get_next_deadline();
+      for (const auto& other : other_cores)
+        deadline = std::min(deadline, other->get_next_deadline());
+      return deadline;
+    };
   }
 
   void restart() {
-    core = std::make_unique<RelayCore>(network_.now,
-                                       RelayOptions{id_, 0, [this] { return wall_time; }}, config_,
-                                       client_port, peer_port, random_);
+    other_cores.clear();
+    group_ = std::make_shared<CoreGroup>(id_);
+    core = create_core();
+  }
+  RelayCore& get_core(size_t index) {
+    while (other_cores.size() < index) other_cores.push_back(create_core());
+    return index == 0 ? *core : *other_cores[index - 1];
+  }
+  // Gives each slot other than kControlSlot to the core that `select_owner` returns for it.
+  void assign_slots(const std::function<size_t(uint8_t)>& select_owner) {
+    std::map<std::pair<size_t, size_t>, SlotSet> moves;
+    for (size_t slot = 1; slot < kSlotCount; ++slot)
+      moves[{group_->get_owner(slot), select_owner(slot)}].set(slot);
+    for (const auto& [cores, slots] : moves) {
+      if (cores.first == cores.second) continue;
+      get_core(cores.first).transfer_slots(network_.now, slots, get_core(cores.second));
+    }
   }
   void set_stopped(bool is_stopped) { client_port.is_stopped = peer_port.is_stopped = is_stopped; }
   telemetry::RelayCounters get_counters() const {
@@ -54,8 +77,23 @@ class TestRelay {
   MemoryNetwork::Port& peer_port;
   WallTime wall_time = kWallTime;
   std::unique_ptr<RelayCore> core;
+  std::vector<std::unique_ptr<RelayCore>> other_cores;
+  // Otherwise all datagrams reach core 0.
+  bool steers_datagrams = true;
 
  private:
+  std::unique_ptr<RelayCore> create_core() {
+    return std::make_unique<RelayCore>(network_.now,
+                                       RelayOptions{id_, [this] { return wall_time; }, group_},
+                                       config_, client_port, peer_port, random_);
+  }
+  RelayCore& steer_datagram(ByteView datagram) {
+    return get_core(steers_datagrams && datagram.size() > link::kSlotOffset
+                        ? group_->get_owner(datagram[link::kSlotOffset])
+                        : 0);
+  }
+
+  std::shared_ptr<CoreGroup> group_;
   MemoryNetwork& network_;
   const RelayConfig& config_;
   RelayId id_;
@@ -82,9 +120,9 @@ class TestClient final : private link::EndpointHandler {
     const auth::Ticket ticket = auth::issue_ticket(config.keys.ticket[0], claims);
     for (const RelayId relay : {backup, primary}) {
       if (relay == kNoRelay) continue;
-      primary_session =
-          &endpoint_.connect(network.now, *config.topology->find_client_address(relay, 0),
-                             ticket.credential, ticket.secret);
+      primary_session = &endpoint_.connect(
+          network.now, *config.topology->find_client_address(relay), ticket.credential,
+          ticket.secret, topology::get_call_slot(claims.call));
       primary_session->set_tag(to_integer(relay));
     }
   }

@@ -49,9 +49,9 @@ TEST_F(OverlayTest, ForwardingAllocatesNothingPerPacket) {
   UncountedSink client_sink(relay.client_port);
   UncountedSink peer_sink(relay.peer_port);
   SeededRandom random(99);
-  relay.core = std::make_unique<RelayCore>(network.now,
-                                           RelayOptions{RelayId{1}, 0, [] { return kWallTime; }},
-                                           config, client_sink, peer_sink, random);
+  relay.core =
+      std::make_unique<RelayCore>(network.now, RelayOptions{RelayId{1}, [] { return kWallTime; }},
+                                  config, client_sink, peer_sink, random);
   const auto count_allocations = [](auto& function) {
     function = [inner = function](const auto&... arguments) {
       is_counting = true;

@@ -1,1 +1,1 @@
-listcast_add_unit_test(relay_node listcast_relay)
+listcast_add_unit_test(relay_node listcast_node)

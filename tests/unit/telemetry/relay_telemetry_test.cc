@@ -246,17 +246,30 @@ TEST_F(RelayTelemetryTest, KernelDropsAreEvidenceOnlyIfSessionsMissDatagrams) {
               testing::ElementsAre(VerdictKey{VerdictKind::kLoss, {HopType::kRelay, kRelay}}));
 }
 
-TEST_F(RelayTelemetryTest, MergesTheWorkersVerdictsOnOneLink) {
-  run_rounds(5, [&] { sample_traffic(Hop::for_relay(kNeighbor), 5, 0); });
-  const Snapshot worker = telemetry.take_snapshot(now);
+TEST_F(RelayTelemetryTest, ThreadsShareVerdictsAndKernelDrops) {
+  const auto shared = std::make_shared<SharedAttribution>(kRelay);
+  RelayTelemetry primary({.relay = kRelay, .shared = shared});
+  RelayTelemetry second({.relay = kRelay, .shared = shared, .is_primary = false});
+  run_rounds(5, [&] {
+    sample_traffic(kClient, 5, 0);
+    second.count_kernel_drops(now, DropReason::kPeerSocketOverflow, 1);
+    second.sample_link(now, kClient, statistics, true, {});
+    primary.sample_link(now, Hop::for_relay(kNeighbor), statistics, true, {});
+    for (RelayTelemetry* thread : {&primary, &second}) {
+      thread->count_sent(thread->count_received({CallId{7}}, kClient), Hop::for_relay(kNeighbor));
+      thread->handle_timeout(now);
+    }
+  });
   Snapshot total;
-  merge_snapshot(worker, total);
-  merge_snapshot(worker, total);
-  ASSERT_EQ(total.verdicts.size(), 1);
-  EXPECT_EQ(total.verdicts[0].detail.current.count, (LossCount{800, 40}));
+  merge_snapshot(primary.take_snapshot(now), total);
+  merge_snapshot(second.take_snapshot(now), total);
+  ASSERT_EQ(total.verdicts.size(), 2);
+  EXPECT_THAT((std::array{total.verdicts[0].key.hop.type, total.verdicts[1].key.hop.type}),
+              testing::UnorderedElementsAre(HopType::kUplink, HopType::kRelay));
   ASSERT_EQ(total.links.size(), 1);
-  EXPECT_EQ(total.links[0].inbound_total, (LossCount{800, 40}));
-  EXPECT_EQ(total.counters.received_record_count, 1000);
+  EXPECT_EQ(total.links[0].inbound_total, (LossCount{400, 0}));
+  EXPECT_EQ(total.links[0].sent_record_count, 10);
+  EXPECT_EQ(total.counters.received_record_count, 10);
 }
 
 TEST(SnapshotLimitTest, KeepsTheWorstHomeLinksAndEveryOverlayVerdict) {

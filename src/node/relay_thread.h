@@ -1,0 +1,108 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "base/token_bucket.h"
+#include "node/relay_api.h"
+#include "node/relay_socket.h"
+#include "node/send_buffer_sizer.h"
+#include "node/slot_balancer.h"
+#include "relay/relay_core.h"
+
+namespace listcast::node {
+
+// What the main thread has learned about the host's interfaces, for the forwarding threads.
+struct InterfaceState {
+  std::atomic<double> utilization = 0;
+  std::atomic<int> send_buffer_size = SendBufferSizer::kMaxSize;
+  // Drops that no thread's telemetry has counted yet.
+  std::atomic<uint64_t> send_drop_count = 0;
+  std::atomic<uint64_t> receive_drop_count = 0;
+};
+
+// One forwarding thread of a relay, with its RelayCore and its socket on each of the two ports.
+class RelayThread {
+ public:
+  // Takes the thread's busy fraction and work, and whether it has live tracks. Returns
+  // Load::relay_utilization, or nothing to get the report again later. It runs on the thread, with
+  // the core unlocked.
+  using LoadHandler =
+      std::function<std::optional<double>(TimePoint, double, const SlotWork&, bool)>;
+
+  // Throws std::system_error. The thread forwards nothing before start_forwarding.
+  RelayThread(const cluster::RelayNode& node, const relay::RelayConfig& config,
+              const std::shared_ptr<relay::CoreGroup>& group, InterfaceState& interfaces,
+              LoadHandler report_load);
+  // Closes all sessions.
+  ~RelayThread();
+
+  void start_forwarding() { start_lock_.unlock(); }
+  // Waits for the thread's end.
+  void stop_forwarding();
+
+  // Stops the thread between two rounds, for as long as the lock is held.
+  std::unique_lock<std::mutex> lock_core();
+  // Requires lock_core. Call wake_thread after changing the core.
+  relay::RelayCore& get_core() { return *core_; }
+  RelayThreadStatus get_status() const;
+
+  void wake_thread() const;
+  // The same, unless the thread wakes once per tick anyway.
+  void notify_of_message() const;
+  // Returns false if the kernel refuses.
+  bool steer_slots(const std::array<uint8_t, relay::kSlotCount>& owners) const;
+  int get_receive_buffer_size() const { return client_socket_.get_receive_buffer_size(); }
+
+ private:
+  // When the next round is due.
+  struct Schedule {
+    // At this time, or when a socket becomes readable.
+    TimePoint deadline;
+    // If this is not zero, once per tick instead.
+    Duration tick{};
+    // At once, because datagrams or video are waiting.
+    bool has_unread_input = false;
+    bool has_live_tracks = false;
+  };
+
+  void run_thread();
+  Schedule run_round();
+  // Returns false if datagrams remain unread.
+  bool exchange_datagrams();
+  void count_kernel_drops(TimePoint now);
+  void note_blocked_sockets();
+  void report_load(bool has_live_tracks);
+  void wait_for_tick(TimePoint round_start, Duration tick);
+  void wait_for_events(const Schedule& schedule);
+  // Sleeps until `deadline`, a wakeup, room for waiting datagrams or, if `wakes_on_input`, input.
+  // Returns whether a socket is ready.
+  bool poll_sockets(TimePoint deadline, bool wakes_on_input);
+
+  InterfaceState& interfaces_;
+  const LoadHandler report_load_;
+  const io::FileDescriptor wakeup_;
+  std::atomic<bool> is_running_ = true;
+  std::atomic<bool> is_ticking_ = false;
+
+  std::mutex entry_mutex_;
+  std::mutex core_mutex_;  // Guards the next block
+  std::unique_lock<std::mutex> start_lock_{core_mutex_};
+  SystemRandom random_;
+  RelaySocket client_socket_;
+  RelaySocket peer_socket_;
+  std::optional<relay::RelayCore> core_;
+
+  // Whether datagrams wait for the client socket and for the peer socket.
+  std::array<bool, 2> is_blocked_{};
+  TimePoint drop_count_time_;
+  TimePoint report_time_;
+  Duration sleep_duration_{};  // Since report_time_
+  SlotWork slot_work_{};       // Since report_time_
+  std::optional<relay::Load> pending_load_;
+  TokenBucket idle_wakeup_limit_;
+  std::thread thread_;
+};
+
+}  // namespace listcast::node

@@ -1,0 +1,171 @@
+#include "node/relay_thread_pool.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+#include <set>
+
+#include "io/clock.h"
+#include "io/cpu_affinity.h"
+
+namespace listcast::node {
+namespace {
+
+// A drop is known well before a session's counters confirm the loss.
+constexpr Duration kInterfaceSampleInterval = 200ms;
+
+double count_processors(const relay::RelayConfig& config) {
+  return std::min<double>(io::count_usable_processors(),
+                          config.topology->get_config().relay.max_thread_count);
+}
+
+}  // namespace
+
+RelayThreadPool::RelayThreadPool(cluster::RelayNode node, relay::RelayConfig config,
+                                 std::function<void()> request_interface_sample)
+    : node_(std::move(node)),
+      request_interface_sample_(std::move(request_interface_sample)),
+      // A thread that is still being added reads its mailbox when it starts.
+      group_(std::make_shared<relay::CoreGroup>(node_.id,
+                                                [this](size_t index) {
+                                                  if (index < thread_count_)
+                                                    threads_[index]->notify_of_message();
+                                                })),
+      interface_monitor_(node_.client_address.advertised),
+      config_(std::move(config)),
+      processor_count_(count_processors(config_)),
+      balancer_(static_cast<size_t>(std::ceil(processor_count_))) {
+  sample_interfaces();
+  if (!interface_monitor_.is_available()) {
+    spdlog::warn("netlink is unavailable, so links will be blamed for drops in interface queues");
+  }
+  const std::lock_guard lock(mutex_);
+  add_thread();
+  if (const int size = threads_[0]->get_receive_buffer_size();
+      size < RelaySocket::kReceiveBufferSize) {
+    spdlog::warn(
+        "the receive buffer has {} bytes, so keyframe bursts may overflow it; set "
+        "net.core.rmem_max to {}",
+        size, RelaySocket::kReceiveBufferSize);
+  }
+}
+
+// Threads use each other, so none is destroyed while another runs. The lock keeps them from adding
+// more.
+RelayThreadPool::~RelayThreadPool() {
+  const std::lock_guard lock(mutex_);
+  for (size_t index = 0; index < thread_count_; ++index) threads_[index]->stop_forwarding();
+  thread_count_ = 0;
+}
+
+void RelayThreadPool::add_thread() {
+  const size_t index = thread_count_;
+  threads_[index] = std::make_unique<RelayThread>(
+      node_, config_, group_, interfaces_,
+      [this, index](TimePoint now, double utilization, const SlotWork& work, bool has_live_tracks) {
+        return report_load(now, index, utilization, work, has_live_tracks);
+      });
+  if (is_draining_) threads_[index]->get_core().start_drain(io::read_clock());
+  ++thread_count_;
+  threads_[index]->start_forwarding();
+}
+
+void RelayThreadPool::visit_threads(const std::function<void(RelayThread&)>& visitor) {
+  for (size_t index = 0; index < thread_count_; ++index) {
+    const std::unique_lock lock = threads_[index]->lock_core();
+    visitor(*threads_[index]);
+  }
+}
+
+void RelayThreadPool::apply_config(const relay::RelayConfig& config) {
+  const std::lock_guard lock(mutex_);
+  config_ = config;
+  visit_threads([&](RelayThread& thread) {
+    thread.get_core().apply_config(io::read_clock(), config);
+    thread.wake_thread();
+  });
+}
+
+void RelayThreadPool::start_drain() {
+  const std::lock_guard lock(mutex_);
+  is_draining_ = true;
+  visit_threads([](RelayThread& thread) {
+    thread.get_core().start_drain(io::read_clock());
+    thread.wake_thread();
+  });
+}
+
+bool RelayThreadPool::is_drained() {
+  bool is_drained = true;
+  visit_threads(
+      [&](RelayThread& thread) { is_drained &= thread.get_core().is_drained(io::read_clock()); });
+  return is_drained;
+}
+
+void RelayThreadPool::sample_interfaces() {
+  const TimePoint now = io::read_clock();
+  const InterfaceSample sample = interface_monitor_.take_sample(now);
+  interfaces_.utilization = std::min(sample.utilization, 1.0);
+  interfaces_.send_buffer_size = send_buffer_sizer_.update_size(now, sample.send_drop_count > 0);
+  interfaces_.send_drop_count += sample.send_drop_count;
+  interfaces_.receive_drop_count += sample.receive_drop_count;
+}
+
+std::optional<double> RelayThreadPool::report_load(TimePoint now, size_t thread_index,
+                                                   double utilization, const SlotWork& work,
+                                                   bool has_live_tracks) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) return std::nullopt;
+  if (const auto move = balancer_.report_load(now, thread_index, utilization, work)) {
+    move_slots(*move);
+  }
+  if (has_live_tracks && now >= interface_sample_time_) {
+    interface_sample_time_ = now + kInterfaceSampleInterval;
+    request_interface_sample_();
+  }
+  return compute_utilization();
+}
+
+void RelayThreadPool::move_slots(const SlotMove& move) {
+  const std::lock_guard lock(mutex_);
+  try {
+    if (move.target == thread_count_) add_thread();
+  } catch (const std::system_error& error) {
+    spdlog::error("the relay stays at {} thread(s): {}", move.target, error.what());
+    processor_count_ = static_cast<double>(move.target);
+    balancer_.limit_thread_count(move.target);
+    return;
+  }
+  RelayThread& source = *threads_[move.source];
+  RelayThread& target = *threads_[move.target];
+  {
+    // One order for all pairs, although `mutex_` already excludes a deadlock.
+    const std::unique_lock first_lock = threads_[std::min(move.source, move.target)]->lock_core();
+    const std::unique_lock second_lock = threads_[std::max(move.source, move.target)]->lock_core();
+    source.get_core().transfer_slots(io::read_clock(), move.slots, target.get_core());
+  }
+  source.wake_thread();
+  target.wake_thread();
+  balancer_.apply_move(io::read_clock(), move);
+  ++slot_move_count_;
+  if (!source.steer_slots(balancer_.get_owners())) {
+    spdlog::warn("SO_ATTACH_REUSEPORT_CBPF failed, so threads pass datagrams to each other: {}",
+                 std::generic_category().message(errno));
+  }
+}
+
+double RelayThreadPool::compute_utilization() const {
+  return std::clamp(balancer_.get_total_utilization() / processor_count_,
+                    interfaces_.utilization.load(), 1.0);
+}
+
+RelayHostStatus RelayThreadPool::get_host_status() {
+  const std::lock_guard lock(mutex_);
+  const auto& owners = balancer_.get_owners();
+  return {.active_thread_count = std::set(owners.begin(), owners.end()).size(),
+          .slot_move_count = slot_move_count_,
+          .utilization = compute_utilization(),
+          .receive_buffer_size = threads_[0]->get_receive_buffer_size()};
+}
+
+}  // namespace listcast::node

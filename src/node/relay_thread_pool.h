@@ -1,0 +1,57 @@
+#pragma once
+
+#include "node/interface_monitor.h"
+#include "node/relay_thread.h"
+
+namespace listcast::node {
+
+// The forwarding threads of one relay. It starts with one, and adds more when the load needs them,
+// up to the number of usable processors. Every function is thread-safe.
+class RelayThreadPool {
+ public:
+  // Binds the ports, or throws. While the relay carries media, forwarding threads call
+  // `request_interface_sample` periodically, and the owner then calls sample_interfaces elsewhere.
+  RelayThreadPool(cluster::RelayNode node, relay::RelayConfig config,
+                  std::function<void()> request_interface_sample);
+  ~RelayThreadPool();
+
+  void apply_config(const relay::RelayConfig& config);
+  void start_drain();
+  bool is_drained();
+  // May block in the kernel. One thread at a time calls it.
+  void sample_interfaces();
+  // The balancer calls this by itself. `move.target` is at most the current thread count.
+  void move_slots(const SlotMove& move);
+
+  // Calls `visitor` for one thread after the other, each of which is stopped meanwhile.
+  void visit_threads(const std::function<void(RelayThread&)>& visitor);
+  RelayHostStatus get_host_status();
+
+ private:
+  void add_thread();
+  std::optional<double> report_load(TimePoint now, size_t thread_index, double utilization,
+                                    const SlotWork& work, bool has_live_tracks);
+  double compute_utilization() const;
+
+  const cluster::RelayNode node_;
+  const std::function<void()> request_interface_sample_;
+  const std::shared_ptr<relay::CoreGroup> group_;
+  InterfaceMonitor interface_monitor_;
+  SendBufferSizer send_buffer_sizer_;
+  InterfaceState interfaces_;
+
+  // Guards the members below and the addition of threads. It is taken before any core's lock.
+  std::recursive_mutex mutex_;
+  relay::RelayConfig config_;
+  // What the threads may use together. A CPU quota makes it fractional.
+  double processor_count_;
+  SlotBalancer balancer_;
+  uint64_t slot_move_count_ = 0;
+  TimePoint interface_sample_time_;
+  bool is_draining_ = false;
+
+  std::array<std::unique_ptr<RelayThread>, cluster::kMaxThreadCount> threads_;
+  std::atomic<size_t> thread_count_ = 0;
+};
+
+}  // namespace listcast::node

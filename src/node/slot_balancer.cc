@@ -1,0 +1,133 @@
+#include "node/slot_balancer.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace listcast::node {
+namespace {
+
+// A thread gives slots away above the first load, which leaves room for keyframe bursts. Two
+// threads merge if their sum is below the second.
+constexpr double kSplitLoad = 0.75;
+constexpr double kMergeLoad = 0.6;
+// A smaller difference between two threads is noise.
+constexpr double kMinLoadDifference = 0.06;
+// A thread this busy is probably falling behind, so its report is not smoothed.
+constexpr double kSaturatedUtilization = 0.97;
+constexpr Duration kSmoothingTime = 400ms;
+// Less than any call with media.
+constexpr double kIdleSlotLoad = 0.0005;
+
+}  // namespace
+
+std::optional<SlotMove> SlotBalancer::report_load(TimePoint now, size_t thread_index,
+                                                  double utilization, const SlotWork& work) {
+  ThreadState& thread = threads_[thread_index];
+  thread.utilization = utilization;
+  const Duration elapsed = now - std::exchange(thread.report_time, now);
+  sum_thread_loads();
+  const std::optional<size_t> other = find_least_loaded_thread(thread_index);
+  const bool has_room = find_unused_thread() || (other && threads_[*other].load < kMergeLoad);
+  const double gain = has_room && utilization >= kSaturatedUtilization
+                          ? 1
+                          : std::min(1.0, to_seconds(elapsed) / to_seconds(kSmoothingTime));
+
+  double total_work = 1;
+  for (size_t slot = 0; slot < relay::kSlotCount; ++slot) {
+    if (owners_[slot] == thread_index) total_work += work[slot];
+  }
+  for (size_t slot = 0; slot < relay::kSlotCount; ++slot) {
+    if (owners_[slot] != thread_index) continue;
+    slot_loads_[slot] += gain * (utilization * work[slot] / total_work - slot_loads_[slot]);
+  }
+  sum_thread_loads();
+  return plan_move(now, thread_index);
+}
+
+std::optional<SlotMove> SlotBalancer::plan_move(TimePoint now, size_t source) const {
+  const ThreadState& thread = threads_[source];
+  std::optional<size_t> target = find_least_loaded_thread(source);
+  const double pair_load = target ? thread.load + threads_[*target].load : 2;
+  const auto has_settled = [&](Duration duration) {
+    return now >= std::max(thread.move_time, threads_[*target].move_time) + duration;
+  };
+  double share = 0;
+  if (thread.load <= kSplitLoad) {
+    if (source != 0 && pair_load < kMergeLoad && has_settled(4 * kSmoothingTime)) share = 1;
+  } else if (const auto unused = find_unused_thread();
+             unused && pair_load / 2 > kSplitLoad - kMinLoadDifference) {
+    target = unused;
+    share = 0.5;
+  } else if (target) {
+    const double difference = thread.load - threads_[*target].load;
+    if (difference > (has_settled(kSmoothingTime) ? 1 : 2) * kMinLoadDifference) {
+      share = difference / 2 / thread.load;
+    }
+  }
+  const relay::SlotSet slots = share > 0 ? select_slots(source, share) : relay::SlotSet();
+  return slots.any() ? std::optional(SlotMove{source, *target, slots}) : std::nullopt;
+}
+
+// Idle slots move in the same proportion, so that later calls spread too.
+relay::SlotSet SlotBalancer::select_slots(size_t source, double share) const {
+  std::array<uint8_t, relay::kSlotCount> order{};
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater(), [&](uint8_t slot) { return slot_loads_[slot]; });
+  relay::SlotSet slots;
+  double remaining_load = share * threads_[source].load;
+  double remaining_idle_count = 0;
+  for (const uint8_t slot : order) {
+    if (owners_[slot] != source || slot == relay::kControlSlot) continue;
+    const double load = slot_loads_[slot];
+    if (load >= kIdleSlotLoad) {
+      // Overshooting by less than the remainder still narrows the difference.
+      if (load > 1.5 * remaining_load) continue;
+      remaining_load -= load;
+    } else {
+      if (share < 1 && slots.none()) break;
+      remaining_idle_count += share;
+      if (remaining_idle_count < 1) continue;
+      --remaining_idle_count;
+    }
+    slots.set(slot);
+  }
+  return slots;
+}
+
+void SlotBalancer::apply_move(TimePoint now, const SlotMove& move) {
+  for (size_t slot = 0; slot < relay::kSlotCount; ++slot) {
+    if (move.slots[slot]) owners_[slot] = move.target;
+  }
+  threads_[move.source].move_time = threads_[move.target].move_time = now;
+}
+
+double SlotBalancer::get_total_utilization() const {
+  double total = 0;
+  for (const ThreadState& thread : threads_) total += thread.utilization;
+  return total;
+}
+
+void SlotBalancer::sum_thread_loads() {
+  for (ThreadState& thread : threads_) thread.load = thread.slot_count = 0;
+  for (size_t slot = 0; slot < relay::kSlotCount; ++slot) {
+    threads_[owners_[slot]].load += slot_loads_[slot];
+    ++threads_[owners_[slot]].slot_count;
+  }
+}
+
+std::optional<size_t> SlotBalancer::find_least_loaded_thread(size_t excluded_index) const {
+  std::optional<size_t> least;
+  for (size_t index = 0; index < threads_.size(); ++index) {
+    if (index == excluded_index || threads_[index].slot_count == 0) continue;
+    if (!least || threads_[index].load < threads_[*least].load) least = index;
+  }
+  return least;
+}
+
+std::optional<size_t> SlotBalancer::find_unused_thread() const {
+  const auto thread = std::ranges::find(threads_, 0U, &ThreadState::slot_count);
+  if (thread == threads_.end()) return std::nullopt;
+  return thread - threads_.begin();
+}
+
+}  // namespace listcast::node

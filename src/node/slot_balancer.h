@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "relay/core_group.h"
+
+namespace listcast::node {
+
+// Work in arbitrary units, indexed by slot.
+using SlotWork = std::array<uint32_t, relay::kSlotCount>;
+
+struct SlotMove {
+  size_t source = 0;
+  size_t target = 0;
+  relay::SlotSet slots;
+};
+
+// Decides which thread of a relay owns each slot. Fewer threads use less CPU, because they wake
+// less often and send longer batches to neighbors, so slots spread only as far as the load
+// requires.
+class SlotBalancer {
+ public:
+  // Longer than a video frame, and shorter than load shedding needs to react.
+  static constexpr Duration kReportInterval = 50ms;
+
+  // Thread 0 starts with all slots.
+  explicit SlotBalancer(size_t max_thread_count) : threads_(max_thread_count) {}
+
+  // Takes the busy fraction of a thread and its work since its previous report. Returns the slots
+  // that it should give away. Threads become targets for the first time in the order of index.
+  std::optional<SlotMove> report_load(TimePoint now, size_t thread_index, double utilization,
+                                      const SlotWork& work);
+  void apply_move(TimePoint now, const SlotMove& move);
+  // The threads from `max_thread_count` on have no slots.
+  void limit_thread_count(size_t max_thread_count) { threads_.resize(max_thread_count); }
+
+  const std::array<uint8_t, relay::kSlotCount>& get_owners() const { return owners_; }
+  // The sum of the threads' latest busy fractions.
+  double get_total_utilization() const;
+
+ private:
+  struct ThreadState {
+    double utilization = 0;
+    TimePoint report_time;
+    TimePoint move_time;
+    // The sums over its slots, as of sum_thread_loads.
+    double load = 0;
+    size_t slot_count = 0;
+  };
+
+  void sum_thread_loads();
+  // The least loaded thread with slots, other than `excluded_index`.
+  std::optional<size_t> find_least_loaded_thread(size_t excluded_index) const;
+  std::optional<size_t> find_unused_thread() const;
+  std::optional<SlotMove> plan_move(TimePoint now, size_t source) const;
+  // Selects slots of `source` that carry about `share` of its load.
+  relay::SlotSet select_slots(size_t source, double share) const;
+
+  std::vector<ThreadState> threads_;
+  std::array<uint8_t, relay::kSlotCount> owners_{};
+  // Smoothed, as fractions of a thread.
+  std::array<double, relay::kSlotCount> slot_loads_{};
+};
+
+}  // namespace listcast::node

@@ -1,0 +1,241 @@
+// How the cores of a relay share its links: data sessions, and messages from and to core 0.
+#include <algorithm>
+
+#include "relay/neighbors.h"
+
+namespace listcast::relay {
+namespace {
+
+// Much shorter than telemetry's sampling interval.
+constexpr Duration kReportInterval = 100ms;
+// A data session without media closes before it would need a keepalive.
+constexpr Duration kIdleTimeout = 5s;
+// A session stays active for a second after a media record.
+constexpr Duration kActivityRecordInterval = 400ms;
+
+// Calls `combine` with each pair of cumulative counters.
+void combine_counters(link::SessionStatistics& left, const link::SessionStatistics& right,
+                      const auto& combine) {
+  using Counters = link::DirectionCounters;
+  using Statistics = link::SessionStatistics;
+  for (const auto counter : {&Statistics::sent_datagram_count, &Statistics::sent_bytes,
+                             &Statistics::dropped_record_count, &Statistics::repair_bytes}) {
+    combine(left.*counter, right.*counter);
+  }
+  for (const auto counter :
+       {&Counters::expected_count, &Counters::received_count, &Counters::received_bytes,
+        &Counters::lost_count, &Counters::expected_record_count, &Counters::lost_record_count}) {
+    combine(left.inbound.*counter, right.inbound.*counter);
+    combine(left.outbound.*counter, right.outbound.*counter);
+  }
+}
+
+void add_counters(link::SessionStatistics& total, const link::SessionStatistics& increase) {
+  combine_counters(total, increase, [](uint64_t& left, uint64_t right) { left += right; });
+}
+
+bool is_healthy(const link::Session& session) {
+  return session.is_responsive() && !session.is_suspect();
+}
+
+}  // namespace
+
+bool Neighbors::send_on_control_session(TimePoint now, RelayId neighbor, uint8_t type,
+                                        const link::Payload& record,
+                                        const link::SendOptions& options) {
+  if (has_control_sessions()) {
+    link::Session* session = peers_[to_integer(neighbor)].session;
+    return session != nullptr && session->send_record(now, type, {}, record, options);
+  }
+  if (options.is_media) open_data_session(now, neighbor);
+  if (group_.post_message(
+          0, OutboundRecord{neighbor, type, link::Payload(record.get_bytes()), options})) {
+    return true;
+  }
+  telemetry_.count_dropped(telemetry::DropReason::kQueueOverflow);
+  return false;
+}
+
+// The session has a slot of this core, so that the neighbor's datagrams arrive here. A random one
+// spreads the sessions over the neighbor's cores.
+void Neighbors::open_data_session(TimePoint now, RelayId neighbor) {
+  if (std::ranges::count(data_sessions_, neighbor, &DataSession::neighbor) > 0 ||
+      !peers_[to_integer(neighbor)].is_healthy ||
+      config_.topology->find_relay(neighbor) == nullptr) {
+    return;
+  }
+  const size_t first_slot = random_.draw_below(kSlotCount);
+  for (size_t offset = 0; offset < kSlotCount; ++offset) {
+    const uint8_t slot = (first_slot + offset) % kSlotCount;
+    if (group_.get_owner(slot) != core_index_) continue;
+    data_sessions_.push_back({neighbor, &connect_session(now, neighbor, slot), now});
+    return;
+  }
+}
+
+void Neighbors::establish_data_session(TimePoint now, RelayId neighbor, link::Session& session) {
+  session.set_tag(to_integer(neighbor));
+  session.set_idle_interval(now, 2 * kIdleTimeout);
+  std::erase_if(data_sessions_, [&](const DataSession& data) { return data.session == &session; });
+  data_sessions_.push_back({neighbor, &session, now, /*was_established=*/true});
+  update_link_health(now, neighbor);
+}
+
+void Neighbors::close_data_sessions(TimePoint now,
+                                    const std::function<bool(const DataSession&)>& is_closed) {
+  while (true) {
+    const auto data = std::ranges::find_if(data_sessions_, is_closed);
+    if (data == data_sessions_.end()) return;
+    link::Session& session = *data->session;
+    remove_data_session(now, session);
+    endpoint_.close(now, session);
+  }
+}
+
+void Neighbors::remove_data_session(TimePoint now, const link::Session& session) {
+  const auto data = std::ranges::find(data_sessions_, &session, &DataSession::session);
+  if (data == data_sessions_.end()) return;
+  report_data_session(now, *data);
+  data_sessions_.erase(data);
+  update_link_health(now, get_neighbor(session));
+}
+
+void Neighbors::report_data_session(TimePoint now, DataSession& data) {
+  link::SessionStatistics increase = data.session->get_statistics();
+  combine_counters(increase, std::exchange(data.reported_statistics, increase),
+                   [](uint64_t& left, uint64_t right) { left -= std::min(left, right); });
+  group_.post_message(0, DataSessionReport{data.neighbor, data.session->has_recent_media(now),
+                                           link::Payload(link::as_frame_bytes(increase))});
+}
+
+void Neighbors::maintain_data_sessions(TimePoint now) {
+  data_report_time_ = now + kReportInterval;
+  for (DataSession& data : data_sessions_) {
+    if (data.session->carries_media(now)) data.use_time = now;
+    report_data_session(now, data);
+  }
+  close_data_sessions(now,
+                      [&](const DataSession& data) { return now >= data.use_time + kIdleTimeout; });
+}
+
+link::SessionStatistics Neighbors::sum_link_statistics(const Peer& peer) {
+  if (peer.session == nullptr) return {};
+  link::SessionStatistics statistics = peer.session->get_statistics();
+  add_counters(statistics, peer.data_statistics);
+  return statistics;
+}
+
+// For this core, a link is suspect if the control session or one of its own data sessions is.
+void Neighbors::update_link_health(TimePoint now, RelayId neighbor) {
+  Peer& peer = peers_[to_integer(neighbor)];
+  peer.media_session = nullptr;
+  const LinkState* link = routes_.find_link(neighbor);
+  if (link == nullptr) return;
+
+  bool is_suspect = peer.is_control_suspect;
+  absl::InlinedVector<const link::Session*, 4> sessions;
+  if (peer.session != nullptr) sessions.push_back(peer.session);
+  for (const DataSession& data : data_sessions_) {
+    if (data.neighbor != neighbor || !data.was_established) continue;
+    sessions.push_back(data.session);
+    if (peer.media_session == nullptr) peer.media_session = data.session;
+    is_suspect |= !is_healthy(*data.session);
+  }
+  if (link->is_suspect != is_suspect) routes_.modify_link(neighbor).is_suspect = is_suspect;
+  if (!std::exchange(peer.is_healthy, link->is_responsive && !is_suspect) || peer.is_healthy)
+    return;
+  for (const link::Session* session : sessions) {
+    media_handler_.handle_path_suspect(now, telemetry::Hop::for_relay(neighbor),
+                                       session->get_unacknowledged_records(now));
+  }
+}
+
+bool Neighbors::dispatch_media(TimePoint now, TimePoint arrival_time, RelayId neighbor,
+                               ByteView record) {
+  const auto media = wire::parse_media_record(wire::kTransitMediaRecord, record);
+  if (!media) return false;
+  if (media->header.media_class != wire::MediaClass::kControl && has_control_sessions()) {
+    peers_[to_integer(neighbor)].media_receive_time = now;
+  }
+  const size_t owner = group_.get_owner(topology::get_call_slot(media->header.call));
+  if (owner == core_index_) {
+    media_handler_.handle_media(now, std::min(arrival_time, now),
+                                telemetry::Hop::for_relay(neighbor), *media);
+  } else if (!group_.post_message(owner,
+                                  InboundMedia{neighbor, link::Payload(record), arrival_time})) {
+    telemetry_.count_dropped(telemetry::DropReason::kOverload);
+  }
+  return true;
+}
+
+void Neighbors::handle_message(TimePoint now, const CoreMessage& message) {
+  if (const auto* outbound = std::get_if<OutboundRecord>(&message)) {
+    send_on_control_session(now, outbound->neighbor, outbound->type, outbound->record,
+                            outbound->options);
+  } else if (const auto* report = std::get_if<DataSessionReport>(&message)) {
+    handle_data_session_report(now, *report);
+  } else if (const auto* reset = std::get_if<LinkReset>(&message)) {
+    close_data_sessions(now,
+                        [&](const DataSession& data) { return data.neighbor == reset->neighbor; });
+  } else {
+    synchronize_routing(now);
+  }
+}
+
+// An empty media record keeps the control session active, so that it detects a failure as fast as
+// if it carried the media itself.
+void Neighbors::handle_data_session_report(TimePoint now, const DataSessionReport& report) {
+  Peer& peer = peers_[to_integer(report.neighbor)];
+  add_counters(peer.data_statistics,
+               ByteReader(report.increase.get_bytes()).read<link::SessionStatistics>());
+  if (!report.has_sent_media || now < peer.activity_record_time) return;
+  peer.activity_record_time = now + kActivityRecordInterval;
+  send_on_control_session(now, report.neighbor, wire::kTransitMediaRecord,
+                          link::Payload(ByteView()), {.is_media = true});
+}
+
+void Neighbors::reset_data_sessions(RelayId neighbor) {
+  if (group_.get_core_count() == 1 && data_sessions_.empty()) return;
+  for (size_t index = 0; index < group_.get_core_count(); ++index) {
+    group_.post_message(index, LinkReset{neighbor});
+  }
+}
+
+void Neighbors::synchronize_routing(TimePoint now) {
+  if (has_control_sessions()) {
+    const std::pair version(routes_.get_generation(), isolation_time_);
+    if (group_.get_core_count() > 1 && std::exchange(published_version_, version) != version) {
+      group_.publish_routing({routes_, isolation_time_});
+    }
+    return;
+  }
+  const std::shared_ptr<const Routing> routing = group_.get_routing();
+  if (routing == nullptr) return;
+  routes_ = routing->routes;
+  isolation_time_ = routing->isolation_time;
+  add_peers();
+  for (const LinkState& link : routing->routes.get_links()) {
+    peers_[to_integer(link.neighbor)].is_control_suspect = link.is_suspect;
+    update_link_health(now, link.neighbor);
+  }
+}
+
+void Neighbors::transfer_slots(TimePoint now, const SlotSet& slots, Neighbors& target) {
+  synchronize_routing(now);
+  target.synchronize_routing(now);
+  target.peers_.resize(std::max(target.peers_.size(), peers_.size()));
+  endpoint_.transfer_sessions(now, slots, target.endpoint_);
+  const auto moved = std::ranges::stable_partition(
+      data_sessions_, [&](const DataSession& data) { return !slots[data.session->get_slot()]; });
+  std::ranges::copy(moved, std::back_inserter(target.data_sessions_));
+  data_sessions_.erase(moved.begin(), moved.end());
+  // No replay below may use a session of the other core.
+  for (Peer& peer : peers_) peer.media_session = nullptr;
+  for (Neighbors* core : {this, &target}) {
+    for (const LinkState& link : core->routes_.get_links()) {
+      core->update_link_health(now, link.neighbor);
+    }
+  }
+}
+
+}  // namespace listcast::relay

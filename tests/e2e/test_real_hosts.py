@@ -1,0 +1,218 @@
+"""A relay and a directory node on a host of their own, with the faults of a real host."""
+
+import contextlib
+import itertools
+import json
+import socket
+import struct
+import threading
+import time
+from typing import Any, Callable, Iterator, Optional
+
+import pytest
+
+from harness.local_cluster import BUILD_DIRECTORY, Cluster, wait_until
+from harness.network_namespace import NetworkNamespace
+from media_load import MediaLoad, start_load
+
+RELAY = "site-0-relay-0"
+CLIENT_HOST = "10.0.0.1"
+NODE_HOST = "10.0.0.2"
+# The promised limit, in seconds.
+MAX_ATTRIBUTION_TIME = 15
+# Once a second, 100 kB in packets of 1,200 bytes.
+KEYFRAME_CYCLE = [84] + [1] * 49
+# No send buffer is small enough for this queue.
+TINY_QUEUE = "tbf rate 100mbit burst 3kb limit 4kb"
+ETH_P_ALL = 3
+ETH_P_IP = 0x0800
+ETH_P_IPV6 = 0x86DD
+
+
+class Hosts:
+    """Two namespaces. The test and the monitor run in `clients`, the other nodes in `nodes`."""
+
+    def __init__(self, make_cluster: Callable[..., Cluster]) -> None:
+        self._make_cluster = make_cluster
+        self.clients = NetworkNamespace()
+        self.nodes = NetworkNamespace()
+        self.clients.connect(self.nodes)
+        for index, namespace in enumerate((self.clients, self.nodes), 1):
+            namespace.run_command(f"ip address add 10.0.0.{index}/24 dev eth0")
+            namespace.run_command(f"ip address add fd00::{index}/64 dev eth0 nodad")
+
+    def start_cluster(
+        self,
+        client_host: str = CLIENT_HOST,
+        node_host: str = NODE_HOST,
+        settings: str = "",
+        environment: Optional[dict[str, str]] = None,
+    ) -> Cluster:
+        cluster = self._make_cluster(
+            site_count=1,
+            relays_per_site=1,
+            replica_count=1,
+            settings=settings,
+            host_addresses=[client_host, node_host, node_host],
+        )
+        with self.nodes.enter():
+            cluster.start_node(RELAY, environment=environment)
+            cluster.start_node("site-0-directory-0")
+        cluster.start_all()
+        return cluster
+
+    def count_queue_drops(self) -> int:
+        return int(json.loads(self.nodes.run_command("tc -j -s qdisc show dev eth0"))[0]["drops"])
+
+
+@pytest.fixture
+def hosts(make_cluster: Callable[..., Cluster]) -> Iterator[Hosts]:
+    try:
+        private_hosts = Hosts(make_cluster)
+    except PermissionError:
+        pytest.skip("network namespaces need CAP_SYS_ADMIN")
+    with contextlib.closing(private_hosts.clients), contextlib.closing(private_hosts.nodes):
+        with private_hosts.clients.enter():
+            yield private_hosts
+
+
+def start_call(cluster: Cluster) -> MediaLoad:
+    return start_load(cluster, call_count=1, sites=cluster.sites * 4, has_backups=False)
+
+
+def list_blamed_hop_types(cluster: Cluster) -> set[str]:
+    verdicts = cluster.fetch_json(RELAY, "/v1/verdicts")["verdicts"]
+    return {verdict["hop"]["type"] for verdict in verdicts if verdict["kind"] == "loss"}
+
+
+def collect_blamed_hop_types(cluster: Cluster, duration: float) -> set[str]:
+    hop_types: set[str] = set()
+    deadline = time.monotonic() + duration
+    while time.monotonic() < deadline:
+        hop_types |= list_blamed_hop_types(cluster)
+        time.sleep(0.2)
+    return hop_types
+
+
+def encode_udp_packet(source: str, port: int, payload: bytes, checksum: int) -> bytes:
+    addresses = socket.inet_aton(source) + socket.inet_aton(NODE_HOST)
+    ip_header = struct.pack("!BBHHHBBH", 0x45, 0, 0, 0, 0, 64, socket.IPPROTO_UDP, 0) + addresses
+    return ip_header + struct.pack("!HHHH", 9, port, 8 + len(payload), checksum) + payload
+
+
+def encode_wrong_checksums(port: int) -> list[bytes]:
+    return [encode_udp_packet(CLIENT_HOST, port, bytes(200), checksum=1)] * 4
+
+
+def encode_unroutable_sources(port: int) -> list[bytes]:
+    """Some first bytes make the relay answer, and the nodes' namespace has no default route."""
+    payloads = [bytes([first_byte]) + bytes(range(200)) for first_byte in range(256)]
+    return [encode_udp_packet("10.9.9.9", port, payload, checksum=0) for payload in payloads]
+
+
+@contextlib.contextmanager
+def send_invalid_datagrams(
+    cluster: Cluster, encode_packets: Callable[[int], list[bytes]]
+) -> Iterator[None]:
+    relay = cluster.read_nodes()[RELAY]
+    ports = [int(relay[key].rpartition(":")[2]) for key in ("client_address", "peer_address")]
+    stop = threading.Event()
+
+    def send_packets() -> None:
+        with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW) as sender:
+            while not stop.wait(0.25):
+                for packet in itertools.chain(*map(encode_packets, ports)):
+                    sender.sendto(packet, (NODE_HOST, 0))
+
+    thread = threading.Thread(target=send_packets)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        thread.join()
+
+
+def test_interface_queue_drops_are_the_relays(hosts: Hosts) -> None:
+    cluster = hosts.start_cluster()
+    with start_call(cluster) as load:
+        hosts.nodes.run_command(f"tc qdisc add dev eth0 root {TINY_QUEUE}")
+        load.frame_sizes = itertools.cycle([10] + [1] * 9)
+        wait_until(lambda: list_blamed_hop_types(cluster), MAX_ATTRIBUTION_TIME)
+        assert collect_blamed_hop_types(cluster, 3) == {"relay"}
+
+
+def test_batches_fit_a_short_interface_queue(hosts: Hosts) -> None:
+    cluster = hosts.start_cluster()
+    hosts.nodes.run_command("tc qdisc add dev eth0 root tbf rate 300mbit burst 70kb limit 150kb")
+    with start_call(cluster) as load:
+        load.frame_sizes = itertools.cycle(KEYFRAME_CYCLE)
+        load.wait_for_delivery(3.5)
+        drop_count = hosts.count_queue_drops()
+        load.start_window()
+        load.wait_for_delivery(3)
+        assert hosts.count_queue_drops() == drop_count
+        load.check_delivery()
+
+
+@pytest.mark.parametrize("encode_packets", [encode_wrong_checksums, encode_unroutable_sources])
+def test_invalid_datagrams_cause_no_verdict(hosts: Hosts, encode_packets: Any) -> None:
+    cluster = hosts.start_cluster()
+    with start_call(cluster) as load, send_invalid_datagrams(cluster, encode_packets):
+        assert collect_blamed_hop_types(cluster, 4) == set()
+        load.check_delivery()
+        assert sum(cluster.fetch_json(RELAY, "/v1/status")["drops"].values()) > 0
+
+
+def test_wrong_checksums_hide_no_verdict(hosts: Hosts) -> None:
+    cluster = hosts.start_cluster()
+    with start_call(cluster) as load, send_invalid_datagrams(cluster, encode_wrong_checksums):
+        time.sleep(1)
+        hosts.clients.run_command(f"tc qdisc add dev eth0 root {TINY_QUEUE}")
+        load.frame_sizes = itertools.cycle([10] + [1] * 24)
+        wait_until(lambda: list_blamed_hop_types(cluster) == {"uplink"}, MAX_ATTRIBUTION_TIME)
+
+
+def test_small_receive_buffer_is_reported(hosts: Hosts) -> None:
+    cluster = hosts.start_cluster(
+        environment={
+            "LD_PRELOAD": str(BUILD_DIRECTORY / "lib" / "libtest_interposer.so"),
+            "INTERPOSER_RECEIVE_BUFFER_SIZE": "212992",
+        }
+    )
+    assert "net.core.rmem_max" in cluster.get_log_file(RELAY).read_text()
+    assert cluster.fetch_json(RELAY, "/v1/status")["receive_buffer_bytes"] == 212992
+
+
+def capture_udp_sources(capture: socket.socket) -> set[str]:
+    sources = set()
+    for _ in range(500):
+        packet, (_, protocol, direction, *_) = capture.recvfrom(100)
+        if direction != socket.PACKET_HOST:
+            continue
+        if protocol == ETH_P_IP and packet[9] == socket.IPPROTO_UDP:
+            sources.add(socket.inet_ntop(socket.AF_INET, packet[12:16]))
+        elif protocol == ETH_P_IPV6 and packet[6] == socket.IPPROTO_UDP:
+            sources.add(socket.inet_ntop(socket.AF_INET6, packet[8:24]))
+    return sources
+
+
+@pytest.mark.parametrize(
+    "client_host, node_host, listen_host",
+    [
+        (CLIENT_HOST, "10.0.0.200", "0.0.0.0"),
+        (CLIENT_HOST, "10.0.0.200", "::"),
+        ("fd00::1", "fd00::200", "::"),
+    ],
+)
+def test_replies_leave_from_the_reached_address(
+    hosts: Hosts, client_host: str, node_host: str, listen_host: str
+) -> None:
+    # The kernel does not choose a secondary or deprecated address as a source.
+    suffix = "/64 nodad preferred_lft 0" if ":" in node_host else "/24"
+    hosts.nodes.run_command(f"ip address add {node_host}{suffix} dev eth0")
+    cluster = hosts.start_cluster(client_host, node_host, f'listen_host = "{listen_host}"')
+    with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as capture:
+        capture.bind(("eth0", ETH_P_ALL))
+        with start_call(cluster):
+            assert capture_udp_sources(capture) == {node_host}

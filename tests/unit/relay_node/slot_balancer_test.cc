@@ -1,0 +1,113 @@
+#include "node/slot_balancer.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "base/random.h"
+
+namespace listcast::node {
+namespace {
+
+// Threads whose utilization is the demand of their slots, with 10% of noise.
+class SlotBalancerTest : public testing::Test {
+ protected:
+  static constexpr size_t kThreadCount = 8;
+
+  // Every twentieth call is as heavy as sixteen others.
+  void set_random_calls(double total_demand) {
+    demands = {};
+    for (size_t index = 0; total_demand > 0; ++index) {
+      const double demand = index % 20 == 0 ? 0.08 : 0.005;
+      demands[random.draw_below(demands.size())] += demand;
+      total_demand -= demand;
+    }
+  }
+
+  double get_demand(size_t thread) const {
+    double demand = 0;
+    for (size_t slot = 0; slot < demands.size(); ++slot) {
+      if (balancer.get_owners()[slot] == thread) demand += demands[slot];
+    }
+    return demand;
+  }
+
+  double get_max_demand() const {
+    double demand = 0;
+    for (size_t thread = 0; thread < kThreadCount; ++thread) {
+      demand = std::max(demand, get_demand(thread));
+    }
+    return demand;
+  }
+
+  size_t count_threads() const {
+    return std::set(balancer.get_owners().begin(), balancer.get_owners().end()).size();
+  }
+
+  // Returns the number of moves.
+  int run_for(Duration duration) {
+    SlotWork work{};
+    std::ranges::transform(demands, work.begin(), [](double demand) { return demand * 1e5; });
+    int move_count = 0;
+    for (const TimePoint end = now + duration; now < end; now += SlotBalancer::kReportInterval) {
+      for (size_t thread = started_count; thread-- > 0;) {
+        const double noise = 0.9 + 0.002 * static_cast<double>(random.draw_below(101));
+        const auto move =
+            balancer.report_load(now, thread, std::min(1.0, get_demand(thread) * noise), work);
+        if (!move) continue;
+        EXPECT_FALSE(move->slots[relay::kControlSlot]);
+        EXPECT_LE(move->target, started_count);
+        started_count = std::max(started_count, move->target + 1);
+        balancer.apply_move(now, *move);
+        ++move_count;
+      }
+    }
+    return move_count;
+  }
+
+  SeededRandom random{1};
+  TimePoint now{100s};
+  std::array<double, relay::kSlotCount> demands{};
+  size_t started_count = 1;
+  SlotBalancer balancer{kThreadCount};
+};
+
+TEST_F(SlotBalancerTest, UsesOneThreadUntilItIsBusyAndReturnsToIt) {
+  set_random_calls(0.65);
+  EXPECT_EQ(run_for(60s), 0);
+  set_random_calls(2);
+  run_for(10s);
+  EXPECT_LE(count_threads(), 5);
+  EXPECT_LT(get_max_demand(), 0.8);
+  EXPECT_LE(run_for(60s), 2);
+  set_random_calls(0.4);
+  run_for(10s);
+  EXPECT_EQ(count_threads(), 1);
+}
+
+TEST_F(SlotBalancerTest, SpreadsASuddenLoadOverAllThreads) {
+  run_for(1s);
+  set_random_calls(0.85 * kThreadCount);
+  run_for(1s);
+  EXPECT_LT(get_max_demand(), 1);
+  run_for(3s);
+  EXPECT_LT(get_max_demand(), 0.92);
+  EXPECT_LE(run_for(60s), 120);
+}
+
+TEST_F(SlotBalancerTest, SeparatesCallsWhoseSlotsAreCongruent) {
+  for (size_t slot = 0; slot < demands.size(); slot += 32) demands[slot] = 0.3;
+  run_for(1s);
+  EXPECT_LT(get_max_demand(), 0.7);
+}
+
+TEST_F(SlotBalancerTest, IsolatesASlotThatSaturatesAThreadAndThenRests) {
+  set_random_calls(0.3);
+  demands[9] = 1.5;
+  run_for(3s);
+  EXPECT_LT(get_max_demand(), 1.52);
+  EXPECT_EQ(run_for(10s), 0);
+}
+
+}  // namespace
+}  // namespace listcast::node
