@@ -159,7 +159,7 @@ void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit
       run.is_drop_notice || overload_.is_overloaded()
           ? now + kOverloadHoldTime
           : hold_policy_.get_downlink_deadline(run.arrival_time, header.held_time);
-  const link::SendOptions options =
+  link::SendOptions options =
       make_send_options(header.media_class, run.is_drop_notice, run.arrival_time, deadline);
   for (const wire::Receiver& receiver : split.get_local()) {
     Attachments::Downlink& downlink = *attachments_.find_downlink(header.call, receiver.member);
@@ -168,6 +168,11 @@ void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit
       continue;
     }
     if (receiver.primary == self_ && receiver.backup != kNoRelay) downlink.backup = receiver.backup;
+    // A client that acknowledges nothing would make the core keep all its records for repair.
+    const bool skips_repair = !downlink.session->is_responsive() ||
+                              (overload_.is_overloaded() && downlink.session->is_suspect());
+    options.reliability =
+        skips_repair ? link::Reliability::kUnreliable : link::Reliability::kRetransmit;
     size_t sent_count = 0;
     for (const Packet& packet : run.packets) {
       if (downlink.session->send_record(now, wire::kDownlinkMediaRecord, {}, packet.downlink_record,
