@@ -95,7 +95,7 @@ void RelayCore::forward_runs(TimePoint now) {
     }
   }
   for (PacketRun& run : runs_) {
-    if (!run.is_bulk() || video_queue_.can_bypass() || overload_.sheds_video(run.header)) {
+    if (!run.is_sheddable() || video_queue_.can_bypass() || overload_.is_above_cutoff(run.header)) {
       forward_run(now, run);
     } else if (!video_queue_.is_full()) {
       video_queue_.push(std::move(run));
@@ -133,6 +133,7 @@ void RelayCore::forward_run(TimePoint now, PacketRun& run, bool has_overflowed) 
                         run.is_bulk() ? SuspectPolicy::kSwitch : SuspectPolicy::kDuplicate,
                         run.from.relay);
   const size_t copy_count = split.get_local().size() + split.get_branches().size();
+  if (run.is_drop_notice && !overload_.admit_drop_notice(packet_count * copy_count)) return;
   if (!run.is_drop_notice &&
       (has_overflowed || !overload_.admit_packets(header, packet_count, copy_count))) {
     telemetry_.count_dropped(std::exchange(stream, nullptr), DropReason::kOverload, packet_count);
@@ -141,7 +142,7 @@ void RelayCore::forward_run(TimePoint now, PacketRun& run, bool has_overflowed) 
     run.convert_to_drop_notices();
   }
   if (header.media_class != wire::MediaClass::kControl) last_track_packet_time_ = now;
-  if (run.is_bulk()) video_queue_.count_copies(packet_count * copy_count);
+  if (run.is_sheddable()) video_queue_.count_copies(packet_count * copy_count);
 
   send_copies(now, run, split, stream);
   for (const wire::Receiver& receiver : split.get_undeliverable()) {

@@ -15,8 +15,6 @@ constexpr Duration kFullQueuePeriod = kPeriod / 4;
 constexpr double kTargetUtilization = 0.95;
 // Shedding leaves room to empty the queue within this time.
 constexpr Duration kDrainTime = 2s;
-// Audio and control are shed only from this weight on: over seven audio tracks in a full call.
-constexpr uint8_t kMinUnprotectedWeight = 13;
 
 }  // namespace
 
@@ -60,7 +58,7 @@ size_t OverloadController::compute_rank(const wire::MediaHeader& header) {
 bool OverloadController::count_packets(const wire::MediaHeader& header, size_t packet_count,
                                        size_t copy_count) {
   protected_work_ += packet_count;
-  if (header.media_class != wire::MediaClass::kVideo && header.weight < kMinUnprotectedWeight) {
+  if (!header.is_sheddable()) {
     protected_work_ += packet_count * copy_count;
     admitted_copy_count_ += packet_count * copy_count;
     return true;
@@ -73,6 +71,7 @@ bool OverloadController::count_packets(const wire::MediaHeader& header, size_t p
 }
 
 bool OverloadController::admit_drop_notice(size_t copy_count) {
+  if (!is_overloaded()) return true;
   if (notice_copy_count_ > admitted_copy_count_ / 2) return false;
   notice_copy_count_ += copy_count;
   return true;

@@ -36,8 +36,8 @@ class OverloadController {
   // Counts copies that were dropped because the queue was full.
   void count_overflow(size_t copy_count) { overflow_work_ += copy_count; }
 
-  // Whether admit_packets would shed video with `header`, which then need not be queued.
-  bool sheds_video(const wire::MediaHeader& header) const {
+  // Whether admit_packets would refuse the sheddable `header`, whose packets need not be queued.
+  bool is_above_cutoff(const wire::MediaHeader& header) const {
     return is_shedding() && compute_rank(header) >= cutoff_rank_;
   }
   // Whether video should not be repaired. This begins before the shedding.

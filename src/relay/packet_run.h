@@ -42,6 +42,7 @@ struct PacketRun {
   }
 
   bool is_bulk() const { return header.media_class == wire::MediaClass::kVideo && !is_drop_notice; }
+  bool is_sheddable() const { return header.is_sheddable() && !is_drop_notice; }
 
   TimePoint arrival_time;
   telemetry::Hop from;

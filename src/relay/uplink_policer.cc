@@ -10,12 +10,15 @@ namespace {
 constexpr double kPriorityBytesPerSecond = 500e3;
 constexpr double kPriorityBurstSize = 2 * kPriorityBytesPerSecond;
 constexpr size_t kMinPriorityCost = 250;
+// A larger burst of them counts as heavy at once, before the average shows it.
+constexpr double kMaxLightBurstSize = 32e3;
 // Video may cause this many bytes of output: 36 Mbit/s to each of 11 receivers.
 constexpr double kVideoBytesPerSecond = 50e6;
 constexpr double kVideoBurstSize = 16e6;
 // A copy costs the relay about as much as this many bytes, however small it is.
 constexpr size_t kMinCopyCost = 500;
 constexpr double kNoticesPerSecond = 500;
+constexpr double kNoticeBurstSize = 100;
 // Counts decay with a time constant that spans a keyframe interval.
 constexpr uint32_t kAveragingSeconds = 4;
 constexpr uint32_t kDecayDivisor = kAveragingSeconds * 1s / UplinkPolicer::kDecayInterval;
@@ -30,7 +33,7 @@ UplinkPolicer::UplinkPolicer()
     : classes_{{{{kPriorityBytesPerSecond, kPriorityBurstSize}},
                 {{kPriorityBytesPerSecond, kPriorityBurstSize}},
                 {{kVideoBytesPerSecond, kVideoBurstSize}}}},
-      notice_limiter_(kNoticesPerSecond, kNoticesPerSecond) {}
+      notice_limiter_(kNoticesPerSecond, kNoticeBurstSize) {}
 
 bool UplinkPolicer::admit_record(TimePoint now, wire::MediaRecord& record) {
   wire::MediaHeader& header = record.header;
@@ -39,10 +42,14 @@ bool UplinkPolicer::admit_record(TimePoint now, wire::MediaRecord& record) {
   header.weight = state.weight = std::max(state.weight, compute_weight(state.copy_count));
   if (record.is_drop_notice()) return notice_limiter_.try_consume(now);
   const size_t size = record.payload.size();
-  return state.limiter.try_consume(
-      now, static_cast<double>(header.media_class == wire::MediaClass::kVideo
-                                   ? std::max(size, kMinCopyCost) * header.receivers.size()
-                                   : std::max(size, kMinPriorityCost)));
+  if (header.media_class == wire::MediaClass::kVideo) {
+    return state.limiter.try_consume(
+        now, static_cast<double>(std::max(size, kMinCopyCost) * header.receivers.size()));
+  }
+  if (state.limiter.get_tokens(now) < kPriorityBurstSize - kMaxLightBurstSize) {
+    header.weight = std::max(header.weight, wire::kHeavyWeight);
+  }
+  return state.limiter.try_consume(now, static_cast<double>(std::max(size, kMinPriorityCost)));
 }
 
 bool UplinkPolicer::admit_padding(TimePoint now, size_t size) {

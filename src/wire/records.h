@@ -29,6 +29,8 @@ inline constexpr size_t kMaxMediaHeaderSize = 28 + 8 * kMaxReceiverCount;
 // Adding a count to a sequence number cannot overflow.
 inline constexpr uint64_t kMaxSequence = (uint64_t{1} << 62) - 1;
 inline constexpr uint8_t kMaxWeight = 20;
+// Audio and control from this weight on have no priority in a relay: 4,096 copies per second.
+inline constexpr uint8_t kHeavyWeight = 13;
 inline constexpr size_t kMaxDeniedSenderCount = 256;
 
 // Control and audio overtake video in every queue, and video is shed first.
@@ -78,6 +80,8 @@ struct MediaHeader {
   // Transit: the bit width of the copies per second that the sender requests in this class, at most
   // kMaxWeight. An overloaded relay sheds the largest weights first.
   uint8_t weight = 0;
+
+  bool is_sheddable() const { return media_class == MediaClass::kVideo || weight >= kHeavyWeight; }
 };
 
 struct MediaRecord {

@@ -62,7 +62,7 @@ TEST_F(AttachmentPolicyTest, AudioAndControlAreLimitedWhateverTheFanOut) {
     EXPECT_NEAR(receiver.deliveries.size(), media_class == wire::MediaClass::kVideo ? 3000 : 500,
                 10);
     EXPECT_NEAR(receiver.dropped_sequences.size(),
-                media_class == wire::MediaClass::kAudio ? 1300 : 0, 50);
+                media_class == wire::MediaClass::kAudio ? 900 : 0, 50);
   }
 }
 
