@@ -1,0 +1,33 @@
+# Deadline scheduling, and work per run of packets
+
+All figures are measured with `listcast-bench trial` on one core, alternating with release 0.2.0. The machine's other
+cores were compiling, so the same load cost 30% more a few minutes later. Compare only within a table.
+
+## Work per run of packets
+
+A frame arrives as five to forty packets with one receiver list. The relay now groups up to eight of them into a
+`PacketRun`, and looks up routes, attachments and stream counters once per run.
+
+| 245 participants, two runs, link protocol 1 | Cores | p99, ms |
+|---|---|---|
+| 0.2.0 | 0.506, 0.494 | 8.1, 8.7 |
+| Runs, with the new checks for denied senders, class limits and weights | 0.484, 0.470 | 7.9, 8.5 |
+
+The gain is 4.6%. A later profile has 2.8% in the five largest functions of `src/relay` and `src/wire`, so little is left there.
+
+## Deadlines
+
+The hold began at 55,000 copies per second, which was a third of a core on one machine. It now begins at a measured
+utilization of 25% and ends at 10%. Both versions hold nothing at 37 participants, and hold at 73.
+
+A packet's deadline was a fixed part of a tick before its budget ended, so late rounds added to the delay. The margin now
+follows the measured spacing of the rounds, such that 1% of the deadlines are missed.
+
+| Participants, 7.5 ms budget | 0.2.0: cores | p99, ms | Measured margin: cores | p99, ms |
+|---|---|---|---|---|
+| 73 | 0.163 | 7.9 | 0.188 | 5.6 |
+| 245 | 0.483, 0.493 | 7.9, 7.9 | 0.575, 0.520 | 6.3, 6.8 |
+| 473 | 0.948, 0.875 | 17.6, 8.4 | 0.997, 0.999 | 8.4, 9.2 |
+
+By itself this trades about 10% of CPU for delay, and keeps the 10 ms limit on a full core. In these runs the driver still
+gave every packet the worst-case wait in the socket, so the mean hold was 1.5 ms shorter than before.
