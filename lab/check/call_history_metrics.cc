@@ -118,7 +118,7 @@ bool is_loss_real(const RunModel& model, const HistoryRow& row, const DropIndex&
     return drops.has_drop(hop, period) || relay_losses.has_loss(hop.from, period);
   }
   if (row.kind == "degraded") return drops.has_drop(hop, period);
-  const uint64_t inner_count = drops.count_drops(hop, {row.from_ns, row.time_ns});
+  const uint64_t inner_count = drops.count_drops(hop, {row.from_ns + kSecond, row.time_ns});
   return drops.has_drop(hop, get_vicinity(row.from_ns)) &&
          drops.has_drop(hop, get_vicinity(std::min(row.time_ns, model.get_end_ns() - kSecond))) &&
          (row.time_ns >= model.get_end_ns() - kToleranceNs ||

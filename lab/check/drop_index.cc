@@ -37,9 +37,7 @@ bool DropIndex::has_drop(const Hop& hop, const Interval& interval) const {
 uint64_t DropIndex::count_drops(const Hop& hop, const Interval& interval) const {
   uint64_t count = 0;
   for (const HopSample* sample : get_drops(hop).samples) {
-    if (interval.contains(sample->from_ns) && interval.contains(sample->time_ns)) {
-      count += sample->dropped_count;
-    }
+    if (interval.contains(sample->time_ns)) count += sample->dropped_count;
   }
   return count;
 }

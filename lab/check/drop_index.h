@@ -22,7 +22,7 @@ class DropIndex {
 
   // A relay also drops while it is dead, paused or overloaded.
   bool has_drop(const history::Hop& hop, const Interval& interval) const;
-  // In the samples that lie wholly inside `interval`.
+  // In the samples that end in `interval`.
   uint64_t count_drops(const history::Hop& hop, const Interval& interval) const;
   // On any link from or to `relay`.
   bool has_relay_link_drop(const std::string& relay, const Interval& interval) const;

@@ -13,11 +13,13 @@
 #include "io/event_loop.h"
 #include "io/signal_reader.h"
 #include "node/relay_thread_pool.h"
+#include "node/version_warning.h"
 
 namespace listcast::node {
 namespace {
 
 constexpr Duration kDrainPollInterval = 50ms;
+constexpr Duration kVersionCheckInterval = 5s;
 
 const cluster::RelayNode& get_own_node(const NodeOptions& options,
                                        const relay::RelayConfig& config) {
@@ -69,12 +71,25 @@ class RelayNode {
 
   void run() {
     while (is_running_ && !(is_draining_ && pool_->is_drained())) {
-      loop_.run_once(is_draining_ ? io::read_clock() + kDrainPollInterval : kNever);
+      loop_.run_once(io::read_clock() +
+                     (is_draining_ ? kDrainPollInterval : kVersionCheckInterval));
+      check_peer_versions(io::read_clock());
     }
     spdlog::info("relay {} stops", options_.name);
   }
 
  private:
+  void check_peer_versions(TimePoint now) {
+    if (now < version_check_time_) return;
+    version_check_time_ = now + kVersionCheckInterval;
+    uint64_t count = 0;
+    pool_->visit_threads([&](RelayThread& thread) {
+      count += thread.get_core().get_telemetry().get_drop_count(
+          telemetry::DropReason::kUnsupportedVersion);
+    });
+    version_warning_.check_count(now, count);
+  }
+
   void handle_signal() {
     const std::optional<int> signal = signals_.read_signal();
     if (signal == SIGHUP) {
@@ -131,6 +146,8 @@ class RelayNode {
   relay::RelayConfig config_;
   std::atomic<bool> is_draining_ = false;
   bool is_running_ = true;
+  TimePoint version_check_time_;
+  VersionWarning version_warning_;
   std::optional<RelayThreadPool> pool_;
   std::unique_ptr<admin::AdminServer> api_;
 };

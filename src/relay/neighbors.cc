@@ -200,6 +200,13 @@ void Neighbors::handle_established(TimePoint now, link::Session& session) {
   update_link_health(now, neighbor);
 }
 
+void Neighbors::count_repaired(TimePoint now, RelayId neighbor, ByteView record) {
+  const auto media = wire::parse_media_record(wire::kTransitMediaRecord, record);
+  if (!media || media->header.is_probe || media->is_drop_notice()) return;
+  const wire::MediaHeader& header = media->header;
+  telemetry_.count_repaired(now, {header.call, header.sender, header.track}, neighbor);
+}
+
 void Neighbors::handle_record(TimePoint now, link::Session& session, uint8_t type,
                               ByteView record) {
   if (type == wire::kTransitMediaRecord) {
@@ -207,6 +214,7 @@ void Neighbors::handle_record(TimePoint now, link::Session& session, uint8_t typ
       peers_[session.get_tag()].media_receive_time = now;
       return;
     }
+    if (endpoint_.is_record_late()) count_repaired(now, get_neighbor(session), record);
     if (dispatch_media(now, endpoint_.get_arrival_time(), get_neighbor(session), record)) return;
   } else if (type == wire::kRouteAdvertisementRecord) {
     if (auto advertisement = wire::parse_route_advertisement(record)) {

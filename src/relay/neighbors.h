@@ -117,6 +117,7 @@ class Neighbors final : private link::EndpointHandler {
   link::Session& connect_session(TimePoint now, RelayId neighbor, uint8_t slot);
   // Whether the link has carried media in either direction in the last second.
   bool has_recent_media(TimePoint now, RelayId neighbor) const;
+  void count_repaired(TimePoint now, RelayId neighbor, ByteView record);
   void send_loss_probe(TimePoint now);
   void remove_obsolete_links(TimePoint now);
   void update_slowness(TimePoint now, const link::Session& session);

@@ -229,7 +229,8 @@ void Attribution::sample_client(TimePoint now, const Hop& hop,
   evaluate_home_link(VerdictKind::kCongestion, HopType::kDownlink, client->congestion);
 
   if (client->outage_detector.add_sample(
-          now, {is_responsive, increment.unsettled_inbound, delay_meter_.follows_stall(now)})) {
+          now, {is_responsive, increment.unsettled_inbound,
+                delay_meter_.is_slow() || delay_meter_.follows_stall(now)})) {
     client->is_call_interrupted = calls_.has_call(hop.call);
   }
   const auto outage = client->outage_detector.get_outage(now);

@@ -32,6 +32,8 @@ class DelayMeter {
   std::optional<Slowdown> finish_round(TimePoint now, Duration queue_delay);
   // Whether the relay has just resumed from a stall long enough for its peers to give up sessions.
   bool follows_stall(TimePoint now) const;
+  // Clients leave a relay that is merely slow, too.
+  bool is_slow() const { return latest_slowdown_.has_value(); }
 
  private:
   Duration get_round_lateness(TimePoint now) const;

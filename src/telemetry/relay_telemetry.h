@@ -97,6 +97,10 @@ class RelayTelemetry {
   // Counts drops in the kernel. The other threads' next samples take them into account.
   void count_kernel_drops(TimePoint now, DropReason reason, uint64_t count);
 
+  uint64_t get_drop_count(DropReason reason) const {
+    return counters_.drop_counts[to_integer(reason)];
+  }
+
   // Counts a media record that the link from `neighbor` delivered late, as it does after a repair.
   void count_repaired(TimePoint now, const StreamId& id, RelayId neighbor);
 

@@ -8,6 +8,7 @@ import json
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import types
@@ -21,7 +22,7 @@ from selenium.webdriver.common.by import By
 
 from chromium import click_element, read_text, start_browser, submit_text
 from harness.local_cluster import LISTCAST, SOURCE_DIRECTORY, Cluster, start_process, wait_until
-from harness.udp_proxy import UdpProxy
+from harness.udp_proxy import UdpProxy, parse_address
 from media_load import start_load
 
 # Must stay text in the dashboard, in URLs and in SQL.
@@ -157,6 +158,17 @@ def test_bad_input_gets_a_clear_error(cluster):
         cluster.fetch_text(MONITOR, "/v1/links?from_site=site-0&to_site=nowhere")
     with pytest.raises(urllib.error.HTTPError, match="400"):
         cluster.fetch_text(SOURCE, "/v1/traces?call_id=xyz")
+
+
+def test_peer_of_protocol_version_1_is_counted_and_logged(cluster):
+    directory = "site-0-directory-0"
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as peer:
+        for name, first_byte in ((SOURCE, b"\x10"), (directory, b"\x18")):
+            address = parse_address(cluster.read_nodes()[name]["client_address"])
+            peer.sendto(first_byte + bytes(199), address)
+            wait_until(lambda: "protocol version" in cluster.get_log_file(name).read_text())
+    assert cluster.fetch_json(SOURCE, "/v1/status")["drops"]["unsupported_version"] == 1
+    assert cluster.fetch_json(directory, "/v1/status")["counters"]["unsupported_version_count"] == 1
 
 
 def test_lossy_link_is_named_everywhere(cluster, deployment, browser, query_prometheus):
