@@ -76,9 +76,6 @@ class MediaSession final : private link::EndpointHandler {
   void handle_established(TimePoint now, link::Session& session) override;
   void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
   void handle_health_change(TimePoint now, link::Session& session) override;
-  void handle_responsiveness_change(TimePoint now, link::Session& session) override {
-    handle_health_change(now, session);
-  }
   void handle_record_expired(TimePoint now, link::Session& session, uint8_t type,
                              ByteView record) override;
   void handle_closed(TimePoint now, link::Session& session) override;

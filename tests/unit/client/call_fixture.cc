@@ -109,9 +109,11 @@ void CallFixture::kill_relay(Relay& relay) {
 }
 
 void CallFixture::start_relay(Relay& relay) {
-  relay.core = std::make_unique<relay::RelayCore>(
-      now(), relay::RelayOptions{relay.id, [] { return kWallTime; }},
-      relay::RelayConfig{topology_, cluster_.keys}, *relay.client_port, *relay.peer_port, random_);
+  relay::RelayOptions options{relay.id, [] { return kWallTime; }};
+  options.ledger = relay.ledger = std::make_shared<relay::LoadLedger>();
+  relay.core = std::make_unique<relay::RelayCore>(now(), options,
+                                                  relay::RelayConfig{topology_, cluster_.keys},
+                                                  *relay.client_port, *relay.peer_port, random_);
   relay.client_port->is_stopped = relay.peer_port->is_stopped = false;
   relay.client_port->handle_datagram = [&](const SocketAddress& source, MutableBytes datagram) {
     relay.core->set_backlog(now(), {.age = relay.backlog});
