@@ -268,7 +268,7 @@ void MediaSession::handle_closed(TimePoint now, link::Session& session) {
 void MediaSession::handle_feedback(TimePoint now, link::Session& session,
                                    const link::FeedbackSample& sample) {
   if (session.get_tag() == kRelaySessionTag && sample.rtt) {
-    attachments_.handle_answer(now, session, *sample.rtt);
+    attachments_.handle_answer(now, session, sample);
     if (sample.is_peer_backlogged) rate_controller_.handle_relay_backlog(now);
   }
 }

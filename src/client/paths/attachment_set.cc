@@ -14,6 +14,13 @@ void send_latest_value(TimePoint now, link::Session& session, uint8_t type, Byte
                       {.reliability = link::Reliability::kLatestValue});
 }
 
+SlowRelayDetector::Measurement measure_path(const RelayPath& path) {
+  const link::SessionStatistics& statistics = path.find_session()->get_statistics();
+  const uint64_t count = statistics.inbound.expected_count + statistics.outbound.expected_count;
+  return {path.get_response_time(), count,
+          count - statistics.inbound.received_count - statistics.outbound.received_count};
+}
+
 }  // namespace
 
 AttachmentSet::AttachmentSet(const topology::Topology& topology, const AttachmentOptions& options,
@@ -98,17 +105,18 @@ void AttachmentSet::handle_health_change(TimePoint now, link::Session& session) 
   schedule_update(now);
 }
 
-void AttachmentSet::handle_answer(TimePoint now, link::Session& session, Duration rtt) {
+void AttachmentSet::handle_answer(TimePoint now, link::Session& session,
+                                  const link::FeedbackSample& sample) {
   RelayPath& answering = get_path(session);
   if (answering.get_reachability(now) != Reachability::kResponsive) schedule_update(now);
-  answering.handle_answer(now, rtt);
+  answering.handle_answer(now, sample);
   for (RelayPath& path : paths_) {
     if (&path == &answering) continue;
     path.handle_other_answer(now);
     if (path.get_reachability(now) == Reachability::kSuspect) schedule_update(now);
   }
   if (answering.get_service() == Service::kSlow &&
-      rtt > get_primary().get_latest_rtt() + kTiming.answer_margin) {
+      answering.get_response_time() > get_primary().get_response_time() + kTiming.answer_margin) {
     answering.mark_slow(now);
   }
   compare_with_backup(now);
@@ -252,13 +260,13 @@ void AttachmentSet::compare_with_backup(TimePoint now) {
   if (is_comparable(&primary) && is_comparable(backup) && !backup->is_busy() &&
       primary.find_session()->carries_media(now)) {
     const link::SessionHealth health = primary.find_session()->get_health(now);
-    const link::SessionStatistics& statistics = backup->find_session()->get_statistics();
-    const uint64_t datagram_count =
-        statistics.inbound.expected_count + statistics.outbound.expected_count;
-    sample = {
-        primary.get_latest_rtt(), std::max(health.inbound_loss_ratio, health.outbound_loss_ratio),
-        backup->get_latest_rtt(), datagram_count,
-        datagram_count - statistics.inbound.received_count - statistics.outbound.received_count};
+    sample = {measure_path(primary), measure_path(*backup),
+              std::max(health.inbound_loss_ratio, health.outbound_loss_ratio)};
+    // The distance to another site is no fault of its relay.
+    if (primary.get_site() != backup->get_site()) {
+      sample.primary.response_time -=
+          std::max(health.min_rtt - backup->find_session()->get_health(now).min_rtt, 0ns);
+    }
   }
   const Verdict verdict = slow_relay_detector_.add_sample(now, sample);
   if (verdict == Verdict::kSlow) primary.mark_slow(now);

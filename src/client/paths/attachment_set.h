@@ -45,8 +45,8 @@ class AttachmentSet {
 
   void handle_established(TimePoint now, link::Session& session);
   void handle_health_change(TimePoint now, link::Session& session);
-  // The relay of `session` has acknowledged a datagram after `rtt`.
-  void handle_answer(TimePoint now, link::Session& session, Duration rtt);
+  // The relay of `session` has acknowledged a datagram. `sample` has a round-trip time.
+  void handle_answer(TimePoint now, link::Session& session, const link::FeedbackSample& sample);
   void handle_status(TimePoint now, link::Session& session, const wire::AttachmentStatus& status);
   // Checks the primary if it is idle, because traffic has arrived through another relay.
   void probe_idle_primary(TimePoint now);

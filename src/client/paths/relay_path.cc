@@ -41,8 +41,10 @@ void RelayPath::handle_established(TimePoint now) {
   mark_responsive(now);
 }
 
-void RelayPath::handle_answer(TimePoint now, Duration rtt) {
-  latest_rtt_ = rtt;
+void RelayPath::handle_answer(TimePoint now, const link::FeedbackSample& sample) {
+  latest_rtt_ = sample.rtt.value_or(latest_rtt_);
+  response_time_ =
+      std::max(latest_rtt_, now - sample.outbound_send_time - link::kMaxFeedbackInterval);
   if (find_session()->is_responsive() && !find_session()->is_suspect()) mark_responsive(now);
 }
 

@@ -30,7 +30,7 @@ class RelayPath {
 
   // The events of the session.
   void handle_established(TimePoint now);
-  void handle_answer(TimePoint now, Duration rtt);
+  void handle_answer(TimePoint now, const link::FeedbackSample& sample);
   void handle_health_change(TimePoint now);
   void handle_status(TimePoint now, const wire::AttachmentStatus& status);
   // Another relay has answered, so the client's own link is not why this one is silent.
@@ -56,6 +56,8 @@ class RelayPath {
   // Whether the relay is probably failing for other members too, who may not know it yet.
   bool is_suspected(TimePoint now) const;
   Duration get_latest_rtt() const { return latest_rtt_; }
+  // Unlike the round-trip time, it includes the wait in the relay's socket.
+  Duration get_response_time() const { return response_time_; }
   Duration get_outage_duration() const { return outage_duration_; }
   // What was sent to the relay from this time on may not have been forwarded.
   TimePoint get_unconfirmed_time() const;
@@ -102,6 +104,7 @@ class RelayPath {
   uint8_t failure_count_ = 0;
   std::optional<Attachment> attachment_;
   Duration latest_rtt_{};
+  Duration response_time_{};
   Duration outage_duration_{};
   TimePoint answer_time_;
   TimePoint recovery_time_;

@@ -7,12 +7,14 @@ namespace {
 
 // `encoding` is the wire record type whose header format `type` uses.
 void send_media_record(TimePoint now, link::Session* session, uint8_t type, uint8_t encoding,
-                       const wire::MediaHeader& header, const link::Payload& payload) {
+                       const wire::MediaHeader& header, const link::Payload& payload,
+                       TimePoint deadline = {}) {
   if (session == nullptr) return;
   wire::MediaHeaderBuffer buffer;
   session->send_record(now, type, wire::encode_media_header(encoding, header, buffer), payload,
                        {.is_priority = header.media_class != wire::MediaClass::kVideo,
                         .is_media = header.media_class != wire::MediaClass::kControl,
+                        .deadline = deadline,
                         .reliability = header.is_probe ? link::Reliability::kUnreliable
                                                        : link::Reliability::kRetransmit,
                         .expiry_time = now + kMaxRepairDuration});
@@ -187,8 +189,12 @@ void Router::send_control(TimePoint now, const membership::Member& receiver,
     if (entry.primary == kNoRelay) return;
     header.receivers.clear();
     header.receivers.push_back(entry);
-    send_media_record(now, find_session(ingress), wire::kUplinkMediaRecord,
-                      wire::kUplinkMediaRecord, header, payload);
+    link::Session* session = find_session(ingress);
+    // A routine message shares the datagram of the next audio packet.
+    const bool can_wait =
+        !is_for_all_locators && session != nullptr && session->has_recent_media(now);
+    send_media_record(now, session, wire::kUplinkMediaRecord, wire::kUplinkMediaRecord, header,
+                      payload, can_wait ? now + kTiming.answer_margin / 2 : TimePoint{});
   };
   // A list cannot name a member twice, so each locator needs a record of its own.
   if (is_for_all_locators) {

@@ -17,30 +17,38 @@ constexpr uint64_t kMinDatagramCount = 6;
 }  // namespace
 
 SlowRelayDetector::Verdict SlowRelayDetector::add_sample(TimePoint now, const Sample& sample) {
-  const bool is_delayed = sample.primary_rtt > sample.backup_rtt + kTiming.answer_margin;
-  if (!is_delayed && sample.primary_loss_ratio <= kMaxLossRatio) {
+  const bool is_delayed =
+      sample.primary.response_time > sample.backup.response_time + kTiming.answer_margin;
+  const bool is_lossy = sample.recent_loss_ratio > kMaxLossRatio;
+  if (!is_delayed && !is_lossy) {
     start_time_ = kNever;
     return Verdict::kNormal;
   }
-  if (start_time_ == kNever || sample.backup_datagram_count < start_sample_.backup_datagram_count ||
-      (!is_always_delayed_ && (sample.backup_missing_count != start_sample_.backup_missing_count ||
-                               sample.primary_loss_ratio <= kMaxLossRatio))) {
+  const bool has_new_epoch = sample.primary.datagram_count < start_sample_.primary.datagram_count ||
+                             sample.backup.datagram_count < start_sample_.backup.datagram_count;
+  const bool is_backup_lossless = sample.backup.missing_count == start_sample_.backup.missing_count;
+  is_always_delayed_ &= is_delayed;
+  if (start_time_ == kNever || has_new_epoch ||
+      !(is_always_delayed_ || (is_lossy && is_backup_lossless))) {
     start_time_ = now;
     start_sample_ = sample;
-    is_always_delayed_ = true;
+    is_always_delayed_ = is_delayed;
   }
-  is_always_delayed_ &= is_delayed;
   // The queue behind a keyframe drains sooner.
-  if (now - start_time_ < kTiming.convergence_time / 5) return Verdict::kNormal;
-  const uint64_t datagram_count =
-      sample.backup_datagram_count - start_sample_.backup_datagram_count;
-  const bool is_proven =
-      is_always_delayed_
-          ? datagram_count >= kMinDatagramCount &&
-                now - start_time_ >= kTiming.convergence_time * 2 / 5
-          : sample.backup_missing_count == start_sample_.backup_missing_count &&
-                std::pow(1 - sample.primary_loss_ratio, datagram_count) < kFalseVerdictProbability;
-  return is_proven ? Verdict::kSlow : Verdict::kUndecided;
+  constexpr Duration kTransientDuration = kTiming.convergence_time / 5;
+  if (now - start_time_ < kTransientDuration) return Verdict::kNormal;
+  const uint64_t backup_count = sample.backup.datagram_count - start_sample_.backup.datagram_count;
+  if (now - start_time_ < 2 * kTransientDuration || backup_count < kMinDatagramCount)
+    return Verdict::kUndecided;
+  if (is_always_delayed_) return Verdict::kSlow;
+  const double loss_ratio =
+      (static_cast<double>(sample.primary.missing_count) - start_sample_.primary.missing_count) /
+      (sample.primary.datagram_count - start_sample_.primary.datagram_count + 1);
+  // The ratio covers both directions, of which only one may be lossy.
+  if (loss_ratio < kMaxLossRatio / 2) start_time_ = kNever;
+  return start_time_ != kNever && std::pow(1 - loss_ratio, backup_count) < kFalseVerdictProbability
+             ? Verdict::kSlow
+             : Verdict::kUndecided;
 }
 
 }  // namespace listcast::client

@@ -10,13 +10,18 @@ namespace listcast::client {
 // the reference, because its datagrams share the client's own link.
 class SlowRelayDetector {
  public:
-  struct Sample {
-    Duration primary_rtt{};
-    double primary_loss_ratio = 0;
-    Duration backup_rtt{};
+  struct Measurement {
+    Duration response_time{};
     // Cumulative, over both directions.
-    uint64_t backup_datagram_count = 0;
-    uint64_t backup_missing_count = 0;
+    uint64_t datagram_count = 0;
+    uint64_t missing_count = 0;
+  };
+
+  struct Sample {
+    Measurement primary;
+    Measurement backup;
+    // It only starts a comparison, because it may still reflect an outage that has ended.
+    double recent_loss_ratio = 0;
   };
 
   enum class Verdict : uint8_t {

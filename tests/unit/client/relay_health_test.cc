@@ -259,7 +259,7 @@ TEST_P(RelayHealthTest, ReattachesWhenSurplusRelaysChangeTheirAddresses) {
   join_all();
   cluster::ClusterConfig config = cluster_.config;
   for (cluster::RelayNode& node : config.relays) {
-    node.client_address.advertised.port += 100;
+    node.client_address.advertised.port += 7;
     get_relay(to_integer(node.id)).client_port->address = node.client_address.advertised;
   }
   const auto topology = std::make_shared<topology::Topology>(config);
