@@ -354,13 +354,7 @@ void MediaSession::update_state(TimePoint now) {
                                                  rate_controller_.get_downlink_capacity());
   rate_controller_.set_demand(uplink_demand, downlink_demand);
   sender_.replay_history(now, TrackKind::kAudio, replay.audio_start_time, ~rerouted_peers);
-  // If all relays have failed, a replay to each in turn would fill the uplink.
-  video_replay_time_ = std::min(video_replay_time_, replay.video_start_time);
-  const RelayPath* media_path = attachments_.find_path(attachments_.get_plan().media_relay);
-  if (media_path != nullptr && media_path->get_reachability(now) == Reachability::kResponsive) {
-    sender_.replay_history(now, TrackKind::kVideo, std::exchange(video_replay_time_, kNever),
-                           ~rerouted_peers);
-  }
+  sender_.replay_history(now, TrackKind::kVideo, replay.video_start_time, ~rerouted_peers);
 
   if (const auto forwarder = uplink_planner_.get_forwarder()) {
     state.set_forwarder(to_integer(*forwarder));

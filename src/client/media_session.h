@@ -115,7 +115,6 @@ class MediaSession final : private link::EndpointHandler {
   LocatorPublisher locator_publisher_;
 
   TimePoint update_time_ = kNever;
-  TimePoint video_replay_time_ = kNever;
   TimePoint migration_time_ = TimePoint::min();
   bool has_unreported_update_ = false;
   TransportStatus reported_status_;

@@ -17,7 +17,7 @@ void send_latest_value(TimePoint now, link::Session& session, uint8_t type, Byte
 SlowRelayDetector::Measurement measure_path(const RelayPath& path) {
   const link::SessionStatistics& statistics = path.find_session()->get_statistics();
   const uint64_t count = statistics.inbound.expected_count + statistics.outbound.expected_count;
-  return {path.get_response_time(), count,
+  return {path.get_response_time(), path.is_backlogged(), count,
           count - statistics.inbound.received_count - statistics.outbound.received_count};
 }
 
@@ -116,7 +116,8 @@ void AttachmentSet::handle_answer(TimePoint now, link::Session& session,
     if (path.get_reachability(now) == Reachability::kSuspect) schedule_update(now);
   }
   if (answering.get_service() == Service::kSlow &&
-      answering.get_response_time() > get_primary().get_response_time() + kTiming.answer_margin) {
+      (answering.is_backlogged() ||
+       answering.get_response_time() > get_primary().get_response_time() + kTiming.answer_margin)) {
     answering.mark_slow(now);
   }
   compare_with_backup(now);
@@ -339,7 +340,7 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
     failover_count_ += is_primary_unconfirmed_ ? 1 : 0;
   }
   is_primary_unconfirmed_ &= get_primary().get_reachability(now) != Reachability::kResponsive;
-  if (plan.media_relay != previous.media_relay) replay.video_start_time = replay_start_time_;
+  has_video_moved_ |= plan.media_relay != previous.media_relay;
   for (const RelayId relay : {plan.media_relay, plan.duplicate_relay}) {
     if (relay != kNoRelay && relay != previous.media_relay && relay != previous.duplicate_relay) {
       replay.audio_start_time = replay_start_time_;
@@ -347,6 +348,7 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
   }
   if (get_path(plan.media_relay).get_reachability(now) == Reachability::kResponsive &&
       !has_failed(plan.media_relay)) {
+    if (std::exchange(has_video_moved_, false)) replay.video_start_time = replay_start_time_;
     replay_start_time_ = kNever;
   }
   for (RelayPath& path : paths_) {

@@ -110,6 +110,9 @@ class AttachmentSet {
   bool is_measuring_backup_ = false;
   // Set from the first doubt in the media relay until a responsive one has taken over.
   TimePoint replay_start_time_ = kNever;
+  // Video is replayed only to a relay that has answered. If all have failed, a replay to each in
+  // turn would fill the uplink.
+  bool has_video_moved_ = false;
   TimePoint duplication_end_time_;
   TimePoint next_deadline_ = kNever;
   uint64_t failover_count_ = 0;

@@ -42,6 +42,7 @@ void RelayPath::handle_established(TimePoint now) {
 }
 
 void RelayPath::handle_answer(TimePoint now, const link::FeedbackSample& sample) {
+  is_backlogged_ = sample.is_peer_backlogged;
   latest_rtt_ = sample.rtt.value_or(latest_rtt_);
   response_time_ =
       std::max(latest_rtt_, now - sample.outbound_send_time - link::kMaxFeedbackInterval);

@@ -58,6 +58,8 @@ class RelayPath {
   Duration get_latest_rtt() const { return latest_rtt_; }
   // Unlike the round-trip time, it includes the wait in the relay's socket.
   Duration get_response_time() const { return response_time_; }
+  // Whether the relay reports that it has lately been behind its socket.
+  bool is_backlogged() const { return is_backlogged_; }
   Duration get_outage_duration() const { return outage_duration_; }
   // What was sent to the relay from this time on may not have been forwarded.
   TimePoint get_unconfirmed_time() const;
@@ -101,6 +103,7 @@ class RelayPath {
   topology::SiteIndex site_;
   bool is_listed_ = true;
   bool is_slow_ = false;
+  bool is_backlogged_ = false;
   uint8_t failure_count_ = 0;
   std::optional<Attachment> attachment_;
   Duration latest_rtt_{};

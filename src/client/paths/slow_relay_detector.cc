@@ -1,5 +1,6 @@
 #include "client/paths/slow_relay_detector.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "client/common/timing_profile.h"
@@ -17,6 +18,24 @@ constexpr uint64_t kMinDatagramCount = 6;
 }  // namespace
 
 SlowRelayDetector::Verdict SlowRelayDetector::add_sample(TimePoint now, const Sample& sample) {
+  return std::max(compare_backlog(now, sample), compare_delay_and_loss(now, sample));
+}
+
+SlowRelayDetector::Verdict SlowRelayDetector::compare_backlog(TimePoint now, const Sample& sample) {
+  const bool is_worse = sample.primary.is_backlogged && !sample.backup.is_backlogged;
+  backlog_start_time_ = is_worse ? std::min(backlog_start_time_, now) : kNever;
+  // A relay reports a single stall for half a second.
+  if (now - backlog_start_time_ < kTiming.convergence_time / 2) return Verdict::kNormal;
+  // The detour through a distant backup would add more delay than it avoids.
+  const bool is_backup_near =
+      sample.backup.response_time < sample.primary.response_time + kTiming.answer_margin / 2;
+  return is_backup_near && now - backlog_start_time_ > kTiming.convergence_time * 3 / 4
+             ? Verdict::kSlow
+             : Verdict::kUndecided;
+}
+
+SlowRelayDetector::Verdict SlowRelayDetector::compare_delay_and_loss(TimePoint now,
+                                                                     const Sample& sample) {
   const bool is_delayed =
       sample.primary.response_time > sample.backup.response_time + kTiming.answer_margin;
   const bool is_lossy = sample.recent_loss_ratio > kMaxLossRatio;

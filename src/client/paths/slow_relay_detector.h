@@ -12,6 +12,7 @@ class SlowRelayDetector {
  public:
   struct Measurement {
     Duration response_time{};
+    bool is_backlogged = false;
     // Cumulative, over both directions.
     uint64_t datagram_count = 0;
     uint64_t missing_count = 0;
@@ -35,6 +36,11 @@ class SlowRelayDetector {
   Verdict add_sample(TimePoint now, const Sample& sample);
 
  private:
+  Verdict compare_backlog(TimePoint now, const Sample& sample);
+  Verdict compare_delay_and_loss(TimePoint now, const Sample& sample);
+
+  // Since when only the primary has reported a backlog.
+  TimePoint backlog_start_time_ = kNever;
   // Since when the primary has been worse in every sample, and the sample of that time.
   TimePoint start_time_ = kNever;
   Sample start_sample_;
