@@ -182,6 +182,14 @@ void Attachments::transfer_slots(TimePoint now, const std::bitset<256>& slots,
   target.latest_ticket_expiry_ = std::max(target.latest_ticket_expiry_, latest_ticket_expiry_);
 }
 
+void Attachments::set_load_percent(uint8_t load_percent) {
+  // Each change of is_busy_ sends a status to every active attachment, hence the hysteresis.
+  constexpr uint8_t kBusyStartPercent = 80;
+  constexpr uint8_t kBusyEndPercent = 70;
+  load_percent_ = load_percent;
+  is_busy_ = load_percent >= (is_busy_ ? kBusyEndPercent : kBusyStartPercent);
+}
+
 void Attachments::close_all(TimePoint now) {
   while (!attachments_.empty()) close_attachment(now, *attachments_.back().session);
 }
@@ -225,7 +233,7 @@ void Attachments::send_status(TimePoint now, Attachment& attachment) const {
   link::Session& session = *attachment.session;
   const Bytes record = wire::encode_attachment_status(
       {status_.is_draining, status_.is_isolated, session.get_peer_address(), status_.is_starting,
-       load_percent_, attachment.move_to});
+       load_percent_, attachment.move_to, status_.is_busy});
   session.send_record(now, wire::kAttachmentStatusRecord, {}, link::Payload(record),
                       {.reliability = link::Reliability::kLatestValue});
   attachment.sent_status = status_;

@@ -17,6 +17,7 @@ struct RelayStatus {
   bool is_isolated = false;
   // Only together with is_isolated.
   bool is_starting = false;
+  bool is_busy = false;
 
   friend bool operator==(const RelayStatus&, const RelayStatus&) = default;
 };
@@ -48,7 +49,8 @@ class Attachments final : private link::EndpointHandler {
   // Tells the clients when a value changes.
   void set_status(TimePoint now, const RelayStatus& status);
   // Later status records carry it.
-  void set_load_percent(uint8_t load_percent) { load_percent_ = load_percent; }
+  void set_load_percent(uint8_t load_percent);
+  bool is_busy() const { return is_busy_; }
   // Tells the members of each call in `moves` to move to its relay.
   void move_calls(TimePoint now, const absl::flat_hash_map<CallId, RelayId>& moves);
   // Returns the calls that have media here.
@@ -124,6 +126,7 @@ class Attachments final : private link::EndpointHandler {
   absl::flat_hash_map<std::pair<CallId, MemberId>, Downlink> downlinks_;
   RelayStatus status_;
   uint8_t load_percent_ = 0;
+  bool is_busy_ = false;
   WallTime latest_ticket_expiry_;
 };
 

@@ -73,8 +73,9 @@ void RelayCore::handle_timeout(TimePoint now) {
   attachments_.get_endpoint().report_hold(hold_policy_.get_tick() > 0ns);
   neighbors_.handle_timeout(now);
   const bool is_isolated = neighbors_.is_isolated(now);
-  attachments_.set_status(now, {drain_deadline_ != kNever, is_isolated,
-                                is_isolated && now < start_time_ + wire::kRelayStartDuration});
+  attachments_.set_status(
+      now, {drain_deadline_ != kNever, is_isolated,
+            is_isolated && now < start_time_ + wire::kRelayStartDuration, attachments_.is_busy()});
   if (const uint64_t count = ledger_->get_move_count();
       std::exchange(move_count_, count) != count) {
     attachments_.move_calls(now, ledger_->list_recent_moves());

@@ -14,6 +14,7 @@ constexpr uint8_t kDroppedCountFlag = 0x20;
 constexpr uint8_t kDrainingFlag = 0x01;
 constexpr uint8_t kIsolatedFlag = 0x02;
 constexpr uint8_t kStartingFlag = 0x04;
+constexpr uint8_t kBusyFlag = 0x08;
 constexpr Duration kHeldTimeUnit = 100us;
 constexpr double kLoadScale = UINT16_MAX;
 static_assert(sizeof(Receiver) == 8, "a list entry is copied to the wire as it is");
@@ -113,11 +114,11 @@ std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView reco
 // The parsers below ignore trailing bytes, so that a later version can append fields.
 
 Bytes encode_attachment_status(const AttachmentStatus& status) {
-  return encode_values<uint8_t>((status.is_draining ? kDrainingFlag : 0) |
-                                    (status.is_isolated ? kIsolatedFlag : 0) |
-                                    (status.is_starting ? kStartingFlag : 0),
-                                status.reflexive_address.ip, status.reflexive_address.port,
-                                status.load_percent, status.move_to);
+  return encode_values<uint8_t>(
+      (status.is_draining ? kDrainingFlag : 0) | (status.is_isolated ? kIsolatedFlag : 0) |
+          (status.is_starting ? kStartingFlag : 0) | (status.is_busy ? kBusyFlag : 0),
+      status.reflexive_address.ip, status.reflexive_address.port, status.load_percent,
+      status.move_to);
 }
 
 std::optional<AttachmentStatus> parse_attachment_status(ByteView record) {
@@ -128,7 +129,8 @@ std::optional<AttachmentStatus> parse_attachment_status(ByteView record) {
                                 {reader.read<std::array<uint8_t, 16>>(), reader.read<uint16_t>()},
                                 (flags & kStartingFlag) != 0,
                                 reader.read<uint8_t>(),
-                                reader.read<RelayId>()};
+                                reader.read<RelayId>(),
+                                (flags & kBusyFlag) != 0};
   return reader.is_valid() ? std::optional(status) : std::nullopt;
 }
 

@@ -117,6 +117,9 @@ struct AttachmentStatus {
   // A less loaded relay that has accepted this call. A client whose primary sends this makes
   // `move_to` its primary, as in a drain, and does not return while that relay works.
   RelayId move_to = kNoRelay;
+  // The relay is nearly full. Its clients leave it to the relay to move their calls, and no others
+  // come. Unlike load_percent, a change causes a new status.
+  bool is_busy = false;
 
   friend bool operator==(const AttachmentStatus&, const AttachmentStatus&) = default;
 };

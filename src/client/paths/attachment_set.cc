@@ -9,6 +9,9 @@
 namespace listcast::client {
 namespace {
 
+// A relay that sheds video still reads its socket. One that loses more than this is flooded.
+constexpr double kMaxOverloadLossRatio = 0.4;
+
 void send_latest_value(TimePoint now, link::Session& session, uint8_t type, ByteView record) {
   session.send_record(now, type, {}, link::Payload(record),
                       {.reliability = link::Reliability::kLatestValue});
@@ -258,11 +261,16 @@ void AttachmentSet::compare_with_backup(TimePoint now) {
     return path != nullptr && !path->is_down() && path->get_service() == Service::kNormal;
   };
   SlowRelayDetector::Sample sample;
-  if (is_comparable(&primary) && is_comparable(backup) && !backup->is_busy() &&
+  if (is_comparable(&primary) && is_comparable(backup) && !backup->is_busy(now) &&
       primary.find_session()->carries_media(now)) {
     const link::SessionHealth health = primary.find_session()->get_health(now);
     sample = {measure_path(primary), measure_path(*backup),
               std::max(health.inbound_loss_ratio, health.outbound_loss_ratio)};
+    // A busy relay gets time to move its calls one by one. If all its clients left at once, they
+    // would overload the next.
+    if (primary.is_busy(now) && sample.recent_loss_ratio < kMaxOverloadLossRatio &&
+        now < primary.get_busy_start_time() + randomize_duration(kTiming.hold_down_time))
+      sample = {};
     // The distance to another site is no fault of its relay.
     if (primary.get_site() != backup->get_site()) {
       sample.primary.response_time -=
@@ -301,10 +309,9 @@ std::vector<PathSummary> AttachmentSet::summarize_paths(TimePoint now) {
                              path.get_outage_duration() < 2 * kTiming.hold_down_time;
     const Duration hold_down_time = ends_detour ? kTiming.convergence_time : kTiming.hold_down_time;
     PathSummary& summary = summaries.emplace_back();
-    schedule_update(path.summarize_path(
-        now, from_seconds(to_seconds(hold_down_time) * hold_down_factor_), summary));
+    schedule_update(path.summarize_path(now, randomize_duration(hold_down_time), summary));
     // While a move waits for its target, the call's hash must not pull the client back.
-    summary.is_avoided |= assigned_relay_ != kNoRelay && path.get_relay() != assigned_relay_;
+    if (assigned_relay_ != kNoRelay) summary.is_avoided = path.get_relay() != assigned_relay_;
   }
   return summaries;
 }

@@ -89,6 +89,9 @@ class AttachmentSet {
   std::vector<PathSummary> summarize_paths(TimePoint now);
   void update_sessions(TimePoint now);
   ReplayRequest apply_plan(TimePoint now, const PathPlan& plan);
+  Duration randomize_duration(Duration duration) const {
+    return from_seconds(to_seconds(duration) * hold_down_factor_);
+  }
   void schedule_update(TimePoint time) { next_deadline_ = std::min(next_deadline_, time); }
 
   const topology::Topology* topology_;

@@ -43,8 +43,10 @@ const PathSummary* find_replacement(const Paths& standbys) {
 }
 
 const PathSummary& replace_isolated_primary(const PathSummary& primary, Paths candidates) {
-  std::erase_if(candidates, [](const PathSummary* path) {
-    return is_overdue(*path) || path->service == Service::kUnreported ||
+  std::erase_if(candidates, [&](const PathSummary* path) {
+    // Overloaded relays lose their links for moments, and following that would add to the load.
+    return (primary.is_busy && path->is_busy) || is_overdue(*path) ||
+           path->service == Service::kUnreported ||
            (path->service == Service::kIsolated && path->is_starting);
   });
   if (!primary.is_starting) candidates.push_back(&primary);

@@ -35,8 +35,10 @@ struct PathSummary {
   Service service = Service::kNormal;
   // It has recovered too recently to take over from a relay that has not failed as recently.
   bool is_held_down = false;
-  // It is busy, or the call was moved away from it, so it takes over from no working relay.
+  // It has been busy lately, or the call was moved away from it, so it takes over from no working
+  // relay.
   bool is_avoided = false;
+  bool is_busy = false;
   bool has_recent_answer = false;
   // Its isolation may only mean that its links are not up yet.
   bool is_starting = false;

@@ -9,8 +9,9 @@ namespace {
 constexpr uint8_t kMaxFailureCount = 5;
 // A relay that has worked for the longest hold-down time starts with a clean record.
 constexpr Duration kFailureMemory = kTiming.hold_down_time * (1 << kMaxFailureCount);
-// A relay above this load takes no client that has a working one.
-constexpr uint8_t kMaxAdmissionLoadPercent = 90;
+
+// Clients that returned to a relay which was busy with them would make it busy again.
+constexpr Duration kBusyMemory = 60s;
 
 }  // namespace
 
@@ -29,6 +30,7 @@ void RelayPath::attach_session(TimePoint now, link::Session& session) {
 link::Session* RelayPath::detach_session() {
   link::Session* session = find_session();
   attachment_.reset();
+  busy_end_time_ = std::min(busy_end_time_, answer_time_);
   return session;
 }
 
@@ -63,6 +65,9 @@ void RelayPath::handle_status(TimePoint now, const wire::AttachmentStatus& statu
   const auto previous =
       std::exchange(attachment_->status, status).value_or(wire::AttachmentStatus{});
   if (status.move_to != previous.move_to) attachment_->requested_move = status.move_to;
+  if (!is_busy(now)) busy_start_time_ = now;
+  busy_end_time_ =
+      status.is_busy ? kNever : std::min(busy_end_time_, now + kTiming.convergence_time);
   start_end_time_ = status.is_starting ? now + wire::kRelayStartDuration : now;
   if ((previous.is_draining || previous.is_isolated) && !status.is_draining &&
       !status.is_isolated) {
@@ -119,13 +124,15 @@ void RelayPath::advance_time(TimePoint now, bool was_paused) {
 
 TimePoint RelayPath::summarize_path(TimePoint now, Duration hold_down_time, PathSummary& summary) {
   const TimePoint hold_down_end = recovery_time_ + hold_down_time * ((1 << failure_count_) / 2);
+  const TimePoint avoidance_end = std::min(busy_end_time_, now) + kBusyMemory;
   is_slow_ &= now < hold_down_end;
   summary = {.relay = relay_,
              .site = site_,
              .reachability = get_reachability(now),
              .service = get_service(),
              .is_held_down = now < hold_down_end,
-             .is_avoided = is_busy(),
+             .is_avoided = now < avoidance_end,
+             .is_busy = is_busy(now),
              .has_recent_answer = now - answer_time_ <= kTiming.answer_margin,
              .is_starting = now < start_end_time_,
              .is_closing = get_close_time() != kNever};
@@ -135,6 +142,7 @@ TimePoint RelayPath::summarize_path(TimePoint now, Duration hold_down_time, Path
   };
   add_deadline(hold_down_end);
   add_deadline(start_end_time_);
+  add_deadline(avoidance_end);
   if (const auto* connecting = find_state<Connecting>()) add_deadline(connecting->deadline);
   if (const auto* probing = find_state<Probing>()) add_deadline(probing->deadline);
   if (const auto* down = find_state<Down>())
@@ -166,11 +174,6 @@ Service RelayPath::get_service() const {
   return status != nullptr ? Service::kNormal : Service::kUnreported;
 }
 
-bool RelayPath::is_busy() const {
-  return attachment_ && attachment_->status &&
-         attachment_->status->load_percent > kMaxAdmissionLoadPercent;
-}
-
 bool RelayPath::is_suspected(TimePoint now) const {
   if (!attachment_) return false;
   const auto* down = std::get_if<Down>(&attachment_->state);
@@ -192,7 +195,8 @@ void RelayPath::mark_responsive(TimePoint now) {
   }
   const bool ends_stall =
       down ? down->is_relay_fault : get_reachability(now) == Reachability::kStalled;
-  if (ends_stall && std::exchange(stall_end_time_, now) > now - kTiming.convergence_time) {
+  if (ends_stall && !is_busy(now) &&
+      std::exchange(stall_end_time_, now) > now - kTiming.convergence_time) {
     mark_slow(now);
   }
   attachment_->state = Responsive{};

@@ -52,7 +52,9 @@ class RelayPath {
   Reachability get_reachability(TimePoint now) const;
   Service get_service() const;
   bool is_down() const { return attachment_ && std::holds_alternative<Down>(attachment_->state); }
-  bool is_busy() const;
+  // It lasts beyond the report, while the calls that the relay has moved are still leaving.
+  bool is_busy(TimePoint now) const { return attachment_ && now < busy_end_time_; }
+  TimePoint get_busy_start_time() const { return busy_start_time_; }
   // Whether the relay is probably failing for other members too, who may not know it yet.
   bool is_suspected(TimePoint now) const;
   Duration get_latest_rtt() const { return latest_rtt_; }
@@ -113,6 +115,8 @@ class RelayPath {
   TimePoint recovery_time_;
   TimePoint stall_end_time_ = TimePoint::min();
   TimePoint start_end_time_;
+  TimePoint busy_start_time_;
+  TimePoint busy_end_time_ = TimePoint::min();
 };
 
 }  // namespace listcast::client

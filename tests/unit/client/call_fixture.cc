@@ -110,7 +110,7 @@ void CallFixture::kill_relay(Relay& relay) {
 
 void CallFixture::start_relay(Relay& relay) {
   relay::RelayOptions options{relay.id, [] { return kWallTime; }};
-  options.ledger = relay.ledger = std::make_shared<relay::LoadLedger>();
+  options.group = relay.group = std::make_shared<relay::CoreGroup>(relay.id);
   relay.core = std::make_unique<relay::RelayCore>(now(), options,
                                                   relay::RelayConfig{topology_, cluster_.keys},
                                                   *relay.client_port, *relay.peer_port, random_);

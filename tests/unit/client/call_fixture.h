@@ -32,7 +32,7 @@ class CallFixture : public ::testing::TestWithParam<int>, private directory::Sto
     testing::MemoryNetwork::Port* client_port = nullptr;
     testing::MemoryNetwork::Port* peer_port = nullptr;
     std::unique_ptr<relay::RelayCore> core;
-    std::shared_ptr<relay::LoadLedger> ledger;
+    std::shared_ptr<relay::CoreGroup> group;
     bool is_isolated = false;
     // How long datagrams from clients wait in the relay's socket.
     Duration backlog{};

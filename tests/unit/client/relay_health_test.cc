@@ -172,11 +172,11 @@ TEST_P(RelayHealthTest, MovedCallLosesNothingStaysAndIsFollowedByAJoiner) {
   // attached to.
   const RelaySelection relays = participants_[0].core.get_relays();
   const RelayId target = get_relay(GetParam() % 2 == 1 ? relays.backup : 6).id;
-  relay.ledger->select_offers(now(), nullptr, /*is_shedding=*/true, {}, {});
-  relay.ledger->set_neighbor_load(target, 0);
-  relay.ledger->select_offers(now(), nullptr, /*is_shedding=*/true,
-                              {{call, 2}, {CallId{1}, 1}, {CallId{2}, 1}}, {{{target, true}}});
-  relay.ledger->handle_answer(now(), target, call, /*is_accepted=*/true);
+  relay::LoadLedger& ledger = *relay.group->get_ledger();
+  ledger.set_neighbor_load(target, 0);
+  ledger.select_offers(now(), nullptr, /*is_shedding=*/true,
+                       {{call, 2}, {CallId{1}, 1}, {CallId{2}, 1}}, {{{target, true}}});
+  ledger.handle_answer(now(), target, call, /*is_accepted=*/true);
   relay.core->set_load(now(), {});
   measure_for(30s);
   expect_no_loss();
