@@ -127,6 +127,8 @@ PathPlan select_paths(std::span<const PathSummary> paths, const PathPolicy& poli
   plan.media_relay = primary->relay;
   const PathSummary* standby = find_replacement(standbys);
   if (standby == nullptr || standby->reachability == kConnecting) return plan;
+  // Copies would deepen the overload that has made the primary late.
+  if (primary->is_busy && standby->is_busy) return plan;
   if (primary->reachability == kStalled && standby->reachability == kResponsive &&
       standby->service != Service::kIsolated) {
     // Video is never sent twice, so a wrong verdict cannot overload the uplink.
