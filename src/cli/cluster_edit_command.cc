@@ -175,6 +175,41 @@ class AddDirectoryCommand final : public EditCommand {
   PortOptions ports_;
 };
 
+class AddGatewayCommand final : public EditCommand {
+  void add_edit_options(CLI::App& app) override {
+    app.add_option("site", site_, "Site name")->type_name("NAME")->required();
+    app.add_option("host", host_, "IP address of the new gateway")->type_name("IP")->required();
+    app.add_option("--url", url_, "Where browsers reach its HTTP port")->type_name("URL");
+    ports_.add_options(app);
+  }
+
+  Edit edit_config(ClusterConfig& config) override {
+    get_node(config.sites, "site", site_);
+    auto& gateway = cluster::add_gateway(config, site_, ports_.make_allocator(config, host_));
+    gateway.url = url_;
+    return {"added", {gateway.name}};
+  }
+
+  std::string site_;
+  std::string host_;
+  std::string url_;
+  PortOptions ports_;
+};
+
+class RemoveGatewayCommand final : public EditCommand {
+  void add_edit_options(CLI::App& app) override {
+    app.add_option("gateway", name_, "Gateway name")->type_name("NAME")->required();
+  }
+
+  Edit edit_config(ClusterConfig& config) override {
+    get_node(config.gateways, "gateway", name_);
+    std::erase_if(config.gateways, [&](const auto& gateway) { return gateway.name == name_; });
+    return {"removed", {name_}};
+  }
+
+  std::string name_;
+};
+
 class MoveDirectoryCommand final : public EditCommand {
   void add_edit_options(CLI::App& app) override {
     app.add_option("node", name_, "Directory node name")->type_name("NAME")->required();
@@ -201,6 +236,9 @@ const Registration<RemoveSiteCommand> kRemoveSite("cluster remove-site",
                                                   "Remove a site and its relays; drain them first");
 const Registration<AddDirectoryCommand> kAddDirectory("cluster add-directory",
                                                       "Add one directory node to a site");
+const Registration<AddGatewayCommand> kAddGateway("cluster add-gateway", "Add a gateway to a site");
+const Registration<RemoveGatewayCommand> kRemoveGateway("cluster remove-gateway",
+                                                        "Remove a gateway; drain it first");
 const Registration<MoveDirectoryCommand> kMoveDirectory("cluster move-directory",
                                                         "Move a directory node to another machine");
 

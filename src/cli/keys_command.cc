@@ -18,6 +18,7 @@ using cluster::KeyRole;
 
 const std::map<std::string, KeyRole> kRoles = {{"backend", KeyRole::kBackend},
                                                {"directory", KeyRole::kDirectory},
+                                               {"gateway", KeyRole::kGateway},
                                                {"monitor", KeyRole::kMonitor},
                                                {"relay", KeyRole::kRelay}};
 

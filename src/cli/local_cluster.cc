@@ -99,7 +99,9 @@ void LocalCluster::start_node(const NodeSummary& node) {
                                          "--cluster", state_directory_ / kClusterFileName, "--keys",
                                          state_directory_ / kKeysFileName},
                            .log_file = get_log_file(node.name)};
-  if (node.kind != "relay") {
+  if (node.kind == "gateway") {
+    options.arguments.emplace_back("--issue-tokens");
+  } else if (node.kind != "relay") {
     const std::filesystem::path data_directory = state_directory_ / "data" / node.name;
     std::filesystem::create_directories(data_directory);
     options.arguments.insert(options.arguments.end(), {"--data-directory", data_directory});

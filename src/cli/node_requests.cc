@@ -16,7 +16,8 @@ constexpr size_t kMaxConcurrentRequests = 768;
 std::vector<NodeSummary> list_nodes(const cluster::ClusterConfig& config) {
   using cluster::KeyRole;
   std::vector<NodeSummary> nodes;
-  nodes.reserve(config.directories.size() + config.relays.size() + config.monitors.size());
+  nodes.reserve(config.directories.size() + config.relays.size() + config.gateways.size() +
+                config.monitors.size());
   for (const cluster::DirectoryNode& node : config.directories) {
     nodes.push_back(
         {"directory", KeyRole::kDirectory, node.name, node.site, node.admin_address.advertised});
@@ -24,6 +25,10 @@ std::vector<NodeSummary> list_nodes(const cluster::ClusterConfig& config) {
   for (const cluster::RelayNode& node : config.relays) {
     nodes.push_back(
         {"relay", KeyRole::kRelay, node.name, node.site, node.admin_address.advertised});
+  }
+  for (const cluster::GatewayNode& node : config.gateways) {
+    nodes.push_back(
+        {"gateway", KeyRole::kGateway, node.name, node.site, node.admin_address.advertised});
   }
   for (const cluster::MonitorNode& node : config.monitors) {
     nodes.push_back({"monitor", KeyRole::kMonitor, node.name, "", node.admin_address.advertised});

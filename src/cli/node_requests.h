@@ -12,9 +12,9 @@
 
 namespace listcast::cli {
 
-// What relays, directory nodes and monitors have in common.
+// What all nodes have in common.
 struct NodeSummary {
-  // "relay", "directory" or "monitor", which is also the command that runs the node.
+  // "relay", "directory", "gateway" or "monitor", which is also the command that runs the node.
   std::string kind;
   cluster::KeyRole key_role{};
   std::string name;
@@ -22,7 +22,7 @@ struct NodeSummary {
   SocketAddress admin_address;
 };
 
-// Returns the directory nodes, relays and monitors, in that order.
+// Returns the directory nodes, relays, gateways and monitors, in that order.
 std::vector<NodeSummary> list_nodes(const cluster::ClusterConfig& config);
 
 admin::AdminClient make_admin_client(const SocketAddress& address, const std::string& token);

@@ -45,6 +45,7 @@ std::string describe_load(const NodeSummary& node, const json& status) {
     return fmt::format("{} attachments, {}/{} links", get_count("attachment_count"),
                        get_count("live_neighbor_count"), get_count("neighbor_count"));
   }
+  if (node.kind == "gateway") return fmt::format("{} browsers", get_count("member_count"));
   if (node.kind == "directory") {
     return fmt::format("{} calls, {}/{} shards", get_count("call_count"),
                        get_count("available_shard_count"), get_count("shard_count"));

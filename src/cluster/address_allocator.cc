@@ -55,6 +55,11 @@ std::set<uint16_t> list_used_ports(const ClusterConfig& config, const SocketAddr
   };
   for (const RelayNode& relay : config.relays) add_node(relay);
   for (const DirectoryNode& node : config.directories) add_node(node);
+  for (const GatewayNode& gateway : config.gateways) {
+    add_port(gateway.media_address);
+    add_port(gateway.http_address);
+    add_port(gateway.admin_address);
+  }
   for (const MonitorNode& monitor : config.monitors) add_port(monitor.admin_address);
   return ports;
 }
@@ -74,8 +79,8 @@ AddressAllocator make_free_port_allocator(const SocketAddress& host) {
       kFreePortsBegin + SystemRandom().draw_below(kFreePortsEnd - kFreePortsBegin));
   return [=](const AddressRequest& request) {
     const auto is_available = [&](uint16_t port) {
-      return is_port_free(host.with_port(port),
-                          request.port_kind == PortKind::kAdmin ? SOCK_STREAM : SOCK_DGRAM);
+      return is_port_free(host.with_port(port), SOCK_STREAM) &&
+             is_port_free(host.with_port(port), SOCK_DGRAM);
     };
     for (const uint32_t begin : {*next_port, kFreePortsBegin}) {
       if (const auto port = find_port(begin, kFreePortsEnd, is_available)) {

@@ -9,8 +9,8 @@ namespace listcast::cluster {
 
 inline constexpr uint16_t kDefaultFirstPort = 7000;
 
-enum class NodeKind { kRelay, kDirectory, kMonitor };
-enum class PortKind { kClient, kPeer, kAdmin };
+enum class NodeKind { kRelay, kDirectory, kMonitor, kGateway };
+enum class PortKind { kClient, kPeer, kAdmin, kHttp };
 
 // One address that the generated cluster needs.
 struct AddressRequest {
@@ -33,7 +33,7 @@ AddressAllocator make_host_per_node_allocator(uint32_t first_host,
 AddressAllocator make_free_port_allocator(const SocketAddress& host);
 
 // Gives a node `host` and the lowest ports that `config` does not use there, from `first_port`
-// (client), + 1000 (peer) and + 2000 (admin), so that a firewall can tell the three kinds apart.
+// (client), + 1000 (peer), + 2000 (admin) and + 3000 (HTTP), which a firewall can tell apart.
 // The node binds the same ports of `listen_host`, if given.
 AddressAllocator make_next_port_allocator(const ClusterConfig& config, const SocketAddress& host,
                                           const std::optional<SocketAddress>& listen_host = {},

@@ -40,6 +40,18 @@ struct DirectoryNode {
   NodeAddress admin_address;
 };
 
+struct GatewayNode {
+  std::string name;
+  std::string site;
+  // For WebRTC, on UDP and on TCP.
+  NodeAddress media_address;
+  // For signaling and the meeting page.
+  NodeAddress http_address;
+  NodeAddress admin_address;
+  // Where browsers reach `http_address`, such as "https://host:443". Empty for "http://<address>".
+  std::string url;
+};
+
 struct MonitorNode {
   std::string name;
   NodeAddress admin_address;
@@ -89,6 +101,7 @@ struct ClusterConfig {
   DirectoryConfig directory;
   // Clients connect with the first key and accept rosters signed by any.
   std::vector<DirectoryPublicKey> directory_keys;
+  std::vector<GatewayNode> gateways;
 };
 
 }  // namespace listcast::cluster

@@ -34,7 +34,7 @@ Node read_site_node(const TableReader& table, TableReader::KeyNames other_keys) 
 void read_cluster_config(const TableReader& root, ClusterConfig& config) {
   root.check_version();
   root.allow_keys({"version", "name", "relay", "directory", "directory_keys", "sites", "relays",
-                   "directories", "monitors"});
+                   "directories", "gateways", "monitors"});
   config.name = root.read_string("name");
   read_settings(root, config);
   root.visit_tables("directory_keys", [&](TableReader& table) {
@@ -53,6 +53,13 @@ void read_cluster_config(const TableReader& root, ClusterConfig& config) {
   });
   root.visit_tables("directories", [&](TableReader& table) {
     config.directories.push_back(read_site_node<DirectoryNode>(table, {}));
+  });
+  root.visit_tables("gateways", [&](TableReader& table) {
+    table.allow_keys({"name", "site", "url", "media_address", "media_listen", "http_address",
+                      "http_listen", "admin_address", "admin_listen"});
+    config.gateways.push_back({table.read_string("name"), table.read_string("site"),
+                               read_node_address(table, "media"), read_node_address(table, "http"),
+                               read_node_address(table, "admin"), table.read_string("url", "")});
   });
   root.visit_tables("monitors", [&](TableReader& table) {
     table.allow_keys({"name", "admin_address", "admin_listen"});
@@ -105,6 +112,14 @@ std::string format_cluster_config(const ClusterConfig& config) {
   }
   for (const DirectoryNode& node : config.directories)
     text += format_site_node("directories", node);
+  for (const GatewayNode& gateway : config.gateways) {
+    text +=
+        fmt::format("\n[[gateways]]\nname = {}\nsite = {}\n{}{}{}", quote_string(gateway.name),
+                    quote_string(gateway.site), format_node_address("media", gateway.media_address),
+                    format_node_address("http", gateway.http_address),
+                    format_node_address("admin", gateway.admin_address));
+    if (!gateway.url.empty()) text += fmt::format("url = {}\n", quote_string(gateway.url));
+  }
   for (const MonitorNode& monitor : config.monitors) {
     text += fmt::format("\n[[monitors]]\nname = {}\n{}", quote_string(monitor.name),
                         format_node_address("admin", monitor.admin_address));

@@ -38,7 +38,8 @@ uint16_t find_unused_id(const std::vector<Node>& nodes, uint16_t max_id) {
 }
 
 size_t count_nodes(const ClusterConfig& config) {
-  return config.relays.size() + config.directories.size() + config.monitors.size();
+  return config.relays.size() + config.directories.size() + config.gateways.size() +
+         config.monitors.size();
 }
 
 template <typename Node>
@@ -70,6 +71,17 @@ DirectoryNode& add_directory(ClusterConfig& config, const std::string& site,
   return config.directories.emplace_back(std::move(node));
 }
 
+GatewayNode& add_gateway(ClusterConfig& config, const std::string& site,
+                         const AddressAllocator& allocate_address) {
+  const std::string name = find_unused_name(config.gateways, site + "-gateway-");
+  const auto allocate_port = [&](PortKind port_kind) {
+    return allocate_address({NodeKind::kGateway, name, site, count_nodes(config), port_kind});
+  };
+  return config.gateways.emplace_back(GatewayNode{name, site, allocate_port(PortKind::kClient),
+                                                  allocate_port(PortKind::kHttp),
+                                                  allocate_port(PortKind::kAdmin)});
+}
+
 MonitorNode& add_monitor(ClusterConfig& config, const AddressAllocator& allocate_address) {
   MonitorNode monitor{find_unused_name(config.monitors, "monitor-")};
   monitor.admin_address = allocate_address(
@@ -91,6 +103,7 @@ void remove_site(ClusterConfig& config, std::string_view name) {
     throw ConfigError(fmt::format("site {:?} has the directory node {}", name, node.name));
   }
   std::erase_if(config.relays, [&](const RelayNode& relay) { return relay.site == name; });
+  std::erase_if(config.gateways, [&](const GatewayNode& node) { return node.site == name; });
   std::erase_if(config.sites, [&](const Site& site) { return site.name == name; });
 }
 

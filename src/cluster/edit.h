@@ -14,13 +14,15 @@ RelayNode& add_relay(ClusterConfig& config, const std::string& site,
                      const AddressAllocator& allocate_address);
 DirectoryNode& add_directory(ClusterConfig& config, const std::string& site,
                              const AddressAllocator& allocate_address);
+GatewayNode& add_gateway(ClusterConfig& config, const std::string& site,
+                         const AddressAllocator& allocate_address);
 MonitorNode& add_monitor(ClusterConfig& config, const AddressAllocator& allocate_address);
 
 // Gives `node` new addresses. Its id, and thus its shards, stay the same.
 void move_directory(DirectoryNode& node, const AddressAllocator& allocate_address);
 
 void remove_relay(ClusterConfig& config, std::string_view name);
-// Removes the site and its relays. Refuses a site that has a directory node.
+// Removes the site, its relays and its gateways. Refuses a site that has a directory node.
 void remove_site(ClusterConfig& config, std::string_view name);
 
 }  // namespace listcast::cluster

@@ -49,6 +49,9 @@ GeneratedCluster generate_cluster(const ClusterSpec& spec, const AddressAllocato
     for (uint32_t index = 0; index < site.directory_count; ++index) {
       add_directory(config, site.name, allocate_address);
     }
+    for (uint32_t index = 0; index < site.gateway_count; ++index) {
+      add_gateway(config, site.name, allocate_address);
+    }
   }
   for (uint32_t index = 0; index < spec.monitor_count; ++index) {
     add_monitor(config, allocate_address);

@@ -15,6 +15,7 @@ struct SiteSpec {
   std::string region;
   uint32_t relay_count = 2;
   uint32_t directory_count = 0;
+  uint32_t gateway_count = 0;
 };
 
 struct ClusterSpec {

@@ -29,13 +29,15 @@ void read_hosts(const TableReader& root, ClusterConfig& config) {
     }
   };
   root.visit_tables("sites", [&](TableReader& table) {
-    table.allow_keys({"name", "region", "relays", "directories"});
+    table.allow_keys({"name", "region", "relays", "directories", "gateways"});
     const std::string site = table.read_string("name");
     config.sites.push_back({site, table.read_string("region", "")});
     visit_hosts(table, "relays",
                 [&](const auto& allocator) { add_relay(config, site, allocator); });
     visit_hosts(table, "directories",
                 [&](const auto& allocator) { add_directory(config, site, allocator); });
+    visit_hosts(table, "gateways",
+                [&](const auto& allocator) { add_gateway(config, site, allocator); });
   });
   visit_hosts(root, "monitors", [&](const auto& allocator) { add_monitor(config, allocator); });
   if (!has_replica_count) {

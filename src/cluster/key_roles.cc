@@ -14,6 +14,7 @@ bool needs_list(KeyRole role, std::string_view name) {
       return name == "ticket" || name == "relay_link" || name == "admin";
     case KeyRole::kDirectory:
       return name != "relay_link";
+    case KeyRole::kGateway:
     case KeyRole::kMonitor:
       return name == "admin";
     case KeyRole::kBackend:

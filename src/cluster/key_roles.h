@@ -7,7 +7,7 @@
 namespace listcast::cluster {
 
 // A holder of a keys file. Each needs only some of the lists.
-enum class KeyRole { kRelay, kDirectory, kMonitor, kBackend };
+enum class KeyRole { kRelay, kDirectory, kMonitor, kBackend, kGateway };
 
 // Throws ConfigError if a list that `role` needs is empty.
 void require_keys(const ClusterKeys& keys, KeyRole role);

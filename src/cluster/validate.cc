@@ -94,6 +94,26 @@ class Validator {
     }
   }
 
+  void check_gateways() {
+    for (size_t index = 0; index < config_.gateways.size(); ++index) {
+      const GatewayNode& gateway = config_.gateways[index];
+      const std::string path = fmt::format("gateways[{}]", index);
+      check_name_and_site(path, gateway.name, gateway.site);
+      check_address(path + ".media", gateway.media_address, udp_addresses_);
+      check_address(path + ".media", gateway.media_address, tcp_addresses_);
+      check_address(path + ".http", gateway.http_address, tcp_addresses_);
+      check_address(path + ".admin", gateway.admin_address, tcp_addresses_);
+      const std::string& url = gateway.url;
+      if (!url.empty() &&
+          (!(url.starts_with("http://") || url.starts_with("https://")) || url.ends_with('/'))) {
+        throw KeyError(
+            path + ".url",
+            fmt::format("expected an http:// or https:// URL without a final '/', found {:?}",
+                        url));
+      }
+    }
+  }
+
   void check_monitors() {
     for (size_t index = 0; index < config_.monitors.size(); ++index) {
       const std::string path = fmt::format("monitors[{}]", index);
@@ -114,12 +134,17 @@ class Validator {
   }
 
  private:
+  void check_name_and_site(const std::string& path, const std::string& name,
+                           const std::string& site) {
+    node_names_.add_name(path, name);
+    if (find_node(config_.sites, site) == nullptr) {
+      throw KeyError(path + ".site", fmt::format("{:?} is not in [[sites]]", site));
+    }
+  }
+
   template <typename Node>
   void check_node(const std::string& path, const Node& node, const Node& first_node) {
-    node_names_.add_name(path, node.name);
-    if (find_node(config_.sites, node.site) == nullptr) {
-      throw KeyError(path + ".site", fmt::format("{:?} is not in [[sites]]", node.site));
-    }
+    check_name_and_site(path, node.name, node.site);
     check_address(path + ".client", node.client_address, udp_addresses_);
     check_address(path + ".peer", node.peer_address, udp_addresses_);
     check_address(path + ".admin", node.admin_address, tcp_addresses_);
@@ -190,6 +215,7 @@ void validate_cluster_config(const ClusterConfig& config) {
   validator.check_sites();
   validator.check_relays();
   validator.check_directories();
+  validator.check_gateways();
   validator.check_monitors();
   validator.check_directory_keys();
 }

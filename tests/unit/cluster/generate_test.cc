@@ -1,3 +1,4 @@
+#include "cluster/cluster_file.h"
 #include "cluster/edit.h"
 #include "cluster/hosts_file.h"
 #include "cluster/validate.h"
@@ -64,6 +65,27 @@ TEST(EditTest, IdsWrapToTheLowestUnused) {
 TEST(EditTest, SiteWithADirectoryNodeCannotBeRemoved) {
   ClusterConfig config = make_test_cluster().config;
   EXPECT_THAT([&] { remove_site(config, "b"); }, throws_config_error("b-directory-0"));
+}
+
+TEST(HostsFileTest, GatewaysSurviveRewritingTheClusterFile) {
+  SeededRandom random(1);
+  constexpr std::string_view kGatewayHosts = R"(name = "test"
+[[sites]]
+name = "east"
+relays = ["192.0.2.1"]
+directories = ["192.0.2.1"]
+gateways = ["192.0.2.1"]
+)";
+  ClusterConfig config = generate_from_hosts(kGatewayHosts, "hosts.toml", random).config;
+  config.gateways.at(0).url = "https://east.example.com";
+  const GatewayNode gateway =
+      parse_cluster_config(format_cluster_config(config), "cluster.toml").gateways.at(0);
+  EXPECT_EQ(gateway.name, "east-gateway-0");
+  EXPECT_EQ(gateway.media_address.advertised.to_string(), "192.0.2.1:7002");
+  EXPECT_EQ(gateway.http_address.advertised.to_string(), "192.0.2.1:10000");
+  EXPECT_EQ(gateway.url, "https://east.example.com");
+  config.gateways[0].url = "east.example.com";
+  EXPECT_THROW(parse_cluster_config(format_cluster_config(config), "cluster.toml"), ConfigError);
 }
 
 }  // namespace
