@@ -13,7 +13,7 @@ constexpr Duration kActiveUpdateInterval = 500ms;
 constexpr link::EndpointOptions kEndpointOptions{.max_session_count = 128,
                                                  .max_handshakes_per_second = 100,
                                                  .reports_packet_results = true,
-                                                 .max_queue_delay = kMaxRepairDuration};
+                                                 .max_queue_delay = kMaxVideoQueueDelay};
 
 }  // namespace
 
@@ -238,6 +238,8 @@ void MediaSession::handle_record(TimePoint now, link::Session& session, uint8_t 
 void MediaSession::handle_health_change(TimePoint now, link::Session& session) {
   if (session.get_tag() == kRelaySessionTag) {
     attachments_.handle_health_change(now, session);
+    // Its video would take the pacer's turns from the paths that work.
+    if (!session.is_responsive()) session.expire_bulk_records(now);
   } else if (!session.is_responsive()) {
     locator_publisher_.expedite_keepalive(now);
   }

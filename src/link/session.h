@@ -57,6 +57,9 @@ class Session {
   // The session keeps sending and repairing them.
   std::vector<PendingRecord> get_unacknowledged_records(TimePoint now) const;
 
+  // Expires the queued and unacknowledged records without priority.
+  void expire_bulk_records(TimePoint now);
+
   // For a policer: until `end`, this end does not repair records without priority.
   void suspend_bulk_repair(TimePoint end) { bulk_repair_suspension_end_ = end; }
 

@@ -49,6 +49,17 @@ void Session::send_padding(TimePoint now, size_t size) {
   send_feedback(now);
 }
 
+void Session::expire_bulk_records(TimePoint now) {
+  if (!is_established()) return;
+  const auto expire_fragment = [&](Fragment& fragment) {
+    if (fragment.is_priority || fragment.reliability == Reliability::kLatestValue) return;
+    fragment.expiry_time = std::min(fragment.expiry_time, now);
+  };
+  epoch_->repair_buffer.modify_fragments(expire_fragment);
+  queue_.modify_fragments(expire_fragment);
+  schedule_flush(now);
+}
+
 void Session::set_pacing_rate(TimePoint now, double bits_per_second, Duration burst_duration) {
   if (!pacer_) pacer_ = std::make_unique<Pacer>();
   pacer_->set_rate(now, bits_per_second, burst_duration);

@@ -11,13 +11,15 @@ void send_media_record(TimePoint now, link::Session* session, uint8_t type, uint
                        TimePoint deadline = {}) {
   if (session == nullptr) return;
   wire::MediaHeaderBuffer buffer;
-  session->send_record(now, type, wire::encode_media_header(encoding, header, buffer), payload,
-                       {.is_priority = header.media_class != wire::MediaClass::kVideo,
-                        .is_media = header.media_class != wire::MediaClass::kControl,
-                        .deadline = deadline,
-                        .reliability = header.is_probe ? link::Reliability::kUnreliable
-                                                       : link::Reliability::kRetransmit,
-                        .expiry_time = now + kMaxRepairDuration});
+  session->send_record(
+      now, type, wire::encode_media_header(encoding, header, buffer), payload,
+      {.is_priority = header.media_class != wire::MediaClass::kVideo,
+       .is_media = header.media_class != wire::MediaClass::kControl,
+       .deadline = deadline,
+       .reliability =
+           header.is_probe ? link::Reliability::kUnreliable : link::Reliability::kRetransmit,
+       .expiry_time =
+           header.media_class == wire::MediaClass::kVideo ? kNever : now + kMaxRepairDuration});
 }
 
 }  // namespace

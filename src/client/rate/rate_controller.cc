@@ -80,6 +80,10 @@ Duration RateController::get_backlog() const {
   return from_seconds(8.0 * size / uplink_pacing_rate_);
 }
 
+void RateController::discard_backlog(TimePoint now) {
+  for (link::Session* session : list_media_sessions()) session->expire_bulk_records(now);
+}
+
 bool RateController::require_uplink_proof(TimePoint now, Demand demand) {
   if (uplink_.get_rate()) return false;
   uplink_.set_demand(demand);

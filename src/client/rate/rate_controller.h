@@ -11,6 +11,8 @@ using congestion::Demand;
 // A frame is dropped rather than queued behind more video than this. It admits two keyframes of
 // 1.5 Mbps video on a 3 Mbps uplink.
 inline constexpr Duration kMaxVideoBacklog = 500ms;
+// A frame that has been admitted may need longer to leave.
+inline constexpr Duration kMaxVideoQueueDelay = 3 * kMaxVideoBacklog;
 
 // Runs one congestion controller for each direction of the home link, over all sessions. It sets
 // the endpoint's pacer for the uplink, and the relays' pacers for the downlink
@@ -35,7 +37,9 @@ class RateController {
   std::optional<double> get_encoder_capacity() const;
   // How long the waiting video needs to leave.
   Duration get_backlog() const;
+  bool has_long_backlog() const { return get_backlog() > kMaxVideoBacklog / 3; }
   bool is_overloaded() const { return get_backlog() > kMaxVideoBacklog; }
+  void discard_backlog(TimePoint now);
 
   // Direct copies multiply the load at once, so the uplink has to prove that it carries `demand`.
   // Returns whether that has limited it.

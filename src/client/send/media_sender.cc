@@ -178,11 +178,11 @@ void MediaSender::handle_repair_request(TimePoint now, const Peer& peer,
   if (!skipped.is_empty() && range.begin < skipped.end) {
     send_packet(make_repair_packet(peer, {kSkipped, track_id, skipped}));
   }
+  // The packets may still be queued here. The peer repeats its request.
+  if (is_video_track(track_id) && rate_controller_.has_long_backlog()) return;
   SequenceRange lost = range;
-  if (!is_video_track(track_id) || !rate_controller_.is_overloaded()) {
-    lost.end = track.history.repair_range(now, range, to_bit(peer.slot),
-                                          peer.channel.get_round_trip_time(), send_packet);
-  }
+  lost.end = track.history.repair_range(now, range, to_bit(peer.slot),
+                                        peer.channel.get_round_trip_time(), send_packet);
   if (lost.begin >= skipped.begin) lost.begin = std::max(lost.begin, skipped.end);
   if (!lost.is_empty()) send_packet(make_repair_packet(peer, {kLost, track_id, lost}));
 }
@@ -261,11 +261,16 @@ void MediaSender::begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe)
   Track& track = tracks_[track_id];
   if (is_keyframe) track.keyframe_sequence = track.next_sequence;
   if (rate_controller_.is_overloaded()) {
+    // The next keyframe need not wait for stale frames, unless they may be the previous keyframe.
+    if (now - kMaxVideoQueueDelay > keyframe_time_) rate_controller_.discard_backlog(now);
     // The following frames cannot be decoded without this one.
     track.awaiting_keyframe |= track.listed | track.selected;
     return set_listed(track, 0);
   }
-  if (is_keyframe) track.needs_keyframe = false;
+  if (is_keyframe) {
+    track.needs_keyframe = false;
+    keyframe_time_ = now;
+  }
   if (track.listed == track.selected) return;
 
   PeerMask on_other_layer = 0;
@@ -277,7 +282,7 @@ void MediaSender::begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe)
   PeerMask added = track.selected & ~track.listed;
   if (track.keyframe_sequence && !is_keyframe) {
     // Behind a longer backlog, the keyframe would cause the next drop.
-    if (added != 0 && rate_controller_.get_backlog() < kMaxVideoBacklog / 4) {
+    if (added != 0 && !rate_controller_.has_long_backlog()) {
       request_keyframe(now, track_id);
     }
     added &= ~(track.awaiting_keyframe | on_other_layer);

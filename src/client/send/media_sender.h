@@ -44,8 +44,8 @@ class MediaSender {
   };
 
   MediaSender(const TrackCatalog& catalog, const PeerTable& peers, const Router& router,
-              const RateController& rate_controller, EventQueue& events,
-              ClientStatistics& statistics, bool sends_probes)
+              RateController& rate_controller, EventQueue& events, ClientStatistics& statistics,
+              bool sends_probes)
       : catalog_(catalog),
         peers_(peers),
         router_(router),
@@ -98,11 +98,13 @@ class MediaSender {
   const TrackCatalog& catalog_;
   const PeerTable& peers_;
   const Router& router_;
-  const RateController& rate_controller_;
+  RateController& rate_controller_;
   EventQueue& events_;
   ClientStatistics& statistics_;
   const bool sends_probes_;
   std::vector<Track> tracks_;  // Indexed by track id
+  // When the newest keyframe of any track was queued.
+  TimePoint keyframe_time_ = TimePoint::min();
   TimePoint next_deadline_ = kNever;
 };
 
