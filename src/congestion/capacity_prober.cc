@@ -7,9 +7,9 @@
 namespace listcast::congestion {
 namespace {
 
-// A probe lasts one measurement interval, so the first queues up to 25 ms and a later one 60 ms.
-constexpr double kFirstGain = 1.25;
-constexpr double kLaterGain = 1.6;
+// A probe lasts one measurement interval, so the first queues up to 20 ms and a later one 50 ms.
+constexpr double kFirstGain = 1.2;
+constexpr double kLaterGain = 1.5;
 // A difference of rates that exceeds the error of their measurement.
 constexpr double kSignificantRatio = 1.05;
 constexpr Duration kMinQueueGrowth = 5ms;
@@ -61,7 +61,8 @@ Duration compute_bucket_duration(Samples samples, double capacity) {
     if (sample.is_lost) continue;
     refill_time =
         std::max(refill_time, sample.departure_time) + from_seconds(8.0 * sample.size / capacity);
-    longest = std::max(longest, refill_time - sample.departure_time);
+    // A datagram that waited was not paid for by tokens, and jitter bunches the ones after it.
+    longest = std::max(longest, refill_time - sample.departure_time - sample.get_queue_delay());
   }
   return longest;
 }
@@ -134,8 +135,8 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
   }
 
   // A probe that was neither saturated nor carried has not been sent in full, or hit an outage.
-  const double capacity = std::max(search.initial_bits_per_second,
-                                   is_saturated ? std::min(saturated_rate, carried_rate) : 0);
+  const double measured_rate = is_saturated ? std::min(saturated_rate, carried_rate) : 0;
+  const double capacity = std::max(search.initial_bits_per_second, measured_rate);
   const bool has_risen = capacity > search.initial_bits_per_second * kSignificantRatio;
   // The bucket may not have been full.
   bucket_duration_ = std::clamp(compute_bucket_duration(samples, capacity),
@@ -147,7 +148,7 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
   } else {
     search_interval_ = std::max(10 * bucket_duration_, kMinSearchInterval);
   }
-  return capacity;
+  return measured_rate;
 }
 
 }  // namespace listcast::congestion

@@ -26,7 +26,7 @@ class CapacityProber {
   void start_search(const Observation& observation, double bits_per_second,
                     double max_bits_per_second);
   void cancel_search(TimePoint now);
-  // Returns the capacity, which may be infinite, when the search ends.
+  // Returns a lower bound of the capacity, which may be 0 or infinite, when the search ends.
   std::optional<double> update_search(const Observation& observation, double random_loss_ratio);
 
   std::optional<ProbeRequest> poll_request() { return std::exchange(request_, std::nullopt); }

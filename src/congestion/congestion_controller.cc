@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "congestion/queue_analysis.h"
+
 namespace listcast::congestion {
 namespace {
 
@@ -11,8 +13,10 @@ constexpr Duration kHistoryDuration = 5 * kMeasurementInterval;
 constexpr double kMinBitsPerSecond = 150e3;
 // Above the jitter of Wi-Fi, and above the queue that delay-based flows keep.
 constexpr Duration kStandingQueueDelay = 30ms;
-// A queue is this flow's own if other traffic fills less than this share of the link.
-constexpr double kMaxCrossTrafficShare = 0.25;
+// More than jitter delays in a row.
+constexpr size_t kMinBurstSampleCount = 16;
+// More than the error of a rate over one measurement interval.
+constexpr double kRefutingRateRatio = 1.3;
 // With more random loss than this, a single loss is no sign of an overflow.
 constexpr double kMaxCleanLossRatio = 0.005;
 // A link needs no pacing if it is this fast, where a keyframe queues for about 30 ms, and has this
@@ -50,16 +54,15 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
   }
 
   const bool is_queue_standing = queue_delay_ >= kStandingQueueDelay;
-  const std::optional<double> capacity = is_queue_standing ? measure_own_queue() : std::nullopt;
-  if (capacity) set_capacity(*capacity);
+  const bool is_queue_own = measure_capacity();
   const bool is_loss_overflow =
       is_queue_standing && loss_classifier_.get_random_loss_ratio() < kMaxCleanLossRatio;
-  if (capacity || is_loss_overflow) {
+  if (is_queue_own || is_loss_overflow) {
     loss_classifier_.reset();
   } else {
     follow_loss(observation);
   }
-  follow_delay(observation, is_queue_standing && !capacity,
+  follow_delay(observation, is_queue_standing && !is_queue_own,
                is_loss_overflow && compute_loss_ratio(observation.new_samples) > 0);
   probe_capacity(observation);
 
@@ -70,36 +73,36 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
   if (get_rate()) peak_rates_[0] = std::max(peak_rates_[0], limit_.bits_per_second);
 }
 
-std::optional<double> CongestionController::measure_own_queue() const {
-  const auto last_unqueued =
-      std::find_if(history_.rbegin(), history_.rend(), [](const Sample& sample) {
-        return !sample.is_lost && sample.get_queue_delay() < kStandingQueueDelay;
-      });
-  const Samples queued(last_unqueued.base(), history_.end());
-  if (queued.empty() || queued.front().entry_time <= remote_backlog_time_) return std::nullopt;
-  const Duration duration = queued.back().departure_time - queued.front().departure_time;
-  const double rate =
-      compute_delivery_rate(queued) / (1 - loss_classifier_.get_random_loss_ratio());
-  if (duration < kMeasurementInterval || rate == 0) return std::nullopt;
-  const auto share = estimate_cross_traffic_share(queued);
-  const bool is_overloaded = rate < compute_send_rate(queued) * (1 - kMaxCrossTrafficShare);
-  // In doubt, a queue is this flow's own if the flow sends much more than is delivered.
-  const bool is_own = share ? share->value + (is_overloaded ? -1 : 1) * share->standard_error <
-                                  kMaxCrossTrafficShare
-                            : is_overloaded;
-  // A pause of the departures is a stall, or another flow's burst.
-  const bool is_continuous = 3 * find_longest_pause(queued, rate) < duration;
-  return is_own && is_continuous ? std::optional(rate) : std::nullopt;
+bool CongestionController::measure_capacity() {
+  const Samples queued = find_last_queued_samples(history_, kStandingQueueDelay);
+  if (queued.empty() || queued.front().entry_time <= remote_backlog_time_) return false;
+  const double delivered_share = 1 - get_random_loss_ratio();
+  if (queue_delay_ < kStandingQueueDelay) {
+    // A keyframe's queue starts the pacer before a larger one delays the audio.
+    if (!get_rate() && merger_.has_single_path() && queued.size() >= kMinBurstSampleCount &&
+        is_own_queue(queued, kStandingQueueDelay)) {
+      set_capacity(compute_delivery_rate(queued) / delivered_share);
+    }
+    return false;
+  }
+  if (is_own_queue(queued, kMeasurementInterval)) {
+    set_capacity(compute_delivery_rate(queued) / delivered_share);
+    return true;
+  }
+  // Whoever fills a queue, it cannot drain faster than the capacity.
+  const double drain_rate =
+      compute_delivery_rate(get_recent_samples(history_, kMeasurementInterval));
+  if (drain_rate > kRefutingRateRatio * limit_.capacity) set_capacity(drain_rate);
+  return false;
 }
 
 void CongestionController::set_capacity(double capacity) {
-  if (capacity >= get_unlimited_threshold()) return;
-  limit_.capacity = std::max(capacity, kMinBitsPerSecond);
-  if (limit_.capacity >= limit_.bits_per_second) return;
-  limit_.bits_per_second = limit_.capacity;
+  if (capacity < kFillRatio * limit_.bits_per_second) prober_.cancel_search(update_time_);
+  capacity =
+      capacity < get_unlimited_threshold() ? std::max(capacity, kMinBitsPerSecond) : kUnlimited;
+  limit_ = {capacity, capacity};
   delay_controller_->handle_rate_reset();
   competition_.reset();
-  prober_.cancel_search(update_time_);
 }
 
 void CongestionController::follow_loss(const Observation& observation) {
@@ -137,7 +140,7 @@ void CongestionController::probe_capacity(const Observation& observation) {
     // Beside other flows a probe measures what it can displace, so it only lifts the bound.
     if (is_competing()) {
       limit_.capacity = std::max(limit_.capacity, *capacity);
-    } else if (*capacity > rate) {
+    } else if (*capacity > (limit_.capacity != kUnlimited ? limit_.capacity : rate)) {
       limit_ = {*capacity, *capacity};
       carried_bits_per_second_ = std::min(*capacity, get_unlimited_threshold());
       delay_controller_->handle_rate_reset();

@@ -65,8 +65,8 @@ class CongestionController {
     double bits_per_second = kUnlimited;
   };
 
-  // Returns the delivery rate of the standing queue, if it holds only this flow.
-  std::optional<double> measure_own_queue() const;
+  // Reads the capacity from the last queue. Returns whether that stands and holds only this flow.
+  bool measure_capacity();
   void set_capacity(double capacity);
   void follow_loss(const Observation& observation);
   void follow_delay(const Observation& observation, bool is_queue_shared, bool has_overflowed);

@@ -55,10 +55,12 @@ void FeedbackMerger::release_samples(TimePoint now, std::vector<Sample>& samples
   std::erase_if(paths_,
                 [&](const Path& path) { return now - path.feedback_time > kBaseDelayPeriod; });
   TimePoint end_time = kNever;
+  active_path_count_ = 0;
   for (Path& path : paths_) {
     // After a keepalive, no further feedback is to be expected.
     if (now - path.feedback_time <= kMaxFeedbackAge && path.recent_arrivals.size() > 3) {
       end_time = std::min(end_time, path.last_entry_time);
+      ++active_path_count_;
     }
     // One arrival before the interval stays, so that the backlog of a stall is no standing queue.
     std::vector<Arrival>& arrivals = path.recent_arrivals;

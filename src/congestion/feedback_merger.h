@@ -32,6 +32,8 @@ class FeedbackMerger {
   // Returns the queue delay that most of the bytes have had throughout the last measurement
   // interval. Neither one congested remote link nor the idle queues of a fair scheduler decide it.
   Duration compute_queue_delay(TimePoint now) const;
+  // Whether at most one path was active at the last release.
+  bool has_single_path() const { return active_path_count_ <= 1; }
 
  private:
   struct Arrival {
@@ -56,6 +58,7 @@ class FeedbackMerger {
 
   Side side_;
   std::vector<Path> paths_;
+  size_t active_path_count_ = 0;
   std::vector<Sample> pending_samples_;
   Sample last_sample_{TimePoint::min(), TimePoint::min()};
 };

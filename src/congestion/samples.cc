@@ -60,43 +60,4 @@ double compute_carried_rate(Samples samples, Duration initial_queue_delay) {
                             samples.back().departure_time - start_time);
 }
 
-Duration find_longest_pause(Samples samples, double bits_per_second) {
-  Duration longest{};
-  for (size_t index = 1; index < samples.size(); ++index) {
-    const Duration gap = samples[index].departure_time - samples[index - 1].departure_time;
-    longest = std::max(longest, gap - from_seconds(8.0 * samples[index].size / bits_per_second));
-  }
-  return longest;
-}
-
-std::optional<CrossTrafficShare> estimate_cross_traffic_share(Samples samples) {
-  // Sums of the products of size (s), entry gap (e) and departure gap (d).
-  double ss = 0, se = 0, sd = 0, ee = 0, ed = 0, dd = 0;
-  int degrees_of_freedom = -2;
-  const Sample* previous = nullptr;
-  for (const Sample& sample : samples) {
-    if (sample.is_lost) continue;
-    if (previous != nullptr) {
-      const double size = sample.size;
-      const double entry_gap = to_seconds(sample.entry_time - previous->entry_time);
-      const double departure_gap = to_seconds(sample.departure_time - previous->departure_time);
-      ss += size * size;
-      se += size * entry_gap;
-      sd += size * departure_gap;
-      ee += entry_gap * entry_gap;
-      ed += entry_gap * departure_gap;
-      dd += departure_gap * departure_gap;
-      ++degrees_of_freedom;
-    }
-    previous = &sample;
-  }
-  const double determinant = ss * ee - se * se;
-  if (degrees_of_freedom < 3 || determinant <= 1e-6 * ss * ee) return std::nullopt;
-  const double seconds_per_byte = (sd * ee - ed * se) / determinant;
-  const double share = (ed * ss - sd * se) / determinant;
-  const double variance =
-      std::max(0.0, dd - seconds_per_byte * sd - share * ed) / degrees_of_freedom;
-  return CrossTrafficShare{share, std::sqrt(variance * ss / determinant)};
-}
-
 }  // namespace listcast::congestion

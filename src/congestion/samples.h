@@ -38,17 +38,4 @@ double compute_delivery_rate(Samples samples);
 // raise it above the capacity, but a token bucket can.
 double compute_carried_rate(Samples samples, Duration initial_queue_delay);
 
-// Returns the longest time between departures that `bits_per_second` does not explain.
-Duration find_longest_pause(Samples samples, double bits_per_second);
-
-struct CrossTrafficShare {
-  double value = 0;
-  double standard_error = 0;
-};
-
-// Fits departure_gap = size / capacity + share * entry_gap to samples that all waited in a queue.
-// The share is 0 for a queue that holds only this flow, and 1 for a delay that is no queue at all.
-// Returns nothing if the samples are too few or too regular to separate the two terms.
-std::optional<CrossTrafficShare> estimate_cross_traffic_share(Samples samples);
-
 }  // namespace listcast::congestion

@@ -145,6 +145,8 @@ void Attachments::handle_health_change(TimePoint now, link::Session& session) {
 void Attachments::handle_record_expired(TimePoint now, link::Session& session, uint8_t type,
                                         ByteView record) {
   send_drop_notice(now, session, type, record);
+  // The keyframes that receivers now need would expire behind the same backlog.
+  if (session.get_queue_delay(now) > kRecordLifetime * 3 / 4) session.expire_bulk_records(now);
 }
 
 void Attachments::handle_closed(TimePoint /*now*/, link::Session& session) {

@@ -5,7 +5,9 @@
 namespace listcast::client {
 namespace {
 
-constexpr double kSignificantChangeRatio = 0.03;
+constexpr double kSignificantChangeRatio = 0.015;
+// Video may run this far ahead of the rate, and delay audio by as much.
+constexpr Duration kBurstDuration = 5ms;
 // The encoders leave room for a backlog beyond one measurement interval to drain in this time.
 constexpr Duration kBacklogDrainTime = 2 * kMaxVideoBacklog;
 
@@ -134,7 +136,9 @@ Duration RateController::get_round_trip_time(TimePoint now) const {
 
 void RateController::update_uplink_pacer(TimePoint now) {
   const double rate = uplink_.get_rate().value_or(0) * congestion::kPacingRatio;
-  if (std::exchange(uplink_pacing_rate_, rate) != rate) endpoint_.set_pacing_rate(now, rate);
+  if (std::exchange(uplink_pacing_rate_, rate) != rate) {
+    endpoint_.set_pacing_rate(now, rate, kBurstDuration);
+  }
   const auto probe = uplink_.poll_probe_request();
   if (!probe || rate == 0) return;
   for (link::Session* session : list_media_sessions()) {
@@ -145,8 +149,7 @@ void RateController::update_uplink_pacer(TimePoint now) {
 }
 
 void RateController::update_downlink_pacers(TimePoint now) {
-  const auto kbps =
-      static_cast<uint32_t>(downlink_.get_rate().value_or(0) * congestion::kPacingRatio / 1000);
+  const auto kbps = static_cast<uint32_t>(downlink_.get_rate().value_or(0) / 1000);
   if (differs_significantly(kbps, downlink_pacing_kbps_)) {
     downlink_pacing_kbps_ = kbps;
     // A standby carries the media as soon as the overlay suspects the primary.

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "congestion/congestion_controller.h"
+#include "congestion/queue_analysis.h"
 #include "emulation/fast_random.h"
 
 namespace listcast::congestion {
@@ -84,7 +85,7 @@ TEST(CongestionControllerTest, ArbitraryFeedbackGivesFiniteRatesAndBoundedProbes
       if (controller.is_update_due(now)) controller.update_rate(now, 30ms);
       const double rate = controller.get_rate().value_or(1);
       ASSERT_TRUE(std::isfinite(rate) && rate > 0) << rate;
-      ASSERT_LE(controller.poll_probe_request().value_or(ProbeRequest{}).duration, 6s);
+      ASSERT_LE(controller.poll_probe_request().value_or(ProbeRequest{}).duration, 7s);
     }
   }
 }
