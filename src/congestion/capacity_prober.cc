@@ -111,8 +111,8 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
                                                             observation.control_delay +
                                                             search.probe.duration;
 
-  const Samples saturated =
-      find_saturated_samples(probe, search.initial_queue_delay, random_loss_ratio);
+  const Samples saturated = find_saturated_samples(
+      probe, search.initial_queue_delay + observation.excess_jitter, random_loss_ratio);
   const double saturated_rate = compute_delivery_rate(saturated) / (1 - random_loss_ratio);
   const double carried_rate =
       compute_carried_rate(probe, search.initial_queue_delay) / (1 - random_loss_ratio);

@@ -35,12 +35,14 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
   history_.erase(history_.begin(), history_.end() - retained_count);
   merger_.release_samples(now, history_);
   if (history_.size() == retained_count) return;
-  queue_delay_ = merger_.compute_queue_delay(now);
+  const QueueState queue = merger_.compute_queue_state(now);
+  queue_delay_ = queue.delay;
   const Observation observation{
       .time = now,
       .interval = std::min(now - std::exchange(update_time_, now), kHistoryDuration),
       .new_samples = Samples(history_).subspan(retained_count),
       .queue_delay = queue_delay_,
+      .excess_jitter = queue.excess_jitter,
       .round_trip_time = round_trip_time,
       .control_delay = side_ == Side::kReceiver ? round_trip_time : 0ns,
       .delivered_bits_per_second = compute_delivery_rate(history_)};
@@ -54,7 +56,7 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
   }
 
   const bool is_queue_standing = queue_delay_ >= kStandingQueueDelay;
-  const bool is_queue_own = measure_capacity();
+  const bool is_queue_own = measure_capacity(queue.excess_jitter);
   const bool is_loss_overflow =
       is_queue_standing && loss_classifier_.get_random_loss_ratio() < kMaxCleanLossRatio;
   if (is_queue_own || is_loss_overflow) {
@@ -73,8 +75,8 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
   if (get_rate()) peak_rates_[0] = std::max(peak_rates_[0], limit_.bits_per_second);
 }
 
-bool CongestionController::measure_capacity() {
-  const Samples queued = find_last_queued_samples(history_, kStandingQueueDelay);
+bool CongestionController::measure_capacity(Duration excess_jitter) {
+  const Samples queued = find_last_queued_samples(history_, kStandingQueueDelay + excess_jitter);
   if (queued.empty() || queued.front().entry_time <= remote_backlog_time_) return false;
   const double delivered_share = 1 - get_random_loss_ratio();
   if (queue_delay_ < kStandingQueueDelay) {

@@ -11,6 +11,7 @@ struct Observation {
   Duration interval{};
   Samples new_samples;
   Duration queue_delay{};
+  Duration excess_jitter{};
   // Without the queue.
   Duration round_trip_time{};
   // Until a new rate or a probe shows in the entry times.

@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kBaseDelayPeriod = 15s;
 // A path that carries media reports several times in this time.
 constexpr Duration kMaxFeedbackAge = 2 * kMeasurementInterval;
+// Frames and Wi-Fi spread delays this much, and the thresholds for queues allow for it.
+constexpr Duration kUsualDelaySpread = 10ms;
+// Per update, so that the spread follows jitter within seconds and a growing queue hardly at all.
+constexpr Duration kSpreadStep = 500us;
 // More than half, so that one of two equal paths is no majority.
 constexpr double kSenderMajorityShare = 0.6;
 // One remote sender with a queue of its own may supply nearly all of a receiver's bytes.
@@ -49,6 +53,7 @@ void FeedbackMerger::add_arrival(TimePoint now, Path& path, const Arrival& arriv
   }
   path.min_delays[0] = std::min(path.min_delays[0], arrival.one_way_delay);
   path.recent_arrivals.push_back(arrival);
+  path.has_new_arrival = true;
 }
 
 void FeedbackMerger::release_samples(TimePoint now, std::vector<Sample>& samples) {
@@ -62,12 +67,7 @@ void FeedbackMerger::release_samples(TimePoint now, std::vector<Sample>& samples
       end_time = std::min(end_time, path.last_entry_time);
       ++active_path_count_;
     }
-    // One arrival before the interval stays, so that the backlog of a stall is no standing queue.
-    std::vector<Arrival>& arrivals = path.recent_arrivals;
-    const auto first_recent = std::ranges::find_if(arrivals, [&](const Arrival& arrival) {
-      return arrivals.back().time - arrival.time < kMeasurementInterval;
-    });
-    if (first_recent != arrivals.begin()) arrivals.erase(arrivals.begin(), first_recent - 1);
+    if (path.has_new_arrival) summarize_arrivals(path);
   }
   const auto end = std::ranges::upper_bound(pending_samples_, end_time, {}, &Sample::entry_time);
   for (Sample sample : std::span(pending_samples_.begin(), end)) {
@@ -79,26 +79,45 @@ void FeedbackMerger::release_samples(TimePoint now, std::vector<Sample>& samples
   pending_samples_.erase(pending_samples_.begin(), end);
 }
 
-Duration FeedbackMerger::compute_queue_delay(TimePoint now) const {
-  absl::InlinedVector<std::pair<Duration, double>, 16> delays_and_sizes;
-  double total_size = 0;
+void FeedbackMerger::summarize_arrivals(Path& path) {
+  path.has_new_arrival = false;
+  // One arrival before the interval stays, so that the backlog of a stall is no standing queue.
+  std::vector<Arrival>& arrivals = path.recent_arrivals;
+  const auto first_recent = std::ranges::find_if(arrivals, [&](const Arrival& arrival) {
+    return arrivals.back().time - arrival.time < kMeasurementInterval;
+  });
+  if (first_recent != arrivals.begin()) arrivals.erase(arrivals.begin(), first_recent - 1);
+
+  const Duration min_delay = std::ranges::min(arrivals, {}, &Arrival::one_way_delay).one_way_delay;
+  path.min_queue_delay = min_delay - path.get_base_delay();
+  path.total_size = 0;
+  Duration spread{};
+  for (const Arrival& arrival : arrivals) {
+    path.total_size += arrival.size;
+    spread += (arrival.one_way_delay - min_delay) / std::ssize(arrivals);
+  }
+  path.delay_spread += std::clamp(spread - path.delay_spread, -kSpreadStep, kSpreadStep);
+}
+
+QueueState FeedbackMerger::compute_queue_state(TimePoint now) const {
+  absl::InlinedVector<std::pair<QueueState, double>, 16> states_and_sizes;
+  double remaining_size = 0;
   for (const Path& path : paths_) {
     if (now - path.feedback_time > kMaxFeedbackAge) continue;
-    auto& [delay, size] = delays_and_sizes.emplace_back(Duration::max(), 0);
-    for (const Arrival& arrival : path.recent_arrivals) {
-      delay = std::min(delay, arrival.one_way_delay - path.get_base_delay());
-      size += arrival.size;
-    }
-    total_size += size;
+    const Duration excess_spread = std::max(path.delay_spread - kUsualDelaySpread, 0ns);
+    states_and_sizes.push_back(
+        {{std::max(path.min_queue_delay - excess_spread, 0ns), 2 * excess_spread},
+         path.total_size});
+    remaining_size += path.total_size;
   }
-  std::ranges::sort(delays_and_sizes, std::greater{});
-  double remaining_size =
-      total_size * (side_ == Side::kSender ? kSenderMajorityShare : kReceiverMajorityShare);
-  for (const auto& [delay, size] : delays_and_sizes) {
+  std::ranges::sort(states_and_sizes, std::greater{},
+                    [](const auto& entry) { return entry.first.delay; });
+  remaining_size *= side_ == Side::kSender ? kSenderMajorityShare : kReceiverMajorityShare;
+  for (const auto& [state, size] : states_and_sizes) {
     remaining_size -= size;
-    if (remaining_size <= 0) return std::max(delay, 0ns);
+    if (remaining_size <= 0) return state;
   }
-  return 0ns;
+  return {};
 }
 
 }  // namespace listcast::congestion

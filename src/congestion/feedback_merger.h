@@ -20,6 +20,12 @@ struct PacketFeedback {
 // Names one remote clock and one route.
 using PathId = uint64_t;
 
+struct QueueState {
+  Duration delay{};
+  // How much jitter may add to one packet's delay, beyond the usual jitter of a home link.
+  Duration excess_jitter{};
+};
+
 // Turns the feedback of all paths through one bottleneck into one sequence of samples.
 class FeedbackMerger {
  public:
@@ -31,7 +37,7 @@ class FeedbackMerger {
   void release_samples(TimePoint now, std::vector<Sample>& samples);
   // Returns the queue delay that most of the bytes have had throughout the last measurement
   // interval. Neither one congested remote link nor the idle queues of a fair scheduler decide it.
-  Duration compute_queue_delay(TimePoint now) const;
+  QueueState compute_queue_state(TimePoint now) const;
   // Whether at most one path was active at the last release.
   bool has_single_path() const { return active_path_count_ <= 1; }
 
@@ -52,9 +58,16 @@ class FeedbackMerger {
     TimePoint feedback_time;
     TimePoint last_entry_time;
     std::vector<Arrival> recent_arrivals;
+    bool has_new_arrival = false;
+    // Of recent_arrivals.
+    Duration min_queue_delay{};
+    double total_size = 0;
+    // A running median of their mean delay less their least delay.
+    Duration delay_spread{};
   };
 
   static void add_arrival(TimePoint now, Path& path, const Arrival& arrival);
+  static void summarize_arrivals(Path& path);
 
   Side side_;
   std::vector<Path> paths_;

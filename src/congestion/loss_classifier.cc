@@ -1,6 +1,7 @@
 #include "congestion/loss_classifier.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace listcast::congestion {
 namespace {
@@ -15,6 +16,41 @@ constexpr double kSignificantLossCount = 7;
 constexpr double kAveragingSampleCount = 2000;
 // More loss than this is never taken for random.
 constexpr double kMaxRandomLossRatio = 0.25;
+
+// In standard errors.
+constexpr double kSignificantScore = 2.5;
+
+struct LossCorrelation {
+  double burst_count = 0;
+  // How much further ahead of the mean rate the flow was when a loss burst began than otherwise.
+  double score = 0;
+};
+
+LossCorrelation correlate_loss_with_load(Samples samples, double bits_per_second) {
+  double backlog = 0, sum = 0, square_sum = 0, count = 0, burst_sum = 0, burst_count = 0;
+  for (size_t index = 1; index < samples.size(); ++index) {
+    const Sample &sample = samples[index], &previous = samples[index - 1];
+    const double gap_seconds = to_seconds(sample.entry_time - previous.entry_time);
+    // The decay removes the drift of an imprecise rate.
+    backlog = backlog * std::exp(-gap_seconds / to_seconds(kMeasurementInterval)) -
+              gap_seconds * bits_per_second / 8;
+    if (sample.is_lost && previous.is_lost) continue;
+    const double load = backlog + sample.size;
+    sum += load;
+    square_sum += load * load;
+    ++count;
+    if (sample.is_lost) {
+      burst_sum += load;
+      ++burst_count;
+    } else {
+      backlog = load;
+    }
+  }
+  if (burst_count == 0) return {};
+  const double mean = sum / count;
+  const double variance = std::max(square_sum / count - mean * mean, 1.0);
+  return {burst_count, (burst_sum / burst_count - mean) / std::sqrt(variance / burst_count)};
+}
 
 }  // namespace
 
@@ -51,6 +87,13 @@ LossClassifier::Verdict LossClassifier::detect_loss_increase(const Observation& 
     return Verdict::kNone;
   }
   suspected_capacity_ = compute_delivery_rate(lossy);
+  if (compute_loss_ratio(lossy) <= kMaxRandomLossRatio) {
+    const LossCorrelation correlation = correlate_loss_with_load(lossy, suspected_capacity_);
+    if (correlation.score < kSignificantScore) {
+      if (correlation.burst_count >= 4 * kSignificantLossCount) accept_as_random();
+      return Verdict::kNone;
+    }
+  }
   const Test test{observation.time + observation.control_delay, compute_loss_ratio(lossy)};
   reset();
   test_ = test;
@@ -71,10 +114,14 @@ LossClassifier::Verdict LossClassifier::evaluate_test(const Observation& observa
   }
   const bool is_random = loss_ratio > (test.initial_loss_ratio + random_loss_ratio_) / 2;
   // What is still lost at the lower rate is the link's random loss from now on.
-  random_sample_count_ = 0;
-  tested_loss_ratio_ = loss_ratio;
-  count_random_loss();
+  accept_as_random();
   return is_random ? Verdict::kRestoreRate : Verdict::kNone;
+}
+
+void LossClassifier::accept_as_random() {
+  random_sample_count_ = 0;
+  tested_loss_ratio_ = compute_loss_ratio(samples_);
+  count_random_loss();
 }
 
 void LossClassifier::count_random_loss() {

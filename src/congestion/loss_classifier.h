@@ -6,9 +6,9 @@
 
 namespace listcast::congestion {
 
-// Tells a policer or a shallow queue from random loss by experiment. When loss rises above the
-// link's random loss, the rate falls to the delivered rate. If the loss does not fall with it, it
-// is random, and the rate is restored.
+// Tells a policer or a shallow queue from random loss. When loss exceeds the link's random loss,
+// and occurs mostly where the flow is ahead of its mean rate, the rate falls to the delivered rate
+// as a test. If the loss does not fall with it, it is random after all, and the rate is restored.
 class LossClassifier {
  public:
   enum class Verdict : uint8_t { kNone, kLowerRate, kRestoreRate };
@@ -30,6 +30,7 @@ class LossClassifier {
 
   Verdict detect_loss_increase(const Observation& observation);
   Verdict evaluate_test(const Observation& observation, Test test);
+  void accept_as_random();
   void count_random_loss();
 
   double random_loss_ratio_ = 0;

@@ -57,7 +57,7 @@ Duration compute_merged_queue_delay(const std::vector<int>& packet_sizes) {
     merger.release_samples(now, samples);
   }
   EXPECT_EQ(samples.size(), 100 * packet_sizes.size());
-  return merger.compute_queue_delay(now);
+  return merger.compute_queue_state(now).delay;
 }
 
 TEST(FeedbackMergerTest, IdleQueuesOfFairSchedulerDoNotHideOverload) {
