@@ -25,9 +25,11 @@ constexpr double kResolution = 0.03;
 
 bool run_and_report(const TrialOptions& options) {
   const TrialResult result = run_trial(options);
-  nlohmann::ordered_json line{{"forwarder", options.forwarder}, {"call_count", options.call_count},
-                              {"seed", options.seed},           {"duration_s", options.duration_s},
-                              {"valid", result.is_valid()},     {"passed", result.has_passed()}};
+  nlohmann::ordered_json line{
+      {"forwarder", options.forwarder},   {"core_count", options.forwarder_cpus.size()},
+      {"call_count", options.call_count}, {"seed", options.seed},
+      {"duration_s", options.duration_s}, {"valid", result.is_valid()},
+      {"passed", result.has_passed()}};
   const nlohmann::json fields = result;
   for (const auto& [name, value] : fields.items()) {
     line[name] = value;
@@ -81,14 +83,9 @@ class CapacitySearch {
   int confirmed_count_ = 0;
 };
 
-// Returns the capacity of each forwarder, in participants.
-std::vector<size_t> search_capacities(TrialOptions options,
-                                      const std::vector<std::string>& forwarders) {
-  std::vector<CapacitySearch> searches;
-  for (const std::string& forwarder : forwarders) {
-    options.forwarder = forwarder;
-    searches.emplace_back(options);
-  }
+// Returns the capacity of each configuration, in participants.
+std::vector<size_t> search_capacities(const std::vector<TrialOptions>& configurations) {
+  std::vector<CapacitySearch> searches(configurations.begin(), configurations.end());
   while (!std::ranges::all_of(searches, &CapacitySearch::is_finished)) {
     for (CapacitySearch& search : searches) {
       if (!search.is_finished()) search.run_next_trial();
@@ -138,6 +135,8 @@ int run_main(int argument_count, char** arguments) {
   const CLI::App* trial = app.add_subcommand("trial", "Run one trial");
   const CLI::App* search = app.add_subcommand("search", "Find one forwarder's capacity");
   app.add_subcommand("compare", "Find the capacities of Listcast and Janus, in alternating trials");
+  const CLI::App* scale = app.add_subcommand(
+      "scale", "Find the capacities on --cores and on one core, in alternating trials");
   CLI11_PARSE(app, argument_count, arguments);
 
   assign_cpus(core_count, options);
@@ -146,13 +145,19 @@ int run_main(int argument_count, char** arguments) {
   listcast::io::raise_descriptor_limit();
 
   if (trial->parsed()) return run_and_report(options) ? 0 : 1;
-  const std::vector<std::string> forwarders = search->parsed()
-                                                  ? std::vector{options.forwarder}
-                                                  : std::vector<std::string>{"listcast", "janus"};
-  const std::vector<size_t> capacities = search_capacities(options, forwarders);
+  std::vector<std::string> names{options.forwarder};
+  std::vector<TrialOptions> configurations(search->parsed() ? 1 : 2, options);
+  if (scale->parsed()) {
+    names = {"all_cores", "one_core"};
+    configurations[0].call_count *= core_count;
+    assign_cpus(1, configurations[1]);
+  } else if (!search->parsed()) {
+    names = {"listcast", "janus"};
+    for (const size_t index : {0, 1}) configurations[index].forwarder = names[index];
+  }
+  const std::vector<size_t> capacities = search_capacities(configurations);
   nlohmann::ordered_json summary;
-  for (size_t index = 0; index < forwarders.size(); ++index)
-    summary[forwarders[index]] = capacities[index];
+  for (size_t index = 0; index < names.size(); ++index) summary[names[index]] = capacities[index];
   if (!search->parsed()) {
     summary["ratio"] = std::round(100.0 * static_cast<double>(capacities[0]) /
                                   static_cast<double>(capacities[1])) /
