@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <cmath>
-#include <set>
 
 #include "io/clock.h"
 #include "io/cpu_affinity.h"
@@ -13,11 +12,10 @@ namespace {
 
 // A drop is known well before a session's counters confirm the loss.
 constexpr Duration kInterfaceSampleInterval = 200ms;
-
-double count_processors(const relay::RelayConfig& config) {
-  return std::min<double>(io::count_usable_processors(),
-                          config.topology->get_config().relay.max_thread_count);
-}
+// An operator may change the affinity or the CPU quota of a running relay.
+constexpr Duration kProcessorCountInterval = 1s;
+// Below this the processor count is of no consequence.
+constexpr double kIdleUtilization = 0.02;
 
 }  // namespace
 
@@ -33,8 +31,8 @@ RelayThreadPool::RelayThreadPool(cluster::RelayNode node, relay::RelayConfig con
                                                 })),
       interface_monitor_(node_.client_address.advertised),
       config_(std::move(config)),
-      processor_count_(count_processors(config_)),
-      balancer_(static_cast<size_t>(std::ceil(processor_count_))) {
+      max_thread_count_(config_.topology->get_config().relay.max_thread_count),
+      balancer_(max_thread_count_) {
   sample_interfaces();
   if (!interface_monitor_.is_available()) {
     spdlog::warn("netlink is unavailable, so links will be blamed for drops in interface queues");
@@ -116,6 +114,7 @@ std::optional<double> RelayThreadPool::report_load(TimePoint now, size_t thread_
                                                    bool has_live_tracks) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return std::nullopt;
+  if (utilization > kIdleUtilization && now >= processor_count_time_) count_processors(now);
   if (const auto move = balancer_.report_load(now, thread_index, utilization, work)) {
     move_slots(*move);
   }
@@ -132,9 +131,8 @@ void RelayThreadPool::move_slots(const SlotMove& move) {
     if (move.target == thread_count_) add_thread();
   } catch (const std::system_error& error) {
     spdlog::error("the relay stays at {} thread(s): {}", move.target, error.what());
-    processor_count_ = static_cast<double>(move.target);
-    balancer_.limit_thread_count(move.target);
-    return;
+    max_thread_count_ = move.target;
+    return count_processors(io::read_clock());
   }
   RelayThread& source = *threads_[move.source];
   RelayThread& target = *threads_[move.target];
@@ -154,6 +152,13 @@ void RelayThreadPool::move_slots(const SlotMove& move) {
   }
 }
 
+void RelayThreadPool::count_processors(TimePoint now) {
+  processor_count_time_ = now + kProcessorCountInterval;
+  processor_count_ =
+      std::min(io::count_usable_processors(), static_cast<double>(max_thread_count_));
+  balancer_.set_thread_limit(static_cast<size_t>(std::ceil(processor_count_)));
+}
+
 double RelayThreadPool::compute_utilization() const {
   return std::clamp(balancer_.get_total_utilization() / processor_count_,
                     interfaces_.utilization.load(), 1.0);
@@ -161,8 +166,7 @@ double RelayThreadPool::compute_utilization() const {
 
 RelayHostStatus RelayThreadPool::get_host_status() {
   const std::lock_guard lock(mutex_);
-  const auto& owners = balancer_.get_owners();
-  return {.active_thread_count = std::set(owners.begin(), owners.end()).size(),
+  return {.active_thread_count = balancer_.count_used_threads(),
           .slot_move_count = slot_move_count_,
           .utilization = compute_utilization(),
           .receive_buffer_size = threads_[0]->get_receive_buffer_size()};

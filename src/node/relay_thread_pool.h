@@ -31,6 +31,7 @@ class RelayThreadPool {
   void add_thread();
   std::optional<double> report_load(TimePoint now, size_t thread_index, double utilization,
                                     const SlotWork& work, bool has_live_tracks);
+  void count_processors(TimePoint now);
   double compute_utilization() const;
 
   const cluster::RelayNode node_;
@@ -43,8 +44,10 @@ class RelayThreadPool {
   // Guards the members below and the addition of threads. It is taken before any core's lock.
   std::recursive_mutex mutex_;
   relay::RelayConfig config_;
+  size_t max_thread_count_;
   // What the threads may use together. A CPU quota makes it fractional.
-  double processor_count_;
+  double processor_count_ = 1;
+  TimePoint processor_count_time_;
   SlotBalancer balancer_;
   uint64_t slot_move_count_ = 0;
   TimePoint interface_sample_time_;

@@ -52,7 +52,9 @@ std::optional<SlotMove> SlotBalancer::plan_move(TimePoint now, size_t source) co
     return now >= std::max(thread.move_time, threads_[*target].move_time) + duration;
   };
   double share = 0;
-  if (thread.load <= kSplitLoad) {
+  if (source != 0 && count_used_threads() > thread_limit_) {
+    share = 1;
+  } else if (thread.load <= kSplitLoad) {
     if (source != 0 && pair_load < kMergeLoad && has_settled(4 * kSmoothingTime)) share = 1;
   } else if (const auto unused = find_unused_thread();
              unused && pair_load / 2 > kSplitLoad - kMinLoadDifference) {
@@ -101,6 +103,12 @@ void SlotBalancer::apply_move(TimePoint now, const SlotMove& move) {
   threads_[move.source].move_time = threads_[move.target].move_time = now;
 }
 
+size_t SlotBalancer::count_used_threads() const {
+  std::bitset<cluster::kMaxThreadCount> is_used;
+  for (const uint8_t owner : owners_) is_used.set(owner);
+  return is_used.count();
+}
+
 double SlotBalancer::get_total_utilization() const {
   double total = 0;
   for (const ThreadState& thread : threads_) total += thread.utilization;
@@ -126,7 +134,7 @@ std::optional<size_t> SlotBalancer::find_least_loaded_thread(size_t excluded_ind
 
 std::optional<size_t> SlotBalancer::find_unused_thread() const {
   const auto thread = std::ranges::find(threads_, 0U, &ThreadState::slot_count);
-  if (thread == threads_.end()) return std::nullopt;
+  if (thread == threads_.end() || count_used_threads() >= thread_limit_) return std::nullopt;
   return thread - threads_.begin();
 }
 

@@ -26,17 +26,20 @@ class SlotBalancer {
   static constexpr Duration kReportInterval = 50ms;
 
   // Thread 0 starts with all slots.
-  explicit SlotBalancer(size_t max_thread_count) : threads_(max_thread_count) {}
+  explicit SlotBalancer(size_t max_thread_count)
+      : threads_(max_thread_count), thread_limit_(max_thread_count) {}
 
   // Takes the busy fraction of a thread and its work since its previous report. Returns the slots
   // that it should give away. Threads become targets for the first time in the order of index.
   std::optional<SlotMove> report_load(TimePoint now, size_t thread_index, double utilization,
                                       const SlotWork& work);
   void apply_move(TimePoint now, const SlotMove& move);
-  // The threads from `max_thread_count` on have no slots.
-  void limit_thread_count(size_t max_thread_count) { threads_.resize(max_thread_count); }
+  // Threads beyond this number give all their slots away.
+  void set_thread_limit(size_t thread_limit) { thread_limit_ = thread_limit; }
 
   const std::array<uint8_t, relay::kSlotCount>& get_owners() const { return owners_; }
+  // The threads that own slots.
+  size_t count_used_threads() const;
   // The sum of the threads' latest busy fractions.
   double get_total_utilization() const;
 
@@ -59,6 +62,7 @@ class SlotBalancer {
   relay::SlotSet select_slots(size_t source, double share) const;
 
   std::vector<ThreadState> threads_;
+  size_t thread_limit_;
   std::array<uint8_t, relay::kSlotCount> owners_{};
   // Smoothed, as fractions of a thread.
   std::array<double, relay::kSlotCount> slot_loads_{};
