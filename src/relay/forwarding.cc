@@ -52,7 +52,10 @@ struct RelayCore::Network {
     const Attachments::Downlink* downlink = core.attachments_.find_downlink(call, member);
     if (downlink == nullptr) return LocalDelivery::kImpossible;
     if (!downlink->session->is_responsive()) return LocalDelivery::kDoubtful;
-    return downlink->session->is_suspect() ? LocalDelivery::kSuspect : LocalDelivery::kConfirmed;
+    // The missing datagrams may be in this core's own backlog, to which duplicates would add.
+    return downlink->session->is_suspect() && !core.overload_.is_overloaded()
+               ? LocalDelivery::kSuspect
+               : LocalDelivery::kConfirmed;
   }
 
   void handle_failover(RelayId primary, RelayId backup) const {
@@ -233,6 +236,7 @@ bool RelayCore::send_transit_record(TimePoint now, const PacketRun& run, RelayId
 // Forwards the records again, to those of their receivers that now have another path.
 void RelayCore::handle_path_suspect(TimePoint now, const Hop& to,
                                     std::span<const link::PendingRecord> records) {
+  if (to.is_client() && overload_.is_overloaded()) return;
   for (const link::PendingRecord& record : records) {
     auto media = wire::parse_media_record(record.type, record.payload.get_bytes());
     if (!media || media->header.is_probe) continue;

@@ -13,6 +13,8 @@ constexpr Duration kTargetDelay = 25ms;
 constexpr Duration kPeriod = 400ms;
 constexpr Duration kFullQueuePeriod = kPeriod / 4;
 constexpr double kTargetUtilization = 0.95;
+// Readmission starts only below this, because each change of the cutoff costs keyframes.
+constexpr double kReadmissionUtilization = 0.88;
 // Shedding leaves room to empty the queue within this time.
 constexpr Duration kDrainTime = 2s;
 
@@ -33,8 +35,9 @@ void OverloadController::set_queue_state(TimePoint now, Duration delay, bool is_
     // Batches shrink with the load, so the utilization alone understates the room.
     const double utilization =
         std::min(utilization_sum_ / std::max(utilization_count_, 1), work_rate / capacity_);
-    cutoff_rank_ = std::max(cutoff_rank_,
-                            compute_cutoff_rank(kTargetUtilization / std::max(utilization, 1e-3)));
+    if (utilization < kReadmissionUtilization) {
+      cutoff_rank_ = compute_cutoff_rank(kTargetUtilization / std::max(utilization, 1e-3));
+    }
   } else if (is_full ||
              delay > max_delay_ / 2) {  // A queue that has halved is the rest of a burst.
     capacity_ = work_rate;
