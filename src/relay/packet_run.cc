@@ -5,15 +5,16 @@
 namespace listcast::relay {
 namespace {
 
-Packet make_packet(const wire::MediaHeader& header, ByteView payload) {
+// Assigns member by member. Moving a finished Packet would wait for the stores of its payload.
+void assign_packet(const wire::MediaHeader& header, ByteView payload, Packet& packet) {
+  packet.sequence = header.sequence;
+  packet.payload_size = static_cast<uint16_t>(payload.size());
+  packet.is_keyframe = header.is_keyframe;
+  packet.is_end_of_frame = header.is_end_of_frame;
+  packet.dropped_count = header.dropped_count;
   wire::MediaHeaderBuffer buffer;
-  return {
-      link::Payload(wire::encode_media_header(wire::kDownlinkMediaRecord, header, buffer), payload),
-      header.sequence,
-      static_cast<uint16_t>(payload.size()),
-      header.is_keyframe,
-      header.is_end_of_frame,
-      header.dropped_count};
+  packet.downlink_record =
+      link::Payload(wire::encode_media_header(wire::kDownlinkMediaRecord, header, buffer), payload);
 }
 
 }  // namespace
@@ -23,7 +24,7 @@ PacketRun::PacketRun(TimePoint time, const telemetry::Hop& source, const wire::M
       from(source),
       header(record.header),
       is_drop_notice(record.is_drop_notice()) {
-  packets.push_back(make_packet(header, record.payload));
+  assign_packet(header, record.payload, packets.emplace_back());
 }
 
 bool PacketRun::try_append(const telemetry::Hop& source, const wire::MediaRecord& record) {
@@ -35,7 +36,7 @@ bool PacketRun::try_append(const telemetry::Hop& source, const wire::MediaRecord
       !std::ranges::equal(other.receivers, header.receivers)) {
     return false;
   }
-  packets.push_back(make_packet(other, record.payload));
+  assign_packet(other, record.payload, packets.emplace_back());
   return true;
 }
 
@@ -51,7 +52,7 @@ void PacketRun::convert_to_drop_notices() {
       notice.is_keyframe |= packets[index].is_keyframe;
       notice.is_end_of_frame = packets[index].is_end_of_frame;
     }
-    packets[notice_count++] = make_packet(notice, {});
+    assign_packet(notice, {}, packets[notice_count++]);
   }
   packets.resize(notice_count);
   is_drop_notice = true;
