@@ -125,8 +125,11 @@ std::optional<double> RelayThreadPool::report_load(TimePoint now, size_t thread_
   return compute_utilization();
 }
 
-void RelayThreadPool::move_slots(const SlotMove& move) {
+void RelayThreadPool::move_slots(SlotMove move) {
   const std::lock_guard lock(mutex_);
+  for (size_t slot = 0; slot < relay::kSlotCount; ++slot) {
+    if (balancer_.get_owners()[slot] != move.source) move.slots.reset(slot);
+  }
   try {
     if (move.target == thread_count_) add_thread();
   } catch (const std::system_error& error) {

@@ -20,8 +20,9 @@ class RelayThreadPool {
   bool is_drained();
   // May block in the kernel. One thread at a time calls it.
   void sample_interfaces();
-  // The balancer calls this by itself. `move.target` is at most the current thread count.
-  void move_slots(const SlotMove& move);
+  // The balancer calls this by itself. `move.target` is at most the current thread count. Slots
+  // that `move.source` does not own are ignored.
+  void move_slots(SlotMove move);
 
   // Calls `visitor` for one thread after the other, each of which is stopped meanwhile.
   void visit_threads(const std::function<void(RelayThread&)>& visitor);

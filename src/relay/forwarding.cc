@@ -160,7 +160,7 @@ void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit
                             telemetry::StreamCounters* stream) {
   const wire::MediaHeader& header = run.header;
   const TimePoint deadline =
-      run.is_drop_notice || overload_.is_overloaded()
+      run.is_drop_notice || overload_.is_behind()
           ? now + kOverloadHoldTime
           : hold_policy_.get_downlink_deadline(run.arrival_time, header.held_time);
   link::SendOptions options =

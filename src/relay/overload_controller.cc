@@ -48,6 +48,10 @@ void OverloadController::set_queue_state(TimePoint now, Duration delay, bool is_
   begin_period(now, delay);
 }
 
+bool OverloadController::is_behind() const {
+  return is_shedding() || (is_overloaded() && min_delay_ >= kTargetDelay);
+}
+
 bool OverloadController::suspends_repair(TimePoint now) const {
   return now - kPeriod / 2 >= period_start_ && min_delay_ >= kTargetDelay;
 }

@@ -44,6 +44,8 @@ class OverloadController {
   bool suspends_repair(TimePoint now) const;
   // Whether the core sheds, or packets wait for longer than the target.
   bool is_overloaded() const { return period_start_ != kNever; }
+  // The same, but false as soon as the queue of a stall or burst has drained.
+  bool is_behind() const;
   bool is_shedding() const { return cutoff_rank_ < kRankCount; }
 
  private:
