@@ -38,10 +38,10 @@ void HoldPolicy::begin_round(TimePoint now) {
     margin_ = max_hold_time_ / kTickCount;
     return;
   }
-  // No margin covers a stall, and a larger one would cause more sends and so longer rounds.
+  // No margin covers a stall, and one above half of the budget would cost more than it gains.
   const Duration late_time = std::clamp(interval - margin_, 0ns, get_tick());
   margin_ = std::clamp(margin_ + (late_time - interval * kLatePercent / 100) / kMarginGainDivisor,
-                       0ns, max_hold_time_ / kTickCount);
+                       0ns, max_hold_time_ / 2);
 }
 
 }  // namespace listcast::relay
