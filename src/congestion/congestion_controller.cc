@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kHistoryDuration = 5 * kMeasurementInterval;
 // Audio and the least video.
 constexpr double kMinBitsPerSecond = 150e3;
+// For a link that has to be limited before it has carried anything.
+constexpr double kInitialBitsPerSecond = 1e6;
 // Above the jitter of Wi-Fi, and above the queue that delay-based flows keep.
 constexpr Duration kStandingQueueDelay = 30ms;
 // More than jitter delays in a row.
@@ -52,7 +54,7 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
       1 - to_seconds(observation.interval) / to_seconds(kCarriedRateDecayTime);
   if (recent.back().departure_time - recent.front().entry_time >= kMeasurementInterval) {
     carried_bits_per_second_ =
-        std::max(carried_bits_per_second_, compute_carried_rate(recent, 0ns));
+        std::max(carried_bits_per_second_, compute_carried_rate(recent, queue.excess_jitter));
   }
 
   const bool is_queue_standing = queue_delay_ >= kStandingQueueDelay;
@@ -88,13 +90,22 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
     return false;
   }
   if (is_own_queue(queued, kMeasurementInterval)) {
-    set_capacity(compute_delivery_rate(queued) / delivered_share);
+    // The errors of several paths' base delays can compress the departures.
+    const double capacity = compute_delivery_rate(queued) / delivered_share;
+    set_capacity(merger_.has_single_path() ? capacity : std::min(capacity, limit_.capacity));
     return true;
+  }
+  // The link has never carried this load without a queue, so the flow may well be its cause.
+  const double delivered_rate = compute_delivery_rate(history_);
+  if (!get_rate() && delivered_rate > kRefutingRateRatio * carried_bits_per_second_) {
+    limit_.bits_per_second = std::max(delivered_rate, kInitialBitsPerSecond);
+    delay_controller_->handle_rate_reset();
   }
   // Whoever fills a queue, it cannot drain faster than the capacity.
   const double drain_rate =
       compute_delivery_rate(get_recent_samples(history_, kMeasurementInterval));
-  if (drain_rate > kRefutingRateRatio * limit_.capacity) set_capacity(drain_rate);
+  if (merger_.has_single_path() && drain_rate > kRefutingRateRatio * limit_.capacity)
+    set_capacity(drain_rate);
   return false;
 }
 
@@ -163,9 +174,8 @@ void CongestionController::probe_capacity(const Observation& observation) {
 }
 
 void CongestionController::limit_to_carried_rate() {
-  if (limit_.bits_per_second == kUnlimited && demand_.bits_per_second > carried_bits_per_second_) {
-    set_capacity(carried_bits_per_second_);
-  }
+  const double rate = std::max(carried_bits_per_second_, kInitialBitsPerSecond);
+  if (!get_rate() && demand_.bits_per_second > rate) set_capacity(rate);
 }
 
 std::optional<double> CongestionController::get_rate() const {

@@ -11,10 +11,14 @@ namespace {
 constexpr Duration kBaseDelayPeriod = 15s;
 // A path that carries media reports several times in this time.
 constexpr Duration kMaxFeedbackAge = 2 * kMeasurementInterval;
-// Frames and Wi-Fi spread delays this much, and the thresholds for queues allow for it.
-constexpr Duration kUsualDelaySpread = 10ms;
+// The mean that Wi-Fi adds. The thresholds for queues allow for it.
+constexpr Duration kUsualJitter = 10ms;
+// A delay that varies less than this is a queue.
+constexpr int kMaxJitterToSpreadRatio = 4;
 // Per update, so that the spread follows jitter within seconds and a growing queue hardly at all.
 constexpr Duration kSpreadStep = 500us;
+// More than audio and feedback bring in one interval.
+constexpr size_t kMinDenseArrivalCount = 9;
 // More than half, so that one of two equal paths is no majority.
 constexpr double kSenderMajorityShare = 0.6;
 // One remote sender with a queue of its own may supply nearly all of a receiver's bytes.
@@ -49,6 +53,7 @@ void FeedbackMerger::remove_path(PathId path_id) {
 void FeedbackMerger::add_arrival(TimePoint now, Path& path, const Arrival& arrival) {
   if (now - path.period_start_time >= kBaseDelayPeriod) {
     path.min_delays = {arrival.one_way_delay, path.min_delays[0]};
+    path.min_mean_queue_delays = {Duration::max(), path.min_mean_queue_delays[0]};
     path.period_start_time = now;
   }
   path.min_delays[0] = std::min(path.min_delays[0], arrival.one_way_delay);
@@ -97,6 +102,10 @@ void FeedbackMerger::summarize_arrivals(Path& path) {
     spread += (arrival.one_way_delay - min_delay) / std::ssize(arrivals);
   }
   path.delay_spread += std::clamp(spread - path.delay_spread, -kSpreadStep, kSpreadStep);
+  if (arrivals.size() >= kMinDenseArrivalCount) {
+    path.min_mean_queue_delays[0] =
+        std::min(path.min_mean_queue_delays[0], path.min_queue_delay + spread);
+  }
 }
 
 QueueState FeedbackMerger::compute_queue_state(TimePoint now) const {
@@ -104,9 +113,11 @@ QueueState FeedbackMerger::compute_queue_state(TimePoint now) const {
   double remaining_size = 0;
   for (const Path& path : paths_) {
     if (now - path.feedback_time > kMaxFeedbackAge) continue;
-    const Duration excess_spread = std::max(path.delay_spread - kUsualDelaySpread, 0ns);
+    // Jitter that keeps the order delays even the fastest packet of a dense flow.
+    const Duration jitter = std::min(std::ranges::min(path.min_mean_queue_delays),
+                                     kMaxJitterToSpreadRatio * path.delay_spread);
     states_and_sizes.push_back(
-        {{std::max(path.min_queue_delay - excess_spread, 0ns), 2 * excess_spread},
+        {{std::max(path.min_queue_delay - jitter, 0ns), 2 * std::max(jitter - kUsualJitter, 0ns)},
          path.total_size});
     remaining_size += path.total_size;
   }

@@ -144,8 +144,8 @@ void Session::flush(TimePoint now, std::vector<Fragment>& expired) {
 void Session::flush_before_close(TimePoint now) {
   std::vector<Fragment> expired;
   Packetizer& packetizer = begin_batch(now, peer_address_);
-  queue_.write_fragments(now, std::numeric_limits<double>::infinity(), packetizer,
-                         epoch_->repair_buffer, expired);
+  queue_.write_fragments(now, get_pacer().get_allowance(now), packetizer, epoch_->repair_buffer,
+                         expired);
   finish_batch(now, packetizer, /*has_successor=*/false);
 }
 
@@ -303,6 +303,7 @@ void Session::send_mtu_probes(TimePoint now) {
   for (const size_t mtu : path_mtu_.select_probes(now, statistics_.smoothed_rtt)) {
     // The probe counter is not expanded by its receiver, so it must not wrap.
     if (epoch_->mtu_probe_count == 1 << kCounterBits) return;
+    get_pacer().charge_bytes(now, mtu);
     std::array<uint8_t, PathMtu::kMaxMtu> buffer{};
     const MutableBytes probe(buffer.data(), mtu - get_header_overhead(peer_address_));
     DataHeader header = epoch_->send.header;
