@@ -175,7 +175,8 @@ void CongestionController::probe_capacity(const Observation& observation) {
 
 void CongestionController::limit_to_carried_rate() {
   const double rate = std::max(carried_bits_per_second_, kInitialBitsPerSecond);
-  if (!get_rate() && demand_.bits_per_second > rate) set_capacity(rate);
+  // Keyframes need the other half.
+  if (!get_rate() && 2 * demand_.bits_per_second > rate) set_capacity(rate);
 }
 
 std::optional<double> CongestionController::get_rate() const {

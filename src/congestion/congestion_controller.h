@@ -13,7 +13,7 @@ namespace listcast::congestion {
 
 // The shares of the rate for the pacer, which leaves room for the estimate's error, and for the
 // sources, which lets the pacer's queue drain after a keyframe.
-inline constexpr double kPacingRatio = 0.96;
+inline constexpr double kPacingRatio = 0.95;
 inline constexpr double kFillRatio = 0.9;
 
 // What the sources would send on an unlimited link, and whether the current rate restricts them.
@@ -43,7 +43,7 @@ class CongestionController {
   // The recent delays may be the remote process's, and so measure no capacity.
   void handle_remote_backlog(TimePoint now) { remote_backlog_time_ = now; }
   void set_demand(Demand demand) { demand_ = demand; }
-  // Limits an unlimited link to what it has recently carried, if the demand exceeds that.
+  // Limits an unlimited link to what it has recently carried, if the demand comes near that.
   void limit_to_carried_rate();
 
   // In bits per second, with IP and UDP headers. Absent without a limit.

@@ -53,7 +53,7 @@ void FeedbackMerger::remove_path(PathId path_id) {
 void FeedbackMerger::add_arrival(TimePoint now, Path& path, const Arrival& arrival) {
   if (now - path.period_start_time >= kBaseDelayPeriod) {
     path.min_delays = {arrival.one_way_delay, path.min_delays[0]};
-    path.min_mean_queue_delays = {Duration::max(), path.min_mean_queue_delays[0]};
+    path.min_mean_delays = {Duration::max(), path.min_mean_delays[0]};
     path.period_start_time = now;
   }
   path.min_delays[0] = std::min(path.min_delays[0], arrival.one_way_delay);
@@ -103,8 +103,7 @@ void FeedbackMerger::summarize_arrivals(Path& path) {
   }
   path.delay_spread += std::clamp(spread - path.delay_spread, -kSpreadStep, kSpreadStep);
   if (arrivals.size() >= kMinDenseArrivalCount) {
-    path.min_mean_queue_delays[0] =
-        std::min(path.min_mean_queue_delays[0], path.min_queue_delay + spread);
+    path.min_mean_delays[0] = std::min(path.min_mean_delays[0], min_delay + spread);
   }
 }
 
@@ -114,8 +113,10 @@ QueueState FeedbackMerger::compute_queue_state(TimePoint now) const {
   for (const Path& path : paths_) {
     if (now - path.feedback_time > kMaxFeedbackAge) continue;
     // Jitter that keeps the order delays even the fastest packet of a dense flow.
-    const Duration jitter = std::min(std::ranges::min(path.min_mean_queue_delays),
-                                     kMaxJitterToSpreadRatio * path.delay_spread);
+    const Duration jitter =
+        std::min(std::ranges::min(path.min_mean_delays),
+                 path.get_base_delay() + kMaxJitterToSpreadRatio * path.delay_spread) -
+        path.get_base_delay();
     states_and_sizes.push_back(
         {{std::max(path.min_queue_delay - jitter, 0ns), 2 * std::max(jitter - kUsualJitter, 0ns)},
          path.total_size});

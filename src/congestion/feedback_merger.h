@@ -65,7 +65,7 @@ class FeedbackMerger {
     // A running median of their mean delay less their least delay.
     Duration delay_spread{};
     // Their least mean in the current period and in the previous one.
-    std::array<Duration, 2> min_mean_queue_delays{Duration::max(), Duration::max()};
+    std::array<Duration, 2> min_mean_delays{Duration::max(), Duration::max()};
   };
 
   static void add_arrival(TimePoint now, Path& path, const Arrival& arrival);

@@ -30,7 +30,10 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
                      options);
   if (options.is_media) {
     last_media_time_ = now;
-    if (discovers_mtu_) path_mtu_.handle_media(now);
+    // After a failure, searches on dead standbys would fill a slow uplink.
+    if (discovers_mtu_ && now - kMaxFeedbackInterval <= get_last_receive_time()) {
+      path_mtu_.handle_media(now);
+    }
     if (liveness_.mark_active(now)) send_feedback(now);
   } else if (options.probes_peer && !is_active(now)) {
     begin_probe(now, /*is_urgent=*/false);

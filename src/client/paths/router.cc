@@ -127,6 +127,8 @@ Router::Branches Router::split_receivers(const OutgoingPacket& packet) const {
   Branches branches{.relayed = static_cast<PeerMask>(packet.receivers & relayed_peers_)};
   if (packet.is_probe || to_integer(packet.track) >= kFirstForwardedTrackId) return branches;
   if (packet.media_class == wire::MediaClass::kVideo) {
+    // The direct handshakes need the uplink.
+    if (mode_ == TransportMode::kDirect) branches.relayed = 0;
     branches.forwarded = packet.receivers & forwarded_peers_;
   } else {
     branches.direct = packet.receivers & duplicated_peers_;
