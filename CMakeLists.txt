@@ -17,7 +17,7 @@ include(cmake/dependencies.cmake)
 include(cmake/hardening.cmake)
 include(cmake/targets.cmake)
 
-listcast_add_subdirectories(src/* emulation lab)
+listcast_add_subdirectories(src/* web emulation lab)
 if(BUILD_TESTING)
   enable_testing()
   listcast_add_subdirectories(tests/unit/* tests/* experiments/* examples bench bench/*)
