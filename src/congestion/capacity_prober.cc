@@ -13,6 +13,7 @@ constexpr double kLaterGain = 1.5;
 // A difference of rates that exceeds the error of their measurement.
 constexpr double kSignificantRatio = 1.05;
 constexpr Duration kMinQueueGrowth = 5ms;
+constexpr int kMinPolicedLossCount = 5;
 constexpr Duration kMinSearchInterval = 2s;
 // For sources that need no higher rate.
 constexpr Duration kMaxSearchInterval = 10s;
@@ -34,23 +35,37 @@ Samples find_probe_samples(Samples samples, Duration duration) {
   return best;
 }
 
-// Returns the longest suffix that was queued throughout, or that starts with a loss and lost
-// significantly more than `random_loss_ratio`.
-Samples find_saturated_samples(Samples samples, Duration initial_queue_delay,
-                               double random_loss_ratio) {
-  size_t saturated_count = 0, lost_count = 0;
-  bool is_queued = true;
+// Returns the longest suffix that was queued throughout.
+Samples find_queued_suffix(Samples samples, Duration initial_queue_delay) {
+  size_t queued_count = 0;
   for (size_t count = 1; count <= samples.size(); ++count) {
     const Sample& sample = samples[samples.size() - count];
-    if (sample.is_lost) {
-      const double expected_count = random_loss_ratio * count;
-      if (lost_count++ > expected_count + 2 * std::sqrt(expected_count)) saturated_count = count;
-    } else {
-      is_queued &= sample.get_queue_delay() > initial_queue_delay + kMinQueueGrowth;
-      if (is_queued) saturated_count = count;
-    }
+    if (sample.is_lost) continue;
+    if (sample.get_queue_delay() <= initial_queue_delay + kMinQueueGrowth) break;
+    queued_count = count;
   }
-  return samples.last(saturated_count);
+  return samples.last(queued_count);
+}
+
+// Returns the suffix whose loss exceeds `random_loss_ratio` most significantly, if any does. A
+// longer one may start with a random loss, when the token bucket was not yet empty.
+Samples find_lossy_suffix(Samples samples, double random_loss_ratio) {
+  size_t best_count = 0, lost_count = 0;
+  double best_score = 0;
+  for (size_t count = 1; count <= samples.size(); ++count) {
+    if (!samples[samples.size() - count].is_lost) continue;
+    const double expected_count = random_loss_ratio * count;
+    const double excess_count = lost_count++ - expected_count;
+    const double score = excess_count / std::sqrt(count);
+    if (excess_count <= 2 * std::sqrt(expected_count) || score < best_score) continue;
+    best_score = score;
+    best_count = count;
+  }
+  return samples.last(best_count);
+}
+
+Duration get_send_duration(Samples samples) {
+  return samples.empty() ? 0ns : samples.back().entry_time - samples.front().entry_time;
 }
 
 // Returns the largest amount by which the departures ran ahead of `capacity`.
@@ -111,20 +126,40 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
                                                             observation.control_delay +
                                                             search.probe.duration;
 
-  const Samples saturated = find_saturated_samples(
-      probe, search.initial_queue_delay + observation.excess_jitter, random_loss_ratio);
+  const Samples queued =
+      find_queued_suffix(probe, search.initial_queue_delay + observation.excess_jitter);
+  const Samples lossy = find_lossy_suffix(probe, random_loss_ratio);
+  // Jitter can pass for a queue, and a loss burst for a policer, but each only for a short time.
+  const bool is_policed =
+      get_send_duration(lossy) >= kMeasurementInterval / 2 ||
+      (std::ranges::count(lossy, true, &Sample::is_lost) >= kMinPolicedLossCount &&
+       compute_delivery_rate(lossy) > 0);
+  const Samples saturated = is_policed ? lossy : queued;
   const double saturated_rate = compute_delivery_rate(saturated) / (1 - random_loss_ratio);
   const double carried_rate =
       compute_carried_rate(probe, search.initial_queue_delay) / (1 - random_loss_ratio);
-  const bool is_saturated =
-      saturated_rate > 0 && saturated_rate * kSignificantRatio < search.probe.bits_per_second &&
-      saturated.back().entry_time - saturated.front().entry_time >= kMeasurementInterval / 2;
+  const bool is_saturated = saturated_rate > 0 &&
+                            saturated_rate * kSignificantRatio < search.probe.bits_per_second &&
+                            (is_policed || get_send_duration(queued) >= kMeasurementInterval / 2);
   const bool is_measured =
       is_saturated &&
       saturated.back().departure_time - saturated.front().departure_time >= kMeasurementInterval;
   if (!is_measured && !is_complete) return std::nullopt;
 
-  if (!is_saturated && carried_rate * kLaterGain * kLaterGain > search.probe.bits_per_second) {
+  const double measured_rate =
+      is_saturated ? std::min(saturated_rate, carried_rate) : search.unconfirmed_bits_per_second;
+  // A brief saturation may be jitter, a loss burst or the last tokens of a deep bucket.
+  const bool is_conclusive =
+      is_measured && (is_policed || saturated.back().get_queue_delay() >=
+                                        search.initial_queue_delay + kMeasurementInterval / 4);
+  if (!is_conclusive && search.unconfirmed_bits_per_second == 0 &&
+      measured_rate > search.initial_bits_per_second * kFirstGain) {
+    search.unconfirmed_bits_per_second = measured_rate;
+    request_ = search.probe = {measured_rate, 3 * kMeasurementInterval};
+    search.probe_request_time = observation.time;
+    return std::nullopt;
+  }
+  if (measured_rate == 0 && carried_rate * kLaterGain * kLaterGain > search.probe.bits_per_second) {
     if (search.probe.bits_per_second >= search.max_bits_per_second) {
       *this = {};
       return std::numeric_limits<double>::infinity();
@@ -135,11 +170,10 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
   }
 
   // A probe that was neither saturated nor carried has not been sent in full, or hit an outage.
-  const double measured_rate = is_saturated ? std::min(saturated_rate, carried_rate) : 0;
   const double capacity = std::max(search.initial_bits_per_second, measured_rate);
   const bool has_risen = capacity > search.initial_bits_per_second * kSignificantRatio;
-  // The bucket may not have been full.
-  bucket_duration_ = std::clamp(compute_bucket_duration(samples, capacity),
+  // The bucket may not have been full. Without saturation `capacity` is only a lower bound.
+  bucket_duration_ = std::clamp(is_saturated ? compute_bucket_duration(samples, capacity) : 0ns,
                                 bucket_duration_ * 9 / 10, kMaxBucketDuration);
   cancel_search(observation.time);
   // A search empties the bucket, and the unused tenth of the capacity refills it.

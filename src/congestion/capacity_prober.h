@@ -39,6 +39,8 @@ class CapacityProber {
     std::vector<Sample> samples;
     ProbeRequest probe;
     TimePoint probe_request_time;
+    // A result that the running probe tests, or 0.
+    double unconfirmed_bits_per_second = 0;
   };
 
   // Lengthens the probe so that it first empties a bucket of `bucket_duration`.
