@@ -7,11 +7,6 @@ using Action = directory::AdminRequest::Action;
 
 // After one fault has ended, the next one is a single failure again from this time on.
 constexpr Duration kMinFaultSpacing = 2500ms;
-// A sender learns its uplink's limit only by exceeding it, so C5 is checked from this long after
-// the fallback has begun. Capacity probes may still exceed the rate by a little.
-constexpr Duration kRateConvergenceTime = 2s;
-constexpr double kMaxUplinkLoadRatio = 1.1;
-constexpr double kMinFallbackAudioRatio = 0.98;
 
 Processes remove_processes(Processes processes, const Processes& removed) {
   std::erase_if(processes, [&](Process* process) { return std::ranges::count(removed, process); });
@@ -111,16 +106,7 @@ void FaultSchedule::schedule_fallback() {
   world_.schedule_at(start_time, [=, this] {
     faults_.partition_network(clients_, relays_, false, plan_.fault_end - start_time);
   });
-  const lab::Window window{to_seconds(start_time + kRateConvergenceTime),
-                           to_seconds(plan_.fault_end)};
-  plan_.scenario.expect.push_back({"C5", lab::Metric::kUplinkOfferedLoadRatioMax,
-                                   lab::Comparison::kAtMost, kMaxUplinkLoadRatio, window});
-  plan_.scenario.expect.push_back({"C5",
-                                   lab::Metric::kDeliveryRatio,
-                                   lab::Comparison::kAtLeast,
-                                   kMinFallbackAudioRatio,
-                                   window,
-                                   {.stream = lab::Stream::kAudio}});
+  plan_.fallback_start = start_time;
 }
 
 Duration FaultSchedule::draw_fault_duration() {

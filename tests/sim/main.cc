@@ -56,6 +56,7 @@ int run_batch(const Options& options) {
   size_t fault_count = 0;
   size_t request_count = 0;
   std::map<Profile, std::vector<double>> gaps_ms;
+  std::vector<double> load_ratios;
   history::run_in_parallel(options.job_count, options.seed_count, [&](size_t index) {
     if (has_expected_failure) return;
     const uint64_t seed = options.first.seed + index;
@@ -68,6 +69,7 @@ int run_batch(const Options& options) {
     fault_count += result.fault_count;
     request_count += result.request_count;
     if (result.max_gap_ms > 0) gaps_ms[result.profile].push_back(result.max_gap_ms);
+    if (result.max_uplink_load_ratio > 0) load_ratios.push_back(result.max_uplink_load_ratio);
     if (options.reported_gap_ms && result.max_gap_ms > options.reported_gap_ms) {
       fmt::print("gap of {:.0f} ms in seed {} ({}): {}\n", result.max_gap_ms, seed,
                  get_name(result.profile), result.max_gap_evidence);
@@ -89,6 +91,15 @@ int run_batch(const Options& options) {
         "maximum {:.0f} ms\n",
         entry.second.size(), get_name(entry.first), get_gap_ms(50), get_gap_ms(99),
         get_gap_ms(100));
+  }
+  if (!load_ratios.empty()) {
+    const auto get_ratio = [&](size_t percent) {
+      return lab::check::get_percentile(load_ratios, percent).value_or(0);
+    };
+    fmt::print(
+        "worst uplink load over 2 s of each of {} fallback seeds: p50 {:.2f}, p90 {:.2f}, p99 "
+        "{:.2f}, maximum {:.2f}\n",
+        load_ratios.size(), get_ratio(50), get_ratio(90), get_ratio(99), get_ratio(100));
   }
   fmt::print("{} of {} seeds from {} failed, with {} faults and {} requests\n", failure_count,
              run_count, options.first.seed, fault_count, request_count);

@@ -52,6 +52,7 @@ struct Plan {
   // From here until media_end everything has to work again.
   SimTime settle_end{};
   SimTime media_end{};
+  SimTime fallback_start{};  // With Profile::kFallback.
 
   // Also moves the later times.
   void set_fault_end(SimTime time);

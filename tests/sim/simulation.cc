@@ -1,6 +1,7 @@
 #include "tests/sim/simulation.h"
 
 #include "lab/check/checker.h"
+#include "tests/sim/fallback_check.h"
 #include "tests/sim/fault_schedule.h"
 
 namespace listcast::sim {
@@ -42,7 +43,9 @@ void add_expectations(Plan& plan) {
   } else if (plan.profile == Profile::kRelayPairs) {
     expect.push_back({"P5", kDeliveryGapMaxMs, Comparison::kAtMost,
                       1000 + to_milliseconds(FaultSchedule::kMaxPairSpacing), run});
-  } else if (plan.profile == Profile::kDirectoryFaults) {
+  } else if (plan.profile == Profile::kFallback) {
+    add_fallback_expectations(plan);
+  } else {
     expect.push_back({"P8", kDeliveryRatio, Comparison::kAtLeast, 1, run});
   }
 }
@@ -106,11 +109,16 @@ void check_promises(Cluster& cluster, const Plan& plan, SimulationResult& result
     world.add_failure(error);
   }
   check_source_leaves(model, world);
+  if (plan.profile == Profile::kFallback) check_mean_uplink_loads(world, plan);
   for (const auto& check :
        lab::check::check_history(plan.scenario, world.get_history(), 1).checks) {
     if (check.metric == kDeliveryGapMaxMs) {
       result.max_gap_ms = check.value.value_or(0);
       result.max_gap_evidence = check.evidence;
+    }
+    if (check.metric == kUplinkOfferedLoadRatioMax) {
+      result.max_uplink_load_ratio =
+          std::max(result.max_uplink_load_ratio, check.value.value_or(0));
     }
     if (check.status != lab::check::Status::kFail) continue;
     world.add_failure(fmt::format("{} {}: {:g}; {}", check.promise, get_name(check.metric),

@@ -28,8 +28,9 @@ struct SimulationResult {
   uint64_t traffic_hash = 0;          // Equal for equal options.
   size_t fault_count = 0;
   size_t request_count = 0;
-  double max_gap_ms = 0;  // With Profile::kRelayFaults and Profile::kSiteFaults.
+  double max_gap_ms = 0;  // With the profiles that limit it.
   std::string max_gap_evidence;
+  double max_uplink_load_ratio = 0;  // With Profile::kFallback.
 };
 
 SimulationResult run_simulation(const SimulationOptions& options);
