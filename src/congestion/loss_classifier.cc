@@ -108,11 +108,13 @@ LossClassifier::Verdict LossClassifier::evaluate_test(const Observation& observa
       samples_.size() * std::min(test.initial_loss_ratio, kMaxRandomLossRatio / 2);
   if (expected_loss_count < 2 * kSignificantLossCount) return Verdict::kNone;
   const double loss_ratio = compute_loss_ratio(samples_);
-  if (loss_ratio > kMaxRandomLossRatio) {
+  const bool is_random = loss_ratio > (test.initial_loss_ratio + random_loss_ratio_) / 2;
+  // Heavy loss that has fallen with the rate may fall further, so it needs a test of its own.
+  if (loss_ratio >
+      (is_random ? kMaxRandomLossRatio : random_loss_ratio_ + kMaxRandomLossRatio / 4)) {
     reset();
     return Verdict::kNone;
   }
-  const bool is_random = loss_ratio > (test.initial_loss_ratio + random_loss_ratio_) / 2;
   // What is still lost at the lower rate is the link's random loss from now on.
   accept_as_random();
   return is_random ? Verdict::kRestoreRate : Verdict::kNone;

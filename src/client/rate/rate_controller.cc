@@ -60,6 +60,12 @@ void RateController::handle_acknowledgements(TimePoint now, const link::Session&
 
 void RateController::handle_arrivals(TimePoint now, const link::Session& session,
                                      PacketResults results) {
+  // In a fallback a sender's uplink passes for this downlink, and no probe can refute that.
+  if (!attachments_.has_relay()) {
+    is_downlink_estimate_direct_ |= session.get_tag() != kRelaySessionTag;
+  } else if (std::exchange(is_downlink_estimate_direct_, false)) {
+    downlink_ = congestion::CongestionController(congestion::Side::kReceiver);
+  }
   add_results(now, session, results, downlink_);
   if (!downlink_.is_update_due(now)) return;
   downlink_.update_rate(now, get_round_trip_time(now) + uplink_.get_queue_delay());
