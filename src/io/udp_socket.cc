@@ -187,6 +187,7 @@ void UdpSocket::send_datagram_batch(const SocketAddress& destination, ByteView b
                                     size_t datagram_size) {
   if (try_send_batch(destination, batch, datagram_size) == SendResult::kBufferFull) {
     statistics_.send_failure_count += count_datagrams(batch, datagram_size);
+    statistics_.send_overflow_count += count_datagrams(batch, datagram_size);
   }
 }
 

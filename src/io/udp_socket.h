@@ -47,6 +47,8 @@ struct UdpSocketStatistics {
   uint64_t sent_datagram_count = 0;
   // Datagrams that the kernel refused, for example for lack of buffer space or of a route.
   uint64_t send_failure_count = 0;
+  // The part of send_failure_count for which the send buffer was full.
+  uint64_t send_overflow_count = 0;
   // Datagrams larger than the local MTU. Path MTU probes cause these.
   uint64_t oversized_datagram_count = 0;
   // Batches resent datagram by datagram because the kernel refused segmentation (UDP GSO).

@@ -37,14 +37,24 @@ std::optional<Diagnostic> SocketMonitor::check_socket(TimePoint now, const io::U
             "Keep callbacks short, and set net.core.rmem_max to at least {}",
             reported_overflow_count_, read_buffer_size(socket, SO_RCVBUF), requested_size)};
   }
-  if (update_reported_count(socket.get_statistics().send_failure_count,
-                            reported_send_failure_count_)) {
+  const io::UdpSocketStatistics& statistics = socket.get_statistics();
+  const io::UdpSocketStatistics previous = std::exchange(previous_statistics_, statistics);
+  if (update_reported_count(statistics.send_overflow_count, reported_send_overflow_count_)) {
+    return Diagnostic{DiagnosticKind::kSendFailure,
+                      fmt::format("the kernel has refused to send {} datagrams; the socket's "
+                                  "buffer has {} bytes. Set net.core.wmem_max to at least {}",
+                                  statistics.send_overflow_count,
+                                  read_buffer_size(socket, SO_SNDBUF), requested_size)};
+  }
+  // Single destinations, such as another member's address, may be unreachable on a healthy host.
+  if (statistics.sent_datagram_count == previous.sent_datagram_count &&
+      statistics.send_failure_count > previous.send_failure_count &&
+      update_reported_count(statistics.send_failure_count, reported_send_failure_count_)) {
     return Diagnostic{
         DiagnosticKind::kSendFailure,
         fmt::format(
-            "the kernel has refused to send {} datagrams; the socket's buffer has {} bytes. "
-            "Check the routes and the firewall, and set net.core.wmem_max to at least {}",
-            reported_send_failure_count_, read_buffer_size(socket, SO_SNDBUF), requested_size)};
+            "the kernel refuses every datagram, {} so far. Check the routes and the firewall",
+            statistics.send_failure_count)};
   }
   return std::nullopt;
 }

@@ -16,7 +16,9 @@ class SocketMonitor {
  private:
   TimePoint check_time_;
   uint64_t reported_overflow_count_ = 0;
+  uint64_t reported_send_overflow_count_ = 0;
   uint64_t reported_send_failure_count_ = 0;
+  io::UdpSocketStatistics previous_statistics_;
 };
 
 }  // namespace listcast::sdk

@@ -304,12 +304,15 @@ std::vector<PathSummary> AttachmentSet::summarize_paths(TimePoint now) {
   for (RelayPath& path : paths_) {
     // A detour through another site adds delay, so it ends sooner. After a long outage, a site is
     // at first busy with handshakes.
-    const bool ends_detour = primary != nullptr && primary->get_site() != path.get_site() &&
-                             path.get_service() != Service::kSlow &&
+    const bool is_in_other_site = primary != nullptr && primary->get_site() != path.get_site();
+    const bool ends_detour = is_in_other_site && path.get_service() != Service::kSlow &&
                              path.get_outage_duration() < 2 * kTiming.hold_down_time;
     const Duration hold_down_time = ends_detour ? kTiming.convergence_time : kTiming.hold_down_time;
     PathSummary& summary = summaries.emplace_back();
     schedule_update(path.summarize_path(now, randomize_duration(hold_down_time), summary));
+    // A detour also adds work, so it is kept only while it spares a busy relay.
+    if (is_in_other_site && (primary->is_busy(now) || !path.was_busy(now)))
+      summary.is_avoided = false;
     // While a move waits for its target, the call's hash must not pull the client back.
     if (assigned_relay_ != kNoRelay) summary.is_avoided = path.get_relay() != assigned_relay_;
   }
@@ -343,6 +346,8 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
   ReplayRequest replay;
   if (plan.relays[0] != previous.relays[0]) {
     slow_relay_detector_ = {};
+    if (const auto* status = get_primary().find_status())
+      locators_.reflexive_address = status->reflexive_address;
     is_primary_unconfirmed_ |= has_failed(previous.relays[0]);
     failover_count_ += is_primary_unconfirmed_ ? 1 : 0;
   }

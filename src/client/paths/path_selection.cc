@@ -45,7 +45,7 @@ const PathSummary* find_replacement(const Paths& standbys) {
 const PathSummary& replace_isolated_primary(const PathSummary& primary, Paths candidates) {
   std::erase_if(candidates, [&](const PathSummary* path) {
     // Overloaded relays lose their links for moments, and following that would add to the load.
-    return (primary.is_busy && path->is_busy) || is_overdue(*path) ||
+    return (primary.is_busy && (path->is_busy || !path->has_recent_answer)) || is_overdue(*path) ||
            path->service == Service::kUnreported ||
            (path->service == Service::kIsolated && path->is_starting);
   });

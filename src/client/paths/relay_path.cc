@@ -10,7 +10,7 @@ constexpr uint8_t kMaxFailureCount = 5;
 // A relay that has worked for the longest hold-down time starts with a clean record.
 constexpr Duration kFailureMemory = kTiming.hold_down_time * (1 << kMaxFailureCount);
 
-// Clients that returned to a relay which was busy with them would make it busy again.
+// Clients that returned to a relay which was busy or slow with them might make it so again.
 constexpr Duration kBusyMemory = 60s;
 
 }  // namespace
@@ -101,7 +101,7 @@ void RelayPath::probe_liveness(TimePoint now, Duration queue_delay) {
 
 void RelayPath::mark_slow(TimePoint now) {
   if (!std::exchange(is_slow_, true)) count_failure(now);
-  recovery_time_ = now;
+  recovery_time_ = slow_time_ = now;
 }
 
 RelayId RelayPath::take_move_request() {
@@ -124,7 +124,7 @@ void RelayPath::advance_time(TimePoint now, bool was_paused) {
 
 TimePoint RelayPath::summarize_path(TimePoint now, Duration hold_down_time, PathSummary& summary) {
   const TimePoint hold_down_end = recovery_time_ + hold_down_time * ((1 << failure_count_) / 2);
-  const TimePoint avoidance_end = std::min(busy_end_time_, now) + kBusyMemory;
+  const TimePoint avoidance_end = std::max(std::min(busy_end_time_, now), slow_time_) + kBusyMemory;
   is_slow_ &= now < hold_down_end;
   summary = {.relay = relay_,
              .site = site_,
@@ -132,7 +132,7 @@ TimePoint RelayPath::summarize_path(TimePoint now, Duration hold_down_time, Path
              .service = get_service(),
              .is_held_down = now < hold_down_end,
              .is_avoided = now < avoidance_end,
-             .is_busy = is_busy(now),
+             .is_busy = is_busy(now) || is_backlogged_,
              .has_recent_answer = now - answer_time_ <= kTiming.answer_margin,
              .is_starting = now < start_end_time_,
              .is_closing = get_close_time() != kNever};
@@ -166,12 +166,15 @@ Reachability RelayPath::get_reachability(TimePoint now) const {
 }
 
 Service RelayPath::get_service() const {
-  const wire::AttachmentStatus* status =
-      attachment_ && attachment_->status ? &*attachment_->status : nullptr;
+  const wire::AttachmentStatus* status = find_status();
   if (status != nullptr && status->is_isolated) return Service::kIsolated;
   if (!is_listed_ || (status != nullptr && status->is_draining)) return Service::kDraining;
   if (is_slow_) return Service::kSlow;
   return status != nullptr ? Service::kNormal : Service::kUnreported;
+}
+
+bool RelayPath::was_busy(TimePoint now) const {
+  return now - kBusyMemory < busy_end_time_;
 }
 
 bool RelayPath::is_suspected(TimePoint now) const {

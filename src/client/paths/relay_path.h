@@ -51,9 +51,15 @@ class RelayPath {
 
   Reachability get_reachability(TimePoint now) const;
   Service get_service() const;
+  // Null until the relay has sent a status in the current epoch.
+  const wire::AttachmentStatus* find_status() const {
+    return attachment_ && attachment_->status ? &*attachment_->status : nullptr;
+  }
   bool is_down() const { return attachment_ && std::holds_alternative<Down>(attachment_->state); }
   // It lasts beyond the report, while the calls that the relay has moved are still leaving.
   bool is_busy(TimePoint now) const { return attachment_ && now < busy_end_time_; }
+  // Whether it has been busy in the last minute.
+  bool was_busy(TimePoint now) const;
   TimePoint get_busy_start_time() const { return busy_start_time_; }
   // Whether the relay is probably failing for other members too, who may not know it yet.
   bool is_suspected(TimePoint now) const;
@@ -113,6 +119,7 @@ class RelayPath {
   Duration outage_duration_{};
   TimePoint answer_time_;
   TimePoint recovery_time_;
+  TimePoint slow_time_ = TimePoint::min();
   TimePoint stall_end_time_ = TimePoint::min();
   TimePoint start_end_time_;
   TimePoint busy_start_time_;

@@ -76,7 +76,7 @@ class RelayHealthTest : public CallFixture {
       run_for(1s);
     }
     get_added_delay_ = nullptr;
-    run_for(12s);
+    run_for(65s);
     EXPECT_EQ(count_clients(relay), 2);
     window_end_ = now() - 1s;
   }
@@ -255,10 +255,15 @@ TEST_P(RelayHealthTest, FirstSpeakerIsHeardAfterAnUnnoticedPartition) {
 }
 
 TEST_P(RelayHealthTest, ReattachesWhenSurplusRelaysChangeTheirAddresses) {
-  for (size_t site = 0; site < 3; ++site) add_participant(site, {}, /*has_site_hint=*/false);
+  for (int index = 0; index < 2; ++index) add_participant(0, {}, /*has_site_hint=*/false);
   join_all();
   cluster::ClusterConfig config = cluster_.config;
   for (cluster::RelayNode& node : config.relays) {
+    const RelaySelection relays = participants_[0].core.get_relays();
+    const uint16_t id = to_integer(node.id);
+    // The first seed changes every address.
+    if (GetParam() > 1 && (id == relays.primary || id == relays.backup || id == relays.remote))
+      continue;
     node.client_address.advertised.port += 7;
     get_relay(to_integer(node.id)).client_port->address = node.client_address.advertised;
   }
