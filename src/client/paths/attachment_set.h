@@ -65,6 +65,7 @@ class AttachmentSet {
   // While no relay is reachable, the session of the last primary. Null before the first ticket.
   link::Session* get_primary_session() const { return get_primary().find_session(); }
   // Returns null unless `relay` is one of this client's candidates.
+  std::span<const RelayPath> get_paths() const { return paths_; }
   const RelayPath* find_path(RelayId relay) const;
   const RelayPath& get_primary() const { return *find_path(plan_.relays[0]); }
   bool has_relay() const { return !get_primary().is_down(); }

@@ -158,9 +158,9 @@ void RateController::update_downlink_pacers(TimePoint now) {
   const auto kbps = static_cast<uint32_t>(downlink_.get_rate().value_or(0) / 1000);
   if (differs_significantly(kbps, downlink_pacing_kbps_)) {
     downlink_pacing_kbps_ = kbps;
-    // A standby carries the media as soon as the overlay suspects the primary.
-    for (const RelayId relay : attachments_.get_locators().relays) {
-      link::Session* session = find_relay_session(relay);
+    // Any attached relay may carry the media next, and must not keep an old limit.
+    for (const RelayPath& path : attachments_.get_paths()) {
+      link::Session* session = path.find_session();
       if (session != nullptr) send_control(now, *session, {kbps});
     }
   }
