@@ -33,39 +33,49 @@ void Packetizer::add_frame(FrameType type, ByteView body) {
   append_frame(type, body.size()).write_bytes(body);
 }
 
-void Packetizer::add_fragment(Fragment fragment, RepairBuffer& repair_buffer) {
+void Packetizer::add_fragment(Fragment& fragment, RepairBuffer& repair_buffer) {
   constexpr size_t kRecordOverhead = kFrameHeaderSize + sizeof(RecordHeader);
   constexpr size_t kFragmentOverhead = kRecordOverhead + sizeof(FragmentHeader);
-  if (fragment.loss_count == 0) {
-    fragment.record_id = state_->next_record_id++;
-    if (fragment.reliability == Reliability::kRetransmit) {
-      fragment.expiry_time = std::min(fragment.expiry_time, now_ + kMaxRepairAge);
-    }
-  }
-  fragment.time = now_;
-  const ByteView record = fragment.record.get_bytes();
-  const RecordHeader header{fragment.type, fragment.record_id % (1 << kCounterBits)};
-  for (size_t remaining_size = fragment.size;; fragment.offset += fragment.size) {
+  const uint32_t record_id =
+      fragment.loss_count == 0 ? state_->next_record_id++ : fragment.record_id;
+  const TimePoint expiry_time = fragment.reliability == Reliability::kRetransmit
+                                    ? std::min(fragment.expiry_time, now_ + kMaxRepairAge)
+                                    : kNever;
+  const Payload payload = std::move(fragment.record);
+  const ByteView record = payload.get_bytes();
+  size_t offset = fragment.offset;
+  const size_t end = offset + fragment.size;
+  Fragment* open_part = nullptr;
+  do {
     if (get_free_size() <= kFragmentOverhead) open_datagram();
     const size_t free_size = get_free_size();
-    const bool is_whole =
-        remaining_size == record.size() && kRecordOverhead + remaining_size <= free_size;
-    fragment.size =
-        is_whole ? remaining_size : std::min(remaining_size, free_size - kFragmentOverhead);
-    fragment.counter = state_->next_counter;
-    ByteWriter writer = append_frame(
-        encode_record_frame_type(fragment.reliability, is_whole),
-        (is_whole ? kRecordOverhead : kFragmentOverhead) - kFrameHeaderSize + fragment.size);
-    writer.write(header);
+    const bool is_whole = end - offset == record.size() && kRecordOverhead + end <= free_size;
+    const size_t size = is_whole ? end : std::min(end - offset, free_size - kFragmentOverhead);
+    ByteWriter writer =
+        append_frame(encode_record_frame_type(fragment.reliability, is_whole),
+                     (is_whole ? kRecordOverhead : kFragmentOverhead) - kFrameHeaderSize + size);
+    writer.write(RecordHeader{fragment.type, record_id % (1 << kCounterBits)});
     if (!is_whole)
-      writer.write(FragmentHeader{static_cast<uint16_t>(record.size()), fragment.offset});
-    writer.write_bytes(record.subspan(fragment.offset, fragment.size));
-    remaining_size -= fragment.size;
-    if (remaining_size == 0) break;
-    if (fragment.reliability != Reliability::kUnreliable) repair_buffer.add_fragment(fragment);
-  }
-  if (fragment.reliability != Reliability::kUnreliable)
-    repair_buffer.add_fragment(std::move(fragment));
+      writer.write(
+          FragmentHeader{static_cast<uint16_t>(record.size()), static_cast<uint16_t>(offset)});
+    writer.write_bytes(record.subspan(offset, size));
+    if (open_part != nullptr) {
+      repair_buffer.extend_fragment(*std::exchange(open_part, nullptr), size);
+    } else if (fragment.reliability != Reliability::kUnreliable) {
+      Fragment& part = repair_buffer.add_fragment(size, fragment.loss_count);
+      open_part = &part;
+      std::construct_at(&part.record, payload);
+      part.time = now_;
+      part.expiry_time = expiry_time;
+      part.counter = state_->next_counter;
+      part.record_id = record_id;
+      part.offset = offset;
+      part.type = fragment.type;
+      part.reliability = fragment.reliability;
+      part.is_priority = fragment.is_priority;
+    }
+    offset += size;
+  } while (offset < end);
 }
 
 void Packetizer::add_padding(size_t wire_size) {

@@ -28,8 +28,9 @@ class Packetizer {
              const SocketAddress& destination);
   // `body` fits in one datagram.
   void add_frame(FrameType type, ByteView body);
-  // Writes `fragment`, and moves its parts to `repair_buffer` unless it is unreliable.
-  void add_fragment(Fragment fragment, RepairBuffer& repair_buffer);
+  // Writes `fragment` and takes its record. Adds its parts to `repair_buffer` unless it is
+  // unreliable.
+  void add_fragment(Fragment& fragment, RepairBuffer& repair_buffer);
   // Fills datagrams until get_wire_size() exceeds `wire_size`.
   void add_padding(size_t wire_size);
   // Sends the rest. `has_successor` announces that the pacer releases another datagram soon.

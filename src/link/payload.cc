@@ -19,7 +19,6 @@ struct FreeList {
   void* pop() {
     void* block = head;
     head = *static_cast<void**>(block);
-    __builtin_prefetch(head);
     --count;
     return block;
   }
@@ -52,6 +51,9 @@ Payload Payload::allocate(size_t size) {
   void* memory = size_class < kSizeClassCount && free_lists[size_class].count > 0
                      ? free_lists[size_class].pop()
                      : ::operator new((size_class + 1) * kSizeStep);
+  // A block that was kept for repair has left the cache by the time it is reused.
+  if (size_class < kSizeClassCount)
+    prefetch_memory(free_lists[size_class].head, free_lists[size_class].count > 0 ? size : 0);
   Payload payload;
   payload.block_ = new (memory) Block{1, static_cast<uint32_t>(size)};
   return payload;

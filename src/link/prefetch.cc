@@ -15,7 +15,9 @@ void Session::prefetch_for_enqueue() const {
 void Session::prefetch_for_flush() const {
   if (!epoch_) return;
   epoch_->send.cipher.prefetch_key();
-  epoch_->repair_buffer.prefetch_entries();
+  // Most records are cut once.
+  epoch_->repair_buffer.prefetch_free_entries(
+      std::min(2 * queue_.get_record_count(), RepairBuffer::kMaxPrefetchCount));
   queue_.prefetch_records();
 }
 
@@ -38,7 +40,8 @@ void Endpoint::prefetch_senders(std::span<const ReceivedBatch> batches) {
     handler_.prefetch_state(*session);
   }
   for (const Session* session : senders) {
-    if (session->is_established()) session->epoch_->receive_cipher.prefetch_key();
+    if (!session->is_established()) continue;
+    session->epoch_->receive_cipher.prefetch_key();
   }
 }
 

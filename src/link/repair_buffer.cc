@@ -14,9 +14,22 @@ constexpr uint32_t kMaxTailDatagramCount = 4;
 
 }  // namespace
 
-Fragment RepairBuffer::pop_oldest() {
-  size_ -= get_cost(unacknowledged_[0]);
+inline Fragment RepairBuffer::pop_oldest() {
+  size_ -= sizeof(Fragment) + unacknowledged_[0].size;
   return unacknowledged_.pop_front();
+}
+
+Fragment RepairBuffer::pop_oldest_part() {
+  Fragment& entry = unacknowledged_[0];
+  if (entry.continued_size == 0) return pop_oldest();
+  const uint16_t continued_size = std::exchange(entry.continued_size, 0);
+  Fragment part = entry;
+  part.size -= continued_size;
+  size_ -= part.size;
+  entry.offset += part.size;
+  entry.size = continued_size;
+  ++entry.counter;
+  return part;
 }
 
 void RepairBuffer::handle_acknowledgement(TimePoint now, const Acknowledgement& acknowledgement,
@@ -30,14 +43,16 @@ void RepairBuffer::handle_acknowledgement(TimePoint now, const Acknowledgement& 
   }
   if (count == 0) return;
   while (!retained_.empty() && retained_[0].time < now - retention) retained_.pop_front();
-  for (; count > 0; --count) {
-    const bool is_received = acknowledgement.is_received(acknowledgement.end - get_distance(0));
-    Fragment fragment = pop_oldest();
+  while (!unacknowledged_.empty() && get_distance(0) > 0) {
+    const uint64_t counter = acknowledgement.end - get_distance(0);
+    const bool is_received = acknowledgement.is_received(counter);
+    Fragment fragment =
+        is_received && acknowledgement.is_received(counter + 1) ? pop_oldest() : pop_oldest_part();
     if (!fragment.record) continue;
     if (!is_received) {
       lost.push_back(std::move(fragment));
     } else if (retention > 0ns) {
-      retained_.push_back(std::move(fragment)).time = now;
+      (retained_.append_item() = std::move(fragment)).time = now;
     }
   }
 }
@@ -94,12 +109,12 @@ void RepairBuffer::remove_latest_value(uint8_t type) {
   });
 }
 
-void RepairBuffer::prefetch_entries() const {
-  if (unacknowledged_.empty()) return;
-  prefetch_object(unacknowledged_[0]);
-  for (size_t index = 0; index < 8; ++index) {
-    prefetch_object(unacknowledged_[unacknowledged_.size() + index]);
-  }
+void RepairBuffer::prefetch_free_entries(size_t count) const {
+  unacknowledged_.prefetch_items(unacknowledged_.size(), count);
+}
+
+void RepairBuffer::prefetch_oldest_entries(size_t count) const {
+  unacknowledged_.prefetch_items(0, std::min(count, unacknowledged_.size()));
 }
 
 }  // namespace listcast::link

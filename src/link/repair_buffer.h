@@ -12,11 +12,23 @@ namespace listcast::link {
 // that bounds the repair.
 class RepairBuffer {
  public:
-  // Fragments are added in the order of their counters.
-  void add_fragment(Fragment fragment) {
-    size_ += get_cost(fragment);
-    if (fragment.loss_count == 0) budget_ += kRepairShare * fragment.size;
-    unacknowledged_.push_back(std::move(fragment));
+  static constexpr size_t kMaxPrefetchCount = 64;
+
+  // Returns a new entry, whose other members the caller assigns. Counters never decrease.
+  Fragment& add_fragment(size_t size, uint8_t loss_count) {
+    Fragment& fragment = unacknowledged_.append_item();
+    fragment.size = size;
+    fragment.loss_count = loss_count;
+    fragment.continued_size = 0;
+    size_ += sizeof(Fragment);
+    count_bytes(size, loss_count);
+    return fragment;
+  }
+  // The next `size` bytes of the newest entry's record are in the next datagram.
+  void extend_fragment(Fragment& fragment, size_t size) {
+    fragment.size += size;
+    fragment.continued_size = size;
+    count_bytes(size, fragment.loss_count);
   }
 
   // Removes the fragments that `acknowledgement` resolves, and appends the lost ones to `lost`.
@@ -39,7 +51,8 @@ class RepairBuffer {
   uint64_t get_first_unresolved(uint64_t next_counter) const;
 
   void remove_latest_value(uint8_t type);
-  void prefetch_entries() const;
+  void prefetch_free_entries(size_t count) const;
+  void prefetch_oldest_entries(size_t count) const;
 
   // Visits the unacknowledged fragments of datagram `counter` and later ones.
   template <typename Visitor>
@@ -65,8 +78,13 @@ class RepairBuffer {
   // path that drops because it is full.
   static constexpr double kRepairShare = 0.25;
 
-  static size_t get_cost(const Fragment& fragment) { return sizeof(Fragment) + fragment.size; }
+  void count_bytes(size_t size, uint8_t loss_count) {
+    size_ += size;
+    if (loss_count == 0) budget_ += kRepairShare * static_cast<double>(size);
+  }
+  // Removes the oldest entry, or only its part in its first datagram.
   Fragment pop_oldest();
+  Fragment pop_oldest_part();
 
   RingBuffer<Fragment> unacknowledged_;
   size_t size_ = 0;

@@ -5,6 +5,8 @@
 #include <memory>
 #include <utility>
 
+#include "base/bytes.h"
+
 namespace listcast::link {
 
 // A FIFO queue with random access. Unlike std::deque, it allocates nothing while it is unused or
@@ -17,16 +19,35 @@ class RingBuffer {
   Item& operator[](size_t index) { return items_[(head_ + index) & (capacity_ - 1)]; }
   const Item& operator[](size_t index) const { return items_[(head_ + index) & (capacity_ - 1)]; }
 
-  Item& push_back(Item item) {
-    if (size_ == capacity_) grow_capacity();
-    return (*this)[size_++] = std::move(item);
+  // Returns a new last item, in the state in which it was removed, for the caller to assign.
+  // Copying a whole item that was just assembled would wait for every earlier store to reach the
+  // cache.
+  Item& append_item() {
+    if (size_ == capacity_) [[unlikely]]
+      grow_capacity();
+    return (*this)[size_++];
+  }
+
+  // The first item holds no resource.
+  void remove_front() {
+    // An emptied queue restarts at the beginning, so that it touches few cache lines.
+    head_ = --size_ == 0 ? 0 : head_ + 1;
   }
 
   Item pop_front() {
     Item item = std::move((*this)[0]);
-    // An emptied queue restarts at the beginning, so that it touches few cache lines.
-    head_ = --size_ == 0 ? 0 : head_ + 1;
+    remove_front();
     return item;
+  }
+
+  // Starts loading the storage of `count` items from `index`, which may exceed the size.
+  void prefetch_items(size_t index, size_t count) const {
+    count = std::min<size_t>(count, capacity_);
+    if (count == 0) return;
+    const size_t position = (head_ + index) & (capacity_ - 1);
+    const size_t contiguous_count = std::min(count, capacity_ - position);
+    prefetch_memory(&items_[position], contiguous_count * sizeof(Item));
+    prefetch_memory(&items_[0], (count - contiguous_count) * sizeof(Item));
   }
 
   // Calls `visit` with each of the first `max_count` items.
@@ -40,7 +61,7 @@ class RingBuffer {
   }
 
  private:
-  void grow_capacity() {
+  [[gnu::noinline]] void grow_capacity() {
     const uint32_t capacity = std::max<uint32_t>(2, 2 * capacity_);
     auto items = std::make_unique<Item[]>(capacity);
     for (size_t index = 0; index < size_; ++index) items[index] = std::move((*this)[index]);

@@ -13,16 +13,18 @@ void SendQueue::push_record(TimePoint now, uint8_t type, Payload record,
                             const SendOptions& options) {
   const auto size = static_cast<uint16_t>(record.get_bytes().size());
   size_ += size;
-  (options.is_priority ? priority_ : bulk_)
-      .push_back({.record = std::move(record),
-                  .time = now,
-                  .expiry_time = options.reliability == Reliability::kLatestValue
-                                     ? kNever
-                                     : options.expiry_time,
-                  .size = size,
-                  .type = type,
-                  .reliability = options.reliability,
-                  .is_priority = options.is_priority});
+  Fragment& fragment = (options.is_priority ? priority_ : bulk_).append_item();
+  // An assignment would read the entry's null payload, and wait for its cache line.
+  std::construct_at(&fragment.record, std::move(record));
+  fragment.time = now;
+  fragment.expiry_time =
+      options.reliability == Reliability::kLatestValue ? kNever : options.expiry_time;
+  fragment.offset = 0;
+  fragment.size = size;
+  fragment.type = type;
+  fragment.reliability = options.reliability;
+  fragment.is_priority = options.is_priority;
+  fragment.loss_count = 0;
   TimePoint& deadline = options.is_priority ? priority_deadline_ : bulk_deadline_;
   deadline = std::min(deadline, std::max(now, options.deadline));
 }
@@ -32,7 +34,7 @@ void SendQueue::push_repair(Fragment fragment, TimePoint deadline) {
   TimePoint& earliest_deadline = fragment.is_priority ? priority_deadline_ : bulk_deadline_;
   earliest_deadline = std::min(earliest_deadline, deadline);
   RingBuffer<Fragment>& queue = fragment.is_priority ? priority_ : bulk_repairs_;
-  queue.push_back(std::move(fragment));
+  queue.append_item() = std::move(fragment);
 }
 
 void SendQueue::remove_fragment(Fragment& fragment) {
@@ -56,35 +58,28 @@ void SendQueue::write_fragments(TimePoint now, double allowance, Packetizer& pac
                                 RepairBuffer& repair_buffer, std::vector<Fragment>& expired) {
   for (auto* queue : {&priority_, &bulk_repairs_, &bulk_}) {
     while (!queue->empty()) {
+      Fragment& fragment = (*queue)[0];
       const bool is_expired =
-          now >= (queue == &bulk_ ? get_bulk_expiry_time() : (*queue)[0].expiry_time);
+          now >= (queue == &bulk_ ? get_bulk_expiry_time() : fragment.expiry_time);
       if (!is_expired && queue != &priority_ &&
-          static_cast<double>(packetizer.get_wire_size()) > allowance) {
+          static_cast<double>(packetizer.get_wire_size()) > allowance)
         break;
-      }
-      Fragment fragment = queue->pop_front();
       size_ -= fragment.size;
-      if (!fragment.record) continue;
-      if (is_expired) {
+      if (fragment.record && is_expired) {
         expired.push_back(std::move(fragment));
-      } else {
-        packetizer.add_fragment(std::move(fragment), repair_buffer);
+      } else if (fragment.record) {
+        packetizer.add_fragment(fragment, repair_buffer);
       }
+      queue->remove_front();
     }
   }
   priority_deadline_ = kNever;
   if (bulk_.empty() && bulk_repairs_.empty()) bulk_deadline_ = kNever;
 }
 
-TimePoint SendQueue::get_bulk_expiry_time() const {
-  if (bulk_.empty() || bulk_[0].reliability == Reliability::kLatestValue) return kNever;
-  return std::min(bulk_[0].expiry_time, bulk_[0].time + max_delay_);
-}
-
 void SendQueue::prefetch_entries() const {
   for (const auto* queue : {&priority_, &bulk_}) {
-    queue->visit_items([](const Fragment& fragment) { prefetch_object(fragment); },
-                       kMaxPrefetchedRecordCount);
+    queue->prefetch_items(0, std::min(queue->size(), kMaxPrefetchedRecordCount));
   }
 }
 

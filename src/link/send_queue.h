@@ -27,7 +27,11 @@ class SendQueue {
   TimePoint get_priority_deadline() const { return priority_deadline_; }
   // Regardless of the pacer.
   TimePoint get_bulk_deadline() const { return bulk_deadline_; }
-  TimePoint get_bulk_expiry_time() const;
+  TimePoint get_bulk_expiry_time() const {
+    if (bulk_.empty() || bulk_[0].reliability == Reliability::kLatestValue) return kNever;
+    return std::min(bulk_[0].expiry_time, bulk_[0].time + max_delay_);
+  }
+  size_t get_record_count() const { return priority_.size() + bulk_.size(); }
   size_t get_size() const { return size_; }
   Duration get_delay(TimePoint now) const { return bulk_.empty() ? 0ns : now - bulk_[0].time; }
 

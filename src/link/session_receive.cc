@@ -102,6 +102,8 @@ bool Session::handle_record_frame(TimePoint now, uint64_t frame_type, ByteView b
 }
 
 bool Session::handle_feedback(TimePoint now, InboundDatagram& datagram, ByteView body) {
+  // An acknowledgement follows.
+  epoch_->repair_buffer.prefetch_oldest_entries(RepairBuffer::kMaxPrefetchCount);
   const std::optional<FeedbackFrame> frame = parse_feedback_frame(body);
   if (!frame || frame->inbound.expected_count > statistics_.sent_datagram_count) return false;
   if (datagram.counter < epoch_->next_feedback_counter) return true;

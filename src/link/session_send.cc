@@ -200,7 +200,7 @@ void Session::add_redundancy(TimePoint now, uint64_t first_counter, Packetizer& 
     Fragment copy = fragment;
     copy.reliability = Reliability::kUnreliable;
     copy.loss_count = 1;
-    packetizer.add_fragment(std::move(copy), buffer);
+    packetizer.add_fragment(copy, buffer);
   });
 }
 
@@ -250,7 +250,7 @@ std::vector<PendingRecord> Session::get_unacknowledged_records(TimePoint now) co
   const auto add_record = [&](const Fragment& fragment) {
     if (fragment.record && fragment.reliability == Reliability::kRetransmit &&
         now < fragment.expiry_time && visited.insert(fragment.record.get_bytes().data()).second) {
-      records.push_back({fragment.type,
+      records.push_back({static_cast<uint8_t>(fragment.type),
                          fragment.record,
                          {.is_priority = fragment.is_priority,
                           .reliability = Reliability::kRetransmit,
