@@ -7,6 +7,9 @@
 
 namespace listcast::link {
 
+// Bounds the per-datagram state of an endpoint that reports packet results.
+inline constexpr uint64_t kMaxResultCount = 8192;
+
 // The receiver's final result for each datagram counter in [begin, end).
 struct Acknowledgement {
   static constexpr size_t kMaxRangeCount = 32;

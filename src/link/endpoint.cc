@@ -5,8 +5,6 @@
 namespace listcast::link {
 namespace {
 
-// A timer that runs this late means that the process was paused. Half the silence timeout.
-constexpr Duration kPauseThreshold = 75ms;
 // Enough to tell every client of a restarted relay within one round trip.
 constexpr double kMaxResetsPerSecond = 20'000;
 // The handshake limiter's burst. Longer bursts of key exchanges would delay media.
@@ -275,7 +273,8 @@ void Endpoint::destroy_session(TimePoint now, Session& session) {
 }
 
 void Endpoint::detect_pause(TimePoint now) {
-  if (now - kPauseThreshold > timers_.get_earliest_deadline()) resume_time_ = now;
+  // A timer that runs this late means that the process was paused.
+  if (now - kActiveSilenceTimeout / 2 > timers_.get_earliest_deadline()) resume_time_ = now;
 }
 
 }  // namespace listcast::link

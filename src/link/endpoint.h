@@ -163,8 +163,6 @@ class Endpoint {
 
   // Tells peers until `end` not to take this process's own delay for congestion of their path.
   void report_backlog(TimePoint end) { backlog_end_ = end; }
-  // Tells peers whether this process spends the delay budget on batching. If not, they may.
-  void report_hold(bool holds_packets) { holds_packets_ = holds_packets; }
 
   // In handle_record: when the datagram that completed the record reached the socket.
   TimePoint get_arrival_time() const { return arrival_time_; }
@@ -223,7 +221,6 @@ class Endpoint {
   bool is_record_late_ = false;
   TimePoint backlog_end_ = TimePoint::min();
   TimePoint bulk_repair_suspension_end_ = TimePoint::min();
-  bool holds_packets_ = true;
   EndpointStatistics statistics_;
 };
 

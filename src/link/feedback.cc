@@ -2,15 +2,11 @@
 
 #include <utility>
 
+#include "link/timing.h"
+
 namespace listcast::link {
 namespace {
 
-// Bounds the effect of a pause, or of a peer that lies, on every timeout derived from the RTT.
-constexpr Duration kMaxRtt = 1s;
-// With rarer samples, smoothing would keep the delay of one busy moment in the timeouts for
-// minutes.
-constexpr Duration kMaxRttSampleAge = 1200ms;
-constexpr Duration kMinRttWindow = 10s;
 // The number of datagrams that a loss ratio averages.
 constexpr float kLossWindow = 256;
 
@@ -84,15 +80,11 @@ FeedbackSample PathEstimator::read_frame(TimePoint arrival_time, TimePoint peer_
   }
   outbound_loss_.add_counters(outbound);
 
-  FeedbackSample sample{.inbound_delay = arrival_time - peer_time,
-                        .peer_time = peer_time.time_since_epoch(),
-                        .outbound = outbound,
-                        .is_peer_backlogged = (frame.flags & kBacklogFlag) != 0,
-                        .may_peer_hold = (frame.flags & kNoHoldFlag) == 0};
+  FeedbackSample sample{.is_peer_backlogged = (frame.flags & kBacklogFlag) != 0};
   if ((frame.flags & kEchoFlag) != 0) {
-    sample.outbound_delay = subtract_wire_times(
+    const Duration outbound_delay = subtract_wire_times(
         frame.echoed_arrival_time - clock_offset_.value_or(0), frame.echoed_send_time);
-    sample.rtt = std::clamp<Duration>(sample.inbound_delay + *sample.outbound_delay, 0ns, kMaxRtt);
+    sample.rtt = std::clamp<Duration>(arrival_time - peer_time + outbound_delay, 0ns, kMaxRtt);
     // Rounded up, so that a frame never seems older than the probe that it carried.
     sample.outbound_send_time =
         arrival_time + 1us -
@@ -103,7 +95,8 @@ FeedbackSample PathEstimator::read_frame(TimePoint arrival_time, TimePoint peer_
 }
 
 void PathEstimator::add_rtt_sample(TimePoint now, Duration rtt, Duration& smoothed_rtt) {
-  if (now - kMaxRttSampleAge > std::exchange(rtt_sample_time_, now)) {
+  // With rare samples, smoothing would keep the delay of one busy moment for minutes.
+  if (now - kMaxRtt - kRetryInterval > std::exchange(rtt_sample_time_, now)) {
     smoothed_rtt = std::min(smoothed_rtt, rtt);
   }
   // RFC 6298
@@ -111,7 +104,7 @@ void PathEstimator::add_rtt_sample(TimePoint now, Duration rtt, Duration& smooth
   smoothed_rtt += (rtt - smoothed_rtt) / 8;
   if (now >= min_rtt_window_end_) {
     min_rtts_ = {rtt, min_rtts_[0]};
-    min_rtt_window_end_ = now + kMinRttWindow;
+    min_rtt_window_end_ = now + 2 * kMeasurementWindow;
   }
   min_rtts_[0] = std::min(min_rtts_[0], rtt);
 }

@@ -133,10 +133,8 @@ inline constexpr uint8_t kAnswerRequestedFlag = 2;  // The sender expects feedba
 inline constexpr uint8_t kSilenceFlag = 4;          // The sender has stopped hearing the receiver
 inline constexpr uint8_t kEchoFlag = 8;             // The echo fields are new
 inline constexpr uint8_t kBacklogFlag = 16;         // The sender has been reading late
-inline constexpr uint8_t kNoHoldFlag = 32;  // The sender forwards packets without holding them
-inline constexpr uint8_t kSuspicionFlag =
-    64;  // The sender misses a few of the receiver's datagrams
-inline constexpr uint8_t kNoBulkRepairFlag = 128;  // The sender is overloaded
+inline constexpr uint8_t kSuspicionFlag = 32;       // The sender misses a few datagrams
+inline constexpr uint8_t kNoBulkRepairFlag = 64;    // The sender is overloaded
 
 template <typename Frame>
 ByteView as_frame_bytes(const Frame& frame) {

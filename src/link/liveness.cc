@@ -13,10 +13,8 @@ constexpr int kPauseMultiple = 3;
 constexpr Duration kProbeRepetitionDuration = 2 * kMaxFeedbackInterval;
 // Frequent feedback outlasts activity by this long, so the peer sees the active flag cleared.
 constexpr Duration kLingerDuration = 500ms;
-// An unanswered request is repeated after this long plus a round trip, and then with backoff.
-constexpr Duration kMinRetryInterval = 200ms;
 // Leaves time for several retries.
-constexpr Duration kIdleSilenceTimeout = 1s;
+constexpr Duration kIdleSilenceTimeout = 5 * kRetryInterval;
 
 }  // namespace
 
@@ -74,8 +72,9 @@ TimePoint Liveness::get_feedback_time(Duration rtt) const {
   if (has_pending_feedback_) return last_feedback_time_;
   if (sends_frequently(last_feedback_time_)) {
     // More datagrams tell a burst of loss from a failure before the silence timeout.
-    const bool is_urgent = is_responsive_ && misses_datagrams_;
-    return last_feedback_time_ + (is_urgent ? kRepetitionInterval : kMaxFeedbackInterval);
+    if (is_responsive_ && misses_datagrams_) return last_feedback_time_ + kRepetitionInterval;
+    const Duration backoff = is_silent_ ? (last_feedback_time_ - last_receive_time_) / 2 : 0ns;
+    return last_feedback_time_ + std::clamp(backoff, kMaxFeedbackInterval, kRetryInterval);
   }
   if (!sends_requests()) return kNever;
   if ((is_responsive_ && !is_awaiting_answer() && !has_unacknowledged_) ||
@@ -84,7 +83,7 @@ TimePoint Liveness::get_feedback_time(Duration rtt) const {
   }
   const Duration backoff = is_awaiting_answer() ? (last_feedback_time_ - request_time_) / 2 : 0ns;
   const Duration margin =
-      has_unacknowledged_ && is_responsive_ ? kMaxFeedbackInterval : kMinRetryInterval;
+      has_unacknowledged_ && is_responsive_ ? kMaxFeedbackInterval : kRetryInterval;
   return last_feedback_time_ + std::min(std::max(backoff, margin + rtt), get_max_retry_interval());
 }
 

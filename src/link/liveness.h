@@ -9,9 +9,6 @@
 
 namespace listcast::link {
 
-// Three feedback intervals and some scheduling delay. A false alarm only moves traffic to a backup.
-inline constexpr Duration kActiveSilenceTimeout = 150ms;
-
 // Faster detection, for paths without the queues and stalls of a home link.
 struct FailureTimeouts {
   // The silence timeout falls to this while the peer's media arrives without pauses.
@@ -89,7 +86,7 @@ class Liveness {
   bool handle_datagram(TimePoint now) {
     const Duration pause = now - std::exchange(last_receive_time_, now);
     if (is_peer_active_ && pause < kActiveSilenceTimeout &&
-        (pause > longest_pause_ || now > longest_pause_time_ + kPauseMemory)) {
+        (pause > longest_pause_ || now > longest_pause_time_ + kMeasurementWindow)) {
       longest_pause_ = pause;
       longest_pause_time_ = now;
     }
@@ -120,7 +117,6 @@ class Liveness {
  private:
   // Bridges the pauses between the packets of any live track.
   static constexpr Duration kActiveDuration = 1s;
-  static constexpr Duration kPauseMemory = 5s;
 
   bool is_probing(TimePoint time) const {
     return !is_probe_answered_ && time < last_probe_time_ + kActiveDuration;

@@ -3,14 +3,14 @@
 #include <algorithm>
 #include <array>
 
+#include "link/timing.h"
+
 namespace listcast::link {
 namespace {
 
 // Ethernet, and what common tunnels leave of it. Ascending.
 constexpr std::array<size_t, 4> kCandidates{1340, 1400, 1440, PathMtu::kMaxMtu};
 constexpr int kAttemptCount = 3;
-// Added to the round-trip time: the acknowledgement may wait in the peer's queue.
-constexpr Duration kProbeTimeout = 50ms;
 constexpr Duration kSearchInterval = 60s;
 constexpr Duration kVerificationInterval = 500ms;
 
@@ -18,7 +18,7 @@ constexpr Duration kVerificationInterval = 500ms;
 
 void PathMtu::begin_round(TimePoint now, bool verifies) {
   is_verifying_ = verifies;
-  remaining_attempt_count_ = kAttemptCount;
+  remaining_attempt_count_ = kAttemptCount + (verifies ? 0 : 1);
   probe_time_ = now;
   if (verifies) {
     verification_count_ =
@@ -52,8 +52,11 @@ std::span<const size_t> PathMtu::select_probes(TimePoint now, Duration rtt) {
     begin_round(now, /*verifies=*/false);
   }
   --remaining_attempt_count_;
-  probe_time_ = now + rtt + kProbeTimeout;
+  probe_time_ = now + rtt + kMaxFeedbackInterval;
   if (is_verifying_) return {&mtu_, 1};
+  // Most paths carry the largest size, and a search often starts during a failover.
+  if (remaining_attempt_count_ == kAttemptCount)
+    return std::span(kCandidates).last(mtu_ < kMaxMtu ? 1 : 0);
   return {std::ranges::upper_bound(kCandidates, mtu_), kCandidates.end()};
 }
 

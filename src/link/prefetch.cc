@@ -7,17 +7,26 @@
 
 namespace listcast::link {
 
+namespace {
+
+// Prefetches the members of `object` that precede `member`.
+template <typename Object, typename Member>
+void prefetch_members_before(const Object& object, const Member& member) {
+  prefetch_memory(&object,
+                  reinterpret_cast<const char*>(&member) - reinterpret_cast<const char*>(&object));
+}
+
+}  // namespace
+
 void Session::prefetch_for_enqueue() const {
-  prefetch_memory(this,
-                  reinterpret_cast<const char*>(&epoch_) - reinterpret_cast<const char*>(this));
+  prefetch_members_before(*this, epoch_);
 }
 
 void Session::prefetch_for_flush() const {
   if (!epoch_) return;
   epoch_->send.cipher.prefetch_key();
-  // Most records are cut once.
   epoch_->repair_buffer.prefetch_free_entries(
-      std::min(2 * queue_.get_record_count(), RepairBuffer::kMaxPrefetchCount));
+      std::min(queue_.get_record_count(), RepairBuffer::kMaxPrefetchCount));
   queue_.prefetch_records();
 }
 
@@ -30,7 +39,7 @@ void Endpoint::prefetch_senders(std::span<const ReceivedBatch> batches) {
   for (const ReceivedBatch& batch : batches) {
     if (const Session* session =
             find_session(ByteReader(batch.bytes).read<DataHeader>().session_id)) {
-      prefetch_object(*session);
+      prefetch_members_before(*session, session->acceptance_);
       senders.push_back(session);
     }
   }
@@ -46,10 +55,16 @@ void Endpoint::prefetch_senders(std::span<const ReceivedBatch> batches) {
 }
 
 void Endpoint::prefetch_due_sessions(TimePoint now) const {
-  timers_.visit_due_items(now, [](const Session& session) { prefetch_object(session); });
-  timers_.visit_due_items(now, [](const Session& session) {
+  timers_.visit_due_items(
+      now, [](const Session& session) { prefetch_members_before(session, session.acceptance_); });
+  timers_.visit_due_items(now, [now](const Session& session) {
     if (!session.epoch_) return;
-    prefetch_object(*session.epoch_);
+    if (session.liveness_.is_feedback_due(now, session.statistics_.smoothed_rtt,
+                                          /*has_records=*/true)) {
+      prefetch_object(*session.epoch_);
+    } else {
+      prefetch_members_before(*session.epoch_, session.epoch_->arrivals);
+    }
     session.queue_.prefetch_entries();
   });
 }

@@ -97,18 +97,19 @@ TimingProfile Session::get_timing_profile() const {
 }
 
 // A peer that neither repairs nor sends media has no use for a quick report.
-TimePoint Session::get_loss_report_time() const {
-  if (!epoch_->does_peer_repair && !liveness_.is_peer_active() &&
-      !endpoint_->options_.reports_packet_results)
-    return kNever;
-  return epoch_->arrivals.get_report_time(epoch_->estimator.is_inbound_lossy());
+void Session::update_loss_report() {
+  const bool is_useful = epoch_->does_peer_repair || liveness_.is_peer_active() ||
+                         endpoint_->options_.reports_packet_results;
+  loss_report_time_ =
+      is_useful ? epoch_->arrivals.get_report_time(epoch_->estimator.is_inbound_lossy()) : kNever;
+  has_unconfirmed_loss_ = epoch_->does_peer_repair && epoch_->arrivals.has_unconfirmed_loss();
 }
 
 void Session::update_timer(TimePoint now) {
   TimePoint deadline = std::min(get_expiry_time(), attempt_ ? attempt_->retry_time : kNever);
   if (is_established()) {
-    deadline = std::min({deadline, get_flush_time(), get_loss_report_time(),
-                         path_mtu_.get_deadline(), liveness_.get_deadline(get_timing_profile())});
+    deadline = std::min({deadline, get_flush_time(), loss_report_time_, path_mtu_.get_deadline(),
+                         liveness_.get_deadline(get_timing_profile())});
   }
   endpoint_->timers_.schedule(*this, std::max(now, deadline));
 }

@@ -41,9 +41,6 @@ class Session {
   // Starts loading what send_record uses into the cache.
   void prefetch_for_enqueue() const;
 
-  // Sends about `size` bytes of padding (64 KiB at most) at the next handle_timeout, unpaced.
-  void send_padding(TimePoint now, size_t size);
-
   // For `duration`, sets the rate of this session's pacer, which may be the endpoint's, to
   // `bits_per_second`, and fills what records leave of it with padding. Sessions that share the
   // pacer and probe take turns. A zero `duration` ends a probe.
@@ -137,8 +134,8 @@ class Session {
     SendState send;
     // The first counter of the latest flush.
     uint64_t flush_counter = 0;
-
     PathEstimator estimator;
+
     ArrivalTracker arrivals;
     Reassembler reassembler;
     DatagramCipher receive_cipher;
@@ -210,7 +207,7 @@ class Session {
   HealthState get_health_state() const;
   void report_health_change(TimePoint now);
   TimingProfile get_timing_profile() const;
-  TimePoint get_loss_report_time() const;
+  void update_loss_report();
   void update_timer(TimePoint now);
   void advance_timer(TimePoint deadline);
 
@@ -260,11 +257,14 @@ class Session {
   PathMtu path_mtu_;
   std::unique_ptr<Epoch> epoch_;
   TimePoint bulk_repair_suspension_end_ = TimePoint::min();
-  size_t pending_padding_size_ = 0;
+  // Copies from the epoch's receiving half, which a flush without feedback then does not touch.
+  TimePoint loss_report_time_ = kNever;
+  bool has_unconfirmed_loss_ = false;
   SocketAddress peer_address_;
   uint32_t id_;
-  SessionStatistics statistics_;
   std::unique_ptr<Attempt> attempt_;
+  SessionStatistics statistics_;
+  // No datagram of an established session uses the rest.
   std::unique_ptr<Acceptance> acceptance_;
   std::unique_ptr<PathChallenge> challenge_;
   Bytes credential_;

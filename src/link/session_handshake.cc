@@ -5,17 +5,10 @@
 namespace listcast::link {
 namespace {
 
-// A request is repeated after this interval, which doubles. Repeating costs the responder no key
-// exchange.
-constexpr Duration kFirstRetryInterval = 200ms;
 // A session that retries slowly waits for its idle interval after this many repetitions.
 constexpr int kSlowRetryCount = 2;
-// Repeated probes or resets must not flood the responder with handshakes.
-constexpr Duration kMinRetryInterval = 100ms;
-// Outlasts several repetitions of the initiator's first datagram.
-constexpr Duration kPendingTimeout = 5s;
+// Outlasts several repetitions of a request.
 constexpr Duration kExpiryMargin = 5s;
-constexpr Duration kMaxInitialRtt = 1s;
 
 }  // namespace
 
@@ -35,9 +28,10 @@ void Session::begin_attempt(TimePoint send_time) {
   advance_timer(send_time);
 }
 
+// Repeated probes or resets must not flood the responder with handshakes.
 void Session::expedite_attempt(TimePoint now) {
   attempt_->retry_time =
-      std::min(attempt_->retry_time, std::max(now, attempt_->send_time + kMinRetryInterval));
+      std::min(attempt_->retry_time, std::max(now, attempt_->send_time + kRetryInterval / 2));
   advance_timer(attempt_->retry_time);
 }
 
@@ -46,7 +40,7 @@ void Session::send_handshake_request(TimePoint now) {
   const Duration interval =
       liveness_.retries_slowly() && attempt_->send_count >= kSlowRetryCount
           ? idle_interval
-          : std::min({kFirstRetryInterval * (1 << std::min(attempt_->send_count, 8)),
+          : std::min({kRetryInterval * (1 << std::min(attempt_->send_count, 8)),
                       2 * liveness_.get_max_retry_interval(), idle_interval});
   ++attempt_->send_count;
   attempt_->send_time = now;
@@ -68,11 +62,10 @@ void Session::handle_handshake_response(TimePoint now, ByteView datagram) {
   // repeat_handshake_request can precede the first scheduled request, which sets send_time.
   const TimePoint send_time = attempt_->send_count == 0 ? now : attempt_->send_time;
   // After a repetition it is unknown which request was answered, so allow for the previous one.
-  const Duration rtt =
-      now - send_time + (attempt_->send_count > 1 ? kFirstRetryInterval * 5 / 4 : 0ns);
+  const Duration rtt = now - send_time + (attempt_->send_count > 1 ? kRetryInterval * 5 / 4 : 0ns);
   attempt_.reset();
   begin_epoch(*result);
-  statistics_.smoothed_rtt = std::clamp(rtt, 0ns, kMaxInitialRtt);
+  statistics_.smoothed_rtt = std::clamp(rtt, 0ns, kMaxRtt);
   mark_established(now);
 }
 
@@ -103,6 +96,7 @@ void Session::begin_epoch(const HandshakeResult& result) {
             .receive_cipher = DatagramCipher(result.receive_key)});
   max_record_size_ = std::min(options.max_record_size, result.peer_parameters.max_record_size);
   queue_.remove_repairs();
+  update_loss_report();
   path_mtu_ = {};
   statistics_ = {.epoch = statistics_.epoch + 1,
                  .dropped_record_count = statistics_.dropped_record_count,
@@ -111,7 +105,7 @@ void Session::begin_epoch(const HandshakeResult& result) {
 
 void Session::mark_established(TimePoint now) {
   if (acceptance_) {
-    statistics_.smoothed_rtt = std::clamp(now - acceptance_->time, 0ns, kMaxInitialRtt);
+    statistics_.smoothed_rtt = std::clamp(now - acceptance_->time, 0ns, kMaxRtt);
     endpoint_->remove_pending_session(*this);
     acceptance_.reset();
   }
@@ -133,15 +127,14 @@ void Session::handle_disconnection(TimePoint now) {
   state_ = State::kConnecting;
   if (awaits_pacing_turn_) endpoint_->end_pacing_turn(now, *this, /*is_waiting=*/false);
   if (!attempt_) {
-    begin_attempt(now +
-                  endpoint_->random_.draw_duration(kFirstRetryInterval, 2 * kFirstRetryInterval));
+    begin_attempt(now + endpoint_->random_.draw_duration(kRetryInterval, 2 * kRetryInterval));
   }
   update_timer(now);
   report_health_change(now);
 }
 
 TimePoint Session::get_expiry_time() const {
-  if (state_ == State::kPending) return acceptance_->time + kPendingTimeout;
+  if (state_ == State::kPending) return acceptance_->time + kExpiryMargin;
   if (state_ != State::kEstablished) return kNever;
   const Duration idle_interval =
       std::max(liveness_.get_idle_interval(), endpoint_->options_.idle_interval);

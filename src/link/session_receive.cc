@@ -48,12 +48,13 @@ void Session::handle_data(TimePoint now, const SocketAddress& source, MutableByt
   }
   handle_frames(now, inbound, reader.read_remainder());
   if (!is_established()) return;
+  update_loss_report();
   if (epoch_->next_feedback_counter == counter + 1 || reported_health_ != get_health_state()) {
     // An answer cancels the retry timer, which would otherwise cost a wakeup.
     update_timer(now);
     report_health_change(now);
-  } else if (const TimePoint time = get_loss_report_time(); time != kNever) {
-    advance_timer(std::max(now, time));
+  } else if (loss_report_time_ != kNever) {
+    advance_timer(std::max(now, loss_report_time_));
   }
 }
 

@@ -46,12 +46,6 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView record) {
   return send_record(now, type, {}, Payload(record), {});
 }
 
-void Session::send_padding(TimePoint now, size_t size) {
-  if (!is_established()) return;
-  pending_padding_size_ = std::min(pending_padding_size_ + size, kMaxBatchSize);
-  send_feedback(now);
-}
-
 void Session::expire_bulk_records(TimePoint now) {
   if (!is_established()) return;
   const auto expire_fragment = [&](Fragment& fragment) {
@@ -109,10 +103,8 @@ void Session::flush(TimePoint now, std::vector<Fragment>& expired) {
   const bool has_records =
       now >= queue_.get_priority_deadline() || (is_due && may_send_bulk && has_due_bulk());
   // A loss report is repeated with all records until the peer has acted on it.
-  const bool has_feedback =
-      liveness_.is_feedback_due(now, statistics_.smoothed_rtt, has_records) ||
-      now >= get_loss_report_time() ||
-      (has_records && epoch_->does_peer_repair && epoch_->arrivals.has_unconfirmed_loss());
+  const bool has_feedback = liveness_.is_feedback_due(now, statistics_.smoothed_rtt, has_records) ||
+                            now >= loss_report_time_ || (has_records && has_unconfirmed_loss_);
   if (!is_due && !has_feedback) return;
   if (has_feedback) {
     endpoint_->handler_.prepare_feedback(now, *this);
@@ -134,7 +126,6 @@ void Session::flush(TimePoint now, std::vector<Fragment>& expired) {
   if (padding_end_ != kNever && may_send_bulk) {
     packetizer.add_padding(static_cast<size_t>(std::min<double>(limit, kMaxBatchSize)));
   }
-  if (pending_padding_size_ > 0) packetizer.add_padding(std::exchange(pending_padding_size_, 0));
   finish_batch(now, packetizer, /*has_successor=*/has_due_bulk());
   liveness_.set_has_unacknowledged(epoch_->repair_buffer.has_unacknowledged());
 
@@ -155,7 +146,7 @@ void Session::flush_before_close(TimePoint now) {
 void Session::add_feedback(TimePoint now, Packetizer& packetizer) {
   const uint8_t flags = liveness_.begin_feedback(now) |
                         (now < endpoint_->backlog_end_ ? kBacklogFlag : 0) |
-                        (endpoint_->holds_packets_ ? 0 : kNoHoldFlag) |
+
                         (now < endpoint_->bulk_repair_suspension_end_ ? kNoBulkRepairFlag : 0);
   const SendState& send = epoch_->send;
   const uint64_t first_unresolved =
@@ -172,6 +163,7 @@ void Session::add_feedback(TimePoint now, Packetizer& packetizer) {
   Acknowledgement acknowledgement;
   epoch_->arrivals.build_acknowledgement(now, epoch_->estimator.is_inbound_lossy(),
                                          acknowledgement);
+  update_loss_report();
   writer = ByteWriter(buffer);
   write_acknowledgement(acknowledgement, writer);
   packetizer.add_frame(FrameType::kAcknowledgement, writer.get_written());

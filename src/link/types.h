@@ -125,21 +125,12 @@ struct SessionStatistics {
 
 // What one feedback frame from the peer says. An active session gets about 30 per second.
 struct FeedbackSample {
-  // One-way delays. Each includes the unknown constant offset between the two clocks, so only
-  // differences within an epoch are meaningful. The outbound delay and the round-trip time are
-  // missing if the peer has received no new feedback frame since its previous one.
-  Duration inbound_delay{};
-  std::optional<Duration> outbound_delay;
+  // Missing if the peer has received no new datagram since its previous feedback.
   std::optional<Duration> rtt;
-  // When this end sent the frame that outbound_delay measures.
+  // When this end sent the datagram that `rtt` measures.
   TimePoint outbound_send_time;
-  // When the peer sent the frame, on its clock.
-  Duration peer_time{};
-  DirectionCounters outbound;
-  // The peer has been behind its socket, so outbound_delay may include its own queue.
+  // The peer has been behind its socket, so delays may include its own queue.
   bool is_peer_backlogged = false;
-  // The peer may hold packets for batching. A peer of version 0.1 never denies it.
-  bool may_peer_hold = true;
 };
 
 }  // namespace listcast::link

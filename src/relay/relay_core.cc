@@ -70,7 +70,6 @@ void RelayCore::handle_timeout(TimePoint now) {
   handle_messages(now);
   forward_waiting_video(now);
   hold_policy_.begin_round(now);
-  attachments_.get_endpoint().report_hold(hold_policy_.get_tick() > 0ns);
   neighbors_.handle_timeout(now);
   const bool is_isolated = neighbors_.is_isolated(now);
   attachments_.set_status(

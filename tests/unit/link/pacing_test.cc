@@ -4,6 +4,10 @@
 namespace listcast::link {
 namespace {
 
+Duration get_delay(const PacketResult& result) {
+  return result.arrival_time.value() - result.send_time;
+}
+
 class PacingTest : public LinkTest {
  protected:
   PacingTest() : LinkTest({.reports_packet_results = true}) {
@@ -69,6 +73,18 @@ TEST_F(PacingTest, CapacityProbeFillsItsRateAndEnds) {
   }
 }
 
+TEST_F(PacingTest, MeasuresAOneWayDelayChangeInItsOwnDirection) {
+  const Duration outbound_delay = get_delay(client.acknowledgements.back());
+  const Duration inbound_delay = get_delay(client.arrivals.back());
+  EXPECT_EQ(client.session->get_statistics().smoothed_rtt, 20ms);
+  client.port.uplink = emulation::Link({.delay = 50ms}, 1);
+  run_stream(client, 500ms);
+  EXPECT_LT(std::chrono::abs(get_delay(client.acknowledgements.back()) - outbound_delay - 50ms),
+            20us);
+  EXPECT_EQ(get_delay(client.arrivals.back()), inbound_delay);
+  EXPECT_EQ(client.session->get_health(network.now).min_rtt, 20ms);
+}
+
 TEST_F(PacingTest, BothEndsGetEachDatagramsResultOnce) {
   std::vector<std::optional<Duration>> delays;
   SeededRandom random(1);
@@ -91,9 +107,6 @@ TEST_F(PacingTest, BothEndsGetEachDatagramsResultOnce) {
     network.run_for(5ms);
   }
   const auto is_lost = [](const PacketResult& result) { return !result.arrival_time; };
-  const auto get_delay = [](const PacketResult& result) {
-    return result.arrival_time.value() - result.send_time;
-  };
   const Duration offset = get_delay(client.acknowledgements.at(0)) - network.delay;
   for (size_t index = 0; index < 350; ++index) {
     const PacketResult& result = client.acknowledgements.at(first_index + index);

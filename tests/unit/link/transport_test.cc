@@ -101,21 +101,6 @@ TEST_F(LinkTest, PacesBulkRecordsButNotPriorityRecords) {
   EXPECT_EQ(server.records.size() + client.session->get_statistics().dropped_record_count, 101);
 }
 
-TEST_F(LinkTest, MeasuresAOneWayDelayChangeInItsOwnDirection) {
-  connect();
-  run_stream(client, 500ms);
-  const FeedbackSample before = client.samples.back();
-  EXPECT_EQ(client.session->get_statistics().smoothed_rtt, 20ms);
-  network.filter = [&](const MemoryNetwork::Datagram& datagram) {
-    if (datagram.source == client.port.address) network.deliver_after(60ms, datagram);
-    return datagram.source != client.port.address;
-  };
-  run_stream(client, 500ms);
-  const FeedbackSample after = client.samples.back();
-  EXPECT_EQ(after.outbound_delay.value() - before.outbound_delay.value(), 50ms);
-  EXPECT_EQ(after.inbound_delay, before.inbound_delay);
-}
-
 TEST_F(LinkTest, ReportsItsBacklogToThePeer) {
   connect();
   server.endpoint->report_backlog(network.now + 300ms);
