@@ -1,7 +1,6 @@
 #pragma once
 
 #include "link/endpoint.h"
-#include "relay/advertisement_schedule.h"
 #include "relay/core_group.h"
 #include "relay/media_handler.h"
 #include "relay/media_transport.h"
@@ -82,7 +81,7 @@ class Neighbors final : private link::EndpointHandler {
     TimePoint activity_record_time;
     // What this end offers. It is fixed per epoch, so that both ends always use the same minimum.
     Duration idle_interval{};
-    AdvertisementSchedule schedule;
+    uint32_t sent_advertisement_version = 0;
     uint32_t advertisement_version = 0;
     TimePoint failure_time = TimePoint::min();
     TimePoint probe_time;

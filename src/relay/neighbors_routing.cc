@@ -165,7 +165,9 @@ void Neighbors::prepare_feedback(TimePoint now, link::Session& session) {
   Peer& peer = peers_[session.get_tag()];
   if (peer.session != &session) return;
   media_handler_.prepare_peer_feedback(now, get_neighbor(session), session);
-  if (!peer.schedule.select_frame(now, advertisement_version_)) return;
+  // An advertisement waits for feedback, so a change of routes causes no burst of datagrams.
+  if (peer.sent_advertisement_version == advertisement_version_) return;
+  peer.sent_advertisement_version = advertisement_version_;
   wire::RouteAdvertisement advertisement{
       .version = advertisement_version_,
       .idle_interval_ms = static_cast<uint16_t>(peer.idle_interval / 1ms)};
@@ -176,8 +178,9 @@ void Neighbors::prepare_feedback(TimePoint now, link::Session& session) {
       advertisement.suspects.push_back(link.neighbor);
     }
   }
-  session.send_record(now, wire::kRouteAdvertisementRecord,
-                      wire::encode_route_advertisement(advertisement));
+  session.send_record(now, wire::kRouteAdvertisementRecord, {},
+                      link::Payload(wire::encode_route_advertisement(advertisement)),
+                      {.reliability = link::Reliability::kLatestValue});
 }
 
 }  // namespace listcast::relay
