@@ -131,6 +131,7 @@ int run_main(int argument_count, char** arguments) {
   app.add_flag("--simultaneous-keyframes", options.has_simultaneous_keyframes);
   app.add_flag("--receiver-gro", options.receives_batches);
   app.add_flag("!--no-sender-gso", options.sends_batches);
+  app.add_option("--link-loss-percent", options.link_loss_percent)->check(CLI::Range(0.0, 20.0));
   app.add_flag("!--no-telemetry", options.has_telemetry);
   const CLI::App* trial = app.add_subcommand("trial", "Run one trial");
   const CLI::App* search = app.add_subcommand("search", "Find one forwarder's capacity");

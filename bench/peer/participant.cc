@@ -58,7 +58,8 @@ Participant::Participant(const TrialOptions& options, size_t call_index, size_t 
       measurements_(measurements),
       socket_(SocketAddress::from_ipv4(0x7f000001, 0),
               {.receives_batches = options.receives_batches, .records_arrival_time = true}),
-      is_received_(2 * options.get_call_size(call_index)) {}
+      is_received_(2 * options.get_call_size(call_index)),
+      loss_random_(options.seed << 32 | call_index << 8 | member_index) {}
 
 void Participant::connect(Forwarder& forwarder,
                           const std::vector<SocketAddress>& member_addresses) {
@@ -68,9 +69,21 @@ void Participant::connect(Forwarder& forwarder,
 
 void Participant::send_datagram_batch(const SocketAddress& destination, ByteView batch,
                                       size_t datagram_size) {
-  if (options_.sends_batches) return socket_.send_datagram_batch(destination, batch, datagram_size);
-  split_datagram_batch(batch, datagram_size,
-                       [&](ByteView datagram) { socket_.send_datagram(destination, datagram); });
+  const auto send_part = [&](ByteView part) {
+    if (!part.empty()) socket_.send_datagram_batch(destination, part, datagram_size);
+  };
+  auto begin = batch.begin();
+  split_datagram_batch(batch, datagram_size, [&](ByteView datagram) {
+    const bool is_lost = draw_loss();
+    if (!is_lost && options_.sends_batches) return;
+    send_part({std::exchange(begin, datagram.end()), is_lost ? datagram.begin() : datagram.end()});
+  });
+  send_part({begin, batch.end()});
+}
+
+bool Participant::draw_loss() {
+  return options_.link_loss_percent > 0 &&
+         std::bernoulli_distribution(options_.link_loss_percent / 100)(loss_random_);
 }
 
 void Participant::send_frame(bool is_video, bool is_keyframe, size_t frame_size) {
@@ -109,7 +122,7 @@ void Participant::poll() {
           ++measurements_.received_datagram_count;
           measurements_.received_bytes += datagram.size() + kIpAndUdpHeaderSize;
         }
-        transport_->handle_datagram(now, batch.source, datagram);
+        if (!draw_loss()) transport_->handle_datagram(now, batch.source, datagram);
       });
     }
     arrival_time_.reset();

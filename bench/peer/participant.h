@@ -44,6 +44,7 @@ class Participant final : private DatagramSink {
  private:
   void send_datagram_batch(const SocketAddress& destination, ByteView batch,
                            size_t datagram_size) override;
+  bool draw_loss();
   void check_packet(ByteView payload);
 
   const TrialOptions& options_;
@@ -57,6 +58,7 @@ class Participant final : private DatagramSink {
   std::vector<std::vector<bool>> is_received_;
   // When the kernel received the datagram that is being handled. Empty while timers run.
   std::optional<WallTime> arrival_time_;
+  SeededRandom loss_random_;
 };
 
 }  // namespace listcast::bench

@@ -28,6 +28,8 @@ struct TrialOptions {
   // The SDK's batches reach the relay whole, as they do on loopback. Otherwise they arrive datagram
   // by datagram, as they do after crossing a slow home link.
   bool sends_batches = true;
+  // Participants drop this share of their datagrams in each direction.
+  double link_loss_percent = 0;
   std::optional<double> max_hold_time_ms;
   bool has_telemetry = true;
   std::filesystem::path scratch_directory;
