@@ -76,3 +76,22 @@ reproduce this had the senders in the same context, where the lock throttled the
 These medians of five are linear and mostly the test script's. The worst gap was not speed: a sender that was faster
 than the 1 ms assembly timer, or ran the event loop itself, silently lost a frame's packets beyond the session queue's
 448 KB (377 of 500 arrived). A frame now leaves every 64 packets. Python also refused `bytearray` and `memoryview`.
+
+## Callbacks without a lock
+
+Two contexts whose callbacks sent through each other deadlocked, because the core called the application under the
+context's lock. The core now queues events, and the driver releases the lock around each callback.
+
+- A packet in order still points into its datagram, so queueing costs no copy and no allocation.
+- The leave filter moved to the moment an event is polled. A packet can have passed it while another thread leaves, so
+  `leave` waits for that one callback. From a callback it does not wait, or the deadlock would return.
+- Each client has its own lock. That removed the sleep with which a busy event loop let other threads in.
+
+After `fork`, a child's exit handler sent a leave with its parent's keys and counters. Each call now compares the process id.
+`pthread_atfork` would save that system call, but `_Fork` and `clone` bypass it.
+
+The SDK cannot verify a token, and checking its expiry locally would refuse valid ones on a host with a wrong clock. A refresh is
+therefore a request, and the directory's verdict decides which token stays.
+
+The first warning about failed sends blamed `wmem_max` for any error, and appeared on healthy hosts. It now needs a full buffer, or a
+second in which every send fails.

@@ -103,7 +103,7 @@ void MediaSession::stop_media() {
 
 uint64_t MediaSession::send_packet(TimePoint now, uint8_t track_id, ByteView payload,
                                    PacketFlags flags) {
-  attachments_.handle_media_start(now);
+  attachments_.handle_outgoing_packet(now);
   if (now >= attachments_.get_next_deadline()) update_state(now);
   if (!sender_.is_active(now, track_id)) {
     sender_.activate_track(now, track_id);

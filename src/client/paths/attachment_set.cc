@@ -141,11 +141,9 @@ void AttachmentSet::probe_idle_primary(TimePoint now) {
   if (session != nullptr && !session->is_active(now)) probe_path(now, get_path(*session));
 }
 
-void AttachmentSet::handle_media_start(TimePoint now) {
-  const link::Session* session = get_path(plan_.media_relay).find_session();
-  if (session == nullptr || !session->is_responsive() || session->has_recent_media(now) ||
-      now < duplication_end_time_)
-    return;
+void AttachmentSet::handle_outgoing_packet(TimePoint now) {
+  if (std::exchange(last_send_time_, now) > now - kTiming.convergence_time) return;
+  if (get_primary().get_reachability(now) != Reachability::kResponsive) return;
   duplication_end_time_ = now + kTiming.convergence_time;
   schedule_update(now);
 }

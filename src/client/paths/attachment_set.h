@@ -50,8 +50,9 @@ class AttachmentSet {
   void handle_status(TimePoint now, link::Session& session, const wire::AttachmentStatus& status);
   // Checks the primary if it is idle, because traffic has arrived through another relay.
   void probe_idle_primary(TimePoint now);
-  // This client is about to send after a silence, in which any path may have failed unnoticed.
-  void handle_media_start(TimePoint now);
+  // After a silence, in which any path may have failed unnoticed, audio takes two paths for a
+  // while.
+  void handle_outgoing_packet(TimePoint now);
   // Also makes every relay learn this client's new address.
   void probe_all_relays(TimePoint now);
   // The next status of a relay supplies it again.
@@ -118,6 +119,7 @@ class AttachmentSet {
   // turn would fill the uplink.
   bool has_video_moved_ = false;
   TimePoint duplication_end_time_;
+  TimePoint last_send_time_ = TimePoint::min();
   TimePoint next_deadline_ = kNever;
   uint64_t failover_count_ = 0;
 };

@@ -84,7 +84,7 @@ TimePoint TrackReceiver::get_abandon_deadline() const {
   const TimePoint arrival_time = buffer_.get_first_arrival_time();
   const TimePoint due_time = estimate_due_time();
   const bool can_conceal = kind_ == TrackKind::kAudio &&
-                           arrival_time - due_time < kMaxFrameInterval &&
+                           arrival_time - due_time < kAudioRepairDuration / 2 &&
                            progress_time_ != TimePoint::min();
   return std::min({due_time + (can_conceal ? kAudioRepairDuration : kMaxRepairDuration),
                    arrival_time + max_wait_, delivery_deadline_});

@@ -116,7 +116,7 @@ TEST_P(RelayHealthTest, SiteLossCosts600MillisecondsAndNoDatagramStorm) {
   run_for(1s);
   RecordProperty("datagram_percent",
                  static_cast<int>(100 * (datagram_count - initial_count) / usual_count));
-  EXPECT_LT(datagram_count - initial_count, 3 * usual_count);
+  EXPECT_LT(datagram_count - initial_count, 5 * usual_count / 2);
   window_end_ = now();
   expect_audio_gap_below(600ms);
 }
