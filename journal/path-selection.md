@@ -56,6 +56,8 @@ test machine several times as expensive.
   overload control changed between those two runs too.
 - **Three or four lost audio packets** counted as concealable, and were abandoned 55 ms before their repair arrived (once in
   100 failures). A silence of 70 ms now counts as an outage. Wi-Fi audio delay at p99 stayed at 61 and 81 ms.
+- **Single audio packets were lost in moves** to a path 200 ms shorter. I blamed the sender and replayed audio at every move, which
+  changed nothing. A trace showed the route flipping back for one or two packets. The receiver now waits while a longer path delivers.
 
 ## What remains
 

@@ -17,6 +17,11 @@ bool TrackReceiver::handle_packet(TimePoint now, TrackKind kind, const ParsedPac
   kind_ = kind;
   const uint64_t next_sequence = buffer_.get_next_sequence();
   add_gap(packet.skipped, GapReason::kSkipped);
+  if (packet.header.sequence < end_sequence_) {
+    const int64_t distance =
+        std::min(end_sequence_ - packet.header.sequence, kMaxRepairPacketCount);
+    if (distance * frame_interval_ > kAudioRepairDuration) late_arrival_time_ = now;
+  }
   const bool was_waiting = buffer_.is_waiting();
   const TimePoint due_time = was_waiting ? estimate_due_time() : now;
   if (!buffer_.insert_packet(now, packet.header, packet.payload, *this)) return false;
@@ -83,7 +88,9 @@ TimePoint TrackReceiver::get_abandon_deadline() const {
   if (!buffer_.is_waiting()) return kNever;
   const TimePoint arrival_time = buffer_.get_first_arrival_time();
   const TimePoint due_time = estimate_due_time();
-  const bool can_conceal = kind_ == TrackKind::kAudio &&
+  // While a much longer path is still delivering, as during a move, the packet may be on it.
+  const bool has_longer_path = late_arrival_time_ + kAudioRepairDuration > due_time;
+  const bool can_conceal = kind_ == TrackKind::kAudio && !has_longer_path &&
                            arrival_time - due_time < kAudioRepairDuration / 2 &&
                            progress_time_ != TimePoint::min();
   return std::min({due_time + (can_conceal ? kAudioRepairDuration : kMaxRepairDuration),

@@ -68,6 +68,8 @@ class TrackReceiver final : private ReorderBuffer::Output {
   TimePoint request_time_;
   // A keyframe that was requested earlier has arrived by this time.
   TimePoint keyframe_repeat_time_ = TimePoint::min();
+  // When a packet last arrived long after its successors.
+  TimePoint late_arrival_time_ = TimePoint::min();
 };
 
 }  // namespace listcast::client
