@@ -35,10 +35,17 @@ def test_drain_loses_no_media(make_cluster, method):
         load.check_delivery()
 
 
-def test_stop_without_drain_loses_media(own_cluster):
-    """Shows that the check of the other tests can fail."""
+def test_stop_without_drain_loses_no_media(own_cluster):
     with start_load(own_cluster) as load:
         own_cluster.stop_node(find_busiest_relay(own_cluster, load), signal.SIGKILL)
+        load.check_delivery()
+
+
+def test_delivery_check_fails_for_missing_packets(own_cluster):
+    with start_load(own_cluster) as load:
+        load.members[0].client.leave_source("m1").wait()
+        time.sleep(0.2)
+        load.members[0].client.join_source("m1").wait()
         with pytest.raises(AssertionError, match=r"lost \d+ packets"):
             load.check_delivery()
 
