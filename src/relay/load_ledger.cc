@@ -101,7 +101,7 @@ RelayId LoadLedger::select_target(double load, double call_load,
 }
 
 std::vector<LoadLedger::Offer> LoadLedger::select_offers(TimePoint now, const void* core,
-                                                         bool is_shedding,
+                                                         bool is_shedding, double other_work,
                                                          std::vector<CallWork> calls,
                                                          std::span<const Candidate> candidates) {
   const std::lock_guard lock(mutex_);
@@ -109,7 +109,7 @@ std::vector<LoadLedger::Offer> LoadLedger::select_offers(TimePoint now, const vo
   std::erase_if(cores_, [&](const CoreReport& report) {
     return report.core == core || now >= report.time + kSmoothingTime;
   });
-  cores_.push_back({core, now});
+  cores_.push_back({core, now, other_work});
   for (const CallWork& call : calls) {
     const auto transfer = std::ranges::find(transfers_, call.call, &Transfer::call);
     if (transfer == transfers_.end() || transfer->target == kNoRelay)

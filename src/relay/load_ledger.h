@@ -49,9 +49,10 @@ class LoadLedger {
   void set_neighbor_load(RelayId neighbor, double load);
 
   // Returns the offers to send now for `calls`, which are all active calls of `core`. The relay
-  // counts as full while any core is shedding.
+  // counts as full while any core is shedding. `other_work` belongs to no call, and moves with
+  // none.
   std::vector<Offer> select_offers(TimePoint now, const void* core, bool is_shedding,
-                                   std::vector<CallWork> calls,
+                                   double other_work, std::vector<CallWork> calls,
                                    std::span<const Candidate> candidates);
   // Reserves capacity for a neighbor's call and returns true, or refuses it.
   bool accept_offer(TimePoint now, CallId call, double call_load);

@@ -1,5 +1,6 @@
 // How a core exchanges loads and call offers with its neighbors. The LoadLedger decides.
 #include <cmath>
+#include <numeric>
 
 #include "relay/relay_core.h"
 
@@ -13,7 +14,12 @@ constexpr Duration kLoadReportInterval = 500ms;
 
 void RelayCore::offer_calls(TimePoint now) {
   if (now < offer_time_) return;
-  offer_time_ = now + kOfferInterval;
+  const Duration elapsed = now + kOfferInterval - std::exchange(offer_time_, now + kOfferInterval);
+  const InvalidDatagramCounts counts = count_invalid_datagrams();
+  const uint64_t invalid_count = std::reduce(counts.begin(), counts.end());
+  const double invalid_rate =
+      static_cast<double>(invalid_count - std::exchange(offer_invalid_count_, invalid_count)) /
+      to_seconds(elapsed);
   const double load = ledger_->get_load(now);
   attachments_.set_load_percent(std::lround(100 * load));
   if (load <= LoadLedger::kMinOfferLoad && !overload_.is_shedding()) return;
@@ -25,8 +31,9 @@ void RelayCore::offer_calls(TimePoint now) {
                           topology_->find_site(link.neighbor) == topology_->find_site(self_),
                           link.rtt});
   }
-  for (const auto& [target, call, call_load] : ledger_->select_offers(
-           now, this, overload_.is_shedding(), attachments_.list_calls(now), candidates)) {
+  for (const auto& [target, call, call_load] :
+       ledger_->select_offers(now, this, overload_.is_shedding(), invalid_rate,
+                              attachments_.list_calls(now), candidates)) {
     send_placement(now, target,
                    {.kind = wire::PlacementKind::kOffer, .call = call, .call_load = call_load});
   }

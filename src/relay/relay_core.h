@@ -122,6 +122,8 @@ class RelayCore final : private MediaHandler {
   // The ledger's move count that the attachments know.
   uint64_t move_count_ = 0;
   TimePoint offer_time_;
+  // The invalid datagrams up to the last round of offers.
+  uint64_t offer_invalid_count_ = 0;
   absl::flat_hash_map<RelayId, TimePoint> load_report_times_;
   // How long the datagrams that are being handled have waited.
   Duration input_delay_{};
