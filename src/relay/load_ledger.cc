@@ -12,6 +12,8 @@ constexpr double kMaxImbalance = 1.12;
 // Above the first load it also offers them to other sites. It accepts calls up to the second.
 constexpr double kSpillLoad = 0.9;
 constexpr double kMaxAcceptedLoad = 0.85;
+// Beyond this the demand is mostly keyframes and repairs, which end with the overload.
+constexpr double kMaxDemandRatio = 2;
 constexpr Duration kSmoothingTime = 400ms;
 // Clients have moved and the smoothed utilization shows it after this time.
 constexpr Duration kSettleTime = 3 * kSmoothingTime;
@@ -51,7 +53,10 @@ double LoadLedger::compute_load(TimePoint now) const {
   double load = utilization_;
   for (const Transfer& transfer : transfers_) {
     if (now >= transfer.time + kSettleTime) continue;
-    load += transfer.target == kNoRelay ? transfer.load : -transfer.load;
+    // A reservation fades as the utilization begins to show the call.
+    const double share = std::min(1.0, to_seconds(transfer.time + kSettleTime - now) /
+                                           to_seconds(kSettleTime - kSmoothingTime));
+    load += transfer.target == kNoRelay ? share * transfer.load : -transfer.load;
   }
   return load;
 }
@@ -101,7 +106,7 @@ RelayId LoadLedger::select_target(double load, double call_load,
 }
 
 std::vector<LoadLedger::Offer> LoadLedger::select_offers(TimePoint now, const void* core,
-                                                         bool is_shedding, double other_work,
+                                                         double demand_ratio, double other_work,
                                                          std::vector<CallWork> calls,
                                                          std::span<const Candidate> candidates) {
   const std::lock_guard lock(mutex_);
@@ -111,11 +116,12 @@ std::vector<LoadLedger::Offer> LoadLedger::select_offers(TimePoint now, const vo
   });
   cores_.push_back({core, now, other_work});
   for (const CallWork& call : calls) {
-    const auto transfer = std::ranges::find(transfers_, call.call, &Transfer::call);
-    if (transfer == transfers_.end() || transfer->target == kNoRelay)
-      cores_.back().work += call.work;
+    const auto entry = calls_.find(call.call);
+    const bool is_leaving =
+        entry != calls_.end() && entry->second.target != kNoRelay && now < entry->second.pin_end;
+    if (!is_leaving) cores_.back().work += call.work;
   }
-  if (is_shedding) utilization_ = 1;
+  if (demand_ratio > 1) utilization_ = std::min(demand_ratio, kMaxDemandRatio);
   double total_work = 0;
   for (const CoreReport& report : cores_) total_work += report.work;
   if (is_draining_ || total_work == 0 || calls_.size() >= kMaxCallCount) return {};
@@ -151,7 +157,8 @@ std::vector<LoadLedger::Offer> LoadLedger::select_offers(TimePoint now, const vo
 bool LoadLedger::accept_offer(TimePoint now, CallId call, double call_load) {
   const std::lock_guard lock(mutex_);
   remove_expired_entries(now);
-  if (compute_load(now) + call_load > kMaxAcceptedLoad || calls_.size() >= kMaxCallCount) {
+  if (std::max(utilization_, compute_load(now)) + call_load > kMaxAcceptedLoad ||
+      calls_.size() >= kMaxCallCount) {
     return false;
   }
   calls_[call] = {.pin_end = now + kPinDuration};

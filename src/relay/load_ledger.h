@@ -48,10 +48,10 @@ class LoadLedger {
   double get_load(TimePoint now) const;
   void set_neighbor_load(RelayId neighbor, double load);
 
-  // Returns the offers to send now for `calls`, which are all active calls of `core`. The relay
-  // counts as full while any core is shedding. `other_work` belongs to no call, and moves with
-  // none.
-  std::vector<Offer> select_offers(TimePoint now, const void* core, bool is_shedding,
+  // Returns the offers to send now for `calls`, which are all active calls of `core`. A
+  // `demand_ratio` above 1 means that the core sheds, and replaces the utilization, which cannot
+  // show by how much. `other_work` belongs to no call, and moves with none.
+  std::vector<Offer> select_offers(TimePoint now, const void* core, double demand_ratio,
                                    double other_work, std::vector<CallWork> calls,
                                    std::span<const Candidate> candidates);
   // Reserves capacity for a neighbor's call and returns true, or refuses it.

@@ -45,6 +45,7 @@ void OverloadController::set_queue_state(TimePoint now, Duration delay, bool is_
     cutoff_rank_ = std::min(cutoff_rank_,
                             compute_cutoff_rank(utilization * compute_service_ratio(now, delay)));
   }
+  demand_ratio_ = (compute_work(kRankCount) + 1) / (compute_work(cutoff_rank_) + 1);
   begin_period(now, delay);
 }
 

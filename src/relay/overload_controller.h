@@ -46,6 +46,8 @@ class OverloadController {
   bool is_overloaded() const { return period_start_ != kNever; }
   // The same, but false as soon as the queue of a stall or burst has drained.
   bool is_behind() const;
+  // The work that the last period offered over the part of it that the cutoff admits.
+  double get_demand_ratio() const { return demand_ratio_; }
   bool is_shedding() const { return cutoff_rank_ < kRankCount; }
 
  private:
@@ -65,6 +67,7 @@ class OverloadController {
   size_t cutoff_rank_ = kRankCount;
   // The work per second of the last period in which the core was saturated.
   double capacity_ = 1;
+  double demand_ratio_ = 1;
   // kNever while nothing is shed and the queue is short.
   TimePoint period_start_ = kNever;
   Duration initial_delay_{};

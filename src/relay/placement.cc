@@ -32,7 +32,7 @@ void RelayCore::offer_calls(TimePoint now) {
                           link.rtt});
   }
   for (const auto& [target, call, call_load] :
-       ledger_->select_offers(now, this, overload_.is_shedding(), invalid_rate,
+       ledger_->select_offers(now, this, overload_.get_demand_ratio(), invalid_rate,
                               attachments_.list_calls(now), candidates)) {
     send_placement(now, target,
                    {.kind = wire::PlacementKind::kOffer, .call = call, .call_load = call_load});

@@ -174,7 +174,7 @@ TEST_P(RelayHealthTest, MovedCallLosesNothingStaysAndIsFollowedByAJoiner) {
   const RelayId target = get_relay(GetParam() % 2 == 1 ? relays.backup : 6).id;
   relay::LoadLedger& ledger = *relay.group->get_ledger();
   ledger.set_neighbor_load(target, 0);
-  ledger.select_offers(now(), nullptr, /*is_shedding=*/true,
+  ledger.select_offers(now(), nullptr, /*demand_ratio=*/1.01, /*other_work=*/0,
                        {{call, 2}, {CallId{1}, 1}, {CallId{2}, 1}}, {{{target, true}}});
   ledger.handle_answer(now(), target, call, /*is_accepted=*/true);
   relay.core->set_load(now(), {});

@@ -76,7 +76,7 @@ class ClusterModel {
       if (calls_[index].relay == relay) calls.push_back({CallId(index), 1e5 * calls_[index].load});
     }
     for (const auto& offer :
-         ledger.select_offers(now_, this, get_load(relay) > 1, 0, calls, candidates)) {
+         ledger.select_offers(now_, this, get_load(relay), 0, calls, candidates)) {
       LoadLedger& target = ledgers_[to_integer(offer.target) - 1];
       const bool is_accepted = target.accept_offer(now_, offer.call, offer.call_load);
       ledger.set_neighbor_load(offer.target, target.get_load(now_));
