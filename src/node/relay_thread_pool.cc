@@ -130,6 +130,11 @@ void RelayThreadPool::move_slots(SlotMove move) {
   for (size_t slot = 0; slot < relay::kSlotCount; ++slot) {
     if (balancer_.get_owners()[slot] != move.source) move.slots.reset(slot);
   }
+  if (move.target == thread_count_) {
+    // A thread has its own queues and never ends, so only a current count may add one.
+    count_processors(io::read_clock());
+    if (static_cast<double>(move.target) >= processor_count_) return;
+  }
   try {
     if (move.target == thread_count_) add_thread();
   } catch (const std::system_error& error) {
