@@ -159,12 +159,15 @@ void RelayCore::forward_run(TimePoint now, PacketRun& run, bool has_overflowed) 
 void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit& split,
                             telemetry::StreamCounters* stream) {
   const wire::MediaHeader& header = run.header;
+  // Small records take more memory in the sessions' queues than their payload does, so a flood of
+  // them is neither held nor kept for repair.
+  const bool is_flood = run.is_sheddable() && !run.is_bulk() && !video_queue_.can_bypass();
   const TimePoint deadline =
       run.is_drop_notice || overload_.is_behind()
           ? now + kOverloadHoldTime
           : hold_policy_.get_downlink_deadline(run.arrival_time, header.held_time);
-  link::SendOptions options =
-      make_send_options(header.media_class, run.is_drop_notice, run.arrival_time, deadline);
+  link::SendOptions options = make_send_options(header.media_class, run.is_drop_notice,
+                                                run.arrival_time, is_flood ? now : deadline);
   for (const wire::Receiver& receiver : split.get_local()) {
     Attachments::Downlink& downlink = *attachments_.find_downlink(header.call, receiver.member);
     if (downlink.denies_sender(header.sender)) {
@@ -173,7 +176,7 @@ void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit
     }
     if (receiver.primary == self_ && receiver.backup != kNoRelay) downlink.backup = receiver.backup;
     // A client that acknowledges nothing would make the core keep all its records for repair.
-    const bool skips_repair = !downlink.session->is_responsive() ||
+    const bool skips_repair = is_flood || !downlink.session->is_responsive() ||
                               (overload_.is_overloaded() && downlink.session->is_suspect());
     options.reliability =
         skips_repair ? link::Reliability::kUnreliable : link::Reliability::kRetransmit;

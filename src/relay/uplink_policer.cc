@@ -11,7 +11,7 @@ constexpr double kPriorityBytesPerSecond = 500e3;
 constexpr double kPriorityBurstSize = 2 * kPriorityBytesPerSecond;
 constexpr size_t kMinPriorityCost = 250;
 // A larger burst of them counts as heavy at once, before the average shows it.
-constexpr double kMaxLightBurstSize = 32e3;
+constexpr double kMaxLightBurstSize = 16e3;
 // Video may cause this many bytes of output: 36 Mbit/s to each of 11 receivers.
 constexpr double kVideoBytesPerSecond = 50e6;
 constexpr double kVideoBurstSize = 16e6;
