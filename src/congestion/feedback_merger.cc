@@ -18,7 +18,7 @@ constexpr int kMaxJitterToSpreadRatio = 4;
 // Per update, so that the spread follows jitter within seconds and a growing queue hardly at all.
 constexpr Duration kSpreadStep = 500us;
 // More than audio and feedback bring in one interval.
-constexpr size_t kMinDenseArrivalCount = 9;
+constexpr double kMinDenseSize = 6000;
 // More than half, so that one of two equal paths is no majority.
 constexpr double kSenderMajorityShare = 0.6;
 // One remote sender with a queue of its own may supply nearly all of a receiver's bytes.
@@ -102,9 +102,15 @@ void FeedbackMerger::summarize_arrivals(Path& path) {
     spread += (arrival.one_way_delay - min_delay) / std::ssize(arrivals);
   }
   path.delay_spread += std::clamp(spread - path.delay_spread, -kSpreadStep, kSpreadStep);
-  if (arrivals.size() >= kMinDenseArrivalCount) {
+  if (path.total_size >= kMinDenseSize) {
     path.min_mean_delays[0] = std::min(path.min_mean_delays[0], min_delay + spread);
   }
+}
+
+Duration FeedbackMerger::Path::estimate_jitter() const {
+  const Duration mean_delay = std::ranges::min(min_mean_delays);
+  if (mean_delay == Duration::max()) return 0ns;
+  return std::min(mean_delay - get_base_delay(), kMaxJitterToSpreadRatio * delay_spread);
 }
 
 QueueState FeedbackMerger::compute_queue_state(TimePoint now) const {
@@ -112,11 +118,7 @@ QueueState FeedbackMerger::compute_queue_state(TimePoint now) const {
   double remaining_size = 0;
   for (const Path& path : paths_) {
     if (now - path.feedback_time > kMaxFeedbackAge) continue;
-    // Jitter that keeps the order delays even the fastest packet of a dense flow.
-    const Duration jitter =
-        std::min(std::ranges::min(path.min_mean_delays),
-                 path.get_base_delay() + kMaxJitterToSpreadRatio * path.delay_spread) -
-        path.get_base_delay();
+    const Duration jitter = path.estimate_jitter();
     states_and_sizes.push_back(
         {{std::max(path.min_queue_delay - jitter, 0ns), 2 * std::max(jitter - kUsualJitter, 0ns)},
          path.total_size});

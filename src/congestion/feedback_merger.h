@@ -50,6 +50,8 @@ class FeedbackMerger {
 
   struct Path {
     Duration get_base_delay() const { return std::min(min_delays[0], min_delays[1]); }
+    // The mean. Jitter that keeps the order delays even the fastest packet of a dense flow.
+    Duration estimate_jitter() const;
 
     PathId id = 0;
     // The least one-way delays of the current period and of the previous one.

@@ -53,11 +53,18 @@ double compute_delivery_rate(Samples samples) {
 
 double compute_carried_rate(Samples samples, Duration initial_queue_delay) {
   samples = trim_lost_samples(samples);
-  if (samples.empty()) return 0;
-  const TimePoint start_time =
-      std::min(samples.front().departure_time, samples.front().entry_time + initial_queue_delay);
-  return divide_by_duration(sum_delivered_bits(samples.subspan(1)),
-                            samples.back().departure_time - start_time);
+  double bit_count = sum_delivered_bits(samples), highest_rate = 0;
+  // Each start gives a lower bound, and the link may have been idle after the first samples.
+  for (const Sample& sample : samples.first((samples.size() + 3) / 4)) {
+    if (sample.is_lost) continue;
+    bit_count -= 8.0 * sample.size;
+    const TimePoint start_time =
+        std::min(sample.departure_time, sample.entry_time + initial_queue_delay);
+    const Duration duration =
+        std::max(samples.back().departure_time - start_time, kMeasurementInterval * 3 / 4);
+    highest_rate = std::max(highest_rate, bit_count / to_seconds(duration));
+  }
+  return highest_rate;
 }
 
 }  // namespace listcast::congestion
