@@ -73,7 +73,7 @@ void ArrivalTracker::settle_gaps(TimePoint now) {
   settled_end_ = counters_.get_end();
 }
 
-void ArrivalTracker::build_acknowledgement(TimePoint now, bool is_lossy,
+bool ArrivalTracker::build_acknowledgement(TimePoint now, bool is_lossy,
                                            Acknowledgement& acknowledgement) {
   const uint64_t first_timed = std::exchange(previous_settled_end_, settled_end_);
   const uint64_t previous_lost_end = lost_end_;
@@ -88,9 +88,8 @@ void ArrivalTracker::build_acknowledgement(TimePoint now, bool is_lossy,
     // The report is not repeated, but a late successor is still measured.
     tail_deadline_ = kNever - 1ns;
   }
-  // The report of a loss is as likely to be lost, so it is sent twice.
   const bool is_new_loss = lost_end_ != previous_lost_end || acknowledgement.is_tail_missing;
-  repetition_time_ = is_new_loss ? now + kRepetitionInterval : kNever;
+  repetition_time_ = kNever;
   const auto gaps = counters_.get_gaps();
   for (auto gap = gaps.rbegin(); gap != gaps.rend() && gap->end > acknowledgement.begin; ++gap) {
     if (gap->end > settled_end_) continue;
@@ -100,7 +99,12 @@ void ArrivalTracker::build_acknowledgement(TimePoint now, bool is_lossy,
     }
     acknowledgement.lost_ranges.push_back({std::max(gap->begin, acknowledgement.begin), gap->end});
   }
-  if (!arrival_times_) return;
+  if (arrival_times_) add_arrival_ages(now, first_timed, acknowledgement);
+  return is_new_loss;
+}
+
+void ArrivalTracker::add_arrival_ages(TimePoint now, uint64_t first_timed,
+                                      Acknowledgement& acknowledgement) const {
   const uint32_t wire_now = to_wire_time(now);
   for (uint64_t end = settled_end_; end > std::max(first_timed, acknowledgement.begin) &&
                                     counters_.get_end() - end < arrival_times_->size();

@@ -39,8 +39,11 @@ class ArrivalTracker {
   // Whether the peer may not know of a reported loss yet.
   bool has_unconfirmed_loss() const { return first_unresolved_ < lost_end_; }
 
-  // Declares the overdue gaps lost, and fills the empty `acknowledgement`.
-  void build_acknowledgement(TimePoint now, bool is_lossy, Acknowledgement& acknowledgement);
+  // Declares the overdue gaps lost, and fills the empty `acknowledgement`. Returns whether it
+  // reports a new loss.
+  bool build_acknowledgement(TimePoint now, bool is_lossy, Acknowledgement& acknowledgement);
+  // Makes another acknowledgement due at `time`, unless one is built earlier.
+  void repeat_report(TimePoint time) { repetition_time_ = time; }
 
   // The arrivals and losses since the caller last cleared them.
   std::vector<PacketResult>& get_results() { return results_; }
@@ -51,6 +54,8 @@ class ArrivalTracker {
   TimePoint compute_report_time(bool is_lossy) const;
   std::span<const SequenceSet::Gap> get_unsettled_gaps() const;
   void settle_gaps(TimePoint now);
+  void add_arrival_ages(TimePoint now, uint64_t first_timed,
+                        Acknowledgement& acknowledgement) const;
 
   SequenceSet counters_;
   // Every counter below this one is either received or declared lost.

@@ -129,6 +129,7 @@ void Endpoint::handle_batches(TimePoint now, std::span<const ReceivedBatch> batc
   prefetch_senders(batches);
   for (const ReceivedBatch& batch : batches) {
     split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
+      has_next_datagram_ = datagram.end() != batch.bytes.end();
       handle_datagram(now, batch.source, datagram, batch.read_delay);
     });
   }

@@ -218,6 +218,8 @@ class Endpoint {
   // When this process last resumed from a pause. Silence before then says nothing about peers.
   TimePoint resume_time_ = TimePoint::min();
   TimePoint arrival_time_;
+  // Whether the batch that is being handled continues after the current datagram.
+  bool has_next_datagram_ = false;
   bool is_record_late_ = false;
   TimePoint backlog_end_ = TimePoint::min();
   TimePoint bulk_repair_suspension_end_ = TimePoint::min();

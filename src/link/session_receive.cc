@@ -48,9 +48,13 @@ void Session::handle_data(TimePoint now, const SocketAddress& source, MutableByt
   }
   handle_frames(now, inbound, reader.read_remainder());
   if (!is_established()) return;
+  const bool has_changed =
+      epoch_->next_feedback_counter == counter + 1 || reported_health_ != get_health_state();
+  if (!has_changed && endpoint_->has_next_datagram_) return;
+  const TimePoint previous_report_time = loss_report_time_;
   update_loss_report();
-  if (epoch_->next_feedback_counter == counter + 1 || reported_health_ != get_health_state()) {
-    // An answer cancels the retry timer, which would otherwise cost a wakeup.
+  if (has_changed || (loss_report_time_ == kNever && previous_report_time != kNever)) {
+    // An answer or a tail cancels its timer, which would otherwise cost a wakeup.
     update_timer(now);
     report_health_change(now);
   } else if (loss_report_time_ != kNever) {

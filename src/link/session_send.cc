@@ -161,8 +161,10 @@ void Session::add_feedback(TimePoint now, Packetizer& packetizer) {
   packetizer.add_frame(FrameType::kFeedback, writer.get_written());
 
   Acknowledgement acknowledgement;
-  epoch_->arrivals.build_acknowledgement(now, epoch_->estimator.is_inbound_lossy(),
-                                         acknowledgement);
+  const bool has_new_loss = epoch_->arrivals.build_acknowledgement(
+      now, epoch_->estimator.is_inbound_lossy(), acknowledgement);
+  if (has_new_loss && sends_redundancy(now))
+    epoch_->arrivals.repeat_report(now + kRepetitionInterval);
   update_loss_report();
   writer = ByteWriter(buffer);
   write_acknowledgement(acknowledgement, writer);
@@ -172,8 +174,10 @@ void Session::add_feedback(TimePoint now, Packetizer& packetizer) {
 // Redundancy hides random loss, and would add to the loss of a full queue or an overloaded node.
 bool Session::sends_redundancy(TimePoint now) const {
   const PathEstimator& estimator = epoch_->estimator;
-  return estimator.is_outbound_lossy() && !estimator.is_outbound_loss_severe() &&
-         repairs_bulk(now) &&
+  // Below this mean delay from retransmissions, it is not worth its bytes and processor time.
+  constexpr Duration kMinMeanRepairDelay = 500us;
+  return estimator.get_outbound_loss_ratio() * statistics_.smoothed_rtt >= kMinMeanRepairDelay &&
+         !estimator.is_outbound_loss_severe() && repairs_bulk(now) &&
          statistics_.smoothed_rtt - estimator.get_min_rtt() < kMaxFeedbackInterval;
 }
 

@@ -108,7 +108,7 @@ TEST_P(LossyLinkTest, RepairsEverythingInTime) {
 
 const LossCase kLossCases[] = {
     {"clean", {}, 1ms, 1ms, 1.06},
-    {"loss_1", {.loss_percent = 1}, 40ms, 20ms, 1.15},
+    {"loss_1", {.loss_percent = 1}, 40ms, 40ms, 1.15},
     {"wifi", {.jitter = 15ms, .loss_percent = 2.5, .mean_burst_packets = 3}, 80ms, 100ms, 1.15},
     {"loss_10", {.loss_percent = 10}, 80ms, 50ms, 1.3}};
 
