@@ -75,3 +75,16 @@ all at once takes under 4 s. A join costs about 2.7 ms of CPU with a site and 5.
 client first measures every site. With the cluster and all 2,000 clients confined to one contended core,
 182 joins were refused and 411 of the joined pairs exchanged nothing for two minutes: the overload did
 not clear by itself. [sdk-threading.md](sdk-threading.md#recovery-from-overload) has a cause.
+
+## No automatic batching
+
+A read delay also delays loss reports and repairs, so it was deleted; `batch_interval` remains as an option. The goal of 3% with no delay is
+missed. Measured in C++, three alternated runs of 3 s on 8 cores of the busy VM:
+
+| | 0.2.0 | Now |
+|---|---|---|
+| No read delay | 3.96, 6.24, 3.59 | 4.38, 4.32, 3.76 |
+| 6 ms | 2.76, 2.95, 2.63 | 3.05, 2.98, 2.61 |
+
+In a profile taken before link protocol 2, the kernel had 67%, with 42% in `finish_task_switch` alone, liblistcast 15% and decryption 2%. Each
+wakeup makes one `epoll_wait` and one `recvmmsg`. Even with no time in the library, about 3.6% would remain (extrapolated).

@@ -251,7 +251,8 @@ def test_interpreter_exit_leaves_the_call(
 def test_library_exports_only_its_interface() -> None:
     command = ["nm", "--dynamic", "--defined-only", "--demangle", "--just-symbols"]
     output = subprocess.check_output([*command, BUILD_DIRECTORY / "lib/liblistcast.so"], text=True)
-    symbols = {line.split("@")[0] for line in output.splitlines()} - {"LISTCAST_0", "LISTCAST_CXX_3"}
+    symbols = {line.split("@")[0] for line in output.splitlines()}
+    symbols -= {"LISTCAST_0", "LISTCAST_CXX_3"}
     methods = {name for name in symbols if re.match(r"listcast::(Client|Context)::", name)}
     header = (SOURCE_DIRECTORY / "include/listcast/listcast.h").read_text()
     assert methods and symbols - methods == set(re.findall(r"\b(listcast_\w+)\(", header))

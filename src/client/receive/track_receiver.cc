@@ -17,11 +17,7 @@ bool TrackReceiver::handle_packet(TimePoint now, TrackKind kind, const ParsedPac
   kind_ = kind;
   const uint64_t next_sequence = buffer_.get_next_sequence();
   add_gap(packet.skipped, GapReason::kSkipped);
-  if (packet.header.sequence < end_sequence_) {
-    const int64_t distance =
-        std::min(end_sequence_ - packet.header.sequence, kMaxRepairPacketCount);
-    if (distance * frame_interval_ > kAudioRepairDuration) late_arrival_time_ = now;
-  }
+  detect_longer_path(now, packet.header.sequence);
   const bool was_waiting = buffer_.is_waiting();
   const TimePoint due_time = was_waiting ? estimate_due_time() : now;
   if (!buffer_.insert_packet(now, packet.header, packet.payload, *this)) return false;
@@ -66,6 +62,16 @@ TimePoint TrackReceiver::get_next_deadline() const {
   return std::min({get_abandon_deadline(), get_request_deadline(), get_keyframe_deadline()});
 }
 
+// A longer path delivers a run of consecutive packets late. Repair delivers single ones.
+void TrackReceiver::detect_longer_path(TimePoint now, uint64_t sequence) {
+  if (sequence >= end_sequence_) return;
+  const int64_t distance = std::min(end_sequence_ - sequence, kMaxRepairPacketCount);
+  if (distance * frame_interval_ <= kAudioRepairDuration / 2) return;
+  late_run_ = {sequence == late_run_.end ? late_run_.begin : sequence, sequence + 1};
+  const auto run_length = static_cast<int64_t>(late_run_.end - late_run_.begin);
+  if (run_length * frame_interval_ > kAudioRepairDuration / 2) late_arrival_time_ = now;
+}
+
 void TrackReceiver::measure_frame_interval(TimePoint now, const PacketHeader& header) {
   if (header.sequence < end_sequence_) return;
   if (header.sequence == end_sequence_ && is_frame_complete_) {
@@ -88,10 +94,12 @@ TimePoint TrackReceiver::get_abandon_deadline() const {
   if (!buffer_.is_waiting()) return kNever;
   const TimePoint arrival_time = buffer_.get_first_arrival_time();
   const TimePoint due_time = estimate_due_time();
+  const Duration min_outage_duration =
+      std::clamp(round_trip_time_ / 2, kAudioRepairDuration / 2, kMaxFrameInterval);
   // While a much longer path is still delivering, as during a move, the packet may be on it.
   const bool has_longer_path = late_arrival_time_ + kAudioRepairDuration > due_time;
   const bool can_conceal = kind_ == TrackKind::kAudio && !has_longer_path &&
-                           arrival_time - due_time < kAudioRepairDuration / 2 &&
+                           arrival_time - due_time < min_outage_duration &&
                            progress_time_ != TimePoint::min();
   return std::min({due_time + (can_conceal ? kAudioRepairDuration : kMaxRepairDuration),
                    arrival_time + max_wait_, delivery_deadline_});

@@ -29,6 +29,7 @@ class TrackReceiver final : private ReorderBuffer::Output {
   TimePoint get_next_deadline() const;
 
  private:
+  void detect_longer_path(TimePoint now, uint64_t sequence);
   void measure_frame_interval(TimePoint now, const PacketHeader& header);
   // When the first missing packet should have arrived.
   TimePoint estimate_due_time() const;
@@ -68,7 +69,9 @@ class TrackReceiver final : private ReorderBuffer::Output {
   TimePoint request_time_;
   // A keyframe that was requested earlier has arrived by this time.
   TimePoint keyframe_repeat_time_ = TimePoint::min();
-  // When a packet last arrived long after its successors.
+  // The last consecutive packets that arrived long after their successors, and when a long such run
+  // last grew.
+  SequenceRange late_run_;
   TimePoint late_arrival_time_ = TimePoint::min();
 };
 
