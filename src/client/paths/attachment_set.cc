@@ -183,8 +183,18 @@ const RelayPath* AttachmentSet::find_path(RelayId relay) const {
 }
 
 bool AttachmentSet::expects_relay_loss() const {
-  return !has_relay() ||
-         (is_primary_unconfirmed_ && get_primary().get_latest_rtt() > kTiming.max_round_trip / 2);
+  const RelayPath& primary = get_primary();
+  if (primary.is_down()) return true;
+  const auto is_distant = [](const RelayPath* path) {
+    return path != nullptr && path->get_latest_rtt() > kTiming.max_round_trip / 2;
+  };
+  if (is_primary_unconfirmed_) return is_distant(&primary);
+  // The primary is in doubt, and the backup in its site has already failed.
+  return replay_start_time_ != kNever && primary.get_service() != Service::kIsolated &&
+         is_distant(find_path(plan_.duplicate_relay)) &&
+         std::ranges::any_of(paths_, [&](const RelayPath& path) {
+           return path.get_site() == primary.get_site() && path.is_down();
+         });
 }
 
 bool AttachmentSet::has_lost_standbys() const {
