@@ -14,7 +14,7 @@ A variant state per path, a pure `select_paths`, and seven durations in one `Tim
 
 | `RelayHealthTest`, five seeds | Old | New |
 |---|---|---|
-| Killed relay | Packets lost | None lost, no keyframe request; audio gap 144 to 146 ms |
+| Killed relay | Packets lost | None lost, no keyframe request; audio gap 138 to 146 ms |
 | The same with audio always on two paths | | 20 ms |
 | First speaker after an unnoticed partial cut | Up to 2,222 ms | Under 100 ms |
 | Site loss: datagrams in the first second, against usual | 4.5 times | 2.2 times; audio gap about 390 ms |
