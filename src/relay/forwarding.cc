@@ -161,7 +161,9 @@ void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit
   const wire::MediaHeader& header = run.header;
   // Small records take more memory in the sessions' queues than their payload does, so a flood of
   // them is neither held nor kept for repair.
-  const bool is_flood = run.is_sheddable() && !run.is_bulk() && !video_queue_.can_bypass();
+  const bool is_flood =
+      header.is_sheddable() && header.media_class != wire::MediaClass::kVideo &&
+      (run.is_drop_notice || overload_.is_overloaded() || !video_queue_.can_bypass());
   const TimePoint deadline =
       run.is_drop_notice || overload_.is_behind()
           ? now + kOverloadHoldTime
