@@ -69,7 +69,7 @@ struct RelayConfig {
   // A relay starts no more forwarding threads than this, nor than it has processors.
   uint32_t max_thread_count = kMaxThreadCount;
   // The longest time that relays, all together, hold a packet in order to batch it.
-  Duration max_hold_time = 8500us;
+  Duration max_hold_time = 8ms;
   // How long a draining relay waits for its clients to move.
   Duration drain_timeout = 10s;
   bool telemetry = true;

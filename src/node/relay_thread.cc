@@ -92,7 +92,7 @@ void RelayThread::run_thread() {
   while (is_running_) {
     const TimePoint round_start = io::read_clock();
     const Schedule schedule = run_round();
-    report_load(schedule.has_live_tracks);
+    report_load(schedule);
     if (schedule.has_unread_input) continue;
     if (schedule.tick > 0ns) {
       wait_for_tick(round_start, schedule.tick);
@@ -181,9 +181,13 @@ void RelayThread::count_kernel_drops(TimePoint now) {
 }
 
 // What a thread sends to neighbors follows its calls, not the slots of the peer sessions.
-void RelayThread::report_load(bool has_live_tracks) {
+void RelayThread::report_load(const Schedule& schedule) {
   const TimePoint now = io::read_clock();
-  if (now < report_time_ + SlotBalancer::kReportInterval) return;
+  const bool is_falling_behind =
+      was_saturated_ && schedule.has_unread_input && sleep_duration_ == 0ns;
+  if (now < report_time_ + (is_falling_behind ? SlotBalancer::kSaturatedReportInterval
+                                              : SlotBalancer::kReportInterval))
+    return;
   {
     const std::unique_lock lock = lock_core();
     for (SlotWork* counts :
@@ -195,9 +199,10 @@ void RelayThread::report_load(bool has_live_tracks) {
   }
   const double utilization = 1 - to_seconds(sleep_duration_) / to_seconds(now - report_time_);
   const std::optional<double> relay_utilization =
-      report_load_(now, utilization, slot_work_, has_live_tracks);
+      report_load_(now, utilization, slot_work_, schedule.has_live_tracks);
   if (!relay_utilization) return;
   pending_load_ = {utilization, *relay_utilization};
+  was_saturated_ = utilization >= SlotBalancer::kSaturatedUtilization;
   report_time_ = now;
   sleep_duration_ = 0ns;
   slot_work_ = {};

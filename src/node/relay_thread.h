@@ -73,7 +73,7 @@ class RelayThread {
   bool exchange_datagrams();
   void count_kernel_drops(TimePoint now);
   void note_blocked_sockets();
-  void report_load(bool has_live_tracks);
+  void report_load(const Schedule& schedule);
   void wait_for_tick(TimePoint round_start, Duration tick);
   void wait_for_events(const Schedule& schedule);
   // Sleeps until `deadline`, a wakeup, room for waiting datagrams or, if `wakes_on_input`, input.
@@ -98,8 +98,9 @@ class RelayThread {
   std::array<bool, 2> is_blocked_{};
   TimePoint drop_count_time_;
   TimePoint report_time_;
-  Duration sleep_duration_{};  // Since report_time_
-  SlotWork slot_work_{};       // Since report_time_
+  Duration sleep_duration_{};   // Since report_time_
+  SlotWork slot_work_{};        // Since report_time_
+  bool was_saturated_ = false;  // In the previous report
   std::optional<relay::Load> pending_load_;
   TokenBucket idle_wakeup_limit_;
   std::thread thread_;

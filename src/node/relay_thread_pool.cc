@@ -154,6 +154,8 @@ void RelayThreadPool::move_slots(SlotMove move) {
   target.wake_thread();
   balancer_.apply_move(io::read_clock(), move);
   ++slot_move_count_;
+  spdlog::debug("moved {} slots from thread {} to thread {}", move.slots.count(), move.source,
+                move.target);
   if (!source.steer_slots(balancer_.get_owners())) {
     spdlog::warn("SO_ATTACH_REUSEPORT_CBPF failed, so threads pass datagrams to each other: {}",
                  std::generic_category().message(errno));

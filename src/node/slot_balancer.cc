@@ -8,12 +8,12 @@ namespace {
 
 // A thread gives slots away above the first load, which leaves room for keyframe bursts. Two
 // threads merge if their sum is below the second.
-constexpr double kSplitLoad = 0.75;
-constexpr double kMergeLoad = 0.6;
+constexpr double kSplitLoad = 0.85;
+constexpr double kMergeLoad = 0.72;
 // A smaller difference between two threads is noise.
 constexpr double kMinLoadDifference = 0.06;
-// A thread this busy is probably falling behind, so its report is not smoothed.
-constexpr double kSaturatedUtilization = 0.97;
+// A report this far below the smoothed load means that a backlog or a burst has ended.
+constexpr double kLoadDrop = 0.2;
 constexpr Duration kSmoothingTime = 400ms;
 // Less than any call with media.
 constexpr double kIdleSlotLoad = 0.0005;
@@ -26,11 +26,9 @@ std::optional<SlotMove> SlotBalancer::report_load(TimePoint now, size_t thread_i
   thread.utilization = utilization;
   const Duration elapsed = now - std::exchange(thread.report_time, now);
   sum_thread_loads();
-  const std::optional<size_t> other = find_least_loaded_thread(thread_index);
-  const bool has_room = find_unused_thread() || (other && threads_[*other].load < kMergeLoad);
-  const double gain = has_room && utilization >= kSaturatedUtilization
-                          ? 1
-                          : std::min(1.0, to_seconds(elapsed) / to_seconds(kSmoothingTime));
+  const bool is_step =
+      utilization >= kSaturatedUtilization || utilization < thread.load - kLoadDrop;
+  const double gain = std::min(1.0, to_seconds(elapsed) / to_seconds(kSmoothingTime));
 
   double total_work = 1;
   for (size_t slot = 0; slot < relay::kSlotCount; ++slot) {
@@ -41,33 +39,41 @@ std::optional<SlotMove> SlotBalancer::report_load(TimePoint now, size_t thread_i
     slot_loads_[slot] += gain * (utilization * work[slot] / total_work - slot_loads_[slot]);
   }
   sum_thread_loads();
+  // After a step only the slots' shares stay smoothed.
+  if (is_step && thread.load > 0) {
+    for (size_t slot = 0; slot < relay::kSlotCount; ++slot) {
+      if (owners_[slot] == thread_index) slot_loads_[slot] *= utilization / thread.load;
+    }
+    thread.load = utilization;
+  }
   return plan_move(now, thread_index);
 }
 
 std::optional<SlotMove> SlotBalancer::plan_move(TimePoint now, size_t source) const {
   const ThreadState& thread = threads_[source];
-  std::optional<size_t> target = find_least_loaded_thread(source);
-  const double pair_load = target ? thread.load + threads_[*target].load : 2;
-  const auto has_settled = [&](Duration duration) {
-    return now >= std::max(thread.move_time, threads_[*target].move_time) + duration;
+  const auto move_share = [&](size_t target, double share) {
+    const relay::SlotSet slots = select_slots(source, share);
+    return slots.any() ? std::optional(SlotMove{source, target, slots}) : std::nullopt;
   };
-  double share = 0;
-  if (source != 0 && count_used_threads() > thread_limit_) {
-    share = 1;
-  } else if (thread.load <= kSplitLoad) {
-    if (source != 0 && pair_load < kMergeLoad && has_settled(4 * kSmoothingTime)) share = 1;
-  } else if (const auto unused = find_unused_thread();
-             unused && pair_load / 2 > kSplitLoad - kMinLoadDifference) {
-    target = unused;
-    share = 0.5;
-  } else if (target) {
-    const double difference = thread.load - threads_[*target].load;
-    if (difference > (has_settled(kSmoothingTime) ? 1 : 2) * kMinLoadDifference) {
-      share = difference / 2 / thread.load;
+  const bool is_busy = thread.load > kSplitLoad;
+  const std::optional<size_t> unused = find_unused_thread();
+  if (const std::optional<size_t> target = find_least_loaded_thread(source)) {
+    const ThreadState& other = threads_[*target];
+    const Duration settled_time = now - std::max(thread.move_time, other.move_time);
+    const double pair_load = thread.load + other.load;
+    if (source != 0 && (count_used_threads() > thread_limit_ ||
+                        (pair_load < kMergeLoad && settled_time >= 4 * kSmoothingTime))) {
+      return move_share(*target, 1);
+    }
+    const double difference = thread.load - other.load;
+    const bool is_due =
+        thread.utilization >= kSaturatedUtilization || settled_time >= kSmoothingTime;
+    if (is_busy && (!unused || pair_load / 2 < kSplitLoad - kMinLoadDifference) &&
+        difference > (is_due ? 1 : 2) * kMinLoadDifference) {
+      if (const auto move = move_share(*target, difference / 2 / thread.load)) return move;
     }
   }
-  const relay::SlotSet slots = share > 0 ? select_slots(source, share) : relay::SlotSet();
-  return slots.any() ? std::optional(SlotMove{source, *target, slots}) : std::nullopt;
+  return is_busy && unused ? move_share(*unused, 0.5) : std::nullopt;
 }
 
 // Idle slots move in the same proportion, so that later calls spread too.

@@ -24,6 +24,10 @@ class SlotBalancer {
  public:
   // Longer than a video frame, and shorter than load shedding needs to react.
   static constexpr Duration kReportInterval = 50ms;
+  // A thread this busy is probably falling behind. While it stays so, it reports more often, so
+  // that a sudden load spreads before its backlog is large.
+  static constexpr double kSaturatedUtilization = 0.97;
+  static constexpr Duration kSaturatedReportInterval = 15ms;
 
   // Thread 0 starts with all slots.
   explicit SlotBalancer(size_t max_thread_count)

@@ -78,7 +78,7 @@ TEST_F(SlotBalancerTest, UsesOneThreadUntilItIsBusyAndReturnsToIt) {
   set_random_calls(2);
   run_for(10s);
   EXPECT_LE(count_threads(), 5);
-  EXPECT_LT(get_max_demand(), 0.8);
+  EXPECT_LT(get_max_demand(), 0.9);
   EXPECT_LE(run_for(60s), 2);
   set_random_calls(0.4);
   run_for(10s);
@@ -93,6 +93,17 @@ TEST_F(SlotBalancerTest, SpreadsASuddenLoadOverAllThreads) {
   run_for(3s);
   EXPECT_LT(get_max_demand(), 0.92);
   EXPECT_LE(run_for(60s), 120);
+}
+
+TEST_F(SlotBalancerTest, UsesAThreadAsSoonAsItHasRoom) {
+  set_random_calls(0.9 * kThreadCount);
+  run_for(5s);
+  for (size_t slot = 0; slot < demands.size(); ++slot) {
+    if (balancer.get_owners()[slot] == 0) demands[slot] *= 0.3;
+    if (balancer.get_owners()[slot] == 1) demands[slot] *= 1.5;
+  }
+  run_for(150ms);
+  EXPECT_LT(get_max_demand(), 1);
 }
 
 TEST_F(SlotBalancerTest, SeparatesCallsWhoseSlotsAreCongruent) {
