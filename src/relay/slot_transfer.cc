@@ -19,7 +19,11 @@ void RelayCore::transfer_slots(TimePoint now, const SlotSet& slots, RelayCore& t
     (is_moved(run.header.call) ? target : *this).video_queue_.push(std::move(run));
   }
 
-  if (!target.has_live_tracks(now)) target.hold_policy_ = hold_policy_;
+  if (!target.has_live_tracks(now)) {
+    target.hold_policy_ = hold_policy_;
+    // The load has been split, so what the controller has measured no longer applies.
+    overload_ = {};
+  }
   target.start_time_ = std::min(target.start_time_, start_time_);
   target.last_media_time_ = std::max(target.last_media_time_, last_media_time_);
   target.last_track_packet_time_ =
