@@ -9,6 +9,9 @@ namespace listcast::link {
 // Maintains the datagram counts of a session's inbound direction.
 class LossCounter {
  public:
+  // Far above the reordering of real paths, and short against the time to attribute loss.
+  static constexpr Duration kReorderAllowance = 500ms;
+
   // `counter` belongs to an authentic datagram that is no duplicate.
   void count_datagram(TimePoint now, uint64_t counter, DirectionCounters& counters) {
     counters.expected_count = std::max(counters.expected_count, counter + 1);
@@ -22,9 +25,6 @@ class LossCounter {
   }
 
  private:
-  // Far above the reordering of real paths, and short against the time to attribute loss.
-  static constexpr Duration kReorderAllowance = 500ms;
-
   uint64_t checkpoint_expected_count_ = 0;
   // How many counters below the checkpoint have not arrived.
   uint64_t checkpoint_missing_count_ = 0;

@@ -3,6 +3,8 @@
 #include <numeric>
 #include <utility>
 
+#include "link/loss_counter.h"
+
 namespace listcast::telemetry {
 namespace {
 
@@ -108,6 +110,14 @@ void Attribution::add_counts(TimePoint now, const RelayCounters& previous,
   }
 }
 
+// When a session moves to another thread, its new datagrams overtake the old thread's backlog.
+void Attribution::note_delay(TimePoint now, Duration delay) {
+  round_max_delay_ = std::max(round_max_delay_, delay);
+  if (2 * delay >= link::LossCounter::kReorderAllowance) {
+    reordering_end_time_ = now + 2 * link::LossCounter::kReorderAllowance;
+  }
+}
+
 uint64_t Attribution::count_recent_drops(TimePoint now, DropReason reason) const {
   return drop_windows_[to_integer(reason)].get_sum(now, kDropVisibilitySeconds).lost;
 }
@@ -141,7 +151,9 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay,
                                   const link::SessionStatistics& statistics, bool is_responsive,
                                   RelayCounters& counters) {
   Neighbor& neighbor = neighbors_[relay];
-  if (now < neighbor.send_failure_end_time) neighbor.meter.discard_pending_loss();
+  if (now < std::max(neighbor.send_failure_end_time, reordering_end_time_)) {
+    neighbor.meter.discard_pending_loss();
+  }
   const LinkIncrement increment =
       neighbor.meter.add_sample(now, statistics, get_allowance(now, Hop::for_relay(relay)));
   // A session that is down refuses records; that is the neighbor's failure, not this relay's.
@@ -201,6 +213,7 @@ void Attribution::sample_client(TimePoint now, const Hop& hop,
     // An idle attachment is not sampled, but it has worked.
     client->outage_detector.add_sample(now, {.is_responsive = true});
   }
+  if (now < reordering_end_time_) client->meter.discard_pending_loss();
   const LinkIncrement increment =
       client->meter.add_sample(now, statistics, get_allowance(now, hop));
   // Total silence is an outage of unknown location, not evidence against the home link.

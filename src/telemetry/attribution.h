@@ -28,7 +28,7 @@ class Attribution {
                    bool is_responsive, const SocketAddress& peer_address, RelayCounters& counters);
   void remove_link(const Hop& hop);
   // Takes how long a packet waited in the relay.
-  void note_delay(Duration delay) { round_max_delay_ = std::max(round_max_delay_, delay); }
+  void note_delay(TimePoint now, Duration delay);
   // Judges the relay itself, and ends the verdicts that no longer hold.
   void finish_round(TimePoint now);
 
@@ -116,6 +116,8 @@ class Attribution {
 
   std::array<LossWindow, kRelayFaultCount> drop_windows_;
   uint64_t round_read_count_ = 0;
+  // Until then, gaps in the counters may be datagrams that still wait in this relay.
+  TimePoint reordering_end_time_ = TimePoint::min();
   Duration round_max_delay_{};
   // This round's drops by reason, and the missing datagrams that the kernel's drops explain.
   std::array<uint64_t, kRelayFaultCount> round_drop_counts_{};

@@ -186,7 +186,7 @@ void RelayTelemetry::remove_link(const Hop& hop) {
 
 void RelayTelemetry::report_counts(TimePoint now) {
   const std::lock_guard lock(shared_->mutex);
-  attribution_.note_delay(std::exchange(max_delay_, {}));
+  attribution_.note_delay(now, std::exchange(max_delay_, {}));
   attribution_.add_counts(now, std::exchange(reported_counters_, counters_), counters_);
 }
 

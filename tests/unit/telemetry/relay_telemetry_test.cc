@@ -230,6 +230,18 @@ TEST_F(OutageTest, ReportsADelayAsItsOwnOnlyIfAllLinksShareIt) {
   EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
 }
 
+TEST_F(RelayTelemetryTest, GapsDuringALongBacklogAreNoEvidenceAgainstAnUplink) {
+  run_rounds(6, [&] {
+    telemetry.note_delay(800ms);
+    sample_traffic(kClient, 40, 0);
+  });
+  EXPECT_THAT(list_verdict_keys(),
+              testing::ElementsAre(VerdictKey{VerdictKind::kSlow, {HopType::kRelay, kRelay}}));
+  run_rounds(12, [&] { sample_traffic(kClient, 40, 0); });
+  EXPECT_THAT(list_verdict_keys(), testing::Contains(VerdictKey{
+                                       VerdictKind::kLoss, {HopType::kUplink, kRelay, kClient}}));
+}
+
 TEST_F(RelayTelemetryTest, KernelDropsAreEvidenceOnlyIfSessionsMissDatagrams) {
   const auto run_with_kernel_drops = [&](uint64_t outbound_lost_count) {
     run_rounds(6, [&] {
