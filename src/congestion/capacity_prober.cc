@@ -10,6 +10,8 @@ namespace {
 // A probe lasts one measurement interval, so the first queues up to 20 ms and a later one 50 ms.
 constexpr double kFirstGain = 1.2;
 constexpr double kLaterGain = 1.5;
+// Three full datagrams per measurement interval. Fewer show no rate.
+constexpr double kMinProbeBitsPerSecond = 360e3;
 // A difference of rates that exceeds the error of their measurement.
 constexpr double kSignificantRatio = 1.05;
 constexpr Duration kMinQueueGrowth = 5ms;
@@ -92,7 +94,12 @@ bool CapacityProber::is_search_due(TimePoint now, bool is_rate_needed) const {
 void CapacityProber::start_search(const Observation& observation, double bits_per_second,
                                   double max_bits_per_second) {
   search_ = {bits_per_second, max_bits_per_second, observation.queue_delay};
-  request_probe(observation.time, *search_, bits_per_second * kFirstGain, bucket_duration_ * 5 / 4);
+  const Duration bucket_duration = bucket_duration_ * 5 / 4;
+  // Emptying a deep bucket must not take longer than waiting for another search.
+  const double gain =
+      std::max(kFirstGain, 1 + to_seconds(bucket_duration) / to_seconds(kMinSearchInterval));
+  request_probe(observation.time, *search_,
+                std::max(bits_per_second * gain, kMinProbeBitsPerSecond), bucket_duration);
 }
 
 void CapacityProber::request_probe(TimePoint now, Search& search, double bits_per_second,
@@ -164,6 +171,8 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
       *this = {};
       return std::numeric_limits<double>::infinity();
     }
+    proven_bits_per_second_ = carried_rate * to_seconds(search.probe.duration) /
+                              to_seconds(search.probe.duration + kMaxBucketDuration);
     request_probe(observation.time, search, search.probe.bits_per_second * kLaterGain,
                   bucket_duration_ / 4);
     return std::nullopt;
@@ -180,7 +189,8 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
   if (has_risen && bucket_duration_ < kMeasurementInterval) {
     search_interval_ = 0s;
   } else {
-    search_interval_ = std::max(10 * bucket_duration_, kMinSearchInterval);
+    search_interval_ =
+        std::clamp(10 * bucket_duration_, kMinSearchInterval, kMaxSearchInterval / 2);
   }
   return measured_rate;
 }

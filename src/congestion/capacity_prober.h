@@ -15,7 +15,7 @@ struct ProbeRequest {
 };
 
 // Searches for the capacity with a series of ever faster probes. A probe that passes proves
-// nothing, because a token bucket may have paid for it. Only datagrams that were queued or dropped,
+// little, because a token bucket may have paid for it. Only datagrams that were queued or dropped,
 // when any bucket was empty, give a result.
 class CapacityProber {
  public:
@@ -29,6 +29,8 @@ class CapacityProber {
   // Returns a lower bound of the capacity, which may be 0 or infinite, when the search ends.
   std::optional<double> update_search(const Observation& observation, double random_loss_ratio);
 
+  // Returns, once, the rate that the last passed probe needed even with the deepest bucket, or 0.
+  double take_proven_rate() { return std::exchange(proven_bits_per_second_, 0); }
   std::optional<ProbeRequest> poll_request() { return std::exchange(request_, std::nullopt); }
 
  private:
@@ -49,6 +51,7 @@ class CapacityProber {
 
   std::optional<Search> search_;
   std::optional<ProbeRequest> request_;
+  double proven_bits_per_second_ = 0;
   TimePoint search_end_time_;
   Duration search_interval_{};
   // The depth of the link's token bucket in the last search, as the time to fill it.

@@ -161,6 +161,10 @@ void CongestionController::probe_capacity(const Observation& observation) {
     loss_classifier_.reset();
     return;
   }
+  if (const double proven_rate = prober_.take_proven_rate();
+      proven_rate > rate && !is_competing()) {
+    limit_ = {std::max(limit_.capacity, proven_rate), proven_rate};
+  }
   const bool is_at_bound =
       rate >=
       std::min(limit_.capacity, kMaxUnusedRateRatio * observation.delivered_bits_per_second);

@@ -43,6 +43,7 @@ class CongestionController {
   // The recent delays may be the remote process's, and so measure no capacity.
   void handle_remote_backlog(TimePoint now) { remote_backlog_time_ = now; }
   void set_demand(Demand demand) { demand_ = demand; }
+  void remove_limit() { limit_ = limit_before_loss_test_ = {}; }
   // Limits an unlimited link to what it has recently carried, if the demand comes near that.
   void limit_to_carried_rate();
 

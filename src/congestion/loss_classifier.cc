@@ -69,7 +69,8 @@ LossClassifier::Verdict LossClassifier::detect_loss_increase(const Observation& 
   for (const Sample& sample : observation.new_samples) {
     consecutive_loss_count_ = sample.is_lost ? consecutive_loss_count_ + 1 : 0;
     // A burst counts by the logarithm of its length, so one outage is not significant.
-    const double tolerated_ratio = kToleratedLossRatio + kLossMargin * random_loss_ratio_;
+    const double tolerated_ratio =
+        std::min(kToleratedLossRatio + kLossMargin * random_loss_ratio_, kMaxRandomLossRatio);
     excess_loss_ += (sample.is_lost - tolerated_ratio) / std::max(consecutive_loss_count_, 1);
     samples_.push_back(sample);
     const bool is_stale =

@@ -102,6 +102,9 @@ bool RateController::require_uplink_proof(TimePoint now, Demand demand) {
 
 void RateController::set_demand(Demand uplink, Demand downlink) {
   uplink_.set_demand(uplink);
+  // Without media nothing probes a link, so a limit would outlast its cause.
+  if (uplink.bits_per_second == 0) uplink_.remove_limit();
+  if (downlink.bits_per_second == 0) downlink_.remove_limit();
   downlink_.set_demand(downlink);
   allocated_capacities_ = get_capacities();
 }
