@@ -43,6 +43,10 @@ void add_expectations(Plan& plan) {
   } else if (plan.profile == Profile::kRelayPairs) {
     expect.push_back({"P5", kDeliveryGapMaxMs, Comparison::kAtMost,
                       1000 + to_milliseconds(FaultSchedule::kMaxPairSpacing), run});
+    // With no third relay the call falls back, which withholds video by design.
+    size_t relay_count = 0;
+    for (const lab::Site& site : plan.scenario.sites) relay_count += site.relay_count;
+    if (relay_count <= 2) expect.back().filter.stream = lab::Stream::kAudio;
   } else if (plan.profile == Profile::kFallback) {
     add_fallback_expectations(plan);
   } else {
