@@ -18,6 +18,9 @@ void Session::handle_data(TimePoint now, const SocketAddress& source, MutableByt
       epoch_->arrivals.expand_counter(ByteReader(datagram).read<DataHeader>().counter);
   if (!epoch_->receive_cipher.open_datagram(counter, datagram)) {
     ++endpoint_->statistics_.authentication_failure_count;
+    // After a restart, the sender's id may belong to a new session of another peer.
+    if (source != peer_address_ && endpoint_->reset_limiter_.try_consume(now))
+      endpoint_->send_reset(source, id_);
     return;
   }
   ByteReader reader(

@@ -289,6 +289,20 @@ TEST_F(LinkTest, ReconnectsWithinTwoRoundTripsAfterARestart) {
   EXPECT_FALSE(server.records.empty());
 }
 
+TEST_F(LinkTest, ReconnectsAfterARestartThatReusesItsSessionId) {
+  connect();
+  server.port.is_stopped = true;
+  // The same seed gives the same first session id.
+  Peer restarted(network, 2);
+  Peer other(network, 3);
+  other.endpoint->connect(network.now, restarted.port.address, {}, kKey);
+  network.run_for(100ms);
+  run_stream(client, 60ms);
+  EXPECT_GT(restarted.endpoint->get_statistics().authentication_failure_count, 0);
+  EXPECT_EQ(client.session->get_statistics().epoch, 2);
+  EXPECT_EQ(other.session->get_statistics().epoch, 1);
+}
+
 TEST_F(LinkTest, FollowsAnAddressChangeOfAReceiveOnlyPeer) {
   connect();
   run_stream(server, 200ms);
