@@ -39,13 +39,13 @@ good on Wi-Fi and at 10%. A copy now needs a budget that can still repair everyt
 
 Wi-Fi has the least margin. Its bursts are counted in packets, so a burst that takes a frame's tail also takes the
 next audio packets, 20 ms apart, and no copy helps. With three senders (`call-quality.json`) the p99 is 73 ms.
-No block code was built.
+No block code was built. [link-cost.md](link-cost.md) says why lightly lossy links get no redundancy.
 
 ## Loss bursts looked like failures
 
 With a fixed silence timeout of 150 ms, a muted Wi-Fi receiver's session was reported down 301 times in 30 minutes (both ends
 counted), because three feedback datagrams in a row were lost. Faster feedback during a suspicion gave 265. Doubling the
-timeout on a home link with recent loss gives 2 in 5 minutes. Failover does not wait for it, since a suspicion starts after 60
+timeout on a home link with recent loss gives 2 to 4 in 5 minutes. Failover does not wait for it, since a suspicion starts after 60
 to 105 ms. The loss of an outage is kept out of that measure, or the next failure would be found later.
 
 Two older faults showed up. Media that started during an unanswered liveness probe restarted its timeout, which added up to
