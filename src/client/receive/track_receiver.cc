@@ -101,7 +101,11 @@ TimePoint TrackReceiver::get_abandon_deadline() const {
   const bool can_conceal = kind_ == TrackKind::kAudio && !has_longer_path &&
                            arrival_time - due_time < min_outage_duration &&
                            progress_time_ != TimePoint::min();
-  return std::min({due_time + (can_conceal ? kAudioRepairDuration : kMaxRepairDuration),
+  // The missing packet was due at least one interval before its successor.
+  const TimePoint concealment_time =
+      std::min(due_time, std::max(progress_time_, arrival_time - frame_interval_)) +
+      kAudioRepairDuration;
+  return std::min({can_conceal ? concealment_time : due_time + kMaxRepairDuration,
                    arrival_time + max_wait_, delivery_deadline_});
 }
 

@@ -89,6 +89,17 @@ class RelayHealthTest : public CallFixture {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, RelayHealthTest, ::testing::Range(1, 6));
 
+TEST_P(RelayHealthTest, JoinCausesNoFailover) {
+  add_participants(2, 2);
+  start_call({600e3});
+  for (size_t site = 0; site < 3; ++site) {
+    add_participant(site).core.join(now());
+    run_for(2s);
+  }
+  for (const Relay& relay : relays_)
+    EXPECT_EQ(relay.core->get_telemetry().take_snapshot(now()).failovers.size(), 0);
+}
+
 TEST_P(RelayHealthTest, KilledRelayLosesNoPacket) {
   kill_relay(start_members());
   measure_for(2s);
