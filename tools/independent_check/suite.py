@@ -51,8 +51,9 @@ def check_lab_result(process: "subprocess.CompletedProcess[str]") -> Check:
 def run_scenario(arguments: argparse.Namespace, scenario: Path) -> RunResult:
     output_directory = arguments.output / scenario.stem
     seed_option = [] if arguments.seed is None else ["--seed", str(arguments.seed)]
+    command = [arguments.simulator, "--scenario"] if arguments.simulator else [arguments.lab, "run"]
     process = subprocess.run(
-        [arguments.lab, "run", scenario, "--output", output_directory, *seed_option],
+        [*command, scenario, "--output", output_directory, *seed_option],
         stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     result = RunResult(scenario.stem, [check_lab_result(process)])
     try:
@@ -85,6 +86,8 @@ def main() -> int:
     parser.add_argument("--output", type=Path, required=True,
                         help="a new directory for every log, and the histories of failed runs")
     parser.add_argument("--lab", type=Path, default=Path("build/release/bin/listcast-lab"))
+    parser.add_argument("--simulator", type=Path,
+                        help="the path of listcast-sim, to run on simulated time instead")
     parser.add_argument("--cpus-per-run", type=int, default=4)
     parser.add_argument("--seed", type=int, help="replaces the seed of each scenario")
     arguments = parser.parse_args()

@@ -234,8 +234,88 @@ def build_overlapping_faults(builder: ScenarioBuilder) -> None:
     expect_delivery(builder, 21)
 
 
+def add_shaped_home_link(builder: ScenarioBuilder, name: str, share: float,
+                         **overrides: float) -> None:
+    builder.add_home_link(name, share, **overrides)
+    queue = builder.random.choice(["fifo", "fair", "none"])
+    builder.scenario["home_links"]["classes"][-1].update(
+        queue=queue, burst_bytes=builder.random.choice(
+            [12_000, 40_000, 150_000] if queue == "none" else [1500, 9000, 150_000]))
+
+
+def build_shaped_fallback(builder: ScenarioBuilder) -> None:
+    add_shaped_home_link(builder, "slow", 0.8, up_mbps=5)
+    builder.add_home_link("fast", 0.2)
+    add_meetings(builder, 24, [1, 2])
+    if builder.random.random() < 0.5:
+        builder.scenario["media"]["camera"]["video"]["min_bit_rate_mbps"] = 0.15
+    faults.add_outage(builder, 4, 16, faults.ALL_RELAYS)
+    builder.add_expectation("C5", "uplink_offered_load_ratio_max", "<=", 1)
+    builder.add_expectation("C5", "delivery_ratio", ">=", 0.99, (6, 24), stream="audio")
+
+
+def build_shaped_failover(builder: ScenarioBuilder) -> None:
+    """A relay fails while the rate of some shaped home links is reduced."""
+    add_shaped_home_link(builder, "slow", 0.6, up_mbps=builder.random.choice([2.2, 3.5, 6]),
+                         down_mbps=builder.random.choice([6, 16]))
+    builder.add_home_link("fast", 0.4)
+    add_meetings(builder, 24, [2, 3])
+    builder.scenario["media"]["camera"]["video"]["min_bit_rate_mbps"] = 0.15
+    direction = builder.random.choice(["up", "down"])
+    builder.add_fault(4, 16, "link_rate",
+                      faults.select_home_links(direction, home_link_class="slow", share=0.4),
+                      rate_mbps=builder.random.choice([2, 2.5] if direction == "up" else [1, 3]))
+    faults.add_relay_failure(builder, builder.random.uniform(4, 12), 18)
+    builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000)
+    builder.add_expectation("Q2", "delivery_ratio", ">=", 0.99, stream="audio")
+
+
+def build_muted_members(builder: ScenarioBuilder) -> None:
+    """Most members send nothing, so only probes tell them that a relay has failed."""
+    builder.scenario["duration_s"] = 40
+    builder.add_sites([1, 2, 3])
+    builder.add_home_link("clean", 1)
+    builder.add_calls("lecture", 40, {"idle": 0.8, "voice": 0.15, "muted": 0.05})
+    builder.add_churn(0, 40, builder.random.choice([1, 6]))
+    faults.add_partition(builder, 2, 36, select_participants(share=0.3), faults.ALL_REPLICAS)
+    for time in (6, 18, 30):
+        faults.add_relay_failure(builder, time + builder.random.random(), time + 5)
+    builder.add_rebind(builder.random.choice([14, 26]), select_participants(share=0.3))
+    builder.add_expectation("P2", "membership_apply_max_ms", "<=", 2000)
+    builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000)
+
+
+def build_restored_backups(builder: ScenarioBuilder) -> None:
+    """One replica misses changes, a second is rolled back, and then a third one fails."""
+    builder.scenario["duration_s"] = 30
+    builder.add_sites([1, 2])
+    builder.add_home_link("clean", 1)
+    builder.add_calls("voice", 60, {"idle": 0.9, "voice": 0.1})
+    builder.add_churn(0, builder.random.choice([9, 30]), 30)
+    stale, restored, current = (faults.select_replicas([site])
+                                for site in builder.random.sample(builder.replica_sites, 3))
+    faults.add_outage(builder, 2, 9, stale)
+    restore_time = 9 + builder.random.choice([-1, 0.05, 0.5, 4])
+    builder.add_fault(restore_time, None, "restart_with_old_disk", restored, snapshot_at_s=1)
+    faults.add_outage(builder, restore_time + builder.random.choice([0.02, 0.4, 3]), 21, current)
+    for time in (17, 25):
+        builder.add_event(time, "read_membership", select_participants(share=1))
+    builder.add_expectation("P1", "membership_read_p99_ms", "<=", 3000, (25, 30))
+
+
+def build_stalled_relay(builder: ScenarioBuilder) -> None:
+    add_meetings(builder, 24, builder.random.choice([[1], [2, 3]]))
+    pause_ms = builder.random.choice([40, 90, 180, 450])
+    builder.add_fault(3, 17, "relay_stall",
+                      faults.select_relay(builder.random.choice(builder.sites)),
+                      pause_ms=pause_ms, period_ms=pause_ms + builder.random.choice([10, 60, 1500]))
+    builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000)
+    expect_delivery(builder, 19)
+
+
 FAMILIES = {build.__name__.removeprefix("build_").replace("_", "-"): build for build in (
     build_relay_failures, build_successive_failures, build_site_failure, build_directory_faults,
     build_no_media, build_idle_site_failure, build_link_loss, build_small_losses, build_overload,
     build_lossy_home_links, build_slow_home_links, build_fallback, build_client_faults,
-    build_overlapping_faults)}
+    build_overlapping_faults, build_shaped_fallback, build_shaped_failover, build_muted_members,
+    build_restored_backups, build_stalled_relay)}
