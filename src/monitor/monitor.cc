@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "auth/token.h"
 #include "cluster/find_node.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
@@ -28,6 +29,15 @@ std::filesystem::path prepare_history_file(const std::filesystem::path& data_dir
     std::filesystem::permissions(data_directory, std::filesystem::perms::owner_all);
   }
   return data_directory / "history.sqlite";
+}
+
+const std::string& get_call_parameter(const HttpRequest& request) {
+  const std::string& name = request.get_parameter("call");
+  if (auth::is_valid_name(name)) return name;
+  throw admin::HttpError(
+      400, fmt::format("query parameter 'call' must be 1 to {} bytes of UTF-8 without control "
+                       "characters",
+                       auth::kMaxNameSize));
 }
 
 }  // namespace
@@ -92,7 +102,7 @@ void Monitor::add_routes() {
                            request.get_parameter("to_site"));
   });
   add_route("/v1/traces", [this](const HttpRequest& request) {
-    return trace_call(get_fleet()->get_access(), request.get_parameter("call"));
+    return trace_call(get_fleet()->get_access(), get_call_parameter(request));
   });
 }
 
@@ -124,7 +134,7 @@ json Monitor::list_verdicts(const HttpRequest& request) const {
 
 json Monitor::list_history(const HttpRequest& request) const {
   HistoryQuery query;
-  if (request.query.contains("call")) query.call_name = request.get_parameter("call");
+  if (request.query.contains("call")) query.call_name = get_call_parameter(request);
   query.since = request.get_time_parameter("since", query.since);
   query.until = request.get_time_parameter("until", query.until);
   query.limit = request.get_integer_parameter("limit", kMaxResultCount, query.limit);

@@ -158,6 +158,9 @@ def test_bad_input_gets_a_clear_error(cluster):
         cluster.fetch_text(MONITOR, "/v1/links?from_site=site-0&to_site=nowhere")
     with pytest.raises(urllib.error.HTTPError, match="400"):
         cluster.fetch_text(SOURCE, "/v1/traces?call_id=xyz")
+    for path in ("/v1/history", "/v1/traces"):
+        with pytest.raises(urllib.error.HTTPError, match="400"):
+            cluster.fetch_text(MONITOR, f"{path}?call={'x' * 2000}")
 
 
 def test_peer_of_protocol_version_1_is_counted_and_logged(cluster):
