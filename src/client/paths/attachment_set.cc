@@ -380,7 +380,6 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
     Duration interval =
         relay == plan.relays[0] ? kTiming.keepalive_interval : kTiming.standby_check_interval;
     if (path.get_service() == Service::kSlow) interval = kTiming.convergence_time / 5;
-    if (!has_relay()) interval = kTiming.convergence_time / 2;
     if (relay == plan.relays[1] && is_measuring_backup_ && has_relay())
       interval = kTiming.answer_margin / 2;
     session->set_idle_interval(now, interval);

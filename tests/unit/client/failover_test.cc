@@ -155,7 +155,10 @@ TEST_P(FailoverTest, SilentMembersReturnAfterALongOutage) {
   add_participants(2, 1);
   join_all();
   kill_all_relays();
-  run_for(120s);
+  run_for(60s);
+  const size_t initial_count = participants_[0].port.datagram_count;
+  run_for(60s);
+  EXPECT_LT(participants_[0].port.datagram_count - initial_count, 350);
   for (Relay& relay : relays_) start_relay(relay);
   run_for(2s);
   for (Participant& participant : participants_) participant.start_media({300e3});
