@@ -20,7 +20,7 @@ A variant state per path, a pure `select_paths`, and seven durations in one `Tim
 | Site loss: datagrams in the first second, against usual | 4.5 times | 2.2 times; audio gap about 390 ms |
 
 In `failure-series` at 4 calls per group (100 failures), the worst audio gaps of its three classes of flows were
-89, 136 and 204 ms.
+89, 136 and 209 ms.
 
 ## Decisions
 
@@ -64,3 +64,7 @@ test machine several times as expensive.
 Clients that leave a relay in the 300 ms before it reports being busy are not pinned, so balancing can move them a second time
 (21 of 224 in `hot-relay`). The first second after a site's loss still has twice the usual datagrams: replay, locator
 updates, two new attachments and probes.
+
+One of those 100 failures (seed 5) loses two audio packets in two flows. No replay brings them, for an unknown reason, and the
+end-to-end repair takes 195 ms. Waiting 70 ms longer for a near sender's answer did not save them, and lengthened the gaps on lossy
+direct paths from under 200 to 239 ms, so it was removed.
