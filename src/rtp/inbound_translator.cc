@@ -19,9 +19,13 @@ InboundTranslator::DatagramKind InboundTranslator::handle_datagram(TimePoint now
     ++statistics_.malformed_packet_count;
     return DatagramKind::kMalformed;
   }
-  if (content->sender_report) rewriter_.add_sender_report(*content->sender_report);
-  send_sender_report(now);
+  if (content->sender_report) add_sender_report(now, *content->sender_report);
   return DatagramKind::kRtcp;
+}
+
+void InboundTranslator::add_sender_report(TimePoint now, const SenderReport& report) {
+  rewriter_.add_sender_report(report);
+  send_sender_report(now);
 }
 
 InboundStatistics InboundTranslator::get_statistics() const {

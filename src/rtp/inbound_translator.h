@@ -30,6 +30,10 @@ class InboundTranslator {
   InboundTranslator& operator=(const InboundTranslator&) = delete;
 
   DatagramKind handle_datagram(TimePoint now, ByteView datagram);
+  // For a caller that has parsed the datagram.
+  void add_packet(TimePoint now, const Packet& packet) { sequencer_.add_packet(now, packet); }
+  void add_sender_report(TimePoint now, const SenderReport& report);
+  void set_reorder_timeout(Duration timeout) { sequencer_.set_reorder_timeout(timeout); }
   void handle_timeout(TimePoint now) { sequencer_.handle_timeout(now); }
   TimePoint get_next_deadline() const { return sequencer_.get_next_deadline(); }
 

@@ -12,10 +12,13 @@ constexpr uint8_t kSenderReportType = 200;
 constexpr uint8_t kReceiverReportType = 201;
 constexpr uint8_t kSourceDescriptionType = 202;
 constexpr uint8_t kGoodbyeType = 203;
+constexpr uint8_t kTransportLayerFeedbackType = 205;
 constexpr uint8_t kPayloadFeedbackType = 206;
 constexpr uint8_t kLastType = 223;
 
 constexpr uint8_t kFormatMask = 0x1f;
+constexpr uint8_t kNackFormat = 1;
+constexpr uint8_t kTransportWideFormat = 15;
 constexpr uint8_t kPictureLossFormat = 1;
 constexpr uint8_t kFullIntraRequestFormat = 4;
 constexpr uint8_t kApplicationFormat = 15;
@@ -23,6 +26,21 @@ constexpr uint8_t kApplicationFormat = 15;
 constexpr char kCanonicalNameItem = 1;
 constexpr uint32_t kRembIdentifier = 0x52454d42;
 constexpr int kRembMantissaBits = 18;
+
+void read_transport_layer_feedback(uint8_t format, ByteReader& body, RtcpContent& content) {
+  body.read<uint32_t>();  // The sender of the feedback
+  const uint32_t media_ssrc = read_big_endian_32(body);
+  if (format == kTransportWideFormat) {
+    std::optional<TransportFeedback> feedback = parse_transport_feedback(body.read_remainder());
+    if (feedback) content.transport_feedback.push_back(std::move(*feedback));
+  }
+  while (format == kNackFormat && body.get_remaining_size() > 0) {
+    uint16_t sequence = read_big_endian_16(body);
+    for (uint32_t mask = read_big_endian_16(body) << 1 | 1; mask != 0; mask >>= 1, ++sequence) {
+      if (mask & 1) content.missing_packets.emplace_back(media_ssrc, sequence);
+    }
+  }
+}
 
 }  // namespace
 
@@ -40,6 +58,8 @@ std::optional<RtcpContent> parse_rtcp(ByteView datagram) {
       content.sender_report = {read_big_endian_32(body), be64toh(body.read<uint64_t>()),
                                read_big_endian_32(body), read_big_endian_32(body),
                                read_big_endian_32(body)};
+    } else if (type == kTransportLayerFeedbackType) {
+      read_transport_layer_feedback(flags & kFormatMask, body, content);
     } else if (type == kPayloadFeedbackType) {
       body.read<uint32_t>();  // The sender of the feedback
       const uint32_t media_ssrc = read_big_endian_32(body);
@@ -67,6 +87,39 @@ RtcpWriter::RtcpWriter(const SenderReport& report, std::string_view canonical_na
 RtcpWriter::RtcpWriter(uint32_t ssrc, std::string_view canonical_name) : ssrc_(ssrc) {
   add_packet(kReceiverReportType, 0, {ssrc_});
   add_canonical_name(canonical_name);
+}
+
+RtcpWriter& RtcpWriter::add_reception_report(const ReceptionReport& report) {
+  constexpr uint32_t kMaxLostCount = 0x7fffff;
+  return add_packet(
+      kReceiverReportType, 1,
+      {ssrc_, report.ssrc,
+       uint32_t{report.loss_fraction} << 24 | std::min(report.lost_count, kMaxLostCount),
+       report.highest_sequence, 0, report.sender_report_id, report.sender_report_delay});
+}
+
+RtcpWriter& RtcpWriter::add_nack(uint32_t media_ssrc, std::span<const uint16_t> sequences) {
+  Bytes entries(4 * sequences.size());
+  ByteWriter writer(entries);
+  for (size_t index = 0; index < sequences.size();) {
+    const uint16_t first = sequences[index++];
+    uint16_t mask = 0;
+    for (; index < sequences.size(); ++index) {
+      const uint16_t bit = sequences[index] - first - 1;
+      if (bit >= 16) break;
+      mask |= 1 << bit;
+    }
+    writer.write(htobe16(first));
+    writer.write(htobe16(mask));
+  }
+  return add_packet(kTransportLayerFeedbackType, kNackFormat, {ssrc_, media_ssrc},
+                    writer.get_written());
+}
+
+RtcpWriter& RtcpWriter::add_transport_feedback(uint32_t media_ssrc,
+                                               const TransportFeedback& feedback) {
+  return add_packet(kTransportLayerFeedbackType, kTransportWideFormat, {ssrc_, media_ssrc},
+                    encode_transport_feedback(feedback));
 }
 
 RtcpWriter& RtcpWriter::add_picture_loss(uint32_t media_ssrc) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "rtp/transport_feedback.h"
 
 namespace listcast::rtp {
 
@@ -21,10 +22,24 @@ struct SenderReport {
   friend bool operator==(const SenderReport&, const SenderReport&) = default;
 };
 
+// A report block, without a jitter estimate.
+struct ReceptionReport {
+  uint32_t ssrc = 0;
+  uint8_t loss_fraction = 0;
+  uint32_t lost_count = 0;
+  uint32_t highest_sequence = 0;
+  // The middle bits of the last sender report's NTP time, and the time since in 1/65536 s.
+  uint32_t sender_report_id = 0;
+  uint32_t sender_report_delay = 0;
+};
+
 struct RtcpContent {
   std::optional<SenderReport> sender_report;
   // The streams that a picture loss indication or a full intra request names.
   std::vector<uint32_t> keyframe_request_ssrcs;
+  // The SSRC and sequence number of each packet that a generic NACK names.
+  std::vector<std::pair<uint32_t, uint16_t>> missing_packets;
+  std::vector<TransportFeedback> transport_feedback;
 };
 
 // Returns nothing unless `datagram` consists of whole RTCP packets.
@@ -37,6 +52,10 @@ class RtcpWriter {
   RtcpWriter(const SenderReport& report, std::string_view canonical_name);
   RtcpWriter(uint32_t ssrc, std::string_view canonical_name);
 
+  RtcpWriter& add_reception_report(const ReceptionReport& report);
+  // `sequences` ascend.
+  RtcpWriter& add_nack(uint32_t media_ssrc, std::span<const uint16_t> sequences);
+  RtcpWriter& add_transport_feedback(uint32_t media_ssrc, const TransportFeedback& feedback);
   RtcpWriter& add_picture_loss(uint32_t media_ssrc);
   // A receiver estimated maximum bit rate (REMB).
   RtcpWriter& add_bit_rate(uint32_t media_ssrc, uint64_t bits_per_second);

@@ -71,7 +71,7 @@ void SourceSequencer::release_packets(TimePoint now, size_t forced_count) {
 TimePoint SourceSequencer::get_reorder_deadline() const {
   TimePoint deadline = kNever;
   for (const auto& [sequence, held] : reordered_packets_) {
-    deadline = std::min(deadline, held.arrival_time + kReorderTimeout);
+    deadline = std::min(deadline, held.arrival_time + reorder_timeout_);
   }
   return deadline;
 }

@@ -14,7 +14,7 @@ class SourceSequencer {
  public:
   using Sink = std::function<void(TimePoint now, const Packet& packet, bool starts_source)>;
 
-  // How long a packet waits for its predecessors.
+  // How long a packet waits for its predecessors, by default.
   static constexpr Duration kReorderTimeout = 30ms;
   // How long the current source is silent before another replaces it, without loss.
   static constexpr Duration kSourceTimeout = 250ms;
@@ -24,6 +24,7 @@ class SourceSequencer {
   SourceSequencer(uint32_t clock_rate, Sink sink)
       : clock_rate_(clock_rate), sink_(std::move(sink)) {}
 
+  void set_reorder_timeout(Duration timeout) { reorder_timeout_ = timeout; }
   void add_packet(TimePoint now, const Packet& packet);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
@@ -56,6 +57,7 @@ class SourceSequencer {
 
   uint32_t clock_rate_;
   Sink sink_;
+  Duration reorder_timeout_ = kReorderTimeout;
   std::optional<Source> source_;
   std::map<int64_t, HeldPacket> reordered_packets_;
   std::vector<HeldPacket> candidate_packets_;

@@ -1,0 +1,31 @@
+// The elements of an RTP header extension (RFC 8285).
+#pragma once
+
+#include "base/bytes.h"
+
+namespace listcast::rtp {
+
+// The highest id of the one-byte form.
+inline constexpr uint8_t kMaxExtensionId = 14;
+// The id of the audio level (RFC 6464) in the packets of a track.
+inline constexpr uint8_t kTrackAudioLevelId = 1;
+
+// `extension` is Packet::extension, in either form. Returns an empty value if `id` is 0 or absent.
+ByteView find_extension_element(ByteView extension, uint8_t id);
+
+// Builds an extension of the one-byte form, with up to 12 bytes of elements.
+class ExtensionWriter {
+ public:
+  // Does nothing if `id` is 0 or `value` is empty.
+  void add_element(uint8_t id, ByteView value);
+  // Empty without elements.
+  ByteView get_extension() const {
+    return ByteView(bytes_).first(bytes_[3] == 0 ? 0 : 4 + 4 * bytes_[3]);
+  }
+
+ private:
+  std::array<uint8_t, 16> bytes_{0xbe, 0xde};
+  size_t size_ = 4;
+};
+
+}  // namespace listcast::rtp

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+
+namespace listcast::webrtc {
+
+// Totals over all connections of a process.
+struct Counters {
+  uint64_t received_packet_count = 0;
+  uint64_t sent_packet_count = 0;
+  uint64_t retransmitted_packet_count = 0;
+
+  // Dropped datagrams, by cause.
+  uint64_t invalid_stun_count = 0;
+  uint64_t unknown_source_count = 0;
+  uint64_t invalid_srtp_count = 0;
+  uint64_t invalid_rtp_count = 0;
+  uint64_t unknown_stream_count = 0;
+  uint64_t congestion_drop_count = 0;
+};
+
+// The packets of one direction of a link, before any repair.
+struct LossCount {
+  uint64_t packet_count = 0;
+  uint64_t lost_count = 0;
+};
+
+}  // namespace listcast::webrtc

@@ -1,0 +1,142 @@
+#include "webrtc/dtls.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+
+#include "base/random.h"
+
+namespace listcast::webrtc {
+namespace {
+
+constexpr int kMaxDatagramSize = 1200;
+constexpr int64_t kSecondsPerDay = 86400;
+// OpenSSL's default of a second would be most of the time to the first picture.
+constexpr unsigned kInitialTimeoutUs = 200'000;
+constexpr unsigned kMaxTimeoutUs = 3'000'000;
+
+void check_result(bool is_success, std::string_view operation) {
+  if (is_success) return;
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  throw DtlsError(fmt::format("{} failed: {}", operation, reason != nullptr ? reason : "closed"));
+}
+
+std::string compute_fingerprint(const X509* certificate) {
+  Key hash{};
+  check_result(
+      certificate != nullptr && X509_digest(certificate, EVP_sha256(), hash.data(), nullptr) == 1,
+      "X509_digest");
+  return fmt::format("{:02X}", fmt::join(hash, ":"));
+}
+
+// A memory BIO would merge the datagrams of a flight.
+BIO* create_sink_bio(DtlsServer::Sink& sink) {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "datagram sink");
+    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
+      (*static_cast<DtlsServer::Sink*>(BIO_get_data(bio)))(
+          as_bytes({data, static_cast<size_t>(size)}));
+      return size;
+    });
+    BIO_meth_set_ctrl(
+        method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+    return method;
+  }();
+  BIO* bio = BIO_new(kMethod);
+  check_result(bio != nullptr, "BIO_new");
+  BIO_set_data(bio, &sink);
+  BIO_set_init(bio, 1);
+  return bio;
+}
+
+SrtpKeys export_keys(SSL* connection) {
+  constexpr std::string_view kLabel = "EXTRACTOR-dtls_srtp";
+  std::array<uint8_t, sizeof(SrtpKeys)> material{};
+  check_result(SSL_export_keying_material(connection, material.data(), material.size(),
+                                          kLabel.data(), kLabel.size(), nullptr, 0, 0) == 1,
+               "SSL_export_keying_material");
+  SrtpKeys keys;
+  ByteReader reader(material);
+  ByteWriter client_key(keys.inbound);
+  ByteWriter server_key(keys.outbound);
+  for (const size_t size : {kSrtpKeySize, kSrtpSaltSize}) {
+    client_key.write_bytes(reader.read_bytes(size));
+    server_key.write_bytes(reader.read_bytes(size));
+  }
+  return keys;
+}
+
+}  // namespace
+
+DtlsContext::DtlsContext() : context_(SSL_CTX_new(DTLS_method()), SSL_CTX_free) {
+  const std::shared_ptr<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"),
+                                      EVP_PKEY_free);
+  const std::shared_ptr<X509> owner(X509_new(), X509_free);
+  X509* certificate = owner.get();
+  SSL_CTX* context = context_.get();
+  check_result(context != nullptr && key && certificate != nullptr, "creating the DTLS context");
+  X509_NAME* name = X509_get_subject_name(certificate);
+  X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, as_bytes("listcast").data(), -1, -1, 0);
+  X509_set_issuer_name(certificate, name);
+  // Firefox refuses two certificates with the same issuer and serial number.
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), SystemRandom()());
+  X509_gmtime_adj(X509_getm_notBefore(certificate), -kSecondsPerDay);
+  X509_gmtime_adj(X509_getm_notAfter(certificate), 3650 * kSecondsPerDay);
+  X509_set_pubkey(certificate, key.get());
+  check_result(X509_sign(certificate, key.get(), EVP_sha256()) > 0 &&
+                   SSL_CTX_use_certificate(context, certificate) == 1 &&
+                   SSL_CTX_use_PrivateKey(context, key.get()) == 1 &&
+                   SSL_CTX_set_tlsext_use_srtp(context, "SRTP_AEAD_AES_128_GCM") == 0,
+               "creating the DTLS certificate");
+  SSL_CTX_set_min_proto_version(context, DTLS1_2_VERSION);
+  SSL_CTX_set_options(context, SSL_OP_NO_QUERY_MTU | SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  // The offer's fingerprint authenticates the certificate, after the handshake.
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
+                     [](int, X509_STORE_CTX*) { return 1; });
+  fingerprint_ = compute_fingerprint(certificate);
+}
+
+DtlsServer::DtlsServer(const DtlsContext& context, Sink sink)
+    : sink_(std::move(sink)), connection_(SSL_new(context.get_native_context()), SSL_free) {
+  check_result(connection_ != nullptr, "SSL_new");
+  SSL_set_bio(connection_.get(), BIO_new(BIO_s_mem()), create_sink_bio(sink_));
+  SSL_set_mtu(connection_.get(), kMaxDatagramSize);
+  DTLS_set_timer_cb(connection_.get(), [](SSL*, unsigned previous_us) {
+    return std::clamp(2 * previous_us, kInitialTimeoutUs, kMaxTimeoutUs);
+  });
+  SSL_set_accept_state(connection_.get());
+}
+
+std::optional<SrtpKeys> DtlsServer::handle_datagram(ByteView datagram,
+                                                    std::string_view expected_fingerprint) {
+  SSL* connection = connection_.get();
+  ERR_clear_error();
+  BIO_reset(SSL_get_rbio(connection));
+  BIO_write(SSL_get_rbio(connection), datagram.data(), static_cast<int>(datagram.size()));
+  if (is_complete_) {
+    // Answers a repeated last flight. There is no application data.
+    std::array<uint8_t, kMaxDatagramSize> buffer;
+    SSL_read(connection, buffer.data(), buffer.size());
+    return std::nullopt;
+  }
+  const int result = SSL_do_handshake(connection);
+  if (SSL_get_error(connection, result) == SSL_ERROR_WANT_READ) return std::nullopt;
+  check_result(result == 1, "the DTLS handshake");
+  is_complete_ = true;
+  if (compute_fingerprint(SSL_get0_peer_certificate(connection)) != expected_fingerprint) {
+    throw DtlsError("the DTLS certificate does not have the offer's fingerprint");
+  }
+  if (SSL_get_selected_srtp_profile(connection) == nullptr) {
+    throw DtlsError("the DTLS client does not offer SRTP_AEAD_AES_128_GCM");
+  }
+  return export_keys(connection);
+}
+
+void DtlsServer::handle_timeout() {
+  if (!is_complete_) DTLSv1_handle_timeout(connection_.get());
+}
+
+}  // namespace listcast::webrtc

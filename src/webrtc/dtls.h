@@ -1,0 +1,57 @@
+// The server's side of the DTLS-SRTP handshake (RFC 5764).
+#pragma once
+
+#include <openssl/types.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "webrtc/srtp.h"
+
+namespace listcast::webrtc {
+
+// RFC 7983. `datagram` is not empty.
+inline bool is_dtls(ByteView datagram) {
+  return datagram[0] >= 20 && datagram[0] < 64;
+}
+
+// A fresh self-signed certificate, which any number of connections share.
+class DtlsContext {
+ public:
+  DtlsContext();
+
+  // In the format of Offer::fingerprint.
+  const std::string& get_fingerprint() const { return fingerprint_; }
+  SSL_CTX* get_native_context() const { return context_.get(); }
+
+ private:
+  std::shared_ptr<SSL_CTX> context_;
+  std::string fingerprint_;
+};
+
+class DtlsError : public std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+class DtlsServer {
+ public:
+  using Sink = std::function<void(ByteView datagram)>;
+
+  DtlsServer(const DtlsContext& context, Sink sink);
+  DtlsServer(const DtlsServer&) = delete;
+  DtlsServer& operator=(const DtlsServer&) = delete;
+
+  // Returns the keys if `datagram` completes the handshake. Throws DtlsError if the handshake
+  // fails, or the client's certificate does not have `expected_fingerprint`.
+  std::optional<SrtpKeys> handle_datagram(ByteView datagram, std::string_view expected_fingerprint);
+  // Repeats the last flight if its timer, which runs on the real clock, has expired.
+  void handle_timeout();
+
+ private:
+  Sink sink_;
+  std::shared_ptr<SSL> connection_;
+  bool is_complete_ = false;
+};
+
+}  // namespace listcast::webrtc

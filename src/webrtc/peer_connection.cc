@@ -1,0 +1,255 @@
+#include "webrtc/peer_connection.h"
+
+#include <fmt/format.h>
+
+#include "rtp/header_extension.h"
+
+namespace listcast::webrtc {
+namespace {
+
+constexpr uint32_t kFeedbackSsrc = 2;
+constexpr std::string_view kFeedbackName = "gateway";
+constexpr Duration kFeedbackInterval = 50ms;
+constexpr Duration kReportInterval = 500ms;
+constexpr Duration kHandshakePollInterval = 100ms;
+// Browsers keep a bit rate in 32 bits.
+constexpr uint64_t kMaxBitRate = 1'000'000'000;
+
+std::string get_stream_id(SourceId source) {
+  return fmt::format("member-{}", source.member_id);
+}
+
+}  // namespace
+
+PeerConnection::PeerConnection(const DtlsContext& context, LocalTransport transport, BatchSink sink,
+                               Handler& handler, Counters& counters)
+    : local_transport_(std::move(transport)),
+      handler_(handler),
+      counters_(counters),
+      transport_(context, std::move(sink), counters),
+      downlink_([this](ByteView packet) { transport_.send_packet(packet); },
+                [this] { return create_padding(); }) {}
+
+std::string PeerConnection::apply_offer(const Offer& offer,
+                                        const std::set<std::string>& published_mids,
+                                        const std::map<SourceId, std::string>& subscriptions) {
+  if (answer_version_ > 0 && offer.fingerprint != remote_fingerprint_) {
+    throw SdpError("the fingerprint has changed; a new RTCPeerConnection needs a new WebSocket");
+  }
+  for (const std::string& mid : published_mids) {
+    if (!offer.get_section(mid).can_send)
+      throw SdpError(fmt::format("section {} does not send", mid));
+  }
+  std::set<std::string> used_mids = published_mids;
+  for (const auto& [source, mid] : subscriptions) {
+    if (!offer.get_section(mid).can_receive || !used_mids.insert(mid).second) {
+      throw SdpError(fmt::format("section {} does not receive, or is used twice", mid));
+    }
+  }
+  remote_fingerprint_ = offer.fingerprint;
+  extension_ids_ = offer.extension_ids;
+  update_receivers(offer, published_mids);
+  update_senders(offer, subscriptions);
+
+  std::vector<SectionAnswer> answers(offer.sections.size());
+  const auto get_answer = [&](const std::string& mid) -> SectionAnswer& {
+    return answers[&offer.get_section(mid) - offer.sections.data()];
+  };
+  for (const std::string& mid : published_mids) get_answer(mid).is_receiving = true;
+  for (const auto& [source, sender] : senders_) {
+    get_answer(sender.mid) = {.send_ssrc = sender.stream->get_ssrc(),
+                              .stream_id = get_stream_id(source)};
+  }
+  return format_answer(offer, answers, local_transport_, ++answer_version_);
+}
+
+void PeerConnection::update_receivers(const Offer& offer, const std::set<std::string>& mids) {
+  std::erase_if(receivers_, [&](const auto& entry) { return !mids.contains(entry.first); });
+  for (const std::string& mid : mids) {
+    const MediaSection& section = offer.get_section(mid);
+    Receiver& receiver = receivers_[mid];
+    if (!receiver.layers.empty() && (receiver.section.formats.front() != section.formats.front() ||
+                                     receiver.section.rids != section.rids)) {
+      receiver.layers.clear();
+    }
+    receiver.section = section;
+    for (size_t layer = receiver.layers.size(); layer < section.get_layer_count(); ++layer) {
+      receiver.layers.emplace_back(section.formats.front(), section.extension_ids.audio_level,
+                                   [this, mid, layer](ByteView payload, PacketFlags flags) {
+                                     handler_.handle_media(now_, mid, layer, payload, flags);
+                                   });
+    }
+  }
+}
+
+void PeerConnection::update_senders(const Offer& offer,
+                                    const std::map<SourceId, std::string>& subscriptions) {
+  std::erase_if(senders_, [&](const auto& entry) {
+    const auto& [source, sender] = entry;
+    if (subscriptions.contains(source) && subscriptions.at(source) == sender.mid) return false;
+    transport_.remove_outbound_stream(sender.stream->get_ssrc());
+    transport_.remove_outbound_stream(sender.stream->get_ssrc() + 1);
+    return true;
+  });
+  for (const auto& [source, mid] : subscriptions) {
+    if (senders_.contains(source)) continue;
+    last_send_ssrc_ += 2;
+    senders_[source] = {mid, std::make_unique<SendStream>(offer.get_section(mid), last_send_ssrc_,
+                                                          downlink_, counters_)};
+  }
+}
+
+bool PeerConnection::handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram) {
+  now_ = now;
+  const ByteView plaintext = transport_.handle_datagram(datagram, remote_fingerprint_);
+  if (plaintext.empty()) return false;
+  if (const auto content = rtp::parse_rtcp(plaintext)) {
+    handle_rtcp(*content);
+  } else if (const auto packet = rtp::parse_packet(plaintext); packet && !is_rtcp(plaintext)) {
+    handle_rtp(arrival_time, *packet);
+  } else {
+    ++counters_.invalid_rtp_count;
+  }
+  return true;
+}
+
+void PeerConnection::handle_rtp(TimePoint arrival_time, const rtp::Packet& packet) {
+  ByteReader sequence(
+      rtp::find_extension_element(packet.extension, extension_ids_.transport_sequence));
+  if (sequence.get_remaining_size() >= sizeof(uint16_t)) {
+    last_received_ssrc_ = packet.ssrc;
+    arrivals_.add_packet(arrival_time, rtp::read_big_endian_16(sequence));
+    feedback_time_ = std::min(feedback_time_, now_ + kFeedbackInterval);
+    if (arrivals_.is_half_full()) send_transport_feedback();
+  }
+  learn_stream_name(packet);
+  ReceiveStream* stream = find_receive_stream(packet.ssrc);
+  if (stream != nullptr && stream->handle_packet(now_, packet)) {
+    request_time_ = std::min(request_time_, stream->get_next_deadline());
+  } else if (!packet.payload.empty()) {
+    ++counters_.unknown_stream_count;
+  }
+}
+
+void PeerConnection::learn_stream_name(const rtp::Packet& packet) {
+  StreamName& name = stream_names_[packet.ssrc];
+  const auto read_element = [&](uint8_t id, std::string& value) {
+    const ByteView element = rtp::find_extension_element(packet.extension, id);
+    if (!element.empty()) value = as_text(element);
+  };
+  read_element(extension_ids_.mid, name.mid);
+  read_element(extension_ids_.rid, name.rid);
+  read_element(extension_ids_.repaired_rid, name.rid);
+  if (!name.mid.empty()) return;
+  for (const auto& [mid, receiver] : receivers_) {
+    if (std::ranges::count(receiver.section.ssrcs, packet.ssrc) > 0) name.mid = mid;
+  }
+}
+
+ReceiveStream* PeerConnection::find_receive_stream(uint32_t ssrc) {
+  const auto name = stream_names_.find(ssrc);
+  if (name == stream_names_.end()) return nullptr;
+  const auto entry = receivers_.find(name->second.mid);
+  if (entry == receivers_.end()) return nullptr;
+  auto& [section, layers] = entry->second;
+  if (layers.size() == 1) return &layers.front();
+  const size_t layer = std::ranges::find(section.rids, name->second.rid) - section.rids.begin();
+  return layer < layers.size() ? &layers[layer] : nullptr;
+}
+
+void PeerConnection::handle_rtcp(const rtp::RtcpContent& content) {
+  if (content.sender_report) {
+    ReceiveStream* stream = find_receive_stream(content.sender_report->ssrc);
+    if (stream != nullptr) stream->handle_sender_report(now_, *content.sender_report);
+  }
+  for (const auto& feedback : content.transport_feedback) downlink_.handle_feedback(now_, feedback);
+  for (const auto& [source, sender] : senders_) {
+    SendStream& stream = *sender.stream;
+    for (const auto& [ssrc, sequence] : content.missing_packets) {
+      if (ssrc == stream.get_ssrc()) stream.retransmit_packet(now_, sequence);
+    }
+    const std::optional<uint8_t> track_id = stream.get_track_id();
+    if (track_id && std::ranges::count(content.keyframe_request_ssrcs, stream.get_ssrc()) > 0) {
+      handler_.handle_keyframe_request(now_, {source.member_id, *track_id});
+    }
+  }
+}
+
+void PeerConnection::handle_timeout(TimePoint now) {
+  now_ = now;
+  if (now >= feedback_time_) send_transport_feedback();
+  if (now >= std::min(request_time_, report_time_)) send_requests_and_reports();
+  downlink_.handle_timeout(now);
+  transport_.flush_batch();
+}
+
+TimePoint PeerConnection::get_next_deadline() const {
+  return std::min({feedback_time_, request_time_, report_time_, downlink_.get_next_deadline()});
+}
+
+void PeerConnection::send_requests_and_reports() {
+  const bool is_report_due = now_ >= report_time_;
+  if (is_report_due) {
+    report_time_ = now_ + (is_connected() ? kReportInterval : kHandshakePollInterval);
+    transport_.handle_timeout();
+  }
+  request_time_ = kNever;
+  for (auto& [mid, receiver] : receivers_) {
+    for (ReceiveStream& stream : receiver.layers) {
+      rtp::RtcpWriter writer(kFeedbackSsrc, kFeedbackName);
+      const size_t empty_size = writer.get_datagram().size();
+      stream.handle_timeout(now_, writer);
+      request_time_ = std::min(request_time_, stream.get_next_deadline());
+      if (const std::optional<uint32_t> ssrc = stream.get_ssrc(); ssrc && is_report_due) {
+        stream.add_reception_report(now_, writer);
+        if (uplink_limit_) writer.add_bit_rate(*ssrc, *uplink_limit_);
+      }
+      if (writer.get_datagram().size() > empty_size) transport_.send_packet(writer.get_datagram());
+    }
+  }
+}
+
+void PeerConnection::send_transport_feedback() {
+  feedback_time_ = kNever;
+  if (arrivals_.is_empty()) return;
+  transport_.send_packet(rtp::RtcpWriter(kFeedbackSsrc, kFeedbackName)
+                             .add_transport_feedback(last_received_ssrc_, arrivals_.take_feedback())
+                             .get_datagram());
+}
+
+void PeerConnection::request_keyframe(TimePoint now, const std::string& mid, size_t layer) {
+  receivers_.at(mid).layers.at(layer).request_keyframe(now);
+  request_time_ = now;
+}
+
+void PeerConnection::set_uplink_limit(TimePoint now, uint64_t bits_per_second) {
+  uplink_limit_ = std::min(bits_per_second, kMaxBitRate);
+  report_time_ = std::min(report_time_, now + kFeedbackInterval);
+}
+
+void PeerConnection::send_packet(TimePoint now, SourceId source, const PacketView& packet,
+                                 const rtp::Codec& codec) {
+  const auto sender = senders_.find(source);
+  if (sender == senders_.end() || !is_connected()) return;
+  SendStream& stream = *sender->second.stream;
+  if (stream.send_packet(now, packet, codec)) {
+    handler_.handle_keyframe_request(now, {source.member_id, packet.track_id});
+  }
+  if (const std::optional<rtp::SenderReport> report = stream.take_sender_report()) {
+    transport_.send_packet(rtp::RtcpWriter(*report, get_stream_id(source)).get_datagram());
+  }
+}
+
+void PeerConnection::handle_gap(SourceId source, const Gap& gap) {
+  const auto sender = senders_.find(source);
+  if (sender != senders_.end()) sender->second.stream->handle_gap(gap);
+}
+
+SharedPacket PeerConnection::create_padding() {
+  for (const auto& [source, sender] : senders_) {
+    if (SharedPacket padding = sender.stream->create_padding()) return padding;
+  }
+  return nullptr;
+}
+
+}  // namespace listcast::webrtc

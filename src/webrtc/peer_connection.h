@@ -1,0 +1,113 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "webrtc/arrival_log.h"
+#include "webrtc/receive_stream.h"
+#include "webrtc/secure_transport.h"
+#include "webrtc/send_stream.h"
+
+namespace listcast::webrtc {
+
+// A track of another member. A simulcast group has the id of its lowest layer.
+struct SourceId {
+  uint32_t member_id = 0;
+  uint8_t track_id = 0;
+
+  friend auto operator<=>(const SourceId&, const SourceId&) = default;
+};
+
+// The sans-I/O counterpart of one browser's RTCPeerConnection, above ICE. It exchanges the payloads
+// of tracks (docs/rtp-bridge.md) with its owner.
+class PeerConnection {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    virtual void handle_media(TimePoint now, const std::string& mid, size_t layer, ByteView payload,
+                              PacketFlags flags) = 0;
+    // `track` names the layer.
+    virtual void handle_keyframe_request(TimePoint now, SourceId track) = 0;
+  };
+
+  // `transport.fingerprint` is that of `context`.
+  PeerConnection(const DtlsContext& context, LocalTransport transport, BatchSink sink,
+                 Handler& handler, Counters& counters);
+
+  // Receives the sections of `published_mids`, sends `subscriptions` in theirs, and returns the
+  // answer. Throws SdpError, having changed nothing.
+  std::string apply_offer(const Offer& offer, const std::set<std::string>& published_mids,
+                          const std::map<SourceId, std::string>& subscriptions);
+  bool is_connected() const { return transport_.is_connected(); }
+
+  // Returns whether the datagram is authentic. Throws DtlsError.
+  bool handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram);
+  // Also sends what the other methods have queued, so call it after them.
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+  void request_keyframe(TimePoint now, const std::string& mid, size_t layer);
+  // Limits the sum of the browser's encoders, or lifts the limit with kUnlimitedBitRate.
+  void set_uplink_limit(TimePoint now, uint64_t bits_per_second);
+  const LossCount& get_uplink_loss() const { return arrivals_.get_loss(); }
+
+  // Both ignore a source without a subscription.
+  void send_packet(TimePoint now, SourceId source, const PacketView& packet,
+                   const rtp::Codec& codec);
+  void handle_gap(SourceId source, const Gap& gap);
+  Downlink& get_downlink() { return downlink_; }
+
+ private:
+  struct Receiver {
+    MediaSection section;
+    std::deque<ReceiveStream> layers;
+  };
+
+  struct Sender {
+    std::string mid;
+    std::unique_ptr<SendStream> stream;
+  };
+
+  // Browsers name these only in the first packets of an SSRC.
+  struct StreamName {
+    std::string mid;
+    std::string rid;
+  };
+
+  void update_receivers(const Offer& offer, const std::set<std::string>& mids);
+  void update_senders(const Offer& offer, const std::map<SourceId, std::string>& subscriptions);
+  void handle_rtp(TimePoint arrival_time, const rtp::Packet& packet);
+  void handle_rtcp(const rtp::RtcpContent& content);
+  void learn_stream_name(const rtp::Packet& packet);
+  ReceiveStream* find_receive_stream(uint32_t ssrc);
+  SharedPacket create_padding();
+  void send_requests_and_reports();
+  void send_transport_feedback();
+
+  const LocalTransport local_transport_;
+  Handler& handler_;
+  Counters& counters_;
+  SecureTransport transport_;
+  Downlink downlink_;
+  ArrivalLog arrivals_;
+  // The time of the call in progress, for the streams' sinks.
+  TimePoint now_;
+
+  std::string remote_fingerprint_;
+  ExtensionIds extension_ids_;
+  uint64_t answer_version_ = 0;
+  std::map<std::string, Receiver> receivers_;    // By mid
+  std::map<uint32_t, StreamName> stream_names_;  // By SSRC
+  std::map<SourceId, Sender> senders_;
+  uint32_t last_send_ssrc_ = 1000;
+  uint32_t last_received_ssrc_ = 0;
+
+  // Absent until there has been a limit.
+  std::optional<uint64_t> uplink_limit_;
+  TimePoint feedback_time_ = kNever;
+  TimePoint request_time_ = kNever;
+  TimePoint report_time_;
+};
+
+}  // namespace listcast::webrtc

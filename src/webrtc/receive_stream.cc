@@ -1,0 +1,147 @@
+#include "webrtc/receive_stream.h"
+
+#include "rtp/header_extension.h"
+
+namespace listcast::webrtc {
+namespace {
+
+constexpr int kMaxRequestCount = 5;
+// Covers the browser's pacer, through which a retransmission passes.
+constexpr Duration kRequestMargin = 20ms;
+// A longer wait costs more than a keyframe.
+constexpr Duration kMaxRepairTimeout = 500ms;
+// Browsers ignore keyframe requests that are closer together.
+constexpr Duration kKeyframeRequestInterval = 310ms;
+constexpr size_t kMaxMissingCount = rtp::SourceSequencer::kMaxHeldPacketCount;
+
+}  // namespace
+
+ReceiveStream::ReceiveStream(const PayloadFormat& format, uint8_t audio_level_id,
+                             rtp::FrameMarker::Sink sink)
+    : format_(format),
+      audio_level_id_(audio_level_id),
+      translator_(*format.codec,
+                  [this, sink = std::move(sink)](ByteView payload, PacketFlags flags) {
+                    if (flags.is_keyframe) keyframe_request_time_ = kNever;
+                    sink(payload, flags);
+                  }) {}
+
+bool ReceiveStream::handle_packet(TimePoint now, rtp::Packet packet) {
+  const bool is_retransmission = packet.payload_type == format_.rtx_payload_type;
+  if (is_retransmission) {
+    ByteReader reader(packet.payload);
+    packet.sequence = rtp::read_big_endian_16(reader);
+    packet.payload = reader.read_remainder();
+    // Bandwidth probes are padding, or copies of packets.
+    if (!ssrc_ || packet.payload.empty()) return true;
+    packet.ssrc = *ssrc_;
+  } else if (packet.payload_type != format_.payload_type) {
+    return false;
+  } else if (ssrc_ != packet.ssrc) {
+    ssrc_ = packet.ssrc;
+    highest_sequence_ = packet.sequence - 1;
+    missing_packets_.clear();
+  }
+  track_sequence(now, packet.sequence, is_retransmission);
+
+  // The ids of the other extensions mean nothing outside this connection.
+  rtp::ExtensionWriter extension;
+  const ByteView level = rtp::find_extension_element(packet.extension, audio_level_id_);
+  if (level.size() == 1) extension.add_element(rtp::kTrackAudioLevelId, level);
+  packet.extension = extension.get_extension();
+  packet.payload_type = format_.codec->payload_type;
+  translator_.add_packet(now, packet);
+  return true;
+}
+
+void ReceiveStream::track_sequence(TimePoint now, uint16_t sequence, bool is_retransmission) {
+  const int step = static_cast<int16_t>(sequence - highest_sequence_);
+  if (step <= 0) {
+    const auto missing = missing_packets_.extract(highest_sequence_ + step);
+    if (missing && is_retransmission) {
+      repair_delay_ += (now - missing.mapped().detection_time - repair_delay_) / 8;
+    }
+    if (!is_retransmission && loss_.lost_count > reported_loss_.lost_count) --loss_.lost_count;
+    return;
+  }
+  loss_.packet_count += step;
+  loss_.lost_count += step - 1;
+  if (step > 1 && format_.codec->kind == TrackKind::kVideo) {
+    if (missing_packets_.size() + step > kMaxMissingCount) {
+      request_keyframe(now);
+    } else {
+      for (int offset = 1; offset < step; ++offset)
+        missing_packets_[highest_sequence_ + offset] = {now, now};
+      request_time_ = now;
+      translator_.set_reorder_timeout(get_repair_timeout());
+    }
+  }
+  highest_sequence_ += step;
+}
+
+void ReceiveStream::handle_sender_report(TimePoint now, const rtp::SenderReport& report) {
+  if (report.ssrc != ssrc_) return;
+  sender_report_id_ = report.ntp_time >> 16;
+  sender_report_time_ = now;
+  translator_.add_sender_report(now, report);
+}
+
+void ReceiveStream::request_keyframe(TimePoint now) {
+  if (format_.codec->kind == TrackKind::kVideo && keyframe_request_time_ == kNever)
+    keyframe_request_time_ = now;
+}
+
+void ReceiveStream::handle_timeout(TimePoint now, rtp::RtcpWriter& writer) {
+  if (!ssrc_) return;
+  if (now >= request_time_) {
+    const size_t expired_count = std::erase_if(missing_packets_, [&](const auto& entry) {
+      return now >= entry.second.detection_time + get_repair_timeout();
+    });
+    if (expired_count > 0) request_keyframe(now);
+    request_time_ = kNever;
+    std::vector<uint16_t> sequences;
+    for (auto& [sequence, missing] : missing_packets_) {
+      if (now >= missing.request_time) {
+        sequences.push_back(sequence);
+        missing.request_time = now + get_request_interval();
+      }
+      request_time_ = std::min(request_time_, missing.request_time);
+    }
+    if (!sequences.empty()) writer.add_nack(*ssrc_, sequences);
+  }
+  translator_.handle_timeout(now);
+  if (now >= keyframe_request_time_) {
+    keyframe_request_time_ = now + std::max(kKeyframeRequestInterval, 2 * repair_delay_);
+    writer.add_picture_loss(*ssrc_);
+  }
+}
+
+TimePoint ReceiveStream::get_next_deadline() const {
+  if (!ssrc_) return kNever;
+  return std::min({request_time_, keyframe_request_time_, translator_.get_next_deadline()});
+}
+
+void ReceiveStream::add_reception_report(TimePoint now, rtp::RtcpWriter& writer) {
+  const uint64_t packet_count = loss_.packet_count - reported_loss_.packet_count;
+  if (!ssrc_ || packet_count == 0) return;
+  const Duration delay = sender_report_id_ != 0 ? now - sender_report_time_ : 0ns;
+  writer.add_reception_report(
+      {.ssrc = *ssrc_,
+       .loss_fraction = static_cast<uint8_t>(256 * (loss_.lost_count - reported_loss_.lost_count) /
+                                             packet_count),
+       .lost_count = static_cast<uint32_t>(loss_.lost_count),
+       .highest_sequence = static_cast<uint32_t>(highest_sequence_),
+       .sender_report_id = sender_report_id_,
+       .sender_report_delay = static_cast<uint32_t>(to_microseconds(delay) * 65536 / 1'000'000)});
+  reported_loss_ = loss_;
+}
+
+Duration ReceiveStream::get_request_interval() const {
+  return repair_delay_ + kRequestMargin;
+}
+
+Duration ReceiveStream::get_repair_timeout() const {
+  return std::min(kMaxRequestCount * get_request_interval(), kMaxRepairTimeout);
+}
+
+}  // namespace listcast::webrtc

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "rtp/inbound_translator.h"
+#include "webrtc/counters.h"
+#include "webrtc/sdp.h"
+
+namespace listcast::webrtc {
+
+// One RTP stream from a browser: requests what is missing, and yields the payloads of a track.
+class ReceiveStream {
+ public:
+  ReceiveStream(const PayloadFormat& format, uint8_t audio_level_id, rtp::FrameMarker::Sink sink);
+
+  // Takes media and retransmissions. Returns false for another payload type.
+  bool handle_packet(TimePoint now, rtp::Packet packet);
+  void handle_sender_report(TimePoint now, const rtp::SenderReport& report);
+  // The request is repeated until a keyframe arrives.
+  void request_keyframe(TimePoint now);
+
+  // Adds the retransmission and keyframe requests that are due to `writer`.
+  void handle_timeout(TimePoint now, rtp::RtcpWriter& writer);
+  TimePoint get_next_deadline() const;
+  void add_reception_report(TimePoint now, rtp::RtcpWriter& writer);
+
+  std::optional<uint32_t> get_ssrc() const { return ssrc_; }
+
+ private:
+  struct MissingPacket {
+    TimePoint detection_time;
+    TimePoint request_time;
+  };
+
+  void track_sequence(TimePoint now, uint16_t sequence, bool is_retransmission);
+  Duration get_request_interval() const;
+  Duration get_repair_timeout() const;
+
+  const PayloadFormat format_;
+  const uint8_t audio_level_id_;
+  rtp::InboundTranslator translator_;
+  std::optional<uint32_t> ssrc_;
+  // Sequence numbers here do not wrap.
+  int64_t highest_sequence_ = 0;
+  std::map<int64_t, MissingPacket> missing_packets_;
+  TimePoint request_time_ = kNever;
+  TimePoint keyframe_request_time_ = kNever;
+  // From a request to its retransmission, smoothed.
+  Duration repair_delay_ = 80ms;
+
+  LossCount loss_;
+  LossCount reported_loss_;
+  uint32_t sender_report_id_ = 0;
+  TimePoint sender_report_time_;
+};
+
+}  // namespace listcast::webrtc

@@ -1,0 +1,90 @@
+// A browser's offer, and the answer of an ICE-lite endpoint that bundles all media (RFC 8829).
+#pragma once
+
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "base/socket_address.h"
+#include "rtp/codec.h"
+
+namespace listcast::webrtc {
+
+inline constexpr size_t kMaxSectionCount = 64;
+inline constexpr size_t kMaxLayerCount = 3;
+
+class SdpError : public std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// The ids of RTP header extensions; 0 for one that is not offered.
+struct ExtensionIds {
+  uint8_t mid = 0;
+  uint8_t rid = 0;
+  uint8_t repaired_rid = 0;
+  uint8_t transport_sequence = 0;
+  uint8_t audio_level = 0;
+};
+
+struct PayloadFormat {
+  const rtp::Codec* codec = nullptr;
+  uint8_t payload_type = 0;
+  std::optional<uint8_t> rtx_payload_type;
+  std::string parameters;
+
+  friend bool operator==(const PayloadFormat&, const PayloadFormat&) = default;
+};
+
+struct MediaSection {
+  std::string media;
+  std::string protocol;
+  std::string first_format;
+  std::string mid;
+  // From the browser's point of view.
+  bool can_send = true;
+  bool can_receive = true;
+  // One per supported codec, in the browser's order. Empty for a section that is rejected.
+  std::vector<PayloadFormat> formats;
+  ExtensionIds extension_ids;
+  // The simulcast layers, if any.
+  std::vector<std::string> rids;
+  std::vector<uint32_t> ssrcs;
+
+  size_t get_layer_count() const { return std::max<size_t>(rids.size(), 1); }
+};
+
+struct Offer {
+  // The SHA-256 hash of the browser's certificate, as upper-case hexadecimal bytes with colons.
+  std::string fingerprint;
+  // Of all sections together.
+  ExtensionIds extension_ids;
+  std::vector<MediaSection> sections;
+
+  // Throws SdpError if there is no such section, or it is rejected.
+  const MediaSection& get_section(std::string_view mid) const;
+};
+
+// Throws SdpError.
+Offer parse_offer(const std::string& text);
+
+struct LocalTransport {
+  SocketAddress address;
+  std::string username_fragment;
+  std::string password;
+  std::string fingerprint;
+};
+
+// What this endpoint does in one section. The default is nothing.
+struct SectionAnswer {
+  bool is_receiving = false;
+  // Retransmissions use the next SSRC.
+  std::optional<uint32_t> send_ssrc;
+  // The browser synchronizes the tracks of one stream.
+  std::string stream_id;
+};
+
+// `answers` has one element per section. `version` increases with each answer.
+std::string format_answer(const Offer& offer, std::span<const SectionAnswer> answers,
+                          const LocalTransport& transport, uint64_t version);
+
+}  // namespace listcast::webrtc

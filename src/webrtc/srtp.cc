@@ -1,0 +1,60 @@
+#include "webrtc/srtp.h"
+
+#include <endian.h>
+#include <srtp2/srtp.h>
+
+namespace listcast::webrtc {
+namespace {
+
+static_assert(kMaxSrtpTrailerSize >= SRTP_MAX_TRAILER_LEN + 4);
+
+constexpr size_t kReplayWindowSize = 1024;
+
+std::shared_ptr<srtp_ctx_t> create_context(SrtpKey key, srtp_ssrc_type_t direction) {
+  static const srtp_err_status_t kInitializationStatus = srtp_init();
+  srtp_policy_t policy{.ssrc = {direction}, .key = key.data(), .window_size = kReplayWindowSize};
+  srtp_crypto_policy_set_aes_gcm_128_16_auth(&policy.rtp);
+  srtp_crypto_policy_set_aes_gcm_128_16_auth(&policy.rtcp);
+  srtp_t context = nullptr;
+  const srtp_err_status_t status = kInitializationStatus != srtp_err_status_ok
+                                       ? kInitializationStatus
+                                       : srtp_create(&context, &policy);
+  if (status != srtp_err_status_ok) {
+    throw std::runtime_error("libsrtp2 failed with status " + std::to_string(status));
+  }
+  return {context, srtp_dealloc};
+}
+
+}  // namespace
+
+SrtpSession::SrtpSession(const SrtpKeys& keys)
+    : inbound_(create_context(keys.inbound, ssrc_any_inbound)),
+      outbound_(create_context(keys.outbound, ssrc_any_outbound)) {}
+
+size_t SrtpSession::protect_packet(uint8_t* packet, size_t size) {
+  const auto protect = is_rtcp({packet, size}) ? srtp_protect_rtcp : srtp_protect;
+  int length = static_cast<int>(size);
+  return protect(outbound_.get(), packet, &length) == srtp_err_status_ok ? length : 0;
+}
+
+size_t SrtpSession::unprotect_packet(MutableBytes packet) {
+  ByteReader reader(packet);
+  reader.read_bytes(is_rtcp(packet) ? 4 : 8);
+  const auto ssrc = reader.read<uint32_t>();
+  reader.read_bytes(SRTP_MAX_TAG_LEN);
+  if (!reader.is_valid() ||
+      (inbound_ssrcs_.size() >= kMaxInboundSsrcCount && !inbound_ssrcs_.contains(ssrc))) {
+    return 0;
+  }
+  const auto unprotect = is_rtcp(packet) ? srtp_unprotect_rtcp : srtp_unprotect;
+  int length = static_cast<int>(packet.size());
+  if (unprotect(inbound_.get(), packet.data(), &length) != srtp_err_status_ok) return 0;
+  inbound_ssrcs_.insert(ssrc);
+  return length;
+}
+
+void SrtpSession::remove_outbound_stream(uint32_t ssrc) {
+  srtp_remove_stream(outbound_.get(), htobe32(ssrc));
+}
+
+}  // namespace listcast::webrtc
