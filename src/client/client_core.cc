@@ -74,6 +74,49 @@ void ClientCore::set_topology(TimePoint now, std::shared_ptr<const topology::Top
   implementation_->set_topology(now, std::move(topology));
 }
 
+std::string ClientCore::export_state() const {
+  return implementation_->export_state();
+}
+
+void ClientCore::resume(TimePoint now, const std::string& state, uint32_t attempt) {
+  implementation_->resume(now, state, attempt);
+}
+
+void ClientCore::suspend(TimePoint now) {
+  implementation_->suspend(now);
+}
+
+bool ClientCore::is_superseded() const {
+  const MediaSession* media_session = implementation_->find_media_session();
+  return media_session != nullptr && media_session->is_superseded();
+}
+
+ErrorCode ClientCore::send_message(TimePoint now, std::string_view text) {
+  MediaSession* media_session = implementation_->find_media_session();
+  if (text.size() > kMaxMessageBytes) return ErrorCode::kPayloadTooLarge;
+  if (media_session == nullptr) return ErrorCode::kNotJoined;
+  if (!media_session->can_publish()) return ErrorCode::kPermissionDenied;
+  media_session->get_messages().send_message(now, text);
+  return ErrorCode::kOk;
+}
+
+std::vector<MemberMessage> ClientCore::take_messages() {
+  MediaSession* media_session = implementation_->find_media_session();
+  if (media_session == nullptr) return {};
+  return media_session->get_messages().take_messages();
+}
+
+std::vector<TrackInfo> ClientCore::list_local_tracks() const {
+  std::vector<TrackInfo> tracks;
+  for (size_t id = 0; id < kMaxTracksPerMember; ++id) {
+    if (const TrackCatalog::Entry* entry = implementation_->settings.tracks.find_track(id)) {
+      tracks.push_back(
+          {get_member_id().value_or(0), static_cast<uint8_t>(id), entry->config, entry->is_muted});
+    }
+  }
+  return tracks;
+}
+
 PublishResult ClientCore::publish_track(TimePoint now, TrackConfig config) {
   const PublishResult result = implementation_->settings.tracks.publish_track(std::move(config));
   implementation_->apply_settings(now);
@@ -135,6 +178,17 @@ void ClientCore::set_video_preference(TimePoint now, std::string_view identity,
     preferences[std::string(identity)] = preference;
   }
   implementation_->apply_settings(now);
+}
+
+void ClientCore::set_downlink_limit(TimePoint now, std::optional<double> bits_per_second) {
+  if (std::exchange(implementation_->settings.downlink_limit, bits_per_second) != bits_per_second) {
+    implementation_->apply_settings(now);
+  }
+}
+
+congestion::Demand ClientCore::get_downlink_demand() const {
+  const MediaSession* media_session = implementation_->find_media_session();
+  return media_session != nullptr ? media_session->get_downlink_demand() : Demand{};
 }
 
 MembershipState ClientCore::get_state() const {

@@ -14,6 +14,10 @@
 #include "client/common/event.h"
 #include "listcast/types.h"
 
+namespace listcast::congestion {
+struct Demand;
+}
+
 namespace listcast::topology {
 class Topology;
 }
@@ -78,12 +82,31 @@ class ClientCore {
   // Adopts a newer cluster file without a rejoin, and leaves relays that it no longer lists.
   void set_topology(TimePoint now, std::shared_ptr<const topology::Topology> topology);
 
+  // Resumption: another core, on any host, continues the membership without a directory request.
+
+  // Returns the member's secrets, roster, filter and tracks. Empty unless the state is kJoined.
+  std::string export_state() const;
+  // Instead of join; the state is kJoined at once. `attempt` counts the uses of `state` from 1. The
+  // options have the token of `state`. Throws std::invalid_argument.
+  void resume(TimePoint now, const std::string& state, uint32_t attempt);
+  // Ends this core's part in the membership, without a leave.
+  void suspend(TimePoint now);
+  // Whether another member claims to know a later resumption of this one.
+  bool is_superseded() const;
+
+  // Reliable messages of up to kMaxMessageBytes, to and from all other members. Grants and the
+  // source filter apply as they do to media.
+
+  ErrorCode send_message(TimePoint now, std::string_view text);
+  std::vector<MemberMessage> take_messages();
+
   // Sending. Tracks can be published in any state and persist across incarnations, with sequence
   // numbers that restart at 0.
 
   PublishResult publish_track(TimePoint now, TrackConfig config);
   ErrorCode set_track_muted(TimePoint now, std::uint8_t track_id, bool is_muted);
   ErrorCode unpublish_track(TimePoint now, std::uint8_t track_id);
+  std::vector<TrackInfo> list_local_tracks() const;
   // Copies `payload` (1 to kMaxPayloadBytes bytes). Returns kNotJoined until the join is saved. The
   // deadline becomes `now`: consecutive sends leave together at the next handle_timeout.
   SendResult send(TimePoint now, std::uint8_t track_id, std::span<const std::uint8_t> payload,
@@ -98,6 +121,9 @@ class ClientCore {
   ErrorCode set_repair_timeout(TimePoint now, std::uint32_t sender_id, std::uint8_t track_id,
                                std::chrono::milliseconds timeout);
   void set_video_preference(TimePoint now, std::string_view identity, VideoPreference preference);
+  // Also fits the video to a further link, between this client and its user.
+  void set_downlink_limit(TimePoint now, std::optional<double> bits_per_second);
+  congestion::Demand get_downlink_demand() const;
 
   MembershipState get_state() const;
   const std::string& get_call_name() const;
@@ -114,6 +140,9 @@ class ClientCore {
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
+
+// `state` is a result of export_state. Throws std::invalid_argument.
+std::string read_resumption_token(const std::string& state);
 
 // Passes all waiting events of `core` to `listener`.
 void dispatch_events(ClientCore& core, Listener& listener);

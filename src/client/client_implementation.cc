@@ -67,16 +67,7 @@ RequestId ClientCore::Implementation::join(TimePoint now) {
   if (current_) {
     return track_request(*current_, current_->directory.repeat_join(now), RequestKind::kJoin);
   }
-  const topology::Topology& topology = *options_.topology;
-  auto membership = std::make_unique<Membership>(get_cluster(), sink_, random_);
-  membership->media_session = std::make_unique<MediaSession>(
-      MediaSession::Dependencies{settings, membership->directory, has_pending_events_, sink_,
-                                 random_, events_, statistics},
-      topology,
-      AttachmentOptions{topology::hash_call_name(claims.call),
-                        options_.site ? topology.find_site(*options_.site) : std::nullopt,
-                        options_.audio_duplication});
-  current_ = memberships_.emplace_back(std::move(membership)).get();
+  start_membership(std::nullopt);
   const membership::RequestId id = current_->directory.join(
       now, {options_.token, current_->media_session->get_public_key(),
             current_->media_session->get_locators(), settings.source_filter, options_.clock_id});
@@ -225,6 +216,20 @@ void ClientCore::Implementation::transfer_leave(TimePoint now, Membership& membe
   membership.open_requests.push_back(
       {membership.directory.leave(now), id, RequestKind::kLeave, min_version});
   has_pending_events_ = true;
+}
+
+void ClientCore::Implementation::start_membership(
+    const std::optional<MediaSession::Resumption>& resumption) {
+  const topology::Topology& topology = *options_.topology;
+  auto membership = std::make_unique<Membership>(get_cluster(), sink_, random_);
+  membership->media_session = std::make_unique<MediaSession>(
+      MediaSession::Dependencies{settings, membership->directory, has_pending_events_, sink_,
+                                 random_, events_, statistics, resumption},
+      topology,
+      AttachmentOptions{topology::hash_call_name(claims.call),
+                        options_.site ? topology.find_site(*options_.site) : std::nullopt,
+                        options_.audio_duplication});
+  current_ = memberships_.emplace_back(std::move(membership)).get();
 }
 
 void ClientCore::Implementation::end_membership() {

@@ -19,6 +19,9 @@ class ClientCore::Implementation {
   std::optional<Event> poll_event();
 
   RequestId join(TimePoint now);
+  std::string export_state() const;
+  void resume(TimePoint now, const std::string& bytes, uint32_t attempt);
+  void suspend(TimePoint now);
   RequestId leave(TimePoint now);
   RequestId read_membership(TimePoint now);
   RequestId set_source_filter(TimePoint now, const membership::SourceFilter& filter);
@@ -77,6 +80,7 @@ class ClientCore::Implementation {
   // Reports the leave `id` once a leave of `membership` is saved.
   void transfer_leave(TimePoint now, Membership& membership, RequestId id,
                       membership::RosterVersion min_version);
+  void start_membership(const std::optional<MediaSession::Resumption>& resumption);
   void end_membership();
   void erase_finished_memberships(TimePoint now);
   // Reports what the directory clients have learned, and destroys what has ended.

@@ -20,7 +20,9 @@ constexpr link::EndpointOptions kEndpointOptions{.max_session_count = 128,
 MediaSession::MediaSession(const Dependencies& dependencies, const topology::Topology& topology,
                            const AttachmentOptions& options)
     : dependencies_(dependencies),
-      key_pair_(crypto::KeyPair::generate(dependencies.random)),
+      key_pair_(dependencies.resumption
+                    ? crypto::KeyPair::from_secret(dependencies.resumption->secret_key)
+                    : crypto::KeyPair::generate(dependencies.random)),
       endpoint_(kEndpointOptions, *this, dependencies.sink, dependencies.random),
       attachments_(topology, options, endpoint_, dependencies.random),
       direct_sessions_(key_pair_, peers_, endpoint_, dependencies.sink),
@@ -40,7 +42,14 @@ void MediaSession::apply_roster(TimePoint now) {
   if (!std::exchange(member_, *member)) {
     dependencies_.directory.set_heard_member_source(
         [this](TimePoint start_time) { return list_heard_members(start_time); });
-    locator_publisher_.set_saved_locators(member->locators);
+    membership::Locators locators = member->locators;
+    if (dependencies_.resumption) {
+      locators = {dependencies_.directory.get_credentials().highest_sequence, locators.relays};
+      sender_.set_first_sequence(get_first_sequence());
+      get_messages().set_first_sequence(get_first_sequence());
+      receiver_.skip_earlier_packets();
+    }
+    locator_publisher_.set_saved_locators(locators);
     apply_ticket(now);
   }
   direct_sessions_.set_member(roster.call_id, *member);
@@ -54,7 +63,9 @@ void MediaSession::apply_roster(TimePoint now) {
     Peer* peer = peers_.find_peer(other.id);
     if (peer == nullptr && other.id != member->id) {
       peer = peers_.add_peer(other);
-      if (peer) receiver_.add_peer(now, *peer);
+      if (peer == nullptr) continue;
+      peer->channel.set_first_version(get_first_sequence());
+      receiver_.add_peer(now, *peer);
     }
     if (peer == nullptr) continue;
     membership::Locators locators = peer->member.locators;
@@ -94,6 +105,11 @@ void MediaSession::apply_settings(TimePoint now) {
     peer.is_accepted = membership::is_subscribed(*member_, peer.member);
   }
   sender_.update_tracks(now);
+  request_update(now);
+}
+
+void MediaSession::restore_peer(TimePoint now, MemberId member, const std::string& state) {
+  control_.restore_peer(now, member, state);
   request_update(now);
 }
 
@@ -352,9 +368,11 @@ void MediaSession::update_state(TimePoint now) {
   sender_.resume_immediately(router_.get_mode() != previous_mode ? ~0 : rerouted_peers);
 
   const auto uplink_demand = uplink_planner_.update_plan(now, member_->id, state.tracks());
-  const auto downlink_demand = allocate_downlink(peers_, member_->id, settings.video_preferences,
-                                                 rate_controller_.get_downlink_capacity());
-  rate_controller_.set_demand(uplink_demand, downlink_demand);
+  std::optional<double> capacity = rate_controller_.get_downlink_capacity();
+  if (!capacity || (settings.downlink_limit && settings.downlink_limit < capacity))
+    capacity = settings.downlink_limit;
+  downlink_demand_ = allocate_downlink(peers_, member_->id, settings.video_preferences, capacity);
+  rate_controller_.set_demand(uplink_demand, downlink_demand_);
   sender_.replay_history(now, TrackKind::kAudio, replay.audio_start_time, ~rerouted_peers);
   sender_.replay_history(now, TrackKind::kVideo, replay.video_start_time, ~rerouted_peers);
 

@@ -14,6 +14,8 @@ struct ClientSettings {
   TrackCatalog tracks;
   membership::SourceFilter source_filter;
   VideoPreferences video_preferences;
+  // In bits per second: the capacity of a further link, between this client and its user.
+  std::optional<double> downlink_limit;
 };
 
 // The media plane of one membership, from its join request until its leave or removal.
@@ -22,6 +24,11 @@ struct ClientSettings {
 // state for each peer from those facts, so no transition has a code path of its own.
 class MediaSession final : private link::EndpointHandler {
  public:
+  struct Resumption {
+    Key secret_key{};
+    uint64_t epoch = 0;
+  };
+
   // All references outlive the incarnation.
   struct Dependencies {
     const ClientSettings& settings;
@@ -32,12 +39,14 @@ class MediaSession final : private link::EndpointHandler {
     Random& random;
     EventQueue& events;
     ClientStatistics& statistics;
+    std::optional<Resumption> resumption;
   };
 
   MediaSession(const Dependencies& dependencies, const topology::Topology& topology,
                const AttachmentOptions& options);
 
   const Key& get_public_key() const { return key_pair_.public_key; }
+  const Key& get_secret_key() const { return key_pair_.secret; }
   const membership::Locators& get_locators() const { return attachments_.get_locators(); }
   const PeerTable& get_peers() const { return peers_; }
   bool can_publish() const { return member_ && member_->grants.can_publish; }
@@ -51,6 +60,10 @@ class MediaSession final : private link::EndpointHandler {
   void set_topology(TimePoint now, const topology::Topology& topology);
   // Makes every other member hear this one.
   void resend_state(TimePoint now) { control_.resend_state(now); }
+  void restore_peer(TimePoint now, MemberId member, const std::string& state);
+  bool is_superseded() const { return control_.is_superseded(); }
+  MessageExchange& get_messages() { return control_.get_messages(); }
+  Demand get_downlink_demand() const { return downlink_demand_; }
   void apply_settings(TimePoint now);
   // Only close_sessions and the destructor may follow.
   void stop_media();
@@ -87,6 +100,9 @@ class MediaSession final : private link::EndpointHandler {
                        std::span<const link::PacketResult> results) override;
   void handle_local_migration(TimePoint now, link::Session& session) override;
 
+  uint64_t get_first_sequence() const {
+    return dependencies_.resumption ? dependencies_.resumption->epoch << kEpochShift : 0;
+  }
   void handle_address_change(TimePoint now);
   void handle_media_record(TimePoint now, MemberId sender, const wire::MediaRecord& record);
   void remove_peer(TimePoint now, Peer& peer);
@@ -114,6 +130,7 @@ class MediaSession final : private link::EndpointHandler {
   MediaReceiver receiver_;
   LocatorPublisher locator_publisher_;
 
+  Demand downlink_demand_;
   TimePoint update_time_ = kNever;
   TimePoint migration_time_ = TimePoint::min();
   bool has_unreported_update_ = false;

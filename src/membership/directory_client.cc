@@ -14,6 +14,14 @@ RequestId DirectoryClient::join(TimePoint now, JoinParameters parameters) {
   return session_->join(now, std::move(parameters));
 }
 
+bool DirectoryClient::resume(TimePoint now, const MemberCredentials& credentials) {
+  return session_->resume(now, credentials);
+}
+
+MemberCredentials DirectoryClient::get_credentials() const {
+  return session_->get_credentials();
+}
+
 RequestId DirectoryClient::leave(TimePoint now) {
   return session_->leave(now);
 }

@@ -45,6 +45,18 @@ struct JoinParameters {
   uint64_t clock_id = 0;
 };
 
+// What lets another DirectoryClient continue a membership.
+struct MemberCredentials {
+  std::string token;
+  uint64_t secret_id = 0;
+  MemberId member_id{};
+  Bytes signed_roster;
+  auth::Ticket ticket;
+  uint32_t ticket_key_id = 0;
+  // No filter request, token refresh or locator version has had a higher number.
+  uint32_t highest_sequence = 0;
+};
+
 // Returns the members from which anything, media or control, has arrived after `start_time`.
 using HeardMemberSource = std::function<std::vector<MemberId>(TimePoint start_time)>;
 
@@ -62,6 +74,10 @@ class DirectoryClient {
 
   // Reports an outcome within 3 s. Only the first call can succeed.
   RequestId join(TimePoint now, JoinParameters parameters);
+  // Instead of join: becomes that member at once, without a request, and reports RosterChanged.
+  // Returns false if the token is malformed or the roster does not list the member.
+  bool resume(TimePoint now, const MemberCredentials& credentials);
+  MemberCredentials get_credentials() const;
   // Retries until it is saved. It also cancels a join that is not saved yet, and then removes the
   // member that the join would have replaced, for which the token must be acceptable. If that takes
   // over 10 s from the join, the join may stay kUnknown for good.

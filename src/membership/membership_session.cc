@@ -90,6 +90,42 @@ RequestId MembershipSession::join(TimePoint now, JoinParameters parameters) {
   return join_id_ = add_request(now, std::move(request), Operation::kJoin);
 }
 
+bool MembershipSession::resume(TimePoint now, const MemberCredentials& credentials) {
+  auth::TokenResult token = auth::parse_token(credentials.token);
+  std::optional<Roster> roster = parse_signed_roster(credentials.signed_roster);
+  if (state_ != State::kIdle || !token.claims || !roster ||
+      roster->find_member(credentials.member_id) == nullptr) {
+    return false;
+  }
+  state_ = State::kMember;
+  claims_ = std::move(*token.claims);
+  token_ = credentials.token;
+  secret_id_ = credentials.secret_id;
+  reconnect_datagram_ = make_reconnect_datagram(secret_id_);
+  member_id_ = credentials.member_id;
+  ticket_ = credentials.ticket;
+  ticket_key_id_ = credentials.ticket_key_id;
+  filter_sequence_ = token_sequence_ = locators_.version = credentials.highest_sequence;
+  // The ticket's age is unknown.
+  renewal_time_ = now + random_.draw_duration(kMinLocatorDelay, kMaxLocatorDelay);
+  unreachable_report_time_ = now + kUnreachableReportInterval;
+  connections_.open_connections(now, claims_.call);
+  connections_.start_watching(now);
+  connections_.set_is_address_saved(now, false);
+  adopt_roster(now, std::move(*roster), credentials.signed_roster);
+  return true;
+}
+
+MemberCredentials MembershipSession::get_credentials() const {
+  return {token_,
+          secret_id_,
+          member_id_,
+          signed_roster_,
+          ticket_,
+          ticket_key_id_,
+          std::max({filter_sequence_, token_sequence_, locators_.version})};
+}
+
 RequestId MembershipSession::leave(TimePoint now) {
   if (state_ == State::kIdle || state_ == State::kFinished) {
     events_.emplace_back(RequestResult{.request_id = ++last_request_id_,

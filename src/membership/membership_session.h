@@ -16,6 +16,8 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   MembershipSession(std::shared_ptr<const cluster::ClusterConfig> cluster, DatagramSink& sink,
                     Random& random);
   RequestId join(TimePoint now, JoinParameters parameters);
+  bool resume(TimePoint now, const MemberCredentials& credentials);
+  MemberCredentials get_credentials() const;
   RequestId leave(TimePoint now);
   RequestId set_source_filter(TimePoint now, const SourceFilter& filter);
   RequestId refresh_token(TimePoint now, const std::string& token);

@@ -53,6 +53,11 @@ bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& 
   unanswered_time_ = kNever;
   if (message.needs_reply()) reply_time_ = now;
   if (!message.has_state() || message.state_version() <= peer_state_version_) return false;
+  // A peer that has resumed elsewhere lacks what it has acknowledged.
+  if (message.state_version() >> kEpochShift > peer_state_version_ >> kEpochShift) {
+    peer_roster_version_ = message.roster_version();
+    resend_state(now);
+  }
   peer_state_version_ = message.state_version();
   return true;
 }

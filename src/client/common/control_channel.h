@@ -8,6 +8,9 @@
 
 namespace listcast::client {
 
+// A 64-bit counter of a resumed member starts at its epoch, shifted by this.
+inline constexpr int kEpochShift = 32;
+
 // Keeps one peer's copy of this member's state, and the peer's roster version, up to date over an
 // unreliable path.
 class ControlChannel {
@@ -20,6 +23,7 @@ class ControlChannel {
     bool needs_roster = false;
   };
 
+  void set_first_version(uint64_t version) { state_version_ = version; }
   // Starts a new version if `state` differs from the current one. `reports_failover`: the peer may
   // be unable to reach this member without it, and may have lost its own primary.
   void set_state(TimePoint now, std::string state, bool reports_failover);

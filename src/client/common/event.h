@@ -27,6 +27,17 @@ struct TargetBitRate {
   uint64_t bits_per_second = 0;
 };
 
+inline constexpr size_t kMaxMessageBytes = 1000;
+
+// See ClientCore::take_messages. It is no Event, because Listener has no method for it.
+struct MemberMessage {
+  uint32_t sender_id = 0;
+  std::string sender_identity;
+  // Increases per sender.
+  uint64_t sequence = 0;
+  std::string text;
+};
+
 using Event = std::variant<PacketEvent, Gap, RequestResult, RosterInfo, RemovalReason, TrackChange,
                            KeyframeRequest, TargetBitRate, TransportStatus>;
 

@@ -28,6 +28,9 @@ class TrackCatalog {
   }
   // Every published track has a lower id.
   size_t get_id_limit() const { return entries_.size(); }
+  // Indexed by track id.
+  const std::vector<Entry>& get_entries() const { return entries_; }
+  void set_entries(std::vector<Entry> entries) { entries_ = std::move(entries); }
 
  private:
   std::vector<Entry> entries_;  // Indexed by track id

@@ -94,6 +94,12 @@ bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes
     return false;
   }
   peer->last_receive_time = now;
+  if (message.message_sequence() != 0) {
+    messages_.handle_message(now, *peer, message);
+    return false;
+  }
+  is_superseded_ |= message.acknowledged_version() >> kEpochShift >
+                    peer->channel.get_state_version() >> kEpochShift;
   const bool awaited_forwarder_acknowledgement =
       peer->channel.get_acknowledged_version() < peer->forwarder_state_version;
   const bool has_new_state = peer->channel.handle_message(now, message);
@@ -121,7 +127,15 @@ void ControlPlane::resend_state(TimePoint now) {
   next_deadline_ = now;
 }
 
+void ControlPlane::restore_peer(TimePoint now, MemberId member, const std::string& bytes) {
+  Peer* peer = peers_.find_peer(member);
+  proto::PeerState state;
+  if (peer != nullptr && state.ParseFromString(bytes) && is_valid_state(state))
+    apply_state(now, *peer, std::move(state));
+}
+
 void ControlPlane::handle_departure(TimePoint now, const Peer& peer) {
+  messages_.remove_peer(peer.member.id);
   compare_tracks(peer, {});
   proto::ControlMessage message;
   message.set_removal_proof(membership::make_removal_proof(directory_.get_signed_roster()));
@@ -144,6 +158,7 @@ void ControlPlane::handle_stray_record(TimePoint now, MemberId sender, bool is_m
 }
 
 void ControlPlane::handle_timeout(TimePoint now) {
+  messages_.handle_timeout(now);
   if (now >= removed_members_.get_next_deadline()) {
     for (const RemovedMembers::Notice& notice : removed_members_.take_due_notices(now)) {
       router_.send_control(now, notice.receiver, nullptr, as_bytes(notice.message),

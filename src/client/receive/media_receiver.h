@@ -14,6 +14,8 @@ class MediaReceiver {
       : peers_(peers), router_(router), events_(events), statistics_(statistics) {}
 
   void set_member(MemberId member) { member_ = member; }
+  // Starts each track at its first arrival, because another core may have delivered the rest.
+  void skip_earlier_packets() { skips_earlier_packets_ = true; }
   // Delivers what the peer sent before the roster listed it.
   void add_peer(TimePoint now, const Peer& peer);
   void remove_peer(const Peer& peer) { tracks_[peer.slot].clear(); }
@@ -52,6 +54,7 @@ class MediaReceiver {
   EventQueue& events_;
   ClientStatistics& statistics_;
   MemberId member_{};
+  bool skips_earlier_packets_ = false;
   std::array<std::vector<TrackReceiver>, kMaxPeerCount> tracks_;  // By slot and track id
   std::vector<EarlyRecord> early_records_;
   TimePoint next_deadline_ = kNever;

@@ -27,6 +27,7 @@ class TrackReceiver final : private ReorderBuffer::Output {
   // Appends the requests for the sender to `requests`.
   void handle_timeout(TimePoint now, std::vector<RepairMessage>& requests);
   TimePoint get_next_deadline() const;
+  bool has_started() const { return end_sequence_ > 0; }
 
  private:
   void detect_longer_path(TimePoint now, uint64_t sequence);

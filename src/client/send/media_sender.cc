@@ -15,7 +15,8 @@ constexpr Duration kMinKeyframeRequestInterval = 300ms;
 }  // namespace
 
 void MediaSender::update_tracks(TimePoint now) {
-  tracks_.resize(catalog_.get_id_limit());
+  while (tracks_.size() < catalog_.get_id_limit())
+    tracks_.push_back({.next_sequence = first_sequence_});
   for (size_t id = 0; id < tracks_.size(); ++id) {
     Track& track = tracks_[id];
     const TrackCatalog::Entry* entry = catalog_.find_track(id);

@@ -54,6 +54,8 @@ class MediaSender {
         statistics_(statistics),
         sends_probes_(sends_probes) {}
 
+  // Call it before anything else.
+  void set_first_sequence(uint64_t sequence) { first_sequence_ = sequence; }
   // Follows the catalog and advances the rate meters. The other methods see tracks after this.
   void update_tracks(TimePoint now);
   const Track& get_track(uint8_t track_id) const { return tracks_[track_id]; }
@@ -102,6 +104,7 @@ class MediaSender {
   EventQueue& events_;
   ClientStatistics& statistics_;
   const bool sends_probes_;
+  uint64_t first_sequence_ = 0;
   std::vector<Track> tracks_;  // Indexed by track id
   // When the newest keyframe of any track was queued.
   TimePoint keyframe_time_ = TimePoint::min();

@@ -1,0 +1,141 @@
+// The part of ClientCore::Implementation that moves a membership between cores.
+#include <fmt/format.h>
+
+#include "client/client_implementation.h"
+#include "client/public_types.h"
+#include "client/resumption.pb.h"
+#include "membership/roster_codec.h"
+
+namespace listcast::client {
+namespace {
+
+// A 32-bit counter has the epoch in its upper half.
+constexpr int kShortEpochShift = 16;
+
+Bytes copy_bytes(const std::string& text) {
+  return {text.begin(), text.end()};
+}
+
+Key read_key(const std::string& bytes) {
+  const std::optional<Key> key = membership::decode_key(bytes);
+  if (!key) throw std::invalid_argument("the resumption state lacks a key");
+  return *key;
+}
+
+proto::ResumptionState parse_state(const std::string& bytes) {
+  proto::ResumptionState state;
+  if (!state.ParseFromString(bytes))
+    throw std::invalid_argument("the resumption state is malformed");
+  return state;
+}
+
+void encode_settings(const ClientSettings& settings, proto::ResumptionState& state) {
+  state.set_is_include_filter(settings.source_filter.mode ==
+                              membership::SourceFilter::Mode::kInclude);
+  for (const std::string& identity : settings.source_filter.identities)
+    state.add_filter_identities(identity);
+  for (const TrackCatalog::Entry& entry : settings.tracks.get_entries()) {
+    proto::CatalogEntry& track = *state.add_tracks();
+    track.set_is_published(entry.is_published);
+    track.set_is_muted(entry.is_muted);
+    track.set_generation(entry.generation);
+    track.set_is_video(entry.config.kind == TrackKind::kVideo);
+    track.set_codec(entry.config.codec);
+    track.set_label(entry.config.label);
+    track.set_simulcast_group(entry.config.simulcast_group);
+    track.set_layer(entry.config.layer);
+  }
+}
+
+void decode_settings(const proto::ResumptionState& state, ClientSettings& settings) {
+  using enum membership::SourceFilter::Mode;
+  settings.source_filter = {state.is_include_filter() ? kInclude : kExclude,
+                            {state.filter_identities().begin(), state.filter_identities().end()}};
+  std::vector<TrackCatalog::Entry> entries;
+  for (const proto::CatalogEntry& track : state.tracks()) {
+    entries.push_back(
+        {track.is_published(),
+         track.is_muted(),
+         track.generation(),
+         {track.is_video() ? TrackKind::kVideo : TrackKind::kAudio, track.codec(), track.label(),
+          static_cast<uint8_t>(track.simulcast_group()), static_cast<uint8_t>(track.layer())}});
+  }
+  entries.resize(std::min(entries.size(), kMaxTracksPerMember));
+  settings.tracks.set_entries(std::move(entries));
+}
+
+}  // namespace
+
+std::string read_resumption_token(const std::string& state) {
+  return parse_state(state).token();
+}
+
+std::string ClientCore::Implementation::export_state() const {
+  const MediaSession* session = find_media_session();
+  if (session == nullptr) return {};
+  const membership::MemberCredentials credentials = current_->directory.get_credentials();
+  proto::ResumptionState state;
+  // A counter that has overflowed into the epoch's bits has used that epoch too.
+  state.set_epoch(credentials.highest_sequence >> kShortEpochShift);
+  state.set_token(credentials.token);
+  state.set_secret_id(credentials.secret_id);
+  state.set_member_id(to_integer(credentials.member_id));
+  state.set_signed_roster(std::string(as_text(credentials.signed_roster)));
+  state.set_ticket_credential(std::string(as_text(credentials.ticket.credential)));
+  state.set_ticket_secret(std::string(as_text(credentials.ticket.secret)));
+  state.set_ticket_key_id(credentials.ticket_key_id);
+  state.set_secret_key(std::string(as_text(session->get_secret_key())));
+  encode_settings(settings, state);
+  for (const Peer& peer : session->get_peers().list_peers()) {
+    proto::PeerState known_state;
+    encode_locators(peer.member.locators, known_state);
+    *known_state.mutable_tracks() = peer.remote_state.tracks();
+    // Rates change all the time, and the result should not.
+    for (proto::Track& track : *known_state.mutable_tracks()) track.clear_rate_kbps();
+    proto::KnownPeer& known = *state.add_peers();
+    known.set_member_id(to_integer(peer.member.id));
+    known.set_state(known_state.SerializeAsString());
+  }
+  return state.SerializeAsString();
+}
+
+void ClientCore::Implementation::resume(TimePoint now, const std::string& bytes, uint32_t attempt) {
+  const proto::ResumptionState state = parse_state(bytes);
+  const uint64_t epoch = uint64_t{state.epoch()} + attempt;
+  if (attempt == 0 || epoch >= UINT16_MAX) {
+    throw std::invalid_argument(fmt::format(
+        "attempt {} is 0, or exceeds the limit of {} resumptions", attempt, UINT16_MAX - 1));
+  }
+  if (current_ != nullptr) throw std::invalid_argument("the client is already joined");
+  const membership::MemberCredentials credentials{
+      state.token(),
+      state.secret_id(),
+      MemberId{state.member_id()},
+      copy_bytes(state.signed_roster()),
+      {copy_bytes(state.ticket_credential()), read_key(state.ticket_secret())},
+      state.ticket_key_id(),
+      static_cast<uint32_t>(epoch << kShortEpochShift)};
+  start_membership(MediaSession::Resumption{read_key(state.secret_key()), epoch});
+  if (!current_->directory.resume(now, credentials)) {
+    suspend(now);
+    throw std::invalid_argument("the resumption state has no valid token or roster");
+  }
+  decode_settings(state, settings);
+  public_source_filter = to_public_filter(settings.source_filter);
+  process_events(now);
+  for (const proto::KnownPeer& peer : state.peers()) {
+    current_->media_session->restore_peer(now, MemberId{peer.member_id()}, peer.state());
+  }
+  // The previous core's request may not have been saved.
+  if (current_->directory.get_roster().find_member(credentials.member_id)->filter !=
+      settings.source_filter) {
+    set_source_filter(now, membership::SourceFilter(settings.source_filter));
+  }
+}
+
+void ClientCore::Implementation::suspend(TimePoint now) {
+  if (current_ != nullptr) end_membership();
+  process_events(now);
+}
+
+}  // namespace listcast::client

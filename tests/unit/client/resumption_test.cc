@@ -1,0 +1,155 @@
+// What a gateway needs of a client: resumption on another host, messages and a downlink limit.
+#include <gmock/gmock.h>
+
+#include "tests/unit/client/call_fixture.h"
+
+namespace listcast::client {
+namespace {
+
+class ResumptionTest : public CallFixture {
+ protected:
+  // Continues `state` on a new host in `site`, and sends audio from there.
+  Participant& resume_member(const std::string& state, size_t site, uint32_t attempt = 1) {
+    Participant& participant = add_participant(site);
+    participant.core.resume(now(), state, attempt);
+    for (int index = 0; index < 500; ++index) {
+      participant.timers.emplace(now() + index * 20ms,
+                                 [&] { participant.send_packet(kAudio, 80); });
+    }
+    return participant;
+  }
+
+  static Duration find_longest_gap(const Flow& flow) {
+    Duration longest{};
+    for (size_t index = 1; index < flow.deliveries.size(); ++index) {
+      longest = std::max(
+          longest, flow.deliveries[index].receive_time - flow.deliveries[index - 1].receive_time);
+    }
+    return longest;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ResumptionTest, ::testing::Values(1, 2, 3));
+
+// Participant checks that packets and gaps cover each track once and in order.
+TEST_P(ResumptionTest, MemberContinuesOnAnotherHostWithoutDirectory) {
+  add_participants(3, 2);
+  start_call();
+  directory_port_->is_stopped = true;
+  Participant& original = participants_[0];
+  Participant& peer = participants_[1];
+  original.port.is_stopped = true;
+  const TimePoint start_time = now();
+  Participant& resumed = resume_member(original.core.export_state(), GetParam() % 3);
+  run_for(3s);
+
+  EXPECT_EQ(resumed.member_id, original.member_id);
+  const Flow& sent_flow = peer.get_flow(resumed, kAudio);
+  EXPECT_GT(sent_flow.deliveries.back().receive_time, now() - 100ms);
+  EXPECT_LT(find_longest_gap(sent_flow), 300ms);
+  for (const uint8_t track_id : {kAudio, kVideo}) {
+    const Flow::Delivery& first = resumed.get_flow(peer, track_id).deliveries.at(0);
+    EXPECT_LT(first.receive_time - start_time, 400ms);
+    EXPECT_GE(first.sequence, original.get_flow(peer, track_id).next_sequence);
+  }
+  EXPECT_THAT(peer.track_events, ::testing::Each(::testing::Key(TrackEvent::kPublished)));
+  EXPECT_EQ(resumed.track_events.size(), 4);
+}
+
+TEST_P(ResumptionTest, SecondAttemptWithTheSameStateSupersedesTheFirst) {
+  add_participants(2, 2);
+  start_call({});
+  const std::string state = participants_[0].core.export_state();
+  participants_[0].core.suspend(now());
+  Participant& first = resume_member(state, 0);
+  run_for(2s);
+  first.port.is_stopped = true;
+  Participant& second = resume_member(state, 2, 2);
+  run_for(1s);
+  EXPECT_GT(participants_[1].get_flow(second, kAudio).deliveries.back().receive_time,
+            now() - 100ms);
+  EXPECT_GT(second.get_flow(participants_[1], kAudio).deliveries.size(), 25);
+  EXPECT_FALSE(second.core.is_superseded());
+}
+
+TEST_P(ResumptionTest, PreviousCoreOnTheSameRelaysLearnsThatItIsSuperseded) {
+  add_participants(2, 2);
+  start_call({});
+  resume_member(participants_[0].core.export_state(), 0);
+  run_for(2s);
+  EXPECT_TRUE(participants_[0].core.is_superseded());
+}
+
+TEST_P(ResumptionTest, UnsavedFilterHoldsAndTheResumedMemberFollowsTheDirectory) {
+  add_participants(3, 2);
+  start_call({});
+  Participant& original = participants_[0];
+  original.is_cut_off_from_directory = true;
+  original.core.leave_source(now(), "member 1");
+  run_for(100ms);
+  original.port.is_stopped = true;
+  Participant& resumed = resume_member(original.core.export_state(), 1);
+  run_for(2s);
+  EXPECT_THAT(resumed.get_flow(participants_[1], kAudio).deliveries, ::testing::IsEmpty());
+  EXPECT_THAT(
+      participants_[1].core.get_roster().members,
+      ::testing::Contains(MemberInfo{resumed.member_id, "member 0", {.identities = {"member 1"}}}));
+
+  add_participant(2).core.join(now());
+  run_for(2s);
+  EXPECT_EQ(resumed.core.get_roster().members.size(), 4);
+  EXPECT_FALSE(participants_.back().get_flow(resumed, kAudio).deliveries.empty());
+  resumed.core.leave(now());
+  run_for(2s);
+  EXPECT_EQ(participants_[1].core.get_roster().members.size(), 3);
+}
+
+TEST_P(ResumptionTest, RemovedMemberCannotResume) {
+  add_participants(2, 2);
+  start_call({});
+  const std::string state = participants_[0].core.export_state();
+  remove_member(participants_[0]);
+  run_for(2s);
+  Participant& resumed = resume_member(state, 0);
+  run_for(2s);
+  EXPECT_EQ(resumed.removal, RemovalReason::kRemoved);
+  EXPECT_THAT(resumed.flows, ::testing::IsEmpty());
+  EXPECT_THROW(resumed.core.resume(now(), "not a state", 1), std::invalid_argument);
+  EXPECT_THROW(resumed.core.resume(now(), state, 0), std::invalid_argument);
+}
+
+TEST_P(ResumptionTest, MessagesArriveOnceAndInOrderDespiteLossAndARelayFailure) {
+  add_participants(3, 2);
+  join_all();
+  ClientCore& sender = participants_[0].core;
+  participants_[0].uplink.loss_ratio = participants_[1].downlink.loss_ratio = 0.2;
+  participants_[2].core.leave_source(now(), "member 0");
+  std::vector<std::string> expected_texts;
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_EQ(
+        sender.send_message(now(), expected_texts.emplace_back(kMaxMessageBytes, 'a' + index)),
+        ErrorCode::kOk);
+    if (index == 5) kill_relay(get_relay(participants_[1].core.get_relays().primary));
+    run_for(30ms);
+  }
+  run_for(30s);
+  std::vector<std::string> texts;
+  for (const MemberMessage& message : participants_[1].core.take_messages())
+    texts.push_back(message.text);
+  EXPECT_EQ(texts, expected_texts);
+  EXPECT_TRUE(participants_[2].core.take_messages().empty());
+  EXPECT_EQ(sender.send_message(now(), std::string(kMaxMessageBytes + 1, 'a')),
+            ErrorCode::kPayloadTooLarge);
+}
+
+TEST_P(ResumptionTest, DownlinkLimitSelectsALowerLayer) {
+  add_participants(2, 2);
+  start_call({200e3, 1.5e6});
+  participants_[1].core.set_downlink_limit(now(), 600e3);
+  run_for(2s);
+  measure_for(2s);
+  EXPECT_EQ(summarize_flow(participants_[0], participants_[1], kVideo).delivery_ratio, 1);
+  EXPECT_EQ(summarize_flow(participants_[0], participants_[1], kVideo + 1).delivery_ratio, 0);
+}
+
+}  // namespace
+}  // namespace listcast::client
