@@ -9,6 +9,7 @@
 #include "cli/table.h"
 #include "cluster/cluster_file.h"
 #include "cluster/reload.h"
+#include "gateway/gateway_config.h"
 #include "io/clock.h"
 
 namespace listcast::cli {
@@ -100,7 +101,9 @@ void LocalCluster::start_node(const NodeSummary& node) {
                                          state_directory_ / kKeysFileName},
                            .log_file = get_log_file(node.name)};
   if (node.kind == "gateway") {
-    options.arguments.emplace_back("--issue-tokens");
+    if (gateway::is_local_gateway(get_node(config_.gateways, node.kind, node.name))) {
+      options.arguments.emplace_back("--issue-tokens");
+    }
   } else if (node.kind != "relay") {
     const std::filesystem::path data_directory = state_directory_ / "data" / node.name;
     std::filesystem::create_directories(data_directory);

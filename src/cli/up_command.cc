@@ -15,6 +15,7 @@
 #include "cluster/generate.h"
 #include "cluster/keys_file.h"
 #include "cluster/validate.h"
+#include "gateway/gateway_config.h"
 #include "io/clock.h"
 #include "io/signal_reader.h"
 
@@ -111,6 +112,8 @@ class UpCommand final : public Command {
         ->check(CLI::Range(1U, 32U));
     app.add_option("--relays-per-site", relays_per_site_, "Number of relays in each site")
         ->check(CLI::Range(1U, 32U));
+    app.add_option("--gateways-per-site", gateways_per_site_, "Number of gateways in each site")
+        ->check(CLI::Range(0U, 32U));
     app.add_option("--replicas", spec_.directory.replica_count, "Number of directory replicas")
         ->check(CLI::IsMember({1, 3, 5}));
     app.add_option("--max-threads,--workers", spec_.relay.max_thread_count,
@@ -122,7 +125,8 @@ class UpCommand final : public Command {
     app.add_flag("--ipv6", is_ipv6_, "Use ::1 instead of 127.0.0.1");
     app.add_flag("--existing", is_existing_,
                  "Run the cluster.toml, keys.toml and data already in the state directory")
-        ->excludes("--sites", "--relays-per-site", "--replicas", "--workers", "--ipv6");
+        ->excludes("--sites", "--relays-per-site", "--gateways-per-site", "--replicas", "--workers",
+                   "--ipv6");
     options_.add_json_option(app);
     app.footer(
         "SIGINT and SIGTERM stop the cluster. SIGHUP applies changes to its cluster and keys "
@@ -148,8 +152,9 @@ class UpCommand final : public Command {
   void generate_files() {
     remove_previous_state(state_directory_);
     for (uint32_t index = 0; index < site_count_; ++index) {
-      spec_.sites.push_back(
-          {.name = fmt::format("site-{}", index), .relay_count = relays_per_site_});
+      spec_.sites.push_back({.name = fmt::format("site-{}", index),
+                             .relay_count = relays_per_site_,
+                             .gateway_count = gateways_per_site_});
     }
     for (uint32_t index = 0; index < spec_.directory.replica_count; ++index) {
       ++spec_.sites[index % site_count_].directory_count;
@@ -178,6 +183,9 @@ class UpCommand final : public Command {
     const std::string dashboard_url = cluster.get_config().monitors.empty()
                                           ? "none"
                                           : fmt::format("http://{}/", rows.back().back());
+    const auto& gateways = cluster.get_config().gateways;
+    const std::string meeting_url =
+        gateways.empty() ? "none" : gateway::get_gateway_url(gateways.front()) + "/";
     const std::string setup = state_directory_ == kDefaultStateDirectory
                                   ? "in this directory:"
                                   : fmt::format("after `export LISTCAST_CLUSTER={}`:",
@@ -186,21 +194,24 @@ class UpCommand final : public Command {
         {{"cluster_file", fs::absolute(get_cluster_file())},
          {"keys_file", fs::absolute(get_keys_file())},
          {"dashboard_url", dashboard_url},
+         {"meeting_url", meeting_url},
          {"nodes", nodes}},
         fmt::format(
             "{}\nThe cluster is ready. Its files and logs are in {}. Ctrl-C stops it.\n"
+            "Meeting page: {}\n"
             "Dashboard: {}\n\n"
             "In another terminal, {}\n"
             "  listcast status\n"
             "  listcast join --token \"$(listcast token create --call demo --identity ann)\"\n"
             "  listcast call show demo\n",
-            format_table(rows), state_directory_, dashboard_url, setup));
+            format_table(rows), state_directory_, meeting_url, dashboard_url, setup));
   }
 
   CommonOptions options_;
   cluster::ClusterSpec spec_{.name = "local", .monitor_count = 1};
   uint32_t site_count_ = 3;
   uint32_t relays_per_site_ = 2;
+  uint32_t gateways_per_site_ = 1;
   bool is_ipv6_ = false;
   bool is_existing_ = false;
   std::string state_directory_ = kDefaultStateDirectory;

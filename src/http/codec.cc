@@ -74,11 +74,12 @@ std::string serialize_response(const RequestHeader& header, const HttpResponse& 
       "Cache-Control: no-store\r\n"
       "X-Content-Type-Options: nosniff\r\n"
       "Content-Security-Policy: default-src 'self'; img-src 'self' data:; frame-ancestors "
-      "'none'\r\n"
+      "'none'{}\r\n"
       "{}\r\n{}",
       response.status,
       std::string_view(beast::http::obsolete_reason(beast::http::int_to_status(response.status))),
       response.content_type, response.body.size(), header.is_keep_alive ? "keep-alive" : "close",
+      response.allows_remote_websockets ? "; connect-src 'self' ws: wss:" : "",
       response.status == 401 ? "WWW-Authenticate: Bearer\r\n" : "",
       header.method == "HEAD" ? std::string_view() : response.body);
 }

@@ -52,6 +52,8 @@ struct HttpResponse {
   int status = 200;
   std::string body;
   std::string content_type = "application/json; charset=utf-8";
+  // Whether the page may open WebSockets to other servers than its own.
+  bool allows_remote_websockets = false;
 };
 
 // Serializes `value`, replacing invalid UTF-8 instead of throwing.

@@ -20,8 +20,6 @@ constexpr size_t kMaxIdentifierSize = 16;
 struct ExtensionType {
   std::string_view uri;
   uint8_t ExtensionIds::*id;
-  // Whether this endpoint sends it too.
-  bool is_sent = false;
 };
 
 constexpr ExtensionType kExtensionTypes[] = {
@@ -29,8 +27,8 @@ constexpr ExtensionType kExtensionTypes[] = {
     {"urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id", &ExtensionIds::rid},
     {"urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id", &ExtensionIds::repaired_rid},
     {"http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01",
-     &ExtensionIds::transport_sequence, true},
-    {"urn:ietf:params:rtp-hdrext:ssrc-audio-level", &ExtensionIds::audio_level, true}};
+     &ExtensionIds::transport_sequence},
+    {"urn:ietf:params:rtp-hdrext:ssrc-audio-level", &ExtensionIds::audio_level}};
 
 template <typename Element>
 std::vector<const Element*> list_elements(const osip_list_t& list) {
@@ -203,9 +201,10 @@ std::string format_section(const MediaSection& section, const SectionAnswer& ans
     attributes += format_payload(format, section);
     if (answer.is_receiving) break;
   }
+  // Chromium omits from its later sections any extension that an answer has omitted.
   for (const ExtensionType& type : kExtensionTypes) {
     const uint8_t id = section.extension_ids.*type.id;
-    if (id != 0 && (type.is_sent || !section.can_receive || answer.is_receiving)) {
+    if (id != 0) {
       attributes += fmt::format("a=extmap:{} {}\r\n", id, type.uri);
     }
   }

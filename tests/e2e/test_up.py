@@ -41,9 +41,9 @@ def join_call(directory):
 def test_default_cluster_works_without_options_and_stops_cleanly(tmp_path):
     with run_up(tmp_path) as (process, report):
         kinds = [node["kind"] for node in report["nodes"]]
-        assert kinds == ["directory"] * 3 + ["relay"] * 6 + ["monitor"]
+        assert kinds == ["directory"] * 3 + ["relay"] * 6 + ["gateway"] * 3 + ["monitor"]
         assert all(node["admin_address"].startswith("127.0.0.1:") for node in report["nodes"])
-        assert "10 of 10 nodes" in run_listcast("status", cwd=tmp_path).stdout
+        assert "13 of 13 nodes" in run_listcast("status", cwd=tmp_path).stdout
         join_call(tmp_path)
         assert "already running" in run_listcast("up", cwd=tmp_path, exit_code=2).stderr
         process.send_signal(signal.SIGINT)
@@ -62,9 +62,9 @@ def test_default_cluster_works_without_options_and_stops_cleanly(tmp_path):
 @pytest.mark.parametrize(
     "arguments, node_count",
     [
-        (["--ipv6", "--workers=2"], 10),
-        (["--sites=1", "--relays-per-site=1", "--replicas=1"], 3),
-        (["--sites=2", "--replicas=5"], 10),
+        (["--ipv6", "--workers=2"], 13),
+        (["--sites=1", "--relays-per-site=1", "--replicas=1"], 4),
+        (["--sites=2", "--replicas=5", "--gateways-per-site=0"], 10),
     ],
 )
 def test_other_layouts(tmp_path, arguments, node_count):
@@ -79,10 +79,10 @@ def test_hangup_applies_the_file_and_restarts_dead_nodes(tmp_path):
         pids = {node["name"]: node["pid"] for node in report["nodes"]}
         os.kill(pids["site-0-relay-0"], signal.SIGKILL)
         wait_until(lambda: not is_running(pids["site-0-relay-0"]))
-        assert "9 of 10 nodes" in run_listcast("status", cwd=tmp_path, exit_code=6).stdout
+        assert "12 of 13 nodes" in run_listcast("status", cwd=tmp_path, exit_code=6).stdout
         run_listcast("cluster", "remove-relay", "site-1-relay-0", cwd=tmp_path)
         process.send_signal(signal.SIGHUP)
-        assert "9 of 9 nodes" in run_listcast("status", "--wait=30", cwd=tmp_path).stdout
+        assert "12 of 12 nodes" in run_listcast("status", "--wait=30", cwd=tmp_path).stdout
         wait_until(lambda: not is_running(pids["site-1-relay-0"]))
 
 

@@ -77,6 +77,7 @@ class Cluster:
         settings: str = "",
         is_ipv6: bool = False,
         host_addresses: Optional[list[str]] = None,
+        gateways_per_site: int = 0,
     ) -> None:
         self.directory = directory
         self.cluster_file = directory / "cluster.toml"
@@ -101,6 +102,8 @@ class Cluster:
             hosts += f'[[sites]]\nname = "{site}"\n'
             hosts += f"relays = {self.allocate_hosts(relays_per_site)}\n"
             hosts += f"directories = {self.allocate_hosts(directory_count)}\n"
+            if gateways_per_site:
+                hosts += f"gateways = {self.allocate_hosts(gateways_per_site)}\n"
         (directory / "logs").mkdir(parents=True)
         (directory / "hosts.toml").write_text(hosts)
         run_listcast("cluster", "generate", "hosts.toml", cwd=directory)
@@ -135,7 +138,12 @@ class Cluster:
     def read_nodes(self, kind: Optional[str] = None) -> dict[str, dict[str, Any]]:
         """Returns the cluster file's node tables by name, each with an added `kind`."""
         config = parse_toml(self.cluster_file.read_text())
-        tables = {"directory": "directories", "relay": "relays", "monitor": "monitors"}
+        tables = {
+            "directory": "directories",
+            "relay": "relays",
+            "gateway": "gateways",
+            "monitor": "monitors",
+        }
         return {
             node["name"]: {**node, "kind": node_kind}
             for node_kind, table in tables.items()
@@ -145,6 +153,9 @@ class Cluster:
 
     def get_url(self, name: str, path: str) -> str:
         return f"http://{self.read_nodes()[name]['admin_address']}{path}"
+
+    def get_gateway_url(self, name: str) -> str:
+        return f"http://{self.read_nodes()[name]['http_address']}"
 
     def fetch_text(self, name: str, path: str, token: Optional[str] = None) -> str:
         """Sends an authorized GET to a node. Raises urllib.error.HTTPError for an error status."""
@@ -172,7 +183,7 @@ class Cluster:
         assert name not in self.processes
         kind = self.read_nodes()[name]["kind"]
         command = [LISTCAST, kind, "--name", name, *arguments]
-        if kind != "relay":
+        if kind in ("directory", "monitor"):
             self.get_data_directory(name).mkdir(parents=True, exist_ok=True)
             command += ["--data-directory", self.get_data_directory(name)]
         if kind == "directory":

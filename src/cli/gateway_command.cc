@@ -1,0 +1,47 @@
+#include <CLI/App.hpp>
+
+#include "cli/common_options.h"
+#include "gateway/gateway_node.h"
+
+namespace listcast::cli {
+namespace {
+
+class GatewayCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    node_options_.add_options(app);
+    auto* certificate = app.add_option("--tls-certificate", certificate_file_,
+                                       "Serve HTTPS with this PEM certificate chain");
+    auto* key = app.add_option("--tls-key", key_file_, "The certificate's PEM private key");
+    certificate->envname("LISTCAST_TLS_CERTIFICATE")->check(CLI::ExistingFile)->needs(key);
+    key->envname("LISTCAST_TLS_KEY")->check(CLI::ExistingFile)->needs(certificate);
+    app.add_option("--max-connections", options_.max_connection_count,
+                   "The most browsers, active and standby together")
+        ->check(CLI::Range(1, 10000))
+        ->capture_default_str();
+    app.add_flag("--issue-tokens", options_.issues_tokens,
+                 "Give a token to anybody who asks; allowed only on loopback");
+    app.footer(
+        "SIGHUP reloads the cluster and keys files. SIGTERM drains the gateway, and SIGINT stops "
+        "it "
+        "at once.");
+  }
+
+  ExitCode run_command() override {
+    options_.node = node_options_.get_node_options(/*needs_data_directory=*/false);
+    if (!certificate_file_.empty()) options_.tls = {certificate_file_, key_file_};
+    gateway::run_gateway(options_);
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  NodeProcessOptions node_options_;
+  gateway::GatewayOptions options_;
+  std::string certificate_file_;
+  std::string key_file_;
+};
+
+const Registration<GatewayCommand> kGateway("gateway", "Run one gateway, which serves browsers");
+
+}  // namespace
+}  // namespace listcast::cli

@@ -1,0 +1,319 @@
+#include "gateway/browser_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "auth/token.h"
+#include "gateway/resumption_record.h"
+#include "io/clock.h"
+#include "io/clock_id.h"
+
+namespace listcast::gateway {
+namespace {
+
+constexpr Duration kFirstMessageTimeout = 10s;
+// RFC 7675.
+constexpr Duration kConsentTimeout = 30s;
+// After this silence of its gateway, a browser resumes elsewhere.
+constexpr Duration kResumptionTimeout = 400ms;
+// Covers a directory failover. After it the member expires in the directory.
+constexpr Duration kLeaveTimeout = 5s;
+constexpr double kMessagesPerSecond = 50;
+constexpr double kMaxMessageBurst = 200;
+
+SocketAddress choose_client_address(const cluster::ClusterConfig& config) {
+  const auto is_ipv4 = [](const auto& node) { return node.client_address.advertised.is_ipv4(); };
+  const bool are_all_ipv4 = std::ranges::all_of(config.relays, is_ipv4) &&
+                            std::ranges::all_of(config.directories, is_ipv4);
+  return are_all_ipv4 ? SocketAddress::from_ipv4(0, 0) : SocketAddress{};
+}
+
+}  // namespace
+
+SessionContext::SessionContext(io::EventLoop& event_loop,
+                               std::shared_ptr<const GatewayConfig> initial_config)
+    : loop(event_loop),
+      config(std::move(initial_config)),
+      ice(loop, config->node.media_address.get_listen_address(),
+          config->node.media_address.advertised, counters) {}
+
+BrowserSession::Client::Client(BrowserSession& session, const std::string& token)
+    : loop(session.context_.loop),
+      socket(choose_client_address(session.context_.config->topology->get_config()),
+             {.receives_batches = true}),
+      core({.topology = session.context_.config->topology,
+            .token = token,
+            .site = session.context_.config->node.site,
+            .clock_id = io::read_clock_id()},
+           socket, session.context_.random),
+      member(core, session.connection_, session.local_tracks_, session) {
+  loop.add_reader(socket.get_descriptor(), [&session] { session.read_client_socket(); });
+}
+
+BrowserSession::BrowserSession(SessionContext& context, std::shared_ptr<http::WebSocket> websocket)
+    : context_(context),
+      websocket_(std::move(websocket)),
+      state_time_(io::read_clock()),
+      message_budget_(kMessagesPerSecond, kMaxMessageBurst),
+      ice_(context.ice, context.random,
+           std::bind_front(&BrowserSession::handle_browser_datagram, this)),
+      connection_(context.dtls,
+                  {context.config->node.media_address.advertised, ice_.get_username_fragment(),
+                   ice_.get_password(), context.dtls.get_fingerprint()},
+                  std::bind_front(&IceServer::Session::send_batch, &ice_), *this,
+                  context.counters) {}
+
+void BrowserSession::run_guarded(const auto& function) {
+  next_deadline_ = {};
+  try {
+    function();
+  } catch (const webrtc::DtlsError& error) {
+    send_error({"dtls_failed", error.what()}, "", true);
+  } catch (const std::exception& error) {
+    spdlog::error("a browser session has failed: {}", error.what());
+    send_error({"internal_error", "the gateway has failed to serve this connection"}, "", true);
+    client_.reset();
+  }
+}
+
+void BrowserSession::handle_message(std::string_view text) {
+  if (state_ == State::kClosed) return;
+  const TimePoint now = io::read_clock();
+  if (!message_budget_.try_consume(now)) {
+    return send_error(
+        {"rate_limited", fmt::format("the limit is {} messages per second", kMessagesPerSecond)},
+        "", true);
+  }
+  run_guarded([&] {
+    std::string type;
+    try {
+      std::visit([&](const auto& request) { handle_request(now, request); },
+                 parse_request(text, type));
+    } catch (const SignalingError& error) {
+      send_error(error, type, state_ == State::kNew || error.get_code() == "invalid_record");
+    } catch (const webrtc::SdpError& error) {
+      send_error({"invalid_sdp", error.what()}, type, state_ == State::kNew);
+    }
+    if (client_) client_->member.expedite_report();
+  });
+}
+
+void BrowserSession::handle_request(TimePoint now, const JoinRequest& request) {
+  require_state({State::kNew});
+  if (const auth::TokenResult token = auth::parse_token(request.token); !token.claims) {
+    throw SignalingError("invalid_token", token.error);
+  }
+  client_ = std::make_unique<Client>(*this, request.token);
+  client_->core.join(now);
+  state_ = State::kActive;
+}
+
+void BrowserSession::handle_request(TimePoint /*now*/, const StandbyRequest& request) {
+  require_state({State::kNew});
+  read_record(request.record);
+  state_ = State::kStandby;
+  send_message({{"type", "standby_ready"}});
+}
+
+void BrowserSession::handle_request(TimePoint now, const ResumeRequest& request) {
+  require_state({State::kNew, State::kStandby});
+  const std::string state = read_record(request.record);
+  try {
+    client_ = std::make_unique<Client>(*this, client::read_resumption_token(state));
+    client_->core.resume(now, state, request.attempt);
+  } catch (const std::invalid_argument& error) {
+    throw SignalingError("invalid_record", error.what());
+  }
+  state_ = State::kActive;
+  ++context_.resumption_count;
+  local_tracks_.update_tracks(now, client_->core);
+}
+
+void BrowserSession::handle_request(TimePoint now, const OfferRequest& request) {
+  require_state({State::kStandby, State::kActive});
+  LocalTracks::check_publications(request.publications);
+  std::set<std::string> published_mids;
+  for (const auto& [mid, publication] : request.publications) published_mids.insert(mid);
+  const std::string answer =
+      connection_.apply_offer(request.offer, published_mids, request.subscriptions);
+  local_tracks_.set_publications(request.publications);
+  if (client_) local_tracks_.update_tracks(now, client_->core);
+  send_message({{"type", "answer"}, {"sdp", answer}});
+}
+
+void BrowserSession::handle_request(TimePoint now, const MuteRequest& request) {
+  local_tracks_.set_muted(request.label, request.is_muted);
+  if (client_) local_tracks_.update_tracks(now, client_->core);
+}
+
+void BrowserSession::handle_request(TimePoint now, const SenderRequest& request) {
+  if (request.is_accepted) {
+    get_core().join_source(now, request.identity);
+  } else {
+    get_core().leave_source(now, request.identity);
+  }
+}
+
+void BrowserSession::handle_request(TimePoint now, const PreferenceRequest& request) {
+  client::ClientCore& core = get_core();
+  // The core keeps a preference for good, so other identities would let its memory grow.
+  if (std::ranges::count(core.get_roster().members, request.identity, &MemberInfo::identity) > 0) {
+    core.set_video_preference(now, request.identity, request.preference);
+  }
+}
+
+void BrowserSession::handle_request(TimePoint now, const MessageRequest& request) {
+  const ErrorCode error = get_core().send_message(now, request.text);
+  if (error == ErrorCode::kPayloadTooLarge) {
+    throw SignalingError("invalid_message",
+                         fmt::format("text has {} bytes; the limit is {}", request.text.size(),
+                                     client::kMaxMessageBytes));
+  }
+  if (error != ErrorCode::kOk)
+    throw SignalingError(to_string(error),
+                         "only a member with the publish grant can send a message");
+}
+
+void BrowserSession::handle_request(TimePoint now, const RefreshRequest& request) {
+  get_core().request_token_refresh(now, request.token);
+}
+
+void BrowserSession::handle_request(TimePoint now, const LeaveRequest& /*request*/) {
+  if (client_) client_->core.leave(now);
+  close_session();
+}
+
+void BrowserSession::require_state(std::initializer_list<State> states) const {
+  if (std::ranges::count(states, state_) > 0) return;
+  throw SignalingError("invalid_message", state_ == State::kActive
+                                              ? "the connection has already joined"
+                                              : "expected join or resume first");
+}
+
+client::ClientCore& BrowserSession::get_core() {
+  require_state({State::kActive});
+  return client_->core;
+}
+
+std::string BrowserSession::read_record(const std::string& record) const {
+  if (auto state = open_record(context_.config->keys, io::read_wall_clock(), record))
+    return std::move(*state);
+  throw SignalingError("invalid_record", "record is damaged or has expired");
+}
+
+void BrowserSession::handle_media(TimePoint now, const std::string& mid, size_t layer,
+                                  ByteView payload, PacketFlags flags) {
+  const std::optional<uint8_t> track_id = local_tracks_.find_track_id(mid, layer);
+  if (client_ && track_id) client_->member.send_media(now, *track_id, payload, flags);
+}
+
+void BrowserSession::handle_keyframe_request(TimePoint now, webrtc::SourceId track) {
+  if (client_) client_->core.request_keyframe(now, track.member_id, track.track_id);
+}
+
+void BrowserSession::send_message(const nlohmann::json& message) {
+  if (state_ != State::kClosed) websocket_->send_text(http::serialize_json(message));
+}
+
+void BrowserSession::handle_joined() {
+  const client::ClientCore& core = client_->core;
+  send_message({{"type", "joined"},
+                {"call", core.get_call_name()},
+                {"identity", core.get_identity()},
+                {"member_id", core.get_member_id().value_or(0)},
+                {"gateway", context_.config->node.name},
+                {"gateways", describe_gateways(*context_.config)}});
+}
+
+void BrowserSession::handle_state(const std::string& state) {
+  send_message({{"type", "resumption"},
+                {"record", seal_record(context_.config->keys, io::read_wall_clock(), state,
+                                       context_.random)}});
+}
+
+void BrowserSession::send_error(const SignalingError& error, std::string_view request_type,
+                                bool is_fatal) {
+  if (state_ == State::kClosed) return;
+  ++context_.error_counts[error.get_code()];
+  nlohmann::json message = {{"type", "error"},
+                            {"code", error.get_code()},
+                            {"message", error.what()},
+                            {"fatal", is_fatal}};
+  if (!request_type.empty()) message["request"] = request_type;
+  send_message(message);
+  if (is_fatal) close_session();
+}
+
+void BrowserSession::close_session() {
+  if (std::exchange(state_, State::kClosed) == State::kClosed) return;
+  state_time_ = next_deadline_ = io::read_clock();
+  websocket_->close();
+}
+
+void BrowserSession::apply_config() {
+  if (client_)
+    run_guarded([&] { client_->core.set_topology(io::read_clock(), context_.config->topology); });
+}
+
+bool BrowserSession::handle_browser_datagram(TimePoint arrival_time, ByteView datagram) {
+  bool is_authentic = false;
+  if (state_ == State::kClosed) return false;
+  run_guarded([&] {
+    is_authentic = connection_.handle_datagram(io::read_clock(), arrival_time, datagram);
+  });
+  return is_authentic;
+}
+
+void BrowserSession::read_client_socket() {
+  run_guarded([&] {
+    const auto batches = client_->socket.receive_batch();
+    const TimePoint now = io::read_clock();
+    for (const ReceivedBatch& batch : batches) {
+      split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
+        client_->member.handle_datagram(now, batch.source, datagram);
+      });
+    }
+  });
+}
+
+void BrowserSession::handle_timeout(TimePoint now) {
+  run_guarded([&] {
+    check_timeouts(now);
+    if (client_) client_->member.handle_timeout(now);
+    if (state_ == State::kClosed) {
+      release_client(now);
+      next_deadline_ = kNever;
+    } else {
+      connection_.handle_timeout(now);
+      next_deadline_ = connection_.get_next_deadline();
+    }
+    if (client_) next_deadline_ = std::min(next_deadline_, client_->member.get_next_deadline());
+  });
+}
+
+void BrowserSession::check_timeouts(TimePoint now) {
+  const Duration silence = now - ice_.get_receive_time();
+  if (state_ == State::kNew && now - state_time_ >= kFirstMessageTimeout) {
+    send_error({"timeout", fmt::format("no message within {} s", to_seconds(kFirstMessageTimeout))},
+               "", true);
+  } else if (connection_.is_connected() && silence >= kConsentTimeout) {
+    send_error({"timeout", fmt::format("no ICE check within {} s", to_seconds(kConsentTimeout))},
+               "", true);
+  } else if (silence >= kResumptionTimeout && client_ && client_->core.is_superseded()) {
+    // Otherwise the two clients would take the relay attachments from each other.
+    close_session();
+  }
+}
+
+void BrowserSession::release_client(TimePoint now) {
+  if (!client_) return;
+  client::ClientCore& core = client_->core;
+  // Without a record, the browser could never use the membership.
+  if (core.get_state() == MembershipState::kJoining) core.leave(now);
+  if (core.get_state() == MembershipState::kLeaving && now - state_time_ < kLeaveTimeout) return;
+  core.suspend(now);
+  client_.reset();
+}
+
+}  // namespace listcast::gateway

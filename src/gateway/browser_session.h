@@ -1,0 +1,101 @@
+#pragma once
+
+#include "gateway/call_member.h"
+#include "gateway/gateway_config.h"
+#include "gateway/ice_server.h"
+#include "http/websocket.h"
+
+namespace listcast::gateway {
+
+// What all sessions of a gateway share.
+struct SessionContext {
+  SessionContext(io::EventLoop& event_loop, std::shared_ptr<const GatewayConfig> initial_config);
+
+  io::EventLoop& loop;
+  std::shared_ptr<const GatewayConfig> config;
+  SystemRandom random;
+  webrtc::Counters counters;
+  uint64_t resumption_count = 0;
+  std::map<std::string_view, uint64_t> error_counts;  // By code
+  const webrtc::DtlsContext dtls;
+  IceServer ice;
+};
+
+// One browser's WebSocket, with its peer connection and, unless it is a standby, its client.
+class BrowserSession final : webrtc::PeerConnection::Handler, CallMember::Handler {
+ public:
+  BrowserSession(SessionContext& context, std::shared_ptr<http::WebSocket> websocket);
+
+  void handle_message(std::string_view text);
+  // Closes the WebSocket. A membership stays, so that the browser can resume it.
+  void close_session();
+  void send_error(const SignalingError& error, std::string_view request_type,
+                  bool is_fatal) override;
+  void apply_config();
+
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const { return next_deadline_; }
+  bool is_member() const {
+    return client_ && client_->core.get_state() == MembershipState::kJoined;
+  }
+  bool is_standby() const { return state_ == State::kStandby; }
+  // Whether it is closed and has no leave left to save.
+  bool is_finished() const { return state_ == State::kClosed && !client_; }
+
+ private:
+  enum class State : uint8_t { kNew, kStandby, kActive, kClosed };
+
+  struct Client {
+    Client(BrowserSession& session, const std::string& token);
+    ~Client() { loop.remove_reader(socket.get_descriptor()); }
+
+    io::EventLoop& loop;
+    io::UdpSocket socket;
+    client::ClientCore core;
+    CallMember member;
+  };
+
+  void handle_request(TimePoint now, const JoinRequest& request);
+  void handle_request(TimePoint now, const StandbyRequest& request);
+  void handle_request(TimePoint now, const ResumeRequest& request);
+  void handle_request(TimePoint now, const OfferRequest& request);
+  void handle_request(TimePoint now, const MuteRequest& request);
+  void handle_request(TimePoint now, const SenderRequest& request);
+  void handle_request(TimePoint now, const PreferenceRequest& request);
+  void handle_request(TimePoint now, const MessageRequest& request);
+  void handle_request(TimePoint now, const RefreshRequest& request);
+  void handle_request(TimePoint now, const LeaveRequest& request);
+
+  void handle_media(TimePoint now, const std::string& mid, size_t layer, ByteView payload,
+                    PacketFlags flags) override;
+  void handle_keyframe_request(TimePoint now, webrtc::SourceId track) override;
+  void send_message(const nlohmann::json& message) override;
+  void handle_joined() override;
+  void handle_state(const std::string& state) override;
+
+  // These three throw SignalingError.
+  void require_state(std::initializer_list<State> states) const;
+  client::ClientCore& get_core();
+  std::string read_record(const std::string& record) const;
+
+  // Makes handle_timeout follow `function`, whose failure ends only this session.
+  void run_guarded(const auto& function);
+  bool handle_browser_datagram(TimePoint arrival_time, ByteView datagram);
+  void read_client_socket();
+  void check_timeouts(TimePoint now);
+  void release_client(TimePoint now);
+
+  SessionContext& context_;
+  const std::shared_ptr<http::WebSocket> websocket_;
+  State state_ = State::kNew;
+  // When the state became kNew or kClosed.
+  TimePoint state_time_;
+  TimePoint next_deadline_;
+  TokenBucket message_budget_;
+  IceServer::Session ice_;
+  webrtc::PeerConnection connection_;
+  LocalTracks local_tracks_;
+  std::unique_ptr<Client> client_;
+};
+
+}  // namespace listcast::gateway

@@ -1,0 +1,57 @@
+#include "gateway/gateway_config.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cluster/cluster_file.h"
+#include "cluster/find_node.h"
+#include "cluster/key_roles.h"
+#include "cluster/keys_file.h"
+
+namespace listcast::gateway {
+
+std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions& options,
+                                                         bool issues_tokens) {
+  auto config = std::make_shared<GatewayConfig>();
+  config->topology =
+      std::make_shared<topology::Topology>(cluster::load_cluster_config(options.cluster_file));
+  config->keys = cluster::load_cluster_keys(options.keys_file);
+  cluster::require_keys(config->keys, cluster::KeyRole::kGateway);
+  const auto* node = cluster::find_node(config->topology->get_config().gateways, options.name);
+  if (node == nullptr) {
+    throw cluster::ConfigError(
+        fmt::format("{}: no gateway is named {:?}", options.cluster_file.string(), options.name));
+  }
+  config->node = *node;
+  if (!issues_tokens) return config;
+  cluster::require_keys(config->keys, cluster::KeyRole::kBackend);
+  if (!is_local_gateway(*node)) {
+    throw cluster::ConfigError(fmt::format(
+        "--issue-tokens needs a gateway that listens on loopback and has no url; {} listens on {}",
+        node->name, node->http_address.get_listen_address().to_string()));
+  }
+  return config;
+}
+
+nlohmann::json describe_gateways(const GatewayConfig& config) {
+  auto gateways = nlohmann::json::array();
+  for (const cluster::GatewayNode& node : config.topology->get_config().gateways) {
+    gateways.push_back({{"name", node.name}, {"site", node.site}, {"url", get_gateway_url(node)}});
+  }
+  return gateways;
+}
+
+bool is_local_gateway(const cluster::GatewayNode& node) {
+  return is_loopback(node.http_address.get_listen_address()) && node.url.empty();
+}
+
+std::string get_gateway_url(const cluster::GatewayNode& node) {
+  return node.url.empty() ? "http://" + node.http_address.advertised.to_string() : node.url;
+}
+
+bool is_loopback(const SocketAddress& address) {
+  return address.is_ipv4() ? address.get_ipv4() >> 24 == 127 : address.get_host() == "::1";
+}
+
+}  // namespace listcast::gateway

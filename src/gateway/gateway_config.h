@@ -1,0 +1,31 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "cluster/cluster_keys.h"
+#include "node/node_options.h"
+#include "topology/topology.h"
+
+namespace listcast::gateway {
+
+// What a gateway has loaded from its files. Immutable, so threads share it.
+struct GatewayConfig {
+  std::shared_ptr<const topology::Topology> topology;
+  cluster::ClusterKeys keys;
+  cluster::GatewayNode node;
+};
+
+// Throws cluster::ConfigError.
+std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions& options,
+                                                         bool issues_tokens);
+
+// Returns the name, site and URL of each gateway.
+nlohmann::json describe_gateways(const GatewayConfig& config);
+
+// Whether only this machine can reach the gateway.
+bool is_local_gateway(const cluster::GatewayNode& node);
+std::string get_gateway_url(const cluster::GatewayNode& node);
+
+bool is_loopback(const SocketAddress& address);
+
+}  // namespace listcast::gateway

@@ -1,0 +1,227 @@
+#include "gateway/gateway_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "admin/admin_server.h"
+#include "cluster/reload.h"
+#include "gateway/browser_session.h"
+#include "gateway/gateway_status.h"
+#include "gateway/public_api.h"
+#include "io/clock.h"
+#include "io/process_resources.h"
+#include "io/signal_reader.h"
+
+namespace listcast::gateway {
+namespace {
+
+constexpr Duration kStatusInterval = 100ms;
+
+// The media thread, the two HTTP servers and the signals of one gateway process.
+class GatewayNode {
+ public:
+  explicit GatewayNode(const GatewayOptions& options)
+      : options_(options),
+        context_(loop_, load_gateway_config(options.node, options.issues_tokens)),
+        public_server_(make_public_options()),
+        admin_server_(make_admin_options()) {
+    update_status();
+    loop_.add_reader(signals_.get_descriptor(), [this] { handle_signal(); });
+    public_server_.add_websocket_route({.pattern = "/v1/signal"},
+                                       [this](const http::HttpRequest&, const auto& websocket) {
+                                         return accept_websocket(websocket);
+                                       });
+    add_public_routes(
+        public_server_, [this] { return get_status().config; }, options.issues_tokens);
+    admin_server_.add_route(http::Method::kGet, "/v1/status", [this](const http::HttpRequest&) {
+      return http::make_json_response(describe_status(get_status()));
+    });
+    admin_server_.add_route(http::Method::kPost, "/v1/drain", [this](const http::HttpRequest&) {
+      request_drain();
+      return http::make_json_response({{"draining", true}});
+    });
+    public_server_.start();
+    admin_server_.start();
+    spdlog::info("gateway {} serves browsers on {}", get_node().name,
+                 get_node().http_address.get_listen_address().to_string());
+  }
+
+  void run() {
+    for (TimePoint now; now < stop_time_ && (stop_time_ == kNever || !sessions_.empty());
+         now = io::read_clock()) {
+      if (now >= status_time_) update_status();
+      loop_.run_once(std::min(status_time_, run_sessions()));
+    }
+    spdlog::info("gateway {} stops", get_node().name);
+  }
+
+ private:
+  const cluster::GatewayNode& get_node() const { return context_.config->node; }
+
+  http::ServerOptions make_public_options() const {
+    if (options_.tls && !get_node().url.starts_with("https://")) {
+      throw cluster::ConfigError(fmt::format(
+          "with TLS, gateway {} needs an https:// url in the cluster file", get_node().name));
+    }
+    const SocketAddress address = get_node().http_address.get_listen_address();
+    // The surplus lets a full gateway say so.
+    return {.host = address.get_host(),
+            .port = address.port,
+            .tls = options_.tls,
+            .max_websocket_count = 2 * options_.max_connection_count + 16};
+  }
+
+  admin::AdminServerOptions make_admin_options() {
+    const SocketAddress address = get_node().admin_address.get_listen_address();
+    return {.host = address.get_host(),
+            .port = address.port,
+            .tokens = context_.config->keys.admin,
+            .check_readiness =
+                [this] {
+                  return get_status().is_draining ? std::optional<std::string>("draining")
+                                                  : std::nullopt;
+                },
+            .collect_metrics =
+                [this](admin::MetricsWriter& writer) { write_metrics(get_status(), writer); }};
+  }
+
+  // Runs on the HTTP server's thread, like the callbacks that it returns.
+  http::WebSocketCallbacks accept_websocket(const std::shared_ptr<http::WebSocket>& websocket) {
+    const uint64_t id = ++last_session_id_;
+    loop_.post([=, this] { start_session(id, websocket); });
+    const auto post_task = [this, id](std::function<void(BrowserSession&)> task) {
+      loop_.post([this, id, task = std::move(task)] {
+        if (sessions_.contains(id)) task(sessions_.at(id));
+      });
+    };
+    return {
+        [=](std::string_view message) {
+          post_task([text = std::string(message)](auto& session) { session.handle_message(text); });
+        },
+        [=] { post_task(&BrowserSession::close_session); }};
+  }
+
+  void start_session(uint64_t id, const std::shared_ptr<http::WebSocket>& websocket) {
+    // Connections that have proved nothing must not fill the gateway.
+    const size_t count =
+        count_sessions(&BrowserSession::is_member) + count_sessions(&BrowserSession::is_standby);
+    BrowserSession& session = sessions_.try_emplace(id, context_, websocket).first->second;
+    if (stop_time_ != kNever) {
+      send_drain_notice(session);
+    } else if (count >= options_.max_connection_count) {
+      session.send_error({"gateway_full", fmt::format("the gateway has its limit of {} connections",
+                                                      options_.max_connection_count)},
+                         "", true);
+    }
+  }
+
+  // Returns the next deadline.
+  TimePoint run_sessions() {
+    TimePoint deadline = kNever;
+    const TimePoint now = io::read_clock();
+    for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+      BrowserSession& session = entry->second;
+      if (now >= session.get_next_deadline()) session.handle_timeout(io::read_clock());
+      deadline = std::min(deadline, session.get_next_deadline());
+      entry = session.is_finished() ? sessions_.erase(entry) : std::next(entry);
+    }
+    return deadline;
+  }
+
+  size_t count_sessions(bool (BrowserSession::*predicate)() const) const {
+    return std::ranges::count_if(sessions_,
+                                 [&](const auto& entry) { return (entry.second.*predicate)(); });
+  }
+
+  void update_status() {
+    status_time_ = io::read_clock() + kStatusInterval;
+    const std::lock_guard lock(status_mutex_);
+    status_ = {context_.config,
+               status_.is_draining,
+               count_sessions(&BrowserSession::is_member),
+               count_sessions(&BrowserSession::is_standby),
+               context_.resumption_count,
+               context_.ice.read_overflow_count(),
+               context_.counters,
+               context_.error_counts};
+  }
+
+  // Thread-safe, like request_drain.
+  GatewayStatus get_status() {
+    const std::lock_guard lock(status_mutex_);
+    return status_;
+  }
+
+  void request_drain() {
+    const std::lock_guard lock(status_mutex_);
+    if (std::exchange(status_.is_draining, true)) return;
+    loop_.post([this] {
+      spdlog::info("gateway {} drains", get_node().name);
+      stop_time_ = io::read_clock() + context_.config->topology->get_config().relay.drain_timeout;
+      for (auto& [id, session] : sessions_) send_drain_notice(session);
+    });
+  }
+
+  static void send_drain_notice(BrowserSession& session) {
+    session.send_error({"draining", "the gateway is about to stop"}, "", !session.is_member());
+  }
+
+  void handle_signal() {
+    switch (signals_.read_signal().value_or(0)) {
+      case SIGHUP:
+        return reload_config();
+      case SIGTERM:
+        return request_drain();
+      case SIGINT:
+        stop_time_ = {};
+        return;
+      default:
+        return;
+    }
+  }
+
+  void reload_config() {
+    try {
+      auto config = load_gateway_config(options_.node, options_.issues_tokens);
+      cluster::check_reload(context_.config->topology->get_config(),
+                            config->topology->get_config());
+      const auto get_addresses = [](const cluster::GatewayNode& node) {
+        return std::tie(node.media_address, node.http_address, node.admin_address);
+      };
+      if (get_addresses(config->node) != get_addresses(get_node())) {
+        throw cluster::ConfigError("a change of this gateway's addresses needs a restart");
+      }
+      admin_server_.set_tokens(config->keys.admin);
+      context_.config = std::move(config);
+      for (auto& [id, session] : sessions_) session.apply_config();
+      spdlog::info("gateway {} reloaded its configuration", get_node().name);
+    } catch (const cluster::ConfigError& error) {
+      spdlog::error("reload refused, the previous configuration stays in effect: {}", error.what());
+    }
+  }
+
+  const GatewayOptions options_;
+  io::SignalReader signals_{SIGHUP, SIGINT, SIGTERM};
+  io::EventLoop loop_;
+  SessionContext context_;
+  std::map<uint64_t, BrowserSession> sessions_;
+  // kNever until a drain starts.
+  TimePoint stop_time_ = kNever;
+  TimePoint status_time_;
+  std::mutex status_mutex_;
+  GatewayStatus status_;
+  uint64_t last_session_id_ = 0;
+  http::Server public_server_;
+  admin::AdminServer admin_server_;
+};
+
+}  // namespace
+
+void run_gateway(const GatewayOptions& options) {
+  io::raise_descriptor_limit();
+  GatewayNode(options).run();
+}
+
+}  // namespace listcast::gateway

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+#include <string_view>
+
+#include "admin/metrics_writer.h"
+#include "gateway/gateway_config.h"
+#include "webrtc/counters.h"
+
+namespace listcast::gateway {
+
+// A copy of what the HTTP threads report.
+struct GatewayStatus {
+  std::shared_ptr<const GatewayConfig> config;
+  bool is_draining = false;
+  size_t member_count = 0;
+  size_t standby_count = 0;
+  uint64_t resumption_count = 0;
+  uint64_t socket_overflow_count = 0;
+  webrtc::Counters counters;
+  std::map<std::string_view, uint64_t> error_counts;
+};
+
+nlohmann::json describe_status(const GatewayStatus& status);
+void write_metrics(const GatewayStatus& status, admin::MetricsWriter& writer);
+
+}  // namespace listcast::gateway

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/random.h"
+#include "gateway/ice_tcp_listener.h"
+#include "io/udp_socket.h"
+#include "webrtc/counters.h"
+
+namespace listcast::gateway {
+
+// An ICE-lite agent for all browsers, on one UDP port and the same TCP port.
+class IceServer {
+  struct Route {
+    SocketAddress address;
+    bool is_tcp = false;
+
+    friend bool operator==(const Route&, const Route&) = default;
+    template <typename Hash>
+    friend Hash AbslHashValue(Hash hash, const Route& route) {
+      return Hash::combine(std::move(hash), route.address, route.is_tcp);
+    }
+  };
+
+ public:
+  // One browser's credentials, and the routes on which it has proved them.
+  class Session {
+   public:
+    // Returns whether the datagram is authentic. It must not destroy a session.
+    using DatagramHandler = std::function<bool(TimePoint arrival_time, ByteView datagram)>;
+
+    Session(IceServer& server, Random& random, DatagramHandler handle_datagram);
+    Session(const Session&) = delete;
+    Session& operator=(const Session&) = delete;
+    ~Session();
+
+    const std::string& get_username_fragment() const { return username_fragment_; }
+    const std::string& get_password() const { return password_; }
+    // Of the last authentic datagram, or else of the session's start.
+    TimePoint get_receive_time() const { return receive_time_; }
+    // Uses the route on which the browser sends.
+    void send_batch(ByteView batch, size_t datagram_size);
+
+   private:
+    friend class IceServer;
+
+    void handle_check(TimePoint now, const Route& route, bool is_nomination);
+    void remove_route(Route route);
+
+    IceServer& server_;
+    DatagramHandler handle_datagram_;
+    const std::string username_fragment_;
+    const std::string password_;
+    std::vector<Route> routes_;  // In the order of their last checks
+    std::optional<Route> selected_route_;
+    TimePoint receive_time_;
+    TimePoint media_time_;
+  };
+
+  IceServer(io::EventLoop& loop, const SocketAddress& listen_address,
+            const SocketAddress& advertised_address, webrtc::Counters& counters);
+  ~IceServer() { loop_.remove_reader(udp_socket_.get_descriptor()); }
+
+  uint32_t read_overflow_count() const { return udp_socket_.read_receive_buffer().overflow_count; }
+
+ private:
+  // Both return whether the datagram belongs to a session.
+  bool handle_datagram(TimePoint arrival_time, const Route& route, ByteView datagram);
+  bool handle_stun(TimePoint arrival_time, const Route& route, ByteView datagram);
+  DatagramSink& get_sink(const Route& route);
+
+  io::EventLoop& loop_;
+  webrtc::Counters& counters_;
+  io::UdpSocket udp_socket_;
+  IceTcpListener tcp_listener_;
+  std::map<std::string, Session*, std::less<>> sessions_by_username_;
+  absl::flat_hash_map<Route, Session*> sessions_by_route_;
+};
+
+}  // namespace listcast::gateway

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "client/client_core.h"
+#include "gateway/signaling.h"
+
+namespace listcast::gateway {
+
+// Maps a browser's publications to the tracks of its client: one track per simulcast layer.
+class LocalTracks {
+ public:
+  struct Layer {
+    std::string mid;
+    size_t index = 0;
+  };
+
+  // Any 16 labels of this size fit kMaxTotalTrackLabelBytes.
+  static constexpr size_t kMaxLabelBytes = 64;
+
+  // Throws SignalingError unless a client can publish them all.
+  static void check_publications(const Publications& publications);
+
+  void set_publications(Publications publications) { publications_ = std::move(publications); }
+  // Throws SignalingError for an unknown label.
+  void set_muted(const std::string& label, bool is_muted);
+  // Publishes, mutes and unpublishes tracks. Those that `core` has inherited keep their ids.
+  void update_tracks(TimePoint now, client::ClientCore& core);
+
+  std::optional<uint8_t> find_track_id(const std::string& mid, size_t layer_index) const;
+  // Returns null for a track without a publication.
+  const Layer* find_layer(uint8_t track_id) const;
+
+ private:
+  // Absent before the first offer.
+  std::optional<Publications> publications_;
+  std::map<uint8_t, Layer> layers_;  // By track id
+};
+
+}  // namespace listcast::gateway

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "webrtc/peer_connection.h"
+
+namespace listcast::gateway {
+
+// The other members' tracks that a browser can play, with each simulcast group as one source.
+class RemoteTracks {
+ public:
+  struct Track {
+    TrackInfo info;
+    const rtp::Codec* codec = nullptr;
+    webrtc::SourceId source;
+  };
+
+  void handle_track_event(TrackEvent event, const TrackInfo& info);
+  // Returns null for a track that is unknown or has another codec.
+  const Track* find_track(uint32_t member_id, uint8_t track_id) const;
+  // Returns the list of the `participants` message.
+  nlohmann::json describe_participants(const RosterInfo& roster, uint32_t own_member_id) const;
+
+ private:
+  std::map<webrtc::SourceId, Track> tracks_;  // By the track's own ids
+};
+
+}  // namespace listcast::gateway

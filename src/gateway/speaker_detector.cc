@@ -1,0 +1,42 @@
+#include "gateway/speaker_detector.h"
+
+#include <algorithm>
+
+#include "rtp/header_extension.h"
+#include "rtp/packet.h"
+
+namespace listcast::gateway {
+namespace {
+
+// In dB below full scale. Speech after a browser's gain control is near 25.
+constexpr int kMaxSpeechAttenuation = 45;
+// Longer than a click, and than a pause between words.
+constexpr size_t kMinPacketCount = 3;
+constexpr Duration kMaxPause = 1s;
+constexpr size_t kAveragedPacketCount = 50;
+
+}  // namespace
+
+void SpeakerDetector::add_packet(TimePoint now, uint32_t member_id, ByteView payload) {
+  const std::optional<rtp::Packet> packet = rtp::parse_packet(payload);
+  if (!packet) return;
+  const ByteView level = rtp::find_extension_element(packet->extension, rtp::kTrackAudioLevelId);
+  const int attenuation = (level.empty() ? UINT8_MAX : level[0]) & 0x7f;
+  if (attenuation > kMaxSpeechAttenuation) return;
+  Activity& activity = activities_[member_id];
+  activity.end_time = now + kMaxPause;
+  activity.mean_attenuation += (attenuation - activity.mean_attenuation) /
+                               std::min(++activity.packet_count, kAveragedPacketCount);
+}
+
+std::vector<uint32_t> SpeakerDetector::list_speakers(TimePoint now) {
+  std::erase_if(activities_, [&](const auto& entry) { return now >= entry.second.end_time; });
+  std::vector<uint32_t> speakers;
+  for (const auto& [member_id, activity] : activities_) {
+    if (activity.packet_count >= kMinPacketCount) speakers.push_back(member_id);
+  }
+  std::ranges::sort(speakers, {}, [&](uint32_t id) { return activities_.at(id).mean_attenuation; });
+  return speakers;
+}
+
+}  // namespace listcast::gateway
