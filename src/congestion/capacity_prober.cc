@@ -188,7 +188,7 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
   // A search empties the bucket, and the unused tenth of the capacity refills it.
   if (has_risen && bucket_duration_ < kMeasurementInterval) {
     search_interval_ = 0s;
-  } else {
+  } else if (is_saturated) {
     search_interval_ =
         std::clamp(10 * bucket_duration_, kMinSearchInterval, kMaxSearchInterval / 2);
   }

@@ -16,6 +16,8 @@ constexpr double kSignificantLossCount = 7;
 constexpr double kAveragingSampleCount = 2000;
 // More loss than this is never taken for random.
 constexpr double kMaxRandomLossRatio = 0.25;
+// Thin traffic could keep a test without any loss open, and no probe runs meanwhile.
+constexpr Duration kTestTimeout = 2s;
 
 // In standard errors.
 constexpr double kSignificantScore = 2.5;
@@ -107,7 +109,11 @@ LossClassifier::Verdict LossClassifier::evaluate_test(const Observation& observa
   }
   const double expected_loss_count =
       samples_.size() * std::min(test.initial_loss_ratio, kMaxRandomLossRatio / 2);
-  if (expected_loss_count < 2 * kSignificantLossCount) return Verdict::kNone;
+  if (expected_loss_count < 2 * kSignificantLossCount) {
+    if (observation.time > test.start_time + kTestTimeout && compute_loss_ratio(samples_) == 0)
+      reset();
+    return Verdict::kNone;
+  }
   const double loss_ratio = compute_loss_ratio(samples_);
   const bool is_random = loss_ratio > (test.initial_loss_ratio + random_loss_ratio_) / 2;
   // Heavy loss that has fallen with the rate may fall further, so it needs a test of its own.

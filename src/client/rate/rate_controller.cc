@@ -10,6 +10,8 @@ constexpr double kSignificantChangeRatio = 0.015;
 constexpr Duration kBurstDuration = 5ms;
 // The encoders leave room for a backlog beyond one measurement interval to drain in this time.
 constexpr Duration kBacklogDrainTime = 2 * kMaxVideoBacklog;
+// The limit of P5.
+constexpr Duration kRelayFailureDetectionTime = 1s;
 
 bool differs_significantly(double value, double reference) {
   return std::abs(value - reference) > reference * kSignificantChangeRatio;
@@ -66,6 +68,13 @@ void RateController::handle_arrivals(TimePoint now, const link::Session& session
   } else if (std::exchange(is_downlink_estimate_direct_, false)) {
     downlink_ = congestion::CongestionController(congestion::Side::kReceiver);
   }
+  // A relay that fails or slows down looks like a congested downlink until the client has left it.
+  const RelayId relay = attachments_.get_plan().media_relay;
+  if (std::exchange(downlink_relay_, relay) != relay &&
+      now < downlink_unlimited_time_ + kRelayFailureDetectionTime) {
+    downlink_.remove_limit();
+  }
+  if (!downlink_.get_rate()) downlink_unlimited_time_ = now;
   add_results(now, session, results, downlink_);
   if (!downlink_.is_update_due(now)) return;
   downlink_.update_rate(now, get_round_trip_time(now) + uplink_.get_queue_delay());

@@ -68,6 +68,8 @@ class RateController {
   std::array<double, 3> allocated_capacities_{};
   // 0 without a limit.
   double uplink_pacing_rate_ = 0;
+  RelayId downlink_relay_ = kNoRelay;
+  TimePoint downlink_unlimited_time_;  // When the downlink last had no limit
   bool is_downlink_estimate_direct_ = false;
   uint32_t downlink_pacing_kbps_ = 0;
 };
