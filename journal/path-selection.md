@@ -68,3 +68,6 @@ updates, two new attachments and probes.
 One of those 100 failures (seed 5) loses two audio packets in two flows. No replay brings them, for an unknown reason, and the
 end-to-end repair takes 195 ms. Waiting 70 ms longer for a near sender's answer did not save them, and lengthened the gaps on lossy
 direct paths from under 200 to 239 ms, so it was removed.
+
+Seeds 38121, 67671, 96555 and 96653 miss P5 by up to 140 ms after an unmute at 340 ms, three of them while the relays report
+isolation. Shortening the receiver's wait by the transit time fixed only one, by 13 ms, and was not kept.
