@@ -70,6 +70,7 @@ void CallMember::report_changes() {
        {"members", quality_meter_.describe_members(core_.get_roster(), member_id_,
                                                    connection_.get_uplink_loss(),
                                                    connection_.get_downlink().get_loss())}});
+  connection_.announce_uplink_loss(quality_meter_.get_uplink_loss());
 }
 
 void CallMember::update_downlink_limit() {
@@ -109,7 +110,7 @@ void CallMember::on_removed(RemovalReason reason) {
 }
 
 void CallMember::on_packet(const PacketView& packet) {
-  quality_meter_.count_packet(packet.sender_id);
+  quality_meter_.count_packet(packet);
   const RemoteTracks::Track* track = remote_tracks_.find_track(packet.sender_id, packet.track_id);
   if (track == nullptr) return;
   if (packet.kind == TrackKind::kAudio)

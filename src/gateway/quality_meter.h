@@ -11,11 +11,12 @@ namespace listcast::gateway {
 // Rates the path from each member to one browser, and names its worst hop by that hop's own count.
 class QualityMeter {
  public:
-  void count_packet(uint32_t member_id) { ++senders_[member_id].total.packet_count; }
+  void count_packet(const PacketView& packet);
   void count_loss(uint32_t member_id, uint64_t count);
   // Returns the list of the `quality` message. Call it every second, with running totals.
   nlohmann::json describe_members(const RosterInfo& roster, uint32_t own_member_id,
                                   webrtc::LossCount uplink, webrtc::LossCount downlink);
+  double get_uplink_loss() const { return uplink_loss_; }
 
  private:
   struct Hop {
@@ -28,9 +29,16 @@ class QualityMeter {
     double recent_lost_count = 0;
   };
 
+  struct Sender {
+    Hop overlay;
+    // As its gateway has announced it since the last description.
+    double uplink_loss = 0;
+  };
+
+  double uplink_loss_ = 0;
   Hop uplink_;
   Hop downlink_;
-  std::map<uint32_t, Hop> senders_;
+  std::map<uint32_t, Sender> senders_;
 };
 
 }  // namespace listcast::gateway

@@ -9,6 +9,8 @@ namespace listcast::rtp {
 inline constexpr uint8_t kMaxExtensionId = 14;
 // The id of the audio level (RFC 6464) in the packets of a track.
 inline constexpr uint8_t kTrackAudioLevelId = 1;
+// The id of the recent loss between the encoder and the track, as one byte in units of 1/256.
+inline constexpr uint8_t kTrackUplinkLossId = 2;
 
 // `extension` is Packet::extension, in either form. Returns an empty value if `id` is 0 or absent.
 ByteView find_extension_element(ByteView extension, uint8_t id);

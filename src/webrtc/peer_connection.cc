@@ -227,6 +227,13 @@ void PeerConnection::set_uplink_limit(TimePoint now, uint64_t bits_per_second) {
   report_time_ = std::min(report_time_, now + kFeedbackInterval);
 }
 
+void PeerConnection::announce_uplink_loss(double loss_ratio) {
+  for (auto& [mid, receiver] : receivers_) {
+    for (ReceiveStream& stream : receiver.layers)
+      stream.set_uplink_loss(std::min(256 * loss_ratio, 255.0));
+  }
+}
+
 void PeerConnection::send_packet(TimePoint now, SourceId source, const PacketView& packet,
                                  const rtp::Codec& codec) {
   const auto sender = senders_.find(source);

@@ -50,6 +50,8 @@ class PeerConnection {
   void request_keyframe(TimePoint now, const std::string& mid, size_t layer);
   // Limits the sum of the browser's encoders, or lifts the limit with kUnlimitedBitRate.
   void set_uplink_limit(TimePoint now, uint64_t bits_per_second);
+  // Tells the receivers of all tracks.
+  void announce_uplink_loss(double loss_ratio);
   const LossCount& get_uplink_loss() const { return arrivals_.get_loss(); }
 
   // Both ignore a source without a subscription.

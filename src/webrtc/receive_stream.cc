@@ -48,6 +48,7 @@ bool ReceiveStream::handle_packet(TimePoint now, rtp::Packet packet) {
   rtp::ExtensionWriter extension;
   const ByteView level = rtp::find_extension_element(packet.extension, audio_level_id_);
   if (level.size() == 1) extension.add_element(rtp::kTrackAudioLevelId, level);
+  if (uplink_loss_ > 0) extension.add_element(rtp::kTrackUplinkLossId, {&uplink_loss_, 1});
   packet.extension = extension.get_extension();
   packet.payload_type = format_.codec->payload_type;
   translator_.add_packet(now, packet);

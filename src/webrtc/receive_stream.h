@@ -16,6 +16,8 @@ class ReceiveStream {
   // Takes media and retransmissions. Returns false for another payload type.
   bool handle_packet(TimePoint now, rtp::Packet packet);
   void handle_sender_report(TimePoint now, const rtp::SenderReport& report);
+  // See rtp::kTrackUplinkLossId.
+  void set_uplink_loss(uint8_t fraction) { uplink_loss_ = fraction; }
   // The request is repeated until a keyframe arrives.
   void request_keyframe(TimePoint now);
 
@@ -48,6 +50,7 @@ class ReceiveStream {
   // From a request to its retransmission, smoothed.
   Duration repair_delay_ = 80ms;
 
+  uint8_t uplink_loss_ = 0;
   LossCount loss_;
   LossCount reported_loss_;
   uint32_t sender_report_id_ = 0;

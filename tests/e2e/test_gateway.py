@@ -1,0 +1,134 @@
+"""The gateway's signaling, limits and operation, without a browser."""
+
+import contextlib
+import json
+import signal
+import socket
+import urllib.error
+import urllib.request
+from typing import Any, Optional
+
+import pytest
+import websocket
+
+from harness.local_cluster import TIMEOUT_SECONDS, Cluster, wait_until
+from harness.udp_proxy import parse_address
+
+FIRST, SECOND = "site-0-gateway-0", "site-1-gateway-0"
+
+
+class Connection:
+    def __init__(self, cluster: Cluster, gateway: str, message_type: str, **fields: Any) -> None:
+        address = cluster.read_nodes()[gateway]["http_address"]
+        stream = socket.create_connection(parse_address(address), TIMEOUT_SECONDS)
+        self.socket = websocket.create_connection(f"ws://{address}/v1/signal", socket=stream)
+        self.send_message(message_type, **fields)
+
+    def send_message(self, message_type: str, **fields: Any) -> None:
+        self.socket.send(json.dumps({"type": message_type, **fields}))
+
+    def read_message(self, message_type: str) -> Any:
+        def read_next() -> Optional[Any]:
+            message = json.loads(self.socket.recv())
+            return message if message["type"] == message_type else None
+
+        return wait_until(read_next)
+
+
+def join_call(cluster: Cluster, identity: str, gateway: str = FIRST) -> Connection:
+    return Connection(cluster, gateway, "join", token=cluster.create_token("demo", identity))
+
+
+def request_token(cluster: Cluster, gateway: str, **headers: str) -> Any:
+    """Returns the token, or the status of a refusal."""
+    body = json.dumps({"call": "demo", "identity": "ann"}).encode()
+    request = urllib.request.Request(f"{cluster.get_gateway_url(gateway)}/v1/tokens", body, headers)
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+            return json.load(response)["token"]
+    except urllib.error.HTTPError as error:
+        return error.code
+
+
+@pytest.fixture
+def cluster(make_cluster: Any) -> Cluster:
+    generated = make_cluster(site_count=2, replica_count=1, gateways_per_site=1)
+    generated.start_node(SECOND, "--issue-tokens", "--max-connections=2")
+    generated.start_all()
+    return generated
+
+
+def test_member_moves_from_draining_gateway_without_directory(cluster: Cluster) -> None:
+    bob = join_call(cluster, "bob", SECOND)
+    bob.read_message("joined")
+    ann = join_call(cluster, "ann")
+    member_id = ann.read_message("joined")["member_id"]
+    record = ann.read_message("resumption")["record"]
+    standby = Connection(cluster, SECOND, "standby", record=record)
+    standby.read_message("standby_ready")
+    assert join_call(cluster, "cat", SECOND).read_message("error")["code"] == "gateway_full"
+    ann.send_message("message", text="first")
+    assert bob.read_message("message")["text"] == "first"
+
+    for stage in ("add", "promote"):
+        cluster.run_command("keys", "rotate", stage)
+        cluster.reload_nodes()
+    cluster.stop_node("site-0-directory-0", signal.SIGKILL)
+    cluster.processes[FIRST].terminate()
+    error = ann.read_message("error")
+    assert (error["code"], error["fatal"]) == ("draining", False)
+    ann.socket.close()
+    standby.send_message("resume", record=record)
+    assert standby.read_message("joined")["member_id"] == member_id
+    assert cluster.wait_for_exit(FIRST) == 0
+    for sender, receiver in ((standby, bob), (bob, standby)):
+        sender.send_message("message", text="second")
+        assert receiver.read_message("message")["text"] == "second"
+
+
+def test_bad_input_gets_an_error_or_a_counted_drop(cluster: Cluster) -> None:
+    ann = join_call(cluster, "ann")
+    record = ann.read_message("resumption")["record"]
+    forged_token = cluster.create_token("demo", "eve")[:-8] + "AAAAAAAA"
+    for connection, code in (
+        (Connection(cluster, FIRST, "join", token="text"), "invalid_token"),
+        (Connection(cluster, FIRST, "join", token=forged_token), "invalid_token"),
+        (Connection(cluster, FIRST, "resume", record=record[:40] + record[44:]), "invalid_record"),
+        (Connection(cluster, FIRST, "message", text="early"), "invalid_message"),
+    ):
+        error = connection.read_message("error")
+        assert (error["code"], error["fatal"]) == (code, True)
+    for text, expected_message in (
+        ("[" * 30000 + "]" * 30000, "expected a JSON object"),
+        ('{"type": "mute", "label": 1}', 'field "label" of type string'),
+        ('{"type": "offer", "sdp": "v="}', "not a session description"),
+        (json.dumps({"type": "message", "text": "a" * 1001}), "the limit is 1000"),
+    ):
+        ann.socket.send(text)
+        error = ann.read_message("error")
+        assert expected_message in error["message"] and not error["fatal"]
+
+    address = parse_address(cluster.read_nodes()[FIRST]["media_address"])
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for datagram in (b"\0\1" + bytes(30), b"\x80" * 100):
+            sender.sendto(datagram, address)
+    with contextlib.closing(socket.create_connection(address, TIMEOUT_SECONDS)) as stream:
+        stream.sendall(b"\0\2\x80\x60")
+        assert stream.recv(1) == b""
+    for sample in ('{reason="invalid_stun"} 1', '{reason="unknown_source"} 2'):
+        wait_until(lambda: sample in cluster.fetch_text(FIRST, "/metrics"))
+    join_call(cluster, "ann", SECOND).read_message("joined")
+    assert ann.read_message("error")["code"] == "replaced"
+
+
+def test_tokens_are_issued_only_on_request_and_on_loopback(cluster: Cluster) -> None:
+    Connection(cluster, FIRST, "join", token=request_token(cluster, SECOND)).read_message("joined")
+    assert request_token(cluster, FIRST) == 404
+    assert request_token(cluster, SECOND, Origin="http://site.invalid:80") == 403
+    assert request_token(cluster, SECOND, Host="site.invalid:80") == 403
+    [host] = cluster.allocate_hosts(1)
+    cluster.run_command("cluster", "add-gateway", "site-0", host, "--url=https://site.invalid")
+    arguments = ("gateway", "--name=site-0-gateway-1", "--issue-tokens")
+    assert "has no url" in cluster.run_command(*arguments, exit_code=2).stderr
+    cluster.run_command("cluster", "remove-gateway", "site-0-gateway-1")
+    assert list(cluster.read_nodes("gateway")) == [FIRST, SECOND]

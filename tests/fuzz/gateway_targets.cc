@@ -1,0 +1,89 @@
+#include <nlohmann/json.hpp>
+
+#include "gateway/signaling.h"
+#include "tests/fuzz/fuzz_target.h"
+#include "tests/support/webrtc_offer.h"
+#include "webrtc/stun.h"
+
+namespace listcast::fuzz {
+namespace {
+
+std::vector<Bytes> make_requests() {
+  auto offer = nlohmann::json::parse(R"({"type": "offer",
+      "publications": [{"mid": "0", "label": "camera"}],
+      "subscriptions": [{"mid": "1", "member_id": 1, "track_id": 2}]})");
+  offer["sdp"] = testing::kWebRtcOffer;
+  return {copy_bytes(offer.dump()), copy_bytes(R"({"type":"resume","record":"a","attempt":1})"),
+          copy_bytes(R"({"type":"video_preference","identity":"a","max_layer":1})")};
+}
+
+void answer_request(ByteView input) {
+  std::string type;
+  try {
+    const gateway::Request request = gateway::parse_request(as_text(input), type);
+    if (const auto* offer = std::get_if<gateway::OfferRequest>(&request)) {
+      const std::vector<webrtc::SectionAnswer> answers(offer->offer.sections.size(),
+                                                       {.send_ssrc = 1});
+      webrtc::format_answer(offer->offer, answers, {}, 1);
+    }
+  } catch (const gateway::SignalingError& error) {
+    check_property(!error.get_code().empty(), "an error has a code");
+  } catch (const webrtc::SdpError&) {
+    check_property(type == "offer", "only an offer has SDP");
+  }
+}
+
+std::vector<Bytes> make_datagrams() {
+  Bytes input;
+  const Bytes extension = {0xbe, 0xde, 0, 1, 0x10, 20, 0, 0};
+  append_part(input, rtp::encode_packet({true, 96, 1, 1, 2, {}, extension}), "\x90\x80\x01\x10");
+  append_part(input, rtp::encode_packet({true, 96, 3, 3, 2}), "\x10\x11");
+  append_part(input, rtp::encode_packet({true, 97, 1, 2, 3}), {"\0\x02\x10\x11", 4});
+  append_part(input,
+              rtp::RtcpWriter(1, "")
+                  .add_nack(2, std::array<uint16_t, 1>{3000})
+                  .add_transport_feedback(2, {1, 0, {1ms, {}, 90ms}})
+                  .get_datagram(),
+              "");
+  append_part(input, Bytes{0, 1, 0, 8, 0x21, 0x12, 0xa4, 0x42}, {"transaction.\0\6\0\4ab:c", 20});
+  return {input};
+}
+
+void forward_datagrams(ByteView input) {
+  static const webrtc::MediaSection kSection =
+      webrtc::parse_offer(testing::kWebRtcOffer).sections[1];
+  TimePoint now{1h};
+  webrtc::Counters counters;
+  webrtc::Downlink downlink([](ByteView) {}, [] { return nullptr; });
+  webrtc::SendStream sender(kSection, 2, downlink, counters);
+  webrtc::ReceiveStream receiver(kSection.formats[0], 1, [&](ByteView payload, PacketFlags flags) {
+    sender.send_packet(now, {.flags = flags, .payload = payload}, *kSection.formats[0].codec);
+  });
+  webrtc::ArrivalLog arrivals;
+  split_parts(input, [&](ByteView part) {
+    if (const auto request = webrtc::BindingRequest::parse(part)) {
+      check_property(!request->has_valid_integrity(request->get_username_fragment()), "no forgery");
+      request->encode_response({}, "password");
+    } else if (const auto packet = rtp::parse_packet(part)) {
+      arrivals.add_packet(now, packet->sequence);
+      receiver.handle_packet(now, *packet);
+    } else if (const auto content = rtp::parse_rtcp(part)) {
+      for (const auto& feedback : content->transport_feedback)
+        downlink.handle_feedback(now, feedback);
+      for (const auto& missing : content->missing_packets)
+        sender.retransmit_packet(now, missing.second);
+    }
+    rtp::RtcpWriter writer(1, "");
+    receiver.handle_timeout(now += part.size() * 1ms, writer);
+    downlink.handle_timeout(now);
+    writer.add_transport_feedback(2, arrivals.take_feedback());
+    check_property(rtp::parse_rtcp(writer.get_datagram()).has_value(), "feedback is valid RTCP");
+  });
+}
+
+[[maybe_unused]] const bool kAreRegistered =
+    register_target("signaling", {make_requests, answer_request}) &&
+    register_target("webrtc", {make_datagrams, forward_datagrams});
+
+}  // namespace
+}  // namespace listcast::fuzz

@@ -1,0 +1,70 @@
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "rtp/header_extension.h"
+#include "rtp/rtcp.h"
+#include "tests/support/webrtc_offer.h"
+#include "webrtc/sdp.h"
+#include "webrtc/srtp.h"
+
+namespace listcast::webrtc {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+TEST(SdpTest, AnswerAcceptsLayersAndAnnouncesStreams) {
+  const SectionAnswer answers[] = {{.is_receiving = true}, {.send_ssrc = 10, .stream_id = "s"}};
+  const std::string answer = format_answer(parse_offer(testing::kWebRtcOffer), answers, {}, 1);
+  for (const char* text : {"BUNDLE 0 1\r", "a=simulcast:recv q;f", "FID 10 11", "SAVPF 96 97\r"}) {
+    EXPECT_THAT(answer, HasSubstr(text));
+  }
+  EXPECT_THAT(answer, ::testing::Not(HasSubstr("VP9")));
+}
+
+TEST(SdpTest, ErrorsNameTheDefect) {
+  const std::array<const char*, 3> cases[] = {
+      {"v=0", "", "not a session description"},
+      {"sha-256", "sha-1", "no sha-256 fingerprint"},
+      {"mid:1", "mid:0", "two sections have the mid 0"},
+      {"rtpmap:98", "rtpmap:128", "payload type from 0 to 127"},
+      {"a=rid:q", "a=rid:a send\r\na=rid:b send\r\na=rid:q", "4 simulcast layers"}};
+  for (const auto& [original, replacement, expected_message] : cases) {
+    const std::string text = absl::StrReplaceAll(testing::kWebRtcOffer, {{original, replacement}});
+    EXPECT_THAT([&] { parse_offer(text); },
+                ::testing::ThrowsMessage<SdpError>(HasSubstr(expected_message)));
+  }
+}
+
+TEST(TransportFeedbackTest, ReadsRunLengthAndVectorChunks) {
+  const Bytes body = {0, 5, 0, 4, 0, 0, 1, 9, 0x40, 1, 0x98, 0, 0xff, 0xfc, 8, 4};
+  const rtp::TransportFeedback expected{5, 9, {63ms, std::nullopt, 65ms, 66ms}};
+  EXPECT_EQ(rtp::parse_transport_feedback(body), expected);
+  EXPECT_EQ(rtp::parse_transport_feedback(rtp::encode_transport_feedback(expected)), expected);
+  EXPECT_FALSE(rtp::parse_transport_feedback(ByteView(body).first(body.size() - 1)));
+}
+
+TEST(HeaderExtensionTest, FindsElementsOfBothForms) {
+  for (const Bytes& extension :
+       {Bytes{0xbe, 0xde, 0, 1, 0, 0x31, 7, 8}, Bytes{0x10, 0, 0, 1, 3, 2, 7, 8}}) {
+    const ByteView element = rtp::find_extension_element(extension, 3);
+    EXPECT_THAT(Bytes(element.begin(), element.end()), ElementsAre(7, 8));
+    EXPECT_TRUE(rtp::find_extension_element(extension, 4).empty());
+  }
+}
+
+TEST(SrtpTest, RefusesAlteredAndRepeatedPackets) {
+  SrtpSession session({});
+  Bytes packet = {0x80, 96, 0, 1};
+  packet.resize(40 + kMaxSrtpTrailerSize);
+  packet.resize(session.protect_packet(packet.data(), 40));
+  Bytes altered = packet;
+  Bytes repeated = packet;
+  ++altered[20];
+  EXPECT_EQ(session.unprotect_packet(altered), 0);
+  EXPECT_EQ(session.unprotect_packet(packet), 40);
+  EXPECT_EQ(session.unprotect_packet(repeated), 0);
+}
+
+}  // namespace
+}  // namespace listcast::webrtc

@@ -1,0 +1,121 @@
+// A SendStream and a ReceiveStream at the two ends of an emulated link, in simulated time.
+#include <gtest/gtest.h>
+
+#include "emulation/link.h"
+#include "rtp/header_extension.h"
+#include "tests/support/webrtc_offer.h"
+#include "webrtc/arrival_log.h"
+#include "webrtc/receive_stream.h"
+#include "webrtc/send_stream.h"
+
+namespace listcast::webrtc {
+namespace {
+
+constexpr Duration kDelay = 20ms;
+constexpr int kPacketsPerFrame = 6;
+
+class StreamTest : public ::testing::Test {
+ protected:
+  // The source sends 1.5 Mbps.
+  void run_for(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
+      if (now_.time_since_epoch() % 33ms == 0ms) send_frame();
+      while (!events_.empty() && events_.begin()->first <= now_)
+        events_.extract(events_.begin()).mapped()();
+      downlink_.handle_timeout(now_);
+      rtp::RtcpWriter writer(1, "");
+      receiver_.handle_timeout(now_, writer);
+      if (now_.time_since_epoch() % 50ms == 0ms)
+        writer.add_transport_feedback(0, arrivals_.take_feedback());
+      events_.emplace(now_ + kDelay, [this, writer] { handle_feedback(writer.get_datagram()); });
+    }
+  }
+
+  void send_frame() {
+    const bool is_keyframe = std::exchange(needs_keyframe_, false);
+    keyframe_count_ += is_keyframe;
+    timestamp_ += 2970;
+    for (int index = 0; index < kPacketsPerFrame; ++index) {
+      Bytes payload = {static_cast<uint8_t>(index == 0 ? 0x90 : 0x80), 0x80, 1, !is_keyframe};
+      payload.resize(1000);
+      const bool is_last = index == kPacketsPerFrame - 1;
+      const Bytes packet =
+          rtp::encode_packet({is_last, 96, ++sequence_, timestamp_, 5, {}, {}, payload});
+      needs_keyframe_ |= sender_.send_packet(
+          now_, {.flags = {is_keyframe, is_last}, .payload = packet}, *section_.formats[0].codec);
+    }
+  }
+
+  void transmit_packet(ByteView datagram) {
+    link_.send_packet(now_, {.bytes = datagram}, [&](const auto&, std::optional<TimePoint> time) {
+      if (!time) return;
+      events_.emplace(*time, [this, bytes = Bytes(datagram.begin(), datagram.end())] {
+        const rtp::Packet packet = rtp::parse_packet(bytes).value_or(rtp::Packet{});
+        ByteReader sequence(rtp::find_extension_element(packet.extension, 3));
+        arrivals_.add_packet(now_, rtp::read_big_endian_16(sequence));
+        EXPECT_TRUE(receiver_.handle_packet(now_, packet));
+      });
+    });
+  }
+
+  void handle_feedback(ByteView datagram) {
+    const rtp::RtcpContent content = rtp::parse_rtcp(datagram).value_or(rtp::RtcpContent{});
+    for (const auto& feedback : content.transport_feedback)
+      downlink_.handle_feedback(now_, feedback);
+    for (const auto& missing : content.missing_packets)
+      sender_.retransmit_packet(now_, missing.second);
+    needs_keyframe_ |= !content.keyframe_request_ssrcs.empty();
+  }
+
+  void deliver_packet(ByteView payload, PacketFlags /*flags*/) {
+    const uint16_t sequence = rtp::parse_packet(payload).value_or(rtp::Packet{}).sequence;
+    gap_count_ += delivered_count_++ > 0 && sequence != next_sequence_;
+    next_sequence_ = sequence + 1;
+  }
+
+  TimePoint now_{33s};
+  std::multimap<TimePoint, std::function<void()>> events_;
+  emulation::Link link_{{.delay = kDelay}, 1};
+  MediaSection section_ = parse_offer(testing::kWebRtcOffer).sections[1];
+  Counters counters_;
+  Downlink downlink_{std::bind_front(&StreamTest::transmit_packet, this),
+                     [this] { return sender_.create_padding(); }};
+  SendStream sender_{section_, 10, downlink_, counters_};
+  ReceiveStream receiver_{section_.formats[0], 0,
+                          std::bind_front(&StreamTest::deliver_packet, this)};
+  ArrivalLog arrivals_;
+  bool needs_keyframe_ = false;
+  uint16_t sequence_ = 65000;
+  uint32_t timestamp_ = 0;
+  uint16_t next_sequence_ = 0;
+  int keyframe_count_ = 0;
+  int delivered_count_ = 0;
+  int gap_count_ = 0;
+};
+
+TEST_F(StreamTest, RandomLossIsRepairedWithoutKeyframes) {
+  run_for(1s);
+  link_.set_loss(5);
+  run_for(30s);
+  EXPECT_GT(delivered_count_, 30 * 30 * kPacketsPerFrame);
+  EXPECT_EQ(gap_count_, 0);
+  EXPECT_EQ(keyframe_count_, 1);
+  const LossCount loss = downlink_.get_loss();
+  EXPECT_NEAR(1.0 * loss.lost_count / loss.packet_count, 0.05, 0.015);
+  EXPECT_LT(counters_.retransmitted_packet_count, 0.08 * delivered_count_);
+}
+
+TEST_F(StreamTest, NarrowLinkIsMeasuredAndDropsWholeFramesUntilItWidens) {
+  downlink_.set_demand({1.5e6, true});
+  link_.set_rate(now_, 800e3);
+  run_for(10s);
+  EXPECT_NEAR(downlink_.get_capacity().value_or(0), 750e3, 150e3);
+  EXPECT_GT(counters_.congestion_drop_count, 0);
+  EXPECT_EQ(counters_.congestion_drop_count % kPacketsPerFrame, 0);
+  link_.set_rate(now_, 50e6);
+  run_for(20s);
+  EXPECT_GT(downlink_.get_capacity().value_or(50e6), 2e6);
+}
+
+}  // namespace
+}  // namespace listcast::webrtc
