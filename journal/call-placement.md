@@ -35,3 +35,12 @@ Five seeds each, with relays at a fifth of their speed. Every sender starts with
 | 48 calls on two relays, about 120%: packets from 5 s on | 99.89, 100, 100, 99.59, 100% | 100% on each |
 
 In the seed that misses, the keyframes and repairs of the moved calls overload all three siblings for about a second.
+
+## Results
+
+| Case | Result |
+|---|---|
+| `balance.json`, five seeds (simulated) | The busiest relay has 1.05 to 1.11 times the mean. No packet is lost and no keyframe requested. |
+| 40 or 80 calls of 12 that hash to one of three relays, which share three cores (measured, one run each) | All audio and video arrive from 3 s on. The 960 clients settle at 360, 300 and 300, and the first relay's count never rises. |
+| 1,400 participants with four calls of 12 whose frames are simultaneous, then a relay failure (simulated, one seed, no CPU limit) | The worst gap is 184 ms, with no later loss. |
+| The same with 400 participants on eight cores beside compile jobs (measured, but both runs are invalid: the generator was late) | Added delay at p99 is 29 ms against 21 ms for 0.2.0, and the worst gap 314 ms against 246 ms. It needs a quiet machine. |
