@@ -31,3 +31,26 @@ follows the measured spacing of the rounds, such that 1% of the deadlines are mi
 
 By itself this trades about 10% of CPU for delay, and keeps the 10 ms limit on a full core. In these runs the driver still
 gave every packet the worst-case wait in the socket, so the mean hold was 1.5 ms shorter than before.
+
+## With kernel arrival times
+
+Link protocol 2, Zen 5, one 3 s trial per cell, beside compilers. Cells are cores and p99 in ms.
+
+| Participants | Budget 7.5 ms | 8.5 ms | 9.2 ms |
+|---|---|---|---|
+| 308 | 0.70, 8.1 | 0.62, 9.0 | 0.64, 9.8 |
+| 345 | 0.79, 7.7 | 0.81, 8.6 | 0.81, 9.3 |
+
+The p99 follows the budget, and the gain in CPU is within the noise. With 8.5 ms the reference workload had 9.7 ms at p99, so
+the default is 8 ms.
+
+- Five of seven trials at 389 to 437 participants had a p99 of 25 to 36 ms, one at 63% utilization. One wait of 25 ms started
+  the overload hold of 20 ms for a whole period of 400 ms. It now ends when the queue has drained.
+- Limiting the margin to a third of the budget missed 7% of the deadlines with late rounds (simulated), and was reverted.
+- Protocol 2 cost 20% more than 0.2.0 at 245 participants (0.63 and 0.70 cores against 0.53 and 0.56), before the link's
+  queues were made cheaper.
+
+`make bench-peer` then gave 267 participants against 108 for Janus, 2.5 times. At 267, three trials used 0.61 to 0.89 cores, so
+the host's slow phases saturate the core, and no schedule helps there. The profile bounds the rest: `sendmsg` is 63% (the
+receivers' half of loopback 43%), `recvmmsg` 4%, the cipher 7%, copies 4% and Listcast's code 20%. Four times Janus needs 38% less
+CPU per participant, which is more than everything outside the kernel.
