@@ -225,10 +225,9 @@ void Neighbors::transfer_slots(TimePoint now, const SlotSet& slots, Neighbors& t
   target.synchronize_routing(now);
   target.peers_.resize(std::max(target.peers_.size(), peers_.size()));
   endpoint_.transfer_sessions(now, slots, target.endpoint_);
-  const auto moved = std::ranges::stable_partition(
-      data_sessions_, [&](const DataSession& data) { return !slots[data.session->get_slot()]; });
-  std::ranges::copy(moved, std::back_inserter(target.data_sessions_));
-  data_sessions_.erase(moved.begin(), moved.end());
+  for (const DataSession& data : std::exchange(data_sessions_, {})) {
+    (slots[data.session->get_slot()] ? target : *this).data_sessions_.push_back(data);
+  }
   // No replay below may use a session of the other core.
   for (Peer& peer : peers_) peer.media_session = nullptr;
   for (Neighbors* core : {this, &target}) {
