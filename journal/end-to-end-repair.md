@@ -26,6 +26,10 @@ the packets that follow a pause. The worst gap of those 500 seeds became 800 ms 
 **Wrong guess 2.** Audio first waited a round trip plus 250 ms. On a lossy direct path with a round trip of 340 ms, one lost packet
 then caused 691 ms of silence (simulated), where concealing it costs 20 ms. Up to three missing packets now wait 140 ms.
 
+**Wrong guess 3.** After a pause, the wait was the full 800 ms from the later packet's arrival. A relay that failed just at an
+unmute added its outage to that: 4 of 100,000 seeds had gaps of 1,006 to 1,140 ms. A limit of 400 ms fixed three. The wait there is now
+one hop repair, plus the round trip if the sender is near.
+
 ## When to ask the sender
 
 Asking at once would repeat every hop repair over the sender's uplink, once per receiver. The receiver measures how long holes

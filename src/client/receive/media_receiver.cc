@@ -8,7 +8,8 @@ namespace listcast::client {
 template <typename Update>
 void MediaReceiver::update_track(const Peer& sender, uint8_t track_id, Update update) {
   std::vector<TrackReceiver>& tracks = tracks_[sender.slot];
-  while (tracks.size() <= track_id) tracks.emplace_back(sender.member.id, tracks.size(), events_);
+  while (tracks.size() <= track_id)
+    tracks.emplace_back(sender.member.id, tracks.size(), events_, introduction_times_[sender.slot]);
   TrackReceiver& track = tracks[track_id];
   track.set_round_trip_time(sender.channel.get_round_trip_time());
   update(track);
@@ -16,6 +17,7 @@ void MediaReceiver::update_track(const Peer& sender, uint8_t track_id, Update up
 }
 
 void MediaReceiver::add_peer(TimePoint now, const Peer& peer) {
+  introduction_times_[peer.slot] = now;
   expire_early_records(now);
   std::erase_if(early_records_, [&](const EarlyRecord& record) {
     if (record.sender != peer.member.id) return false;

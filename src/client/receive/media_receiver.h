@@ -56,6 +56,7 @@ class MediaReceiver {
   MemberId member_{};
   bool skips_earlier_packets_ = false;
   std::array<std::vector<TrackReceiver>, kMaxPeerCount> tracks_;  // By slot and track id
+  std::array<TimePoint, kMaxPeerCount> introduction_times_;
   std::vector<EarlyRecord> early_records_;
   TimePoint next_deadline_ = kNever;
 };

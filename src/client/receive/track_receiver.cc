@@ -90,6 +90,14 @@ TimePoint TrackReceiver::estimate_due_time() const {
   return std::max(progress_time_, buffer_.get_first_arrival_time() - outage_duration);
 }
 
+// An outage of unknown length may precede the first packet after a pause, so the receiver waits for
+// the sender only if that is near. A new member has to wait for its paths anyway.
+Duration TrackReceiver::get_resumption_wait(TimePoint arrival_time) const {
+  if (arrival_time < introduction_time_ + 2 * kMaxRepairDuration) return kMaxRepairDuration;
+  const Duration wait = round_trip_time_ + kAudioRepairDuration;
+  return wait < kMaxRepairDuration / 2 ? wait : kAudioRepairDuration;
+}
+
 TimePoint TrackReceiver::get_abandon_deadline() const {
   if (!buffer_.is_waiting()) return kNever;
   const TimePoint arrival_time = buffer_.get_first_arrival_time();
@@ -105,8 +113,10 @@ TimePoint TrackReceiver::get_abandon_deadline() const {
   const TimePoint concealment_time =
       std::min(due_time, std::max(progress_time_, arrival_time - frame_interval_)) +
       kAudioRepairDuration;
+  const Duration wait =
+      delivery_deadline_ == kNever ? get_resumption_wait(arrival_time) : kMaxRepairDuration;
   return std::min({can_conceal ? concealment_time : due_time + kMaxRepairDuration,
-                   arrival_time + max_wait_, delivery_deadline_});
+                   arrival_time + std::min(wait, max_wait_), delivery_deadline_});
 }
 
 TimePoint TrackReceiver::get_request_deadline() const {

@@ -9,9 +9,12 @@ namespace listcast::client {
 // and when to ask the sender for it or for a keyframe.
 class TrackReceiver final : private ReorderBuffer::Output {
  public:
-  // `events` outlives the receiver.
-  TrackReceiver(MemberId sender, uint8_t track_id, EventQueue& events)
-      : sender_(sender), track_id_(track_id), events_(events) {}
+  // `events` outlives the receiver. The roster has listed both members since `introduction_time`.
+  TrackReceiver(MemberId sender, uint8_t track_id, EventQueue& events, TimePoint introduction_time)
+      : sender_(sender),
+        track_id_(track_id),
+        events_(events),
+        introduction_time_(introduction_time) {}
 
   // No packet waits longer than this for its predecessors.
   void set_max_wait(Duration max_wait) { max_wait_ = std::min(max_wait, kMaxRepairDuration); }
@@ -34,6 +37,7 @@ class TrackReceiver final : private ReorderBuffer::Output {
   void measure_frame_interval(TimePoint now, const PacketHeader& header);
   // When the first missing packet should have arrived.
   TimePoint estimate_due_time() const;
+  Duration get_resumption_wait(TimePoint arrival_time) const;
   TimePoint get_abandon_deadline() const;
   TimePoint get_request_deadline() const;
   TimePoint get_keyframe_deadline() const;
@@ -48,6 +52,7 @@ class TrackReceiver final : private ReorderBuffer::Output {
   // Whether a gap has made the following frames undecodable.
   bool needs_keyframe_ = false;
   EventQueue& events_;
+  TimePoint introduction_time_;
   ReorderBuffer buffer_;
   Duration max_wait_ = kMaxRepairDuration;
   Duration round_trip_time_{};

@@ -54,7 +54,7 @@ class TrackReceiverTest : public ::testing::TestWithParam<TrackShape>, private L
   }
 
   EventQueue events_;
-  TrackReceiver receiver_{MemberId{1}, 0, events_};
+  TrackReceiver receiver_{MemberId{1}, 0, events_, TimePoint(-10s)};
   std::vector<RepairMessage> requests_;
   ClientStatistics statistics_;
   Duration longest_wait_{};
@@ -117,6 +117,12 @@ TEST_P(TrackReceiverTest, LossJustBeforeKeyframeRequestsNone) {
   receive_track_without(kKeyframeSequence - 1);
   EXPECT_EQ(statistics_.lost_packet_count, 1);
   EXPECT_EQ(std::ranges::count(requests_, kKeyframeRequest, &RepairMessage::kind), 0);
+}
+
+TEST_P(TrackReceiverTest, FirstPacketsOfKnownMemberAreAwaitedOnlyFromNearby) {
+  receiver_.set_round_trip_time(340ms);
+  receive_track_without(0);
+  EXPECT_EQ(longest_wait_, 140ms);
 }
 
 TEST_P(TrackReceiverTest, WaitIncludesTheOutage) {
