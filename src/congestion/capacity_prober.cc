@@ -92,8 +92,8 @@ bool CapacityProber::is_search_due(TimePoint now, bool is_rate_needed) const {
 }
 
 void CapacityProber::start_search(const Observation& observation, double bits_per_second,
-                                  double max_bits_per_second) {
-  search_ = {bits_per_second, max_bits_per_second, observation.queue_delay};
+                                  double max_bits_per_second, bool expects_increase) {
+  search_ = {bits_per_second, max_bits_per_second, observation.queue_delay, expects_increase};
   const Duration bucket_duration = bucket_duration_ * 5 / 4;
   // Emptying a deep bucket must not take longer than waiting for another search.
   const double gain =
@@ -180,7 +180,8 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
 
   // A probe that was neither saturated nor carried has not been sent in full, or hit an outage.
   const double capacity = std::max(search.initial_bits_per_second, measured_rate);
-  const bool has_risen = capacity > search.initial_bits_per_second * kSignificantRatio;
+  const bool has_risen =
+      search.expects_increase || capacity > search.initial_bits_per_second * kSignificantRatio;
   // The bucket may not have been full. Without saturation `capacity` is only a lower bound.
   bucket_duration_ = std::clamp(is_saturated ? compute_bucket_duration(samples, capacity) : 0ns,
                                 bucket_duration_ * 9 / 10, kMaxBucketDuration);

@@ -24,7 +24,7 @@ class CapacityProber {
   bool is_search_due(TimePoint now, bool is_rate_needed) const;
   // The search ends without a limit if a probe of `max_bits_per_second` passes.
   void start_search(const Observation& observation, double bits_per_second,
-                    double max_bits_per_second);
+                    double max_bits_per_second, bool expects_increase);
   void cancel_search(TimePoint now);
   // Returns a lower bound of the capacity, which may be 0 or infinite, when the search ends.
   std::optional<double> update_search(const Observation& observation, double random_loss_ratio);
@@ -38,6 +38,8 @@ class CapacityProber {
     double initial_bits_per_second = 0;
     double max_bits_per_second = 0;
     Duration initial_queue_delay{};
+    // Such a search meets the unreported traffic of a starting fallback, so another one follows.
+    bool expects_increase = false;
     std::vector<Sample> samples;
     ProbeRequest probe;
     TimePoint probe_request_time;

@@ -44,7 +44,7 @@ std::optional<double> CompetitionMode::update_rate(const Observation& observatio
     // One round trip until the other flow reacts, and one until that shows in the feedback.
     next_decrease_time = observation.time + 2 * round_trip_time;
     return kDecreaseFactor *
-           std::min(bits_per_second, kMaxUnusedRateRatio * observation.delivered_bits_per_second);
+           std::min(bits_per_second, kMaxUnusedRateRatio * observation.sent_bits_per_second);
   }
   // Flows that compete only with their own kind thus empty the queue, and all leave this mode.
   if (is_queue_draining) return bits_per_second;

@@ -34,7 +34,7 @@ class CompetitionMode {
   Duration smoothed_queue_delay_{};
 };
 
-// A rate counts as validated up to this multiple of the delivered rate (RFC 7661).
+// A rate counts as validated up to this multiple of the rate in use (RFC 7661).
 inline constexpr double kMaxUnusedRateRatio = 2;
 
 }  // namespace listcast::congestion

@@ -47,6 +47,7 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
       .excess_jitter = queue.excess_jitter,
       .round_trip_time = round_trip_time,
       .control_delay = side_ == Side::kReceiver ? round_trip_time : 0ns,
+      .sent_bits_per_second = compute_send_rate(history_),
       .delivered_bits_per_second = compute_delivery_rate(history_)};
 
   const Samples recent = get_recent_samples(history_, 3 * kMeasurementInterval / 2);
@@ -66,8 +67,10 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
   } else {
     follow_loss(observation);
   }
+  // A queue that overflows still delivers most of a flow; an outage does not.
+  const double loss_ratio = compute_loss_ratio(observation.new_samples);
   follow_delay(observation, is_queue_standing && !is_queue_own,
-               is_loss_overflow && compute_loss_ratio(observation.new_samples) > 0);
+               is_loss_overflow && loss_ratio > 0 && loss_ratio <= 0.5);
   probe_capacity(observation);
 
   if (now >= peak_period_end_time_) {
@@ -150,6 +153,7 @@ void CongestionController::probe_capacity(const Observation& observation) {
   if (rate == kUnlimited) return prober_.cancel_search(observation.time);
   if (const auto capacity =
           prober_.update_search(observation, loss_classifier_.get_random_loss_ratio())) {
+    limit_.is_assumed = false;
     // Beside other flows a probe measures what it can displace, so it only lifts the bound.
     if (is_competing()) {
       limit_.capacity = std::max(limit_.capacity, *capacity);
@@ -173,14 +177,17 @@ void CongestionController::probe_capacity(const Observation& observation) {
   if (is_at_bound && demand_.bits_per_second > 0 && !loss_classifier_.is_testing() &&
       (queue_delay_ < kStandingQueueDelay || (is_competing() && rate >= limit_.capacity)) &&
       prober_.is_search_due(observation.time, is_rate_needed)) {
-    prober_.start_search(observation, rate, get_unlimited_threshold());
+    prober_.start_search(observation, rate, get_unlimited_threshold(), limit_.is_assumed);
   }
 }
 
 void CongestionController::limit_to_carried_rate() {
   const double rate = std::max(carried_bits_per_second_, kInitialBitsPerSecond);
   // Keyframes need the other half.
-  if (!get_rate() && 2 * demand_.bits_per_second > rate) set_capacity(rate);
+  if (!get_rate() && 2 * demand_.bits_per_second > rate) {
+    set_capacity(rate);
+    limit_.is_assumed = true;
+  }
 }
 
 std::optional<double> CongestionController::get_rate() const {

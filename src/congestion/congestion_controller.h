@@ -64,6 +64,8 @@ class CongestionController {
     // The last measured capacity. It bounds `bits_per_second`.
     double capacity = kUnlimited;
     double bits_per_second = kUnlimited;
+    // The capacity is only what the link has carried.
+    bool is_assumed = false;
   };
 
   // Reads the capacity from the last queue. Returns whether that stands and holds only this flow.

@@ -16,6 +16,7 @@ struct Observation {
   Duration round_trip_time{};
   // Until a new rate or a probe shows in the entry times.
   Duration control_delay{};
+  double sent_bits_per_second = 0;
   double delivered_bits_per_second = 0;
 };
 

@@ -91,10 +91,11 @@ std::optional<double> RateController::get_encoder_capacity() const {
 }
 
 Duration RateController::get_backlog() const {
-  if (uplink_pacing_rate_ == 0) return 0ns;
+  const std::optional<double> rate = uplink_.get_rate();
+  if (!rate) return 0ns;
   size_t size = 0;
   for (const link::Session* session : list_media_sessions()) size += session->get_queue_size();
-  return from_seconds(8.0 * size / uplink_pacing_rate_);
+  return from_seconds(8.0 * size / (*rate * congestion::kPacingRatio));
 }
 
 void RateController::discard_backlog(TimePoint now) {
@@ -109,7 +110,8 @@ bool RateController::require_uplink_proof(TimePoint now, Demand demand) {
   return uplink_.get_rate().has_value();
 }
 
-void RateController::set_demand(Demand uplink, Demand downlink) {
+void RateController::set_demand(TimePoint now, Demand uplink, Demand downlink) {
+  update_uplink_pacer(now);
   uplink_.set_demand(uplink);
   // Without media nothing probes a link, so a limit would outlast its cause.
   if (uplink.bits_per_second == 0) uplink_.remove_limit();
@@ -153,7 +155,12 @@ Duration RateController::get_round_trip_time(TimePoint now) const {
 }
 
 void RateController::update_uplink_pacer(TimePoint now) {
-  const double rate = uplink_.get_rate().value_or(0) * congestion::kPacingRatio;
+  // Without feedback the rate halves, as in RFC 5348. That leaves room for a failover's traffic.
+  const RelayPath* path = attachments_.find_path(attachments_.get_plan().media_relay);
+  const bool lacks_feedback = path != nullptr && attachments_.has_relay() &&
+                              path->get_reachability(now) != Reachability::kResponsive;
+  const double rate =
+      uplink_.get_rate().value_or(0) * congestion::kPacingRatio / (lacks_feedback ? 2 : 1);
   if (std::exchange(uplink_pacing_rate_, rate) != rate) {
     endpoint_.set_pacing_rate(now, rate, kBurstDuration);
   }

@@ -45,7 +45,7 @@ class RateController {
   // Returns whether that has limited it.
   bool require_uplink_proof(TimePoint now, Demand demand);
   // Call after each allocation.
-  void set_demand(Demand uplink, Demand downlink);
+  void set_demand(TimePoint now, Demand uplink, Demand downlink);
   // Whether a rate has changed enough since then to repeat the allocation.
   bool needs_allocation() const;
 

@@ -124,7 +124,13 @@ TEST_P(HomeLinkTest, OverloadedUplinkDropsWholeFramesAndReportsTarget) {
   for (size_t index : {0, 1}) {
     expect_decodable(participants_[1 - index].get_flow(participants_[index], kVideo),
                      window_start_);
-    EXPECT_NEAR(participants_[index].target_bit_rate, 750e3, 150e3);
+    // The target is lower while a backlog has to drain.
+    uint64_t highest_target = 0;
+    for (int step = 0; step < 100; ++step) {
+      run_for(20ms);
+      highest_target = std::max(highest_target, participants_[index].target_bit_rate);
+    }
+    EXPECT_NEAR(highest_target, 750e3, 150e3);
     EXPECT_GT(participants_[index].core.get_statistics().withheld_packet_count, 0);
   }
   EXPECT_GT(summarize_worst(kVideo).delivery_ratio, 0.25);
