@@ -87,6 +87,7 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
   if (queue_delay_ < kStandingQueueDelay) {
     // A keyframe's queue starts the pacer before a larger one delays the audio.
     if (!get_rate() && merger_.has_single_path() && queued.size() >= kMinBurstSampleCount &&
+        compute_delivery_rate(queued) >= kInitialBitsPerSecond &&
         is_own_queue(queued, kStandingQueueDelay)) {
       set_capacity(compute_delivery_rate(queued) / delivered_share);
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace listcast::congestion {
 namespace {
@@ -69,8 +70,13 @@ void LossClassifier::reset() {
 
 LossClassifier::Verdict LossClassifier::detect_loss_increase(const Observation& observation) {
   for (const Sample& sample : observation.new_samples) {
+    // A full link keeps delivering. What an outage has lost says nothing about its rate.
+    if (!sample.is_lost && sample.entry_time - std::exchange(delivery_time_, sample.entry_time) >
+                               kMeasurementInterval) {
+      reset();
+    }
     consecutive_loss_count_ = sample.is_lost ? consecutive_loss_count_ + 1 : 0;
-    // A burst counts by the logarithm of its length, so one outage is not significant.
+    // A burst counts by the logarithm of its length, so one alone is not significant.
     const double tolerated_ratio =
         std::min(kToleratedLossRatio + kLossMargin * random_loss_ratio_, kMaxRandomLossRatio);
     excess_loss_ += (sample.is_lost - tolerated_ratio) / std::max(consecutive_loss_count_, 1);

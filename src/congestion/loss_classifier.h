@@ -38,6 +38,7 @@ class LossClassifier {
   double random_sample_count_ = 0;
   // A cumulative sum of the loss in excess of the tolerated loss (Page's test).
   double excess_loss_ = 0;
+  TimePoint delivery_time_;
   int consecutive_loss_count_ = 0;
   // Since `excess_loss_` was last 0, or since the start of the test.
   std::vector<Sample> samples_;
