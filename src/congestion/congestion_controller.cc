@@ -27,6 +27,8 @@ constexpr double kMinUnlimitedBitsPerSecond = 15e6;
 constexpr double kMinUnlimitedDemandRatio = 3;
 // The rate has recovered from draining a queue after this time.
 constexpr Duration kMaxDipDuration = 1500ms;
+// After an overflow a sender leaves this share unused until its mean load is within the capacity.
+constexpr double kCompensationShare = 0.25;
 // Spans several keyframe intervals.
 constexpr Duration kCarriedRateDecayTime = 30s;
 
@@ -55,7 +57,7 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
       1 - to_seconds(observation.interval) / to_seconds(kCarriedRateDecayTime);
   if (recent.back().departure_time - recent.front().entry_time >= kMeasurementInterval) {
     carried_bits_per_second_ =
-        std::max(carried_bits_per_second_, compute_carried_rate(recent, queue.excess_jitter));
+        std::max(carried_bits_per_second_, compute_carried_rate(recent, 0ns));
   }
 
   const bool is_queue_standing = queue_delay_ >= kStandingQueueDelay;
@@ -71,6 +73,7 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
   const double loss_ratio = compute_loss_ratio(observation.new_samples);
   follow_delay(observation, is_queue_standing && !is_queue_own,
                is_loss_overflow && loss_ratio > 0 && loss_ratio <= 0.5);
+  if (side_ == Side::kSender) update_overflow(observation, is_queue_own || prober_.is_searching());
   probe_capacity(observation);
 
   if (now >= peak_period_end_time_) {
@@ -101,7 +104,8 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
   }
   // The link has never carried this load without a queue, so the flow may well be its cause.
   const double delivered_rate = compute_delivery_rate(history_);
-  if (!get_rate() && delivered_rate > kRefutingRateRatio * carried_bits_per_second_) {
+  if (!get_rate() && excess_jitter == 0ns &&
+      delivered_rate > kRefutingRateRatio * carried_bits_per_second_) {
     limit_.bits_per_second = std::max(delivered_rate, kInitialBitsPerSecond);
     delay_controller_->handle_rate_reset();
   }
@@ -149,6 +153,17 @@ void CongestionController::follow_delay(const Observation& observation, bool is_
   limit_.bits_per_second = std::max(std::min(new_rate, max_rate), kMinBitsPerSecond);
 }
 
+void CongestionController::update_overflow(const Observation& observation, bool is_loss_own) {
+  const double rate = limit_.bits_per_second;
+  for (const Sample& sample : observation.new_samples) {
+    if (is_loss_own && sample.is_lost) {
+      compensation_duration_ += from_seconds(8.0 * sample.size / (kCompensationShare * rate));
+    }
+  }
+  if (queue_delay_ < kStandingQueueDelay) compensation_duration_ -= observation.interval;
+  compensation_duration_ = std::clamp(compensation_duration_, 0ns, kMaxDipDuration / 2);
+}
+
 void CongestionController::probe_capacity(const Observation& observation) {
   const double rate = limit_.bits_per_second;
   if (rate == kUnlimited) return prober_.cancel_search(observation.time);
@@ -175,7 +190,8 @@ void CongestionController::probe_capacity(const Observation& observation) {
       std::min(limit_.capacity, kMaxUnusedRateRatio * observation.delivered_bits_per_second);
   // An encoder that follows the rate hides its demand.
   const bool is_rate_needed = demand_.is_restricted || 3 * demand_.bits_per_second > 2 * rate;
-  if (is_at_bound && demand_.bits_per_second > 0 && !loss_classifier_.is_testing() &&
+  if (is_at_bound && compensation_duration_ == 0ns && demand_.bits_per_second > 0 &&
+      !loss_classifier_.is_testing() &&
       (queue_delay_ < kStandingQueueDelay || (is_competing() && rate >= limit_.capacity)) &&
       prober_.is_search_due(observation.time, is_rate_needed)) {
     prober_.start_search(observation, rate, get_unlimited_threshold(), limit_.is_assumed);
@@ -193,7 +209,8 @@ void CongestionController::limit_to_carried_rate() {
 
 std::optional<double> CongestionController::get_rate() const {
   if (limit_.bits_per_second == kUnlimited) return std::nullopt;
-  return limit_.bits_per_second;
+  const bool is_compensating = compensation_duration_ > 0ns && queue_delay_ < kStandingQueueDelay;
+  return limit_.bits_per_second * (is_compensating ? 1 - kCompensationShare : 1);
 }
 
 std::optional<double> CongestionController::get_sustained_rate() const {

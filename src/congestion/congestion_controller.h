@@ -73,6 +73,7 @@ class CongestionController {
   void set_capacity(double capacity);
   void follow_loss(const Observation& observation);
   void follow_delay(const Observation& observation, bool is_queue_shared, bool has_overflowed);
+  void update_overflow(const Observation& observation, bool is_loss_own);
   void probe_capacity(const Observation& observation);
   double get_unlimited_threshold() const;
 
@@ -93,6 +94,7 @@ class CongestionController {
   TimePoint update_time_;
   TimePoint remote_backlog_time_ = TimePoint::min();
   Duration queue_delay_{};
+  Duration compensation_duration_{};
   // A decaying maximum.
   double carried_bits_per_second_ = 0;
 };
