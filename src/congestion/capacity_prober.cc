@@ -93,7 +93,8 @@ bool CapacityProber::is_search_due(TimePoint now, bool is_rate_needed) const {
 
 void CapacityProber::start_search(const Observation& observation, double bits_per_second,
                                   double max_bits_per_second, bool expects_increase) {
-  search_ = {bits_per_second, max_bits_per_second, observation.queue_delay, expects_increase};
+  search_ = {bits_per_second, max_bits_per_second, observation.queue_delay,
+             observation.excess_jitter, expects_increase};
   const Duration bucket_duration = bucket_duration_ * 5 / 4;
   // Emptying a deep bucket must not take longer than waiting for another search.
   const double gain =
@@ -134,7 +135,7 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
                                                             search.probe.duration;
 
   const Samples queued =
-      find_queued_suffix(probe, search.initial_queue_delay + observation.excess_jitter);
+      find_queued_suffix(probe, search.initial_queue_delay + search.excess_jitter);
   const Samples lossy = find_lossy_suffix(probe, random_loss_ratio);
   // Jitter can pass for a queue, and a loss burst for a policer, but each only for a short time.
   const bool is_policed =

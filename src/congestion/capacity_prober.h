@@ -38,6 +38,7 @@ class CapacityProber {
     double initial_bits_per_second = 0;
     double max_bits_per_second = 0;
     Duration initial_queue_delay{};
+    Duration excess_jitter{};
     // Such a search meets the unreported traffic of a starting fallback, so another one follows.
     bool expects_increase = false;
     std::vector<Sample> samples;

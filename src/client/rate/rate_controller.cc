@@ -98,6 +98,12 @@ Duration RateController::get_backlog() const {
   return from_seconds(8.0 * size / (*rate * congestion::kPacingRatio));
 }
 
+bool RateController::is_overloaded() const {
+  const Duration backlog = get_backlog();
+  const Duration queue_delay = uplink_.is_competing() ? 0ns : uplink_.get_queue_delay();
+  return backlog + std::min(queue_delay, backlog) > kMaxVideoBacklog;
+}
+
 void RateController::discard_backlog(TimePoint now) {
   for (link::Session* session : list_media_sessions()) session->expire_bulk_records(now);
 }

@@ -38,7 +38,8 @@ class RateController {
   // How long the waiting video needs to leave.
   Duration get_backlog() const;
   bool has_long_backlog() const { return get_backlog() > kMaxVideoBacklog / 3; }
-  bool is_overloaded() const { return get_backlog() > kMaxVideoBacklog; }
+  // Whether a new frame would wait too long, here and in a queue that this client has built.
+  bool is_overloaded() const;
   void discard_backlog(TimePoint now);
 
   // Direct copies multiply the load at once, so the uplink has to prove that it carries `demand`.
