@@ -311,6 +311,7 @@ void MediaSession::handle_address_change(TimePoint now) {
   // Every session reports the same rebinding, each after its own round trip.
   if (now - kTiming.max_round_trip - kTiming.answer_margin < migration_time_) return;
   migration_time_ = now;
+  rate_controller_.handle_address_change(now);
   // Idle sessions would otherwise send to the old address until their next keepalive.
   attachments_.probe_all_relays(now);
   direct_sessions_.expire_pinholes();

@@ -73,7 +73,7 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
   const double loss_ratio = compute_loss_ratio(observation.new_samples);
   follow_delay(observation, is_queue_standing && !is_queue_own,
                is_loss_overflow && loss_ratio > 0 && loss_ratio <= 0.5);
-  if (side_ == Side::kSender) update_overflow(observation, is_queue_own || prober_.is_searching());
+  if (side_ == Side::kSender) update_overflow(observation, is_queue_own);
   probe_capacity(observation);
 
   if (now >= peak_period_end_time_) {

@@ -32,8 +32,9 @@ class CongestionController {
 
   // Reports each packet once, about in the order in which its path sent them.
   void add_packet(TimePoint now, PathId path_id, const PacketFeedback& packet) {
-    merger_.add_packet(now, path_id, packet);
+    if (packet.arrival_time || now >= loss_start_time_) merger_.add_packet(now, path_id, packet);
   }
+  void ignore_loss_until(TimePoint time) { loss_start_time_ = time; }
   // The remote clock or the route has changed.
   void remove_path(PathId path_id) { merger_.remove_path(path_id); }
   bool is_update_due(TimePoint now) const { return now - update_time_ >= kMeasurementInterval / 5; }
@@ -92,6 +93,7 @@ class CongestionController {
   TimePoint peak_period_end_time_;
   std::vector<Sample> history_;
   TimePoint update_time_;
+  TimePoint loss_start_time_;
   TimePoint remote_backlog_time_ = TimePoint::min();
   Duration queue_delay_{};
   Duration compensation_duration_{};

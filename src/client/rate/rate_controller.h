@@ -27,6 +27,11 @@ class RateController {
   void handle_established(TimePoint now, link::Session& session);
   void handle_acknowledgements(TimePoint now, const link::Session& session, PacketResults results);
   void handle_arrivals(TimePoint now, const link::Session& session, PacketResults results);
+  // Each session reports what it has lost at the old address within this time.
+  void handle_address_change(TimePoint now) {
+    uplink_.ignore_loss_until(now + kTiming.convergence_time);
+    downlink_.ignore_loss_until(now + kTiming.convergence_time);
+  }
   // The relay is behind its socket, so the uplink's delay includes the relay's own.
   void handle_relay_backlog(TimePoint now) { uplink_.handle_remote_backlog(now); }
 
