@@ -4,6 +4,8 @@ import contextlib
 import json
 import signal
 import socket
+import ssl
+import subprocess
 import urllib.error
 import urllib.request
 from typing import Any, Optional
@@ -132,3 +134,23 @@ def test_tokens_are_issued_only_on_request_and_on_loopback(cluster: Cluster) -> 
     assert "has no url" in cluster.run_command(*arguments, exit_code=2).stderr
     cluster.run_command("cluster", "remove-gateway", "site-0-gateway-1")
     assert list(cluster.read_nodes("gateway")) == [FIRST, SECOND]
+
+
+def test_meeting_page_is_served_over_tls(cluster: Cluster) -> None:
+    [host] = cluster.allocate_hosts(1)
+    certificate, key = cluster.directory / "chain.pem", cluster.directory / "key.pem"
+    command = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=gateway -addext".split()
+    subprocess.run(
+        [*command, f"subjectAltName=IP:{host}", "-out", certificate, "-keyout", key], check=True
+    )
+    url = f"https://{host}:{cluster.first_port + 3000}"
+    options = ("--url", url, "--first-port", cluster.first_port)
+    [name] = cluster.run_json("cluster", "add-gateway", "site-0", host, *options)["added"]
+    cluster.start_node(name, "--tls-certificate", certificate, "--tls-key", key)
+    cluster.wait_until_ready(name)
+    cluster.reload_nodes()
+    gateways = join_call(cluster, "ann").read_message("joined")["gateways"]
+    assert gateways[-1] == {"name": name, "site": "site-0", "url": url}
+    handler = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=certificate))
+    with urllib.request.build_opener(urllib.request.ProxyHandler({}), handler).open(url) as page:
+        assert b"<html" in page.read()

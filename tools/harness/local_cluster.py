@@ -21,7 +21,7 @@ BUILD_DIRECTORY = Path(
 LISTCAST = BUILD_DIRECTORY / "bin" / "listcast"
 # Bounds every wait. A passing test never comes near it.
 TIMEOUT_SECONDS = 30
-# Above the ports that browsers refuse. The 2,100 ports after each are below the usual ephemeral
+# Above the ports that browsers refuse. The 3,100 ports after each are below the usual ephemeral
 # ranges, from which a client's wildcard socket could take one on every address.
 FIRST_PORTS = range(10100, 14000)
 
