@@ -72,8 +72,9 @@ void RateController::handle_arrivals(TimePoint now, const link::Session& session
   const RelayId relay = attachments_.get_plan().media_relay;
   if (std::exchange(downlink_relay_, relay) != relay &&
       now < downlink_unlimited_time_ + kRelayFailureDetectionTime) {
-    downlink_.remove_limit();
+    downlink_ = congestion::CongestionController(congestion::Side::kReceiver);
   }
+  if (is_abandoned_relay(session)) return;
   if (!downlink_.get_rate()) downlink_unlimited_time_ = now;
   add_results(now, session, results, downlink_);
   if (!downlink_.is_update_due(now)) return;
@@ -139,6 +140,13 @@ std::array<double, 3> RateController::get_capacities() const {
 link::Session* RateController::find_relay_session(RelayId relay) const {
   const RelayPath* path = relay != kNoRelay ? attachments_.find_path(relay) : nullptr;
   return path != nullptr ? path->find_session() : nullptr;
+}
+
+bool RateController::is_abandoned_relay(const link::Session& session) const {
+  const auto& paths = attachments_.get_paths();
+  const auto path = std::ranges::find(paths, &session, &RelayPath::find_session);
+  return path != paths.end() && path->get_relay() != attachments_.get_plan().media_relay &&
+         (path->is_down() || path->get_service() == Service::kSlow);
 }
 
 RateController::Sessions RateController::list_media_sessions() const {

@@ -61,6 +61,7 @@ class RateController {
   std::array<double, 3> get_capacities() const;
   link::Session* find_relay_session(RelayId relay) const;
   // The relay's session comes first.
+  bool is_abandoned_relay(const link::Session& session) const;
   Sessions list_media_sessions() const;
   Duration get_round_trip_time(TimePoint now) const;
   void update_uplink_pacer(TimePoint now);
