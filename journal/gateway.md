@@ -12,7 +12,22 @@ runs one `ClientCore` per browser.
 | SRTP | libsrtp2, AES-128-GCM | |
 
 Debian's libsrtp2 uses NSS. One `protect_packet` takes 1.3 us for 100 bytes and 1.7 us for 1,200 bytes (measured CPU
-time, three runs of 50,000 packets on a busy machine), so the fixed cost dominates. Participants per core are not measured.
+time, three runs of 50,000 packets on a busy machine), so the fixed cost dominates.
+
+## CPU
+
+`bench/gateway/measure_cpu.py` has viewers that each receive 11 videos of 1.44 Mbps and 5 audio tracks, and send nothing,
+not even feedback. Measured once each, on loopback, for the forwarding thread:
+
+| Viewers | Core | Per packet | Packets sent |
+|---|---|---|---|
+| 11 | 26% | 12.3 us | all |
+| 44 | 81% | 9.6 us | all |
+| 88 | 100% | 6.6 us | 90.6% |
+
+A saturated core thus sends about 150,000 packets per second. SRTP is a quarter of that cost; the rest is not profiled.
+Each packet is copied twice into new allocations, and the loop holds nothing back to batch it. Janus with SRTP has not
+been run beside it, so the goal of 1.5 times its participants per core is unverified.
 
 ## Layer switches
 
