@@ -45,7 +45,7 @@ def build_offer(fingerprint: str) -> str:
 
 
 def build_binding_request(answer: str) -> bytes:
-    values = dict(line.split(b":", 1) for line in answer.encode().split() if b":" in line)
+    values = dict(line.partition(b":")[::2] for line in answer.encode().split())
     username = values[b"a=ice-ufrag"] + b":abc"
     request = struct.pack("!HHI12xHH", 1, len(username) + 28, 0x2112A442, 6, len(username))
     request += username
