@@ -146,9 +146,15 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
   const double saturated_rate = compute_delivery_rate(saturated) / (1 - random_loss_ratio);
   const double carried_rate =
       compute_carried_rate(probe, search.initial_queue_delay) / (1 - random_loss_ratio);
-  const bool is_saturated = saturated_rate > 0 &&
-                            saturated_rate * kSignificantRatio < search.probe.bits_per_second &&
-                            (is_policed || get_send_duration(queued) >= kMeasurementInterval / 2);
+  // A fair scheduler delays the paths unevenly, which can inflate `saturated_rate`.
+  const bool has_long_queue =
+      !queued.empty() && queued.back().get_queue_delay() >= search.initial_queue_delay +
+                                                                search.excess_jitter +
+                                                                kMeasurementInterval / 4;
+  const bool is_saturated =
+      saturated_rate > 0 &&
+      (has_long_queue || saturated_rate * kSignificantRatio < search.probe.bits_per_second) &&
+      (is_policed || get_send_duration(queued) >= kMeasurementInterval / 2);
   const bool is_measured =
       is_saturated &&
       saturated.back().departure_time - saturated.front().departure_time >= kMeasurementInterval;
@@ -157,9 +163,7 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
   const double measured_rate =
       is_saturated ? std::min(saturated_rate, carried_rate) : search.unconfirmed_bits_per_second;
   // A brief saturation may be jitter, a loss burst or the last tokens of a deep bucket.
-  const bool is_conclusive =
-      is_measured && (is_policed || saturated.back().get_queue_delay() >=
-                                        search.initial_queue_delay + kMeasurementInterval / 4);
+  const bool is_conclusive = is_measured && (is_policed || has_long_queue);
   if (!is_conclusive && search.unconfirmed_bits_per_second == 0 &&
       measured_rate > search.initial_bits_per_second * kFirstGain) {
     search.unconfirmed_bits_per_second = measured_rate;
@@ -174,7 +178,10 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
     }
     proven_bits_per_second_ = carried_rate * to_seconds(search.probe.duration) /
                               to_seconds(search.probe.duration + kMaxBucketDuration);
-    request_probe(observation.time, search, search.probe.bits_per_second * kLaterGain,
+    // A probe that has begun to queue is near the capacity.
+    const double gain =
+        get_send_duration(queued) >= kMeasurementInterval / 4 ? kFirstGain : kLaterGain;
+    request_probe(observation.time, search, search.probe.bits_per_second * gain,
                   bucket_duration_ / 4);
     return std::nullopt;
   }

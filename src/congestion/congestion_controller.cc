@@ -92,7 +92,8 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
     if (!get_rate() && merger_.has_single_path() && queued.size() >= kMinBurstSampleCount &&
         compute_delivery_rate(queued) >= kInitialBitsPerSecond &&
         is_own_queue(queued, kStandingQueueDelay)) {
-      set_capacity(compute_delivery_rate(queued) / delivered_share);
+      // So short a measurement may be too high. A search follows.
+      set_capacity(compute_delivery_rate(queued) * kPacingRatio);
     }
     return false;
   }
@@ -190,9 +191,12 @@ void CongestionController::probe_capacity(const Observation& observation) {
       std::min(limit_.capacity, kMaxUnusedRateRatio * observation.delivered_bits_per_second);
   // An encoder that follows the rate hides its demand.
   const bool is_rate_needed = demand_.is_restricted || 3 * demand_.bits_per_second > 2 * rate;
+  const bool is_queue_short =
+      std::max(queue_delay_, history_.back().get_queue_delay() - observation.excess_jitter) <
+      kStandingQueueDelay;
   if (is_at_bound && compensation_duration_ == 0ns && demand_.bits_per_second > 0 &&
       !loss_classifier_.is_testing() &&
-      (queue_delay_ < kStandingQueueDelay || (is_competing() && rate >= limit_.capacity)) &&
+      (is_queue_short || (is_competing() && rate >= limit_.capacity)) &&
       prober_.is_search_due(observation.time, is_rate_needed)) {
     prober_.start_search(observation, rate, get_unlimited_threshold(), limit_.is_assumed);
   }

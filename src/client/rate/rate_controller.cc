@@ -101,8 +101,11 @@ Duration RateController::get_backlog() const {
 
 bool RateController::is_overloaded() const {
   const Duration backlog = get_backlog();
-  const Duration queue_delay = uplink_.is_competing() ? 0ns : uplink_.get_queue_delay();
-  return backlog + std::min(queue_delay, backlog) > kMaxVideoBacklog;
+  const Duration queue_delay = uplink_.get_queue_delay();
+  // A longer queue than a probe's means that the capacity has fallen.
+  const bool has_capacity_fallen =
+      !uplink_.is_competing() && queue_delay > congestion::kMeasurementInterval;
+  return backlog > kMaxVideoBacklog / (has_capacity_fallen ? 2 : 1);
 }
 
 void RateController::discard_backlog(TimePoint now) {

@@ -10,9 +10,9 @@ using congestion::Demand;
 
 // A frame is dropped rather than queued behind more video than this. It admits two keyframes of
 // 1.5 Mbps video on a 3 Mbps uplink.
-inline constexpr Duration kMaxVideoBacklog = 500ms;
+inline constexpr Duration kMaxVideoBacklog = 600ms;
 // A frame that has been admitted may need longer to leave.
-inline constexpr Duration kMaxVideoQueueDelay = 3 * kMaxVideoBacklog;
+inline constexpr Duration kMaxVideoQueueDelay = kMaxVideoBacklog * 5 / 2;
 
 // Runs one congestion controller for each direction of the home link, over all sessions. It sets
 // the endpoint's pacer for the uplink, and the relays' pacers for the downlink
