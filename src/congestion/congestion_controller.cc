@@ -92,8 +92,10 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
     if (!get_rate() && merger_.has_single_path() && queued.size() >= kMinBurstSampleCount &&
         compute_delivery_rate(queued) >= kInitialBitsPerSecond &&
         is_own_queue(queued, kStandingQueueDelay)) {
-      // So short a measurement may be too high. A search follows.
-      set_capacity(compute_delivery_rate(queued) * kPacingRatio);
+      // Jitter can inflate so short a delivery rate, but not this lower bound. A search follows.
+      set_capacity(std::max(
+          compute_carried_rate(find_last_queued_samples(history_, kStandingQueueDelay / 6), 0ns),
+          std::min(carried_bits_per_second_, compute_delivery_rate(queued))));
     }
     return false;
   }

@@ -123,8 +123,9 @@ bool RateController::require_uplink_proof(TimePoint now, Demand demand) {
 void RateController::set_demand(TimePoint now, Demand uplink, Demand downlink) {
   update_uplink_pacer(now);
   uplink_.set_demand(uplink);
-  // Without media nothing probes a link, so a limit would outlast its cause.
-  if (uplink.bits_per_second == 0) uplink_.remove_limit();
+  // Without media nothing probes a link, so a limit would outlast its cause. A starting fallback
+  // has no demand only until its first direct session.
+  if (uplink.bits_per_second == 0 && attachments_.has_relay()) uplink_.remove_limit();
   if (downlink.bits_per_second == 0) downlink_.remove_limit();
   downlink_.set_demand(downlink);
   allocated_capacities_ = get_capacities();
