@@ -148,3 +148,46 @@ were valid. This checker found only the known faults: P2 in calls without media 
 | Seed 5002 | Joins were still refused at the end | Inferred: seven calls took 100 leaves per second, above the limit of 180 departures per call in 20 s. |
 | Seed 5001 | A join took 3,138 ms, against the scenario's 3,000 | Not traced. Two replicas were cut off during the join, with round trips up to 340 ms. |
 | Seed 5012 | An audio packet arrived 1,253 ms old | Inferred: it waited for a joiner's first attachment while a relay was paused. |
+
+## Release 0.3.0
+
+The link, the client and the relay were rewritten, so the generator got five families that no author had seen:
+`shaped-fallback`, `shaped-failover`, `muted-members`, `restored-backups` and `stalled-relay`. The machine's load
+average was 30 to 60, so most runs used simulated time.
+
+| Commit | Runs | Failed | Violations by this checker |
+|---|---|---|---|
+| 1325788 | 58 random, simulated | 13 | P5 414 of 73,251; uplink load 141 of 2,075; P2 1 of 265,467 (2.2 s, in a run with 1% loss) |
+| cb1b33e | 95 random and 13 written, simulated | 11 | P5 117 of 192,271; uplink load 49 of 3,114; fallback audio 1 of 25,277 |
+| cb1b33e | 6, measured, valid | 2 | P5 1 of 6,096; uplink load 1 of 12 (1.008) |
+| 3cd1c9f | 57 new random, simulated | 4 | Uplink load 34 of 1,523 |
+| 3cd1c9f | 6, measured, valid | 2 | None. By `listcast-lab`, 11.6 ms of added delay at p99 in `directory-faults` 3404, and a 3.1 s join. Neither was traced. |
+
+No run violated P1, P3, P4, P6, P7, P8, C2 or C4.
+
+| Finding | State on 3cd1c9f |
+|---|---|
+| The loss of a NAT rebinding or a failover was taken for congestion. Video stopped for 1.1 to 7.2 s on clean links of 20 to 500 Mbps, mostly from senders without audio. | Fixed. All six runs pass. |
+| A fallback behind a 150 kB bucket offered up to 3.9 times the uplink. The bucket explains 0.12. | Open: up to 2.7 |
+| Twelve members fall back behind 5 Mbps policers with 20 kB buckets: 1.11 times the uplink, and 96.8% of audio on the worst flow. FIFO and fair queues lose no audio. | Open, and worse: 1.15 and 94.1% |
+| Video stopped for up to 4.8 s on a relay capped to 30% of its CPU. | Open: up to 3.1 s |
+| A relay's interface queue overflows. The relay is named, but 20 of 24 healthy downlinks got a `congestion` verdict, and their limits followed the clients to the next relay. | Reduced: 0 of 24 and 4 of 60 in two runs (measured) |
+| The monitor answered an overlong call name with 503. | Fixed: 400 |
+
+A wrong guess: the 7.2 s gap began at a join, so six runs with 15 joins per second tried to reproduce it. All passed.
+The receiver's downlink had had a verdict since a rebinding 14 s earlier.
+
+### Changed tests since 0.2.0
+
+| Change | As strict? |
+|---|---|
+| An idle client may send 3 datagrams per second instead of 1, and 350 per minute without relays instead of 130. | No. Muted members now get every promise, which costs traffic. The second limit had been deleted, and was restored at 350 after this review. |
+| `LossDelaysItsSuccessorsByAtMost25Milliseconds` is deleted. | No. Repair waits up to 140 ms for audio and 800 ms for video. |
+| The simulator's new fallback profile allows 1.1 times the uplink plus the bucket, skips the first 2 s, and has no peak limit under 5 Mbps. | Looser than the scenarios, whose limit is 1. |
+| The simulator's lossy seeds draw 1, 2.5 or 5% instead of 5%, and mixed-fault seeds with loss have no P2 limit. | Wider, but fewer seeds check P2. |
+| 277370e: audio may be 40 ms late at 1% loss instead of 20. bde60fe: a thread may be 90% busy instead of 80%. | No. Both tests are new in this release, and were loosened with the change that they test. |
+| d1e0d1b: the slow relay's 10 ms limit covers only fast links. d839a28: only audio gaps count when both relays of a cluster fail. | Narrower, and right: the tests were wrong. |
+| `attribution/overload` caps every relay; `relay-faults` checks delivery instead of the overload's attribution. | Yes: the old checks are now `not_exercised` (simulated), because calls leave the relay. |
+| The saturation detector, load shedder, thread scaler, reassembler and emulator tests | Replaced with their mechanisms. Judged by the names of their successors only. |
+| The advertisement schedule, read delay and late standby tests | Deleted with their mechanisms |
+| `lab/check` and this checker | Yes: they add metrics, `relay_stall`, `link_rate` and muting. |
