@@ -23,8 +23,9 @@ bool TrackReceiver::handle_packet(TimePoint now, TrackKind kind, const ParsedPac
   if (!buffer_.insert_packet(now, packet.header, packet.payload, *this)) return false;
   measure_frame_interval(now, packet.header);
   if (buffer_.get_next_sequence() == next_sequence) {
-    if (packet.header.follows_pause || packet.skipped.end > next_sequence)
-      delivery_deadline_ = kNever;
+    // Audio is also skipped while there is no path, which is an outage and no pause.
+    const bool was_withheld = kind == TrackKind::kVideo && packet.skipped.end > next_sequence;
+    if (packet.header.follows_pause || was_withheld) delivery_deadline_ = kNever;
     return true;
   }
   // Only the first packet of a missing range shows how long its repair took.
