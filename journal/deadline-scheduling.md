@@ -54,3 +54,13 @@ the default is 8 ms.
 the host's slow phases saturate the core, and no schedule helps there. The profile bounds the rest: `sendmsg` is 63% (the
 receivers' half of loopback 43%), `recvmmsg` 4%, the cipher 7%, copies 4% and Listcast's code 20%. Four times Janus needs 38% less
 CPU per participant, which is more than everything outside the kernel.
+
+Participants per core on `reference.json`, alternating, seeds 1 to 3:
+
+| Version | It | 0.2.0 in the same run |
+|---|---|---|
+| `7d991df`: 8.5 ms budget, threads split at 75% | 146 (invalid: the host stalled), 284, 269 | 266, 280, 302 |
+| `6b726cf`: 8 ms budget, threads split at 85% | 262, 277, 277 | 288, 304, 292 |
+
+`reference-lossy.json` gave 266 on seed 3. One core with 245 participants used 0.67, 0.68 and 0.74 cores, against 0.68, 0.61 and
+0.68. The largest added delay rose from 33 ms to between 121 and 206 ms, for a reason that was not found.
