@@ -102,8 +102,11 @@ void Bridge::on_removed(RemovalReason reason) {
 
 void Bridge::on_packet(const PacketView& packet) {
   const auto entry = outputs_.find(packet.sender_id);
-  if (entry == outputs_.end() || !entry->second.forward_packet(io::read_clock(), packet)) {
+  const TimePoint now = io::read_clock();
+  if (entry == outputs_.end() || !entry->second.forward_packet(now, packet)) {
     ++unforwarded_packet_count_;
+  } else if (entry->second.poll_keyframe_request(now, packet.track_id)) {
+    client_.request_keyframe(packet.sender_id, packet.track_id);
   }
 }
 

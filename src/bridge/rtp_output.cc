@@ -5,6 +5,12 @@
 #include "bridge/sdp.h"
 
 namespace listcast::bridge {
+namespace {
+
+// A browser encodes keyframes only on request, and ffmpeg requests none when it starts.
+constexpr Duration kMaxKeyframeInterval = 3s;
+
+}  // namespace
 
 RtpOutput::RtpOutput(DatagramSink& socket, const std::filesystem::path& sdp_directory,
                      const MemberInfo& member)
@@ -45,11 +51,20 @@ bool RtpOutput::forward_packet(TimePoint now, const PacketView& packet) {
   Stream& stream = *entry->second;
   const auto datagrams = stream.translator.translate_packet(now, packet);
   if (!datagrams) return false;
+  if (packet.kind == TrackKind::kVideo && packet.flags.is_keyframe)
+    stream.keyframe_request_time = now + kMaxKeyframeInterval;
   if (!datagrams->rtp.empty())
     socket_.send_datagram(stream.ports.get_rtp_address(), datagrams->rtp);
   if (!datagrams->rtcp.empty()) {
     socket_.send_datagram(stream.ports.get_rtcp_address(), datagrams->rtcp);
   }
+  return true;
+}
+
+bool RtpOutput::poll_keyframe_request(TimePoint now, uint8_t track_id) {
+  const auto entry = streams_.find(track_id);
+  if (entry == streams_.end() || now < entry->second->keyframe_request_time) return false;
+  entry->second->keyframe_request_time = now + kMaxKeyframeInterval;
   return true;
 }
 

@@ -30,6 +30,8 @@ class RtpOutput {
 
   // Returns false, and drops the packet, for an unknown track or a payload that is not RTP.
   bool forward_packet(TimePoint now, const PacketView& packet);
+  // Returns true once per interval in which the track's video stream has had no keyframe.
+  bool poll_keyframe_request(TimePoint now, uint8_t track_id);
   void handle_gap(const Gap& gap);
   // Returns the video track that players get as `ssrc`.
   std::optional<uint8_t> find_video_track(uint32_t ssrc) const;
@@ -42,6 +44,7 @@ class RtpOutput {
     rtp::OutboundTranslator translator;
     PortReservation ports;
     uint8_t simulcast_group = 0;
+    TimePoint keyframe_request_time = kNever;
   };
 
   void release_stream(uint8_t track_id);
