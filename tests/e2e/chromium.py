@@ -18,9 +18,9 @@ FLAGS = (
 )
 
 
-def start_browser():
+def start_browser(*extra_flags):
     options = webdriver.ChromeOptions()
-    for flag in FLAGS:
+    for flag in (*FLAGS, *extra_flags):
         options.add_argument(flag)
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")  # Chromium refuses to start as root without it.

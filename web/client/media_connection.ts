@@ -33,7 +33,7 @@ function selectCodecs(transceiver: RTCRtpTransceiver, videoCodecs: string[]): RT
 export class MediaConnection {
   readonly peerConnection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
   readonly receivers = new Map<RemoteTrack, RTCRtpTransceiver>();
-  private readonly senders = new Map<LocalTrackPublication, RTCRtpTransceiver>();
+  readonly senders = new Map<LocalTrackPublication, RTCRtpTransceiver>();
   private isSending = false;
 
   constructor() {

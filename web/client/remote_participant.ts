@@ -1,5 +1,9 @@
 import type { BrowserMessage, QualityReport, TrackDescription, TrackKind } from "./protocol.js";
 
+function getSource({ kind, label }: TrackDescription): string {
+  return label || (kind === "audio" ? "microphone" : "camera");
+}
+
 /** A track of another member. It stays the same object when the room changes its gateway. */
 export class RemoteTrack {
   readonly id: number;
@@ -18,7 +22,7 @@ export class RemoteTrack {
   ) {
     this.id = description.track_id;
     this.kind = description.kind;
-    this.source = description.label;
+    this.source = getSource(description);
     this.codec = description.codec;
     this.isMuted = description.muted;
   }
@@ -50,10 +54,9 @@ export class RemoteTrack {
   }
 
   /** @internal */
-  matchesDescription({ track_id, kind, label, codec }: TrackDescription): boolean {
-    return (
-      track_id === this.id && kind === this.kind && label === this.source && codec === this.codec
-    );
+  matchesDescription(description: TrackDescription): boolean {
+    const { track_id, codec } = description;
+    return track_id === this.id && codec === this.codec && getSource(description) === this.source;
   }
 
   /** @internal */
@@ -72,6 +75,12 @@ export interface VideoPreference {
   priority?: number;
 }
 
+/** @internal */
+export interface RemoteParticipantHost {
+  sendMessage(message: BrowserMessage): void;
+  handleSubscriptionChange(participant: RemoteParticipant): void;
+}
+
 export class RemoteParticipant {
   readonly tracks = new Map<number, RemoteTrack>();
   quality?: QualityReport;
@@ -82,7 +91,7 @@ export class RemoteParticipant {
     readonly memberId: number,
     readonly identity: string,
     private readonly leftSenders: Set<string>,
-    private readonly sendMessage: (message: BrowserMessage) => void,
+    private readonly host: RemoteParticipantHost,
   ) {}
 
   get isSubscribed(): boolean {
@@ -93,12 +102,14 @@ export class RemoteParticipant {
   setSubscribed(isSubscribed: boolean): void {
     if (isSubscribed) this.leftSenders.delete(this.identity);
     else this.leftSenders.add(this.identity);
-    if (isSubscribed) this.sendMessage({ type: "join_sender", identity: this.identity });
+    if (isSubscribed) this.host.sendMessage({ type: "join_sender", identity: this.identity });
     this.applySettings();
+    this.host.handleSubscriptionChange(this);
   }
 
   setVideoPreference(preference: VideoPreference): void {
-    this.videoPreference = preference;
+    if (JSON.stringify(preference) === JSON.stringify(this.videoPreference)) return;
+    this.videoPreference = { ...preference };
     this.applySettings();
   }
 
@@ -108,9 +119,9 @@ export class RemoteParticipant {
     for (const { mediaStreamTrack } of this.tracks.values()) {
       if (mediaStreamTrack) mediaStreamTrack.enabled = isSubscribed;
     }
-    if (!isSubscribed) this.sendMessage({ type: "leave_sender", identity });
+    if (!isSubscribed) this.host.sendMessage({ type: "leave_sender", identity });
     if (!videoPreference) return;
     const { enabled, maxLayer: max_layer, priority } = videoPreference;
-    this.sendMessage({ type: "video_preference", identity, enabled, max_layer, priority });
+    this.host.sendMessage({ type: "video_preference", identity, enabled, max_layer, priority });
   }
 }

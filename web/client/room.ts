@@ -27,6 +27,7 @@ export interface RoomEvents {
   trackUnsubscribed: [track: RemoteTrack, participant: RemoteParticipant];
   trackMuted: [track: RemoteTrack, participant: RemoteParticipant];
   trackUnmuted: [track: RemoteTrack, participant: RemoteParticipant];
+  subscriptionChanged: [participant: RemoteParticipant];
   localTrackPublished: [publication: LocalTrackPublication];
   localTrackUnpublished: [publication: LocalTrackPublication];
   activeSpeakersChanged: [speakers: Participant[]];
@@ -133,10 +134,10 @@ export class Room extends Emitter<RoomEvents> {
         this.state = "connected";
         this.completeJoin?.();
         this.adoptReceivers(connection);
-        return this.restoreSettings();
+        return this.restoreSettings(connection);
       case "answer":
         this.adoptReceivers(connection);
-        return this.restoreSettings();
+        return this.restoreSettings(connection);
       case "participants":
         return this.updateParticipants(message.participants);
       case "speakers":
@@ -157,9 +158,10 @@ export class Room extends Emitter<RoomEvents> {
     }
   }
 
-  private restoreSettings(): void {
-    for (const { source, isMuted } of this.localParticipant.trackPublications.values()) {
-      this.localParticipant.setMuted(source, isMuted);
+  private restoreSettings(connection: GatewayConnection): void {
+    for (const publication of this.localParticipant.trackPublications.values()) {
+      if (!connection.media.senders.has(publication)) continue;
+      this.localParticipant.setMuted(publication.source, publication.isMuted);
     }
     for (const participant of this.remoteParticipants.values()) participant.applySettings();
   }
@@ -189,9 +191,10 @@ export class Room extends Emitter<RoomEvents> {
     for (const { member_id, identity, tracks } of descriptions) {
       let participant = this.remoteParticipants.get(identity);
       if (!participant) {
-        participant = new RemoteParticipant(member_id, identity, this.leftSenders, (message) =>
-          this.sendMessage(message),
-        );
+        participant = new RemoteParticipant(member_id, identity, this.leftSenders, {
+          sendMessage: (message) => this.sendMessage(message),
+          handleSubscriptionChange: (sender) => this.emit("subscriptionChanged", sender),
+        });
         this.remoteParticipants.set(identity, participant);
         this.emit("participantConnected", participant);
       }

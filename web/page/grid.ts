@@ -1,15 +1,17 @@
 // One tile per participant, and one per shared screen.
-import type { Participant, Room } from "../client/index.js";
+import type { Participant, RemoteTrack, Room } from "../client/index.js";
 import { createElement, getElement } from "./elements.js";
 
 const ASPECT_RATIO = 16 / 9;
+// The widest picture, in CSS pixels, that each of the lower simulcast layers is used for.
+const MAX_LAYER_WIDTHS = [400, 800];
 
 const grid = getElement("grid");
 
-/** Selects the column count that gives the largest pictures. */
-function updateLayout(): void {
+/** Selects the column count that gives the largest pictures, and the layer for their size. */
+function updateLayout(room: Room): void {
   const tileCount = grid.querySelectorAll(".tile:not(.screen)").length;
-  const height = grid.clientHeight / (tileCount < grid.children.length ? 5 : 1);
+  const height = grid.clientHeight / (grid.querySelector(".screen:not([hidden])") ? 5 : 1);
   const getPictureWidth = (count: number): number =>
     Math.min(grid.clientWidth / count, (ASPECT_RATIO * height) / Math.ceil(tileCount / count));
   let columnCount = 1;
@@ -17,6 +19,9 @@ function updateLayout(): void {
     if (getPictureWidth(count) > getPictureWidth(columnCount)) columnCount = count;
   }
   grid.style.setProperty("--column-count", String(columnCount));
+  if (grid.clientWidth === 0) return;
+  const maxLayer = MAX_LAYER_WIDTHS.filter((width) => width < getPictureWidth(columnCount)).length;
+  for (const sender of room.remoteParticipants.values()) sender.setVideoPreference({ maxLayer });
 }
 
 class Tile {
@@ -47,7 +52,8 @@ export function bindGrid(room: Room): void {
       const isAudible = [...participant.tracks.values()].some(
         ({ kind, isMuted }) => kind === "audio" && !isMuted,
       );
-      tiles.get(participant)?.setCaption(participant.identity + (isAudible ? "" : " (muted)"));
+      const suffix = !participant.isSubscribed ? " (hidden)" : isAudible ? "" : " (muted)";
+      tiles.get(participant)?.setCaption(participant.identity + suffix);
     }
   };
   const addTrack = (key: { source: string }, owner: Participant, player: HTMLElement): void => {
@@ -64,9 +70,11 @@ export function bindGrid(room: Room): void {
     trackElements.delete(key);
     updateCaptions();
   };
-  const updateMuting = (track: { isMuted: boolean }): void => {
-    trackElements.get(track)?.toggleAttribute("hidden", track.isMuted);
+  const updateVisibility = (track: RemoteTrack): void => {
+    const isHidden = track.isMuted || !track.participant.isSubscribed;
+    trackElements.get(track)?.toggleAttribute("hidden", isHidden);
     updateCaptions();
+    updateLayout(room);
   };
 
   room
@@ -81,7 +89,7 @@ export function bindGrid(room: Room): void {
     })
     .on("trackSubscribed", (track, participant) => {
       addTrack(track, participant, track.attach());
-      updateMuting(track);
+      updateVisibility(track);
     })
     .on("trackUnsubscribed", (track) => {
       track.detach();
@@ -92,8 +100,12 @@ export function bindGrid(room: Room): void {
         element.classList.toggle("speaking", speakers.includes(participant));
       }
     })
-    .on("trackMuted", updateMuting)
-    .on("trackUnmuted", updateMuting)
+    .on("subscriptionChanged", ({ tracks }) => {
+      tracks.forEach(updateVisibility);
+      updateCaptions();
+    })
+    .on("trackMuted", updateVisibility)
+    .on("trackUnmuted", updateVisibility)
     .on("localTrackPublished", (publication) => {
       if (publication.track.kind !== "video") return;
       const player = createElement("video");
@@ -102,6 +114,6 @@ export function bindGrid(room: Room): void {
       addTrack(publication, local, player);
     })
     .on("localTrackUnpublished", removeTrack);
-  new ResizeObserver(updateLayout).observe(grid);
-  new MutationObserver(updateLayout).observe(grid, { childList: true });
+  new ResizeObserver(() => updateLayout(room)).observe(grid);
+  new MutationObserver(() => updateLayout(room)).observe(grid, { childList: true });
 }

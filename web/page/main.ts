@@ -105,6 +105,7 @@ async function prepareLobby(): Promise<void> {
   }
   if (tokenInput.value) tokenInput.parentElement?.setAttribute("hidden", "");
   joinButton.disabled = false;
+  (document.querySelector<HTMLElement>("#lobby input:invalid") ?? joinButton).focus();
   await startPreview();
 }
 

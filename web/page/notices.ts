@@ -6,6 +6,7 @@ const CALL_ERRORS: Partial<Record<string, string>> = {
   directory_unavailable: "The service cannot admit anybody at the moment. Try again shortly.",
   invalid_token: "This invitation is not valid. Ask for a new one.",
   left: "",
+  media_unreachable: "Audio and video cannot reach the service. A firewall may block them.",
   not_connected: "The message was not sent, because the call is reconnecting.",
   removed: "You were removed from the call, or it has ended.",
   replaced: "You joined this call elsewhere under the same name.",

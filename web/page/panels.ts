@@ -50,10 +50,11 @@ function bindPeople(room: Room): void {
     .on("connected", () => addRow(room.localParticipant))
     .on("disconnected", () => removeRow(room.localParticipant))
     .on("participantConnected", (participant) => {
-      const button = createElement("button", "Hide");
-      const updateButton = (): void =>
-        button.setAttribute("aria-pressed", String(!participant.isSubscribed));
-      button.setAttribute("aria-label", `Hide and silence ${participant.identity}`);
+      const button = createElement("button");
+      const updateButton = (): void => {
+        button.textContent = participant.isSubscribed ? "Hide" : "Show";
+        button.setAttribute("aria-label", `${button.textContent} ${participant.identity}`);
+      };
       button.onclick = () => {
         participant.setSubscribed(!participant.isSubscribed);
         updateButton();
@@ -76,12 +77,20 @@ function togglePanel(selectedId: string): void {
     if (panel.hidden) continue;
     button.classList.remove("unread");
     panel.querySelector("#messages > :last-child")?.scrollIntoView();
-    panel.querySelector("input")?.focus();
+    panel.querySelector<HTMLElement>("input, button")?.focus();
   }
 }
 
 export function bindPanels(room: Room): void {
-  for (const id of PANEL_IDS) getElement(`show-${id}`).onclick = () => togglePanel(id);
+  for (const id of PANEL_IDS) {
+    const button = getElement(`show-${id}`);
+    button.onclick = () => togglePanel(id);
+    getElement(id).onkeydown = ({ key }) => {
+      if (key !== "Escape") return;
+      togglePanel(id);
+      button.focus();
+    };
+  }
   bindChat(room);
   bindPeople(room);
 }

@@ -1,0 +1,137 @@
+"""Prints the figures of docs/browser.md. They need an idle machine, so `make test` omits them.
+
+Usage: python3 -m pytest -s tests/e2e/measure_browser.py
+"""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness.local_cluster import Cluster
+from harness.network_namespace import NetworkNamespace
+from meeting_page import MeetingPage
+from test_browser import PUBLISH_CAMERA_SCRIPT, Meeting, block_media_udp, select_layer
+from test_browser import meeting, namespace  # noqa: F401
+
+RECORD_PLAYOUT_SCRIPT = """
+    const times = (globalThis.playoutTimes = { video: [], audio: [] });
+    const videos = new WeakSet();
+    const recordFrames = (video) => video.requestVideoFrameCallback(() => {
+        if (video.videoWidth > 2) times.video.push(Date.now());  // An ended track is 2x2 pixels.
+        recordFrames(video);
+    });
+    let audioTimestamp;
+    addEventListener("submit", () => (globalThis.joinTime = Date.now()), true);
+    setInterval(() => {
+        const video = document.querySelector(".remote video");
+        if (video && !videos.has(video)) videos.add(video), recordFrames(video);
+        const [participant] = room.remoteParticipants.values();
+        const track = [...(participant?.tracks.values() ?? [])].find((t) => t.kind === "audio");
+        const timestamp = track?.receiver?.getSynchronizationSources()[0]?.rtpTimestamp;
+        if (timestamp && timestamp !== audioTimestamp) times.audio.push(Date.now());
+        audioTimestamp = timestamp;
+    }, 10);"""
+LONGEST_GAPS_SCRIPT = """
+    return Object.fromEntries(Object.entries(playoutTimes).map(([kind, all]) => {
+        const times = [...all.splice(0), Date.now()];
+        return [kind, Math.max(...times.slice(1).map((time, index) => time - times[index]))];
+    }));"""
+
+
+def start_recorded_call(call: Meeting) -> list[MeetingPage]:
+    pages = []
+    for identity, site in (("bob", "site-1"), ("ann", "site-0")):
+        pages.append(page := call.start_chromium())
+        call.open_lobby(page, identity, site)
+        page.run_script(RECORD_PLAYOUT_SCRIPT)
+        time.sleep(1)
+        page.click_button("#join")
+        time.sleep(2)
+    pages[0].wait_for_media("ann")
+    pages[1].wait_for_media("bob")
+    join_time = pages[1].run_script("return joinTime")
+    delays = [page.run_script("return playoutTimes.video[0]") - join_time for page in pages]
+    print(f"\nms from ann's join to the first picture at bob and ann: {delays}")
+    return pages
+
+
+def find_busiest_relay(cluster: Cluster) -> str:
+    def read_cpu_time(name: str) -> int:
+        files = Path(f"/proc/{cluster.processes[name].pid}/task").glob("*/schedstat")
+        return sum(int(file.read_text().split()[0]) for file in files)
+
+    return max(("site-0-relay-0", "site-0-relay-1"), key=read_cpu_time)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
+@pytest.mark.parametrize("node", ["gateway", "relay"])
+def test_failure_gap(meeting: Meeting, node: str, signal_number: signal.Signals):  # noqa: F811
+    pages = start_recorded_call(meeting)
+    node_name = "site-0-gateway-0" if node == "gateway" else find_busiest_relay(meeting.cluster)
+    for name in meeting.cluster.read_nodes("directory"):
+        meeting.cluster.stop_node(name, signal.SIGKILL)
+    for page in pages:
+        page.run_script(LONGEST_GAPS_SCRIPT)
+    time.sleep(0.5)
+    meeting.cluster.processes[node_name].send_signal(signal_number)
+    time.sleep(4)
+    gaps = [page.run_script(LONGEST_GAPS_SCRIPT) for page in pages]
+    print(f"longest gaps in ms at bob and ann after {signal_number.name} of {node}: {gaps}")
+
+
+def test_twelve_browsers(meeting: Meeting):  # noqa: F811
+    meeting.video_constraints = {"width": 160, "height": 90, "frameRate": 10}
+    pages = {f"member-{index}": meeting.start_chromium() for index in range(12)}
+    for index, (identity, page) in enumerate(pages.items()):
+        meeting.join_call(page, identity, f"site-{index % 3}")
+    time.sleep(5)
+
+    def read_counters(identity: str) -> list[tuple[float, int, int]]:
+        return [
+            (
+                time.monotonic(),
+                pages[identity].read_statistic(sender, "camera", "framesDecoded"),
+                pages[identity].read_statistic(sender, "microphone", "packetsReceived"),
+            )
+            for sender in pages
+            if sender != identity
+        ]
+
+    with ThreadPoolExecutor(len(pages)) as executor:
+        starts = sum(executor.map(read_counters, pages), [])
+        time.sleep(10)
+        ends = sum(executor.map(read_counters, pages), [])
+    for index, name in ((1, "frames"), (2, "audio packets")):
+        rates = sorted(
+            (end[index] - start[index]) / (end[0] - start[0]) for start, end in zip(starts, ends)
+        )
+        median = rates[len(rates) // 2]
+        print(f"\n{name}/s of {len(rates)} streams: minimum {rates[0]:.1f}, median {median:.1f}")
+
+
+def test_first_picture_over_tcp(namespace: NetworkNamespace, meeting: Meeting):  # noqa: F811
+    block_media_udp(namespace, meeting.cluster)
+    pages = start_recorded_call(meeting)
+    time.sleep(3)
+    print(f"longest gaps in ms: {[page.run_script(LONGEST_GAPS_SCRIPT) for page in pages]}")
+
+
+@pytest.mark.parametrize("codec", ["VP8", "H264"])
+def test_layer_switches(meeting: Meeting, codec: str):  # noqa: F811
+    meeting.video_constraints = {"width": 1280, "height": 720}
+    ann = meeting.join_call(meeting.start_chromium(), "ann")
+    time.sleep(1)
+    ann.run_script(PUBLISH_CAMERA_SCRIPT, codec.lower())
+    bob = meeting.join_call(meeting.start_chromium(allows_devices=False), "bob", "site-1")
+    bob.wait_for_media("ann")
+    select_layer(bob, "ann", 2, 720)
+    for layer in (0, 1, 2, 1, 0, 2):
+        time.sleep(1)
+        start_time = time.monotonic()
+        select_layer(bob, "ann", layer, 180 << layer)
+        print(f"\n{codec} layer {layer}: {time.monotonic() - start_time:.2f} s", end="")
+    for name in ("mimeType", "framesPerSecond", "freezeCount", "packetsLost"):
+        print(f"\n{name}: {bob.read_statistic('ann', 'camera', name)}", end="")

@@ -1,0 +1,168 @@
+"""Drives the meeting page in headless Chromium or Firefox, with fake devices."""
+
+import contextlib
+import itertools
+import json
+from pathlib import Path
+from typing import Any, Iterator, Optional
+
+import websocket
+
+import chromium
+from harness.local_cluster import TIMEOUT_SECONDS, start_process, wait_until
+
+CHROMIUM_FLAGS = (
+    "--window-size=500,400",  # Compositing in software costs CPU time per pixel.
+    "--use-fake-device-for-media-stream",
+    "--allow-loopback-in-peer-connection",
+    "--disable-features=WebRtcHideLocalIpsWithMdns",
+    "--autoplay-policy=no-user-gesture-required",
+)
+FIREFOX_PREFERENCES = {
+    "media.autoplay.default": 0,
+    "media.navigator.permission.disabled": True,
+    "media.navigator.streams.fake": True,
+    "media.peerconnection.ice.loopback": True,
+    "media.peerconnection.ice.obfuscate_host_addresses": False,
+    "network.dns.disabled": True,
+    "network.proxy.type": 0,
+    # Without a stored permission, Firefox gathers candidates only on the default route.
+    "permissions.default.camera": 1,
+    "permissions.default.microphone": 1,
+}
+ROOM_STATE_SCRIPT = """
+    const tracks = [...(room.remoteParticipants.get(values[0])?.tracks.values() ?? [])];
+    return [room.state, room.gateway, tracks.map(({ source }) => source)];"""
+INBOUND_STATISTICS_SCRIPT = """
+    const [identity, source] = values;
+    const tracks = [...(room.remoteParticipants.get(identity)?.tracks.values() ?? [])];
+    const report = await tracks.find((track) => track.source === source)?.getRTCStatsReport();
+    const inbound = [...(report?.values() ?? [])].find(({ type }) => type === "inbound-rtp");
+    if (!inbound) return {};
+    const pair = report.get(report.get(inbound.transportId)?.selectedCandidatePairId);
+    const protocol = report.get(pair?.remoteCandidateId)?.protocol;
+    return { ...inbound, protocol, mimeType: report.get(inbound.codecId)?.mimeType };"""
+
+
+class MeetingPage:
+    def open_url(self, url: str) -> None:
+        raise NotImplementedError
+
+    def evaluate_promise(self, expression: str) -> str:
+        raise NotImplementedError
+
+    def run_script(self, body: str, *values: Any) -> Any:
+        """Runs the `body` of an asynchronous function that sees `room` and `values`."""
+        expression = f"""import("./page/main.js").then(async ({{ room }}) => {{
+            const values = {json.dumps(values)}; {body}
+        }}).then((result) => JSON.stringify(result ?? null))"""
+        return json.loads(self.evaluate_promise(expression))
+
+    def click_button(self, selector: str) -> None:
+        script = "const e = document.querySelector(values[0]); e?.click(); return e !== null"
+        wait_until(lambda: self.run_script(script, f"{selector}:enabled"))
+
+    def set_input(self, selector: str, text: str) -> None:
+        self.run_script("document.querySelector(values[0]).value = values[1]", selector, text)
+
+    def read_text(self, selector: str) -> str:
+        script = "return [...document.querySelectorAll(values[0])].map((e) => e.textContent)"
+        return "\n".join(self.run_script(script, selector))
+
+    def wait_for_text(self, selector: str, text: str) -> None:
+        wait_until(lambda: text in self.read_text(selector))
+
+    def read_statistic(self, identity: str, source: str, name: str) -> Any:
+        return self.run_script(INBOUND_STATISTICS_SCRIPT, identity, source).get(name, 0)
+
+    def wait_for_media(self, identity: str, *sources: str) -> None:
+        """Waits for 10 more decoded frames, or audio packets, of each source."""
+        for source in sources or ("camera", "microphone"):
+            name = "packetsReceived" if source == "microphone" else "framesDecoded"
+            self._wait_for_increase(identity, source, name, 10)
+
+    def _wait_for_increase(self, identity: str, source: str, name: str, increase: int) -> None:
+        counts = []
+
+        def has_increased() -> bool:
+            counts.append(self.read_statistic(identity, source, name))
+            # The counter restarts at 0 when the room changes its gateway.
+            return counts[-1] >= min(counts) + increase
+
+        try:
+            wait_until(has_increased)
+        except AssertionError as error:
+            statistics = self.run_script(INBOUND_STATISTICS_SCRIPT, identity, source)
+            state = self.run_script(ROOM_STATE_SCRIPT, identity)
+            notice = self.read_text("#notice")
+            error.add_note(f"{source} of {identity}: {state=}, {notice=}, {statistics=}")
+            raise
+
+
+class ChromiumPage(MeetingPage):
+    def __init__(self, allows_devices: bool = True) -> None:
+        permission = "--use-fake-ui-for-media-stream" + ("" if allows_devices else "=deny")
+        self.browser = chromium.start_browser(*CHROMIUM_FLAGS, permission)
+
+    def close(self) -> None:
+        self.browser.quit()
+
+    def open_url(self, url: str) -> None:
+        self.browser.get("about:blank")  # A change of the fragment alone loads nothing.
+        self.browser.get(url)
+
+    def evaluate_promise(self, expression: str) -> str:
+        return self.browser.execute_script(f"return {expression}")
+
+
+class FirefoxPage(MeetingPage):
+    """Uses WebDriver BiDi, because Debian has no geckodriver."""
+
+    def __init__(self, port: int) -> None:
+        url = f"ws://127.0.0.1:{port}/session"
+        self._socket = websocket.create_connection(
+            url, 4 * TIMEOUT_SECONDS, suppress_origin=True, http_no_proxy=["127.0.0.1"]
+        )
+        self._command_ids = itertools.count()
+        self._run_command("session.new", capabilities={})
+        self._context = self._run_command("browsingContext.create", type="tab")["context"]
+
+    def open_url(self, url: str) -> None:
+        self._run_command(
+            "browsingContext.navigate", context=self._context, url=url, wait="complete"
+        )
+
+    def evaluate_promise(self, expression: str) -> str:
+        target = {"context": self._context}
+        result = self._run_command(
+            "script.evaluate", expression=expression, target=target, awaitPromise=True
+        )
+        assert result["type"] == "success", result
+        return result["result"]["value"]
+
+    def _run_command(self, method: str, **parameters: Any) -> Any:
+        command = {"id": next(self._command_ids), "method": method, "params": parameters}
+        self._socket.send(json.dumps(command))
+        response = json.loads(self._socket.recv())
+        assert response["type"] == "success", response
+        return response["result"]
+
+
+@contextlib.contextmanager
+def start_firefox(profile_directory: Path) -> Iterator[FirefoxPage]:
+    def read_port() -> Optional[int]:
+        with contextlib.suppress(FileNotFoundError, json.JSONDecodeError):
+            text = (profile_directory / "WebDriverBiDiServer.json").read_text()
+            return json.loads(text)["ws_port"]
+        return None
+
+    profile_directory.mkdir()
+    (profile_directory / "user.js").write_text(
+        "".join(f"user_pref({json.dumps(pair)[1:-1]});\n" for pair in FIREFOX_PREFERENCES.items())
+    )
+    command = ["firefox-esr", "--headless", "--remote-debugging-port=0", "--profile"]
+    with start_process([*command, profile_directory]) as process:
+        try:
+            yield FirefoxPage(wait_until(read_port))
+        finally:
+            process.terminate()

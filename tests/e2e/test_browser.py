@@ -1,0 +1,214 @@
+"""Unmodified browsers hold calls on the meeting page, through real gateways."""
+
+import contextlib
+import signal
+import time
+from pathlib import Path
+from typing import Iterator
+
+import listcast
+import pytest
+
+from harness import media
+from harness.bridged_call import BridgedCall
+from harness.local_cluster import Cluster, wait_until
+from harness.network_namespace import NetworkNamespace
+from meeting_page import ChromiumPage, MeetingPage, start_firefox
+
+MARKUP = "<img src=x onerror=alert(1)>"
+OVERRIDE_CONSTRAINTS_SCRIPT = """
+    const devices = navigator.mediaDevices;
+    for (const name of ["getUserMedia", "getDisplayMedia"]) {
+        const captureStream = devices[name].bind(devices);
+        devices[name] = ({ audio, video }) => captureStream({ audio, video: video && values[0] });
+    }"""
+# On a busy machine, Chromium would otherwise reduce the resolution.
+MAINTAIN_RESOLUTION_SCRIPT = """
+    const { addTransceiver } = RTCPeerConnection.prototype;
+    RTCPeerConnection.prototype.addTransceiver = function (...options) {
+        const transceiver = addTransceiver.apply(this, options);
+        const parameters = transceiver.sender.getParameters();
+        parameters.degradationPreference = "maintain-resolution";
+        transceiver.sender.setParameters(parameters);
+        return transceiver;
+    };"""
+PUBLISH_CAMERA_SCRIPT = """
+    const [track] = (await navigator.mediaDevices.getUserMedia({ video: true })).getTracks();
+    room.localParticipant.publishTrack(track, { videoCodec: values[0] });"""
+
+
+class Meeting(contextlib.ExitStack):
+    def __init__(self, cluster: Cluster, name: str) -> None:
+        super().__init__()
+        self.cluster = cluster
+        self.name = name
+        # Small pictures leave enough CPU time for several browsers on 2 cores.
+        self.video_constraints = {"width": 320, "height": 180}
+
+    def start_chromium(self, allows_devices: bool = True) -> ChromiumPage:
+        return self.enter_context(contextlib.closing(ChromiumPage(allows_devices)))
+
+    def open_lobby(self, page: MeetingPage, identity: str, site: str = "site-0") -> None:
+        url = self.cluster.get_gateway_url(f"{site}-gateway-0")
+        page.open_url(f"{url}/#token={self.cluster.create_token(self.name, identity)}")
+        page.run_script(OVERRIDE_CONSTRAINTS_SCRIPT, self.video_constraints)
+
+    def join_call(self, page: MeetingPage, identity: str, site: str = "site-0") -> MeetingPage:
+        self.open_lobby(page, identity, site)
+        page.click_button("#join")
+        page.wait_for_text("#grid", f"{identity} (you)")
+        return page
+
+
+@pytest.fixture
+def meeting(make_cluster, tmp_path: Path) -> Iterator[Meeting]:
+    cluster = make_cluster(gateways_per_site=1)
+    cluster.start_all()
+    with Meeting(cluster, tmp_path.name) as started_meeting:
+        yield started_meeting
+
+
+def test_chromium_firefox_and_ffmpeg_see_and_hear_each_other(
+    meeting: Meeting, tmp_path: Path
+) -> None:
+    clip = tmp_path / "clip.mkv"
+    media.encode_clip(clip, "vp8", 2, 0)
+    call = meeting.enter_context(BridgedCall(meeting.cluster, tmp_path, {"cat": "site-2"}, ["cat"]))
+    call.start_tool(media.build_send_command(clip, call.get_input_ports("cat"), is_looping=True))
+    ann = meeting.join_call(meeting.start_chromium(), "ann")
+    firefox = meeting.enter_context(start_firefox(tmp_path / "profile"))
+    bob = meeting.join_call(firefox, "bob", "site-1")
+    for page, sender in ((ann, "bob"), (bob, "ann"), (ann, "cat"), (bob, "cat")):
+        page.wait_for_media(sender)
+    hash_files = [tmp_path / "cat" / f"{sender}.md5" for sender in ("ann", "bob")]
+    for hash_file in hash_files:
+        hash_file.touch()
+        command = media.build_decode_command(hash_file.with_suffix(".sdp"), hash_file)
+        call.start_tool([*command[:-1], "-flush_packets", "1", hash_file])
+    wait_until(lambda: all(map(has_audio_and_motion, hash_files)))
+
+
+def has_audio_and_motion(hash_file: Path) -> bool:
+    decoded = media.parse_hashes(hash_file.read_text().rpartition("\n")[0])
+    return len(set(decoded.video)) > 10 and len(set(decoded.audio)) > 1
+
+
+def is_audio_stopped(page: MeetingPage, identity: str) -> bool:
+    packet_count = page.read_statistic(identity, "microphone", "packetsReceived")
+    time.sleep(0.5)
+    return page.read_statistic(identity, "microphone", "packetsReceived") == packet_count
+
+
+def test_controls_chat_and_removal(meeting: Meeting) -> None:
+    ann = meeting.join_call(meeting.start_chromium(), MARKUP)
+    bob = meeting.join_call(meeting.start_chromium(), "bob", "site-1")
+    bob.wait_for_media(MARKUP)
+    bob.wait_for_text(".speaking", MARKUP)
+    bob.wait_for_text("#people-list", "Connection: ")
+    ann.set_input("#chat-text", MARKUP)
+    ann.click_button("#chat-form button")
+    bob.wait_for_text("#messages", 2 * MARKUP)
+    assert bob.run_script("return document.images.length") == 0
+
+    ann.click_button("#microphone")
+    bob.wait_for_text("#grid", f"{MARKUP} (muted)")
+    ann.click_button("#camera")
+    wait_until(lambda: bob.run_script("return !document.querySelector('.remote video')"))
+    for control in ("#microphone", "#camera", "#screen"):
+        ann.click_button(control)
+    bob.wait_for_media(MARKUP, "microphone", "camera", "screen")
+
+    bob.click_button("#people-list button")
+    bob.wait_for_text("#grid", f"{MARKUP} (hidden)")
+    wait_until(lambda: is_audio_stopped(bob, MARKUP))
+    bob.click_button("#people-list button")
+    bob.wait_for_media(MARKUP)
+
+    meeting.cluster.run_command("call", "kick", meeting.name, MARKUP)
+    ann.wait_for_text("#notice", "You were removed")
+    wait_until(lambda: MARKUP not in bob.read_text("#grid"))
+
+
+def test_call_survives_relay_and_gateway_failures_without_directory(meeting: Meeting) -> None:
+    ann = meeting.join_call(meeting.start_chromium(), "ann")
+    bob = meeting.join_call(meeting.start_chromium(), "bob", "site-1")
+    ann.wait_for_media("bob")
+    bob.wait_for_media("ann")
+    member_id = ann.run_script("return room.localParticipant.memberId")
+    for name in (*meeting.cluster.read_nodes("directory"), "site-1-relay-0"):
+        meeting.cluster.stop_node(name, signal.SIGKILL)
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        gateway = ann.run_script("return room.gateway")
+        meeting.cluster.processes[gateway].send_signal(signal_number)
+        wait_until(lambda: ann.run_script("return room.gateway") != gateway)
+        ann.wait_for_media("bob")
+        bob.wait_for_media("ann")
+    assert ann.run_script("return room.localParticipant.memberId") == member_id
+
+
+@pytest.fixture
+def namespace() -> Iterator[NetworkNamespace]:
+    try:
+        private_namespace = NetworkNamespace()
+    except PermissionError:
+        pytest.skip("network namespaces need CAP_SYS_ADMIN")
+    with contextlib.closing(private_namespace), private_namespace.enter():
+        yield private_namespace
+
+
+def block_media_udp(namespace: NetworkNamespace, cluster: Cluster) -> None:
+    namespace.run_command("nft add table ip test")
+    namespace.run_command("nft add chain ip test input { type filter hook input priority 0 ; }")
+    for gateway in cluster.read_nodes("gateway").values():
+        host, port = gateway["media_address"].split(":")
+        namespace.run_command(f"nft add rule ip test input ip daddr {host} udp dport {port} drop")
+
+
+def test_call_uses_tcp_when_udp_is_blocked(namespace: NetworkNamespace, meeting: Meeting) -> None:
+    block_media_udp(namespace, meeting.cluster)
+    ann = meeting.join_call(meeting.start_chromium(), "ann")
+    bob = meeting.join_call(meeting.start_chromium(), "bob", "site-1")
+    for page, sender in ((ann, "bob"), (bob, "ann")):
+        page.wait_for_media(sender)
+        wait_until(lambda: page.read_statistic(sender, "camera", "protocol") == "tcp")
+
+
+def select_layer(page: MeetingPage, identity: str, layer: int, expected_height: int) -> None:
+    script = "room.remoteParticipants.get(values[0]).setVideoPreference({ maxLayer: values[1] })"
+
+    def has_expected_height() -> bool:
+        page.run_script(script, identity, layer)  # Each layout change replaces the preference.
+        return page.read_statistic(identity, "camera", "frameHeight") == expected_height
+
+    wait_until(has_expected_height)
+
+
+def test_receiver_switches_simulcast_layers_of_both_codecs(meeting: Meeting) -> None:
+    meeting.video_constraints = {"width": 640, "height": 360, "frameRate": 10}
+    meeting.open_lobby(ann := meeting.start_chromium(), "ann")
+    ann.run_script(MAINTAIN_RESOLUTION_SCRIPT)
+    ann.click_button("#join")
+    bob = meeting.join_call(meeting.start_chromium(allows_devices=False), "bob", "site-1")
+    for codec in ("VP8", "H264"):
+        if codec == "H264":
+            ann.run_script(PUBLISH_CAMERA_SCRIPT, "h264")
+        wait_until(lambda: bob.read_statistic("ann", "camera", "mimeType") == f"video/{codec}")
+        select_layer(bob, "ann", 0, 180)
+        select_layer(bob, "ann", 1, 360)
+
+
+def test_page_explains_denied_camera_full_call_and_unreachable_service(meeting: Meeting) -> None:
+    cluster = meeting.cluster
+    context = meeting.enter_context(listcast.Context(cluster.cluster_file))
+    tokens = [cluster.create_token(meeting.name, f"m{index}") for index in range(12)]
+    clients = [listcast.Client(context, token) for token in tokens]
+    for client in clients:
+        client.join().wait()
+    page = meeting.start_chromium(allows_devices=False)
+    meeting.open_lobby(page, "ann")
+    page.wait_for_text("#notice", "The camera is unavailable: access was denied")
+    page.click_button("#join")
+    page.wait_for_text("#notice", "This call is full")
+    cluster.stop_node("site-0-gateway-0", signal.SIGKILL)
+    page.click_button("#join")
+    page.wait_for_text("#notice", "The service is unreachable")
