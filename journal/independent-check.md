@@ -162,16 +162,18 @@ average was 30 to 60, so most runs used simulated time.
 | cb1b33e | 6, measured, valid | 2 | P5 1 of 6,096; uplink load 1 of 12 (1.008) |
 | 3cd1c9f | 57 new random, simulated | 4 | Uplink load 34 of 1,523 |
 | 3cd1c9f | 6, measured, valid | 2 | None. By `listcast-lab`, 11.6 ms of added delay at p99 in `directory-faults` 3404, and a 3.1 s join. Neither was traced. |
+| d7347d7 | 31 earlier ones, mostly failures, and 19 new random, simulated | 23, one of them new | P5 510 of 77,733, all in `overload`; uplink load 236 of 4,664 |
+| d7347d7 | 4, measured, valid | 1 | Uplink load 12 of 24, behind policers |
 
 No run violated P1, P3, P4, P6, P7, P8, C2 or C4.
 
-| Finding | State on 3cd1c9f |
+| Finding | State on d7347d7 |
 |---|---|
 | The loss of a NAT rebinding or a failover was taken for congestion. Video stopped for 1.1 to 7.2 s on clean links of 20 to 500 Mbps, mostly from senders without audio. | Fixed. All six runs pass. |
-| A fallback behind a 150 kB bucket offered up to 3.9 times the uplink. The bucket explains 0.12. | Open: up to 2.7 |
-| Twelve members fall back behind 5 Mbps policers with 20 kB buckets: 1.11 times the uplink, and 96.8% of audio on the worst flow. FIFO and fair queues lose no audio. | Open, and worse: 1.15 and 94.1% |
+| A fallback behind a 150 kB bucket offered up to 3.9 times the uplink. The bucket explains 0.12. | Open: up to 2.9 |
+| Twelve members fall back behind 5 Mbps policers with 20 kB buckets: 1.11 times the uplink, and 96.8% of audio on the worst flow. FIFO and fair queues lose no audio. | Open: 1.12 and 96.7% (measured) |
 | Video stopped for up to 4.8 s on a relay capped to 30% of its CPU. | Open: up to 3.1 s |
-| A relay's interface queue overflows. The relay is named, but 20 of 24 healthy downlinks got a `congestion` verdict, and their limits followed the clients to the next relay. | Reduced: 0 of 24 and 4 of 60 in two runs (measured) |
+| A relay's interface queue overflows. The relay is named, but 20 of 24 healthy downlinks got a `congestion` verdict, and their limits followed the clients to the next relay. | Fixed: no downlink verdict in four runs (measured) |
 | The monitor answered an overlong call name with 503. | Fixed: 400 |
 
 A wrong guess: the 7.2 s gap began at a join, so six runs with 15 joins per second tried to reproduce it. All passed.
@@ -186,6 +188,7 @@ The receiver's downlink had had a verdict since a rebinding 14 s earlier.
 | The simulator's new fallback profile allows 1.1 times the uplink plus the bucket, skips the first 2 s, and has no peak limit under 5 Mbps. | Looser than the scenarios, whose limit is 1. |
 | The simulator's lossy seeds draw 1, 2.5 or 5% instead of 5%, and mixed-fault seeds with loss have no P2 limit. | Wider, but fewer seeds check P2. |
 | 277370e: audio may be 40 ms late at 1% loss instead of 20. bde60fe: a thread may be 90% busy instead of 80%. | No. Both tests are new in this release, and were loosened with the change that they test. |
+| `OverloadedUplinkDropsWholeFramesAndReportsTarget` checks the highest target of 2 s instead of one sample. | Stricter above, looser below |
 | d1e0d1b: the slow relay's 10 ms limit covers only fast links. d839a28: only audio gaps count when both relays of a cluster fail. | Narrower, and right: the tests were wrong. |
 | `attribution/overload` caps every relay; `relay-faults` checks delivery instead of the overload's attribution. | Yes: the old checks are now `not_exercised` (simulated), because calls leave the relay. |
 | The saturation detector, load shedder, thread scaler, reassembler and emulator tests | Replaced with their mechanisms. Judged by the names of their successors only. |
