@@ -356,7 +356,7 @@ void MediaSession::update_state(TimePoint now) {
   sender_.update_tracks(now);
   proto::PeerState state = describe_local_state();
   direct_sessions_.update_sessions(
-      now, attachments_.expects_relay_loss() || attachments_.has_lost_standbys());
+      now, attachments_.expects_relay_loss(now) || attachments_.has_lost_standbys());
   const TransportMode previous_mode = router_.get_mode();
   const PeerMask rerouted_peers = router_.update_routes(now);
   // Video that was queued as one copy for the relay would now cost one per receiver.

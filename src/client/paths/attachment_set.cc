@@ -182,19 +182,23 @@ const RelayPath* AttachmentSet::find_path(RelayId relay) const {
   return found != paths_.end() ? &*found : nullptr;
 }
 
-bool AttachmentSet::expects_relay_loss() const {
+bool AttachmentSet::expects_relay_loss(TimePoint now) const {
   const RelayPath& primary = get_primary();
   if (primary.is_down()) return true;
-  const auto is_distant = [](const RelayPath* path) {
-    return path != nullptr && path->get_latest_rtt() > kTiming.max_round_trip / 2;
+  const auto is_distant = [&](const RelayPath* path) {
+    const link::Session* session = path != nullptr ? path->find_session() : nullptr;
+    return session != nullptr && session->get_health(now).min_rtt > kTiming.max_round_trip / 2;
   };
-  if (is_primary_unconfirmed_) return is_distant(&primary);
-  // The primary is in doubt, and the backup in its site has already failed.
-  return replay_start_time_ != kNever && primary.get_service() != Service::kIsolated &&
-         is_distant(find_path(plan_.duplicate_relay)) &&
-         std::ranges::any_of(paths_, [&](const RelayPath& path) {
-           return path.get_site() == primary.get_site() && path.is_down();
-         });
+  if (!is_distant(find_path(plan_.media_relay)) && !is_distant(find_path(plan_.duplicate_relay)))
+    return false;
+  if (is_primary_unconfirmed_) return true;
+  // Two relays have just failed. A distant relay's last answer may have left before that.
+  return std::ranges::any_of(
+             paths_,
+             [&](const RelayPath& path) { return path.is_down() && path.is_suspected(now); }) &&
+         std::ranges::count_if(paths_, [&](const RelayPath& path) {
+           return path.get_reachability(now) >= Reachability::kSuspect;
+         }) > 1;
 }
 
 bool AttachmentSet::has_lost_standbys() const {

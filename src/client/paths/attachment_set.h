@@ -72,7 +72,7 @@ class AttachmentSet {
   bool has_relay() const { return !get_primary().is_down(); }
   // Whether no relay is reachable, or only one whose answer takes too long to wait for before
   // preparing the direct fallback.
-  bool expects_relay_loss() const;
+  bool expects_relay_loss(TimePoint now) const;
   // Whether the client has standbys, and all of them have failed, drain or are isolated.
   bool has_lost_standbys() const;
   uint64_t get_failover_count() const { return failover_count_; }

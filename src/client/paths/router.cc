@@ -33,7 +33,7 @@ PeerMask Router::update_routes(TimePoint now) {
     if (peer.find_direct_session() == nullptr) continue;
     if (!has_relay || peer.remote_state.has_no_relay()) {
       direct_peers_ |= to_bit(peer.slot);
-    } else if (attachments_.expects_relay_loss()) {
+    } else if (attachments_.expects_relay_loss(now)) {
       duplicated_peers_ |= to_bit(peer.slot);
     }
   }
