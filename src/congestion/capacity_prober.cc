@@ -15,6 +15,7 @@ constexpr double kMinProbeBitsPerSecond = 360e3;
 // A difference of rates that exceeds the error of their measurement.
 constexpr double kSignificantRatio = 1.05;
 constexpr Duration kMinQueueGrowth = 5ms;
+constexpr Duration kConclusiveQueueGrowth = kMeasurementInterval / 4;
 constexpr int kMinPolicedLossCount = 5;
 constexpr Duration kMinSearchInterval = 2s;
 // For sources that need no higher rate.
@@ -68,6 +69,15 @@ Samples find_lossy_suffix(Samples samples, double random_loss_ratio) {
 
 Duration get_send_duration(Samples samples) {
   return samples.empty() ? 0ns : samples.back().entry_time - samples.front().entry_time;
+}
+
+// Jitter also delays many datagrams in a row, but by far less than sending at `load_ratio` would.
+bool is_queue_from_probe(Samples queued, Duration initial_queue_delay, double load_ratio) {
+  const Duration duration = get_send_duration(queued);
+  if (duration < kMeasurementInterval / 2) return false;
+  const Duration expected_growth = from_seconds(to_seconds(duration) * (load_ratio - 1));
+  return queued.back().get_queue_delay() - initial_queue_delay >=
+         std::min(expected_growth * 3 / 4, kConclusiveQueueGrowth);
 }
 
 // Returns the largest amount by which the departures ran ahead of `capacity`.
@@ -150,11 +160,12 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
   const bool has_long_queue =
       !queued.empty() && queued.back().get_queue_delay() >= search.initial_queue_delay +
                                                                 search.excess_jitter +
-                                                                kMeasurementInterval / 4;
+                                                                kConclusiveQueueGrowth;
   const bool is_saturated =
       saturated_rate > 0 &&
       (has_long_queue || saturated_rate * kSignificantRatio < search.probe.bits_per_second) &&
-      (is_policed || get_send_duration(queued) >= kMeasurementInterval / 2);
+      (is_policed || is_queue_from_probe(queued, search.initial_queue_delay,
+                                         search.probe.bits_per_second / saturated_rate));
   const bool is_measured =
       is_saturated &&
       saturated.back().departure_time - saturated.front().departure_time >= kMeasurementInterval;

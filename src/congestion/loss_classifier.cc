@@ -86,7 +86,10 @@ LossClassifier::Verdict LossClassifier::detect_loss_increase(const Observation& 
     if (excess_loss_ <= 0 || is_stale) count_random_loss();
     if (excess_loss_ < kSignificantLossCount / 2) onset_index_ = samples_.size();
   }
-  if (excess_loss_ < kSignificantLossCount) return Verdict::kNone;
+  // Loss that has ended needs no test.
+  if (excess_loss_ < kSignificantLossCount || compute_loss_ratio(observation.new_samples) == 0) {
+    return Verdict::kNone;
+  }
 
   // Earlier losses may be random. These samples start with a loss, so any token bucket was empty.
   const Samples lossy = Samples(samples_).subspan(onset_index_);
