@@ -189,6 +189,7 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
     }
     proven_bits_per_second_ = carried_rate * to_seconds(search.probe.duration) /
                               to_seconds(search.probe.duration + kMaxBucketDuration);
+    search.can_repeat_probe = true;
     // A probe that has begun to queue is near the capacity.
     const double gain =
         get_send_duration(queued) >= kMeasurementInterval / 4 ? kFirstGain : kLaterGain;
@@ -198,6 +199,12 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
   }
 
   // A probe that was neither saturated nor carried has not been sent in full, or hit an outage.
+  // It is repeated once rather than losing the progress of the search, as in a change of relay.
+  if (measured_rate == 0 && std::exchange(search.can_repeat_probe, false)) {
+    request_ = search.probe;
+    search.probe_request_time = observation.time;
+    return std::nullopt;
+  }
   const double capacity = std::max(search.initial_bits_per_second, measured_rate);
   const bool has_risen =
       search.expects_increase || capacity > search.initial_bits_per_second * kSignificantRatio;
@@ -206,7 +213,7 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
                                 bucket_duration_ * 9 / 10, kMaxBucketDuration);
   cancel_search(observation.time);
   // A search empties the bucket, and the unused tenth of the capacity refills it.
-  if (has_risen && bucket_duration_ < kMeasurementInterval) {
+  if (has_risen && (!is_saturated || bucket_duration_ < kMeasurementInterval)) {
     search_interval_ = 0s;
   } else if (is_saturated) {
     search_interval_ =

@@ -46,6 +46,7 @@ class CapacityProber {
     TimePoint probe_request_time;
     // A result that the running probe tests, or 0.
     double unconfirmed_bits_per_second = 0;
+    bool can_repeat_probe = false;
   };
 
   // Lengthens the probe so that it first empties a bucket of `bucket_duration`.

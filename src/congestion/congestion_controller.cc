@@ -191,12 +191,15 @@ void CongestionController::probe_capacity(const Observation& observation) {
   const bool is_at_bound =
       rate >=
       std::min(limit_.capacity, kMaxUnusedRateRatio * observation.delivered_bits_per_second);
+  // Audio is not paced, so the link can deliver more than a rate that an outage has left behind.
+  const bool is_rate_refuted = observation.delivered_bits_per_second > kRefutingRateRatio * rate;
   // An encoder that follows the rate hides its demand.
   const bool is_rate_needed = demand_.is_restricted || 3 * demand_.bits_per_second > 2 * rate;
   const bool is_queue_short =
       std::max(queue_delay_, history_.back().get_queue_delay() - observation.excess_jitter) <
       kStandingQueueDelay;
-  if (is_at_bound && compensation_duration_ == 0ns && demand_.bits_per_second > 0 &&
+  if ((is_at_bound || (is_rate_refuted && limit_.capacity == kUnlimited)) &&
+      compensation_duration_ == 0ns && demand_.bits_per_second > 0 &&
       !loss_classifier_.is_testing() &&
       (is_queue_short || (is_competing() && rate >= limit_.capacity)) &&
       prober_.is_search_due(observation.time, is_rate_needed)) {
