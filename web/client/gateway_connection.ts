@@ -5,7 +5,6 @@ import type { BrowserMessage, GatewayMessage } from "./protocol.js";
 import type { RemoteTrack } from "./remote_participant.js";
 
 const HEARTBEAT_INTERVAL_MS = 100;
-const MEDIA_TIMEOUT_MS = 10_000;
 
 export interface GatewayConnectionHost {
   listPublications(): LocalTrackPublication[];
@@ -24,7 +23,6 @@ export class GatewayConnection {
   private readonly socket: WebSocket;
   private readonly timer: number;
   private silenceMs = 0;
-  private mediaOutageMs = 0;
   private negotiation: "initial" | "pending" | "stable" | "closed" = "initial";
 
   constructor(
@@ -43,12 +41,13 @@ export class GatewayConnection {
     this.socket.onclose = () => this.reportUnreachable("the WebSocket closed");
     const { peerConnection } = this.media;
     peerConnection.onconnectionstatechange = () => {
-      if (peerConnection.connectionState === "failed") this.reportUnreachable("ICE or DTLS failed");
+      if (peerConnection.connectionState !== "failed") return;
+      const message = `gateway ${this.url}: ICE or DTLS failed`;
+      this.reportFailure(new ListcastError("media_unreachable", message));
     };
     // Counting ticks instead of time keeps a stalled or throttled page from causing a timeout.
     this.timer = setInterval(() => {
       this.silenceMs += HEARTBEAT_INTERVAL_MS;
-      this.checkMediaConnection();
       const timeoutMs = host.getTimeoutMs(this);
       if (this.silenceMs > timeoutMs) this.reportUnreachable(`no message for ${timeoutMs} ms`);
     }, HEARTBEAT_INTERVAL_MS);
@@ -80,18 +79,6 @@ export class GatewayConnection {
     clearInterval(this.timer);
     this.socket.close();
     this.media.peerConnection.close();
-  }
-
-  /** Firefox never reports an ICE failure if it has no candidate pair. */
-  private checkMediaConnection(): void {
-    this.mediaOutageMs = this.isConnected() ? 0 : this.mediaOutageMs + HEARTBEAT_INTERVAL_MS;
-    if (this.mediaOutageMs !== MEDIA_TIMEOUT_MS) return;
-    this.host.handleMessage(this, {
-      type: "error",
-      code: "media_unreachable",
-      message: `gateway ${this.url}: no ICE and DTLS connection for ${MEDIA_TIMEOUT_MS} ms`,
-      fatal: false,
-    });
   }
 
   private async sendOffer(): Promise<void> {

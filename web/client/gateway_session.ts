@@ -8,6 +8,8 @@ const CONNECTION_TIMEOUT_MS = 5000;
 // The directory expires a member after this time.
 const RECONNECTION_TIMEOUT_MS = 60_000;
 const RETRY_INTERVAL_MS = 1000;
+// Signaling can succeed on every attempt while a firewall blocks all media.
+const MAX_MEDIA_FAILURE_COUNT = 3;
 const RETRYABLE_CODES = ["unreachable", "draining", "gateway_full", "invalid_record", "timeout"];
 
 export interface GatewaySessionHost
@@ -26,6 +28,7 @@ export class GatewaySession {
   private isJoined = false;
   private isDraining = false;
   private failureCount = 0;
+  private mediaFailureCount = 0;
   private reconnectionDeadline = 0;
   private retryTimer?: number;
   private readonly connectionHost: GatewayConnectionHost;
@@ -98,6 +101,7 @@ export class GatewaySession {
 
   private handleMessage(connection: GatewayConnection, message: GatewayMessage): void {
     if (connection !== this.active) return;
+    if (connection.isConnected()) this.mediaFailureCount = 0;
     if (message.type === "joined") {
       this.isJoined = this.hasJoined = true;
       this.failureCount = 0;
@@ -138,9 +142,12 @@ export class GatewaySession {
     this.isJoined = this.isDraining = false;
     this.active = undefined;
     const hasTriedAll = ++this.failureCount >= this.urls.length;
+    const isRetryable =
+      error.code === "media_unreachable"
+        ? ++this.mediaFailureCount < MAX_MEDIA_FAILURE_COUNT
+        : RETRYABLE_CODES.includes(error.code);
     const canRetry =
-      RETRYABLE_CODES.includes(error.code) &&
-      (this.hasJoined ? now < this.reconnectionDeadline : !hasTriedAll);
+      isRetryable && (this.hasJoined ? now < this.reconnectionDeadline : !hasTriedAll);
     if (canRetry && this.record && standby?.sendMessage(this.createJoinMessage())) {
       this.active = standby;
       standby.startSending();

@@ -1,0 +1,30 @@
+# The browser client
+
+The figures of the final design are in [docs/browser.md](../docs/browser.md#measurements).
+
+## Decisions
+
+- **A standby `RTCPeerConnection`.** A new connection needs round trips for TCP, TLS, WebSocket, the offer, ICE and DTLS after the failure
+  is detected. With a negotiated standby, only `resume` and a keyframe remain. A killed gateway closes its socket, and the gap was 0.13 s
+  (0.21 s with Firefox, on a busy machine). For a silent one, the 400 ms timeout is most of the 0.50 s. We did not measure a
+  reconnection without a standby.
+- **The page selects the layer from the tile size.** Otherwise a 12-person grid decodes eleven 720p streams.
+- **The bridge requests a keyframe after 3 s without one.** A browser encodes keyframes only on request, and ffmpeg requests none, so an
+  ffmpeg that started after the bridge decoded nothing in 30 s. The cost is a keyframe every 3 s for all receivers of that layer
+  while a bridge is in the call. Detecting the player's start from ICMP errors would avoid that; it was not built.
+- **Three media failures in a row end the call.** When signaling worked and ICE did not, Firefox moved to the next gateway every 5 s
+  without end and without a message, because each `joined` reset the reconnection deadline. A 10 s timer per connection was the first
+  fix, and never fired.
+
+## Testing
+
+- Debian has no geckodriver, so the tests speak WebDriver BiDi to Firefox.
+- Firefox pairs a loopback candidate only with another one. It gathers those only with `media.peerconnection.ice.loopback` and a stored
+  camera permission; an open fake camera does not count. Chromium needs no flag if the machine has another interface.
+- The first call decoded no frame. We suspected ICE to 127.x addresses, but the cause was the RID header extension in the gateway.
+- With 720p cameras, one test took 57 to 65 s at a load average of over 100 on 32 cores. With 320x180 it took 15 s. The tests assert
+  progress, not speed, and `measure_browser.py` has the timing.
+- The first relay measurements killed a fixed relay, which can be the call's backup. They now choose the site's relay with more CPU time.
+- `ffmpeg -frames:v 20` does not exit while audio continues, so the test polls its output.
+- Once, with an early gateway build, Chromium received no video packet from the ffmpeg member for 30 s. It did not recur in 25 further
+  joins, and the cause is unknown.
