@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kMinRetransmissionTimeout = 2 * kTiming.answer_margin;
 constexpr Duration kMaxRetransmissionTimeout = 2 * kTiming.max_round_trip;
 
+uint32_t to_timestamp(TimePoint time) {
+  return time.time_since_epoch() / 1ms;
+}
+
 }  // namespace
 
 void ControlChannel::set_state(TimePoint now, std::string state, bool reports_failover) {
@@ -46,10 +50,12 @@ bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& 
   acknowledged_version_ =
       std::clamp(message.acknowledged_version(), acknowledged_version_, state_version_);
   peer_roster_version_ = std::max(peer_roster_version_, message.roster_version());
-  if (!message.needs_reply() && timed_send_time_) {
-    round_trip_time_ = std::min(now - *timed_send_time_, kMaxRetransmissionTimeout);
-    timed_send_time_.reset();
+  if (message.has_echoed_time_ms() && echoed_time_ms_ != message.echoed_time_ms()) {
+    echoed_time_ms_ = message.echoed_time_ms();
+    round_trip_time_ = std::min<Duration>((to_timestamp(now) - message.echoed_time_ms()) * 1ms,
+                                          kMaxRetransmissionTimeout);
   }
+  if (message.has_send_time_ms()) peer_send_time_ms_ = message.send_time_ms();
   unanswered_time_ = kNever;
   if (message.needs_reply()) reply_time_ = now;
   if (!message.has_state() || message.state_version() <= peer_state_version_) return false;
@@ -69,11 +75,12 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(Ti
   proto::ControlMessage& message = transmission.message;
   message.set_roster_version(roster_version_);
   message.set_acknowledged_version(peer_state_version_);
+  if (const auto time = std::exchange(peer_send_time_ms_, std::nullopt))
+    message.set_echoed_time_ms(*time);
   if (is_synchronized() || now < send_time_) return transmission;
 
   message.set_needs_reply(true);
-  timed_send_time_ =
-      unanswered_time_ == kNever && !timed_send_time_ ? std::optional(now) : std::nullopt;
+  message.set_send_time_ms(to_timestamp(now));
   unanswered_time_ = std::min(unanswered_time_, now);
   if (acknowledged_version_ < state_version_) {
     message.set_state_version(state_version_);

@@ -62,8 +62,9 @@ class ControlChannel {
   TimePoint send_time_ = kNever;
   TimePoint reply_time_ = kNever;
   uint32_t attempt_count_ = 0;
-  // Set while exactly one message is unanswered, so that its answer measures the round trip.
-  std::optional<TimePoint> timed_send_time_;
+  std::optional<uint32_t> peer_send_time_ms_;
+  // Only the first reply to a message measures the round trip.
+  std::optional<uint32_t> echoed_time_ms_;
   Duration round_trip_time_ = kTiming.max_round_trip;
 };
 
