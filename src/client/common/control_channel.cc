@@ -50,10 +50,10 @@ bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& 
   acknowledged_version_ =
       std::clamp(message.acknowledged_version(), acknowledged_version_, state_version_);
   peer_roster_version_ = std::max(peer_roster_version_, message.roster_version());
-  if (message.has_echoed_time_ms() && echoed_time_ms_ != message.echoed_time_ms()) {
-    echoed_time_ms_ = message.echoed_time_ms();
-    round_trip_time_ = std::min<Duration>((to_timestamp(now) - message.echoed_time_ms()) * 1ms,
-                                          kMaxRetransmissionTimeout);
+  if (timed_send_time_ && message.has_echoed_time_ms() &&
+      message.echoed_time_ms() == to_timestamp(*timed_send_time_)) {
+    round_trip_time_ = std::min(now - *timed_send_time_, kMaxRetransmissionTimeout);
+    timed_send_time_.reset();
   }
   if (message.has_send_time_ms()) peer_send_time_ms_ = message.send_time_ms();
   unanswered_time_ = kNever;
@@ -81,6 +81,7 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(Ti
 
   message.set_needs_reply(true);
   message.set_send_time_ms(to_timestamp(now));
+  timed_send_time_ = unanswered_time_ == kNever ? std::optional(now) : std::nullopt;
   unanswered_time_ = std::min(unanswered_time_, now);
   if (acknowledged_version_ < state_version_) {
     message.set_state_version(state_version_);

@@ -63,8 +63,9 @@ class ControlChannel {
   TimePoint reply_time_ = kNever;
   uint32_t attempt_count_ = 0;
   std::optional<uint32_t> peer_send_time_ms_;
-  // Only the first reply to a message measures the round trip.
-  std::optional<uint32_t> echoed_time_ms_;
+  // Set while exactly one message is unanswered. After a retransmission, the reply would measure a
+  // stall instead of the path.
+  std::optional<TimePoint> timed_send_time_;
   Duration round_trip_time_ = kTiming.max_round_trip;
 };
 
