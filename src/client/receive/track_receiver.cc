@@ -122,10 +122,10 @@ TimePoint TrackReceiver::get_abandon_deadline() const {
 
 TimePoint TrackReceiver::get_request_deadline() const {
   if (!buffer_.is_waiting()) return kNever;
+  if (buffer_.get_next_sequence() < request_end_sequence_)
+    return request_time_ + round_trip_time_ + repair_delay_ / 2;
   // The hops get the first chance, because their round trips are shorter.
-  const bool is_requested = buffer_.get_next_sequence() < request_end_sequence_;
-  const TimePoint answer_time = is_requested ? request_time_ + round_trip_time_ : TimePoint::min();
-  return std::max(estimate_due_time(), answer_time) + 2 * repair_delay_;
+  return estimate_due_time() + 2 * repair_delay_;
 }
 
 TimePoint TrackReceiver::get_keyframe_deadline() const {
