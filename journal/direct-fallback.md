@@ -73,3 +73,11 @@ a path is calibrated, and does not pace a link that is three times faster than i
 
 Video that was withheld resumes with a keyframe, which can take a second. After a change of route it
 resumes at once instead, or a home link outage of 400 ms would break the 1 s limit on gaps.
+
+## A distant relay's last answer
+
+At a round trip of 340 ms, 8 of 24 seeds needed 1,026 to 1,264 ms to fall back. A trace showed a standby's answer, sent before all
+relays failed, arriving after the failure. The client trusted that relay for another round trip. Two guesses came first:
+considering all published relays left 3 seeds, and initializing a standby's round trip from its handshake changed nothing. Direct sessions
+now open whenever two relays have just failed and the replacement is distant: 0 of 24. Distance is the minimum round trip. The latest
+one also made a queue on a 2 Mbps uplink count as distance, which overloaded it with early copies.

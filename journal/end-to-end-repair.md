@@ -55,3 +55,18 @@ A forwarding member could send any track and sequence number in the origin's nam
 | Accept only video tracks, and sequence numbers near the current one | The forwarder can still advance the window step by step, and replace the picture |
 | One MAC per receiver | Up to 160 bytes, and the list must be fixed before signing |
 | One Ed25519 signature | Chosen: 64 bytes, only on forwarded packets |
+
+## The round trip to the sender
+
+Requests are repeated, and crossing ones ignored, by the round trip that the control channel measures. It timed any reply against
+the newest message, which gave 55 ms on a path of 400 ms: each repair was sent three times, and audio waited 480 ms for a
+sender that seemed near (5 of 24 seeds of the 340 ms fallback test).
+
+| Change | That gap, 24 seeds | Video gap above 250 ms after a stall, 12 seeds |
+|---|---|---|
+| Echo a timestamp | 0 | 6, against 0 before |
+| Also time only messages that were not repeated | 0 | 5 |
+| Also repeat a request twice per round trip | 0, but more load on 2 Mbps | 0 |
+| Instead, repeat it as soon as its answer is overdue (chosen) | 0 | 0 |
+
+The underestimate had been hiding a repetition interval that was 80 ms too long.
