@@ -149,6 +149,10 @@ void CongestionController::follow_delay(const Observation& observation, bool is_
   } else {
     competition_.reset();
   }
+  if (rate == kUnlimited && new_rate != kUnlimited) {
+    new_rate = std::min(
+        new_rate, std::max(kRefutingRateRatio * carried_bits_per_second_, kInitialBitsPerSecond));
+  }
   const double max_rate =
       limit_.capacity != kUnlimited
           ? limit_.capacity

@@ -19,6 +19,8 @@ constexpr int kMaxJitterToSpreadRatio = 4;
 constexpr Duration kSpreadStep = 500us;
 // More than audio and feedback bring in one interval.
 constexpr double kMinDenseSize = 6000;
+// Leaves room for duplicated audio.
+constexpr double kDominantShare = 0.85;
 // More than half, so that one of two equal paths is no majority.
 constexpr double kSenderMajorityShare = 0.6;
 // One remote sender with a queue of its own may supply nearly all of a receiver's bytes.
@@ -65,18 +67,21 @@ void FeedbackMerger::release_samples(TimePoint now, std::vector<Sample>& samples
   std::erase_if(paths_,
                 [&](const Path& path) { return now - path.feedback_time > kBaseDelayPeriod; });
   TimePoint end_time = kNever;
-  active_path_count_ = 0;
+  double total_size = 0, largest_size = 0;
   for (Path& path : paths_) {
     // After a keepalive, no further feedback is to be expected.
     if (now - path.feedback_time <= kMaxFeedbackAge && path.recent_arrivals.size() > 3) {
       end_time = std::min(end_time, path.last_entry_time);
-      ++active_path_count_;
+      total_size += path.total_size;
+      largest_size = std::max(largest_size, path.total_size);
     }
     if (path.has_new_arrival) summarize_arrivals(path);
   }
+  has_single_path_ = largest_size >= kDominantShare * total_size;
   const auto end = std::ranges::upper_bound(pending_samples_, end_time, {}, &Sample::entry_time);
   for (Sample sample : std::span(pending_samples_.begin(), end)) {
-    if (sample.entry_time + kMeasurementInterval < last_sample_.entry_time) continue;
+    // Moving a late sample further would overstate the rates.
+    if (sample.entry_time + kUsualJitter < last_sample_.entry_time) continue;
     sample.entry_time = std::max(sample.entry_time, last_sample_.entry_time);
     sample.departure_time = std::max(sample.departure_time, last_sample_.departure_time);
     samples.push_back(last_sample_ = sample);

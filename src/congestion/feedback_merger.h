@@ -38,8 +38,8 @@ class FeedbackMerger {
   // Returns the queue delay that most of the bytes have had throughout the last measurement
   // interval. Neither one congested remote link nor the idle queues of a fair scheduler decide it.
   QueueState compute_queue_state(TimePoint now) const;
-  // Whether at most one path was active at the last release.
-  bool has_single_path() const { return active_path_count_ <= 1; }
+  // Whether one path carried nearly all bytes at the last release.
+  bool has_single_path() const { return has_single_path_; }
 
  private:
   struct Arrival {
@@ -75,7 +75,7 @@ class FeedbackMerger {
 
   Side side_;
   std::vector<Path> paths_;
-  size_t active_path_count_ = 0;
+  bool has_single_path_ = true;
   std::vector<Sample> pending_samples_;
   Sample last_sample_{TimePoint::min(), TimePoint::min()};
 };

@@ -54,6 +54,7 @@ void RateController::handle_established(TimePoint now, link::Session& session) {
 
 void RateController::handle_acknowledgements(TimePoint now, const link::Session& session,
                                              PacketResults results) {
+  acknowledgement_time_ = now;
   add_results(now, session, results, uplink_);
   if (!uplink_.is_update_due(now)) return;
   uplink_.update_rate(now, get_round_trip_time(now));
@@ -175,8 +176,10 @@ Duration RateController::get_round_trip_time(TimePoint now) const {
 void RateController::update_uplink_pacer(TimePoint now) {
   // Without feedback the rate halves, as in RFC 5348. That leaves room for a failover's traffic.
   const RelayPath* path = attachments_.find_path(attachments_.get_plan().media_relay);
-  const bool lacks_feedback = path != nullptr && attachments_.has_relay() &&
-                              path->get_reachability(now) != Reachability::kResponsive;
+  const bool lacks_feedback =
+      attachments_.has_relay()
+          ? path != nullptr && path->get_reachability(now) != Reachability::kResponsive
+          : now - acknowledgement_time_ > congestion::kMeasurementInterval;
   const double rate =
       uplink_.get_rate().value_or(0) * congestion::kPacingRatio / (lacks_feedback ? 2 : 1);
   if (std::exchange(uplink_pacing_rate_, rate) != rate) {

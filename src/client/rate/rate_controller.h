@@ -73,6 +73,7 @@ class RateController {
   congestion::CongestionController uplink_{congestion::Side::kSender};
   congestion::CongestionController downlink_{congestion::Side::kReceiver};
   std::array<double, 3> allocated_capacities_{};
+  TimePoint acknowledgement_time_;
   // 0 without a limit.
   double uplink_pacing_rate_ = 0;
   RelayId downlink_relay_ = kNoRelay;
