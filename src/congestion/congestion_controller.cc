@@ -100,6 +100,8 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
     return false;
   }
   if (is_own_queue(queued, kMeasurementInterval)) {
+    // Lost feedback may hide a part of what the unpaced flow has sent.
+    if (!get_rate() && side_ == Side::kSender) compensation_duration_ = kHistoryDuration;
     // The errors of several paths' base delays can compress the departures.
     const double capacity = compute_delivery_rate(queued) / delivered_share;
     set_capacity(merger_.has_single_path() ? capacity : std::min(capacity, limit_.capacity));
@@ -111,6 +113,11 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
       delivered_rate > kRefutingRateRatio * carried_bits_per_second_) {
     limit_.bits_per_second = std::max(delivered_rate, kInitialBitsPerSecond);
     delay_controller_->handle_rate_reset();
+  }
+  // A burst of this flow began the queue, even if other bytes are in it.
+  if (side_ == Side::kSender &&
+      compute_send_rate(queued) > kMaxUnusedRateRatio * carried_bits_per_second_) {
+    limit_to_carried_rate();
   }
   // Whoever fills a queue, it cannot drain faster than the capacity.
   const double drain_rate =
