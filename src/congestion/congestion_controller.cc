@@ -101,7 +101,7 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
   }
   if (is_own_queue(queued, kMeasurementInterval)) {
     // Lost feedback may hide a part of what the unpaced flow has sent.
-    if (!get_rate() && side_ == Side::kSender) compensation_duration_ = kHistoryDuration;
+    if (!get_rate() && side_ == Side::kSender) compensation_duration_ = kMaxDipDuration;
     // The errors of several paths' base delays can compress the departures.
     const double capacity = compute_delivery_rate(queued) / delivered_share;
     set_capacity(merger_.has_single_path() ? capacity : std::min(capacity, limit_.capacity));

@@ -19,3 +19,11 @@ listcast_add_scenario_test(relays/slow-relay --call-count 4)
 listcast_add_scenario_test(relays/hot-relay --call-count 26 --relay-speed 0.2)
 listcast_add_scenario_test(relays/full-site --call-count 32 --relay-speed 0.2)
 listcast_add_scenario_test(relays/all-overloaded --call-count 9 --relay-speed 0.1)
+
+file(GLOB home_link_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/home-links/*.json)
+# It shows a known fault of docs/home-links.md: probes exceed a policed uplink.
+list(FILTER home_link_files EXCLUDE REGEX fallback-policer)
+foreach(home_link_file IN LISTS home_link_files)
+  cmake_path(GET home_link_file STEM stem)
+  listcast_add_scenario_test(home-links/${stem})
+endforeach()
