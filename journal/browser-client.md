@@ -26,5 +26,10 @@ The figures of the final design are in [docs/browser.md](../docs/browser.md#meas
   progress, not speed, and `measure_browser.py` has the timing.
 - The first relay measurements killed a fixed relay, which can be the call's backup. They now choose the site's relay with more CPU time.
 - `ffmpeg -frames:v 20` does not exit while audio continues, so the test polls its output.
-- Once, with an early gateway build, Chromium received no video packet from the ffmpeg member for 30 s. It did not recur in 25 further
-  joins, and the cause is unknown.
+
+## Open: a video that never starts
+
+Twice in about 25 runs of the three-member test, a browser that had just joined had no inbound statistics for one sender's video
+for 30 s: Chromium for ffmpeg's, and Firefox for Chromium's (on 2 shared cores). Firefox knew the track. About 190 further joins in
+running browsers, most on 1 or 2 shared cores, did not reproduce it. The cause is unknown. One untested guess is a low bandwidth
+estimate after a CPU stall, at which the video is withheld. The test now prints the negotiation state and all inbound streams on failure.

@@ -32,7 +32,11 @@ FIREFOX_PREFERENCES = {
 }
 ROOM_STATE_SCRIPT = """
     const tracks = [...(room.remoteParticipants.get(values[0])?.tracks.values() ?? [])];
-    return [room.state, room.gateway, tracks.map(({ source }) => source)];"""
+    const connection = room.session?.active;
+    const report = await connection?.media.peerConnection.getStats();
+    const streams = [...(report?.values() ?? [])].filter(({ type }) => /^inbound|pair/.test(type));
+    const sources = tracks.map(({ source, receiver }) => [source, Boolean(receiver)]);
+    return [room.state, room.gateway, connection?.negotiation, sources, streams];"""
 INBOUND_STATISTICS_SCRIPT = """
     const [identity, source] = values;
     const tracks = [...(room.remoteParticipants.get(identity)?.tracks.values() ?? [])];
