@@ -73,6 +73,7 @@ All figures are simulated.
 | 0.5 Mbps of 3 with 80 ms of jitter | Jitter that keeps the order lifts the least delay of a dense flow by 30 to 50 ms | Subtracting the spread gave 0.6 to 0.9 Mbps. Subtracting the least mean delay gives 1.4. |
 | Downlinks limited to 4 Mbps in a fallback | A sender's uplink queue passed for the receiver's | 95% of the bytes must see a queue |
 | 1.1 times the uplink when all relays fail | Video replays and MTU probes went to each dead relay, and closing a session flushed its queue unpaced | All three wait or are paced, and the rate halves without feedback |
+| A joiner on 2 Mbps exceeded its uplink in 9 of 16 seeds | Its first, unpaced burst was followed by no idle time | 75% of the rate for 750 ms after the first limit: 1 of 16 |
 | A 5 Mbps link had "carried" 8 Mbps | Late samples of one path were moved forward in time | They are dropped |
 
 Tried and reverted: a first probe at 1.5 times the rate in a fallback (audio p99 rose to 120 ms), and a 600 ms probe that
@@ -80,6 +81,9 @@ empties a deep bucket before faster ones (peak load 2.7 to 1.8 times in one run,
 Pacing at 94% and at 95% each missed a different few limits by under 2%; I kept 95%.
 
 ## Still open
+
+`fallback-fair-queue.json` counts video from 5 s after the failure. From 2 s on, as in `fallback-5mbps.json`, it delivers 16 to 17%,
+just under that file's limit.
 
 A search must exceed the capacity to find it. Behind a deep bucket its probes grow to several times the rate before one is
 policed, so the offered load over 2 s is not bounded by the uplink there. `docs/home-links.md` has the figures. Several limits

@@ -61,7 +61,12 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
   }
 
   const bool is_queue_standing = queue_delay_ >= kStandingQueueDelay;
+  const bool was_unlimited = !get_rate();
   const bool is_queue_own = measure_capacity(queue.excess_jitter);
+  // Lost feedback may hide a part of what the unpaced flow has sent.
+  if (side_ == Side::kSender && was_unlimited && get_rate()) {
+    compensation_duration_ = kMaxDipDuration;
+  }
   const bool is_loss_overflow =
       is_queue_standing && loss_classifier_.get_random_loss_ratio() < kMaxCleanLossRatio;
   if (is_queue_own || is_loss_overflow) {
@@ -100,8 +105,6 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
     return false;
   }
   if (is_own_queue(queued, kMeasurementInterval)) {
-    // Lost feedback may hide a part of what the unpaced flow has sent.
-    if (!get_rate() && side_ == Side::kSender) compensation_duration_ = kMaxDipDuration;
     // The errors of several paths' base delays can compress the departures.
     const double capacity = compute_delivery_rate(queued) / delivered_share;
     set_capacity(merger_.has_single_path() ? capacity : std::min(capacity, limit_.capacity));
