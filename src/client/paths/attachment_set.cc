@@ -365,6 +365,13 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
   }
   is_primary_unconfirmed_ &= get_primary().get_reachability(now) != Reachability::kResponsive;
   has_video_moved_ |= plan.media_relay != previous.media_relay;
+  // Other members' duplicated audio can trigger a move just before the old relay is suspected.
+  if (const RelayPath* old_path = find_path(previous.media_relay);
+      plan.media_relay != previous.media_relay && replay_start_time_ == kNever && old_path &&
+      old_path->get_reachability(now) == Reachability::kResponsive &&
+      !old_path->has_recent_answer(now)) {
+    replay_start_time_ = old_path->get_unconfirmed_time();
+  }
   for (const RelayId relay : {plan.media_relay, plan.duplicate_relay}) {
     if (relay != kNoRelay && relay != previous.media_relay && relay != previous.duplicate_relay) {
       replay.audio_start_time = replay_start_time_;

@@ -133,7 +133,7 @@ TimePoint RelayPath::summarize_path(TimePoint now, Duration hold_down_time, Path
              .is_held_down = now < hold_down_end,
              .is_avoided = now < avoidance_end,
              .is_busy = is_busy(now) || is_backlogged_,
-             .has_recent_answer = now - answer_time_ <= kTiming.answer_margin,
+             .has_recent_answer = has_recent_answer(now),
              .is_starting = now < start_end_time_,
              .is_closing = get_close_time() != kNever};
   TimePoint deadline = get_close_time();
@@ -175,6 +175,10 @@ Service RelayPath::get_service() const {
 
 bool RelayPath::was_busy(TimePoint now) const {
   return now - kBusyMemory < busy_end_time_;
+}
+
+bool RelayPath::has_recent_answer(TimePoint now) const {
+  return now - answer_time_ <= kTiming.answer_margin;
 }
 
 bool RelayPath::is_suspected(TimePoint now) const {

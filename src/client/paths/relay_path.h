@@ -63,6 +63,7 @@ class RelayPath {
   TimePoint get_busy_start_time() const { return busy_start_time_; }
   // Whether the relay is probably failing for other members too, who may not know it yet.
   bool is_suspected(TimePoint now) const;
+  bool has_recent_answer(TimePoint now) const;
   Duration get_latest_rtt() const { return latest_rtt_; }
   // Unlike the round-trip time, it includes the wait in the relay's socket.
   Duration get_response_time() const { return response_time_; }
