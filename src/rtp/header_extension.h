@@ -15,7 +15,7 @@ inline constexpr uint8_t kTrackUplinkLossId = 2;
 // `extension` is Packet::extension, in either form. Returns an empty value if `id` is 0 or absent.
 ByteView find_extension_element(ByteView extension, uint8_t id);
 
-// Builds an extension of the one-byte form, with up to 12 bytes of elements.
+// Builds an extension of the one-byte form, with up to 24 bytes of elements.
 class ExtensionWriter {
  public:
   // Does nothing if `id` is 0 or `value` is empty.
@@ -26,7 +26,7 @@ class ExtensionWriter {
   }
 
  private:
-  std::array<uint8_t, 16> bytes_{0xbe, 0xde};
+  std::array<uint8_t, 28> bytes_{0xbe, 0xde};
   size_t size_ = 4;
 };
 

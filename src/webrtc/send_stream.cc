@@ -16,6 +16,7 @@ constexpr uint8_t kPaddingBit = 0x20;
 SendStream::SendStream(const MediaSection& section, uint32_t ssrc, Downlink& downlink,
                        Counters& counters)
     : formats_(section.formats),
+      mid_(section.mid),
       extension_ids_(section.extension_ids),
       ssrc_(ssrc),
       downlink_(downlink),
@@ -135,6 +136,9 @@ SharedPacket SendStream::encode_packet(rtp::Packet packet) const {
   extension.add_element(extension_ids_.transport_sequence, std::array<uint8_t, 2>{});
   const ByteView level = rtp::find_extension_element(packet.extension, rtp::kTrackAudioLevelId);
   if (level.size() == 1) extension.add_element(extension_ids_.audio_level, level);
+  // A packet can overtake the answer that names its SSRC, and a browser would then guess its
+  // section.
+  extension.add_element(extension_ids_.mid, as_bytes(mid_));
   packet.extension = extension.get_extension();
   packet.sources = {};
   return std::make_shared<OutgoingPacket>(OutgoingPacket{rtp::encode_packet(packet), packet.ssrc,

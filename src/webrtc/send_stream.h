@@ -44,6 +44,7 @@ class SendStream {
   SharedPacket encode_packet(rtp::Packet packet) const;
 
   const std::vector<PayloadFormat> formats_;
+  const std::string mid_;
   const ExtensionIds extension_ids_;
   const uint32_t ssrc_;
   Downlink& downlink_;
