@@ -13,6 +13,7 @@ its controller failed about two thirds of the `fallback` seeds and offered up to
 | `d1e0d1b` | 44 | 100,000 |
 | `1fd89d0` | 29 | 100,000 |
 | `593fae3` | 15 | 100,000 |
+| `29d79aa` | 11 | 100,000 |
 
 None broke a safety promise. [Testing](../docs/testing.md#simulator) has the last run. Most failures of recovery had one
 form: a fault of a relay or the network was measured as a property of the home link, and the limit outlasted the fault.
@@ -28,7 +29,11 @@ form: a fault of a relay or the network was measured as a property of the home l
 
 **Open:** loss or jitter during a probe can still give a token bucket estimate of up to 1 s. The next search then waits
 5 s and starts with a probe of 2.1 s, so video recovers later than the 10 s that a seed allows. This caused 5 of the 6
-recovery failures at `593fae3`. In the sixth, seed 13482, a member learned of its removal after 11.5 s.
+recovery failures at `593fae3`. In the sixth, seed 13482, a member learned of its call's end after 11.5 s. The backend
+had ended the call 0.5 s after all replicas restarted. Why no replica or member told it sooner was not traced.
+
+`relays/failure-series` found that a client could move by choice just before it suspected its failed relay, and then
+replayed nothing. It now replays if the old relay has not answered for 50 ms, which cut the worst gap from 117 to 88 ms.
 
 ## Checks that were weakened
 
