@@ -38,7 +38,9 @@ class Payload {
   }
 
   // Starts loading the buffer, which holds `size` bytes, into the cache.
-  void prefetch_bytes(size_t size) const { prefetch_memory(block_, sizeof(Block) + size); }
+  void prefetch_bytes(size_t size) const {
+    if (block_ != nullptr) prefetch_memory(block_, sizeof(Block) + size);
+  }
 
   MutableBytes get_mutable_bytes() {
     return {reinterpret_cast<uint8_t*>(block_ + 1), block_->size};
