@@ -49,6 +49,8 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
       .excess_jitter = queue.excess_jitter,
       .round_trip_time = round_trip_time,
       .control_delay = side_ == Side::kReceiver ? round_trip_time : 0ns,
+      .has_single_path = merger_.has_single_path(),
+      .allowed_bits_per_second = limit_.bits_per_second,
       .sent_bits_per_second = compute_send_rate(history_),
       .delivered_bits_per_second = compute_delivery_rate(history_)};
 

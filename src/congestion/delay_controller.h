@@ -16,6 +16,9 @@ struct Observation {
   Duration round_trip_time{};
   // Until a new rate or a probe shows in the entry times.
   Duration control_delay{};
+  bool has_single_path = true;
+  // Infinite without a limit.
+  double allowed_bits_per_second = 0;
   double sent_bits_per_second = 0;
   double delivered_bits_per_second = 0;
 };

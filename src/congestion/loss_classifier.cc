@@ -99,7 +99,11 @@ LossClassifier::Verdict LossClassifier::detect_loss_increase(const Observation& 
     return Verdict::kNone;
   }
   suspected_capacity_ = compute_delivery_rate(lossy);
-  if (compute_loss_ratio(lossy) <= kMaxRandomLossRatio) {
+  // A fair queue drops from the longest path, not when the sum of several paths is ahead.
+  const bool is_at_limit = observation.sent_bits_per_second >
+                           (1 - kMaxRandomLossRatio / 2) * observation.allowed_bits_per_second;
+  if ((observation.has_single_path || !is_at_limit) &&
+      compute_loss_ratio(lossy) <= kMaxRandomLossRatio) {
     const LossCorrelation correlation = correlate_loss_with_load(lossy, suspected_capacity_);
     if (correlation.score < kSignificantScore) {
       if (correlation.burst_count >= 4 * kSignificantLossCount) accept_as_random();
