@@ -43,3 +43,11 @@ replayed nothing. It now replays if the old relay has not answered for 50 ms, wh
 - **`relay_pairs`** limits only audio gaps when the cluster has at most two relays, since the call is then in fallback.
 - **`attribution/relay-faults`** requires 99% delivery during its overload instead of P6.
 - **`relays/slow-relay`** applies its limit of 10 ms only to members on fast links.
+
+Two seeds that had survived every batch were faults outside rate control, and are now tests.
+
+- **13482.** A paused replica resumed and read a locator update that the client had sent after a NAT rebinding. The session still had
+  the old address, so the replica stored that one, and all later reconnect requests went there. The first guess, that a new call instance
+  had erased the departure, was wrong. A replica now ignores such a request until the link has validated its source.
+- **58216.** A site was cut off 3 s after its return. Its idle links had failed during the outage, so the new failure counted as flapping
+  and no suspect was advertised. Each detour then failed in turn, for 1,840 ms. Only a failure that was reported now suppresses the next report.

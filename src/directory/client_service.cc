@@ -269,6 +269,9 @@ void ClientService::submit_request(ClientSession& client, const Request& request
   if (is_retransmission) {
     pending->second = std::max(pending->second, request.attempt());
   } else {
+    // It would store the address from before a NAT rebinding. The client repeats the request.
+    if (client.link->is_source_unvalidated() && kind != Request::READ && kind != Request::LEAVE)
+      return;
     Operation operation{.requester = client.incarnation,
                         .identity_hash = client.identity_hash,
                         .source_address = client.link->get_peer_address(),

@@ -110,6 +110,8 @@ class Session {
   uint8_t get_slot() const { return link::get_slot(id_); }
   ByteView get_credential() const { return credential_; }
   const SocketAddress& get_peer_address() const { return peer_address_; }
+  // Whether the latest datagram came from another address than get_peer_address.
+  bool is_source_unvalidated() const { return is_source_unvalidated_; }
   const SessionStatistics& get_statistics() const { return statistics_; }
 
   // A value for the handler's own use, initially 0.
@@ -240,6 +242,7 @@ class Session {
   uint32_t timer_index_ = kNotScheduled;
   State state_;
   bool is_initiator_;
+  bool is_source_unvalidated_ = false;
   bool discovers_mtu_ = true;
   // Whether the session is in Endpoint::paced_sessions_.
   bool awaits_pacing_turn_ = false;

@@ -45,7 +45,8 @@ void Session::handle_data(TimePoint now, const SocketAddress& source, MutableByt
   if (liveness_.handle_datagram(now)) advance_timer(now);
 
   if (state_ == State::kPending) mark_established(now);
-  if (source != peer_address_ && is_newest && datagram.size() >= kControlDatagramSize &&
+  is_source_unvalidated_ = source != peer_address_;
+  if (is_source_unvalidated_ && is_newest && datagram.size() >= kControlDatagramSize &&
       is_established()) {
     challenge_path(now, source);
   }

@@ -96,7 +96,10 @@ void Neighbors::set_responsive(TimePoint now, RelayId neighbor, bool is_responsi
   if (std::exchange(link.is_responsive, is_responsive) && !is_responsive) {
     link.has_just_failed = link.is_held_down = true;
     const bool is_flapping = now - kFlapInterval < std::exchange(peer.failure_time, now);
-    if (!is_flapping && peer.session != nullptr && peer.session->has_recent_media(now)) {
+    if (!is_flapping) peer.suspicion_end = {};
+    // Earlier failures of an idle link were not reported.
+    if (peer.suspicion_end == TimePoint{} && peer.session != nullptr &&
+        peer.session->has_recent_media(now)) {
       peer.suspicion_end = now + kSuspicionDuration;
     }
     notify_subscribers(now);

@@ -13,6 +13,10 @@ endfunction()
 
 listcast_add_simulator(listcast-sim)
 add_test(NAME sim.batch COMMAND listcast-sim --count 200)
+# A paused replica stores an address from before a NAT rebinding; a site is cut just after its return.
+foreach(seed 13482 58216)
+  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
+endforeach()
 add_test(NAME sim.replay COMMAND listcast-sim --seed 1000 --count 12 --check-replay)
 
 # Each planted bug must make some seed fail with the promise that it breaks.
