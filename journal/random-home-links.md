@@ -13,7 +13,7 @@ its controller failed about two thirds of the `fallback` seeds and offered up to
 | `d1e0d1b` | 44 | 100,000 |
 | `1fd89d0` | 29 | 100,000 |
 | `593fae3` | 15 | 100,000 |
-| `29d79aa` | 11 | 100,000 |
+| `9c87b40` | 7 | 100,000 |
 
 None broke a safety promise. [Testing](../docs/testing.md#simulator) has the last run. Most failures of recovery had one
 form: a fault of a relay or the network was measured as a property of the home link, and the limit outlasted the fault.
