@@ -27,9 +27,14 @@ The figures of the final design are in [docs/browser.md](../docs/browser.md#meas
 - The first relay measurements killed a fixed relay, which can be the call's backup. They now choose the site's relay with more CPU time.
 - `ffmpeg -frames:v 20` does not exit while audio continues, so the test polls its output.
 
-## Open: a video that never starts
+## A track that never starts
 
 Twice in about 25 runs of the three-member test, a browser that had just joined had no inbound statistics for one sender's video
 for 30 s: Chromium for ffmpeg's, and Firefox for Chromium's (on 2 shared cores). Firefox knew the track. About 190 further joins in
 running browsers, most on 1 or 2 shared cores, did not reproduce it. The cause is unknown. One untested guess is a low bandwidth
 estimate after a CPU stall, at which the video is withheld. The test now prints the negotiation state and all inbound streams on failure.
+
+Delaying every answer by 1.2 s did not reproduce it (3 runs). Forcing a low estimate refuted the guess: the limit was gone within 4 s.
+But one of those 3 runs lacked an *audio* stream in Firefox, which no allocation withholds. The gateway's packets had no MID header
+extension, so a browser has to guess the section of a packet that overtakes its answer. With the extension, 70 of 70 runs passed,
+five at a time on a busy machine. That is evidence and not proof: no run reproduces the fault on demand.
