@@ -48,3 +48,16 @@ Both goals, 3.6 and 7, are missed. Two things bound them:
   trial on three cores, the overload controller shed video on that backlog, and needed 2 s to admit all of it again. A split
   now resets the controller of the source thread, but the table was measured after that. The drop reasons on eight cores
   were not recorded. Faster recovery is the next thing to try.
+
+## Utilization from CPU time
+
+Utilization was "not sleeping", which includes the wait for a CPU. After a 2 s stall of a host with 8 CPUs, 4 relay threads
+became 24 (measured), and the smaller batches kept the host saturated. It is now the thread's CPU time. A thread above
+75% of that has almost a CPU to itself, so the rule limits itself without knowing the host.
+
+- A relay under a quota uses little CPU time and is still full. A thread that does not sleep and stays below the split load
+  therefore makes the relay report 100%. Remembering the granted CPU time as a capacity was rejected: one stall would leave the relay "full".
+- My first version let starved threads report their low CPU time as their load. When the stall ended, the first thread to report
+  gave its slots to the others, which looked idle. A saturated thread's load now only rises.
+- The split load is 75% again, from 85%. With it, seven threads at 90% took the room of an eighth before a saturated one had
+  reported. A thread that is not saturated now waits for both threads to settle.

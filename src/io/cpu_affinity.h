@@ -1,11 +1,15 @@
 #pragma once
 
 #include <sched.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 #include <vector>
 
+#include "base/time.h"
 #include "io/file_descriptor.h"
 
 namespace listcast::io {
@@ -39,6 +43,25 @@ inline double count_usable_processors() {
     }
   }
   return count;
+}
+
+// Returns the sum of the allowed CPUs' idle times since boot, or 0 if /proc/stat is hidden.
+inline Duration read_idle_cpu_time() {
+  const std::vector<int> allowed_cpus = list_allowed_cpus();
+  int64_t tick_count = 0;
+  std::ifstream statistics("/proc/stat");
+  std::string line;
+  std::getline(statistics, line);  // The sum over all CPUs
+  while (std::getline(statistics, line) && line.starts_with("cpu")) {
+    int cpu = 0;
+    int64_t busy_ticks = 0;
+    int64_t idle_ticks = 0;
+    int64_t io_wait_ticks = 0;
+    std::istringstream(line.substr(3)) >> cpu >> busy_ticks >> busy_ticks >> busy_ticks >>
+        idle_ticks >> io_wait_ticks;
+    if (std::ranges::binary_search(allowed_cpus, cpu)) tick_count += idle_ticks + io_wait_ticks;
+  }
+  return tick_count * (Duration(1s) / sysconf(_SC_CLK_TCK));
 }
 
 }  // namespace listcast::io

@@ -21,6 +21,7 @@ constexpr Duration kDropCountInterval = 20ms;
 // to 20 ms is well within the margin of a client's probe.
 constexpr double kIdleWakeupsPerSecond = 50;
 constexpr double kIdleWakeupBurstSize = 200;
+constexpr double kMaxSaturatedSleepRatio = 0.03;
 
 io::PortSharing get_port_sharing(const relay::CoreGroup& group) {
   return group.get_core_count() == 0 ? io::PortSharing::kFirst : io::PortSharing::kAdditional;
@@ -197,12 +198,17 @@ void RelayThread::report_load(const Schedule& schedule) {
                              std::plus());
     }
   }
-  const double utilization = 1 - to_seconds(sleep_duration_) / to_seconds(now - report_time_);
+  const Duration cpu_time = io::read_thread_cpu_time();
+  const double elapsed_seconds = to_seconds(now - report_time_);
+  const ThreadLoad load{
+      .utilization = std::min(to_seconds(cpu_time - report_cpu_time_) / elapsed_seconds, 1.0),
+      .is_saturated = to_seconds(sleep_duration_) < kMaxSaturatedSleepRatio * elapsed_seconds};
   const std::optional<double> relay_utilization =
-      report_load_(now, utilization, slot_work_, schedule.has_live_tracks);
+      report_load_(now, load, slot_work_, schedule.has_live_tracks);
   if (!relay_utilization) return;
-  pending_load_ = {utilization, *relay_utilization};
-  was_saturated_ = utilization >= SlotBalancer::kSaturatedUtilization;
+  pending_load_ = {load.utilization, *relay_utilization};
+  was_saturated_ = load.is_saturated;
+  report_cpu_time_ = cpu_time;
   report_time_ = now;
   sleep_duration_ = 0ns;
   slot_work_ = {};

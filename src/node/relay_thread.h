@@ -25,11 +25,11 @@ struct InterfaceState {
 // One forwarding thread of a relay, with its RelayCore and its socket on each of the two ports.
 class RelayThread {
  public:
-  // Takes the thread's busy fraction and work, and whether it has live tracks. Returns
+  // Takes the thread's load and work, and whether it has live tracks. Returns
   // Load::relay_utilization, or nothing to get the report again later. It runs on the thread, with
   // the core unlocked.
   using LoadHandler =
-      std::function<std::optional<double>(TimePoint, double, const SlotWork&, bool)>;
+      std::function<std::optional<double>(TimePoint, const ThreadLoad&, const SlotWork&, bool)>;
 
   // Throws std::system_error. The thread forwards nothing before start_forwarding.
   RelayThread(const cluster::RelayNode& node, const relay::RelayConfig& config,
@@ -98,6 +98,7 @@ class RelayThread {
   std::array<bool, 2> is_blocked_{};
   TimePoint drop_count_time_;
   TimePoint report_time_;
+  Duration report_cpu_time_{};  // At report_time_
   Duration sleep_duration_{};   // Since report_time_
   SlotWork slot_work_{};        // Since report_time_
   bool was_saturated_ = false;  // In the previous report

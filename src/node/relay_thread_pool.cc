@@ -58,11 +58,12 @@ RelayThreadPool::~RelayThreadPool() {
 
 void RelayThreadPool::add_thread() {
   const size_t index = thread_count_;
-  threads_[index] = std::make_unique<RelayThread>(
-      node_, config_, group_, interfaces_,
-      [this, index](TimePoint now, double utilization, const SlotWork& work, bool has_live_tracks) {
-        return report_load(now, index, utilization, work, has_live_tracks);
-      });
+  threads_[index] =
+      std::make_unique<RelayThread>(node_, config_, group_, interfaces_,
+                                    [this, index](TimePoint now, const ThreadLoad& load,
+                                                  const SlotWork& work, bool has_live_tracks) {
+                                      return report_load(now, index, load, work, has_live_tracks);
+                                    });
   if (is_draining_) threads_[index]->get_core().start_drain(io::read_clock());
   ++thread_count_;
   threads_[index]->start_forwarding();
@@ -107,15 +108,23 @@ void RelayThreadPool::sample_interfaces() {
   interfaces_.send_buffer_size = send_buffer_sizer_.update_size(now, sample.send_drop_count > 0);
   interfaces_.send_drop_count += sample.send_drop_count;
   interfaces_.receive_drop_count += sample.receive_drop_count;
+  sample_idle_cpus(now);
+}
+
+void RelayThreadPool::sample_idle_cpus(TimePoint now) {
+  const Duration idle_time = io::read_idle_cpu_time();
+  has_idle_cpu_ = idle_time - std::exchange(idle_cpu_time_, idle_time) >
+                  (now - std::exchange(idle_sample_time_, now)) / 2;
 }
 
 std::optional<double> RelayThreadPool::report_load(TimePoint now, size_t thread_index,
-                                                   double utilization, const SlotWork& work,
+                                                   const ThreadLoad& load, const SlotWork& work,
                                                    bool has_live_tracks) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return std::nullopt;
-  if (utilization > kIdleUtilization && now >= processor_count_time_) count_processors(now);
-  if (const auto move = balancer_.report_load(now, thread_index, utilization, work)) {
+  if (load.utilization > kIdleUtilization && now >= processor_count_time_) count_processors(now);
+  balancer_.set_has_idle_cpu(has_idle_cpu_);
+  if (const auto move = balancer_.report_load(now, thread_index, load, work)) {
     move_slots(*move);
   }
   if (has_live_tracks && now >= interface_sample_time_) {
@@ -170,8 +179,8 @@ void RelayThreadPool::count_processors(TimePoint now) {
 }
 
 double RelayThreadPool::compute_utilization() const {
-  return std::clamp(balancer_.get_total_utilization() / processor_count_,
-                    interfaces_.utilization.load(), 1.0);
+  return std::max(balancer_.get_relay_utilization(processor_count_),
+                  interfaces_.utilization.load());
 }
 
 RelayHostStatus RelayThreadPool::get_host_status() {

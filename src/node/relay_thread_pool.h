@@ -30,8 +30,9 @@ class RelayThreadPool {
 
  private:
   void add_thread();
-  std::optional<double> report_load(TimePoint now, size_t thread_index, double utilization,
+  std::optional<double> report_load(TimePoint now, size_t thread_index, const ThreadLoad& load,
                                     const SlotWork& work, bool has_live_tracks);
+  void sample_idle_cpus(TimePoint now);
   void count_processors(TimePoint now);
   double compute_utilization() const;
 
@@ -41,6 +42,9 @@ class RelayThreadPool {
   InterfaceMonitor interface_monitor_;
   SendBufferSizer send_buffer_sizer_;
   InterfaceState interfaces_;
+  TimePoint idle_sample_time_;
+  Duration idle_cpu_time_{};  // At idle_sample_time_
+  std::atomic<bool> has_idle_cpu_ = false;
 
   // Guards the members below and the addition of threads. It is taken before any core's lock.
   std::recursive_mutex mutex_;

@@ -8,8 +8,8 @@ namespace {
 
 // A thread gives slots away above the first load, which leaves room for keyframe bursts. Two
 // threads merge if their sum is below the second.
-constexpr double kSplitLoad = 0.85;
-constexpr double kMergeLoad = 0.72;
+constexpr double kSplitLoad = 0.75;
+constexpr double kMergeLoad = 0.6;
 // A smaller difference between two threads is noise.
 constexpr double kMinLoadDifference = 0.06;
 // A report this far below the smoothed load means that a backlog or a burst has ended.
@@ -21,13 +21,14 @@ constexpr double kIdleSlotLoad = 0.0005;
 }  // namespace
 
 std::optional<SlotMove> SlotBalancer::report_load(TimePoint now, size_t thread_index,
-                                                  double utilization, const SlotWork& work) {
+                                                  const ThreadLoad& load, const SlotWork& work) {
   ThreadState& thread = threads_[thread_index];
-  thread.utilization = utilization;
+  thread.report = load;
   const Duration elapsed = now - std::exchange(thread.report_time, now);
   sum_thread_loads();
-  const bool is_step =
-      utilization >= kSaturatedUtilization || utilization < thread.load - kLoadDrop;
+  // The CPU time of a saturated thread is only a lower bound on its demand.
+  const double utilization = std::max(load.utilization, load.is_saturated ? thread.load : 0);
+  const bool is_step = load.is_saturated || utilization < thread.load - kLoadDrop;
   const double gain = std::min(1.0, to_seconds(elapsed) / to_seconds(kSmoothingTime));
 
   double total_work = 1;
@@ -55,21 +56,26 @@ std::optional<SlotMove> SlotBalancer::plan_move(TimePoint now, size_t source) co
     const relay::SlotSet slots = select_slots(source, share);
     return slots.any() ? std::optional(SlotMove{source, target, slots}) : std::nullopt;
   };
-  const bool is_busy = thread.load > kSplitLoad;
+  // A thread above kSplitLoad has almost a CPU to itself, so the host has room for its threads. A
+  // hypervisor or interrupts can saturate it below that.
+  const bool is_saturated = thread.report.is_saturated;
+  const bool is_busy = is_saturated
+                           ? thread.report.utilization > (has_idle_cpu_ ? kMergeLoad : kSplitLoad)
+                           : thread.load > kSplitLoad;
   const std::optional<size_t> unused = find_unused_thread();
   if (const std::optional<size_t> target = find_least_loaded_thread(source)) {
     const ThreadState& other = threads_[*target];
     const Duration settled_time = now - std::max(thread.move_time, other.move_time);
     const double pair_load = thread.load + other.load;
     if (source != 0 && (count_used_threads() > thread_limit_ ||
-                        (pair_load < kMergeLoad && settled_time >= 4 * kSmoothingTime))) {
+                        (pair_load < kMergeLoad && !is_saturated && !other.report.is_saturated &&
+                         settled_time >= 4 * kSmoothingTime))) {
       return move_share(*target, 1);
     }
     const double difference = thread.load - other.load;
-    const bool is_due =
-        thread.utilization >= kSaturatedUtilization || settled_time >= kSmoothingTime;
-    if (is_busy && (!unused || pair_load / 2 < kSplitLoad - kMinLoadDifference) &&
-        difference > (is_due ? 1 : 2) * kMinLoadDifference) {
+    const bool is_due = is_saturated || settled_time >= kSmoothingTime;
+    if (is_busy && (!unused || pair_load / 2 < kSplitLoad - kMinLoadDifference) && is_due &&
+        difference > kMinLoadDifference) {
       if (const auto move = move_share(*target, difference / 2 / thread.load)) return move;
     }
   }
@@ -115,10 +121,13 @@ size_t SlotBalancer::count_used_threads() const {
   return is_used.count();
 }
 
-double SlotBalancer::get_total_utilization() const {
+double SlotBalancer::get_relay_utilization(double processor_count) const {
   double total = 0;
-  for (const ThreadState& thread : threads_) total += thread.utilization;
-  return total;
+  for (const ThreadState& thread : threads_) {
+    if (thread.report.is_saturated && thread.report.utilization <= kSplitLoad) return 1;
+    total += thread.report.utilization;
+  }
+  return std::min(total / processor_count, 1.0);
 }
 
 void SlotBalancer::sum_thread_loads() {

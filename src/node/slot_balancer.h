@@ -11,6 +11,14 @@ namespace listcast::node {
 // Work in arbitrary units, indexed by slot.
 using SlotWork = std::array<uint32_t, relay::kSlotCount>;
 
+// A thread's load since its previous report.
+struct ThreadLoad {
+  // Its CPU time over the elapsed time. Waiting for a CPU is no load that more threads could carry.
+  double utilization = 0;
+  // It has hardly slept, so it is probably falling behind.
+  bool is_saturated = false;
+};
+
 struct SlotMove {
   size_t source = 0;
   size_t target = 0;
@@ -24,32 +32,35 @@ class SlotBalancer {
  public:
   // Longer than a video frame, and shorter than load shedding needs to react.
   static constexpr Duration kReportInterval = 50ms;
-  // A thread this busy is probably falling behind. While it stays so, it reports more often, so
-  // that a sudden load spreads before its backlog is large.
-  static constexpr double kSaturatedUtilization = 0.97;
+  // A thread that stays saturated reports more often, so that a sudden load spreads before its
+  // backlog is large.
   static constexpr Duration kSaturatedReportInterval = 15ms;
 
   // Thread 0 starts with all slots.
   explicit SlotBalancer(size_t max_thread_count)
       : threads_(max_thread_count), thread_limit_(max_thread_count) {}
 
-  // Takes the busy fraction of a thread and its work since its previous report. Returns the slots
+  // Takes the load of a thread and its work since its previous report. Returns the slots
   // that it should give away. Threads become targets for the first time in the order of index.
-  std::optional<SlotMove> report_load(TimePoint now, size_t thread_index, double utilization,
+  std::optional<SlotMove> report_load(TimePoint now, size_t thread_index, const ThreadLoad& load,
                                       const SlotWork& work);
   void apply_move(TimePoint now, const SlotMove& move);
   // Threads beyond this number give all their slots away.
   void set_thread_limit(size_t thread_limit) { thread_limit_ = thread_limit; }
+  // A backlog that the CPU time does not explain spreads slots only while this is true.
+  void set_has_idle_cpu(bool has_idle_cpu) { has_idle_cpu_ = has_idle_cpu; }
 
   const std::array<uint8_t, relay::kSlotCount>& get_owners() const { return owners_; }
   // The threads that own slots.
   size_t count_used_threads() const;
-  // The sum of the threads' latest busy fractions.
-  double get_total_utilization() const;
+  // The used fraction of `processor_count` processors, from the threads' latest reports. It is 1
+  // if a thread falls behind because it gets too little CPU time, as under a quota or on a busy
+  // host.
+  double get_relay_utilization(double processor_count) const;
 
  private:
   struct ThreadState {
-    double utilization = 0;
+    ThreadLoad report;
     TimePoint report_time;
     TimePoint move_time;
     // The sums over its slots, as of sum_thread_loads.
@@ -67,6 +78,7 @@ class SlotBalancer {
 
   std::vector<ThreadState> threads_;
   size_t thread_limit_;
+  bool has_idle_cpu_ = false;
   std::array<uint8_t, relay::kSlotCount> owners_{};
   // Smoothed, as fractions of a thread.
   std::array<double, relay::kSlotCount> slot_loads_{};

@@ -52,8 +52,9 @@ class SlotBalancerTest : public testing::Test {
     for (const TimePoint end = now + duration; now < end; now += SlotBalancer::kReportInterval) {
       for (size_t thread = started_count; thread-- > 0;) {
         const double noise = 0.9 + 0.002 * static_cast<double>(random.draw_below(101));
-        const auto move =
-            balancer.report_load(now, thread, std::min(1.0, get_demand(thread) * noise), work);
+        const double demand = get_demand(thread) * noise;
+        const auto move = balancer.report_load(
+            now, thread, {std::min(cpu_share, demand), demand >= 0.97 * cpu_share}, work);
         if (!move) continue;
         EXPECT_FALSE(move->slots[relay::kControlSlot]);
         EXPECT_LE(move->target, started_count);
@@ -68,6 +69,8 @@ class SlotBalancerTest : public testing::Test {
   SeededRandom random{1};
   TimePoint now{100s};
   std::array<double, relay::kSlotCount> demands{};
+  // The fraction of a CPU that the host grants each thread.
+  double cpu_share = 1;
   size_t started_count = 1;
   SlotBalancer balancer{kThreadCount};
 };
@@ -78,7 +81,7 @@ TEST_F(SlotBalancerTest, UsesOneThreadUntilItIsBusyAndReturnsToIt) {
   set_random_calls(2);
   run_for(10s);
   EXPECT_LE(count_threads(), 5);
-  EXPECT_LT(get_max_demand(), 0.9);
+  EXPECT_LT(get_max_demand(), 0.8);
   EXPECT_LE(run_for(60s), 2);
   set_random_calls(0.4);
   run_for(10s);
@@ -104,6 +107,30 @@ TEST_F(SlotBalancerTest, UsesAThreadAsSoonAsItHasRoom) {
   }
   run_for(150ms);
   EXPECT_LT(get_max_demand(), 1);
+}
+
+TEST_F(SlotBalancerTest, KeepsItsThreadsAndReportsItselfAsFullWhileItIsStarved) {
+  set_random_calls(2);
+  run_for(10s);
+  EXPECT_NEAR(balancer.get_relay_utilization(kThreadCount), 0.25, 0.05);
+  cpu_share = 0.1;
+  for (const bool has_idle_cpu : {false, true}) {
+    balancer.set_has_idle_cpu(has_idle_cpu);
+    EXPECT_EQ(run_for(5s), 0);
+    EXPECT_EQ(balancer.get_relay_utilization(kThreadCount), 1);
+  }
+  cpu_share = 1;
+  run_for(100ms);
+  EXPECT_NEAR(balancer.get_relay_utilization(kThreadCount), 0.25, 0.05);
+}
+
+TEST_F(SlotBalancerTest, SpreadsABacklogOnlyIfACpuIsIdle) {
+  cpu_share = 0.7;
+  set_random_calls(0.9);
+  EXPECT_EQ(run_for(5s), 0);
+  balancer.set_has_idle_cpu(true);
+  run_for(200ms);
+  EXPECT_EQ(count_threads(), 2);
 }
 
 TEST_F(SlotBalancerTest, SeparatesCallsWhoseSlotsAreCongruent) {
