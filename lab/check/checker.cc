@@ -85,6 +85,12 @@ Measurement measure_metric(const RunModel& model, const Expectation& expectation
       return measure_directory_peak(model, expectation);
     case Metric::kUplinkOfferedLoadRatioMax:
       return measure_uplink_load(model, expectation);
+    case Metric::kRelayLinkOfferedLoadRatioMax:
+      return measure_relay_link_load(model, expectation);
+    case Metric::kClientDatagramsPerS:
+    case Metric::kClientPeakDatagramsPerS:
+    case Metric::kClientPeakDatagramRatio:
+      return measure_client_datagrams(model, expectation);
     case Metric::kKeyframeRequestCount:
       return count_keyframe_requests(model, expectation);
     case Metric::kHomeLinkByteRatio:

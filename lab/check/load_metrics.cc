@@ -8,7 +8,7 @@
 namespace listcast::lab::check {
 namespace {
 
-constexpr int64_t kUplinkPeriodNs = 2 * kSecond;
+constexpr int64_t kLoadPeriodNs = 2 * kSecond;
 
 double get_duration_s(const Interval& interval) {
   return interval.is_empty() ? 0 : to_seconds(interval.to - interval.from);
@@ -53,6 +53,28 @@ void visit_moving_sums(const std::vector<Sample>& samples, const Interval& windo
     }
     visit(sample->time_ns, static_cast<double>(sum));
   }
+}
+
+template <typename Sample>
+Measurement measure_peak_rate(const RunModel& model, const Expectation& expectation,
+                              uint64_t Sample::*amount) {
+  const auto& samples = model.get_history().get_events<Sample>();
+  if (samples.empty()) return {.is_supported = false};
+  Measurement result{0};
+  visit_moving_sums(
+      samples, model.get_window(expectation), kSecond, amount, [&](int64_t time_ns, double count) {
+        result.keep_maximum(
+            count, [&] { return fmt::format("the second before {:.1f} s", to_seconds(time_ns)); });
+      });
+  return result;
+}
+
+double get_mean_client_datagram_rate(const RunModel& model, const Interval& window) {
+  double count = 0;
+  for (const auto& sample : model.get_history().get_events<history::ClientLoad>()) {
+    if (sample.time_ns > window.from && sample.time_ns <= window.to) count += sample.datagram_count;
+  }
+  return count == 0 ? 0 : count / get_duration_s(window);
 }
 
 // The latest link_rate fault in force sets the rate.
@@ -106,34 +128,79 @@ Measurement measure_deliveries_per_core(const RunModel& model, const Expectation
 }
 
 Measurement measure_directory_peak(const RunModel& model, const Expectation& expectation) {
-  const auto& samples = model.get_history().get_events<history::DirectoryLoad>();
-  if (samples.empty()) return {.is_supported = false};
-  Measurement result{0};
-  visit_moving_sums(samples, model.get_window(expectation), kSecond,
-                    &history::DirectoryLoad::request_count, [&](int64_t time_ns, double count) {
-                      result.keep_maximum(count, [&] {
-                        return fmt::format("the second before {:.1f} s", to_seconds(time_ns));
-                      });
-                    });
-  return result;
+  return measure_peak_rate(model, expectation, &history::DirectoryLoad::request_count);
+}
+
+Measurement measure_client_datagrams(const RunModel& model, const Expectation& expectation) {
+  Measurement peak = measure_peak_rate(model, expectation, &history::ClientLoad::datagram_count);
+  if (!peak.value || expectation.metric == Metric::kClientPeakDatagramsPerS) return peak;
+  if (expectation.metric == Metric::kClientDatagramsPerS) {
+    return {get_mean_client_datagram_rate(model, model.get_window(expectation))};
+  }
+  const std::vector<FaultSpan>& spans = model.get_faults().get_spans();
+  const double steady_rate =
+      spans.empty() ? 0 : get_mean_client_datagram_rate(model, {0, spans.front().interval.from});
+  if (steady_rate == 0) return {};
+  return {*peak.value / steady_rate, fmt::format("{:.0f} in {}; {:.0f} before the first fault",
+                                                 *peak.value, peak.evidence, steady_rate)};
 }
 
 Measurement measure_uplink_load(const RunModel& model, const Expectation& expectation) {
   const auto& all_records = model.get_history().get_uplink_records();
   if (all_records.empty()) return {.is_supported = false};
+  std::map<uint32_t, uint32_t> link_owners;
+  std::map<uint32_t, std::vector<history::MediaRecord>> link_records;
+  for (const auto& link : model.get_history().get_events<history::SharedLink>()) {
+    link_owners[link.participant] = link.first_participant;
+  }
+  const auto get_link_owner = [&](uint32_t participant) {
+    return link_owners.try_emplace(participant, participant).first->second;
+  };
+  for (const auto& [participant, records] : all_records) {
+    std::ranges::copy(records, std::back_inserter(link_records[get_link_owner(participant)]));
+  }
   Measurement result;
   for (const Member& member : model.get_members()) {
-    const auto records = all_records.find(member.get_participant());
-    if (records == all_records.end() || !is_admitted(expectation.filter, member)) continue;
-    visit_moving_sums(records->second, model.get_window(expectation), kUplinkPeriodNs,
+    if (!is_admitted(expectation.filter, member)) continue;
+    auto link = link_records.extract(get_link_owner(member.get_participant()));
+    if (link.empty()) continue;
+    std::ranges::stable_sort(link.mapped(), {}, &history::MediaRecord::time_ns);
+    visit_moving_sums(link.mapped(), model.get_window(expectation), kLoadPeriodNs,
                       &history::MediaRecord::argument, [&](int64_t time_ns, double byte_count) {
                         result.keep_maximum(
                             byte_count / get_uplink_capacity_bytes(
-                                             model, member, {time_ns - kUplinkPeriodNs, time_ns}),
+                                             model, member, {time_ns - kLoadPeriodNs, time_ns}),
                             [&] {
                               return fmt::format("the 2 s before {:.2f} s, {}", to_seconds(time_ns),
                                                  format_member(member));
                             });
+                      });
+  }
+  return result;
+}
+
+// Unlike an uplink's, each period lies inside the fault, because the link had no rate before it.
+Measurement measure_relay_link_load(const RunModel& model, const Expectation& expectation) {
+  using history::BottleneckSample;
+  Measurement result;
+  for (const FaultSpan& span : model.get_faults().get_spans()) {
+    if (!is_admitted(expectation.filter.faults, span.fault)) continue;
+    std::vector<BottleneckSample> samples;
+    std::ranges::copy_if(
+        model.get_history().get_events<BottleneckSample>(), std::back_inserter(samples),
+        [&](const BottleneckSample& sample) { return sample.fault == span.fault; });
+    const Interval window = model.get_window(expectation).intersect(span.interval);
+    std::map<int64_t, double> capacities;
+    visit_moving_sums(
+        samples, window, kLoadPeriodNs, &BottleneckSample::capacity_bytes,
+        [&](int64_t time_ns, double byte_count) { capacities[time_ns] = byte_count; });
+    visit_moving_sums(samples, window, kLoadPeriodNs, &BottleneckSample::offered_bytes,
+                      [&](int64_t time_ns, double byte_count) {
+                        if (time_ns < window.from + kLoadPeriodNs) return;
+                        result.keep_maximum(byte_count / capacities[time_ns], [&] {
+                          return fmt::format("the 2 s before {:.2f} s, faults[{}]",
+                                             to_seconds(time_ns), span.fault);
+                        });
                       });
   }
   return result;

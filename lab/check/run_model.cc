@@ -202,11 +202,13 @@ static bool is_admitted_end(const Filter& filter, const Member& member,
 }
 
 bool is_admitted_sender(const Filter& filter, const Member& member) {
-  return is_admitted_end(filter, member, filter.sender_home_link_classes);
+  return is_admitted_end(filter, member, filter.sender_home_link_classes) &&
+         is_admitted(filter.sender_sites, member.participant->site);
 }
 
 bool is_admitted_receiver(const Filter& filter, const Member& member) {
-  return is_admitted_end(filter, member, filter.receiver_home_link_classes);
+  return is_admitted_end(filter, member, filter.receiver_home_link_classes) &&
+         is_admitted(filter.receiver_sites, member.participant->site);
 }
 
 bool is_admitted(const Filter& filter, const Member& member) {

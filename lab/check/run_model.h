@@ -97,7 +97,7 @@ class RunModel {
 bool is_admitted(const std::vector<size_t>& values, size_t value);
 bool is_admitted_sender(const Filter& filter, const Member& member);
 bool is_admitted_receiver(const Filter& filter, const Member& member);
-// For a metric about one participant: the group, and every list of home link classes.
+// For a metric about one participant: the group, and every list of home link classes or sites.
 bool is_admitted(const Filter& filter, const Member& member);
 
 // Such as "participant 7 (incarnation 12, call 3)".

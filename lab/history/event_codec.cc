@@ -15,11 +15,31 @@ constexpr std::string_view kRequestKindNames[] = {"join",        "leave",       
                                                   "source_join", "repeat_join", "read"};
 constexpr std::string_view kResultNames[] = {"saved", "refused", "unknown"};
 constexpr std::string_view kHopKindNames[] = {"uplink", "downlink", "relay", "relay_link"};
-constexpr std::string_view kEventNames[] = {
-    "node",       "call",      "participant",      "incarnation", "request",      "outcome",
-    "roster",     "removal",   "final_call",       "fault",       "relay_use",    "hop_sample",
-    "cpu_sample", "verdict",   "verdict_poll",     "history_row", "history_read", "directory_load",
-    "validity",   "run_error", "keyframe_request", "mute"};
+constexpr std::string_view kEventNames[] = {"node",
+                                            "call",
+                                            "participant",
+                                            "incarnation",
+                                            "request",
+                                            "outcome",
+                                            "roster",
+                                            "removal",
+                                            "final_call",
+                                            "fault",
+                                            "relay_use",
+                                            "hop_sample",
+                                            "cpu_sample",
+                                            "verdict",
+                                            "verdict_poll",
+                                            "history_row",
+                                            "history_read",
+                                            "directory_load",
+                                            "validity",
+                                            "run_error",
+                                            "keyframe_request",
+                                            "mute",
+                                            "shared_link",
+                                            "client_load",
+                                            "bottleneck_sample"};
 static_assert(std::size(kEventNames) == std::variant_size_v<Event>);
 
 size_t find_name(const nlohmann::json& value, std::span<const std::string_view> names) {
@@ -71,6 +91,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Validity, component, lateness_p99_ms, packet_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunError, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyframeRequest, time_ns, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Mute, time_ns, incarnation, is_muted)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SharedLink, participant, first_participant)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientLoad, time_ns, datagram_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BottleneckSample, time_ns, fault, offered_bytes, capacity_bytes)
 
 namespace {
 

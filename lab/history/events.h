@@ -34,6 +34,12 @@ struct Participant {
   size_t home_link_class = 0;
 };
 
+// The participant uses the home link of `first_participant`.
+struct SharedLink {
+  uint32_t participant = 0;
+  uint32_t first_participant = 0;
+};
+
 // One stay of a participant in a call, from its first join request, under at most one member ID.
 // A rejoin, a move and a restart each begin a new one; a retry of a refused join does not. The
 // number is unique across machines and need not be dense.
@@ -196,6 +202,21 @@ struct DirectoryLoad {
   uint64_t request_count = 0;
 };
 
+// Datagrams that clients sent and received in the at most 100 ms before time_ns. Samples add up.
+struct ClientLoad {
+  int64_t time_ns = 0;
+  uint64_t datagram_count = 0;
+};
+
+// The bytes offered to the FIFO of a link_rate fault on relay links since its previous sample, with
+// IP and UDP headers, and the bytes that it could send in that time.
+struct BottleneckSample {
+  int64_t time_ns = 0;
+  size_t fault = 0;
+  uint64_t offered_bytes = 0;
+  uint64_t capacity_bytes = 0;
+};
+
 // How well one part of the lab kept up over the run.
 struct Validity {
   std::string component;
@@ -209,9 +230,9 @@ struct RunError {
   std::string message;
 };
 
-using Event =
-    std::variant<Node, Call, Participant, Incarnation, Request, Outcome, Roster, Removal, FinalCall,
-                 AppliedFault, RelayUse, HopSample, CpuSample, Verdict, VerdictPoll, HistoryRow,
-                 HistoryRead, DirectoryLoad, Validity, RunError, KeyframeRequest, Mute>;
+using Event = std::variant<Node, Call, Participant, Incarnation, Request, Outcome, Roster, Removal,
+                           FinalCall, AppliedFault, RelayUse, HopSample, CpuSample, Verdict,
+                           VerdictPoll, HistoryRow, HistoryRead, DirectoryLoad, Validity, RunError,
+                           KeyframeRequest, Mute, SharedLink, ClientLoad, BottleneckSample>;
 
 }  // namespace listcast::lab::history

@@ -10,7 +10,7 @@ constexpr size_t kSharedSocketCount = 6;
 // A client core with its sessions and its events from the setup.
 constexpr size_t kClientMemorySize = 40 * 1024;
 // Within the history format's limit of 100 ms.
-constexpr Duration kDirectorySampleInterval = 50ms;
+constexpr Duration kLoadSampleInterval = 50ms;
 
 Duration get_poll_interval(const Scenario& scenario) {
   Duration interval = 1ms;
@@ -36,8 +36,6 @@ GeneratorThread::GeneratorThread(MachineContext& machine, const GeneratorOptions
                                  size_t thread_index)
     : EmulatorThread(machine.platform, get_poll_interval(machine.scenario), options.uses_gro,
                      emulation::FastRandom(get_thread_seed(machine, thread_index), 0)),
-      thread_count_(options.thread_count),
-      thread_index_(thread_index),
       context_{machine,
                *this,
                {options.history_directory, get_file_name(machine, thread_index)},
@@ -49,16 +47,22 @@ GeneratorThread::GeneratorThread(MachineContext& machine, const GeneratorOptions
   }
 }
 
-void GeneratorThread::add_participant(const PlannedParticipant& plan, ParticipantSlot slot) {
-  post_task([this, plan, slot] {
-    participants_.emplace_back(context_, plan, slot, participants_.size());
+void GeneratorThread::add_participant(const PlannedParticipant& plan, ParticipantSlot slot,
+                                      ParticipantSlot link_slot) {
+  post_task([=, this] {
+    HomeLink& link = link_slot.index == slot.index
+                         ? home_links_.emplace_back(context_.machine.scenario, plan)
+                         : participants_by_slot_[link_slot.index]->get_network().get_home_link();
+    participants_by_slot_.resize(slot.index + 1);
+    participants_by_slot_[slot.index] =
+        &participants_.emplace_back(context_, plan, slot, participants_.size(), link);
   });
 }
 
 void GeneratorThread::command_participant(ParticipantSlot slot,
                                           std::function<void(Participant&)> command) {
   post_task([this, slot, command = std::move(command)] {
-    Participant& participant = participants_[slot.index / thread_count_];
+    Participant& participant = *participants_by_slot_[slot.index];
     context_.now = read_clock();
     command(participant);
     advance_timer(participant, participant.get_next_deadline());
@@ -103,11 +107,10 @@ void GeneratorThread::flush_history() {
 void GeneratorThread::handle_received_datagram(const ReceivedDatagram& datagram) {
   const std::optional<ParticipantSlot> slot =
       context_.machine.addresses.find_slot(datagram.destination);
-  if (!slot || slot->index % thread_count_ != thread_index_ ||
-      slot->index / thread_count_ >= participants_.size()) {
+  if (!slot || slot->index >= participants_by_slot_.size() || !participants_by_slot_[slot->index]) {
     return;
   }
-  Participant& participant = participants_[slot->index / thread_count_];
+  Participant& participant = *participants_by_slot_[slot->index];
   participant.get_network().handle_received_datagram(datagram);
   advance_timer(participant, participant.get_network().get_next_deadline());
 }
@@ -134,7 +137,7 @@ void GeneratorThread::advance_timer(Participant& participant, TimePoint deadline
 TimePoint GeneratorThread::run_timers() {
   run_due_timers(timers_, Duration::max());
   run_due_timers(background_timers_, kBackgroundTimeSlice);
-  if (context_.now >= directory_sample_time_) record_directory_load();
+  if (context_.now >= load_sample_time_) record_load_samples();
   return std::min(timers_.get_earliest_deadline(), background_timers_.get_earliest_deadline());
 }
 
@@ -148,11 +151,15 @@ void GeneratorThread::run_due_timers(link::TimerHeap<Participant>& timers, Durat
   }
 }
 
-void GeneratorThread::record_directory_load() {
-  directory_sample_time_ = context_.now + kDirectorySampleInterval;
-  if (context_.directory_request_count == 0) return;
-  context_.events.record_event(history::DirectoryLoad{
-      to_event_time(context_.now), std::exchange(context_.directory_request_count, 0)});
+void GeneratorThread::record_load_samples() {
+  load_sample_time_ = context_.now + kLoadSampleInterval;
+  const int64_t time_ns = to_event_time(context_.now);
+  if (const uint64_t count = std::exchange(context_.directory_request_count, 0)) {
+    context_.events.record_event(history::DirectoryLoad{time_ns, count});
+  }
+  if (const uint64_t count = std::exchange(context_.client_datagram_count, 0)) {
+    context_.events.record_event(history::ClientLoad{time_ns, count});
+  }
 }
 
 }  // namespace listcast::lab

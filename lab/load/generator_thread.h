@@ -17,13 +17,15 @@ struct GeneratorOptions {
   bool duplicates_audio = false;
 };
 
-// Runs the participants whose slot index modulo the thread count is `thread_index`.
+// Runs some of the machine's participants, with their home links.
 class GeneratorThread final : public EmulatorThread {
  public:
   GeneratorThread(MachineContext& machine, const GeneratorOptions& options, size_t thread_index);
 
-  // These functions can be called from any thread. Participants are added in slot order.
-  void add_participant(const PlannedParticipant& plan, ParticipantSlot slot);
+  // These functions can be called from any thread. The participant uses the home link of the one in
+  // `link_slot`, which is its own slot or that of an earlier participant of this thread.
+  void add_participant(const PlannedParticipant& plan, ParticipantSlot slot,
+                       ParticipantSlot link_slot);
   void command_participant(ParticipantSlot slot, std::function<void(Participant&)> command);
   // Makes the allocator map memory for `client_count` more clients now, instead of during the run.
   void reserve_memory(size_t client_count);
@@ -43,16 +45,17 @@ class GeneratorThread final : public EmulatorThread {
   void set_media_running(bool is_running);
   void advance_timer(Participant& participant, TimePoint deadline);
   void run_due_timers(link::TimerHeap<Participant>& timers, Duration time_slice);
-  void record_directory_load();
+  void record_load_samples();
 
-  size_t thread_count_;
-  size_t thread_index_;
   ThreadContext context_;
+  std::deque<HomeLink> home_links_;
   std::deque<Participant> participants_;
+  // Null for the slots of other threads.
+  std::vector<Participant*> participants_by_slot_;
   link::TimerHeap<Participant> timers_;
   // Those of participants without media.
   link::TimerHeap<Participant> background_timers_;
-  TimePoint directory_sample_time_;
+  TimePoint load_sample_time_;
 };
 
 }  // namespace listcast::lab

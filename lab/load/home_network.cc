@@ -1,5 +1,6 @@
 #include "lab/load/home_network.h"
 
+#include <bit>
 #include <utility>
 
 namespace listcast::lab {
@@ -9,27 +10,37 @@ namespace {
 constexpr Duration kDropSampleInterval = 1s;
 constexpr Duration kByteSampleInterval = 15ms;
 
-emulation::Link create_home_link(const Scenario& scenario, const PlannedParticipant& plan,
-                                 Direction direction) {
-  return {get_link_config(scenario.home_links, plan.home_link_class, direction),
-          emulation::FastRandom(plan.seed, static_cast<uint64_t>(direction))()};
+// What a packet's tag holds while the packet is in a home link.
+struct PacketTag {
+  EndpointIndex remote_endpoint;
+  uint32_t remote_site : 12;
+  uint32_t user_index : 20;
+};
+
+uint64_t encode_tag(EndpointIndex remote_endpoint, uint32_t remote_site, uint32_t user_index) {
+  return std::bit_cast<uint64_t>(PacketTag{remote_endpoint, remote_site, user_index});
 }
 
 }  // namespace
 
 HomeNetwork::HomeNetwork(ThreadContext& context, const PlannedParticipant& plan,
-                         ParticipantSlot slot, uint32_t owner_index, bool has_media)
+                         ParticipantSlot slot, uint32_t owner_index, bool has_media, HomeLink& link)
     : context_(context),
       participant_(plan.index),
       site_(plan.site),
-      home_link_class_(plan.home_link_class),
+      home_link_(link),
+      user_index_(link.users.size()),
       slot_(slot),
       owner_index_(owner_index),
       has_media_(has_media),
-      uplink_{create_home_link(context.machine.scenario, plan, Direction::kUp)},
-      downlink_{create_home_link(context.machine.scenario, plan, Direction::kDown)},
+      uplink_{link.get_link(Direction::kUp)},
+      downlink_{link.get_link(Direction::kDown)},
       nat_(context.machine.scenario.home_links.classes[plan.home_link_class].nat_filtering,
            from_seconds(context.machine.scenario.home_links.nat_mapping_timeout_s)) {
+  link.users.push_back(this);
+  if (user_index_ > 0) {
+    context.events.record_event(history::SharedLink{participant_, link.users[0]->participant_});
+  }
   bind_address();
 }
 
@@ -85,17 +96,22 @@ void HomeNetwork::send_datagram_batch(const SocketAddress& destination, ByteView
 
   split_datagram_batch(batch, datagram_size, [&](ByteView bytes) {
     ++uplink_.packet_count;
+    ++context_.client_datagram_count;
     context_.directory_request_count += is_directory;
     if (context_.machine.records_uplink_bytes) count_offered_bytes(uplink_, now, bytes.size());
     uplink_.link.send_packet(
-        now, {{}, destination, bytes, uint64_t{remote->site} << 32 | remote->endpoint},
+        now, {{}, destination, bytes, encode_tag(remote->endpoint, remote->site, user_index_)},
         std::bind_front(&HomeNetwork::leave_uplink, this));
   });
 }
 
 void HomeNetwork::leave_uplink(const emulation::Packet& packet,
                                std::optional<TimePoint> exit_time) {
-  const Remote remote{static_cast<EndpointIndex>(packet.tag), packet.tag >> 32};
+  const auto tag = std::bit_cast<PacketTag>(packet.tag);
+  if (tag.user_index != user_index_) {
+    return home_link_.users[tag.user_index]->leave_uplink(packet, exit_time);
+  }
+  const Remote remote{tag.remote_endpoint, tag.remote_site};
   const std::optional<Duration> added_delay = context_.thread.get_link_faults().apply_rules(
       context_.machine.layout.get_participant_endpoint(participant_), remote.endpoint,
       packet.bytes.size());
@@ -113,6 +129,7 @@ void HomeNetwork::leave_uplink(const emulation::Packet& packet,
 void HomeNetwork::handle_received_datagram(const ReceivedDatagram& received) {
   const std::optional<Remote> remote = find_remote(received.source);
   if (!remote) return;
+  ++context_.client_datagram_count;
   const ClusterLayout& layout = context_.machine.layout;
   Duration delay{};
   if (remote->endpoint < layout.nodes.size()) {
@@ -160,12 +177,16 @@ void HomeNetwork::enter_downlink(TimePoint time, const SocketAddress& source,
   ++downlink_.packet_count;
   if (!is_admitted) return count_drop(downlink_, time, bytes.size());
   if (context_.machine.records_downlink_bytes) count_offered_bytes(downlink_, time, bytes.size());
-  downlink_.link.send_packet(time, {source, {}, bytes, source_endpoint},
+  downlink_.link.send_packet(time, {source, {}, bytes, encode_tag(source_endpoint, 0, user_index_)},
                              std::bind_front(&HomeNetwork::leave_downlink, this, time));
 }
 
 void HomeNetwork::leave_downlink(TimePoint now, const emulation::Packet& packet,
                                  std::optional<TimePoint> exit_time) {
+  const auto tag = std::bit_cast<PacketTag>(packet.tag);
+  if (tag.user_index != user_index_) {
+    return home_link_.users[tag.user_index]->leave_downlink(now, packet, exit_time);
+  }
   if (!exit_time) return count_drop(downlink_, now, packet.bytes.size());
   DelayLine& delay_line =
       has_media_ ? context_.thread.get_delay_line() : context_.thread.get_background_delay_line();
@@ -173,19 +194,7 @@ void HomeNetwork::leave_downlink(TimePoint now, const emulation::Packet& packet,
   datagram.stage = Datagram::Stage::kBeforeParticipant;
   datagram.owner_index = owner_index_;
   datagram.source = packet.source;
-  datagram.source_endpoint = packet.tag;
-}
-
-void HomeNetwork::set_rate_fault(Direction direction, size_t fault_index, bool is_active) {
-  const Scenario& scenario = context_.machine.scenario;
-  DirectionState& state = direction == Direction::kUp ? uplink_ : downlink_;
-  std::erase(state.rate_faults, fault_index);
-  if (is_active) state.rate_faults.push_back(fault_index);
-  state.link.set_rate(
-      context_.now,
-      state.rate_faults.empty()
-          ? get_link_config(scenario.home_links, home_link_class_, direction).bits_per_second
-          : scenario.faults[state.rate_faults.back()].rate_mbps * 1e6);
+  datagram.source_endpoint = tag.remote_endpoint;
 }
 
 void HomeNetwork::count_offered_bytes(DirectionState& direction, TimePoint time, size_t size) {

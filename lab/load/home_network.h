@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/datagram_sink.h"
-#include "emulation/link.h"
+#include "lab/load/home_link.h"
 #include "lab/load/load_context.h"
 #include "lab/network/nat.h"
 #include "lab/scenario/workload.h"
@@ -15,7 +15,7 @@ class HomeNetwork final : public DatagramSink {
  public:
   // `owner_index` marks this participant's datagrams in the thread's delay line.
   HomeNetwork(ThreadContext& context, const PlannedParticipant& plan, ParticipantSlot slot,
-              uint32_t owner_index, bool has_media);
+              uint32_t owner_index, bool has_media, HomeLink& link);
 
   bool has_media() const { return has_media_; }
 
@@ -29,8 +29,10 @@ class HomeNetwork final : public DatagramSink {
   // The client is not told, and datagrams to the old address are dropped.
   void rebind_nat(bool changes_address);
 
-  // Starts or ends the link_rate fault Scenario::faults[fault_index]. The latest one sets the rate.
-  void set_rate_fault(Direction direction, size_t fault_index, bool is_active);
+  HomeLink& get_home_link() { return home_link_; }
+  void set_rate_fault(Direction direction, size_t fault_index, bool is_active) {
+    home_link_.set_rate_fault(context_.now, direction, fault_index, is_active);
+  }
 
   // Serves fair queues, and records drop counts and offered bytes in the history.
   void handle_timeout();
@@ -41,9 +43,7 @@ class HomeNetwork final : public DatagramSink {
 
  private:
   struct DirectionState {
-    emulation::Link link;
-    // The link_rate faults in force, oldest first.
-    std::vector<size_t> rate_faults;
+    emulation::Link& link;
     uint32_t offered_byte_count = 0;
     uint32_t packet_count = 0;
     uint32_t dropped_count = 0;
@@ -59,6 +59,7 @@ class HomeNetwork final : public DatagramSink {
   void bind_address();
   void enter_downlink(TimePoint time, const SocketAddress& source, EndpointIndex source_endpoint,
                       const SocketAddress& destination, ByteView bytes);
+  // These two pass the packet on for the user of the link that it belongs to.
   void leave_uplink(const emulation::Packet& packet, std::optional<TimePoint> exit_time);
   void leave_downlink(TimePoint now, const emulation::Packet& packet,
                       std::optional<TimePoint> exit_time);
@@ -70,7 +71,9 @@ class HomeNetwork final : public DatagramSink {
   ThreadContext& context_;
   uint32_t participant_;
   size_t site_;
-  size_t home_link_class_;
+  HomeLink& home_link_;
+  // Into HomeLink::users.
+  uint32_t user_index_;
   ParticipantSlot slot_;
   uint32_t owner_index_;
   bool has_media_;

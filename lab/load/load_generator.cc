@@ -36,7 +36,27 @@ LoadGenerator::~LoadGenerator() {
 void LoadGenerator::add_participant(const PlannedParticipant& plan) {
   slots_.push_back(
       addresses_.assign_slot({plan.index, static_cast<uint32_t>(plan.site)}, plan.call));
-  if (is_local(plan.index)) get_thread(plan.index).add_participant(plan, slots_.back());
+  std::vector<uint32_t>& users =
+      newest_link_users_[{slots_.back().machine, plan.site, plan.home_link_class}];
+  if (users.size() ==
+      context_.scenario.home_links.classes[plan.home_link_class].participants_per_link) {
+    users.clear();
+  }
+  users.push_back(plan.index);
+  link_owners_.push_back(users.front());
+  if (!is_local(plan.index)) return;
+  get_thread(plan.index).add_participant(plan, slots_.back(), slots_[users.front()]);
+}
+
+std::vector<uint32_t> LoadGenerator::list_link_users(
+    const std::vector<uint32_t>& participants) const {
+  std::vector<bool> is_selected(link_owners_.size());
+  for (const uint32_t participant : participants) is_selected[link_owners_[participant]] = true;
+  std::vector<uint32_t> users;
+  for (uint32_t participant = 0; participant < link_owners_.size(); ++participant) {
+    if (is_selected[link_owners_[participant]]) users.push_back(participant);
+  }
+  return users;
 }
 
 void LoadGenerator::command_participant(uint32_t participant,
@@ -50,7 +70,7 @@ bool LoadGenerator::is_local(uint32_t participant) const {
 }
 
 GeneratorThread& LoadGenerator::get_thread(uint32_t participant) const {
-  return *threads_[slots_[participant].index % threads_.size()];
+  return *threads_[slots_[link_owners_[participant]].index % threads_.size()];
 }
 
 void LoadGenerator::start_media(TimePoint origin) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "lab/load/generator_thread.h"
 
 namespace listcast::lab {
@@ -19,6 +21,8 @@ class LoadGenerator {
   // Runs `command` soon, on the participant's thread.
   void command_participant(uint32_t participant, std::function<void(Participant&)> command);
   bool is_local(uint32_t participant) const;
+  // Returns everyone on the home links of `participants`, in ascending order.
+  std::vector<uint32_t> list_link_users(const std::vector<uint32_t>& participants) const;
 
   void start_media(TimePoint origin);
   void stop_media();
@@ -38,6 +42,10 @@ class LoadGenerator {
   ParticipantAddresses addresses_;
   MachineContext context_;
   std::vector<ParticipantSlot> slots_;
+  // By participant: the first participant of its home link.
+  std::vector<uint32_t> link_owners_;
+  // By machine, site and link class: the participants of the newest home link.
+  std::map<std::array<size_t, 3>, std::vector<uint32_t>> newest_link_users_;
   std::vector<std::unique_ptr<GeneratorThread>> threads_;
 };
 

@@ -11,11 +11,11 @@ constexpr size_t kSocketBufferDatagramCount = 256;
 }  // namespace
 
 Participant::Participant(ThreadContext& context, const PlannedParticipant& plan,
-                         ParticipantSlot slot, uint32_t owner_index)
+                         ParticipantSlot slot, uint32_t owner_index, HomeLink& link)
     : context_(context),
       plan_(plan),
       network_(context, plan, slot, owner_index,
-               estimate_packet_rate(context.machine.scenario.media[plan.media_profile]) > 0) {
+               estimate_packet_rate(context.machine.scenario.media[plan.media_profile]) > 0, link) {
   context.events.record_event(
       history::Participant{plan.index, plan.site, plan.media_profile, plan.home_link_class});
 }

@@ -16,7 +16,7 @@ class Participant {
   using Operation = std::function<void(CallClient&)>;
 
   Participant(ThreadContext& context, const PlannedParticipant& plan, ParticipantSlot slot,
-              uint32_t owner_index);
+              uint32_t owner_index, HomeLink& link);
 
   // A paused participant runs these two once it resumes, and a killed one ignores them.
   void join_call(const CallReference& call);

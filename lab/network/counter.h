@@ -8,7 +8,9 @@ namespace listcast::lab {
 // A wrapping count that one thread increments and any thread reads.
 class Counter {
  public:
-  void increment() { value_.store(get_value() + 1, std::memory_order_relaxed); }
+  void increment(uint32_t amount = 1) {
+    value_.store(get_value() + amount, std::memory_order_relaxed);
+  }
   uint32_t get_value() const { return value_.load(std::memory_order_relaxed); }
 
  private:

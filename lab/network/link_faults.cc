@@ -41,4 +41,20 @@ std::optional<Duration> LinkFaults::apply_rules(EndpointIndex source, EndpointIn
   return added_delay;
 }
 
+std::optional<TimePoint> LinkFaults::apply_bottleneck(TimePoint now, EndpointIndex source,
+                                                      EndpointIndex destination, ByteView bytes) {
+  const auto latest = std::find_if(rules_.rbegin(), rules_.rend(), [&](const ActiveRule& active) {
+    return active.rule->bottleneck && active.rule->sources.contains(source) &&
+           active.rule->destinations.contains(destination);
+  });
+  if (latest == rules_.rend()) {
+    const auto last = last_departure_times_.find({source, destination});
+    return last == last_departure_times_.end() ? now : std::max(now, last->second);
+  }
+  const std::optional<TimePoint> time = latest->rule->bottleneck->enqueue_datagram(now, bytes);
+  if (!time) return {};
+  TimePoint& last_time = last_departure_times_[{source, destination}];
+  return last_time = std::max(last_time, *time);
+}
+
 }  // namespace listcast::lab

@@ -10,6 +10,7 @@
 #include "emulation/fast_random.h"
 #include "emulation/loss_model.h"
 #include "lab/layout/cluster_layout.h"
+#include "lab/network/bottleneck.h"
 
 namespace listcast::lab {
 
@@ -27,8 +28,8 @@ class EndpointSet {
   bool is_universal_ = false;
 };
 
-// Loss or delay on every path from one of `sources` to one of `destinations`. A partition is a
-// loss of 100%.
+// Loss, delay or a bottleneck on every path from one of `sources` to one of `destinations`. A
+// partition is a loss of 100%.
 struct LinkRule {
   size_t fault_index = 0;
   EndpointSet sources;
@@ -37,6 +38,7 @@ struct LinkRule {
   double mean_burst_packets = 1;
   size_t min_packet_bytes = 0;
   Duration added_delay{};
+  std::shared_ptr<Bottleneck> bottleneck;
 };
 
 // The link faults in force, as one emulator thread applies them.
@@ -50,6 +52,10 @@ class LinkFaults {
   // Returns the delay that the faults add to a datagram, or nothing if they drop it.
   std::optional<Duration> apply_rules(EndpointIndex source, EndpointIndex destination,
                                       size_t udp_payload_size);
+  // Returns when a datagram leaves the latest bottleneck on its path, or nothing if that drops it.
+  // It never overtakes the datagrams that an earlier bottleneck still holds.
+  std::optional<TimePoint> apply_bottleneck(TimePoint now, EndpointIndex source,
+                                            EndpointIndex destination, ByteView bytes);
 
  private:
   struct ActiveRule {
@@ -60,6 +66,7 @@ class LinkFaults {
 
   emulation::FastRandom random_;
   std::vector<ActiveRule> rules_;
+  absl::flat_hash_map<std::pair<EndpointIndex, EndpointIndex>, TimePoint> last_departure_times_;
 };
 
 }  // namespace listcast::lab

@@ -65,26 +65,29 @@ void NodeProxy::forward_datagram(EmulatorThread& thread, const ReceivedDatagram&
   const bool fits_mtu = received.bytes.size() <= kMaxDatagramSize;
 
   // The sender's machine emulates the link. The receiver's machine adds only its polling delay.
-  Duration delay = kPollInterval;
+  TimePoint due_time = received.arrival_time + kPollInterval;
   if (source.is_local) {
     LinkCounters& counters = counters_[destination.node * layout_.nodes.size() + source.node];
     counters.packet_count.increment();
+    counters.byte_count.increment(received.bytes.size() + emulation::kIpAndUdpHeaderSize);
     if (received.bytes.size() >= kMinMediaDatagramSize) counters.media_count.increment();
+    LinkFaults& faults = thread.get_link_faults();
+    const std::optional<TimePoint> departure_time = faults.apply_bottleneck(
+        received.arrival_time, source.node, destination.node, received.bytes);
     const std::optional<Duration> added_delay =
-        thread.get_link_faults().apply_rules(source.node, destination.node, received.bytes.size());
-    if (!added_delay || !fits_mtu) {
+        faults.apply_rules(source.node, destination.node, received.bytes.size());
+    if (!departure_time || !added_delay || !fits_mtu) {
       counters.dropped_count.increment();
       return;
     }
-    delay =
-        layout_.site_delays[layout_.nodes[source.node].site][layout_.nodes[destination.node].site] +
-        *added_delay;
+    due_time =
+        *departure_time + *added_delay +
+        layout_.site_delays[layout_.nodes[source.node].site][layout_.nodes[destination.node].site];
   } else if (!destination.is_local || !fits_mtu) {
     return;
   }
 
-  Datagram& datagram =
-      thread.get_delay_line().add_datagram(received.arrival_time + delay, received.bytes);
+  Datagram& datagram = thread.get_delay_line().add_datagram(due_time, received.bytes);
   datagram.stage = Datagram::Stage::kBeforeSocket;
   if (destination.is_local) {
     datagram.descriptor = source.advertised_descriptor;

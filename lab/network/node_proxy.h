@@ -16,6 +16,8 @@ struct LinkCounters {
   // Datagrams that are too large to hold only link-layer feedback.
   Counter media_count;
   Counter dropped_count;
+  // With IP and UDP headers.
+  Counter byte_count;
 };
 
 // Emulates the links between nodes. It binds every node's advertised peer address, and forwards to

@@ -94,7 +94,7 @@ class ScenarioRun {
   ChurnEvents churn_events_{scenario_, population_, driver_, resolver_, timeline_};
   FaultInjector faults_{{platform_, scenario_, layout_, *nodes_, generator_,
                          list_emulator_threads(), sampler_, population_, driver_, resolver_,
-                         timeline_}};
+                         timeline_, events_}};
   std::optional<NodeUsage> usage_;
   std::optional<VerdictPoller> poller_;
 };

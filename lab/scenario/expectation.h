@@ -50,6 +50,10 @@ enum class Metric : uint8_t {
   kKeyframeRequestCount,
   kHomeLinkByteRatio,
   kRelayLoadRatioMax,
+  kRelayLinkOfferedLoadRatioMax,
+  kClientDatagramsPerS,
+  kClientPeakDatagramsPerS,
+  kClientPeakDatagramRatio,
 };
 
 enum class Comparison : uint8_t { kAtMost, kAtLeast, kEqual, kReport };
@@ -62,6 +66,8 @@ struct Filter {
   std::vector<size_t> home_link_classes;
   std::vector<size_t> sender_home_link_classes;
   std::vector<size_t> receiver_home_link_classes;
+  std::vector<size_t> sender_sites;
+  std::vector<size_t> receiver_sites;
   bool exclude_faulted_flows = false;
   std::vector<size_t> faults;  // Indexes into Scenario::faults.
   std::optional<size_t> lossy_home_link_class;

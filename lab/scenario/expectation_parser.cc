@@ -44,15 +44,19 @@ constexpr std::string_view kMetricNames[] = {"delivery_ratio",
                                              "delivered_video_mbps",
                                              "keyframe_request_count",
                                              "home_link_byte_ratio",
-                                             "relay_load_ratio_max"};
-static_assert(std::size(kMetricNames) == static_cast<size_t>(Metric::kRelayLoadRatioMax) + 1);
+                                             "relay_load_ratio_max",
+                                             "relay_link_offered_load_ratio_max",
+                                             "client_datagrams_per_s",
+                                             "client_peak_datagrams_per_s",
+                                             "client_peak_datagram_ratio"};
+static_assert(std::size(kMetricNames) == static_cast<size_t>(Metric::kClientPeakDatagramRatio) + 1);
 constexpr std::string_view kComparisonNames[] = {"<=", ">=", "==", "report"};
 constexpr std::string_view kStreamNames[] = {"audio", "video"};
 
 Filter parse_filter(const JsonField& field, const Scenario& scenario) {
   field.check_keys({"groups", "stream", "home_link_classes", "sender_home_link_classes",
-                    "receiver_home_link_classes", "exclude_faulted_flows", "faults",
-                    "lossy_home_link_class"});
+                    "receiver_home_link_classes", "sender_sites", "receiver_sites",
+                    "exclude_faulted_flows", "faults", "lossy_home_link_class"});
   const auto& classes = scenario.home_links.classes;
   Filter filter;
   filter.groups = field.get_indexes("groups", scenario.calls);
@@ -62,6 +66,8 @@ Filter parse_filter(const JsonField& field, const Scenario& scenario) {
   filter.home_link_classes = field.get_indexes("home_link_classes", classes);
   filter.sender_home_link_classes = field.get_indexes("sender_home_link_classes", classes);
   filter.receiver_home_link_classes = field.get_indexes("receiver_home_link_classes", classes);
+  filter.sender_sites = field.get_indexes("sender_sites", scenario.sites);
+  filter.receiver_sites = field.get_indexes("receiver_sites", scenario.sites);
   filter.exclude_faulted_flows = field.get_flag("exclude_faulted_flows");
   for (const JsonField& id : field.get_list("faults")) {
     filter.faults.push_back(get_fault_index(id, scenario.faults));

@@ -42,10 +42,11 @@ struct Fault {
   double loss_percent = 0;  // kLinkLoss.
   double mean_burst_packets = 1;
   size_t min_packet_bytes = 0;
-  double added_delay_ms = 0;      // kLinkDelay.
-  double cpu_quota_fraction = 1;  // kRelayOverload.
-  double rate_mbps = 0;           // kLinkRate.
-  double pause_ms = 0;            // kRelayStall.
+  double added_delay_ms = 0;            // kLinkDelay.
+  double cpu_quota_fraction = 1;        // kRelayOverload.
+  double rate_mbps = 0;                 // kLinkRate has this or rate_fraction.
+  std::optional<double> rate_fraction;  // Of the bytes that a site link carried in the last 2 s.
+  double pause_ms = 0;                  // kRelayStall.
   double period_ms = 0;
   size_t healed_fault = 0;  // kHeal: index into Scenario::faults.
 };

@@ -147,7 +147,7 @@ MediaProfile parse_media_profile(const std::string& name, const JsonField& field
 HomeLinkClass parse_home_link_class(const JsonField& field) {
   field.check_keys({"name", "share", "up_mbps", "down_mbps", "delay_ms", "jitter_ms",
                     "loss_percent", "mean_burst_packets", "reorder_percent", "mtu_bytes",
-                    "nat_filtering", "queue", "burst_bytes"});
+                    "nat_filtering", "queue", "burst_bytes", "participants_per_link"});
   HomeLinkClass link{field["name"].get_string(),
                      field["share"].get_number(0, 1),
                      field["up_mbps"].get_positive_number(),
@@ -165,6 +165,9 @@ HomeLinkClass parse_home_link_class(const JsonField& field) {
     link.queue = queue->get_choice<emulation::QueueDiscipline>(kQueueNames);
   }
   if (const auto burst = field.find_key("burst_bytes")) link.burst_bytes = burst->get_integer(1);
+  if (const auto count = field.find_key("participants_per_link")) {
+    link.participants_per_link = count->get_integer(1);
+  }
   return link;
 }
 

@@ -106,6 +106,7 @@ struct HomeLinkClass {
   NatFiltering nat_filtering = NatFiltering::kAddressAndPortDependent;
   emulation::QueueDiscipline queue = emulation::QueueDiscipline::kFifo;
   std::optional<size_t> burst_bytes;
+  size_t participants_per_link = 1;
 };
 
 struct NatRebind {

@@ -230,8 +230,15 @@ class TimelineParser {
         fault.added_delay_ms = field["added_delay_ms"].get_number();
         break;
       case FaultAction::kLinkRate:
-        allow_keys({"rate_mbps"});
-        fault.rate_mbps = field["rate_mbps"].get_positive_number();
+        allow_keys({"rate_mbps", "rate_fraction"});
+        if (const auto fraction = field.find_key("rate_fraction")) {
+          if (field.find_key("rate_mbps")) {
+            field.throw_error(R"(expected exactly one of "rate_mbps" and "rate_fraction")");
+          }
+          fault.rate_fraction = fraction->get_positive_number();
+        } else {
+          fault.rate_mbps = field["rate_mbps"].get_positive_number();
+        }
         break;
       case FaultAction::kRelayStall:
         allow_keys({"pause_ms", "period_ms"});
@@ -259,6 +266,9 @@ class TimelineParser {
     }
     if (fault.action != FaultAction::kPartition && fault.action != FaultAction::kHeal) {
       fault.target = parse_target(field["target"]);
+    }
+    if (fault.rate_fraction && fault.target.type != TargetType::kSiteLink) {
+      field["rate_fraction"].throw_error(R"(expected a target of type "site_link")");
     }
     return fault;
   }

@@ -19,6 +19,9 @@ history::AppliedFault FaultInjector::apply_fault(size_t fault_index) {
     std::tie(target, side_b) = separate_sides(sides[0], sides[1]);
   } else {
     target = run_.resolver.resolve_target(fault.target);
+    if (target.home_link_direction) {
+      target.participants = run_.generator.list_link_users(target.participants);
+    }
   }
 
   history::AppliedFault record{to_event_time(run_.platform.read_clock()), fault_index,
@@ -42,7 +45,10 @@ void FaultInjector::apply_action(size_t fault_index, const ResolvedTarget& targe
   if (fault.action == FaultAction::kLinkLoss || fault.action == FaultAction::kLinkDelay) {
     return add_link_rule(create_link_rule(run_.layout, fault_index, fault, target));
   }
-  if (fault.action == FaultAction::kLinkRate) return set_rate_fault(fault_index, target, true);
+  if (fault.action == FaultAction::kLinkRate) {
+    return target.home_link_direction ? set_rate_fault(fault_index, target, true)
+                                      : add_bottleneck(fault_index, target);
+  }
   if (!target.links.empty() || target.home_link_direction) {
     throw StepError("its target is a link, but its action needs processes");
   }
@@ -76,8 +82,6 @@ void FaultInjector::apply_action(size_t fault_index, const ResolvedTarget& targe
 void FaultInjector::heal_fault(size_t fault_index, const ResolvedTarget& target) {
   healed_faults_.insert(fault_index);
   switch (run_.scenario.faults[fault_index].action) {
-    case FaultAction::kLinkRate:
-      return set_rate_fault(fault_index, target, false);
     case FaultAction::kRelayStall:
       return set_stalled(target, false);
     case FaultAction::kKill:
@@ -88,6 +92,9 @@ void FaultInjector::heal_fault(size_t fault_index, const ResolvedTarget& target)
     case FaultAction::kRelayOverload:
       return visit_local_nodes(target,
                                [](EndpointIndex, Node& process) { process.set_cpu_limit({}); });
+    case FaultAction::kLinkRate:
+      set_rate_fault(fault_index, target, false);
+      [[fallthrough]];
     default:
       for (EmulatorThread* thread : run_.emulator_threads) thread->remove_link_rules(fault_index);
   }
@@ -119,13 +126,46 @@ void FaultInjector::add_link_rule(LinkRule rule) {
 
 void FaultInjector::set_rate_fault(size_t fault_index, const ResolvedTarget& target,
                                    bool is_active) {
-  if (!target.home_link_direction) throw StepError("its target is not a home link");
+  if (!target.home_link_direction) return;
   const Direction direction = *target.home_link_direction;
   for (const uint32_t participant : target.participants) {
     run_.generator.command_participant(participant, [=](Participant& self) {
       self.get_network().set_rate_fault(direction, fault_index, is_active);
     });
   }
+}
+
+void FaultInjector::add_bottleneck(size_t fault_index, const ResolvedTarget& target) {
+  const Fault& fault = run_.scenario.faults[fault_index];
+  LinkRule rule = create_link_rule(run_.layout, fault_index, fault, target);
+  // A machine emulates the links of its own relays, with their share of the rate.
+  const double local_count = std::ranges::count_if(target.links, [&](const Link& link) {
+    return run_.layout.is_local(run_.layout.nodes[link.first]);
+  });
+  if (local_count == 0) return;
+  const double bits_per_second =
+      fault.rate_fraction ? *fault.rate_fraction * run_.sampler.get_recent_bits_per_second(
+                                                       fault.target.from_site, fault.target.to_site)
+                          : 1e6 * fault.rate_mbps * local_count / target.links.size();
+  if (bits_per_second == 0) throw StepError("rate_fraction needs traffic on the site link");
+  rule.bottleneck = std::make_shared<Bottleneck>(
+      bits_per_second, from_seconds(run_.scenario.home_links.queue_limit_ms / 1000));
+  sample_bottleneck(fault_index, rule.bottleneck, fault.at_s + TrafficSampler::kIntervalS);
+  add_link_rule(std::move(rule));
+}
+
+void FaultInjector::sample_bottleneck(size_t fault_index,
+                                      const std::shared_ptr<Bottleneck>& bottleneck,
+                                      double time_s) {
+  run_.timeline.add_step(time_s, [=, this, start_time = run_.platform.read_clock()] {
+    if (healed_faults_.contains(fault_index)) return;
+    const TimePoint now = run_.platform.read_clock();
+    run_.events.record_event(
+        history::BottleneckSample{to_event_time(now), fault_index, bottleneck->take_offered_bytes(),
+                                  static_cast<uint64_t>(bottleneck->get_bits_per_second() / 8 *
+                                                        to_seconds(now - start_time))});
+    sample_bottleneck(fault_index, bottleneck, time_s + TrafficSampler::kIntervalS);
+  });
 }
 
 void FaultInjector::stall_relays(size_t fault_index, double time_s) {

@@ -22,6 +22,7 @@ class FaultInjector {
     ParticipantDriver& driver;
     TargetResolver& resolver;
     Timeline& timeline;
+    EventRecorder& events;
   };
 
   explicit FaultInjector(Dependencies dependencies) : run_(std::move(dependencies)) {}
@@ -38,6 +39,9 @@ class FaultInjector {
   void heal_fault(size_t fault_index, const ResolvedTarget& target);
   void add_link_rule(LinkRule rule);
   void set_rate_fault(size_t fault_index, const ResolvedTarget& target, bool is_active);
+  void add_bottleneck(size_t fault_index, const ResolvedTarget& target);
+  void sample_bottleneck(size_t fault_index, const std::shared_ptr<Bottleneck>& bottleneck,
+                         double time_s);
   void stall_relays(size_t fault_index, double time_s);
   void set_stalled(const ResolvedTarget& target, bool is_stalled);
   void kill_target(const ResolvedTarget& target);

@@ -16,7 +16,7 @@ std::pair<ResolvedTarget, ResolvedTarget> separate_sides(const std::vector<Resol
 LinkRule create_partition_rule(const ClusterLayout& layout, size_t fault_index,
                                const ResolvedTarget& sources, const ResolvedTarget& destinations);
 
-// For link_loss and link_delay. Throws StepError if `target` is not a set of links.
+// For link_loss, link_delay and link_rate. Throws StepError if `target` is not a set of links.
 LinkRule create_link_rule(const ClusterLayout& layout, size_t fault_index, const Fault& fault,
                           const ResolvedTarget& target);
 

@@ -37,10 +37,15 @@ void TrafficSampler::take_sample() {
     events_.record_event(history::CpuSample{to_event_time(platform_.read_clock()),
                                             layout_.nodes[node].name, to_seconds(*cpu_time)});
   }
+  const size_t site_count = layout_.site_delays.size();
+  sample.site_link_bytes.resize(site_count * site_count);
   sample.link_loads.reserve(link_totals_.size());
   for (EndpointIndex destination = 0; destination < layout_.relay_count; ++destination) {
     for (EndpointIndex source = 0; source < layout_.relay_count; ++source) {
-      sample.link_loads.push_back(proxy_.get_counters(source, destination).media_count.get_value());
+      const LinkCounters& counters = proxy_.get_counters(source, destination);
+      sample.link_loads.push_back(counters.media_count.get_value());
+      sample.site_link_bytes[layout_.nodes[source].site * site_count +
+                             layout_.nodes[destination].site] += counters.byte_count.get_value();
     }
   }
   const TimePoint now = samples_.emplace_back(std::move(sample)).time;
@@ -105,6 +110,15 @@ RecentTraffic TrafficSampler::get_recent_traffic() const {
     traffic.link_loads[{index % layout_.relay_count, index / layout_.relay_count}] = load;
   }
   return traffic;
+}
+
+double TrafficSampler::get_recent_bits_per_second(size_t from_site, size_t to_site) const {
+  if (samples_.size() < 2) return 0;
+  const Sample& first = samples_.front();
+  const Sample& last = samples_.back();
+  const size_t index = from_site * layout_.site_delays.size() + to_site;
+  return 8.0 * (last.site_link_bytes[index] - first.site_link_bytes[index]) /
+         to_seconds(last.time - first.time);
 }
 
 double TrafficSampler::get_recent_core_count(EndpointIndex relay) const {

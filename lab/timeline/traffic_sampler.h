@@ -27,6 +27,8 @@ class TrafficSampler final : public TrafficView {
   }
   // Returns the mean number of cores that a local relay used in the last 2 s.
   double get_recent_core_count(EndpointIndex relay) const;
+  // Returns the mean rate of this machine's relay links between two sites in the last 2 s.
+  double get_recent_bits_per_second(size_t from_site, size_t to_site) const;
 
  private:
   struct Sample {
@@ -35,6 +37,8 @@ class TrafficSampler final : public TrafficView {
     std::vector<Duration> cpu_times;
     // [destination * relay count + source]
     std::vector<uint32_t> link_loads;
+    // Wrapping counts, [source site * site count + destination site]
+    std::vector<uint32_t> site_link_bytes;
   };
   struct LinkTotals {
     uint32_t packet_count = 0;

@@ -91,6 +91,45 @@ TEST_F(QualityMetricsTest, UplinkCapacityFollowsALinkRateFault) {
   EXPECT_DOUBLE_EQ(measure_metric(kUplinkOfferedLoadRatioMax), 0.5);
 }
 
+TEST_F(QualityMetricsTest, TheLoadOfASharedUplinkIsTheSumOfItsParticipants) {
+  events.add_record({11 * kSecond, 0, 500'000, 0, 0, 0, history::RecordKind::kUplinkBytes});
+  events.add_record({10 * kSecond, 1, 500'000, 0, 0, 0, history::RecordKind::kUplinkBytes});
+  const double separate_ratio = measure_metric(kUplinkOfferedLoadRatioMax);
+  events.add_event(history::SharedLink{1, 0});
+  EXPECT_DOUBLE_EQ(measure_metric(kUplinkOfferedLoadRatioMax), 2 * separate_ratio);
+}
+
+TEST_F(QualityMetricsTest, ComparesRelayLinkBytesWithTheRateOverTwoSeconds) {
+  const size_t fault = add_fault(10, {.action = FaultAction::kLinkRate}, {});
+  EXPECT_TRUE(std::isnan(measure_metric(kRelayLinkOfferedLoadRatioMax)));
+  for (int64_t second = 11; second <= 20; ++second) {
+    events.add_event(
+        history::BottleneckSample{second * kSecond, fault, second == 11 ? 300U : 100U, 100});
+  }
+  EXPECT_DOUBLE_EQ(measure_metric(kRelayLinkOfferedLoadRatioMax), 2);
+  EXPECT_DOUBLE_EQ(measure_metric(kRelayLinkOfferedLoadRatioMax, Window{11, 20}), 1);
+}
+
+TEST_F(QualityMetricsTest, ComparesThePeakOfClientDatagramsWithTheRateBeforeTheFirstFault) {
+  for (int64_t second = 1; second <= 30; ++second) {
+    events.add_event(history::ClientLoad{second * kSecond, second == 12 ? 400U : 100U});
+  }
+  EXPECT_DOUBLE_EQ(measure_metric(kClientDatagramsPerS), 110);
+  EXPECT_DOUBLE_EQ(measure_metric(kClientPeakDatagramsPerS), 400);
+  EXPECT_TRUE(std::isnan(measure_metric(kClientPeakDatagramRatio)));
+  add_fault(10, {.action = FaultAction::kLinkRate}, {});
+  EXPECT_DOUBLE_EQ(measure_metric(kClientPeakDatagramRatio), 4);
+  EXPECT_DOUBLE_EQ(measure_metric(kClientPeakDatagramRatio, Window{12, 30}), 1);
+}
+
+TEST_F(QualityMetricsTest, FiltersFlowsByTheSitesOfTheirEnds) {
+  drop_packets(0, 1, 0, 15);
+  EXPECT_NEAR(measure_metric(kDeliveryRatio, {}, {.sender_sites = {0}, .receiver_sites = {1}}), 0.5,
+              0.01);
+  EXPECT_EQ(measure_metric(kDeliveryRatio, {}, {.sender_sites = {1}}), 1);
+  EXPECT_EQ(measure_metric(kDeliveryRatio, {}, {.receiver_sites = {0, 2}}), 1);
+}
+
 TEST_F(QualityMetricsTest, ComparesTheRunningRelaysOfTheBusiestSite) {
   for (const char* name : {"r3", "r4"}) {
     events.add_event(history::Node{name, history::NodeRole::kRelay, 0});

@@ -42,5 +42,27 @@ TEST(LinkFaultsTest, RulesAreDirectedAccumulateAndHeal) {
   EXPECT_EQ(faults.apply_rules(1, 2, kSize), 7ms);
 }
 
+TEST(LinkFaultsTest, LinksOfAllThreadsShareABottleneckAndKeepTheirOrderAfterItsHeal) {
+  // One datagram per millisecond. The bucket holds one and a half.
+  const auto rule =
+      std::make_shared<LinkRule>(LinkRule{.destinations = EndpointSet::create_universal_set(),
+                                          .bottleneck = std::make_shared<Bottleneck>(8e6, 2ms)});
+  rule->sources.insert(1);
+  LinkFaults first(emulation::FastRandom(1, 0));
+  LinkFaults second(emulation::FastRandom(1, 1));
+  first.add_rule(rule);
+  second.add_rule(rule);
+  const Bytes bytes(kSize);
+  EXPECT_EQ(first.apply_bottleneck(kStart, 1, 2, bytes), kStart);
+  EXPECT_EQ(second.apply_bottleneck(kStart, 1, 3, bytes), kStart + 500us);
+  EXPECT_EQ(first.apply_bottleneck(kStart, 1, 2, bytes), kStart + 1500us);
+  EXPECT_FALSE(second.apply_bottleneck(kStart, 1, 3, bytes));
+  EXPECT_EQ(first.apply_bottleneck(kStart, 2, 1, bytes), kStart);
+  EXPECT_EQ(rule->bottleneck->take_offered_bytes(), 4000);
+  first.remove_rules(0);
+  EXPECT_EQ(first.apply_bottleneck(kStart, 1, 2, bytes), kStart + 1500us);
+  EXPECT_EQ(first.apply_bottleneck(kStart + 2ms, 1, 2, bytes), kStart + 2ms);
+}
+
 }  // namespace
 }  // namespace listcast::lab
