@@ -19,7 +19,8 @@ HttpResponse report_health(const HttpRequest&) {
 }  // namespace
 
 AdminServer::AdminServer(AdminServerOptions options)
-    : tokens_(std::move(options.tokens)),
+    : derive_token_(std::move(options.derive_token)),
+      tokens_(std::move(options.tokens)),
       server_({.host = options.host, .port = options.port, .thread_count = options.thread_count}) {
   server_.add_route({.pattern = "/healthz"}, report_health, http::Execution::kEventLoop);
   add_public_route("/readyz", [check = std::move(options.check_readiness)](const HttpRequest&) {
@@ -50,13 +51,16 @@ void AdminServer::set_tokens(std::vector<std::string> tokens) {
 
 void AdminServer::check_token(const HttpRequest& request) {
   const std::string_view field = request.get_header_field("authorization");
-  const auto is_presented = [&](const std::string& token) {
-    return !token.empty() && field.size() == kBearerPrefix.size() + token.size() &&
-           sodium_memcmp(field.data() + kBearerPrefix.size(), token.data(), token.size()) == 0;
+  const auto is_listed = [&](std::string_view presented) {
+    const std::lock_guard lock(tokens_mutex_);
+    return std::ranges::any_of(tokens_, [&](const std::string& token) {
+      return !token.empty() && presented.size() == token.size() &&
+             sodium_memcmp(presented.data(), token.data(), token.size()) == 0;
+    });
   };
-  const std::lock_guard lock(tokens_mutex_);
+  const std::string_view token = field.substr(std::min(field.size(), kBearerPrefix.size()));
   if (!absl::StartsWithIgnoreCase(std::string(field), std::string(kBearerPrefix)) ||
-      std::ranges::none_of(tokens_, is_presented)) {
+      !(is_listed(token) || (derive_token_ && is_listed(derive_token_(token))))) {
     throw HttpError(401, "the Authorization header has no valid admin bearer token");
   }
 }

@@ -20,6 +20,8 @@ struct AdminServerOptions {
   // Each is accepted as a bearer token; several overlap during a rotation. None refuses everyone.
   std::vector<std::string> tokens;
   size_t thread_count = 2;
+  // If set, a token is also accepted if this maps it to one of `tokens`.
+  std::function<std::string(std::string_view)> derive_token;
   // Returns the reason why the node is not ready, or nullopt if it is. Unset means always ready.
   std::function<std::optional<std::string>()> check_readiness;
   std::function<void(MetricsWriter&)> collect_metrics;
@@ -55,6 +57,7 @@ class AdminServer {
  private:
   void check_token(const HttpRequest& request);
 
+  const std::function<std::string(std::string_view)> derive_token_;
   std::mutex tokens_mutex_;
   std::vector<std::string> tokens_;
   http::Server server_;

@@ -69,7 +69,9 @@ json fetch_status(const NodeSummary& node, const std::vector<std::string>& token
 NodeReport inspect_node(const NodeSummary& node, const LocalFiles& files) {
   json status;
   try {
-    status = fetch_status(node, files.keys.admin);
+    status = fetch_status(node, node.key_role == cluster::KeyRole::kGateway
+                                    ? cluster::list_gateway_keys(files.keys)
+                                    : files.keys.admin);
   } catch (const admin::HttpError& error) {
     const bool is_unauthorized = get_exit_code(error) == ExitCode::kUnauthorized;
     return {is_unauthorized ? "unauthorized" : "unreachable", error.what()};

@@ -37,6 +37,8 @@ struct ClusterKeys {
   std::vector<DirectoryKey> directory;
   // Bearer tokens of the operator HTTP API.
   std::vector<std::string> admin;
+  // Only in a gateway's copy, instead of the admin tokens. See list_gateway_keys.
+  std::vector<std::string> gateway;
   RotationStage rotation_stage = RotationStage::kNone;
 };
 

@@ -1,9 +1,12 @@
 #include "cluster/key_roles.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sodium.h>
 
+#include <algorithm>
+
 #include "cluster/key_lists.h"
+#include "crypto/keys.h"
 
 namespace listcast::cluster {
 namespace {
@@ -15,6 +18,7 @@ bool needs_list(KeyRole role, std::string_view name) {
     case KeyRole::kDirectory:
       return name != "relay_link";
     case KeyRole::kGateway:
+      return false;
     case KeyRole::kMonitor:
       return name == "admin";
     case KeyRole::kBackend:
@@ -33,6 +37,9 @@ bool is_key_pair(const DirectoryPublicKey* public_key, const DirectoryKey* key) 
 }  // namespace
 
 void require_keys(const ClusterKeys& keys, KeyRole role) {
+  if (role == KeyRole::kGateway && list_gateway_keys(keys).empty()) {
+    throw ConfigError("the keys file has no [[gateway]] or [[admin]] key");
+  }
   visit_key_lists(
       [&](std::string_view name, const auto& list) {
         if (!list.empty() || !needs_list(role, name)) return;
@@ -48,7 +55,20 @@ ClusterKeys select_keys(const ClusterKeys& keys, KeyRole role) {
         if (needs_list(role, name)) selected_list = list;
       },
       keys, selected);
+  if (role == KeyRole::kGateway) selected.gateway = list_gateway_keys(keys);
   return selected;
+}
+
+std::string derive_gateway_key(std::string_view admin_token) {
+  const Key key = crypto::derive_key({}, "listcast gateway key 1", as_bytes(admin_token));
+  return fmt::format("{:02x}", fmt::join(key, ""));
+}
+
+std::vector<std::string> list_gateway_keys(const ClusterKeys& keys) {
+  if (keys.admin.empty()) return keys.gateway;
+  std::vector<std::string> derived_keys(keys.admin.size());
+  std::ranges::transform(keys.admin, derived_keys.begin(), derive_gateway_key);
+  return derived_keys;
 }
 
 DirectoryPublicKey derive_public_key(const DirectoryKey& key) {

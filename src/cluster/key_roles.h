@@ -14,6 +14,12 @@ void require_keys(const ClusterKeys& keys, KeyRole role);
 // Returns the lists that `role` needs.
 ClusterKeys select_keys(const ClusterKeys& keys, KeyRole role);
 
+// Gateways face the internet, so they hold a one-way function of the admin token. It seals
+// resumption records, and is the bearer token of the gateways' API and of no other node's.
+std::string derive_gateway_key(std::string_view admin_token);
+// Returns the keys that derive from `keys.admin`, or without those `keys.gateway`.
+std::vector<std::string> list_gateway_keys(const ClusterKeys& keys);
+
 DirectoryPublicKey derive_public_key(const DirectoryKey& key);
 // Throws ConfigError if directory nodes with `keys` could not serve clients with `config`.
 void check_directory_keys(const ClusterConfig& config, const ClusterKeys& keys);

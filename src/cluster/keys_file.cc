@@ -42,6 +42,14 @@ void read_secret_keys(const TableReader& root, std::string_view name,
   });
 }
 
+void read_text_secrets(const TableReader& root, std::string_view name,
+                       std::vector<std::string>& secrets) {
+  root.visit_tables(name, [&](TableReader& table) {
+    table.allow_keys({"secret"});
+    secrets.push_back(read_text_secret(table));
+  });
+}
+
 RotationStage read_rotation_stage(const TableReader& root) {
   const auto* name =
       std::ranges::find(kRotationStageNames, root.read_string("rotation_stage", "none"));
@@ -52,7 +60,7 @@ RotationStage read_rotation_stage(const TableReader& root) {
 void read_cluster_keys(const TableReader& root, ClusterKeys& keys) {
   root.check_version();
   root.allow_keys({"version", "rotation_stage", "token", "ticket", "relay_link", "directory_link",
-                   "directory", "admin"});
+                   "directory", "admin", "gateway"});
   keys.rotation_stage = read_rotation_stage(root);
   root.visit_tables("token", [&](TableReader& table) {
     table.allow_keys({"id", "secret"});
@@ -68,16 +76,22 @@ void read_cluster_keys(const TableReader& root, ClusterKeys& keys) {
                {table.read_integer<uint8_t>("id"), table.read_key("exchange_secret"),
                 table.read_key("signing_seed")});
   });
-  root.visit_tables("admin", [&](TableReader& table) {
-    table.allow_keys({"secret"});
-    keys.admin.push_back(read_text_secret(table));
-  });
+  read_text_secrets(root, "admin", keys.admin);
+  read_text_secrets(root, "gateway", keys.gateway);
 }
 
 std::string format_secret_keys(std::string_view name, const std::vector<SecretKey>& keys) {
   std::string text;
   for (const SecretKey& key : keys) {
     text += fmt::format("\n[[{}]]\nid = {}\nsecret = {}\n", name, key.id, quote_key(key.secret));
+  }
+  return text;
+}
+
+std::string format_text_secrets(std::string_view name, const std::vector<std::string>& secrets) {
+  std::string text;
+  for (const std::string& secret : secrets) {
+    text += fmt::format("\n[[{}]]\nsecret = {}\n", name, quote_string(secret));
   }
   return text;
 }
@@ -110,10 +124,8 @@ std::string format_cluster_keys(const ClusterKeys& keys) {
     text += fmt::format("\n[[directory]]\nid = {}\nexchange_secret = {}\nsigning_seed = {}\n",
                         key.id, quote_key(key.exchange_secret), quote_key(key.signing_seed));
   }
-  for (const std::string& secret : keys.admin) {
-    text += fmt::format("\n[[admin]]\nsecret = {}\n", quote_string(secret));
-  }
-  return text;
+  return text + format_text_secrets("admin", keys.admin) +
+         format_text_secrets("gateway", keys.gateway);
 }
 
 ClusterKeys load_cluster_keys(const std::filesystem::path& path) {

@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "auth/token.h"
-#include "gateway/resumption_record.h"
 #include "io/clock.h"
 #include "io/clock_id.h"
 
@@ -19,6 +18,8 @@ constexpr Duration kConsentTimeout = 30s;
 constexpr Duration kResumptionTimeout = 400ms;
 // Covers a directory failover. After it the member expires in the directory.
 constexpr Duration kLeaveTimeout = 5s;
+// A resumed client learns of its removal within this time, and must not renew its record before.
+constexpr Duration kMembershipCheckDuration = 3s;
 constexpr double kMessagesPerSecond = 50;
 constexpr double kMaxMessageBurst = 200;
 
@@ -29,12 +30,24 @@ SocketAddress choose_client_address(const cluster::ClusterConfig& config) {
   return are_all_ipv4 ? SocketAddress::from_ipv4(0, 0) : SocketAddress{};
 }
 
+ConnectionTable::Key read_connection_key(const std::string& token_text, bool is_standby) {
+  const auth::TokenResult token = auth::parse_token(token_text);
+  if (!token.claims) throw SignalingError("invalid_token", token.error);
+  return {token.claims->call, token.claims->identity, is_standby};
+}
+
+Incarnation get_incarnation(const client::ClientCore& core) {
+  return {core.get_member_id().value_or(0), core.get_roster().version};
+}
+
 }  // namespace
 
 SessionContext::SessionContext(io::EventLoop& event_loop,
-                               std::shared_ptr<const GatewayConfig> initial_config)
+                               std::shared_ptr<const GatewayConfig> initial_config,
+                               size_t max_connection_count)
     : loop(event_loop),
       config(std::move(initial_config)),
+      connections(max_connection_count),
       ice(loop, config->node.media_address.get_listen_address(),
           config->node.media_address.advertised, counters) {}
 
@@ -91,7 +104,9 @@ void BrowserSession::handle_message(std::string_view text) {
       std::visit([&](const auto& request) { handle_request(now, request); },
                  parse_request(text, type));
     } catch (const SignalingError& error) {
-      send_error(error, type, state_ == State::kNew || error.get_code() == "invalid_record");
+      send_error(error, type,
+                 state_ == State::kNew || type == "standby" ||
+                     (type == "resume" && state_ == State::kStandby));
     } catch (const webrtc::SdpError& error) {
       send_error({"invalid_sdp", error.what()}, type, state_ == State::kNew);
     }
@@ -101,24 +116,23 @@ void BrowserSession::handle_message(std::string_view text) {
 
 void BrowserSession::handle_request(TimePoint now, const JoinRequest& request) {
   require_state({State::kNew});
-  if (const auth::TokenResult token = auth::parse_token(request.token); !token.claims) {
-    throw SignalingError("invalid_token", token.error);
-  }
+  // Only the directory can verify the token, so the connection is admitted after the join.
+  context_.connections.check_capacity(read_connection_key(request.token, false));
   client_ = std::make_unique<Client>(*this, request.token);
   client_->core.join(now);
   state_ = State::kActive;
 }
 
 void BrowserSession::handle_request(TimePoint /*now*/, const StandbyRequest& request) {
-  require_state({State::kNew});
-  read_record(request.record);
-  state_ = State::kStandby;
-  send_message({{"type", "standby_ready"}});
+  require_state({State::kNew, State::kStandby});
+  record_expiry_ = admit_record(request.record, true).expiry;
+  if (std::exchange(state_, State::kStandby) == State::kNew)
+    send_message({{"type", "standby_ready"}});
 }
 
 void BrowserSession::handle_request(TimePoint now, const ResumeRequest& request) {
   require_state({State::kNew, State::kStandby});
-  const std::string state = read_record(request.record);
+  const std::string state = admit_record(request.record, false).state;
   try {
     client_ = std::make_unique<Client>(*this, client::read_resumption_token(state));
     client_->core.resume(now, state, request.attempt);
@@ -126,6 +140,8 @@ void BrowserSession::handle_request(TimePoint now, const ResumeRequest& request)
     throw SignalingError("invalid_record", error.what());
   }
   state_ = State::kActive;
+  has_record_ = true;
+  client_->member.postpone_record(now + kMembershipCheckDuration);
   ++context_.resumption_count;
   local_tracks_.update_tracks(now, client_->core);
 }
@@ -196,10 +212,19 @@ client::ClientCore& BrowserSession::get_core() {
   return client_->core;
 }
 
-std::string BrowserSession::read_record(const std::string& record) const {
-  if (auto state = open_record(context_.config->keys, io::read_wall_clock(), record))
-    return std::move(*state);
-  throw SignalingError("invalid_record", "record is damaged or has expired");
+ResumptionRecord BrowserSession::admit_record(const std::string& text, bool is_standby) {
+  std::optional<ResumptionRecord> record =
+      open_record(context_.config->keys.gateway, io::read_wall_clock(), text);
+  if (!record) throw SignalingError("invalid_record", "record is damaged or has expired");
+  context_.connections.admit_connection(
+      *this, read_connection_key(client::read_resumption_token(record->state), is_standby),
+      record->incarnation);
+  return std::move(*record);
+}
+
+void BrowserSession::handle_replacement() {
+  send_error({"replaced", "the same identity has opened another connection"}, "", true);
+  if (client_) client_->core.suspend(io::read_clock());
 }
 
 void BrowserSession::handle_media(TimePoint now, const std::string& mid, size_t layer,
@@ -218,6 +243,13 @@ void BrowserSession::send_message(const nlohmann::json& message) {
 
 void BrowserSession::handle_joined() {
   const client::ClientCore& core = client_->core;
+  if (state_ == State::kClosed) return;
+  try {
+    context_.connections.admit_connection(*this, {core.get_call_name(), core.get_identity()},
+                                          get_incarnation(core));
+  } catch (const SignalingError& error) {
+    return send_error(error, "join", true);
+  }
   send_message({{"type", "joined"},
                 {"call", core.get_call_name()},
                 {"identity", core.get_identity()},
@@ -227,9 +259,12 @@ void BrowserSession::handle_joined() {
 }
 
 void BrowserSession::handle_state(const std::string& state) {
-  send_message({{"type", "resumption"},
-                {"record", seal_record(context_.config->keys, io::read_wall_clock(), state,
-                                       context_.random)}});
+  has_record_ |= state_ != State::kClosed;
+  const ResumptionRecord record{io::read_wall_clock() + kRecordLifetime,
+                                get_incarnation(client_->core), state};
+  send_message(
+      {{"type", "resumption"},
+       {"record", seal_record(context_.config->keys.gateway.front(), record, context_.random)}});
 }
 
 void BrowserSession::send_error(const SignalingError& error, std::string_view request_type,
@@ -297,6 +332,8 @@ void BrowserSession::check_timeouts(TimePoint now) {
   if (state_ == State::kNew && now - state_time_ >= kFirstMessageTimeout) {
     send_error({"timeout", fmt::format("no message within {} s", to_seconds(kFirstMessageTimeout))},
                "", true);
+  } else if (state_ == State::kStandby && io::read_wall_clock() > record_expiry_) {
+    send_error({"invalid_record", "the standby's record has expired"}, "", true);
   } else if (connection_.is_connected() && silence >= kConsentTimeout) {
     send_error({"timeout", fmt::format("no ICE check within {} s", to_seconds(kConsentTimeout))},
                "", true);
@@ -310,7 +347,9 @@ void BrowserSession::release_client(TimePoint now) {
   if (!client_) return;
   client::ClientCore& core = client_->core;
   // Without a record, the browser could never use the membership.
-  if (core.get_state() == MembershipState::kJoining) core.leave(now);
+  const MembershipState state = core.get_state();
+  if (!has_record_ && (state == MembershipState::kJoining || state == MembershipState::kJoined))
+    core.leave(now);
   if (core.get_state() == MembershipState::kLeaving && now - state_time_ < kLeaveTimeout) return;
   core.suspend(now);
   client_.reset();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/call_member.h"
+#include "gateway/connection_table.h"
 #include "gateway/gateway_config.h"
 #include "gateway/ice_server.h"
 #include "http/websocket.h"
@@ -9,11 +10,13 @@ namespace listcast::gateway {
 
 // What all sessions of a gateway share.
 struct SessionContext {
-  SessionContext(io::EventLoop& event_loop, std::shared_ptr<const GatewayConfig> initial_config);
+  SessionContext(io::EventLoop& event_loop, std::shared_ptr<const GatewayConfig> initial_config,
+                 size_t max_connection_count);
 
   io::EventLoop& loop;
   std::shared_ptr<const GatewayConfig> config;
   SystemRandom random;
+  ConnectionTable connections;
   webrtc::Counters counters;
   uint64_t resumption_count = 0;
   std::map<std::string_view, uint64_t> error_counts;  // By code
@@ -22,9 +25,12 @@ struct SessionContext {
 };
 
 // One browser's WebSocket, with its peer connection and, unless it is a standby, its client.
-class BrowserSession final : webrtc::PeerConnection::Handler, CallMember::Handler {
+class BrowserSession final : webrtc::PeerConnection::Handler,
+                             CallMember::Handler,
+                             ConnectionTable::Connection {
  public:
   BrowserSession(SessionContext& context, std::shared_ptr<http::WebSocket> websocket);
+  ~BrowserSession() override { context_.connections.remove_connection(*this); }
 
   void handle_message(std::string_view text);
   // Closes the WebSocket. A membership stays, so that the browser can resume it.
@@ -72,11 +78,12 @@ class BrowserSession final : webrtc::PeerConnection::Handler, CallMember::Handle
   void send_message(const nlohmann::json& message) override;
   void handle_joined() override;
   void handle_state(const std::string& state) override;
+  void handle_replacement() override;
 
   // These three throw SignalingError.
   void require_state(std::initializer_list<State> states) const;
   client::ClientCore& get_core();
-  std::string read_record(const std::string& record) const;
+  ResumptionRecord admit_record(const std::string& text, bool is_standby);
 
   // Makes handle_timeout follow `function`, whose failure ends only this session.
   void run_guarded(const auto& function);
@@ -90,6 +97,10 @@ class BrowserSession final : webrtc::PeerConnection::Handler, CallMember::Handle
   State state_ = State::kNew;
   // When the state became kNew or kClosed.
   TimePoint state_time_;
+  // Of a standby's newest record.
+  WallTime record_expiry_;
+  // Whether the browser has a record of this session's membership.
+  bool has_record_ = false;
   TimePoint next_deadline_;
   TokenBucket message_budget_;
   IceServer::Session ice_;

@@ -55,8 +55,8 @@ void CallMember::handle_timeout(TimePoint now) {
 void CallMember::report_changes() {
   handler_.send_message({{"type", "heartbeat"}});
   if (std::string state = core_.export_state();
-      state != reported_state_ || now_ >= state_report_time_) {
-    state_report_time_ = now_ + kRecordLifetime / 4;
+      now_ >= first_record_time_ && (state != reported_state_ || now_ >= state_report_time_)) {
+    state_report_time_ = now_ + kRecordRenewalInterval;
     handler_.handle_state(reported_state_ = std::move(state));
   }
   if (auto speakers = speaker_detector_.list_speakers(now_); speakers != reported_speakers_) {

@@ -33,6 +33,8 @@ class CallMember final : private Listener {
   void send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
   // Reports any change of the core's state with the next handle_timeout.
   void expedite_report() { report_time_ = {}; }
+  // Calls Handler::handle_state no earlier than `time`.
+  void postpone_record(TimePoint time) { first_record_time_ = time; }
 
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const { return std::min(report_time_, core_.get_next_deadline()); }
@@ -66,6 +68,7 @@ class CallMember final : private Listener {
 
   TimePoint report_time_;
   TimePoint quality_report_time_;
+  TimePoint first_record_time_;
   TimePoint state_report_time_;
   bool have_participants_changed_ = false;
   std::vector<uint32_t> reported_speakers_;

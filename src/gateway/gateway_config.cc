@@ -1,6 +1,7 @@
 #include "gateway/gateway_config.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
@@ -16,8 +17,13 @@ std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions
   auto config = std::make_shared<GatewayConfig>();
   config->topology =
       std::make_shared<topology::Topology>(cluster::load_cluster_config(options.cluster_file));
-  config->keys = cluster::load_cluster_keys(options.keys_file);
-  cluster::require_keys(config->keys, cluster::KeyRole::kGateway);
+  const cluster::ClusterKeys keys = cluster::load_cluster_keys(options.keys_file);
+  cluster::require_keys(keys, cluster::KeyRole::kGateway);
+  config->keys = cluster::select_keys(keys, cluster::KeyRole::kGateway);
+  if (!keys.admin.empty() && !issues_tokens) {
+    spdlog::warn("{} has the admin token; write this file with `listcast keys export gateway`",
+                 options.keys_file.string());
+  }
   const auto* node = cluster::find_node(config->topology->get_config().gateways, options.name);
   if (node == nullptr) {
     throw cluster::ConfigError(
@@ -25,7 +31,8 @@ std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions
   }
   config->node = *node;
   if (!issues_tokens) return config;
-  cluster::require_keys(config->keys, cluster::KeyRole::kBackend);
+  cluster::require_keys(keys, cluster::KeyRole::kBackend);
+  config->keys.token = keys.token;
   if (!is_local_gateway(*node)) {
     throw cluster::ConfigError(fmt::format(
         "--issue-tokens needs a gateway that listens on loopback and has no url; {} listens on {}",

@@ -11,6 +11,7 @@ namespace listcast::gateway {
 // What a gateway has loaded from its files. Immutable, so threads share it.
 struct GatewayConfig {
   std::shared_ptr<const topology::Topology> topology;
+  // The gateway keys, and the token keys if it issues tokens.
   cluster::ClusterKeys keys;
   cluster::GatewayNode node;
 };

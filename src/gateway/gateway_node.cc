@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/admin_server.h"
+#include "cluster/key_roles.h"
 #include "cluster/reload.h"
 #include "gateway/browser_session.h"
 #include "gateway/gateway_status.h"
@@ -24,7 +25,8 @@ class GatewayNode {
  public:
   explicit GatewayNode(const GatewayOptions& options)
       : options_(options),
-        context_(loop_, load_gateway_config(options.node, options.issues_tokens)),
+        context_(loop_, load_gateway_config(options.node, options.issues_tokens),
+                 options.max_connection_count),
         public_server_(make_public_options()),
         admin_server_(make_admin_options()) {
     update_status();
@@ -77,7 +79,8 @@ class GatewayNode {
     const SocketAddress address = get_node().admin_address.get_listen_address();
     return {.host = address.get_host(),
             .port = address.port,
-            .tokens = context_.config->keys.admin,
+            .tokens = context_.config->keys.gateway,
+            .derive_token = cluster::derive_gateway_key,
             .check_readiness =
                 [this] {
                   return get_status().is_draining ? std::optional<std::string>("draining")
@@ -104,17 +107,8 @@ class GatewayNode {
   }
 
   void start_session(uint64_t id, const std::shared_ptr<http::WebSocket>& websocket) {
-    // Connections that have proved nothing must not fill the gateway.
-    const size_t count =
-        count_sessions(&BrowserSession::is_member) + count_sessions(&BrowserSession::is_standby);
     BrowserSession& session = sessions_.try_emplace(id, context_, websocket).first->second;
-    if (stop_time_ != kNever) {
-      send_drain_notice(session);
-    } else if (count >= options_.max_connection_count) {
-      session.send_error({"gateway_full", fmt::format("the gateway has its limit of {} connections",
-                                                      options_.max_connection_count)},
-                         "", true);
-    }
+    if (stop_time_ != kNever) send_drain_notice(session);
   }
 
   // Returns the next deadline.
@@ -193,7 +187,7 @@ class GatewayNode {
       if (get_addresses(config->node) != get_addresses(get_node())) {
         throw cluster::ConfigError("a change of this gateway's addresses needs a restart");
       }
-      admin_server_.set_tokens(config->keys.admin);
+      admin_server_.set_tokens(config->keys.gateway);
       context_.config = std::move(config);
       for (auto& [id, session] : sessions_) session.apply_config();
       spdlog::info("gateway {} reloaded its configuration", get_node().name);

@@ -3,19 +3,35 @@
 #pragma once
 
 #include <optional>
+#include <span>
+#include <string>
 
 #include "base/random.h"
-#include "cluster/cluster_keys.h"
 
 namespace listcast::gateway {
 
-inline constexpr Duration kRecordLifetime = 1h;
+// Only a gateway that serves the member renews a record, so it expires soon after the membership.
+// The rest after one renewal interval and a browser's 60 s of reconnection allows for clock skew.
+inline constexpr Duration kRecordLifetime = 2min;
+inline constexpr Duration kRecordRenewalInterval = 30s;
 
-// The key derives from the first admin token, so it rotates with that. `keys` has one.
-std::string seal_record(const cluster::ClusterKeys& keys, WallTime now, std::string_view state,
-                        Random& random);
-// Returns nothing if `record` is damaged, has expired, or was sealed with none of `keys`.
-std::optional<std::string> open_record(const cluster::ClusterKeys& keys, WallTime now,
-                                       const std::string& record);
+// One membership of an identity in a call.
+struct Incarnation {
+  uint32_t member_id = 0;
+  // A roster that lists it. An earlier incarnation of the identity has only lower ones.
+  uint64_t roster_version = 0;
+};
+
+struct ResumptionRecord {
+  WallTime expiry;
+  Incarnation incarnation;
+  // A result of ClientCore::export_state.
+  std::string state;
+};
+
+std::string seal_record(const std::string& key, const ResumptionRecord& record, Random& random);
+// Returns nothing if `text` is damaged, has expired, or was sealed with none of `keys`.
+std::optional<ResumptionRecord> open_record(std::span<const std::string> keys, WallTime now,
+                                            const std::string& text);
 
 }  // namespace listcast::gateway

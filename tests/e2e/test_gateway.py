@@ -6,6 +6,7 @@ import signal
 import socket
 import ssl
 import subprocess
+import tomllib
 import urllib.error
 import urllib.request
 from typing import Any, Optional
@@ -86,6 +87,43 @@ def test_member_moves_from_draining_gateway_without_directory(cluster: Cluster) 
     for sender, receiver in ((standby, bob), (bob, standby)):
         sender.send_message("message", text="second")
         assert receiver.read_message("message")["text"] == "second"
+
+
+def test_record_admits_one_standby_and_is_not_renewed_after_a_kick(cluster: Cluster) -> None:
+    record = join_call(cluster, "eve").read_message("resumption")["record"]
+    cluster.run_command("call", "kick", "demo", "eve")
+    standbys = []
+    for _ in range(4):  # The gateway's limit is 2 connections.
+        standbys.append(Connection(cluster, SECOND, "standby", record=record))
+        standbys[-1].read_message("standby_ready")
+    assert [standby.read_message("error")["code"] for standby in standbys[:-1]] == 3 * ["replaced"]
+    join_call(cluster, "ann", SECOND).read_message("joined")
+    standbys[-1].send_message("resume", record=record)
+    messages = [json.loads(text) for text in iter(standbys[-1].socket.recv, "")]
+    assert messages[-1]["code"] == "removed"
+    assert "resumption" not in [message["type"] for message in messages]
+
+
+def test_gateway_key_opens_no_other_node(cluster: Cluster) -> None:
+    keys_file = cluster.directory / "gateway-keys.toml"
+    cluster.run_command("keys", "export", "gateway", keys_file)
+    keys = tomllib.loads(keys_file.read_text())
+    assert set(keys) == {"version", "gateway"}
+    record = join_call(cluster, "ann", SECOND).read_message("resumption")["record"]
+    cluster.stop_node(FIRST)
+    cluster.start_node(FIRST, "--keys", keys_file)
+    cluster.wait_until_ready(FIRST)
+    Connection(cluster, FIRST, "standby", record=record).read_message("standby_ready")
+    [key], [admin_key] = keys["gateway"], cluster.read_keys()["admin"]
+    for token in (key["secret"], admin_key["secret"]):
+        assert json.loads(cluster.fetch_text(FIRST, "/v1/status", token))["name"] == FIRST
+    for node, token in (
+        ("site-0-relay-0", key["secret"]),
+        ("site-0-directory-0", key["secret"]),
+        (FIRST, key["secret"][::-1]),
+    ):
+        with pytest.raises(urllib.error.HTTPError, match="401"):
+            cluster.fetch_text(node, "/v1/status", token)
 
 
 def test_bad_input_gets_an_error_or_a_counted_drop(cluster: Cluster) -> None:

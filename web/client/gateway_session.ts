@@ -106,9 +106,11 @@ export class GatewaySession {
       this.isJoined = this.hasJoined = true;
       this.failureCount = 0;
       this.adoptGateways(connection, message.gateway, message.gateways);
+      this.openConnections();
     } else if (message.type === "resumption") {
       this.record = message.record;
       this.attemptCount = 0;
+      this.standby?.sendMessage({ type: "standby", record: message.record });
       this.openConnections();
     }
     if (message.type === "error" && message.code === "draining") this.isDraining = true;

@@ -2,21 +2,53 @@
 
 #include <nlohmann/json.hpp>
 
+#include "gateway/connection_table.h"
 #include "gateway/quality_meter.h"
-#include "gateway/resumption_record.h"
+#include "gateway/signaling.h"
 #include "webrtc/receive_stream.h"
 
 namespace listcast::gateway {
 namespace {
 
+using Keys = std::vector<std::string>;
+
 TEST(ResumptionRecordTest, OpensWithAnyListedKeyUntilItExpires) {
   SeededRandom random(1);
-  const WallTime now{1'800'000'000s};
-  const std::string record = seal_record({.admin = {"old"}}, now, "state", random);
-  EXPECT_EQ(open_record({.admin = {"new", "old"}}, now + kRecordLifetime, record), "state");
-  EXPECT_FALSE(open_record({.admin = {"old"}}, now + kRecordLifetime + 1s, record));
-  EXPECT_FALSE(open_record({.admin = {"new"}}, now, record));
-  EXPECT_FALSE(open_record({.admin = {"old"}}, now, record.substr(0, 32)));
+  const WallTime expiry{1'800'000'000s};
+  const std::string text = seal_record("old", {expiry, {7, 9}, "state"}, random);
+  const ResumptionRecord record =
+      open_record(Keys{"new", "old"}, expiry, text).value_or(ResumptionRecord{});
+  EXPECT_EQ(record.state, "state");
+  EXPECT_EQ(record.incarnation.member_id, 7);
+  EXPECT_EQ(record.incarnation.roster_version, 9);
+  EXPECT_FALSE(open_record(Keys{"old"}, expiry + 1s, text));
+  EXPECT_FALSE(open_record(Keys{"new"}, expiry, text));
+  EXPECT_FALSE(open_record(Keys{"old"}, expiry, text.substr(0, 32)));
+}
+
+struct TestConnection final : ConnectionTable::Connection {
+  void handle_replacement() override { is_replaced = true; }
+
+  bool is_replaced = false;
+};
+
+TEST(ConnectionTableTest, AnIdentityHoldsOneEntryPerRoleAndItsLatestIncarnationWins) {
+  ConnectionTable table(2);
+  const ConnectionTable::Key standby_key{"call", "ann", true};
+  std::array<TestConnection, 5> connections;
+  table.admit_connection(connections[0], standby_key, {1, 10});
+  table.admit_connection(connections[1], {"call", "bob"}, {2, 11});
+  table.admit_connection(connections[2], standby_key, {1, 9});
+  EXPECT_TRUE(connections[0].is_replaced);
+  table.admit_connection(connections[3], standby_key, {3, 12});
+  EXPECT_TRUE(connections[2].is_replaced);
+  EXPECT_THROW(table.admit_connection(connections[4], standby_key, {1, 11}), SignalingError);
+  EXPECT_THROW(table.admit_connection(connections[4], {"call", "cat"}, {4, 13}), SignalingError);
+  // A standby becomes active in a full table.
+  table.admit_connection(connections[3], {"call", "ann"}, {3, 12});
+  EXPECT_FALSE(connections[1].is_replaced || connections[3].is_replaced);
+  table.remove_connection(connections[1]);
+  table.admit_connection(connections[4], {"call", "cat"}, {4, 13});
 }
 
 TEST(QualityMeterTest, NamesTheWorstHopOfEachMember) {

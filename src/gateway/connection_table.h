@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "gateway/resumption_record.h"
+
+namespace listcast::gateway {
+
+// The connections that have proved a membership. An identity in a call has at most one active
+// connection and one standby, so no member can fill the gateway.
+class ConnectionTable {
+ public:
+  class Connection {
+   public:
+    virtual ~Connection() = default;
+    // Another connection has taken its entry. It must not call `admit_connection`.
+    virtual void handle_replacement() = 0;
+  };
+
+  struct Key {
+    std::string call;
+    std::string identity;
+    bool is_standby = false;
+
+    friend auto operator<=>(const Key&, const Key&) = default;
+  };
+
+  explicit ConnectionTable(size_t max_count) : max_count_(max_count) {}
+
+  // Throws SignalingError if `key` has no entry and the table is full.
+  void check_capacity(const Key& key) const;
+  // Gives `connection` the entry of `key` instead of its previous one. Throws SignalingError if the
+  // table is full, or the entry belongs to a later incarnation.
+  void admit_connection(Connection& connection, const Key& key, const Incarnation& incarnation);
+  void remove_connection(const Connection& connection);
+
+ private:
+  struct Entry {
+    Connection* connection = nullptr;
+    Incarnation incarnation;
+  };
+
+  const size_t max_count_;
+  std::map<Key, Entry> entries_;
+};
+
+}  // namespace listcast::gateway
