@@ -35,6 +35,19 @@ std::shared_ptr<asio::ssl::context> create_tls_context(const TlsOptions& options
   return context;
 }
 
+std::shared_ptr<asio::ssl::context> create_client_tls_context(
+    const std::filesystem::path& ca_file) {
+  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
+  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  context->set_verify_mode(asio::ssl::verify_peer);
+  ErrorCode error;
+  ca_file.empty() ? context->set_default_verify_paths(error)
+                  : context->load_verify_file(ca_file, error);
+  if (!error) return context;
+  throw std::invalid_argument(
+      fmt::format("ca_file {:?} is not a readable file of PEM certificates", ca_file.string()));
+}
+
 struct Stream::Layers {
   using TcpStream = beast::basic_stream<asio::ip::tcp, Executor>;
 
@@ -54,6 +67,7 @@ struct Stream::Layers {
 
   TcpStream tcp;
   std::optional<asio::ssl::stream<TcpStream&>> tls;
+  asio::ssl::stream_base::handshake_type role = asio::ssl::stream_base::server;
 };
 
 Stream::Stream(Socket socket, asio::ssl::context* tls_context)
@@ -83,8 +97,28 @@ void Stream::close() {
 }
 
 void Stream::start_connect(const asio::ip::tcp::endpoint& endpoint, Completion completion) {
-  layers_->tcp.async_connect(endpoint, [completion = std::move(completion)](
-                                           ErrorCode error) mutable { completion(error, 0); });
+  auto& tcp = layers_->tcp;
+  tcp.async_connect(endpoint, [&tcp, completion = std::move(completion)](ErrorCode error) mutable {
+    if (!error) tcp.socket().set_option(asio::ip::tcp::no_delay(true), error);
+    completion(error, 0);
+  });
+}
+
+void Stream::set_server_name(const std::string& host) {
+  auto& tls = layers_->tls;
+  if (!tls) return;
+  layers_->role = asio::ssl::stream_base::client;
+  SSL* ssl = tls->native_handle();
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), host.c_str()) == 1) return;
+  if (SSL_set1_host(ssl, host.c_str()) != 1 || SSL_set_tlsext_host_name(ssl, host.c_str()) != 1) {
+    throw std::runtime_error(fmt::format("{:?} is not a valid TLS server name", host));
+  }
+}
+
+std::string Stream::describe_certificate_defect() {
+  auto& tls = layers_->tls;
+  const long result = tls ? SSL_get_verify_result(tls->native_handle()) : X509_V_OK;
+  return result == X509_V_OK ? "" : X509_verify_cert_error_string(result);
 }
 
 void Stream::start_handshake(Completion completion) {
@@ -92,7 +126,7 @@ void Stream::start_handshake(Completion completion) {
     completion(error, 0);
   };
   if (auto& tls = layers_->tls) {
-    tls->async_handshake(asio::ssl::stream_base::server, std::move(finish_handshake));
+    tls->async_handshake(layers_->role, std::move(finish_handshake));
   } else {
     asio::post(get_executor(), std::move(finish_handshake));
   }

@@ -27,8 +27,11 @@ using Socket = asio::basic_stream_socket<asio::ip::tcp, Executor>;
 
 // Throws std::runtime_error, which names the file.
 std::shared_ptr<asio::ssl::context> create_tls_context(const TlsOptions& options);
+// Trusts the certificates of `ca_file`, or if that is empty the system's. Throws
+// std::invalid_argument, which names the file.
+std::shared_ptr<asio::ssl::context> create_client_tls_context(const std::filesystem::path& ca_file);
 
-// A TCP connection, with or without server-side TLS, as an Asio stream. It erases the types of its
+// A TCP connection, with or without TLS, as an Asio stream. It erases the types of its
 // completion handlers, so that the socket and TLS templates are compiled only once.
 class Stream {
  public:
@@ -48,7 +51,14 @@ class Stream {
   void close();
 
   void start_connect(const asio::ip::tcp::endpoint& endpoint, Completion completion);
+  auto async_connect(const asio::ip::tcp::endpoint& endpoint, auto&& token) {
+    return initiate(&Stream::start_connect, token, endpoint);
+  }
 
+  // Makes this the client end of TLS, which accepts only a certificate for `host`.
+  void set_server_name(const std::string& host);
+  // Empty unless the handshake has rejected the server's certificate.
+  std::string describe_certificate_defect();
   // Does nothing without TLS.
   auto async_handshake(auto&& token) { return initiate(&Stream::start_handshake, token); }
   // Ends the output, and discards a bounded amount of input until the peer ends its own. Closing

@@ -13,14 +13,15 @@ inline constexpr size_t kMaxWebSocketMessageBytes = 64 * 1024;
 // A peer that leaves more than this unread is disconnected.
 inline constexpr size_t kMaxWebSocketQueueBytes = 1024 * 1024;
 
-// The server's end of a WebSocket connection. Thread-safe. It may outlive its connection and its
-// server, and then does nothing.
+// One end of a WebSocket connection. Thread-safe. It may outlive its connection and its server or
+// client, and then does nothing.
 class WebSocket {
  public:
   virtual ~WebSocket() = default;
 
   // Queues a text message, which must be valid UTF-8.
   virtual void send_text(std::string message) = 0;
+  virtual void send_binary(std::string message) = 0;
   // Closes the connection after the queued messages.
   virtual void close() = 0;
 };

@@ -12,6 +12,11 @@ namespace {
 
 namespace websocket = beast::websocket;
 
+struct Message {
+  std::string data;
+  bool is_binary = false;
+};
+
 // The messages from the application's threads to the event loop.
 class SendQueue final : public WebSocket {
  public:
@@ -20,7 +25,10 @@ class SendQueue final : public WebSocket {
   // `wake_session` is called, under the lock, after each change by the application.
   explicit SendQueue(std::function<void()> wake_session) : wake_session_(std::move(wake_session)) {}
 
-  void send_text(std::string message) override {
+  void send_text(std::string message) override { push_message({std::move(message), false}); }
+  void send_binary(std::string message) override { push_message({std::move(message), true}); }
+
+  void push_message(Message message) {
     const std::lock_guard lock(mutex_);
     if (state_ != State::kOpen) return;
     size_ += get_cost(message);
@@ -41,12 +49,18 @@ class SendQueue final : public WebSocket {
     wake_session_();
   }
 
+  // The session is gone, and its executor may be too.
+  void detach_session() {
+    const std::lock_guard lock(mutex_);
+    state_ = State::kClosing;
+  }
+
   State get_state() const {
     const std::lock_guard lock(mutex_);
     return state_;
   }
 
-  bool pop_message(std::string& message) {
+  bool pop_message(Message& message) {
     const std::lock_guard lock(mutex_);
     if (messages_.empty()) return false;
     message = std::move(messages_.front());
@@ -56,13 +70,11 @@ class SendQueue final : public WebSocket {
   }
 
  private:
-  static size_t get_cost(const std::string& message) {
-    return sizeof(std::string) + message.size();
-  }
+  static size_t get_cost(const Message& message) { return sizeof(Message) + message.data.size(); }
 
   mutable std::mutex mutex_;
   std::function<void()> wake_session_;
-  std::deque<std::string> messages_;
+  std::deque<Message> messages_;
   size_t size_ = 0;
   State state_ = State::kOpen;
 };
@@ -77,6 +89,20 @@ class Session : public std::enable_shared_from_this<Session> {
     websocket_.set_option(websocket::stream_base::decorator(
         [](websocket::response_type& response) { response.set("Server", "Listcast"); }));
     websocket_.read_message_max(kMaxWebSocketMessageBytes);
+  }
+
+  ~Session() {
+    if (queue_) queue_->detach_session();
+  }
+
+  void request_upgrade(const Url& url, WebSocketHandler handler,
+                       std::function<void(const std::string&)> handle_error) {
+    websocket_.async_handshake(url.authority, url.path,
+                               [self = shared_from_this(), handler = std::move(handler),
+                                handle_error = std::move(handle_error)](ErrorCode error) {
+                                 error ? handle_error(error.message())
+                                       : self->open_session({}, handler);
+                               });
   }
 
   void accept_upgrade(HttpRequest request, WebSocketHandler handler) {
@@ -135,7 +161,8 @@ class Session : public std::enable_shared_from_this<Session> {
     if (state == SendQueue::State::kOverflowed) return stream_->close();
     if (std::exchange(is_writing_, true)) return;
     if (queue_->pop_message(output_)) {
-      websocket_.async_write(asio::buffer(output_),
+      websocket_.binary(output_.is_binary);
+      websocket_.async_write(asio::buffer(output_.data),
                              std::bind_front(&Session::handle_write, shared_from_this()));
     } else if (state != SendQueue::State::kOpen && websocket_.is_open()) {
       websocket_.async_close(state == SendQueue::State::kFailing
@@ -158,7 +185,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::shared_ptr<SendQueue> queue_;
   WebSocketCallbacks callbacks_;
   beast::flat_buffer input_;
-  std::string output_;
+  Message output_;
   bool is_writing_ = false;
 };
 
@@ -168,6 +195,14 @@ void start_websocket_session(std::shared_ptr<Stream> stream, HttpRequest request
                              WebSocketHandler handler, std::chrono::milliseconds idle_timeout) {
   std::make_shared<Session>(std::move(stream), idle_timeout)
       ->accept_upgrade(std::move(request), std::move(handler));
+}
+
+void request_websocket_session(std::shared_ptr<Stream> stream, const Url& url,
+                               WebSocketHandler handler,
+                               std::function<void(const std::string&)> handle_error,
+                               std::chrono::milliseconds idle_timeout) {
+  std::make_shared<Session>(std::move(stream), idle_timeout)
+      ->request_upgrade(url, std::move(handler), std::move(handle_error));
 }
 
 }  // namespace listcast::http

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "http/stream.h"
+#include "http/url.h"
 #include "http/websocket.h"
 
 namespace listcast::http {
@@ -10,5 +11,11 @@ namespace listcast::http {
 // for `idle_timeout` despite a ping. It then releases `stream`.
 void start_websocket_session(std::shared_ptr<Stream> stream, HttpRequest request,
                              WebSocketHandler handler, std::chrono::milliseconds idle_timeout);
+
+// The same for the client end. `handle_error` runs instead of `handler` if the upgrade fails.
+void request_websocket_session(std::shared_ptr<Stream> stream, const Url& url,
+                               WebSocketHandler handler,
+                               std::function<void(const std::string&)> handle_error,
+                               std::chrono::milliseconds idle_timeout);
 
 }  // namespace listcast::http

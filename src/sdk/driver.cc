@@ -6,12 +6,12 @@
 #include <sys/timerfd.h>
 
 #include <algorithm>
-#include <csignal>
 #include <stdexcept>
 
 #include "cluster/reload.h"
 #include "io/clock.h"
 #include "io/clock_id.h"
+#include "io/signal_block.h"
 
 namespace listcast::sdk {
 namespace {
@@ -48,20 +48,6 @@ SocketAddress select_wildcard_address(const cluster::ClusterConfig& config) {
   return is_ipv4_only ? SocketAddress::from_ipv4(0, 0) : SocketAddress{};
 }
 
-// Blocks every signal in its scope. A thread started there never takes the application's signals.
-class ScopedSignalBlock {
- public:
-  ScopedSignalBlock() {
-    sigset_t all_signals;
-    sigfillset(&all_signals);
-    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask_);
-  }
-  ~ScopedSignalBlock() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
-
- private:
-  sigset_t previous_mask_;
-};
-
 }  // namespace
 
 Driver::Access::Access(Driver& driver, HostedClient& hosted) : driver_(driver), hosted_(hosted) {
@@ -95,7 +81,7 @@ Driver::Driver(cluster::ClusterConfig config, Threading threading, Duration batc
       topology_(std::make_shared<topology::Topology>(std::move(config))) {
   watch_descriptor(timer_.get(), nullptr);
   if (threading_ == Threading::kOwnThread) {
-    const ScopedSignalBlock signal_block;
+    const io::ScopedSignalBlock signal_block;
     thread_ = std::thread(&Driver::run_thread, this);
   }
 }

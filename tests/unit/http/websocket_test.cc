@@ -1,4 +1,4 @@
-// TLS and WebSocket routes, with Beast's own client.
+// TLS and WebSocket routes, with Beast's own client and with AsyncClient.
 #include <gmock/gmock.h>
 #include <openssl/pem.h>
 
@@ -9,6 +9,7 @@
 #include <boost/beast/websocket/stream.hpp>
 #include <future>
 
+#include "http/async_client.h"
 #include "http/server.h"
 #include "io/temporary_directory.h"
 #include "tests/unit/http/raw_connection.h"
@@ -203,6 +204,69 @@ TEST_F(WebSocketTest, SocketOutlivesItsServer) {
   socket->send_text("late");
   socket->close();
   EXPECT_THAT(read_message(client), testing::StartsWith("closed"));
+}
+
+class AsyncClientTest : public WebSocketTest {
+ protected:
+  void SetUp() override { start_server({.tls = tls}); }
+
+  Url make_url(const std::string& host, const std::string& path) const {
+    return Url::parse("https://" + host + ":" + std::to_string(server->get_port()))
+        .append_path(path);
+  }
+
+  // Returns the body, or "error: " and the error.
+  static std::string fetch_body(const std::filesystem::path& ca_file, const Url& url,
+                                size_t max_size = 1000) {
+    std::promise<std::string> result;
+    AsyncClient client(ca_file);
+    client.fetch_body(
+        url, max_size, 20s, [&](const std::string& body) { result.set_value(body); },
+        [&](const std::string& error) { result.set_value("error: " + error); });
+    return result.get_future().get();
+  }
+};
+
+TEST_F(AsyncClientTest, FetchesOnlyFromATrustedCertificateOfTheHost) {
+  EXPECT_EQ(fetch_body(certificate_file, make_url("localhost", "/")), "page");
+  EXPECT_THAT(fetch_body(certificate_file, make_url("127.0.0.1", "/")),
+              HasSubstr("certificate is not accepted: IP address mismatch"));
+  EXPECT_THAT(fetch_body({}, make_url("localhost", "/")), HasSubstr("self-signed certificate"));
+  EXPECT_THROW(AsyncClient(directory.get_path() / "absent.pem"), std::invalid_argument);
+}
+
+TEST_F(AsyncClientTest, ReportsAnErrorStatusAndAnOversizedBody) {
+  EXPECT_THAT(fetch_body(certificate_file, make_url("localhost", "/absent")),
+              HasSubstr("status 404"));
+  EXPECT_EQ(fetch_body(certificate_file, make_url("localhost", "/"), 3),
+            "error: body limit exceeded");
+}
+
+TEST_F(AsyncClientTest, ExchangesMessagesOnAWebSocketThatOutlivesTheClient) {
+  std::promise<std::string> result;
+  std::shared_ptr<WebSocket> client_socket;
+  AsyncClient client(certificate_file);
+  client.open_websocket(
+      make_url("localhost", "/rooms/a?token=1"), 20s,
+      [&](const HttpRequest&, const std::shared_ptr<WebSocket>& socket) {
+        (client_socket = socket)->send_binary("hello");
+        return WebSocketCallbacks{[&](auto message) { result.set_value(std::string(message)); }};
+      },
+      [&](const std::string& error) { result.set_value(error); });
+  ASSERT_EQ(result.get_future().get(), "a:hello");
+  client.stop();
+  client_socket->send_binary("ignored");
+  EXPECT_TRUE(wait_for_close_callback());
+}
+
+TEST(UrlTest, ParsesHostsPortsAndPaths) {
+  const Url url = Url::parse("HTTPS://[2001:db8::1]/a%20b/#key");
+  EXPECT_EQ(std::tie(url.host, url.port, url.fragment), std::tuple("2001:db8::1", 443, "key"));
+  EXPECT_EQ(url.append_path("/c").to_string(), "https://[2001:db8::1]/a%20b/c");
+  for (const char* text : {"", "example.com", "ftp://example.com", "https://", "https://a:99999",
+                           "https://user@example.com", "https://example.com/?query"}) {
+    EXPECT_THROW(Url::parse(text), std::invalid_argument) << text;
+  }
 }
 
 }  // namespace
