@@ -28,6 +28,7 @@ class EditCommand : public Command {
     const cluster::EditLock lock(options_.get_cluster_file());
     ClusterConfig config = options_.load_config();
     const Edit edit = edit_config(config);
+    ++config.revision;
     cluster::save_cluster_config(options_.get_cluster_file(), config);
     options_.print_result(
         {{edit.verb, edit.node_names}},

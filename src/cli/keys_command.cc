@@ -62,6 +62,7 @@ class RotateCommand final : public Command {
     // The keys file records the stage and is written last, so an interrupted stage can be repeated.
     std::vector<std::string> files;
     if (cluster::compute_fingerprint(config) != previous_fingerprint) {
+      ++config.revision;
       cluster::save_cluster_config(files.emplace_back(options_.get_cluster_file()), config);
     }
     cluster::save_cluster_keys(files.emplace_back(options_.get_keys_file()), keys);

@@ -102,6 +102,8 @@ struct ClusterConfig {
   // Clients connect with the first key and accept rosters signed by any.
   std::vector<DirectoryPublicKey> directory_keys;
   std::vector<GatewayNode> gateways;
+  // Raised by each edit. It orders the node lists that clients discover.
+  uint32_t revision = 0;
 };
 
 }  // namespace listcast::cluster

@@ -33,9 +33,10 @@ Node read_site_node(const TableReader& table, TableReader::KeyNames other_keys) 
 
 void read_cluster_config(const TableReader& root, ClusterConfig& config) {
   root.check_version();
-  root.allow_keys({"version", "name", "relay", "directory", "directory_keys", "sites", "relays",
-                   "directories", "gateways", "monitors"});
+  root.allow_keys({"version", "name", "revision", "relay", "directory", "directory_keys", "sites",
+                   "relays", "directories", "gateways", "monitors"});
   config.name = root.read_string("name");
+  config.revision = root.read_integer<uint32_t>("revision", 0);
   read_settings(root, config);
   root.visit_tables("directory_keys", [&](TableReader& table) {
     table.allow_keys({"id", "exchange_key", "signing_key"});
@@ -97,8 +98,10 @@ ClusterConfig parse_cluster_config(std::string_view text, std::string_view sourc
 std::string format_cluster_config(const ClusterConfig& config) {
   std::string text = fmt::format(
       "# Listcast cluster file. It holds no secret, and clients read it too.\n"
-      "version = {}\nname = {}\n{}",
-      kFileVersion, quote_string(config.name), format_settings(config));
+      "version = {}\nname = {}\n{}{}",
+      kFileVersion, quote_string(config.name),
+      config.revision > 0 ? fmt::format("revision = {}\n", config.revision) : "",
+      format_settings(config));
   for (const DirectoryPublicKey& key : config.directory_keys) {
     text += fmt::format("\n[[directory_keys]]\nid = {}\nexchange_key = {}\nsigning_key = {}\n",
                         key.id, quote_key(key.exchange_key), quote_key(key.signing_key));

@@ -27,6 +27,12 @@ std::string hash_text(std::string_view text) {
 
 void check_reload(const ClusterConfig& previous, const ClusterConfig& next) {
   check_unchanged("name", previous.name, next.name);
+  if (next.revision < previous.revision) {
+    throw KeyError("revision",
+                   fmt::format("{} is older than the running {}; to return to this "
+                               "file's content, set `revision = {}` in it",
+                               next.revision, previous.revision, previous.revision + 1));
+  }
   check_unchanged("directory.shard_count", previous.directory.shard_count,
                   next.directory.shard_count);
   check_unchanged("directory.replica_count", previous.directory.replica_count,

@@ -10,7 +10,7 @@
 namespace listcast::cluster {
 
 // Throws KeyError if a running cluster cannot change from `previous` to `next`, because nodes and
-// clients on the two files would disagree about a call's directory replicas.
+// clients on the two files would disagree about a call's directory replicas, or on which is newer.
 void check_reload(const ClusterConfig& previous, const ClusterConfig& next);
 
 // Nodes report these as `cluster_fingerprint` and `keys_fingerprint` in /v1/status, which shows an

@@ -43,7 +43,8 @@ void check_port(const std::string& key_path, const SocketAddress& address) {
 
 class Validator {
  public:
-  explicit Validator(const ClusterConfig& config) : config_(config) {}
+  Validator(const ClusterConfig& config, bool has_private_addresses)
+      : config_(config), has_private_addresses_(has_private_addresses) {}
 
   void check_sites() const {
     if (config_.sites.empty() || config_.sites.size() > kMaxSiteCount) {
@@ -146,6 +147,7 @@ class Validator {
   void check_node(const std::string& path, const Node& node, const Node& first_node) {
     check_name_and_site(path, node.name, node.site);
     check_address(path + ".client", node.client_address, udp_addresses_);
+    if (!has_private_addresses_) return;
     check_address(path + ".peer", node.peer_address, udp_addresses_);
     check_address(path + ".admin", node.admin_address, tcp_addresses_);
     // A node sends to its peers from one socket.
@@ -172,6 +174,7 @@ class Validator {
   }
 
   const ClusterConfig& config_;
+  const bool has_private_addresses_;
   UniqueValues node_names_;
   UniqueValues udp_addresses_;
   UniqueValues tcp_addresses_;
@@ -211,12 +214,21 @@ void validate_settings(const ClusterConfig& config) {
 
 void validate_cluster_config(const ClusterConfig& config) {
   validate_settings(config);
-  Validator validator(config);
+  Validator validator(config, /*has_private_addresses=*/true);
   validator.check_sites();
   validator.check_relays();
   validator.check_directories();
   validator.check_gateways();
   validator.check_monitors();
+  validator.check_directory_keys();
+}
+
+void validate_client_config(const ClusterConfig& config) {
+  validate_settings(config);
+  Validator validator(config, /*has_private_addresses=*/false);
+  validator.check_sites();
+  validator.check_relays();
+  validator.check_directories();
   validator.check_directory_keys();
 }
 

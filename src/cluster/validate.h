@@ -16,6 +16,9 @@ inline constexpr uint32_t kMaxShardCount = 1024;
 // Throws KeyError for the first value that is out of range or contradicts another.
 void validate_cluster_config(const ClusterConfig& config);
 
+// Checks only what a client core reads: no peer or admin address, gateway or monitor.
+void validate_client_config(const ClusterConfig& config);
+
 // Checks only the name and the [relay] and [directory] tables.
 void validate_settings(const ClusterConfig& config);
 

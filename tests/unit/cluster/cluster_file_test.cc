@@ -154,6 +154,14 @@ TEST(ClusterFileTest, CorruptedTextEitherParsesOrThrowsConfigError) {
   EXPECT_GT(refused_count, 2500);
 }
 
+TEST(ReloadTest, RefusesALowerRevision) {
+  const ClusterConfig older = make_test_cluster().config;
+  const ClusterConfig newer = parse_cluster_config("revision = 4\n" + format_cluster_config(older));
+  EXPECT_EQ(parse_cluster_config(format_cluster_config(newer)).revision, 4);
+  EXPECT_NO_THROW(check_reload(older, newer));
+  EXPECT_THAT([&] { check_reload(newer, older); }, throws_config_error("set `revision = 5`"));
+}
+
 TEST(ReloadTest, RefusesChangesThatMoveCalls) {
   const ClusterConfig previous = make_test_cluster().config;
   const auto check_change = [&](const std::string& old_text, const std::string& new_text) {
