@@ -91,6 +91,8 @@ Measurement measure_metric(const RunModel& model, const Expectation& expectation
     case Metric::kClientPeakDatagramsPerS:
     case Metric::kClientPeakDatagramRatio:
       return measure_client_datagrams(model, expectation);
+    case Metric::kDisplacedParticipantCount:
+      return count_displaced_participants(model, expectation);
     case Metric::kKeyframeRequestCount:
       return count_keyframe_requests(model, expectation);
     case Metric::kHomeLinkByteRatio:

@@ -33,6 +33,12 @@ struct FaultSpan {
 
 class FaultModel {
  public:
+  // One direction of a participant's media went through `relay`. An empty name means none.
+  struct Use {
+    Interval interval;
+    std::string relay;
+  };
+
   // The first and last relay of a flow during `interval`. An empty name means none.
   struct Path {
     Interval interval;
@@ -50,6 +56,7 @@ class FaultModel {
   IntervalSet get_failure_time(const std::string& relay) const;
   // The participant could not exchange datagrams with a connected majority of directory replicas.
   const IntervalSet& get_time_without_majority(uint32_t participant) const;
+  std::span<const Use> get_uses(uint32_t participant, bool is_uplink) const;
   // The relays that carried the participant's media during `interval`, in either direction.
   std::set<std::string> get_used_relays(uint32_t participant, const Interval& interval) const;
   std::vector<Path> list_paths(uint32_t sender, uint32_t receiver,
@@ -61,16 +68,10 @@ class FaultModel {
   IntervalSet get_faulted_time(uint32_t sender, uint32_t receiver) const;
 
  private:
-  struct Use {
-    Interval interval;
-    std::string relay;
-  };
-
   void apply_step(const history::AppliedFault& step);
   bool is_connected(const Endpoint& first, const Endpoint& second, int64_t time_ns) const;
   bool has_majority(const Endpoint& participant, int64_t time_ns) const;
   IntervalSet find_time_without_majority(const Endpoint& participant) const;
-  std::span<const Use> get_uses(uint32_t participant, bool is_uplink) const;
   bool may_use_link(const history::Hop& link, const Path& path) const;
   bool is_route_faulted(const FaultSpan& span, const Path& path) const;
   IntervalSet get_detour_time(const Path& path) const;

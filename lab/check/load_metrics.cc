@@ -233,6 +233,33 @@ Measurement measure_downlink_overhead(const RunModel& model, const Expectation& 
   return {offered_bytes / delivered_bytes, fmt::format("{} receivers", receivers.size())};
 }
 
+Measurement count_displaced_participants(const RunModel& model, const Expectation& expectation) {
+  std::map<std::string, size_t> relay_sites;
+  for (const auto& node : model.get_history().get_events<history::Node>()) {
+    relay_sites[node.name] = node.site;
+  }
+  Measurement result{0};
+  for (const Member& member : model.get_members()) {
+    if (!is_admitted(expectation.filter, member)) continue;
+    const Interval stay =
+        model.get_window(expectation).intersect({member.join_ack_ns + kSettleNs, member.end_ns});
+    for (const FaultModel::Use& use :
+         model.get_faults().get_uses(member.get_participant(), /*is_uplink=*/true)) {
+      if (!use.interval.overlaps(stay) ||
+          (!use.relay.empty() && relay_sites.at(use.relay) == member.participant->site)) {
+        continue;
+      }
+      result.count_violation([&] {
+        return fmt::format("{} used {} at {:.1f} s", format_member(member),
+                           use.relay.empty() ? "no relay" : use.relay,
+                           to_seconds(use.interval.intersect(stay).from));
+      });
+      break;
+    }
+  }
+  return result;
+}
+
 // A relay that was killed or paused at any time in the window does not count as running.
 Measurement measure_relay_imbalance(const RunModel& model, const Expectation& expectation) {
   const Interval window = model.get_window(expectation);

@@ -15,6 +15,8 @@ Measurement measure_relay_link_load(const RunModel& model, const Expectation& ex
 // client_datagrams_per_s, client_peak_datagrams_per_s and client_peak_datagram_ratio.
 Measurement measure_client_datagrams(const RunModel& model, const Expectation& expectation);
 Measurement measure_downlink_overhead(const RunModel& model, const Expectation& expectation);
+// Counts the members that did not send through a relay of their own site for all of the window.
+Measurement count_displaced_participants(const RunModel& model, const Expectation& expectation);
 Measurement measure_relay_imbalance(const RunModel& model, const Expectation& expectation);
 
 }  // namespace listcast::lab::check

@@ -81,12 +81,25 @@ void GeneratorThread::start_media(TimePoint origin) {
   post_task([this, origin] {
     context_.origin = origin;
     context_.events.set_origin(origin);
+    media_start_time_ = read_clock();
+    setup_datagram_count_ = count_datagrams();
     set_media_running(true);
   });
 }
 
 void GeneratorThread::stop_media() {
   post_task([this] { set_media_running(false); });
+}
+
+void GeneratorThread::emulate_host_stall(Duration duration, double utilization) {
+  post_task([=, this] {
+    if (!modeled_cpu_) {
+      modeled_cpu_ = {
+          from_seconds(utilization * to_seconds(read_clock() - media_start_time_) /
+                       std::max<uint64_t>(count_datagrams() - setup_datagram_count_, 1))};
+    }
+    modeled_cpu_->busy_end_time = read_clock() + duration;
+  });
 }
 
 void GeneratorThread::set_media_running(bool is_running) {
@@ -120,6 +133,8 @@ void GeneratorThread::handle_due_datagram(TimePoint now, Datagram& datagram) {
   Participant& participant = participants_[datagram.owner_index];
   if (datagram.stage == Datagram::Stage::kBeforeHomeLink) {
     participant.get_network().handle_arrived_datagram(datagram);
+  } else if (modeled_cpu_) {
+    modeled_cpu_->backlog.push_back(datagram);
   } else {
     participant.handle_datagram(datagram);
   }
@@ -135,20 +150,53 @@ void GeneratorThread::advance_timer(Participant& participant, TimePoint deadline
 // Timers get as much time as the datagrams of the same participants. With less, an overloaded
 // thread would receive but never answer, and its peers' retries would keep it overloaded.
 TimePoint GeneratorThread::run_timers() {
+  if (context_.now = read_clock(); context_.now >= load_sample_time_) record_load_samples();
+  if (modeled_cpu_) return run_modeled_cpu(*modeled_cpu_);
   run_due_timers(timers_, Duration::max());
   run_due_timers(background_timers_, kBackgroundTimeSlice);
-  if (context_.now >= load_sample_time_) record_load_samples();
   return std::min(timers_.get_earliest_deadline(), background_timers_.get_earliest_deadline());
 }
 
 void GeneratorThread::run_due_timers(link::TimerHeap<Participant>& timers, Duration time_slice) {
   const TimePoint start_time = context_.now = read_clock();
   while (timers.get_earliest_deadline() <= start_time && context_.now - start_time < time_slice) {
-    Participant& participant = timers.get_earliest_item();
-    participant.handle_timeout();
-    timers.schedule(participant, std::max(participant.get_next_deadline(), context_.now + 1ns));
+    run_earliest_timer(timers);
     context_.now = read_clock();
   }
+}
+
+void GeneratorThread::run_earliest_timer(link::TimerHeap<Participant>& timers) {
+  Participant& participant = timers.get_earliest_item();
+  participant.handle_timeout();
+  timers.schedule(participant, std::max(participant.get_next_deadline(), context_.now + 1ns));
+}
+
+// Due timers run before the backlog, as in a process that reads one batch between its timers.
+TimePoint GeneratorThread::run_modeled_cpu(ModeledCpu& cpu) {
+  if (std::exchange(cpu.is_idle, false))
+    cpu.busy_end_time = std::max(cpu.busy_end_time, context_.now);
+  while (cpu.busy_end_time <= context_.now) {
+    const uint64_t previous_sent_count = context_.sent_datagram_count;
+    link::TimerHeap<Participant>& timers =
+        timers_.get_earliest_deadline() <= background_timers_.get_earliest_deadline()
+            ? timers_
+            : background_timers_;
+    if (timers.get_earliest_deadline() <= context_.now) {
+      run_earliest_timer(timers);
+    } else if (!cpu.backlog.empty()) {
+      Participant& participant = participants_[cpu.backlog.front().owner_index];
+      participant.handle_datagram(cpu.backlog.front());
+      advance_timer(participant, participant.get_next_deadline());
+      cpu.backlog.pop_front();
+      cpu.busy_end_time += cpu.time_per_datagram;
+    } else {
+      cpu.is_idle = true;
+      return timers.get_earliest_deadline();
+    }
+    cpu.busy_end_time += cpu.time_per_datagram *
+                         static_cast<int64_t>(context_.sent_datagram_count - previous_sent_count);
+  }
+  return cpu.busy_end_time;
 }
 
 void GeneratorThread::record_load_samples() {
@@ -157,7 +205,8 @@ void GeneratorThread::record_load_samples() {
   if (const uint64_t count = std::exchange(context_.directory_request_count, 0)) {
     context_.events.record_event(history::DirectoryLoad{time_ns, count});
   }
-  if (const uint64_t count = std::exchange(context_.client_datagram_count, 0)) {
+  if (const uint64_t count = count_datagrams() - sampled_datagram_count_) {
+    sampled_datagram_count_ += count;
     context_.events.record_event(history::ClientLoad{time_ns, count});
   }
 }

@@ -31,6 +31,9 @@ class GeneratorThread final : public EmulatorThread {
   void reserve_memory(size_t client_count);
   void start_media(TimePoint origin);
   void stop_media();
+  // Stops the participants for `duration`, while their links keep running. From then on they share
+  // a modeled CPU, which their mean datagram rate so far would keep `utilization` busy.
+  void emulate_host_stall(Duration duration, double utilization);
   uint32_t get_node_load(EndpointIndex node) const { return context_.node_loads[node].get_value(); }
   uint32_t get_saved_join_count() const { return context_.saved_join_count.get_value(); }
 
@@ -38,6 +41,15 @@ class GeneratorThread final : public EmulatorThread {
   void flush_history();
 
  private:
+  struct ModeledCpu {
+    // Sent or received.
+    Duration time_per_datagram;
+    TimePoint busy_end_time;
+    bool is_idle = false;
+    // What the participants' sockets hold.
+    std::deque<Datagram> backlog;
+  };
+
   void handle_received_datagram(const ReceivedDatagram& datagram) override;
   void handle_due_datagram(TimePoint now, Datagram& datagram) override;
   TimePoint run_timers() override;
@@ -45,6 +57,11 @@ class GeneratorThread final : public EmulatorThread {
   void set_media_running(bool is_running);
   void advance_timer(Participant& participant, TimePoint deadline);
   void run_due_timers(link::TimerHeap<Participant>& timers, Duration time_slice);
+  void run_earliest_timer(link::TimerHeap<Participant>& timers);
+  TimePoint run_modeled_cpu(ModeledCpu& cpu);
+  uint64_t count_datagrams() const {
+    return context_.sent_datagram_count + context_.received_datagram_count;
+  }
   void record_load_samples();
 
   ThreadContext context_;
@@ -56,6 +73,10 @@ class GeneratorThread final : public EmulatorThread {
   // Those of participants without media.
   link::TimerHeap<Participant> background_timers_;
   TimePoint load_sample_time_;
+  uint64_t sampled_datagram_count_ = 0;
+  TimePoint media_start_time_;
+  uint64_t setup_datagram_count_ = 0;
+  std::optional<ModeledCpu> modeled_cpu_;
 };
 
 }  // namespace listcast::lab

@@ -96,7 +96,7 @@ void HomeNetwork::send_datagram_batch(const SocketAddress& destination, ByteView
 
   split_datagram_batch(batch, datagram_size, [&](ByteView bytes) {
     ++uplink_.packet_count;
-    ++context_.client_datagram_count;
+    ++context_.sent_datagram_count;
     context_.directory_request_count += is_directory;
     if (context_.machine.records_uplink_bytes) count_offered_bytes(uplink_, now, bytes.size());
     uplink_.link.send_packet(
@@ -129,7 +129,7 @@ void HomeNetwork::leave_uplink(const emulation::Packet& packet,
 void HomeNetwork::handle_received_datagram(const ReceivedDatagram& received) {
   const std::optional<Remote> remote = find_remote(received.source);
   if (!remote) return;
-  ++context_.client_datagram_count;
+  ++context_.received_datagram_count;
   const ClusterLayout& layout = context_.machine.layout;
   Duration delay{};
   if (remote->endpoint < layout.nodes.size()) {

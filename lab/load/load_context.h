@@ -46,9 +46,9 @@ struct ThreadContext {
   // Empty when each participant has its own socket.
   std::vector<OpenSocket> shared_sockets;
   Counter saved_join_count;
-  // Since their last samples.
-  uint64_t directory_request_count = 0;
-  uint64_t client_datagram_count = 0;
+  uint64_t directory_request_count = 0;  // Since its last sample.
+  uint64_t sent_datagram_count = 0;
+  uint64_t received_datagram_count = 0;
   bool is_media_running = false;
   TimePoint origin;
   // The time of the call into a client core that is in progress, and the source of its datagram.

@@ -81,6 +81,10 @@ void LoadGenerator::stop_media() {
   for (const auto& thread : threads_) thread->stop_media();
 }
 
+void LoadGenerator::emulate_host_stall(Duration duration, double utilization) {
+  for (const auto& thread : threads_) thread->emulate_host_stall(duration, utilization);
+}
+
 void LoadGenerator::finish_run() {
   for (const auto& thread : threads_) thread->stop_thread();
   for (const auto& thread : threads_) {

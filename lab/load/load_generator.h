@@ -26,6 +26,8 @@ class LoadGenerator {
 
   void start_media(TimePoint origin);
   void stop_media();
+  // See GeneratorThread.
+  void emulate_host_stall(Duration duration, double utilization);
   // Stops the threads and completes their history files.
   void finish_run();
 

@@ -2,6 +2,7 @@
 
 #include "lab/network/platform.h"
 #include "lab/runner/cpu_plan.h"
+#include "lab/timeline/traffic_sampler.h"
 
 namespace listcast::lab {
 
@@ -22,6 +23,9 @@ class Backend {
   virtual std::unique_ptr<Cluster> start_cluster(const ClusterLayout& layout,
                                                  const cluster::GeneratedCluster& cluster,
                                                  const NodeCpus& cpus) = 0;
+  // Starts a host_stall, and returns without waiting for its end. Throws StepError.
+  virtual void stall_host(const Fault& fault, const Cluster& cluster, LoadGenerator& generator,
+                          const TrafficSampler& sampler) = 0;
 };
 
 }  // namespace listcast::lab

@@ -3,6 +3,7 @@
 #include "lab/layout/loopback_block.h"
 #include "lab/network/system_platform.h"
 #include "lab/runner/backend.h"
+#include "lab/runner/cpu_starvation.h"
 
 namespace listcast::lab {
 
@@ -38,9 +39,15 @@ class ProcessBackend final : public Backend {
         std::ranges::any_of(scenario_.faults, &Fault::drop_unsynced_writes), cpus);
   }
 
+  void stall_host(const Fault& fault, const Cluster& /*cluster*/, LoadGenerator& /*generator*/,
+                  const TrafficSampler& /*sampler*/) override {
+    starvation_.starve_cpus(from_seconds(fault.pause_ms / 1000));
+  }
+
  private:
   const Scenario& scenario_;
   const RunOptions& options_;
+  CpuStarvation starvation_{scenario_};
   SystemPlatform platform_;
   SeededRandom shared_random_;
   SystemRandom system_random_;

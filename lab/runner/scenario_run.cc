@@ -29,6 +29,15 @@ constexpr double kJoinWindowS = 0.8;
 constexpr Duration kFinalReadTimeout = 15s;
 constexpr Duration kFinalReadTimePerCall = 2ms;
 
+// A host stall makes the emulators late on purpose.
+double get_validity_end_s(const Scenario& scenario) {
+  double end_s = scenario.duration_s;
+  for (const Fault& fault : scenario.faults) {
+    if (fault.action == FaultAction::kHostStall) end_s = std::min(end_s, fault.at_s);
+  }
+  return end_s;
+}
+
 class ScenarioRun {
  public:
   ScenarioRun(const Scenario& scenario, const RunOptions& options, Backend& backend,
@@ -63,6 +72,7 @@ class ScenarioRun {
   io::SignalReader& signals_;
   const std::filesystem::path history_directory_ = options_.output_directory / "history";
 
+  const double validity_end_s_ = get_validity_end_s(scenario_);
   Population population_{scenario_};
   const size_t initial_count_ = population_.participants.size();
   const std::vector<ChurnArrival> arrivals_ = draw_churn_arrivals(scenario_);
@@ -92,9 +102,10 @@ class ScenarioRun {
   ParticipantDriver driver_{population_, generator_, records_shared_events() ? &events_ : nullptr};
   ChurnPhases churn_phases_{scenario_, population_, driver_, timeline_};
   ChurnEvents churn_events_{scenario_, population_, driver_, resolver_, timeline_};
-  FaultInjector faults_{{platform_, scenario_, layout_, *nodes_, generator_,
-                         list_emulator_threads(), sampler_, population_, driver_, resolver_,
-                         timeline_, events_}};
+  FaultInjector faults_{
+      {platform_, scenario_, layout_, *nodes_, generator_, list_emulator_threads(), sampler_,
+       population_, driver_, resolver_, timeline_, events_,
+       [this](const Fault& fault) { backend_.stall_host(fault, *nodes_, generator_, sampler_); }}};
   std::optional<NodeUsage> usage_;
   std::optional<VerdictPoller> poller_;
 };
@@ -157,9 +168,9 @@ void ScenarioRun::execute_run() {
   for (EmulatorThread* thread : proxy_.list_threads()) thread->stop_thread();
   const std::string prefix = options_.machines.is_distributed() ? get_machine_name() + ' ' : "";
   events_.record_event(
-      report_validity(prefix + "load generator", generator_.list_threads(), scenario_.duration_s));
+      report_validity(prefix + "load generator", generator_.list_threads(), validity_end_s_));
   events_.record_event(
-      report_validity(prefix + "node proxy", proxy_.list_threads(), scenario_.duration_s));
+      report_validity(prefix + "node proxy", proxy_.list_threads(), validity_end_s_));
   events_.flush_events();
 }
 
@@ -256,9 +267,11 @@ void ScenarioRun::schedule_steps() {
     for (EmulatorThread* thread : list_emulator_threads()) thread->begin_measurement();
     usage_.emplace(layout_, *nodes_);
   });
+  timeline_.add_step(validity_end_s_, [this] {
+    for (EmulatorThread* thread : list_emulator_threads()) thread->end_measurement();
+  });
   timeline_.add_step(scenario_.duration_s, [this] {
     generator_.stop_media();
-    for (EmulatorThread* thread : list_emulator_threads()) thread->end_measurement();
     if (usage_) usage_->print_usage(scenario_.duration_s);
   });
 

@@ -54,6 +54,7 @@ enum class Metric : uint8_t {
   kClientDatagramsPerS,
   kClientPeakDatagramsPerS,
   kClientPeakDatagramRatio,
+  kDisplacedParticipantCount,
 };
 
 enum class Comparison : uint8_t { kAtMost, kAtLeast, kEqual, kReport };

@@ -48,8 +48,10 @@ constexpr std::string_view kMetricNames[] = {"delivery_ratio",
                                              "relay_link_offered_load_ratio_max",
                                              "client_datagrams_per_s",
                                              "client_peak_datagrams_per_s",
-                                             "client_peak_datagram_ratio"};
-static_assert(std::size(kMetricNames) == static_cast<size_t>(Metric::kClientPeakDatagramRatio) + 1);
+                                             "client_peak_datagram_ratio",
+                                             "displaced_participant_count"};
+static_assert(std::size(kMetricNames) ==
+              static_cast<size_t>(Metric::kDisplacedParticipantCount) + 1);
 constexpr std::string_view kComparisonNames[] = {"<=", ">=", "==", "report"};
 constexpr std::string_view kStreamNames[] = {"audio", "video"};
 

@@ -24,6 +24,7 @@ enum class FaultAction : uint8_t {
   kLinkRate,
   kRelayOverload,
   kRelayStall,
+  kHostStall,
   kHeal,
 };
 
@@ -31,7 +32,7 @@ struct Fault {
   double at_s = 0;
   FaultAction action = FaultAction::kKill;
   std::string id;  // Empty: none.
-  Target target;   // Unused by kPartition and kHeal.
+  Target target;   // Unused by kPartition, kHostStall and kHeal.
 
   bool silent = false;  // kKill.
   bool drop_unsynced_writes = false;
@@ -46,9 +47,10 @@ struct Fault {
   double cpu_quota_fraction = 1;        // kRelayOverload.
   double rate_mbps = 0;                 // kLinkRate has this or rate_fraction.
   std::optional<double> rate_fraction;  // Of the bytes that a site link carried in the last 2 s.
-  double pause_ms = 0;                  // kRelayStall.
+  double pause_ms = 0;                  // kRelayStall, kHostStall.
   double period_ms = 0;
-  size_t healed_fault = 0;  // kHeal: index into Scenario::faults.
+  double simulated_utilization = 0;  // kHostStall.
+  size_t healed_fault = 0;           // kHeal: index into Scenario::faults.
 };
 
 std::string_view get_name(FaultAction action);

@@ -11,6 +11,9 @@ namespace {
 
 using Keys = std::vector<std::string_view>;
 
+// On real processes it starves every other process on its CPUs too.
+constexpr double kMaxHostStallMs = 10'000;
+
 // Each table is in the order of its enumeration.
 constexpr std::string_view kActionNames[] = {"kill",
                                              "pause",
@@ -24,6 +27,7 @@ constexpr std::string_view kActionNames[] = {"kill",
                                              "link_rate",
                                              "relay_overload",
                                              "relay_stall",
+                                             "host_stall",
                                              "heal"};
 constexpr std::string_view kTargetTypeNames[] = {
     "relay", "relay_machine", "relay_link",         "site_link",   "home_link",
@@ -245,6 +249,11 @@ class TimelineParser {
         fault.period_ms = field["period_ms"].get_number(1);
         fault.pause_ms = field["pause_ms"].get_positive_number(fault.period_ms);
         break;
+      case FaultAction::kHostStall:
+        field.check_keys({"at_s", "action", "id", "pause_ms", "simulated_utilization"});
+        fault.pause_ms = field["pause_ms"].get_positive_number(kMaxHostStallMs);
+        fault.simulated_utilization = field["simulated_utilization"].get_positive_number(1);
+        break;
       case FaultAction::kRelayOverload:
         allow_keys({"cpu_quota_fraction"});
         fault.cpu_quota_fraction = field["cpu_quota_fraction"].get_positive_number();
@@ -264,7 +273,8 @@ class TimelineParser {
     if (!fault.id.empty() && std::ranges::count(scenario_.faults, fault.id, &Fault::id) > 0) {
       field["id"].throw_error(fmt::format("duplicate id \"{}\"", fault.id));
     }
-    if (fault.action != FaultAction::kPartition && fault.action != FaultAction::kHeal) {
+    if (fault.action != FaultAction::kPartition && fault.action != FaultAction::kHeal &&
+        fault.action != FaultAction::kHostStall) {
       fault.target = parse_target(field["target"]);
     }
     if (fault.rate_fraction && fault.target.type != TargetType::kSiteLink) {

@@ -17,7 +17,7 @@ history::AppliedFault FaultInjector::apply_fault(size_t fault_index) {
     for (const Target& part : fault.side_a) sides[0].push_back(run_.resolver.resolve_target(part));
     for (const Target& part : fault.side_b) sides[1].push_back(run_.resolver.resolve_target(part));
     std::tie(target, side_b) = separate_sides(sides[0], sides[1]);
-  } else {
+  } else if (fault.action != FaultAction::kHostStall) {
     target = run_.resolver.resolve_target(fault.target);
     if (target.home_link_direction) {
       target.participants = run_.generator.list_link_users(target.participants);
@@ -61,6 +61,8 @@ void FaultInjector::apply_action(size_t fault_index, const ResolvedTarget& targe
         if (node >= run_.layout.relay_count) return;
         process.set_cpu_limit(fault.cpu_quota_fraction * run_.sampler.get_recent_core_count(node));
       });
+    case FaultAction::kHostStall:
+      return run_.stall_host(fault);
     case FaultAction::kRelayStall:
       return stall_relays(fault_index, fault.at_s);
     default:

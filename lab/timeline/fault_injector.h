@@ -23,6 +23,7 @@ class FaultInjector {
     TargetResolver& resolver;
     Timeline& timeline;
     EventRecorder& events;
+    std::function<void(const Fault&)> stall_host;
   };
 
   explicit FaultInjector(Dependencies dependencies) : run_(std::move(dependencies)) {}

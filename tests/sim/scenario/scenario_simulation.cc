@@ -32,14 +32,29 @@ class SimulatedBackend final : public lab::Backend {
   std::unique_ptr<lab::Cluster> start_cluster(const lab::ClusterLayout& layout,
                                               const cluster::GeneratedCluster& cluster,
                                               const lab::NodeCpus& /*cpus*/) override {
+    node_count_ = layout.nodes.size();
     return std::make_unique<SimulatedCluster>(world_, platform_, layout, cluster,
                                               relay_core_counts_);
+  }
+  void stall_host(const lab::Fault& fault, const lab::Cluster& cluster,
+                  lab::LoadGenerator& generator, const lab::TrafficSampler& sampler) override {
+    const Duration duration = from_seconds(fault.pause_ms / 1000);
+    generator.emulate_host_stall(duration, fault.simulated_utilization);
+    for (lab::EndpointIndex index = 0; index < node_count_; ++index) {
+      lab::Node& node = *cluster.find_process(index);
+      if (const double core_count = sampler.get_recent_core_count(index); core_count > 0) {
+        node.set_cpu_limit(core_count / fault.simulated_utilization);
+      }
+      node.pause_process();
+      world_.schedule_after(duration, [&node] { node.resume_process(); });
+    }
   }
 
  private:
   World world_;
   SimulatedPlatform platform_{world_};
   std::vector<double> relay_core_counts_;
+  size_t node_count_ = 0;
 };
 
 void select_calls(const ScenarioOptions& options, lab::Scenario& scenario) {

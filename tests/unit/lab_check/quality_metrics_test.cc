@@ -122,6 +122,15 @@ TEST_F(QualityMetricsTest, ComparesThePeakOfClientDatagramsWithTheRateBeforeTheF
   EXPECT_DOUBLE_EQ(measure_metric(kClientPeakDatagramRatio, Window{12, 30}), 1);
 }
 
+TEST_F(QualityMetricsTest, CountsParticipantsThatSendOutsideTheirSite) {
+  events.add_event(history::RelayUse{5 * kSecond, 0, true, "r1"});
+  events.add_event(history::RelayUse{5 * kSecond, 1, true, ""});
+  events.add_event(history::RelayUse{9 * kSecond, 0, true, "r0"});
+  EXPECT_EQ(measure_metric(kDisplacedParticipantCount, Window{0, 4}), 0);
+  EXPECT_EQ(measure_metric(kDisplacedParticipantCount), 2);
+  EXPECT_EQ(measure_metric(kDisplacedParticipantCount, Window{10, 30}), 1);
+}
+
 TEST_F(QualityMetricsTest, FiltersFlowsByTheSitesOfTheirEnds) {
   drop_packets(0, 1, 0, 15);
   EXPECT_NEAR(measure_metric(kDeliveryRatio, {}, {.sender_sites = {0}, .receiver_sites = {1}}), 0.5,
