@@ -237,6 +237,10 @@ void BrowserSession::handle_keyframe_request(TimePoint now, webrtc::SourceId tra
   if (client_) client_->core.request_keyframe(now, track.member_id, track.track_id);
 }
 
+void BrowserSession::handle_layer_change(TimePoint now) {
+  if (client_) local_tracks_.update_tracks(now, client_->core);
+}
+
 void BrowserSession::send_message(const nlohmann::json& message) {
   if (state_ != State::kClosed) websocket_->send_text(http::serialize_json(message));
 }

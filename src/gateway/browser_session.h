@@ -75,6 +75,7 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   void handle_media(TimePoint now, const std::string& mid, size_t layer, ByteView payload,
                     PacketFlags flags) override;
   void handle_keyframe_request(TimePoint now, webrtc::SourceId track) override;
+  void handle_layer_change(TimePoint now) override;
   void send_message(const nlohmann::json& message) override;
   void handle_joined() override;
   void handle_state(const std::string& state) override;
@@ -105,7 +106,7 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   TokenBucket message_budget_;
   IceServer::Session ice_;
   webrtc::PeerConnection connection_;
-  LocalTracks local_tracks_;
+  LocalTracks local_tracks_{connection_};
   std::unique_ptr<Client> client_;
 };
 

@@ -38,6 +38,7 @@ void write_metrics(const GatewayStatus& status, admin::MetricsWriter& writer) {
       {"invalid_srtp", counters.invalid_srtp_count},
       {"invalid_rtp", counters.invalid_rtp_count},
       {"unknown_stream", counters.unknown_stream_count},
+      {"oversized", counters.oversized_packet_count},
       {"congestion", counters.congestion_drop_count},
       {"socket_overflow", status.socket_overflow_count}};
   for (const auto& [reason, count] : drops) {

@@ -74,8 +74,11 @@ void LocalTracks::update_tracks(TimePoint now, client::ClientCore& core) {
       if (result.error == ErrorCode::kOk) layers_[result.track_id] = {mid, config.layer};
     }
   }
-  for (const auto& [track_id, layer] : layers_)
-    core.set_track_muted(now, track_id, publications.at(layer.mid).is_muted);
+  for (const auto& [track_id, layer] : layers_) {
+    // The receivers of a muted layer move to another.
+    const bool is_paused = connection_.is_layer_paused(layer.mid, layer.index);
+    core.set_track_muted(now, track_id, publications.at(layer.mid).is_muted || is_paused);
+  }
 }
 
 std::optional<uint8_t> LocalTracks::find_track_id(const std::string& mid,

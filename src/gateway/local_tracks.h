@@ -2,6 +2,7 @@
 
 #include "client/client_core.h"
 #include "gateway/signaling.h"
+#include "webrtc/peer_connection.h"
 
 namespace listcast::gateway {
 
@@ -15,6 +16,8 @@ class LocalTracks {
 
   // Any 16 labels of this size fit kMaxTotalTrackLabelBytes.
   static constexpr size_t kMaxLabelBytes = 64;
+
+  explicit LocalTracks(const webrtc::PeerConnection& connection) : connection_(connection) {}
 
   // Throws SignalingError unless a client can publish them all.
   static void check_publications(const Publications& publications);
@@ -30,6 +33,7 @@ class LocalTracks {
   const Layer* find_layer(uint8_t track_id) const;
 
  private:
+  const webrtc::PeerConnection& connection_;
   // Absent before the first offer.
   std::optional<Publications> publications_;
   std::map<uint8_t, Layer> layers_;  // By track id

@@ -33,7 +33,11 @@ const RemoteTracks::Track* RemoteTracks::find_track(uint32_t member_id, uint8_t 
 nlohmann::json RemoteTracks::describe_participants(const RosterInfo& roster,
                                                    uint32_t own_member_id) const {
   std::map<webrtc::SourceId, size_t> layer_counts;
-  for (const auto& [id, track] : tracks_) ++layer_counts[track.source];
+  std::set<webrtc::SourceId> unmuted_sources;
+  for (const auto& [id, track] : tracks_) {
+    ++layer_counts[track.source];
+    if (!track.info.is_muted) unmuted_sources.insert(track.source);
+  }
   auto participants = nlohmann::json::array();
   for (const MemberInfo& member : roster.members) {
     if (member.member_id == own_member_id) continue;
@@ -45,7 +49,7 @@ nlohmann::json RemoteTracks::describe_participants(const RosterInfo& roster,
                         {"kind", info.config.kind == TrackKind::kAudio ? "audio" : "video"},
                         {"codec", info.config.codec},
                         {"label", info.config.label},
-                        {"muted", info.is_muted},
+                        {"muted", !unmuted_sources.contains(source)},
                         {"layer_count", layer_count}});
     }
     participants.push_back(

@@ -18,6 +18,24 @@ uint8_t read_vp8_descriptor(ByteReader& reader) {
   return descriptor;
 }
 
+// Divides `data` evenly among payloads that start with `header`. Only the first keeps `start_bit`
+// of the byte at `flags_index`, and only the last keeps `end_bit`.
+void append_fragments(ByteView header, ByteView data, size_t max_size, size_t flags_index,
+                      uint8_t start_bit, uint8_t end_bit, std::vector<Bytes>& payloads) {
+  const size_t max_data_size = max_size - header.size();
+  const size_t count = (data.size() + max_data_size - 1) / max_data_size;
+  ByteReader reader(data);
+  for (size_t index = 0; index < count; ++index) {
+    const ByteView part = reader.read_bytes(reader.get_remaining_size() / (count - index));
+    Bytes& payload = payloads.emplace_back(header.size() + part.size());
+    ByteWriter writer(payload);
+    writer.write_bytes(header);
+    writer.write_bytes(part);
+    if (index > 0) payload[flags_index] &= ~start_bit;
+    if (index + 1 < count) payload[flags_index] &= ~end_bit;
+  }
+}
+
 }  // namespace
 
 ByteView remove_vp8_picture_indexes(MutableBytes payload) {
@@ -37,6 +55,36 @@ FrameType classify_vp8_payload(ByteView payload) {
   // A frame without its first packet does not decode, so it is no keyframe.
   return reader.is_valid() && starts_frame && !is_predicted ? FrameType::kKeyframe
                                                             : FrameType::kDeltaFrame;
+}
+
+std::vector<Bytes> split_vp8_payload(ByteView payload, size_t max_size) {
+  constexpr uint8_t kStartBit = 0x10;
+  ByteReader reader(payload);
+  read_vp8_descriptor(reader);
+  const ByteView data = reader.read_remainder();
+  std::vector<Bytes> payloads;
+  append_fragments(payload.first(payload.size() - data.size()), data, max_size, 0, kStartBit, 0,
+                   payloads);
+  return payloads;
+}
+
+std::vector<Bytes> split_h264_payload(ByteView payload, size_t max_size) {
+  constexpr uint8_t kStartBit = 0x80;
+  constexpr uint8_t kEndBit = 0x40;
+  std::vector<Bytes> payloads;
+  for_each_nal_unit(payload, [&](uint8_t type, ByteView unit) {
+    if (unit.empty()) {
+      append_fragments(payload.first(2), payload.subspan(2), max_size, 1, kStartBit, kEndBit,
+                       payloads);
+    } else if (unit.size() <= max_size) {
+      payloads.emplace_back(unit.begin(), unit.end());
+    } else if (type < kNalAggregation) {
+      const std::array header = {static_cast<uint8_t>((unit[0] & ~kNalTypeMask) | kNalFragment),
+                                 static_cast<uint8_t>(kStartBit | kEndBit | type)};
+      append_fragments(header, unit.subspan(1), max_size, 1, kStartBit, kEndBit, payloads);
+    }
+  });
+  return payloads;
 }
 
 FrameType classify_h264_payload(ByteView payload) {

@@ -20,6 +20,11 @@ ByteView remove_vp8_picture_indexes(MutableBytes payload);
 // RFC 6184, packetization modes 0 and 1.
 FrameType classify_h264_payload(ByteView payload);
 
+// Both return the payloads of consecutive packets that replace `payload`, which exceeds `max_size`,
+// or none if it is malformed.
+std::vector<Bytes> split_vp8_payload(ByteView payload, size_t max_size);
+std::vector<Bytes> split_h264_payload(ByteView payload, size_t max_size);
+
 struct Codec {
   // The value of TrackConfig::codec.
   std::string_view name;
@@ -29,16 +34,18 @@ struct Codec {
   uint32_t clock_rate;
   std::string_view rtp_map;
   std::string_view format_parameters;
-  // Null for audio, where every packet is a frame.
-  FrameType (*classify_payload)(ByteView payload);
+  // Both are null for audio, where every packet is a frame.
+  FrameType (*classify_payload)(ByteView payload) = nullptr;
+  std::vector<Bytes> (*split_payload)(ByteView payload, size_t max_size) = nullptr;
   bool has_parameter_sets = false;
 };
 
 inline constexpr std::array kCodecs = {
-    Codec{"opus", TrackKind::kAudio, 111, 48000, "opus/48000/2", "", nullptr},
-    Codec{"vp8", TrackKind::kVideo, 96, 90000, "VP8/90000", "", classify_vp8_payload},
+    Codec{"opus", TrackKind::kAudio, 111, 48000, "opus/48000/2", ""},
+    Codec{"vp8", TrackKind::kVideo, 96, 90000, "VP8/90000", "", classify_vp8_payload,
+          split_vp8_payload},
     Codec{"h264", TrackKind::kVideo, 97, 90000, "H264/90000", "packetization-mode=1",
-          classify_h264_payload, true},
+          classify_h264_payload, split_h264_payload, true},
 };
 
 // Returns null for a codec that is not in kCodecs.

@@ -11,19 +11,19 @@ inline constexpr uint8_t kNalNonIdrSlice = 1;
 inline constexpr uint8_t kNalIdrSlice = 5;
 inline constexpr uint8_t kNalSequenceParameterSet = 7;
 inline constexpr uint8_t kNalPictureParameterSet = 8;
+inline constexpr uint8_t kNalAggregation = 24;  // STAP-A
+inline constexpr uint8_t kNalFragment = 28;     // FU-A
+inline constexpr uint8_t kNalTypeMask = 0x1f;
 
 // Calls `handle_unit(type, unit)` for each NAL unit of `payload`. `unit` is empty for a fragment.
 template <typename Handler>
 void for_each_nal_unit(ByteView payload, Handler&& handle_unit) {
-  constexpr uint8_t kTypeMask = 0x1f;
-  constexpr uint8_t kAggregation = 24;  // STAP-A
-  constexpr uint8_t kFragment = 28;     // FU-A
   ByteReader reader(payload);
-  const uint8_t type = reader.read<uint8_t>() & kTypeMask;
-  if (type == kFragment) return handle_unit(reader.read<uint8_t>() & kTypeMask, ByteView{});
-  if (type != kAggregation) return handle_unit(type, payload);
+  const uint8_t type = reader.read<uint8_t>() & kNalTypeMask;
+  if (type == kNalFragment) return handle_unit(reader.read<uint8_t>() & kNalTypeMask, ByteView{});
+  if (type != kNalAggregation) return handle_unit(type, payload);
   for (ByteView unit; !(unit = reader.read_bytes(read_big_endian_16(reader))).empty();) {
-    handle_unit(unit[0] & kTypeMask, unit);
+    handle_unit(unit[0] & kNalTypeMask, unit);
   }
 }
 

@@ -25,7 +25,7 @@ InboundTranslator::DatagramKind InboundTranslator::handle_datagram(TimePoint now
 
 void InboundTranslator::add_sender_report(TimePoint now, const SenderReport& report) {
   rewriter_.add_sender_report(report);
-  send_sender_report(now);
+  if (has_unreported_media_) send_sender_report(now);
 }
 
 InboundStatistics InboundTranslator::get_statistics() const {
@@ -50,6 +50,7 @@ void InboundTranslator::handle_packet(TimePoint now, Packet packet, bool starts_
     insert_parameter_sets(now, packet);
   }
   marker_.add_packet(rewriter_.rewrite_packet(now, packet));
+  has_unreported_media_ = true;
   send_sender_report(now);
 }
 
@@ -65,6 +66,7 @@ void InboundTranslator::insert_parameter_sets(TimePoint now, Packet slice) {
 
 void InboundTranslator::send_sender_report(TimePoint now) {
   if (const std::optional<SenderReport> report = rewriter_.take_sender_report(now)) {
+    has_unreported_media_ = false;
     // Each receiver supplies the canonical name, from the roster.
     marker_.add_report(RtcpWriter(*report, "").get_datagram());
   }

@@ -32,6 +32,7 @@ class InboundTranslator {
   DatagramKind handle_datagram(TimePoint now, ByteView datagram);
   // For a caller that has parsed the datagram.
   void add_packet(TimePoint now, const Packet& packet) { sequencer_.add_packet(now, packet); }
+  // Two reports never follow each other, so that the track of a paused encoder is silent.
   void add_sender_report(TimePoint now, const SenderReport& report);
   void set_reorder_timeout(Duration timeout) { sequencer_.set_reorder_timeout(timeout); }
   void handle_timeout(TimePoint now) { sequencer_.handle_timeout(now); }
@@ -39,6 +40,7 @@ class InboundTranslator {
 
   // The SSRC that feedback to the encoder names.
   std::optional<uint32_t> get_encoder_ssrc() const { return rewriter_.get_input_ssrc(); }
+  const SourceSequencer& get_sequencer() const { return sequencer_; }
   InboundStatistics get_statistics() const;
 
  private:
@@ -52,6 +54,7 @@ class InboundTranslator {
   StreamRewriter rewriter_;
   FrameMarker marker_;
   uint8_t payload_type_ = 0;
+  bool has_unreported_media_ = false;
   InboundStatistics statistics_;
 };
 

@@ -14,6 +14,7 @@ constexpr uint8_t kSourceDescriptionType = 202;
 constexpr uint8_t kGoodbyeType = 203;
 constexpr uint8_t kTransportLayerFeedbackType = 205;
 constexpr uint8_t kPayloadFeedbackType = 206;
+constexpr uint8_t kExtendedReportType = 207;
 constexpr uint8_t kLastType = 223;
 
 constexpr uint8_t kFormatMask = 0x1f;
@@ -22,6 +23,9 @@ constexpr uint8_t kTransportWideFormat = 15;
 constexpr uint8_t kPictureLossFormat = 1;
 constexpr uint8_t kFullIntraRequestFormat = 4;
 constexpr uint8_t kApplicationFormat = 15;
+
+constexpr uint8_t kReferenceTimeBlock = 4;
+constexpr uint8_t kReferenceDelayBlock = 5;
 
 constexpr char kCanonicalNameItem = 1;
 constexpr uint32_t kRembIdentifier = 0x52454d42;
@@ -38,6 +42,17 @@ void read_transport_layer_feedback(uint8_t format, ByteReader& body, RtcpContent
     uint16_t sequence = read_big_endian_16(body);
     for (uint32_t mask = read_big_endian_16(body) << 1 | 1; mask != 0; mask >>= 1, ++sequence) {
       if (mask & 1) content.missing_packets.emplace_back(media_ssrc, sequence);
+    }
+  }
+}
+
+void read_extended_report(ByteReader& body, RtcpContent& content) {
+  const uint32_t ssrc = read_big_endian_32(body);
+  while (body.get_remaining_size() > 0) {
+    const uint32_t header = read_big_endian_32(body);
+    ByteReader block(body.read_bytes(4 * (header & 0xffff)));
+    if (header >> 24 == kReferenceTimeBlock) {
+      content.reference_time = {ssrc, be64toh(block.read<uint64_t>())};
     }
   }
 }
@@ -60,6 +75,8 @@ std::optional<RtcpContent> parse_rtcp(ByteView datagram) {
                                read_big_endian_32(body)};
     } else if (type == kTransportLayerFeedbackType) {
       read_transport_layer_feedback(flags & kFormatMask, body, content);
+    } else if (type == kExtendedReportType) {
+      read_extended_report(body, content);
     } else if (type == kPayloadFeedbackType) {
       body.read<uint32_t>();  // The sender of the feedback
       const uint32_t media_ssrc = read_big_endian_32(body);
@@ -133,6 +150,13 @@ RtcpWriter& RtcpWriter::add_bit_rate(uint32_t media_ssrc, uint64_t bits_per_seco
   return add_packet(
       kPayloadFeedbackType, kApplicationFormat,
       {ssrc_, 0, kRembIdentifier, kOneSsrc | exponent << kRembMantissaBits | mantissa, media_ssrc});
+}
+
+RtcpWriter& RtcpWriter::add_reference_time_reply(const ReferenceTime& reference) {
+  constexpr uint32_t kWordCount = 3;
+  return add_packet(kExtendedReportType, 0,
+                    {ssrc_, kReferenceDelayBlock << 24 | kWordCount, reference.ssrc,
+                     static_cast<uint32_t>(reference.ntp_time >> 16), 0});
 }
 
 RtcpWriter& RtcpWriter::add_goodbye() {

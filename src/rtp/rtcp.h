@@ -33,7 +33,14 @@ struct ReceptionReport {
   uint32_t sender_report_delay = 0;
 };
 
+// With it, an endpoint that sends no media asks for its round-trip time (RFC 3611, section 4.4).
+struct ReferenceTime {
+  uint32_t ssrc = 0;
+  uint64_t ntp_time = 0;
+};
+
 struct RtcpContent {
+  std::optional<ReferenceTime> reference_time;
   std::optional<SenderReport> sender_report;
   // The streams that a picture loss indication or a full intra request names.
   std::vector<uint32_t> keyframe_request_ssrcs;
@@ -59,6 +66,8 @@ class RtcpWriter {
   RtcpWriter& add_picture_loss(uint32_t media_ssrc);
   // A receiver estimated maximum bit rate (REMB).
   RtcpWriter& add_bit_rate(uint32_t media_ssrc, uint64_t bits_per_second);
+  // For an answer that leaves without delay.
+  RtcpWriter& add_reference_time_reply(const ReferenceTime& reference);
   RtcpWriter& add_goodbye();
 
   const Bytes& get_datagram() const { return datagram_; }

@@ -62,6 +62,7 @@ void SourceSequencer::release_packets(TimePoint now, size_t forced_count) {
   for (size_t index = 0; !reordered_packets_.empty(); ++index) {
     const auto first = reordered_packets_.begin();
     if (index >= forced_count && first->first != source_->next_sequence) return;
+    skipped_packet_count_ += first->first - source_->next_sequence;
     source_->next_sequence = first->first + 1;
     sink_(now, first->second.packet, false);
     reordered_packets_.erase(first);

@@ -31,6 +31,12 @@ class SourceSequencer {
 
   // Packets of another SSRC that were dropped because the current source continued.
   uint64_t get_competing_packet_count() const { return competing_packet_count_; }
+  // Packets that it has stopped waiting for. The count rises before the sink gets their successor.
+  uint64_t get_skipped_packet_count() const { return skipped_packet_count_; }
+  // Whether `sequence` is neither passed on nor skipped yet.
+  bool is_awaited(uint16_t sequence) const {
+    return source_ && static_cast<int16_t>(sequence - source_->next_sequence) >= 0;
+  }
 
  private:
   struct HeldPacket {
@@ -62,6 +68,7 @@ class SourceSequencer {
   std::map<int64_t, HeldPacket> reordered_packets_;
   std::vector<HeldPacket> candidate_packets_;
   uint64_t competing_packet_count_ = 0;
+  uint64_t skipped_packet_count_ = 0;
 };
 
 }  // namespace listcast::rtp

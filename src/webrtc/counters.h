@@ -16,6 +16,7 @@ struct Counters {
   uint64_t invalid_srtp_count = 0;
   uint64_t invalid_rtp_count = 0;
   uint64_t unknown_stream_count = 0;
+  uint64_t oversized_packet_count = 0;
   uint64_t congestion_drop_count = 0;
 };
 

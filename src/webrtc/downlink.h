@@ -11,13 +11,19 @@
 namespace listcast::webrtc {
 
 struct OutgoingPacket {
+  enum class Status : uint8_t { kUnknown, kArrived, kLost };
+
   Bytes datagram;
+  // Of the media packet, also for its retransmission.
   uint32_t ssrc = 0;
   uint16_t sequence = 0;
   // If so, it is the first extension element of a packet without contributing sources.
   bool has_transport_sequence = false;
+  // If so, the same datagram follows shortly, and the browser's SRTP discards the second arrival.
+  bool is_duplicated = false;
   // kNever while it is queued.
   TimePoint send_time = kNever;
+  Status status = Status::kUnknown;
 };
 
 using SharedPacket = std::shared_ptr<OutgoingPacket>;
@@ -25,19 +31,24 @@ using SharedPacket = std::shared_ptr<OutgoingPacket>;
 // Paces all RTP packets to one browser, at the rate that its transport-wide feedback allows.
 class Downlink {
  public:
-  using Sink = std::function<void(ByteView packet)>;
-  // Returns null if no stream can carry padding.
-  using PaddingSource = std::function<SharedPacket()>;
+  struct Callbacks {
+    // Like the methods of SecureTransport.
+    std::function<ByteView(ByteView packet)> send_packet;
+    std::function<void(ByteView datagram)> send_datagram;
+    // Returns null if no stream can carry padding.
+    std::function<SharedPacket()> create_padding;
+  };
 
   // Audio never waits.
   enum class Priority : uint8_t { kAudio, kRetransmission, kVideo };
+  enum class LossLevel : uint8_t { kNone, kLow, kHigh };
 
-  Downlink(Sink sink, PaddingSource create_padding)
-      : sink_(std::move(sink)), create_padding_(std::move(create_padding)) {}
+  explicit Downlink(Callbacks callbacks) : callbacks_(std::move(callbacks)) {}
 
   void send_packet(TimePoint now, SharedPacket packet, Priority priority);
   void discard_packets(uint32_t ssrc);
-  void handle_feedback(TimePoint now, const rtp::TransportFeedback& feedback);
+  // Returns the lost packets that their streams still hold.
+  std::vector<SharedPacket> handle_feedback(TimePoint now, const rtp::TransportFeedback& feedback);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 
@@ -48,28 +59,45 @@ class Downlink {
   bool is_overloaded() const;
   Duration get_round_trip_time() const { return round_trip_time_.value_or(0ns); }
   const LossCount& get_loss() const { return loss_; }
+  // Of the last 1,000 or so packets.
+  LossLevel get_loss_level() const;
+  // Redundancy protects against a loss that has not happened yet. On a link with a limit, it has a
+  // budget, from which audio draws first.
+  bool try_add_redundancy(TimePoint now, size_t size, Priority priority);
+  // Sets `packet.is_duplicated` if the budget allows.
+  void request_duplicate(TimePoint now, OutgoingPacket& packet, Priority priority);
 
  private:
-  void transmit_packet(TimePoint now, OutgoingPacket& packet);
+  struct SentPacket {
+    congestion::PacketFeedback feedback;
+    std::weak_ptr<OutgoingPacket> packet;
+    bool is_duplicated = false;
+  };
+
+  void transmit_packet(TimePoint now, const SharedPacket& packet);
+  void update_rate(TimePoint now, Duration feedback_delay);
   void update_pacing_rate(TimePoint now);
 
-  Sink sink_;
-  PaddingSource create_padding_;
+  Callbacks callbacks_;
   congestion::CongestionController controller_{congestion::Side::kSender};
 
   // Retransmissions, then video.
   std::array<std::deque<SharedPacket>, 2> queues_;
   size_t queued_bytes_ = 0;
-  // Counts bytes. Absent without a limit.
+  // The second copies, by send time.
+  std::deque<std::pair<TimePoint, Bytes>> duplicates_;
+  // Both count bytes, and are absent without a limit.
   std::optional<TokenBucket> pacer_;
+  std::optional<TokenBucket> redundancy_budget_;
   double probe_bits_per_second_ = 0;
   TimePoint probe_end_time_ = kNever;
 
   // The packets without feedback. The last has the sequence number before `next_sequence_`.
-  std::deque<congestion::PacketFeedback> sent_packets_;
+  std::deque<SentPacket> sent_packets_;
   uint16_t next_sequence_ = 1;
   std::optional<Duration> round_trip_time_;
   LossCount loss_;
+  double recent_loss_ratio_ = 0;
 };
 
 }  // namespace listcast::webrtc

@@ -13,6 +13,8 @@ namespace {
 
 constexpr int kMaxDatagramSize = 1200;
 constexpr int64_t kSecondsPerDay = 86400;
+// In the order of preference.
+constexpr const char* kSrtpProfiles = "SRTP_AEAD_AES_128_GCM:SRTP_AES128_CM_SHA1_80";
 // OpenSSL's default of a second would be most of the time to the first picture.
 constexpr unsigned kInitialTimeoutUs = 200'000;
 constexpr unsigned kMaxTimeoutUs = 3'000'000;
@@ -53,15 +55,21 @@ BIO* create_sink_bio(DtlsServer::Sink& sink) {
 
 SrtpKeys export_keys(SSL* connection) {
   constexpr std::string_view kLabel = "EXTRACTOR-dtls_srtp";
-  std::array<uint8_t, sizeof(SrtpKeys)> material{};
+  const SRTP_PROTECTION_PROFILE* profile = SSL_get_selected_srtp_profile(connection);
+  if (profile == nullptr) {
+    throw DtlsError(fmt::format("the DTLS client offers none of {}", kSrtpProfiles));
+  }
+  SrtpKeys keys{profile->id == SRTP_AEAD_AES_128_GCM ? SrtpProfile::kAesGcm
+                                                     : SrtpProfile::kAesCounterSha1};
+  const size_t salt_size = get_salt_size(keys.profile);
+  Bytes material(2 * (kSrtpKeySize + salt_size));
   check_result(SSL_export_keying_material(connection, material.data(), material.size(),
                                           kLabel.data(), kLabel.size(), nullptr, 0, 0) == 1,
                "SSL_export_keying_material");
-  SrtpKeys keys;
   ByteReader reader(material);
   ByteWriter client_key(keys.inbound);
   ByteWriter server_key(keys.outbound);
-  for (const size_t size : {kSrtpKeySize, kSrtpSaltSize}) {
+  for (const size_t size : {kSrtpKeySize, salt_size}) {
     client_key.write_bytes(reader.read_bytes(size));
     server_key.write_bytes(reader.read_bytes(size));
   }
@@ -88,7 +96,7 @@ DtlsContext::DtlsContext() : context_(SSL_CTX_new(DTLS_method()), SSL_CTX_free) 
   check_result(X509_sign(certificate, key.get(), EVP_sha256()) > 0 &&
                    SSL_CTX_use_certificate(context, certificate) == 1 &&
                    SSL_CTX_use_PrivateKey(context, key.get()) == 1 &&
-                   SSL_CTX_set_tlsext_use_srtp(context, "SRTP_AEAD_AES_128_GCM") == 0,
+                   SSL_CTX_set_tlsext_use_srtp(context, kSrtpProfiles) == 0,
                "creating the DTLS certificate");
   SSL_CTX_set_min_proto_version(context, DTLS1_2_VERSION);
   SSL_CTX_set_options(context, SSL_OP_NO_QUERY_MTU | SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
@@ -128,9 +136,6 @@ std::optional<SrtpKeys> DtlsServer::handle_datagram(ByteView datagram,
   is_complete_ = true;
   if (compute_fingerprint(SSL_get0_peer_certificate(connection)) != expected_fingerprint) {
     throw DtlsError("the DTLS certificate does not have the offer's fingerprint");
-  }
-  if (SSL_get_selected_srtp_profile(connection) == nullptr) {
-    throw DtlsError("the DTLS client does not offer SRTP_AEAD_AES_128_GCM");
   }
   return export_keys(connection);
 }

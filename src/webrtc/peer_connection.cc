@@ -27,8 +27,9 @@ PeerConnection::PeerConnection(const DtlsContext& context, LocalTransport transp
       handler_(handler),
       counters_(counters),
       transport_(context, std::move(sink), counters),
-      downlink_([this](ByteView packet) { transport_.send_packet(packet); },
-                [this] { return create_padding(); }) {}
+      downlink_({std::bind_front(&SecureTransport::send_packet, &transport_),
+                 std::bind_front(&SecureTransport::send_datagram, &transport_),
+                 std::bind_front(&PeerConnection::create_padding, this)}) {}
 
 std::string PeerConnection::apply_offer(const Offer& offer,
                                         const std::set<std::string>& published_mids,
@@ -50,6 +51,7 @@ std::string PeerConnection::apply_offer(const Offer& offer,
   extension_ids_ = offer.extension_ids;
   update_receivers(offer, published_mids);
   update_senders(offer, subscriptions);
+  remove_ended_streams(offer);
 
   std::vector<SectionAnswer> answers(offer.sections.size());
   const auto get_answer = [&](const std::string& mid) -> SectionAnswer& {
@@ -73,6 +75,7 @@ void PeerConnection::update_receivers(const Offer& offer, const std::set<std::st
       receiver.layers.clear();
     }
     receiver.section = section;
+    if (receiver.layers.empty()) receiver.activity = LayerActivity(section.get_layer_count());
     for (size_t layer = receiver.layers.size(); layer < section.get_layer_count(); ++layer) {
       receiver.layers.emplace_back(section.formats.front(), section.extension_ids.audio_level,
                                    [this, mid, layer](ByteView payload, PacketFlags flags) {
@@ -99,6 +102,18 @@ void PeerConnection::update_senders(const Offer& offer,
   }
 }
 
+void PeerConnection::remove_ended_streams(const Offer& offer) {
+  std::set<std::string_view> mids;
+  std::set<uint32_t> ssrcs;
+  for (const MediaSection& section : offer.sections) {
+    if (!section.formats.empty()) mids.insert(section.mid);
+    ssrcs.insert(section.ssrcs.begin(), section.ssrcs.end());
+  }
+  std::erase_if(stream_names_, [&](const auto& entry) { return !mids.contains(entry.second.mid); });
+  transport_.remove_inbound_streams(
+      [&](uint32_t ssrc) { return !stream_names_.contains(ssrc) && !ssrcs.contains(ssrc); });
+}
+
 bool PeerConnection::handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram) {
   now_ = now;
   const ByteView plaintext = transport_.handle_datagram(datagram, remote_fingerprint_);
@@ -123,9 +138,10 @@ void PeerConnection::handle_rtp(TimePoint arrival_time, const rtp::Packet& packe
     if (arrivals_.is_half_full()) send_transport_feedback();
   }
   learn_stream_name(packet);
-  ReceiveStream* stream = find_receive_stream(packet.ssrc);
-  if (stream != nullptr && stream->handle_packet(now_, packet)) {
-    request_time_ = std::min(request_time_, stream->get_next_deadline());
+  const std::optional<LayerId> layer = find_layer(packet.ssrc);
+  if (layer) update_activity(*layer, packet);
+  if (layer && layer->get_stream().handle_packet(now_, packet)) {
+    request_time_ = std::min(request_time_, layer->get_stream().get_next_deadline());
   } else if (!packet.payload.empty()) {
     ++counters_.unknown_stream_count;
   }
@@ -146,32 +162,64 @@ void PeerConnection::learn_stream_name(const rtp::Packet& packet) {
   }
 }
 
-ReceiveStream* PeerConnection::find_receive_stream(uint32_t ssrc) {
+std::optional<PeerConnection::LayerId> PeerConnection::find_layer(uint32_t ssrc) {
   const auto name = stream_names_.find(ssrc);
-  if (name == stream_names_.end()) return nullptr;
+  if (name == stream_names_.end()) return std::nullopt;
   const auto entry = receivers_.find(name->second.mid);
-  if (entry == receivers_.end()) return nullptr;
-  auto& [section, layers] = entry->second;
-  if (layers.size() == 1) return &layers.front();
-  const size_t layer = std::ranges::find(section.rids, name->second.rid) - section.rids.begin();
-  return layer < layers.size() ? &layers[layer] : nullptr;
+  if (entry == receivers_.end()) return std::nullopt;
+  Receiver& receiver = entry->second;
+  if (receiver.layers.size() == 1) return LayerId{&receiver, 0};
+  const std::vector<std::string>& rids = receiver.section.rids;
+  const size_t index = std::ranges::find(rids, name->second.rid) - rids.begin();
+  return index < rids.size() ? std::optional(LayerId{&receiver, index}) : std::nullopt;
+}
+
+void PeerConnection::update_activity(LayerId layer, const rtp::Packet& packet) {
+  auto& [section, streams, activity] = *layer.receiver;
+  // Probes and retransmissions continue on a paused layer.
+  if (packet.payload.empty() || packet.payload_type != section.formats.front().payload_type ||
+      !activity.add_packet(now_, layer.index, packet.has_marker)) {
+    return;
+  }
+  for (size_t index = 0; index < streams.size(); ++index) {
+    if (activity.is_paused(index)) streams[index].cancel_keyframe_request();
+  }
+  handler_.handle_layer_change(now_);
 }
 
 void PeerConnection::handle_rtcp(const rtp::RtcpContent& content) {
   if (content.sender_report) {
-    ReceiveStream* stream = find_receive_stream(content.sender_report->ssrc);
-    if (stream != nullptr) stream->handle_sender_report(now_, *content.sender_report);
+    const std::optional<LayerId> layer = find_layer(content.sender_report->ssrc);
+    if (layer) layer->get_stream().handle_sender_report(now_, *content.sender_report);
   }
-  for (const auto& feedback : content.transport_feedback) downlink_.handle_feedback(now_, feedback);
+  // Without its round-trip time, Chromium repeats a NACK only every 100 ms.
+  if (content.reference_time) {
+    transport_.send_packet(rtp::RtcpWriter(kFeedbackSsrc, kFeedbackName)
+                               .add_reference_time_reply(*content.reference_time)
+                               .get_datagram());
+  }
+  // The feedback also reports a loss whose NACK is lost, or that no later packet of its stream
+  // reveals.
+  for (const auto& feedback : content.transport_feedback) {
+    for (const SharedPacket& packet : downlink_.handle_feedback(now_, feedback)) {
+      repair_packet(packet->ssrc, packet->sequence);
+    }
+  }
+  for (const auto& [ssrc, sequence] : content.missing_packets) repair_packet(ssrc, sequence);
+  for (const uint32_t ssrc : content.keyframe_request_ssrcs) {
+    for (const auto& [source, sender] : senders_) {
+      const std::optional<uint8_t> track_id = sender.stream->get_track_id();
+      if (ssrc == sender.stream->get_ssrc() && track_id &&
+          sender.stream->admit_keyframe_request(now_)) {
+        handler_.handle_keyframe_request(now_, {source.member_id, *track_id});
+      }
+    }
+  }
+}
+
+void PeerConnection::repair_packet(uint32_t ssrc, uint16_t sequence) {
   for (const auto& [source, sender] : senders_) {
-    SendStream& stream = *sender.stream;
-    for (const auto& [ssrc, sequence] : content.missing_packets) {
-      if (ssrc == stream.get_ssrc()) stream.retransmit_packet(now_, sequence);
-    }
-    const std::optional<uint8_t> track_id = stream.get_track_id();
-    if (track_id && std::ranges::count(content.keyframe_request_ssrcs, stream.get_ssrc()) > 0) {
-      handler_.handle_keyframe_request(now_, {source.member_id, *track_id});
-    }
+    if (ssrc == sender.stream->get_ssrc()) sender.stream->repair_packet(now_, sequence);
   }
 }
 
@@ -218,8 +266,14 @@ void PeerConnection::send_transport_feedback() {
 }
 
 void PeerConnection::request_keyframe(TimePoint now, const std::string& mid, size_t layer) {
-  receivers_.at(mid).layers.at(layer).request_keyframe(now);
+  if (is_layer_paused(mid, layer)) return;
+  receivers_.at(mid).layers.at(layer).request_keyframe();
   request_time_ = now;
+}
+
+bool PeerConnection::is_layer_paused(const std::string& mid, size_t layer) const {
+  const auto entry = receivers_.find(mid);
+  return entry != receivers_.end() && entry->second.activity.is_paused(layer);
 }
 
 void PeerConnection::set_uplink_limit(TimePoint now, uint64_t bits_per_second) {

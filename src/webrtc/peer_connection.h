@@ -4,6 +4,7 @@
 #include <set>
 
 #include "webrtc/arrival_log.h"
+#include "webrtc/layer_activity.h"
 #include "webrtc/receive_stream.h"
 #include "webrtc/secure_transport.h"
 #include "webrtc/send_stream.h"
@@ -29,6 +30,8 @@ class PeerConnection {
                               PacketFlags flags) = 0;
     // `track` names the layer.
     virtual void handle_keyframe_request(TimePoint now, SourceId track) = 0;
+    // A result of is_layer_paused has changed. It precedes the media of a layer that resumes.
+    virtual void handle_layer_change(TimePoint now) = 0;
   };
 
   // `transport.fingerprint` is that of `context`.
@@ -48,6 +51,7 @@ class PeerConnection {
   TimePoint get_next_deadline() const;
 
   void request_keyframe(TimePoint now, const std::string& mid, size_t layer);
+  bool is_layer_paused(const std::string& mid, size_t layer) const;
   // Limits the sum of the browser's encoders, or lifts the limit with kUnlimitedBitRate.
   void set_uplink_limit(TimePoint now, uint64_t bits_per_second);
   // Tells the receivers of all tracks.
@@ -64,6 +68,14 @@ class PeerConnection {
   struct Receiver {
     MediaSection section;
     std::deque<ReceiveStream> layers;
+    LayerActivity activity{1};
+  };
+
+  struct LayerId {
+    Receiver* receiver = nullptr;
+    size_t index = 0;
+
+    ReceiveStream& get_stream() const { return receiver->layers[index]; }
   };
 
   struct Sender {
@@ -82,7 +94,10 @@ class PeerConnection {
   void handle_rtp(TimePoint arrival_time, const rtp::Packet& packet);
   void handle_rtcp(const rtp::RtcpContent& content);
   void learn_stream_name(const rtp::Packet& packet);
-  ReceiveStream* find_receive_stream(uint32_t ssrc);
+  std::optional<LayerId> find_layer(uint32_t ssrc);
+  void update_activity(LayerId layer, const rtp::Packet& packet);
+  void remove_ended_streams(const Offer& offer);
+  void repair_packet(uint32_t ssrc, uint16_t sequence);
   SharedPacket create_padding();
   void send_requests_and_reports();
   void send_transport_feedback();

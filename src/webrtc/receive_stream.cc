@@ -1,6 +1,9 @@
 #include "webrtc/receive_stream.h"
 
+#include <utility>
+
 #include "rtp/header_extension.h"
+#include "rtp/red.h"
 
 namespace listcast::webrtc {
 namespace {
@@ -10,8 +13,8 @@ constexpr int kMaxRequestCount = 5;
 constexpr Duration kRequestMargin = 20ms;
 // A longer wait costs more than a keyframe.
 constexpr Duration kMaxRepairTimeout = 500ms;
-// Browsers ignore keyframe requests that are closer together.
-constexpr Duration kKeyframeRequestInterval = 310ms;
+// Audio is not retransmitted, and a wait for a lost packet delays the following ones.
+constexpr Duration kAudioReorderTimeout = 10ms;
 constexpr size_t kMaxMissingCount = rtp::SourceSequencer::kMaxHeldPacketCount;
 
 }  // namespace
@@ -20,13 +23,24 @@ ReceiveStream::ReceiveStream(const PayloadFormat& format, uint8_t audio_level_id
                              rtp::FrameMarker::Sink sink)
     : format_(format),
       audio_level_id_(audio_level_id),
-      translator_(*format.codec,
-                  [this, sink = std::move(sink)](ByteView payload, PacketFlags flags) {
-                    if (flags.is_keyframe) keyframe_request_time_ = kNever;
-                    sink(payload, flags);
-                  }) {}
+      sink_(std::move(sink)),
+      translator_(*format.codec, std::bind_front(&ReceiveStream::handle_payload, this)) {
+  if (format.codec->kind == TrackKind::kAudio)
+    translator_.set_reorder_timeout(kAudioReorderTimeout);
+}
 
 bool ReceiveStream::handle_packet(TimePoint now, rtp::Packet packet) {
+  std::vector<rtp::Packet> redundant_packets;
+  if (packet.payload_type == format_.red_payload_type) {
+    redundant_packets = rtp::split_red_packet(packet);
+    if (redundant_packets.empty()) {
+      packet.payload = {};  // Padding
+      packet.payload_type = format_.payload_type;
+    } else {
+      packet = redundant_packets.back();
+      redundant_packets.pop_back();
+    }
+  }
   const bool is_retransmission = packet.payload_type == format_.rtx_payload_type;
   if (is_retransmission) {
     ByteReader reader(packet.payload);
@@ -43,7 +57,17 @@ bool ReceiveStream::handle_packet(TimePoint now, rtp::Packet packet) {
     missing_packets_.clear();
   }
   track_sequence(now, packet.sequence, is_retransmission);
+  for (const rtp::Packet& redundant : redundant_packets) {
+    if (redundant.payload_type == format_.payload_type &&
+        translator_.get_sequencer().is_awaited(redundant.sequence)) {
+      add_packet(now, redundant);
+    }
+  }
+  add_packet(now, packet);
+  return true;
+}
 
+void ReceiveStream::add_packet(TimePoint now, rtp::Packet packet) {
   // The ids of the other extensions mean nothing outside this connection.
   rtp::ExtensionWriter extension;
   const ByteView level = rtp::find_extension_element(packet.extension, audio_level_id_);
@@ -52,7 +76,18 @@ bool ReceiveStream::handle_packet(TimePoint now, rtp::Packet packet) {
   packet.extension = extension.get_extension();
   packet.payload_type = format_.codec->payload_type;
   translator_.add_packet(now, packet);
-  return true;
+}
+
+void ReceiveStream::handle_payload(ByteView payload, PacketFlags flags) {
+  // Only the sequencer knows whether a retransmission has come in time.
+  const uint64_t skipped_count = translator_.get_sequencer().get_skipped_packet_count();
+  if (std::exchange(skipped_packet_count_, skipped_count) != skipped_count) request_keyframe();
+  if (flags.is_keyframe && !is_keyframe_open_) {
+    needs_keyframe_ = false;
+    keyframe_backoff_.reset_interval();
+  }
+  is_keyframe_open_ = flags.is_keyframe && !flags.is_end_of_frame;
+  sink_(payload, flags);
 }
 
 void ReceiveStream::track_sequence(TimePoint now, uint16_t sequence, bool is_retransmission) {
@@ -69,7 +104,7 @@ void ReceiveStream::track_sequence(TimePoint now, uint16_t sequence, bool is_ret
   loss_.lost_count += step - 1;
   if (step > 1 && format_.codec->kind == TrackKind::kVideo) {
     if (missing_packets_.size() + step > kMaxMissingCount) {
-      request_keyframe(now);
+      request_keyframe();
     } else {
       for (int offset = 1; offset < step; ++offset)
         missing_packets_[highest_sequence_ + offset] = {now, now};
@@ -87,18 +122,17 @@ void ReceiveStream::handle_sender_report(TimePoint now, const rtp::SenderReport&
   translator_.add_sender_report(now, report);
 }
 
-void ReceiveStream::request_keyframe(TimePoint now) {
-  if (format_.codec->kind == TrackKind::kVideo && keyframe_request_time_ == kNever)
-    keyframe_request_time_ = now;
+void ReceiveStream::request_keyframe() {
+  needs_keyframe_ = format_.codec->kind == TrackKind::kVideo;
 }
 
 void ReceiveStream::handle_timeout(TimePoint now, rtp::RtcpWriter& writer) {
   if (!ssrc_) return;
+  translator_.handle_timeout(now);
   if (now >= request_time_) {
-    const size_t expired_count = std::erase_if(missing_packets_, [&](const auto& entry) {
-      return now >= entry.second.detection_time + get_repair_timeout();
+    std::erase_if(missing_packets_, [&](const auto& entry) {
+      return !translator_.get_sequencer().is_awaited(entry.first);
     });
-    if (expired_count > 0) request_keyframe(now);
     request_time_ = kNever;
     std::vector<uint16_t> sequences;
     for (auto& [sequence, missing] : missing_packets_) {
@@ -110,16 +144,13 @@ void ReceiveStream::handle_timeout(TimePoint now, rtp::RtcpWriter& writer) {
     }
     if (!sequences.empty()) writer.add_nack(*ssrc_, sequences);
   }
-  translator_.handle_timeout(now);
-  if (now >= keyframe_request_time_) {
-    keyframe_request_time_ = now + std::max(kKeyframeRequestInterval, 2 * repair_delay_);
-    writer.add_picture_loss(*ssrc_);
-  }
+  if (needs_keyframe_ && keyframe_backoff_.try_request(now)) writer.add_picture_loss(*ssrc_);
 }
 
 TimePoint ReceiveStream::get_next_deadline() const {
   if (!ssrc_) return kNever;
-  return std::min({request_time_, keyframe_request_time_, translator_.get_next_deadline()});
+  return std::min({request_time_, needs_keyframe_ ? keyframe_backoff_.get_ready_time() : kNever,
+                   translator_.get_next_deadline()});
 }
 
 void ReceiveStream::add_reception_report(TimePoint now, rtp::RtcpWriter& writer) {

@@ -4,6 +4,7 @@
 
 #include "rtp/inbound_translator.h"
 #include "webrtc/counters.h"
+#include "webrtc/keyframe_backoff.h"
 #include "webrtc/sdp.h"
 
 namespace listcast::webrtc {
@@ -13,13 +14,14 @@ class ReceiveStream {
  public:
   ReceiveStream(const PayloadFormat& format, uint8_t audio_level_id, rtp::FrameMarker::Sink sink);
 
-  // Takes media and retransmissions. Returns false for another payload type.
+  // Takes media, RED and retransmissions. Returns false for another payload type.
   bool handle_packet(TimePoint now, rtp::Packet packet);
   void handle_sender_report(TimePoint now, const rtp::SenderReport& report);
   // See rtp::kTrackUplinkLossId.
   void set_uplink_loss(uint8_t fraction) { uplink_loss_ = fraction; }
-  // The request is repeated until a keyframe arrives.
-  void request_keyframe(TimePoint now);
+  // The request is repeated, ever less often, until a keyframe starts.
+  void request_keyframe();
+  void cancel_keyframe_request() { needs_keyframe_ = false; }
 
   // Adds the retransmission and keyframe requests that are due to `writer`.
   void handle_timeout(TimePoint now, rtp::RtcpWriter& writer);
@@ -34,19 +36,25 @@ class ReceiveStream {
     TimePoint request_time;
   };
 
+  void add_packet(TimePoint now, rtp::Packet packet);
+  void handle_payload(ByteView payload, PacketFlags flags);
   void track_sequence(TimePoint now, uint16_t sequence, bool is_retransmission);
   Duration get_request_interval() const;
   Duration get_repair_timeout() const;
 
   const PayloadFormat format_;
   const uint8_t audio_level_id_;
+  const rtp::FrameMarker::Sink sink_;
   rtp::InboundTranslator translator_;
   std::optional<uint32_t> ssrc_;
   // Sequence numbers here do not wrap.
   int64_t highest_sequence_ = 0;
   std::map<int64_t, MissingPacket> missing_packets_;
   TimePoint request_time_ = kNever;
-  TimePoint keyframe_request_time_ = kNever;
+  uint64_t skipped_packet_count_ = 0;
+  bool needs_keyframe_ = false;
+  bool is_keyframe_open_ = false;
+  KeyframeBackoff keyframe_backoff_;
   // From a request to its retransmission, smoothed.
   Duration repair_delay_ = 80ms;
 

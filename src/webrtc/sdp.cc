@@ -95,7 +95,11 @@ std::vector<PayloadFormat> read_formats(const sdp_media_t& media) {
         std::ranges::count(formats, codec, &PayloadFormat::codec) > 0)
       continue;
     PayloadFormat& format = formats.emplace_back(PayloadFormat{codec, type, {}, parameters[type]});
-    if (codec->kind == TrackKind::kAudio) format.parameters = "minptime=10;useinbandfec=1";
+    if (codec->kind == TrackKind::kAudio) {
+      format.parameters = "minptime=10;useinbandfec=1;usedtx=1";
+      const auto* red = std::ranges::find(parameters, fmt::format("{0}/{0}", type));
+      if (red != parameters.end()) format.red_payload_type = red - parameters.begin();
+    }
     const auto* rtx = std::ranges::find_if(
         parameters, [prefix = fmt::format("apt={};", type)](const std::string& value) {
           return (value + ';').starts_with(prefix);
@@ -129,6 +133,9 @@ MediaSection read_section(const sdp_media_t& media) {
 
   section.can_send = !has_attribute("recvonly") && !has_attribute("inactive");
   section.can_receive = !has_attribute("sendonly") && !has_attribute("inactive");
+  section.measures_round_trip = std::ranges::any_of(list_values("rtcp-xr"), [](const auto& value) {
+    return value.first.starts_with("rcvr-rtt");
+  });
   section.formats = read_formats(media);
   std::erase_if(section.formats, [&](const PayloadFormat& format) {
     return (format.codec->kind == TrackKind::kAudio) != (section.media == "audio");
@@ -173,6 +180,10 @@ std::string format_payload(const PayloadFormat& format, const MediaSection& sect
     text += fmt::format("a=rtpmap:{0} rtx/{1}\r\na=fmtp:{0} apt={2}\r\n", *format.rtx_payload_type,
                         format.codec->clock_rate, type);
   }
+  if (format.red_payload_type) {
+    text += fmt::format("a=rtpmap:{0} red/{1}/2\r\na=fmtp:{0} {2}/{2}\r\n",
+                        *format.red_payload_type, format.codec->clock_rate, type);
+  }
   return text;
 }
 
@@ -196,11 +207,14 @@ std::string format_section(const MediaSection& section, const SectionAnswer& ans
   std::vector<int> types;
   std::string attributes;
   for (const PayloadFormat& format : section.formats) {
+    // A browser sends the first format.
+    if (format.red_payload_type) types.push_back(*format.red_payload_type);
     types.push_back(format.payload_type);
     if (format.rtx_payload_type) types.push_back(*format.rtx_payload_type);
     attributes += format_payload(format, section);
     if (answer.is_receiving) break;
   }
+  if (section.measures_round_trip) attributes += "a=rtcp-xr:rcvr-rtt=all\r\n";
   // Chromium omits from its later sections any extension that an answer has omitted.
   for (const ExtensionType& type : kExtensionTypes) {
     const uint8_t id = section.extension_ids.*type.id;

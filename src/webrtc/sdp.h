@@ -31,6 +31,7 @@ struct PayloadFormat {
   uint8_t payload_type = 0;
   std::optional<uint8_t> rtx_payload_type;
   std::string parameters;
+  std::optional<uint8_t> red_payload_type;
 
   friend bool operator==(const PayloadFormat&, const PayloadFormat&) = default;
 };
@@ -43,6 +44,8 @@ struct MediaSection {
   // From the browser's point of view.
   bool can_send = true;
   bool can_receive = true;
+  // Whether it sends reference times (RFC 3611), to learn the round-trip time as a receiver.
+  bool measures_round_trip = false;
   // One per supported codec, in the browser's order. Empty for a section that is rejected.
   std::vector<PayloadFormat> formats;
   ExtensionIds extension_ids;

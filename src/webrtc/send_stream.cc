@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kHistoryDuration = 1s;
 constexpr size_t kMaxHistorySize = 2048;
 constexpr int kMaxRetransmissionCount = 5;
-constexpr Duration kKeyframeRequestInterval = 500ms;
 constexpr uint8_t kPaddingBit = 0x20;
 
 }  // namespace
@@ -25,7 +24,6 @@ SendStream::SendStream(const MediaSection& section, uint32_t ssrc, Downlink& dow
 
 SendStream::~SendStream() {
   downlink_.discard_packets(ssrc_);
-  downlink_.discard_packets(ssrc_ + 1);
 }
 
 bool SendStream::send_packet(TimePoint now, const PacketView& packet, const rtp::Codec& codec) {
@@ -36,9 +34,7 @@ bool SendStream::send_packet(TimePoint now, const PacketView& packet, const rtp:
   }
   if (codec.kind == TrackKind::kVideo && !admit_video(packet)) {
     translator_.handle_gap({.track_id = packet.track_id, .reason = GapReason::kSkipped});
-    if (now < keyframe_request_time_ || downlink_.is_overloaded()) return false;
-    keyframe_request_time_ = now + kKeyframeRequestInterval;
-    return true;
+    return admit_keyframe_request(now);
   }
   auto datagrams = translator_.translate_packet(now, packet);
   if (!datagrams) {
@@ -59,10 +55,15 @@ bool SendStream::send_packet(TimePoint now, const PacketView& packet, const rtp:
   return false;
 }
 
+bool SendStream::admit_keyframe_request(TimePoint now) {
+  return !downlink_.is_overloaded() && keyframe_backoff_.try_request(now);
+}
+
 bool SendStream::admit_video(const PacketView& packet) {
   const bool is_overloaded = downlink_.is_overloaded();
   if (open_frame_track_id_ != packet.track_id) {
     needs_keyframe_ = is_overloaded || (needs_keyframe_ && !packet.flags.is_keyframe);
+    if (packet.flags.is_keyframe) dependent_packet_count_ = 0;
   } else if (is_overloaded && history_.size() >= kMaxHistorySize) {
     needs_keyframe_ = true;  // Bounds a frame that never ends.
   }
@@ -78,9 +79,49 @@ void SendStream::send_media(TimePoint now, rtp::Packet packet, const PayloadForm
   packet.ssrc = ssrc_;
   packet.payload_type = format.payload_type;
   timestamp_ = packet.timestamp;
-  if (format.codec->kind == TrackKind::kAudio) {
-    return downlink_.send_packet(now, encode_packet(packet), Downlink::Priority::kAudio);
+  if (format.codec->kind == TrackKind::kAudio) return send_audio(now, packet, format);
+  if (packet.payload.size() <= kMaxVideoPayloadSize) return send_video(now, packet, format);
+  const std::vector<Bytes> parts =
+      format.codec->split_payload(packet.payload, kMaxVideoPayloadSize);
+  counters_.oversized_packet_count += parts.empty();
+  const bool ends_frame = packet.has_marker;
+  for (const Bytes& part : parts) {
+    packet.payload = part;
+    packet.has_marker = ends_frame && &part == &parts.back();
+    send_video(now, packet, format);
+    ++packet.sequence;
   }
+  if (!parts.empty()) *sequence_offset_ += parts.size() - 1;
+}
+
+void SendStream::send_audio(TimePoint now, rtp::Packet packet, const PayloadFormat& format) {
+  constexpr Downlink::Priority kPriority = Downlink::Priority::kAudio;
+  if (packet.payload.size() > kMaxAudioPayloadSize) {
+    ++counters_.oversized_packet_count;
+    return;
+  }
+  const Downlink::LossLevel loss_level = downlink_.get_loss_level();
+  Bytes red_payload;
+  if (format.red_payload_type && loss_level != Downlink::LossLevel::kNone) {
+    const size_t redundant_count = loss_level == Downlink::LossLevel::kHigh ? 2 : 1;
+    red_payload = red_encoder_.encode_payload(packet, redundant_count, kMaxVideoPayloadSize);
+    red_encoder_.add_packet(packet);
+    if (!red_payload.empty() &&
+        downlink_.try_add_redundancy(now, red_payload.size() - packet.payload.size(), kPriority)) {
+      packet.payload_type = *format.red_payload_type;
+      packet.payload = red_payload;
+    }
+  }
+  const SharedPacket outgoing = encode_packet(packet);
+  if (!format.red_payload_type && loss_level != Downlink::LossLevel::kNone) {
+    downlink_.request_duplicate(now, *outgoing, kPriority);
+  }
+  downlink_.send_packet(now, outgoing, kPriority);
+}
+
+void SendStream::send_video(TimePoint now, const rtp::Packet& packet, const PayloadFormat& format) {
+  const uint16_t step = packet.sequence - std::exchange(newest_sequence_, packet.sequence);
+  dependent_packet_count_ += dependent_packet_count_ == 0 ? 1 : step;
   while (history_.size() >= kMaxHistorySize ||
          (!history_.empty() && history_.front().packet->send_time < now - kHistoryDuration)) {
     history_.pop_front();
@@ -89,35 +130,55 @@ void SendStream::send_media(TimePoint now, rtp::Packet packet, const PayloadForm
   downlink_.send_packet(now, history_.back().packet, Downlink::Priority::kVideo);
 }
 
-void SendStream::retransmit_packet(TimePoint now, uint16_t sequence) {
+void SendStream::repair_packet(TimePoint now, uint16_t sequence) {
+  const uint16_t age = newest_sequence_ - sequence;
+  if (age >= std::min<uint64_t>(dependent_packet_count_, INT16_MAX)) return;
   const auto entry = std::ranges::partition_point(history_, [&](const HistoryEntry& candidate) {
     return static_cast<int16_t>(candidate.packet->sequence - sequence) < 0;
   });
   if (entry == history_.end() || entry->packet->sequence != sequence ||
-      entry->retransmission_count >= kMaxRetransmissionCount || downlink_.is_overloaded()) {
-    return;
+      !retransmit_packet(now, *entry)) {
+    needs_keyframe_ = true;
   }
+}
+
+bool SendStream::retransmit_packet(TimePoint now, HistoryEntry& entry) {
+  using enum OutgoingPacket::Status;
+  const SharedPacket& last_copy = entry.last_retransmission;
+  if (last_copy && last_copy->status == kArrived) return true;
   // The browser cannot know yet whether the last copy has arrived.
-  const SharedPacket& last_copy = entry->last_retransmission;
-  if (last_copy && last_copy->send_time > now - downlink_.get_round_trip_time()) return;
-  const std::optional<rtp::Packet> original = rtp::parse_packet(entry->packet->datagram, ssrc_);
-  const std::optional<uint8_t> payload_type = entry->rtx_payload_type;
-  if (!original || !payload_type) return;
-  Bytes payload(sizeof(sequence) + original->payload.size());
+  if (last_copy && last_copy->status == kUnknown &&
+      last_copy->send_time > now - downlink_.get_round_trip_time()) {
+    return true;
+  }
+  const std::optional<rtp::Packet> original = rtp::parse_packet(entry.packet->datagram, ssrc_);
+  if (!original || !entry.rtx_payload_type ||
+      entry.retransmission_count >= kMaxRetransmissionCount || downlink_.is_overloaded()) {
+    return false;
+  }
+  Bytes payload(sizeof(uint16_t) + original->payload.size());
   ByteWriter writer(payload);
-  writer.write(htobe16(sequence));
+  writer.write(htobe16(original->sequence));
   writer.write_bytes(original->payload);
-  entry->last_retransmission = encode_packet({original->has_marker,
-                                              *payload_type,
-                                              ++rtx_sequence_,
-                                              original->timestamp,
-                                              ssrc_ + 1,
-                                              {},
-                                              {},
-                                              payload});
-  ++entry->retransmission_count;
+  const SharedPacket copy = encode_packet({original->has_marker,
+                                           *entry.rtx_payload_type,
+                                           ++rtx_sequence_,
+                                           original->timestamp,
+                                           ssrc_ + 1,
+                                           {},
+                                           {},
+                                           payload});
+  copy->ssrc = ssrc_;
+  copy->sequence = original->sequence;
+  // A second round trip would freeze the picture.
+  if (downlink_.get_loss_level() == Downlink::LossLevel::kHigh) {
+    downlink_.request_duplicate(now, *copy, Downlink::Priority::kRetransmission);
+  }
+  entry.last_retransmission = copy;
+  ++entry.retransmission_count;
   ++counters_.retransmitted_packet_count;
-  downlink_.send_packet(now, entry->last_retransmission, Downlink::Priority::kRetransmission);
+  downlink_.send_packet(now, copy, Downlink::Priority::kRetransmission);
+  return true;
 }
 
 SharedPacket SendStream::create_padding() {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "rtp/outbound_translator.h"
+#include "rtp/red.h"
 #include "webrtc/downlink.h"
+#include "webrtc/keyframe_backoff.h"
 #include "webrtc/sdp.h"
 
 namespace listcast::webrtc {
@@ -10,6 +12,12 @@ namespace listcast::webrtc {
 // retransmissions have the next SSRC.
 class SendStream {
  public:
+  // Larger video payloads are split, because tunnels have small MTUs. With an RTP header, it is the
+  // size of browsers' own packets.
+  static constexpr size_t kMaxVideoPayloadSize = 1188;
+  // Audio cannot be split. With the largest headers and IPv6, it fits an MTU of 1,500 bytes.
+  static constexpr size_t kMaxAudioPayloadSize = 1396;
+
   SendStream(const MediaSection& section, uint32_t ssrc, Downlink& downlink, Counters& counters);
   SendStream(const SendStream&) = delete;
   SendStream& operator=(const SendStream&) = delete;
@@ -18,7 +26,10 @@ class SendStream {
   // Returns whether the sender should now be asked for a keyframe.
   bool send_packet(TimePoint now, const PacketView& packet, const rtp::Codec& codec);
   void handle_gap(const Gap& gap) { translator_.handle_gap(gap); }
-  void retransmit_packet(TimePoint now, uint16_t sequence);
+  // Retransmits a video packet or, if it cannot, drops video up to the next keyframe.
+  void repair_packet(TimePoint now, uint16_t sequence);
+  // Returns whether the sender should be asked now. The browser repeats its request.
+  bool admit_keyframe_request(TimePoint now);
   // Returns null without RTX or transport-wide feedback.
   SharedPacket create_padding();
   // Returns each of the sender's reports once, on this stream's timeline.
@@ -41,6 +52,10 @@ class SendStream {
   // Drops whole frames, from an overload to the next keyframe.
   bool admit_video(const PacketView& packet);
   void send_media(TimePoint now, rtp::Packet packet, const PayloadFormat& format);
+  void send_audio(TimePoint now, rtp::Packet packet, const PayloadFormat& format);
+  void send_video(TimePoint now, const rtp::Packet& packet, const PayloadFormat& format);
+  // Returns false if the packet is beyond repair.
+  bool retransmit_packet(TimePoint now, HistoryEntry& entry);
   SharedPacket encode_packet(rtp::Packet packet) const;
 
   const std::vector<PayloadFormat> formats_;
@@ -52,15 +67,19 @@ class SendStream {
   rtp::OutboundTranslator translator_;
   // The stream starts far from a wrap, which SRTP could not detect after a loss.
   std::optional<uint16_t> sequence_offset_;
+  uint16_t newest_sequence_ = 0;
   uint16_t rtx_sequence_ = 0;
   uint32_t timestamp_ = 0;
   std::deque<HistoryEntry> history_;
   std::optional<rtp::SenderReport> sender_report_;
+  rtp::RedEncoder red_encoder_;
 
   // The track whose frame has not ended.
   std::optional<uint8_t> open_frame_track_id_;
   bool needs_keyframe_ = true;
-  TimePoint keyframe_request_time_;
+  // The sequence numbers from the start of the last keyframe. Older losses do not matter.
+  uint64_t dependent_packet_count_ = 0;
+  KeyframeBackoff keyframe_backoff_;
 };
 
 }  // namespace listcast::webrtc

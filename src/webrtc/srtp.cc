@@ -10,11 +10,15 @@ static_assert(kMaxSrtpTrailerSize >= SRTP_MAX_TRAILER_LEN + 4);
 
 constexpr size_t kReplayWindowSize = 1024;
 
-std::shared_ptr<srtp_ctx_t> create_context(SrtpKey key, srtp_ssrc_type_t direction) {
+std::shared_ptr<srtp_ctx_t> create_context(SrtpProfile profile, SrtpKey key,
+                                           srtp_ssrc_type_t direction) {
   static const srtp_err_status_t kInitializationStatus = srtp_init();
   srtp_policy_t policy{.ssrc = {direction}, .key = key.data(), .window_size = kReplayWindowSize};
-  srtp_crypto_policy_set_aes_gcm_128_16_auth(&policy.rtp);
-  srtp_crypto_policy_set_aes_gcm_128_16_auth(&policy.rtcp);
+  const auto set_policy = profile == SrtpProfile::kAesGcm
+                              ? srtp_crypto_policy_set_aes_gcm_128_16_auth
+                              : srtp_crypto_policy_set_rtp_default;
+  set_policy(&policy.rtp);
+  set_policy(&policy.rtcp);
   srtp_t context = nullptr;
   const srtp_err_status_t status = kInitializationStatus != srtp_err_status_ok
                                        ? kInitializationStatus
@@ -28,8 +32,9 @@ std::shared_ptr<srtp_ctx_t> create_context(SrtpKey key, srtp_ssrc_type_t directi
 }  // namespace
 
 SrtpSession::SrtpSession(const SrtpKeys& keys)
-    : inbound_(create_context(keys.inbound, ssrc_any_inbound)),
-      outbound_(create_context(keys.outbound, ssrc_any_outbound)) {}
+    : inbound_(create_context(keys.profile, keys.inbound, ssrc_any_inbound)),
+      outbound_(create_context(keys.profile, keys.outbound, ssrc_any_outbound)),
+      tag_size_(keys.profile == SrtpProfile::kAesGcm ? 16 : 10) {}
 
 size_t SrtpSession::protect_packet(uint8_t* packet, size_t size) {
   const auto protect = is_rtcp({packet, size}) ? srtp_protect_rtcp : srtp_protect;
@@ -40,8 +45,8 @@ size_t SrtpSession::protect_packet(uint8_t* packet, size_t size) {
 size_t SrtpSession::unprotect_packet(MutableBytes packet) {
   ByteReader reader(packet);
   reader.read_bytes(is_rtcp(packet) ? 4 : 8);
-  const auto ssrc = reader.read<uint32_t>();
-  reader.read_bytes(SRTP_MAX_TAG_LEN);
+  const uint32_t ssrc = be32toh(reader.read<uint32_t>());
+  reader.read_bytes(tag_size_);
   if (!reader.is_valid() ||
       (inbound_ssrcs_.size() >= kMaxInboundSsrcCount && !inbound_ssrcs_.contains(ssrc))) {
     return 0;
@@ -55,6 +60,14 @@ size_t SrtpSession::unprotect_packet(MutableBytes packet) {
 
 void SrtpSession::remove_outbound_stream(uint32_t ssrc) {
   srtp_remove_stream(outbound_.get(), htobe32(ssrc));
+}
+
+void SrtpSession::remove_inbound_streams(const std::function<bool(uint32_t ssrc)>& has_ended) {
+  if (inbound_ssrcs_.size() <= kMaxInboundSsrcCount / 2) return;
+  std::erase_if(inbound_ssrcs_, [&](uint32_t ssrc) {
+    return has_ended(ssrc) &&
+           srtp_remove_stream(inbound_.get(), htobe32(ssrc)) == srtp_err_status_ok;
+  });
 }
 
 }  // namespace listcast::webrtc

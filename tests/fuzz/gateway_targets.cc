@@ -54,7 +54,8 @@ void forward_datagrams(ByteView input) {
       webrtc::parse_offer(testing::kWebRtcOffer).sections[1];
   TimePoint now{1h};
   webrtc::Counters counters;
-  webrtc::Downlink downlink([](ByteView) {}, [] { return nullptr; });
+  webrtc::Downlink downlink(
+      {[](ByteView packet) { return packet; }, [](ByteView) {}, [] { return nullptr; }});
   webrtc::SendStream sender(kSection, 2, downlink, counters);
   webrtc::ReceiveStream receiver(kSection.formats[0], 1, [&](ByteView payload, PacketFlags flags) {
     sender.send_packet(now, {.flags = flags, .payload = payload}, *kSection.formats[0].codec);
@@ -67,11 +68,19 @@ void forward_datagrams(ByteView input) {
     } else if (const auto packet = rtp::parse_packet(part)) {
       arrivals.add_packet(now, packet->sequence);
       receiver.handle_packet(now, *packet);
+      rtp::split_red_packet(*packet);
+      constexpr size_t kMaxSize = 8;
+      for (const auto split_payload : {rtp::split_vp8_payload, rtp::split_h264_payload}) {
+        if (packet->payload.size() <= kMaxSize) break;
+        for (const Bytes& payload : split_payload(packet->payload, kMaxSize)) {
+          check_property(payload.size() <= kMaxSize, "a fragment fits max_size");
+        }
+      }
     } else if (const auto content = rtp::parse_rtcp(part)) {
       for (const auto& feedback : content->transport_feedback)
         downlink.handle_feedback(now, feedback);
       for (const auto& missing : content->missing_packets)
-        sender.retransmit_packet(now, missing.second);
+        sender.repair_packet(now, missing.second);
     }
     rtp::RtcpWriter writer(1, "");
     receiver.handle_timeout(now += part.size() * 1ms, writer);

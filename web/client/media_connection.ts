@@ -17,7 +17,7 @@ function selectEncodings({ track, simulcast }: LocalTrackPublication): RTCRtpEnc
 
 /** Offering all of a browser's codecs for 11 senders would exceed the size limit of a message. */
 function selectCodecs(transceiver: RTCRtpTransceiver, videoCodecs: string[]): RTCRtpTransceiver {
-  const types = ["audio/opus", "video/rtx", ...videoCodecs.map((name) => `video/${name}`)];
+  const types = ["audio/opus", "audio/red", "video/rtx", ...videoCodecs.map((name) => `video/${name}`)];
   const codecs = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
   transceiver.setCodecPreferences(
     codecs.filter(({ mimeType, sdpFmtpLine = "" }) => {

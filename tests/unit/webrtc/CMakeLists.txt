@@ -1,1 +1,1 @@
-listcast_add_unit_test(webrtc listcast_webrtc absl::strings)
+listcast_add_unit_test(webrtc listcast_webrtc absl::strings OpenSSL::SSL)

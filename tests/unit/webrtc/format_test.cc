@@ -53,6 +53,18 @@ TEST(HeaderExtensionTest, FindsElementsOfBothForms) {
   }
 }
 
+TEST(SdpTest, AnswerPrefersRedAndAsksForDtx) {
+  const std::string offer = std::string(testing::kWebRtcOffer) +
+                            "m=audio 9 UDP/TLS/RTP/SAVPF 111 63\r\nc=IN IP4 0.0.0.0\r\na=mid:2\r\n"
+                            "a=rtcp-xr:rcvr-rtt=all\r\na=rtpmap:111 opus/48000/2\r\n"
+                            "a=rtpmap:63 red/48000/2\r\na=fmtp:63 111/111\r\n";
+  const SectionAnswer answers[] = {{}, {}, {.is_receiving = true}};
+  const std::string answer = format_answer(parse_offer(offer), answers, {}, 1);
+  for (const char* text : {"SAVPF 63 111\r", "a=fmtp:63 111/111", "usedtx=1", "rcvr-rtt=all"}) {
+    EXPECT_THAT(answer, HasSubstr(text));
+  }
+}
+
 TEST(SrtpTest, RefusesAlteredAndRepeatedPackets) {
   SrtpSession session({});
   Bytes packet = {0x80, 96, 0, 1};

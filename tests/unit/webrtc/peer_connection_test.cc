@@ -1,0 +1,325 @@
+#include <gmock/gmock.h>
+
+#include "base/random.h"
+#include "rtp/header_extension.h"
+#include "rtp/red.h"
+#include "tests/unit/webrtc/browser_stub.h"
+
+namespace listcast::webrtc {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr uint8_t kRtxType = 97;
+constexpr uint8_t kRedType = 63;
+constexpr ExtensionIds kExtensionIds{.mid = 1, .rid = 2, .transport_sequence = 3};
+constexpr SourceId kSource{7, 0};
+const rtp::Codec& opus = *rtp::find_codec("opus");
+const rtp::Codec& vp8 = *rtp::find_codec("vp8");
+const Bytes kKeyframe = {0x10, 0};
+const Bytes kDeltaFrame = {0x10, 1};
+
+Offer make_offer(const PayloadFormat& format, const std::string& mid = "0",
+                 const std::vector<std::string>& rids = {}) {
+  return {.extension_ids = kExtensionIds,
+          .sections = {
+              {.mid = mid, .formats = {format}, .extension_ids = kExtensionIds, .rids = rids}}};
+}
+
+rtp::Packet parse_media(const Bytes& packet) {
+  return rtp::parse_packet(packet).value_or(rtp::Packet{});
+}
+
+class PeerConnectionTest : public ::testing::Test, public BrowserStub {
+ protected:
+  void start_publishing(const PayloadFormat& format, const std::vector<std::string>& rids = {}) {
+    connect(make_offer(format, "0", rids));
+    apply_offer(make_offer(format, "0", rids), {"0"});
+  }
+
+  void start_subscription(const PayloadFormat& format) {
+    connect(make_offer(format));
+    apply_offer(make_offer(format), {}, {{kSource, "0"}});
+  }
+
+  bool send_media(rtp::Packet packet, const std::string& rid = "", const std::string& mid = "0") {
+    rtp::ExtensionWriter extension;
+    extension.add_element(kExtensionIds.mid, as_bytes(mid));
+    extension.add_element(kExtensionIds.rid, as_bytes(rid));
+    packet.extension = extension.get_extension();
+    return send_packet(rtp::encode_packet(packet));
+  }
+
+  // The SSRC is the layer's index + 1.
+  void send_frame(size_t layer, const Bytes& payload = kDeltaFrame) {
+    const uint16_t sequence = ++sequences_[layer];
+    send_media(
+        {true, 96, sequence, sequence * 3000U, static_cast<uint32_t>(layer + 1), {}, {}, payload},
+        std::to_string(layer));
+  }
+
+  // Returns the SSRCs of the keyframe requests that the browser gets.
+  std::vector<uint32_t> run_for(Duration duration) {
+    std::vector<uint32_t> ssrcs;
+    for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
+      for (const Bytes& packet : receive_packets()) {
+        std::ranges::copy(
+            rtp::parse_rtcp(packet).value_or(rtp::RtcpContent{}).keyframe_request_ssrcs,
+            std::back_inserter(ssrcs));
+      }
+    }
+    return ssrcs;
+  }
+
+  void deliver_packet(const rtp::Codec& codec, const Bytes& payload) {
+    const uint16_t sequence = ++sequences_[0];
+    connection.send_packet(
+        now, kSource,
+        {.flags = {payload[1] == 0, true},
+         .payload = rtp::encode_packet({true, 96, sequence, sequence * 960U, 1, {}, {}, payload})},
+        codec);
+  }
+
+  void record_arrival(const rtp::Packet& packet) {
+    ByteReader sequence(
+        rtp::find_extension_element(packet.extension, kExtensionIds.transport_sequence));
+    arrivals_.add_packet(now, rtp::read_big_endian_16(sequence));
+  }
+
+  void send_feedback() {
+    send_packet(
+        rtp::RtcpWriter(1, "").add_transport_feedback(0, arrivals_.take_feedback()).get_datagram());
+  }
+
+  // Returns the share of the audio frames that the browser does not get.
+  double measure_missing_audio(int loss_percent) {
+    constexpr int kFrameCount = 2000;
+    std::set<uint32_t> timestamps;
+    for (int step = 0; step < 2 * kFrameCount; ++step, now += 10ms) {
+      if (step % 2 == 0) deliver_packet(opus, Bytes(80, 1));
+      for (const Bytes& datagram :
+           receive_packets([&] { return std::cmp_less(random_.draw_below(100), loss_percent); })) {
+        const rtp::Packet packet = parse_media(datagram);
+        record_arrival(packet);
+        audio_bytes_ += datagram.size();
+        timestamps.insert(packet.timestamp);
+        if (packet.payload_type != kRedType) continue;
+        for (const rtp::Packet& block : rtp::split_red_packet(packet)) {
+          timestamps.insert(block.timestamp);
+        }
+      }
+      if (step % 10 == 9) send_feedback();
+    }
+    return 1 - 1.0 * timestamps.size() / kFrameCount;
+  }
+
+  SeededRandom random_{1};
+  std::array<uint16_t, kMaxLayerCount> sequences_{};
+  ArrivalLog arrivals_;
+  size_t audio_bytes_ = 0;
+};
+
+TEST_F(PeerConnectionTest, NegotiatesTheMandatorySrtpProfile) {
+  connect(make_offer({&vp8, 96}), "SRTP_AES128_CM_SHA1_80");
+  apply_offer(make_offer({&vp8, 96}), {"0"});
+  send_frame(0);
+  connection.request_keyframe(now, "0", 0);
+  EXPECT_EQ(track_payloads.size(), 1);
+  EXPECT_THAT(run_for(1ms), ElementsAre(1));
+}
+
+TEST_F(PeerConnectionTest, RefusesOtherSrtpProfiles) {
+  EXPECT_THROW(connect(make_offer({&vp8, 96}), "SRTP_AES128_CM_SHA1_32"), DtlsError);
+}
+
+TEST_F(PeerConnectionTest, SilentLayerIsPausedDespiteSenderReportsAndProbes) {
+  start_publishing({&vp8, 96, kRtxType}, {"0", "1"});
+  send_frame(1, kKeyframe);
+  connection.request_keyframe(now, "0", 1);
+  track_payloads.clear();
+  for (uint16_t index = 0; index < 10; ++index, run_for(66ms)) {
+    send_frame(0);
+    send_packet(rtp::RtcpWriter({.ssrc = 2, .timestamp = 3000}, "").get_datagram());
+    send_media({true, kRtxType, index, 3000, 12, {}, {}, Bytes{0, 1, 0x10, 0}}, "1");
+  }
+  EXPECT_TRUE(connection.is_layer_paused("0", 1));
+  EXPECT_FALSE(connection.is_layer_paused("0", 0));
+  EXPECT_EQ(track_payloads.size(), 10 + 1);  // The first report
+  connection.request_keyframe(now, "0", 1);
+  EXPECT_THAT(run_for(10s), IsEmpty());
+  send_frame(1, kKeyframe);
+  EXPECT_FALSE(connection.is_layer_paused("0", 1));
+  EXPECT_EQ(layer_change_count, 2);
+}
+
+TEST_F(PeerConnectionTest, StillPictureAndOutagePauseNoLayer) {
+  start_publishing({&vp8, 96}, {"0", "1", "2"});
+  std::array<size_t, 3> layers = {0, 1, 2};
+  for (int picture = 0; picture < 100; ++picture, now += random_.draw_below(5000) * 1ms) {
+    std::swap(layers[random_.draw_below(3)], layers[random_.draw_below(3)]);
+    for (const size_t layer : layers) send_frame(layer);
+  }
+  EXPECT_EQ(layer_change_count, 0);
+}
+
+TEST_F(PeerConnectionTest, KeyframeRequestsNameOneLayerAndBackOff) {
+  start_publishing({&vp8, 96}, {"0", "1"});
+  send_frame(0);
+  send_frame(1);
+  connection.request_keyframe(now, "0", 1);
+  EXPECT_THAT(run_for(1s), ElementsAre(2, 2, 2));
+  EXPECT_THAT(run_for(9s), ElementsAre(2, 2, 2, 2));
+  send_frame(1, kKeyframe);
+  EXPECT_THAT(run_for(10s), IsEmpty());
+}
+
+TEST_F(PeerConnectionTest, EveryUnrepairedGapRequestsKeyframe) {
+  start_publishing({&vp8, 96, kRtxType});
+  send_frame(0, kKeyframe);
+  for (Duration delay = 1ms; delay < 700ms; delay += 7ms) {
+    const uint16_t lost = ++sequences_[0];
+    send_frame(0);
+    track_payloads.clear();
+    size_t request_count = run_for(delay).size();
+    const Bytes payload = {static_cast<uint8_t>(lost >> 8), static_cast<uint8_t>(lost), 0x10, 1};
+    send_media({true, kRtxType, lost, lost * 3000U, 11, {}, {}, payload});
+    request_count += run_for(400ms).size();
+    ASSERT_EQ(request_count == 0, track_payloads.size() == 2) << to_seconds(delay);
+    send_frame(0, kKeyframe);
+  }
+}
+
+TEST_F(PeerConnectionTest, GapInsideKeyframeRequestsAnother) {
+  start_publishing({&vp8, 96, kRtxType});
+  send_media({false, 96, 1, 0, 1, {}, {}, kKeyframe});
+  send_media({true, 96, 3, 0, 1, {}, {}, Bytes{0, 0}});
+  EXPECT_THAT(run_for(600ms), ElementsAre(1));
+}
+
+TEST_F(PeerConnectionTest, CameraCanBeToggledAnyNumberOfTimes) {
+  connect(make_offer({&vp8, 96}));
+  for (uint32_t ssrc = 1; ssrc < 3 * SrtpSession::kMaxInboundSsrcCount; ++ssrc) {
+    const std::string mid = std::to_string(ssrc);
+    apply_offer(make_offer({&vp8, 96}, mid), {mid});
+    ASSERT_TRUE(send_media({true, 96, 1, 0, ssrc, {}, {}, kKeyframe}, "", mid));
+    ASSERT_EQ(track_payloads.size(), ssrc);
+  }
+}
+
+TEST_F(PeerConnectionTest, RedRestoresLostUplinkAudioWithoutDelay) {
+  start_publishing({.codec = &opus, .payload_type = 111, .red_payload_type = kRedType});
+  rtp::RedEncoder encoder;
+  for (uint8_t index = 0; index < 100; ++index) {
+    const Bytes frame = {index};
+    rtp::Packet packet{false, 111, index, index * 960U, 1, {}, {}, frame};
+    const Bytes payload = encoder.encode_payload(packet, 1, 1000);
+    encoder.add_packet(packet);
+    if (index > 0) packet = {false, kRedType, index, packet.timestamp, 1, {}, {}, payload};
+    if (index % 3 != 1) send_media(packet);
+  }
+  ASSERT_EQ(track_payloads.size(), 100);
+  for (size_t index = 0; index < 100; ++index) {
+    const rtp::Packet packet = parse_media(track_payloads[index]);
+    EXPECT_EQ(std::tuple(packet.sequence, packet.timestamp, packet.payload[0]),
+              std::tuple(index, index * 960, index));
+  }
+}
+
+class DownlinkAudioTest : public PeerConnectionTest,
+                          public ::testing::WithParamInterface<std::optional<uint8_t>> {};
+
+TEST_P(DownlinkAudioTest, RedundancyFollowsLoss) {
+  start_subscription({.codec = &opus, .payload_type = 111, .red_payload_type = GetParam()});
+  EXPECT_EQ(measure_missing_audio(0), 0);
+  EXPECT_EQ(audio_bytes_, 2000 * (80 + 24));
+  EXPECT_EQ(counters.sent_packet_count, 2000);
+  EXPECT_LT(measure_missing_audio(1), 0.002);
+  EXPECT_LT(measure_missing_audio(10), 0.02);
+  for (int index = 0; index < 4; ++index) measure_missing_audio(0);
+  counters = {};
+  audio_bytes_ = 0;
+  measure_missing_audio(0);
+  EXPECT_EQ(audio_bytes_, 2000 * (80 + 24));
+  EXPECT_EQ(counters.sent_packet_count, 2000);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutRed, DownlinkAudioTest,
+                         ::testing::Values(kRedType, std::nullopt));
+
+TEST_F(PeerConnectionTest, LargeVideoPacketsAreSplit) {
+  start_subscription({&vp8, 96, kRtxType});
+  Bytes payload(kMaxPayloadBytes - 12, 0);
+  payload[0] = 0x10;
+  deliver_packet(vp8, payload);
+  deliver_packet(vp8, kDeltaFrame);
+  std::vector<std::tuple<uint16_t, bool, size_t>> packets;
+  for (const Bytes& datagram : receive_packets()) {
+    const rtp::Packet packet = parse_media(datagram);
+    packets.emplace_back(packet.sequence, packet.has_marker, packet.payload.size());
+  }
+  EXPECT_THAT(packets, ElementsAre(std::tuple(3000, false, 1018), std::tuple(3001, true, 1019),
+                                   std::tuple(3002, true, 2)));
+}
+
+TEST_F(PeerConnectionTest, AudioAboveTheMtuIsCounted) {
+  start_subscription({&opus, 111});
+  deliver_packet(opus, Bytes(1460, 1));
+  deliver_packet(opus, Bytes(1276, 1));
+  EXPECT_EQ(receive_packets().size(), 1);
+  EXPECT_EQ(counters.oversized_packet_count, 1);
+}
+
+TEST_F(PeerConnectionTest, TransportFeedbackRepairsVideoWithoutNack) {
+  start_subscription({&vp8, 96, kRtxType});
+  for (const Bytes& frame : {kKeyframe, kDeltaFrame, kDeltaFrame}) deliver_packet(vp8, frame);
+  const std::vector<Bytes> packets = receive_packets();
+  record_arrival(parse_media(packets.at(0)));
+  record_arrival(parse_media(packets.at(2)));
+  now += 30ms;
+  send_feedback();
+  const std::vector<Bytes> copies = receive_packets();
+  ASSERT_EQ(copies.size(), 1);
+  EXPECT_THAT(Bytes(copies[0].end() - 4, copies[0].end()),
+              ElementsAre(3001 >> 8, 3001 & 255, 0x10, 1));
+}
+
+TEST_F(PeerConnectionTest, NackBeyondRepairRequestsKeyframeUnlessOneHasFollowed) {
+  start_subscription({&vp8, 96, kRtxType});
+  deliver_packet(vp8, kKeyframe);
+  const uint32_t ssrc = parse_media(receive_packets().at(0)).ssrc;
+  const auto send_nack = [&] {
+    send_packet(
+        rtp::RtcpWriter(1, "").add_nack(ssrc, std::array<uint16_t, 1>{3001}).get_datagram());
+    deliver_packet(vp8, kDeltaFrame);
+  };
+  ++sequences_[0];
+  deliver_packet(vp8, kDeltaFrame);
+  send_nack();
+  EXPECT_EQ(keyframe_request_count, 1);
+  deliver_packet(vp8, kKeyframe);
+  now += 5s;
+  send_nack();
+  EXPECT_EQ(keyframe_request_count, 1);
+}
+
+TEST_F(PeerConnectionTest, RepeatedRequestsOfOneBrowserBackOff) {
+  start_subscription({&vp8, 96, kRtxType});
+  deliver_packet(vp8, kKeyframe);
+  const uint32_t ssrc = parse_media(receive_packets().at(0)).ssrc;
+  for (int index = 0; index < 50; ++index, now += 200ms) {
+    send_packet(rtp::RtcpWriter(1, "").add_picture_loss(ssrc).get_datagram());
+  }
+  EXPECT_EQ(keyframe_request_count, 6);
+}
+
+TEST_F(PeerConnectionTest, AnswersReferenceTime) {
+  start_subscription({&vp8, 96});
+  send_packet({0x80, 207, 0, 4, 0, 0, 0, 9, 4, 0, 0, 2, 1, 2, 3, 4, 5, 6, 7, 8});
+  const Bytes reply = receive_packets().at(0);
+  EXPECT_THAT(Bytes(reply.end() - 16, reply.end()),
+              ElementsAre(5, 0, 0, 3, 0, 0, 0, 9, 3, 4, 5, 6, 0, 0, 0, 0));
+}
+
+}  // namespace
+}  // namespace listcast::webrtc

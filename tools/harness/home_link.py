@@ -1,0 +1,77 @@
+"""A home link between two network namespaces, which delays, drops and shapes every IP packet."""
+
+import asyncio
+import dataclasses
+import fcntl
+import math
+import os
+import random
+import struct
+import threading
+
+from .network_namespace import NetworkNamespace
+
+TUNSETIFF = 0x400454CA
+IFF_TUN_WITHOUT_PACKET_INFORMATION = 0x1001
+MTU = 1500
+QUEUE_LIMIT_SECONDS = 0.2
+
+
+@dataclasses.dataclass
+class Direction:
+    """A test may change the conditions at any time."""
+
+    delay_seconds: float = 0.015
+    loss_ratio: float = 0
+    bits_per_second: float = math.inf
+    queue_end_time: float = 0
+
+
+def open_tun_device(namespace: NetworkNamespace, name: str) -> int:
+    with namespace.enter():
+        descriptor = os.open("/dev/net/tun", os.O_RDWR)
+        request = struct.pack("16sH22x", name.encode(), IFF_TUN_WITHOUT_PACKET_INFORMATION)
+        fcntl.ioctl(descriptor, TUNSETIFF, request)
+    namespace.run_command(f"ip link set {name} mtu {MTU} up")
+    return descriptor
+
+
+class HomeLink:
+    """The only route of a new `namespace`, with the address 10.1.0.`index`, to `servers`."""
+
+    def __init__(self, servers: NetworkNamespace, index: int) -> None:
+        self.namespace = NetworkNamespace()
+        self.uplink = Direction()
+        self.downlink = Direction()
+        self._random = random.Random(index)
+        self._loop = asyncio.new_event_loop()
+        home, server = self._descriptors = (
+            open_tun_device(self.namespace, "home"),
+            open_tun_device(servers, f"home{index}"),
+        )
+        self.namespace.run_command(f"ip address add 10.1.0.{index}/24 dev home")
+        self.namespace.run_command("ip route add default dev home")
+        servers.run_command(f"ip route add 10.1.0.{index} dev home{index}")
+        self._loop.add_reader(home, self._forward_packet, home, server, self.uplink)
+        self._loop.add_reader(server, self._forward_packet, server, home, self.downlink)
+        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+        self._thread.start()
+
+    def close(self) -> None:
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+        for descriptor in self._descriptors:
+            os.close(descriptor)
+        self.namespace.close()
+
+    def _forward_packet(self, source: int, destination: int, direction: Direction) -> None:
+        packet = os.read(source, MTU)
+        now = self._loop.time()
+        is_queue_full = direction.queue_end_time - now > QUEUE_LIMIT_SECONDS
+        if is_queue_full or self._random.random() < direction.loss_ratio:
+            return
+        duration = 8 * len(packet) / direction.bits_per_second
+        direction.queue_end_time = max(direction.queue_end_time, now) + duration
+        arrival_time = direction.queue_end_time + direction.delay_seconds
+        self._loop.call_at(arrival_time, os.write, destination, packet)
