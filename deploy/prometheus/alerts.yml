@@ -58,14 +58,12 @@ groups:
         annotations:
           summary: Directory node {{ $labels.instance }} has shards without a majority
       - alert: ListcastReplicaBlocksShards
-        expr: max by (peer) (listcast_directory_blocked_shards) > 0
+        expr: max by (node, cause, action) (listcast_monitor_blocked_shards) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: Shards save no join until directory node {{ $labels.peer }} works again
-          description: >-
-            Run `systemctl start listcast-directory@{{ $labels.peer }}` or, if its machine or disk is
-            lost, `listcast cluster move-directory {{ $labels.peer }} NEW_HOST`.
+          summary: "Directory node {{ $labels.node }} blocks {{ $value }} shards: {{ $labels.cause }}"
+          description: "{{ $labels.action }}"
       - alert: ListcastDirectoryDiskStalled
         expr: avg_over_time(listcast_directory_disk_stalled[1m]) > 0.25
         for: 0s

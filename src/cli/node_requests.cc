@@ -13,29 +13,6 @@ constexpr size_t kMaxConcurrentRequests = 768;
 
 }  // namespace
 
-std::vector<NodeSummary> list_nodes(const cluster::ClusterConfig& config) {
-  using cluster::KeyRole;
-  std::vector<NodeSummary> nodes;
-  nodes.reserve(config.directories.size() + config.relays.size() + config.gateways.size() +
-                config.monitors.size());
-  for (const cluster::DirectoryNode& node : config.directories) {
-    nodes.push_back(
-        {"directory", KeyRole::kDirectory, node.name, node.site, node.admin_address.advertised});
-  }
-  for (const cluster::RelayNode& node : config.relays) {
-    nodes.push_back(
-        {"relay", KeyRole::kRelay, node.name, node.site, node.admin_address.advertised});
-  }
-  for (const cluster::GatewayNode& node : config.gateways) {
-    nodes.push_back(
-        {"gateway", KeyRole::kGateway, node.name, node.site, node.admin_address.advertised});
-  }
-  for (const cluster::MonitorNode& node : config.monitors) {
-    nodes.push_back({"monitor", KeyRole::kMonitor, node.name, "", node.admin_address.advertised});
-  }
-  return nodes;
-}
-
 admin::AdminClient make_admin_client(const SocketAddress& address, const std::string& token) {
   return {address.get_host(), address.port, token};
 }

@@ -8,22 +8,11 @@
 #include "cli/command.h"
 #include "cluster/cluster_config.h"
 #include "cluster/find_node.h"
-#include "cluster/key_roles.h"
+#include "cluster/node_list.h"
 
 namespace listcast::cli {
 
-// What all nodes have in common.
-struct NodeSummary {
-  // "relay", "directory", "gateway" or "monitor", which is also the command that runs the node.
-  std::string kind;
-  cluster::KeyRole key_role{};
-  std::string name;
-  std::string site;
-  SocketAddress admin_address;
-};
-
-// Returns the directory nodes, relays, gateways and monitors, in that order.
-std::vector<NodeSummary> list_nodes(const cluster::ClusterConfig& config);
+using cluster::NodeSummary;
 
 admin::AdminClient make_admin_client(const SocketAddress& address, const std::string& token);
 

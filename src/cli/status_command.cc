@@ -9,92 +9,16 @@
 #include "cli/table.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
+#include "monitor/shard_health.h"
 
 namespace listcast::cli {
 namespace {
 
+using monitor::LocalFiles;
+using monitor::NodeReport;
 using nlohmann::json;
 
 constexpr Duration kPollInterval = 100ms;
-
-// What every node should have loaded.
-struct LocalFiles {
-  std::string cluster_fingerprint;
-  cluster::ClusterKeys keys;
-};
-
-struct NodeReport {
-  std::string state;
-  std::string detail;
-  // The node's /v1/status, or null.
-  json status;
-};
-
-bool has_keys(const cluster::ClusterKeys& keys, cluster::KeyRole role) {
-  try {
-    cluster::require_keys(keys, role);
-    return true;
-  } catch (const cluster::ConfigError&) {
-    return false;
-  }
-}
-
-std::string describe_load(const NodeSummary& node, const json& status) {
-  const auto get_count = [&](const char* key) { return status.at(key).get<uint64_t>(); };
-  if (node.kind == "relay") {
-    return fmt::format("{} attachments, {}/{} links", get_count("attachment_count"),
-                       get_count("live_neighbor_count"), get_count("neighbor_count"));
-  }
-  if (node.kind == "gateway") return fmt::format("{} browsers", get_count("member_count"));
-  if (node.kind == "directory") {
-    return fmt::format("{} calls, {}/{} shards", get_count("call_count"),
-                       get_count("available_shard_count"), get_count("shard_count"));
-  }
-  return fmt::format("http://{}/", node.admin_address.to_string());
-}
-
-// During a rotation a node may know only one of the admin tokens.
-json fetch_status(const NodeSummary& node, const std::vector<std::string>& tokens) {
-  for (size_t index = 0;; ++index) {
-    try {
-      // The per-link rows of 600 relays would be nearly all of the bytes.
-      return make_admin_client(node.admin_address, tokens[index])
-          .get_json("/v1/status", {{"links", "0"}});
-    } catch (const admin::HttpError& error) {
-      if (get_exit_code(error) != ExitCode::kUnauthorized || index + 1 == tokens.size()) throw;
-    }
-  }
-}
-
-NodeReport inspect_node(const NodeSummary& node, const LocalFiles& files) {
-  json status;
-  try {
-    status = fetch_status(node, node.key_role == cluster::KeyRole::kGateway
-                                    ? cluster::list_gateway_keys(files.keys)
-                                    : files.keys.admin);
-  } catch (const admin::HttpError& error) {
-    const bool is_unauthorized = get_exit_code(error) == ExitCode::kUnauthorized;
-    return {is_unauthorized ? "unauthorized" : "unreachable", error.what()};
-  }
-  if (status.at("name") != node.name) {
-    return {"unreachable", fmt::format("{} answers at this address", status.at("name").dump())};
-  }
-  if (status.value("draining", false)) return {"draining", describe_load(node, status), status};
-  if (!status.at("ready")) {
-    const json problem = status.value("problem", json());
-    return {"not-ready",
-            problem.is_string() ? problem.get<std::string>() : describe_load(node, status), status};
-  }
-  if (status.at("cluster_fingerprint") != files.cluster_fingerprint) {
-    return {"stale", "runs on another cluster file", status};
-  }
-  // An operator's keys file may hold only the admin token.
-  if (has_keys(files.keys, node.key_role) &&
-      status.at("keys_fingerprint") != cluster::compute_fingerprint(files.keys, node.key_role)) {
-    return {"stale", "runs on another keys file", status};
-  }
-  return {"ready", describe_load(node, status), status};
-}
 
 ExitCode summarize_reports(const std::vector<NodeReport>& reports) {
   const auto count_state = [&](const char* state) {
@@ -106,6 +30,30 @@ ExitCode summarize_reports(const std::vector<NodeReport>& reports) {
     return ExitCode::kUnauthorized;
   }
   return ExitCode::kCheckFailed;
+}
+
+std::vector<NodeReport> inspect_nodes(const std::vector<NodeSummary>& nodes,
+                                      const LocalFiles& files) {
+  std::vector<NodeReport> reports(nodes.size());
+  visit_concurrently(nodes.size(),
+                     [&](size_t index) { reports[index] = inspect_node(nodes[index], files); });
+  return reports;
+}
+
+// Returns nothing if every directory node of `nodes` is ready. Otherwise it also asks the others.
+std::vector<monitor::ShardBlocker> find_blockers(const cluster::ClusterConfig& config,
+                                                 const LocalFiles& files,
+                                                 const std::vector<NodeSummary>& nodes,
+                                                 std::vector<NodeReport> reports) {
+  const auto is_directory = [](const NodeSummary& node) { return node.kind == "directory"; };
+  reports.resize(std::ranges::count_if(nodes, is_directory));
+  if (summarize_reports(reports) == ExitCode::kSuccess) return {};
+  if (reports.size() < config.directories.size()) {
+    std::vector<NodeSummary> directories = list_nodes(config);
+    directories.resize(config.directories.size());
+    reports = inspect_nodes(directories, files);
+  }
+  return monitor::assess_shards(config, reports).blockers;
 }
 
 class StatusCommand final : public Command {
@@ -123,15 +71,14 @@ class StatusCommand final : public Command {
     const LocalFiles files{cluster::compute_fingerprint(config), options_.load_keys()};
     cluster::require_keys(files.keys, cluster::KeyRole::kMonitor);
     const std::vector<NodeSummary> nodes = select_nodes(config);
-    std::vector<NodeReport> reports(nodes.size());
+    std::vector<NodeReport> reports;
     const TimePoint deadline = io::read_clock() + std::chrono::seconds(wait_seconds_);
     while (true) {
-      visit_concurrently(nodes.size(),
-                         [&](size_t index) { reports[index] = inspect_node(nodes[index], files); });
+      reports = inspect_nodes(nodes, files);
       if (summarize_reports(reports) == ExitCode::kSuccess || io::read_clock() >= deadline) break;
       std::this_thread::sleep_for(kPollInterval);
     }
-    print_reports(config, nodes, reports);
+    print_reports(config, nodes, reports, find_blockers(config, files, nodes, reports));
     return summarize_reports(reports);
   }
 
@@ -150,7 +97,8 @@ class StatusCommand final : public Command {
   }
 
   void print_reports(const cluster::ClusterConfig& config, const std::vector<NodeSummary>& nodes,
-                     const std::vector<NodeReport>& reports) const {
+                     const std::vector<NodeReport>& reports,
+                     const std::vector<monitor::ShardBlocker>& blockers) const {
     json entries = json::array();
     std::vector<TableRow> rows = {{"NODE", "KIND", "SITE", "STATE", "DETAIL"}};
     for (size_t index = 0; index < nodes.size(); ++index) {
@@ -165,9 +113,17 @@ class StatusCommand final : public Command {
                          {"status", report.status}});
     }
     const auto ready_count = std::ranges::count(reports, "ready", &NodeReport::state);
-    options_.print_result({{"name", config.name}, {"ready_count", ready_count}, {"nodes", entries}},
-                          fmt::format("{}\n{} of {} nodes of cluster {} are ready\n",
-                                      format_table(rows), ready_count, nodes.size(), config.name));
+    std::string text = fmt::format("{}\n{} of {} nodes of cluster {} are ready\n",
+                                   format_table(rows), ready_count, nodes.size(), config.name);
+    for (const monitor::ShardBlocker& blocker : blockers) {
+      text += fmt::format("\n{} blocks {} shards: {}.\n  {}\n", blocker.node, blocker.shard_count,
+                          blocker.cause, blocker.action);
+    }
+    options_.print_result({{"name", config.name},
+                           {"ready_count", ready_count},
+                           {"nodes", entries},
+                           {"shard_blockers", blockers}},
+                          text);
   }
 
   CommonOptions options_;

@@ -57,6 +57,22 @@ class CreateTokenCommand final : public Command {
   uint32_t lifetime_seconds_ = 3600;
 };
 
+class AdminTokenCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override { options_.add_all_options(app); }
+
+  ExitCode run_command() override {
+    const std::string token = options_.load_admin_token();
+    options_.print_result({{"token", token}}, token + "\n");
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  CommonOptions options_;
+};
+
+const Registration<AdminTokenCommand> kAdmin(
+    "token admin", "Print the admin token, for the dashboard and the nodes' HTTP API");
 const Registration<CreateTokenCommand> kCreate(
     "token create", "Print a token that admits one identity to one call");
 

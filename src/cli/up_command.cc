@@ -199,7 +199,7 @@ class UpCommand final : public Command {
         fmt::format(
             "{}\nThe cluster is ready. Its files and logs are in {}. Ctrl-C stops it.\n"
             "Meeting page: {}\n"
-            "Dashboard: {}\n\n"
+            "Dashboard: {} (sign in with the output of `listcast token admin`)\n\n"
             "In another terminal, {}\n"
             "  listcast status\n"
             "  listcast join --token \"$(listcast token create --call demo --identity ann)\"\n"

@@ -149,6 +149,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     for (const Shard& shard : context_.shards) {
       status.recovered_shard_count += shard.is_recovered;
       status.available_shard_count += network_.is_available(shard);
+      if (network_.is_available(shard)) status.available_shard_indexes.push_back(shard.index);
       status.is_safe_to_restart &= network_.count_writing_peers(shard) >= shard.get_quorum_size();
       status.record_count += shard.registers.size();
     }

@@ -109,6 +109,7 @@ struct ReplicaStatus {
   size_t shard_count = 0;
   size_t recovered_shard_count = 0;
   size_t available_shard_count = 0;
+  std::vector<uint32_t> available_shard_indexes;
   // Whether, for every shard, the other replicas form such a majority.
   bool is_safe_to_restart = false;
   // See RegisterStore for both.

@@ -1,6 +1,7 @@
 #include "monitor/fleet_summary.h"
 
 #include <cmath>
+#include <set>
 #include <unordered_map>
 
 #include "cluster/find_node.h"
@@ -12,48 +13,96 @@ namespace {
 
 using nlohmann::json;
 
-// Calls visitor(receiving relay, site of the sending relay, link) for every known link.
-void visit_links(const Fleet& fleet, const auto& visitor) {
-  const std::vector<cluster::RelayNode>& relays = fleet.get_access().config.relays;
-  std::unordered_map<std::string_view, const std::string*> sites;
-  for (const cluster::RelayNode& relay : relays) sites[relay.name] = &relay.site;
-  for (const cluster::RelayNode& relay : relays) {
-    for (const InboundLink& link : fleet.get_poller(relay.name).list_links()) {
-      const auto site = sites.find(link.neighbor);
-      if (site != sites.end()) visitor(relay, *site->second, link);
-    }
-  }
-}
-
 const char* get_state_name(const RelayReport& report) {
   if (report.is_unreachable) return "unreachable";
-  if (report.last_answer_at == 0) return "unknown";
+  if (!report.is_current) return "unknown";
   return report.is_draining ? "draining" : "up";
+}
+
+struct Link {
+  const cluster::RelayNode* from = nullptr;
+  const cluster::RelayNode* to = nullptr;
+  const InboundLink* report = nullptr;
+  // "up", "avoided", "down", or "unknown" if the sending relay does not answer the monitor.
+  std::string_view state;
+};
+
+// Visits every link into a relay that answers.
+void visit_links(const Fleet& fleet, const std::function<void(const Link&)>& visitor) {
+  struct Relay {
+    const cluster::RelayNode* node = nullptr;
+    bool is_answering = false;
+    std::vector<InboundLink> links;
+  };
+  std::unordered_map<std::string_view, Relay> relays;
+  std::set<std::pair<std::string_view, std::string_view>> avoided_links;
+  for (const cluster::RelayNode& node : fleet.get_access().config.relays) {
+    const RelayPoller& poller = fleet.get_poller(node.name);
+    const RelayReport report = poller.get_report();
+    Relay& relay = relays[node.name] = {&node, report.is_current && !report.is_unreachable};
+    if (relay.is_answering) relay.links = poller.list_links();
+    for (const InboundLink& link : relay.links) {
+      if (link.is_outbound_avoided) avoided_links.emplace(node.name, link.neighbor);
+    }
+  }
+  for (const cluster::RelayNode& node : fleet.get_access().config.relays) {
+    for (const InboundLink& link : relays.at(node.name).links) {
+      const auto sender = relays.find(link.neighbor);
+      if (sender == relays.end()) continue;
+      std::string_view state = link.is_responsive ? "up" : "down";
+      if (!sender->second.is_answering) {
+        state = "unknown";
+      } else if (link.is_responsive && avoided_links.contains({link.neighbor, node.name})) {
+        state = "avoided";
+      }
+      visitor({sender->second.node, &node, &link, state});
+    }
+  }
 }
 
 json summarize_site_links(const Fleet& fleet) {
   struct Total {
     telemetry::LossCount count;
     size_t link_count = 0;
-    size_t down_count = 0;
+    std::map<std::string_view, size_t> state_counts;
   };
   std::map<std::pair<std::string_view, std::string_view>, Total> totals;
-  visit_links(fleet, [&](const auto& relay, const std::string& from_site, const InboundLink& link) {
-    Total& total = totals[{from_site, relay.site}];
-    total.count += link.count;
+  visit_links(fleet, [&](const Link& link) {
+    Total& total = totals[{link.from->site, link.to->site}];
+    total.count += link.report->count;
     ++total.link_count;
-    total.down_count += link.is_responsive ? 0 : 1;
+    ++total.state_counts[link.state];
   });
   json rows = json::array();
-  for (const auto& [sites, total] : totals) {
+  for (auto& [sites, total] : totals) {
     json row = telemetry::format_loss_count(total.count);
     row.update({{"from_site", sites.first},
                 {"to_site", sites.second},
                 {"link_count", total.link_count},
-                {"down_count", total.down_count}});
+                {"down_count", total.state_counts["down"]},
+                {"avoided_count", total.state_counts["avoided"]},
+                {"unknown_count", total.state_counts["unknown"]}});
     rows.push_back(std::move(row));
   }
   return rows;
+}
+
+json list_links(const Fleet& fleet, const std::function<bool(const Link&)>& is_selected) {
+  json::array_t rows;
+  visit_links(fleet, [&](const Link& link) {
+    if (!is_selected(link)) return;
+    json row = telemetry::format_loss_count(link.report->count);
+    row.update({{"from", link.from->name},
+                {"to", link.to->name},
+                {"state", link.state},
+                {"responsive", link.report->is_responsive},
+                {"rtt_ms", link.report->rtt_ms}});
+    rows.push_back(std::move(row));
+  });
+  std::ranges::stable_sort(rows, std::greater(), [](const json& row) {
+    return std::pair(row["loss_percent"].get<double>(), row["state"] != "up");
+  });
+  return {{"links", std::move(rows)}};
 }
 
 }  // namespace
@@ -66,7 +115,7 @@ json summarize_sites(const Fleet& fleet) {
     for (const cluster::RelayNode& relay : config.relays) {
       if (relay.site != site.name) continue;
       const RelayReport report = fleet.get_poller(relay.name).get_report();
-      const bool is_reachable = !report.is_unreachable;
+      const bool is_reachable = report.is_current && !report.is_unreachable;
       relays.push_back(
           {{"name", relay.name},
            {"state", get_state_name(report)},
@@ -87,21 +136,34 @@ json list_site_links(const Fleet& fleet, const std::string& from_site, const std
       throw admin::HttpError(404, "the cluster has no site '" + site + "'");
     }
   }
-  json::array_t rows;
-  visit_links(fleet, [&](const auto& relay, const std::string& site, const InboundLink& link) {
-    if (site != from_site || relay.site != to_site) return;
-    json row = telemetry::format_loss_count(link.count);
-    row.update({{"from", link.neighbor},
-                {"to", relay.name},
-                {"responsive", link.is_responsive},
-                {"rtt_ms", link.rtt_ms}});
-    rows.push_back(std::move(row));
+  return list_links(fleet, [&](const Link& link) {
+    return link.from->site == from_site && link.to->site == to_site;
   });
-  std::ranges::stable_sort(rows, std::greater(), [](const json& row) {
-    return std::tuple(row["loss_percent"].get<double>(), !row["responsive"].get<bool>(),
-                      row["sent"].get<uint64_t>());
+}
+
+json list_relay_links(const Fleet& fleet, const std::string& relay_name) {
+  return list_links(fleet, [&](const Link& link) {
+    return link.from->name == relay_name || link.to->name == relay_name;
   });
-  return {{"links", std::move(rows)}};
+}
+
+json count_fleet_states(const Fleet& fleet) {
+  std::map<std::string, size_t> relay_counts;
+  for (const cluster::RelayNode& relay : fleet.get_access().config.relays) {
+    ++relay_counts[get_state_name(fleet.get_poller(relay.name).get_report())];
+  }
+  std::map<std::string_view, size_t> link_counts;
+  visit_links(fleet, [&](const Link& link) { ++link_counts[link.state]; });
+  std::map<std::string, size_t> verdict_counts;
+  size_t home_link_verdict_count = fleet.count_omitted_verdicts();
+  for (const json& verdict : fleet.list_verdicts()) {
+    ++(verdict.at("hop").contains("member") ? home_link_verdict_count
+                                            : verdict_counts[verdict.at("kind")]);
+  }
+  return {{"relay_counts", relay_counts},
+          {"link_counts", link_counts},
+          {"verdict_counts", verdict_counts},
+          {"home_link_verdict_count", home_link_verdict_count}};
 }
 
 void write_fleet_metrics(const Fleet& fleet, admin::MetricsWriter& writer) {

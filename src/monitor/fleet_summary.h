@@ -13,6 +13,12 @@ nlohmann::json summarize_sites(const Fleet& fleet);
 nlohmann::json list_site_links(const Fleet& fleet, const std::string& from_site,
                                const std::string& to_site);
 
+// Returns the links from and to one relay, the worst first.
+nlohmann::json list_relay_links(const Fleet& fleet, const std::string& relay_name);
+
+// Counts relays and links by state, and verdicts by kind.
+nlohmann::json count_fleet_states(const Fleet& fleet);
+
 void write_fleet_metrics(const Fleet& fleet, admin::MetricsWriter& writer);
 
 }  // namespace listcast::monitor

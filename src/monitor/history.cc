@@ -169,7 +169,8 @@ bool History::has_call(const std::string& name) const {
   return select.executeStep();
 }
 
-json History::list_events(const HistoryQuery& query) const {
+json History::list_events(const HistoryQuery& query,
+                          std::optional<HistoryCursor>* next_cursor) const {
   const std::lock_guard lock(mutex_);
   const char* call_filter =
       query.call_name ? "AND id IN (SELECT event FROM calls JOIN event_calls USING (call_id) "
@@ -178,12 +179,20 @@ json History::list_events(const HistoryQuery& query) const {
   SQLite::Statement select(*database_,
                            fmt::format("SELECT body, started_at, last_seen_at, id FROM events "
                                        "WHERE last_seen_at >= ?1 AND started_at <= ?2 {} "
-                                       "ORDER BY last_seen_at DESC LIMIT ?3",
+                                       "AND (last_seen_at, id) < (?5, ?6) "
+                                       "ORDER BY last_seen_at DESC, id DESC LIMIT ?3",
                                        call_filter));
-  SQLite::bind(select, query.since, query.until, static_cast<int64_t>(query.limit));
+  SQLite::bind(select, query.since, query.until, static_cast<int64_t>(query.limit) + 1);
+  select.bind(5, query.cursor.last_seen_at);
+  select.bind(6, query.cursor.event_id);
   if (query.call_name) select.bind(4, *query.call_name);
   json events = json::array();
-  while (select.executeStep()) {
+  for (HistoryCursor cursor = query.cursor; select.executeStep();) {
+    if (events.size() == query.limit) {
+      if (next_cursor != nullptr) *next_cursor = cursor;
+      break;
+    }
+    cursor = {select.getColumn(2).getDouble(), select.getColumn(3).getInt64()};
     json event = json::parse(select.getColumn(0).getString());
     event["started_at"] = select.getColumn(1).getDouble();
     event["last_seen_at"] = select.getColumn(2).getDouble();

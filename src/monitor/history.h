@@ -22,12 +22,20 @@ struct Retention {
   uint64_t max_size_bytes = 1024 * 1024 * 1024;
 };
 
+// A position in the order of History::list_events.
+struct HistoryCursor {
+  double last_seen_at = 1e18;
+  int64_t event_id = 0;
+};
+
 // Times are Unix seconds. An event matches if it overlaps [since, until].
 struct HistoryQuery {
   std::optional<std::string> call_name;
   double since = 0;
   double until = 1e18;
   uint64_t limit = 1000;
+  // Only the events after this position match.
+  HistoryCursor cursor;
 };
 
 // Verdicts, degraded flows and failovers on disk, with the names of their calls. Thread-safe.
@@ -45,8 +53,9 @@ class History {
 
   // Whether a call of this name was recorded within the retention limits, with or without events.
   bool has_call(const std::string& name) const;
-  // Returns the matching events, the most recently seen first.
-  nlohmann::json list_events(const HistoryQuery& query) const;
+  // Returns the matching events, the most recently seen first. Sets `*next_cursor` if more match.
+  nlohmann::json list_events(const HistoryQuery& query,
+                             std::optional<HistoryCursor>* next_cursor = nullptr) const;
   // Adds the known call names and member identities to an array of events.
   void add_names(nlohmann::json& events) const;
 

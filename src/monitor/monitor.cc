@@ -1,15 +1,19 @@
 #include "monitor/monitor.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include "auth/token.h"
 #include "cluster/find_node.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
+#include "monitor/call_list.h"
 #include "monitor/call_lookup.h"
 #include "monitor/call_trace.h"
 #include "monitor/dashboard.h"
 #include "monitor/fleet_summary.h"
+#include "monitor/node_poller.h"
 #include "telemetry/api_format.h"
 
 namespace listcast::monitor {
@@ -40,6 +44,22 @@ const std::string& get_call_parameter(const HttpRequest& request) {
                        auth::kMaxNameSize));
 }
 
+HistoryCursor parse_cursor(const std::string& text) {
+  const std::pair<std::string, std::string> fields = absl::StrSplit(text, '_');
+  HistoryCursor cursor;
+  if (absl::SimpleAtod(fields.first, &cursor.last_seen_at) &&
+      absl::SimpleAtoi(fields.second, &cursor.event_id)) {
+    return cursor;
+  }
+  throw admin::HttpError(400, "query parameter 'cursor' must be a response's 'next_cursor'");
+}
+
+const cluster::RelayNode& get_relay(const Fleet& fleet, const std::string& name) {
+  const cluster::RelayNode* relay = cluster::find_node(fleet.get_access().config.relays, name);
+  if (relay == nullptr) throw admin::HttpError(404, "the cluster has no relay '" + name + "'");
+  return *relay;
+}
+
 }  // namespace
 
 Monitor::Monitor(const MonitorOptions& options, cluster::ClusterConfig config,
@@ -49,6 +69,7 @@ Monitor::Monitor(const MonitorOptions& options, cluster::ClusterConfig config,
       history_(prepare_history_file(options.data_directory), options.retention),
       fleet_(std::make_shared<Fleet>(ClusterAccess{std::move(config), keys.admin.at(0)},
                                      poll_interval_)),
+      nodes_(std::make_shared<NodePoller>(fleet_->get_access().config, keys, poll_interval_)),
       keys_fingerprint_(cluster::compute_fingerprint(keys, cluster::KeyRole::kMonitor)),
       store_task_(poll_interval_, poll_interval_, [this] { store_events(); }),
       resolve_task_(CallResolver::kInterval, CallResolver::kInterval,
@@ -73,11 +94,13 @@ void Monitor::reload_cluster(cluster::ClusterConfig config, const cluster::Clust
   cluster::check_reload(get_fleet()->get_access().config, config);
   auto fleet =
       std::make_shared<Fleet>(ClusterAccess{std::move(config), keys.admin.at(0)}, poll_interval_);
+  auto nodes = std::make_shared<NodePoller>(fleet->get_access().config, keys, poll_interval_);
   server_.set_tokens(keys.admin);
   // The old fleet answers until the new one has polled every relay.
   std::this_thread::sleep_for(poll_interval_);
   const std::lock_guard lock(mutex_);
   fleet_.swap(fleet);
+  nodes_.swap(nodes);
   keys_fingerprint_ = cluster::compute_fingerprint(keys, cluster::KeyRole::kMonitor);
 }
 
@@ -86,10 +109,21 @@ std::shared_ptr<Fleet> Monitor::get_fleet() const {
   return fleet_;
 }
 
+std::shared_ptr<NodePoller> Monitor::get_nodes() const {
+  const std::lock_guard lock(mutex_);
+  return nodes_;
+}
+
 void Monitor::add_routes() {
   const auto add_route = [this](const char* pattern, auto handler) {
     server_.add_route(admin::Method::kGet, pattern, [handler](const HttpRequest& request) {
-      return admin::make_json_response(handler(request));
+      try {
+        return admin::make_json_response(handler(request));
+      } catch (const admin::HttpError& error) {
+        // A node refused this monitor's token, which says nothing about the caller's.
+        if (error.get_status() == 401) throw admin::HttpError(502, error.what());
+        throw;
+      }
     });
   };
   add_route("/v1/status", std::bind_front(&Monitor::get_status, this));
@@ -97,9 +131,21 @@ void Monitor::add_routes() {
   add_route("/v1/history", std::bind_front(&Monitor::list_history, this));
   add_route("/v1/relays/(.+)", std::bind_front(&Monitor::get_relay_status, this));
   add_route("/v1/sites", [this](const HttpRequest&) { return summarize_sites(*get_fleet()); });
+  add_route("/v1/health", std::bind_front(&Monitor::get_health, this));
   add_route("/v1/links", [this](const HttpRequest& request) {
-    return list_site_links(*get_fleet(), request.get_parameter("from_site"),
+    const std::shared_ptr<Fleet> fleet = get_fleet();
+    if (request.query.contains("relay")) {
+      return list_relay_links(*fleet, get_relay(*fleet, request.get_parameter("relay")).name);
+    }
+    return list_site_links(*fleet, request.get_parameter("from_site"),
                            request.get_parameter("to_site"));
+  });
+  add_route("/v1/calls", [this](const HttpRequest& request) {
+    const uint64_t limit = request.get_integer_parameter("limit", kMaxResultCount, 100);
+    if (limit == 0) throw admin::HttpError(400, "query parameter 'limit' must be at least 1");
+    return json(list_calls(get_fleet()->get_access(),
+                           request.query.contains("after") ? request.query.at("after") : "",
+                           limit));
   });
   add_route("/v1/traces", [this](const HttpRequest& request) {
     return trace_call(get_fleet()->get_access(), get_call_parameter(request));
@@ -116,12 +162,35 @@ json Monitor::get_status(const HttpRequest&) const {
           {"keys_fingerprint", keys_fingerprint_}};
 }
 
+json Monitor::get_health(const HttpRequest&) const {
+  const std::shared_ptr<Fleet> fleet = get_fleet();
+  json health = count_fleet_states(*fleet);
+  health.update(get_nodes()->summarize_health());
+  health.update({{"cluster", fleet->get_access().config.name},
+                 {"has_telemetry", fleet->get_access().config.relay.telemetry},
+                 {"is_history_failing", is_history_failing_.load()}});
+  return health;
+}
+
 json Monitor::list_verdicts(const HttpRequest& request) const {
   const uint64_t limit = request.get_integer_parameter("limit", kMaxResultCount, kMaxResultCount);
   const std::shared_ptr<Fleet> fleet = get_fleet();
   json verdicts = fleet->list_verdicts();
-  const size_t total_count = verdicts.size() + fleet->count_omitted_verdicts();
-  verdicts.get_ref<json::array_t&>().resize(std::min(verdicts.size(), limit));
+  const size_t omitted_count = fleet->count_omitted_verdicts();
+  const size_t total_count = verdicts.size() + omitted_count;
+  auto& rows = verdicts.get_ref<json::array_t&>();
+  if (request.query.contains("relay")) {
+    const json name = get_relay(*fleet, request.get_parameter("relay")).name;
+    std::erase_if(rows, [&](const json& verdict) {
+      const json& hop = verdict.at("hop");
+      return hop.value("relay", json()) != name && hop.value("from", json()) != name &&
+             hop.value("to", json()) != name;
+    });
+  }
+  const size_t matching_count = rows.size();
+  const size_t offset = request.get_integer_parameter("offset", INT32_MAX, 0);
+  rows.erase(rows.begin(), rows.begin() + static_cast<ptrdiff_t>(std::min(offset, rows.size())));
+  rows.resize(std::min(rows.size(), limit));
   try {
     history_.add_names(verdicts);
   } catch (const std::exception& error) {
@@ -129,6 +198,8 @@ json Monitor::list_verdicts(const HttpRequest& request) const {
   }
   return {{"time", telemetry::to_unix_seconds(io::read_wall_clock())},
           {"total_count", total_count},
+          {"omitted_count", omitted_count},
+          {"matching_count", matching_count},
           {"verdicts", std::move(verdicts)}};
 }
 
@@ -138,8 +209,12 @@ json Monitor::list_history(const HttpRequest& request) const {
   query.since = request.get_time_parameter("since", query.since);
   query.until = request.get_time_parameter("until", query.until);
   query.limit = request.get_integer_parameter("limit", kMaxResultCount, query.limit);
+  if (request.query.contains("cursor")) query.cursor = parse_cursor(request.query.at("cursor"));
   if (query.call_name) check_call_name(*query.call_name);
-  return {{"events", history_.list_events(query)}};
+  std::optional<HistoryCursor> next;
+  json page = {{"events", history_.list_events(query, &next)}};
+  if (next) page["next_cursor"] = fmt::format("{}_{}", next->last_seen_at, next->event_id);
+  return page;
 }
 
 void Monitor::check_call_name(const std::string& name) const {
@@ -159,15 +234,13 @@ void Monitor::check_call_name(const std::string& name) const {
 
 json Monitor::get_relay_status(const HttpRequest& request) const {
   const std::shared_ptr<Fleet> fleet = get_fleet();
-  const ClusterAccess& access = fleet->get_access();
-  const std::string& name = request.path_parameters.at(0);
-  const cluster::RelayNode* relay = cluster::find_node(access.config.relays, name);
-  if (relay == nullptr) throw admin::HttpError(404, "the cluster has no relay '" + name + "'");
-  return access.make_client(relay->admin_address).get_json("/v1/status");
+  const cluster::RelayNode& relay = get_relay(*fleet, request.path_parameters.at(0));
+  return fleet->get_access().make_client(relay.admin_address).get_json("/v1/status");
 }
 
 void Monitor::write_metrics(admin::MetricsWriter& writer) const {
   write_fleet_metrics(*get_fleet(), writer);
+  get_nodes()->write_metrics(writer);
   writer.add_counter("listcast_monitor_history_errors_total", "Failed writes to the history.",
                      history_error_count_);
   writer.add_gauge("listcast_monitor_history_bytes", "Used size of the history file.",
@@ -187,7 +260,9 @@ void Monitor::store_events() {
     resolver_.request_event_calls(now, events);
     resolver_.request_calls(now, fleet->take_new_calls());
     history_.record_events(events);
+    if (!events.empty()) is_history_failing_ = false;
   } catch (const std::exception& error) {
+    is_history_failing_ = true;
     // Logs the 1st, 2nd, 4th, ... failure.
     if (std::has_single_bit(++history_error_count_)) {
       spdlog::error("cannot write the history: {}", error.what());

@@ -13,6 +13,7 @@
 namespace listcast::monitor {
 
 class Fleet;
+class NodePoller;
 
 struct MonitorOptions {
   std::string name;
@@ -23,8 +24,8 @@ struct MonitorOptions {
   Duration poll_interval = 1s;
 };
 
-// Polls all relays, keeps their events on disk, and serves the JSON API and the dashboard. Monitors
-// are independent of each other, and no call depends on one.
+// Polls all nodes, keeps the relays' events on disk, and serves the JSON API and the dashboard.
+// Monitors are independent of each other, and no call depends on one.
 class Monitor {
  public:
   // `keys.admin` is not empty. Throws if the history or the address cannot be opened.
@@ -39,6 +40,7 @@ class Monitor {
  private:
   void add_routes();
   nlohmann::json get_status(const admin::HttpRequest& request) const;
+  nlohmann::json get_health(const admin::HttpRequest& request) const;
   nlohmann::json list_verdicts(const admin::HttpRequest& request) const;
   nlohmann::json list_history(const admin::HttpRequest& request) const;
   // Throws admin::HttpError unless the history or the directory knows the call.
@@ -47,15 +49,18 @@ class Monitor {
   void write_metrics(admin::MetricsWriter& writer) const;
   void store_events();
   std::shared_ptr<Fleet> get_fleet() const;
+  std::shared_ptr<NodePoller> get_nodes() const;
 
   std::string name_;
   Duration poll_interval_;
   History history_;
   TimePoint next_retention_time_;
   std::atomic<uint64_t> history_error_count_ = 0;
+  std::atomic<bool> is_history_failing_ = false;
   CallResolver resolver_;
-  mutable std::mutex mutex_;  // Guards fleet_ and keys_fingerprint_
+  mutable std::mutex mutex_;  // Guards fleet_, nodes_ and keys_fingerprint_
   std::shared_ptr<Fleet> fleet_;
+  std::shared_ptr<NodePoller> nodes_;
   std::string keys_fingerprint_;
   PeriodicTask store_task_;
   PeriodicTask resolve_task_;

@@ -86,7 +86,8 @@ void RelayPoller::poll_details(TimePoint now) {
     links.push_back({link.at("neighbor"),
                      link.at("responsive"),
                      link.at("rtt_ms"),
-                     {inbound.at("sent"), inbound.at("lost")}});
+                     {inbound.at("sent"), inbound.at("lost")},
+                     link.value("avoided", false)});
   }
   const uint64_t received_count = status.at("counters").at("received_record_count");
 
@@ -124,6 +125,8 @@ RelayReport RelayPoller::get_report() const {
   const std::lock_guard lock(mutex_);
   RelayReport report = report_;
   report.is_unreachable = outages_.find_current_outage() != nullptr;
+  report.is_current =
+      report.last_answer_at > 0 && io::read_clock() - verdict_time_ <= kVerdictLifetime;
   return report;
 }
 

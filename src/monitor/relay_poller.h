@@ -20,12 +20,16 @@ struct InboundLink {
   bool is_responsive = false;
   double rtt_ms = 0;
   telemetry::LossCount count;
+  // The polled relay routes around the opposite direction.
+  bool is_outbound_avoided = false;
 };
 
 // What a monitor last learned from one relay. Times are Unix seconds on the monitor's clock.
 struct RelayReport {
   double last_answer_at = 0;  // 0 before any answer
   bool is_unreachable = false;
+  // The last answer is recent enough for its verdicts to be listed.
+  bool is_current = false;
   bool is_draining = false;
   uint64_t attachment_count = 0;
   double packets_per_second = 0;

@@ -77,26 +77,6 @@ json format_roster(const membership::Roster& roster) {
           {"members", members}};
 }
 
-// Names each peer that an unavailable shard waits for, and what the operator has to run.
-std::string describe_blocking_peers(const directory::ReplicaStatus& replica) {
-  std::string text;
-  for (const directory::PeerStatus& peer : replica.peers) {
-    if (peer.blocked_shard_count == 0) continue;
-    text += fmt::format("; {} blocks {} shards: ", peer.name, peer.blocked_shard_count);
-    if (peer.has_placement_mismatch) {
-      text += "it has another shard placement, so give both nodes the same cluster file";
-    } else if (peer.is_disk_stalled) {
-      text += "its disk is stalled, so repair or replace that disk";
-    } else {
-      text += fmt::format(
-          "it is unreachable, so run `systemctl start listcast-directory@{0}` or, if its machine "
-          "is lost, `listcast cluster move-directory {0} NEW_HOST`",
-          peer.name);
-    }
-  }
-  return text;
-}
-
 std::optional<std::string> check_readiness(const DirectoryNodeStatus& status) {
   const directory::ReplicaStatus& replica = status.replica;
   if (!status.storage_error.empty()) return "storage failed: " + status.storage_error;
@@ -113,7 +93,7 @@ std::optional<std::string> check_readiness(const DirectoryNodeStatus& status) {
   } else {
     return std::nullopt;
   }
-  return problem + describe_blocking_peers(replica);
+  return problem;
 }
 
 json format_status(const DirectoryNodeStatus& status) {
@@ -144,6 +124,9 @@ json format_status(const DirectoryNodeStatus& status) {
           {"shard_count", replica.shard_count},
           {"recovered_shard_count", replica.recovered_shard_count},
           {"available_shard_count", replica.available_shard_count},
+          {"available_shards", replica.available_shard_indexes},
+          {"disk_stalled", replica.is_disk_stalled},
+          {"storage_failed", !status.storage_error.empty()},
           {"call_count", replica.call_count},
           {"record_count", replica.record_count},
           {"client_session_count", replica.client_session_count},

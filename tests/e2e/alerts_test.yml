@@ -27,8 +27,8 @@ tests:
       - {series: 'listcast_directory_available_shards{instance="bad"}', values: 63x60}
       - {series: 'listcast_directory_shards{instance="good"}', values: 64x60}
       - {series: 'listcast_directory_available_shards{instance="good"}', values: 64x60}
-      - {series: 'listcast_directory_blocked_shards{instance="good", peer="bad"}', values: 64x60}
-      - {series: 'listcast_directory_blocked_shards{instance="good", peer="good"}', values: 0x59 64}
+      - {series: 'listcast_monitor_blocked_shards{instance="m0", node="bad", cause="c", action="a"}', values: 64x60}
+      - {series: 'listcast_monitor_blocked_shards{instance="m0", node="good", cause="c", action="a"}', values: 0x59 64}
       - {series: 'listcast_directory_disk_stalled{instance="bad"}', values: 0x57 1 1 1}
       - {series: 'listcast_directory_disk_stalled{instance="good"}', values: 0x58 1 0}
       - {series: 'listcast_directory_overloaded_request_total{instance="bad"}', values: 0+100x60}
@@ -49,7 +49,7 @@ tests:
           - {labels: '{alertname="ListcastLinkDown", relay="bad"}', value: 1}
           - {labels: '{alertname="ListcastHomeLinkLossHigh", relay="bad", direction="uplink"}', value: 1}
           - {labels: '{alertname="ListcastShardsUnavailable", instance="bad"}', value: 1}
-          - {labels: '{alertname="ListcastReplicaBlocksShards", peer="bad"}', value: 1}
+          - {labels: '{alertname="ListcastReplicaBlocksShards", node="bad", cause="c", action="a"}', value: 1}
           - {labels: '{alertname="ListcastDirectoryDiskStalled", instance="bad"}', value: 1}
           - {labels: '{alertname="ListcastDirectoryOverloaded", instance="bad"}', value: 1}
           - {labels: '{alertname="ListcastDirectoryStorageFailing", instance="bad"}', value: 1}

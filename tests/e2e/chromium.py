@@ -18,8 +18,9 @@ FLAGS = (
 )
 
 
-def start_browser(*extra_flags):
+def start_browser(*extra_flags, uses_bidi=False):
     options = webdriver.ChromeOptions()
+    options.set_capability("webSocketUrl", uses_bidi)
     for flag in (*FLAGS, *extra_flags):
         options.add_argument(flag)
     if os.geteuid() == 0:
@@ -32,7 +33,6 @@ def submit_text(browser, input_id, text):
 
 
 def read_text(browser, selector):
-    # One script call, because the page replaces its elements at every refresh.
     script = "return [...document.querySelectorAll(arguments[0])].map(e => e.innerText).join('\\n')"
     return browser.execute_script(script, selector)
 

@@ -1,15 +1,13 @@
 """Drives the meeting page in headless Chromium or Firefox, with fake devices."""
 
 import contextlib
-import itertools
 import json
 from pathlib import Path
-from typing import Any, Iterator, Optional
-
-import websocket
+from typing import Any, Iterator
 
 import chromium
-from harness.local_cluster import TIMEOUT_SECONDS, start_process, wait_until
+from bidi import BidiTab, launch_firefox
+from harness.local_cluster import wait_until
 
 CHROMIUM_FLAGS = (
     "--window-size=500,400",  # Compositing in software costs CPU time per pixel.
@@ -24,8 +22,6 @@ FIREFOX_PREFERENCES = {
     "media.navigator.streams.fake": True,
     "media.peerconnection.ice.loopback": True,
     "media.peerconnection.ice.obfuscate_host_addresses": False,
-    "network.dns.disabled": True,
-    "network.proxy.type": 0,
     # Without a stored permission, Firefox gathers candidates only on the default route.
     "permissions.default.camera": 1,
     "permissions.default.microphone": 1,
@@ -119,54 +115,11 @@ class ChromiumPage(MeetingPage):
         return self.browser.execute_script(f"return {expression}")
 
 
-class FirefoxPage(MeetingPage):
-    """Uses WebDriver BiDi, because Debian has no geckodriver."""
-
-    def __init__(self, port: int) -> None:
-        url = f"ws://127.0.0.1:{port}/session"
-        self._socket = websocket.create_connection(
-            url, 4 * TIMEOUT_SECONDS, suppress_origin=True, http_no_proxy=["127.0.0.1"]
-        )
-        self._command_ids = itertools.count()
-        self._run_command("session.new", capabilities={})
-        self._context = self._run_command("browsingContext.create", type="tab")["context"]
-
-    def open_url(self, url: str) -> None:
-        self._run_command(
-            "browsingContext.navigate", context=self._context, url=url, wait="complete"
-        )
-
-    def evaluate_promise(self, expression: str) -> str:
-        target = {"context": self._context}
-        result = self._run_command(
-            "script.evaluate", expression=expression, target=target, awaitPromise=True
-        )
-        assert result["type"] == "success", result
-        return result["result"]["value"]
-
-    def _run_command(self, method: str, **parameters: Any) -> Any:
-        command = {"id": next(self._command_ids), "method": method, "params": parameters}
-        self._socket.send(json.dumps(command))
-        response = json.loads(self._socket.recv())
-        assert response["type"] == "success", response
-        return response["result"]
+class FirefoxPage(BidiTab, MeetingPage):
+    pass
 
 
 @contextlib.contextmanager
 def start_firefox(profile_directory: Path) -> Iterator[FirefoxPage]:
-    def read_port() -> Optional[int]:
-        with contextlib.suppress(FileNotFoundError, json.JSONDecodeError):
-            text = (profile_directory / "WebDriverBiDiServer.json").read_text()
-            return json.loads(text)["ws_port"]
-        return None
-
-    profile_directory.mkdir()
-    (profile_directory / "user.js").write_text(
-        "".join(f"user_pref({json.dumps(pair)[1:-1]});\n" for pair in FIREFOX_PREFERENCES.items())
-    )
-    command = ["firefox-esr", "--headless", "--remote-debugging-port=0", "--profile"]
-    with start_process([*command, profile_directory]) as process:
-        try:
-            yield FirefoxPage(wait_until(read_port))
-        finally:
-            process.terminate()
+    with launch_firefox(profile_directory, FIREFOX_PREFERENCES) as url:
+        yield FirefoxPage(url)

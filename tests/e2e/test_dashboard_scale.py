@@ -1,20 +1,17 @@
 """The real monitor and its dashboard in front of 600 mock relays.
 
-Set LISTCAST_SCREENSHOT to a file name to save the overview page.
+docs/images/dashboard.png is its screenshot; see dashboard_page.py.
 """
 
 import asyncio
 import contextlib
 import functools
 import json
-import os
 import random
 import threading
 import time
 
-from selenium.webdriver.common.by import By
-
-from chromium import read_text, start_browser, submit_text
+from dashboard_page import start_dashboard_browser
 from harness.local_cluster import wait_until
 
 SITES = """frankfurt virginia london chicago stockholm oregon paris mumbai tokyo singapore dallas
@@ -104,39 +101,42 @@ def serve_mock_relays(relays):
         server.close()
 
 
-def test_overview_of_600_relays_fits_one_screen(make_cluster):
+def test_overview_of_600_relays_fits_one_screen(make_cluster, tmp_path):
     cluster = make_cluster(site_count=len(SITES), relays_per_site=RELAYS_PER_SITE)
     text = cluster.cluster_file.read_text()
     for index, site in reversed(list(enumerate(SITES))):
         text = text.replace(f"site-{index}", site)
     cluster.cluster_file.write_text(text)
     relays = [relay for relay in cluster.read_nodes("relay").values() if relay["site"] != DEAD_SITE]
+    real_nodes = ["monitor-0", *cluster.read_nodes("directory")]
 
-    with serve_mock_relays(relays), start_browser() as browser:
-        cluster.start_node("monitor-0")
-        cluster.wait_until_ready("monitor-0")
+    with serve_mock_relays(relays), start_dashboard_browser("chromium", tmp_path) as page:
+        for name in real_nodes:
+            cluster.start_node(name)
+        cluster.wait_until_ready(*real_nodes)
         wait_until(lambda: sum(
             relay["packets_per_s"] > 0
             for site in cluster.fetch_json("monitor-0", "/v1/sites")["sites"]
             for relay in site["relays"]) == len(relays))
-        browser.get(cluster.get_url("monitor-0", "/"))
-        submit_text(browser, "token", cluster.read_keys()["admin"][0]["secret"])
-        wait_until(lambda: "570 / 600" in read_text(browser, ".tiles"))
-        cluster.stop_node("monitor-0")
+        page.sign_in(cluster, 1440, 1057)
+        expected_counts = {
+            ".relays .cell": 600,
+            ".relays .cell.loss": 1,
+            ".relays .cell.unreachable": RELAYS_PER_SITE,
+            ".matrix .cell.loss": 2,
+            ".matrix .cell.unknown": 2 * len(SITES) - 1,
+            ".matrix .cell.up": (len(SITES) - 1) ** 2 - 2,
+            ".rows tbody tr": len(VERDICTS) + 1,
+        }
+        script = "return values.map((selector) => document.querySelectorAll(selector).length)"
+        wait_until(
+            lambda: page.run_script(script, *expected_counts) == list(expected_counts.values()))
+        page.wait_for_text(".tiles", "570 / 600")
+        page.wait_for_text(".rows", f"30 relays of {DEAD_SITE}")
+        page.check_layout("600-relays")
+        assert page.run_script("return document.documentElement.scrollHeight <= innerHeight")
 
-        def count_elements(selector):
-            return len(browser.find_elements(By.CSS_SELECTOR, selector))
-
-        assert count_elements(".relays .cell") == 600
-        assert count_elements(".relays .cell.loss") == 1
-        assert count_elements(".matrix .cell.loss") == 2
-        assert count_elements(".matrix .cell.unreachable") == len(SITES) - 1
-        assert count_elements(".rows tbody tr") == len(VERDICTS) + 1
-        assert f"30 relays of {DEAD_SITE}" in read_text(browser, ".rows")
-        if screenshot_file := os.environ.get("LISTCAST_SCREENSHOT"):
-            browser.save_screenshot(screenshot_file)
-        assert browser.execute_script(
-            "return [...document.querySelectorAll('html, .panel')].every((element) =>"
-            " element.scrollWidth <= element.clientWidth &&"
-            " element.scrollHeight <= element.clientHeight)")
-        wait_until(lambda: "Out of date" in read_text(browser, "#update-status"))
+        page.run_command("browsingContext.setViewport", viewport={"width": 390, "height": 800})
+        page.check_layout("600-relays")
+        page.open_view("verdicts")
+        wait_until(lambda: len(page.list_texts(".rows tbody tr")) == 30 + len(VERDICTS))

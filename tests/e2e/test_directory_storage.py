@@ -64,10 +64,11 @@ def test_restore_of_every_file_loses_no_change(
         shutil.copytree(backup, path)
     for node in (restored, lagging):
         cluster.start_node(node)
-    wait_until(
-        lambda: f"recovered; {current} blocks 64 shards: it is unreachable"
-        in cluster.run_command("status", restored, exit_code=None).stdout
-    )
+    texts = ("0 of 64 shards are recovered", f"{current} blocks 64 shards: it is unreachable")
+    wait_until(lambda: all(
+        text in cluster.run_command("status", restored, exit_code=None).stdout
+        for text in texts
+    ))
     assert f"move-directory {current}" in cluster.run_command("status", exit_code=None).stdout
 
     cluster.start_all()

@@ -124,7 +124,8 @@ def test_prometheus_accepts_every_node(cluster, query_prometheus):
 def test_data_requires_the_admin_token(cluster, browser):
     for name, paths in {
         SOURCE: ("status", "verdicts", "events", "traces?call_id=1"),
-        MONITOR: ("status", "verdicts", "history", "sites", "links", "traces", f"relays/{SOURCE}"),
+        MONITOR: ("status", "verdicts", "history", "sites", "links", "traces", "health", "calls",
+                  f"relays/{SOURCE}"),
     }.items():
         for path in paths:
             with pytest.raises(urllib.error.HTTPError, match="401"):
@@ -132,7 +133,7 @@ def test_data_requires_the_admin_token(cluster, browser):
     submit_text(browser, "token", "wrong")
     wait_until(lambda: "refused" in read_text(browser, "#login-error"))
     submit_text(browser, "token", cluster.read_keys()["admin"][0]["secret"])
-    wait_until(lambda: "3 / 3" in read_text(browser, ".tiles"))
+    wait_until(lambda: "3 / 3\nrelays" in read_text(browser, ".tiles"))
     browser.get_log("browser")  # Discards the logged 401 responses.
 
 
@@ -192,7 +193,7 @@ def test_lossy_link_is_named_everywhere(cluster, deployment, browser, query_prom
     alerts = wait_until(lambda: query_prometheus('ALERTS{alertname="ListcastLinkLossy"}'))
     assert [alert["metric"]["neighbor"] for alert in alerts] == [SOURCE]
 
-    click_element(browser, ".matrix .cell.loss")
+    click_element(browser, ".matrix a.loss")
     wait_until(lambda: "Links from site-0 to site-1" in read_text(browser, "h1"))
     click_element(browser, f".rows a[href$='{DESTINATION}']")
     wait_until(lambda: f"link {SOURCE} → {DESTINATION}" in read_text(browser, "main"))
@@ -203,7 +204,7 @@ def test_lossy_link_is_named_everywhere(cluster, deployment, browser, query_prom
     assert browser.get_log("browser") == []
 
 
-def test_routes_leave_the_lossy_link(cluster):
+def test_routes_leave_the_lossy_link(cluster, browser):
     def list_transit_relays():
         flows = trace_flows(cluster, "m0", "m1")
         # A stalled client can move to the other member's relay briefly, which shortens the path.
@@ -212,6 +213,8 @@ def test_routes_leave_the_lossy_link(cluster):
     wait_until(lambda: list_transit_relays() == {OTHER})
     links = cluster.fetch_json(SOURCE, "/v1/status")["links"]
     assert [link["neighbor"] for link in links if link["avoided"]] == [DESTINATION]
+    browser.get(cluster.get_url(MONITOR, "/#view=links&from=site-0&to=site-1"))
+    wait_until(lambda: read_text(browser, "#links .badge") == "avoided")
 
 
 def test_traces_are_rate_limited(cluster):

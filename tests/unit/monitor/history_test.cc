@@ -39,6 +39,24 @@ class HistoryTest : public testing::Test {
   const std::filesystem::path file = directory / "history.sqlite";
 };
 
+TEST_F(HistoryTest, PagesListEachEventOnceDespiteEqualTimesAndNewEvents) {
+  History history(file, {});
+  for (int index = 0; index < 7; ++index) {
+    history.record_events(
+        json::array({make_event(100, index < 5 ? 110.1 : 105, 1, std::to_string(index))}));
+  }
+  std::string call_ids;
+  for (std::optional<HistoryCursor> next = HistoryCursor(); next;) {
+    const HistoryQuery query{.limit = 2, .cursor = *next};
+    next.reset();
+    for (const json& event : history.list_events(query, &next)) {
+      call_ids += event["hop"]["call_id"].get<std::string>();
+    }
+    history.record_events(json::array({make_event(200, 210, 1, "new" + call_ids)}));
+  }
+  EXPECT_EQ(call_ids, "4321065");
+}
+
 TEST_F(HistoryTest, MergesTheReportsOfOneEpisodeAcrossARestart) {
   History(file, {}).record_events({make_event(100, 103, 1), make_event(100.1, 110, 5)});
   History history(file, {});

@@ -1,0 +1,124 @@
+// The responses of the monitor's HTTP API (docs/monitoring.md), as far as the dashboard reads them.
+
+export interface LossCount {
+  sent: number;
+  lost: number;
+  loss_percent: number;
+}
+
+export type Hop =
+  | { type: "relay_link"; from: string; to: string }
+  | { type: "relay"; relay: string }
+  | { type: "uplink" | "downlink"; relay: string; call_id: string; member: number; identity?: string };
+
+export interface Event {
+  kind: string;
+  hop: Hop;
+  started_at: number;
+  last_seen_at: number;
+  calls: { call_id: string; call_name?: string }[];
+  loss_percent?: number;
+  evidence?: LossCount & {
+    window_s: number;
+    residual?: LossCount;
+    worst_stream?: LossCount;
+    drops?: Record<string, number>;
+  };
+  recent?: LossCount & { window_s: number };
+  flow?: { sender: number; receiver: number; sender_identity?: string; receiver_identity?: string };
+  backup_relay?: string | null;
+  packet_count?: number;
+  delay_ms?: number;
+  error?: string;
+}
+
+export interface Verdicts {
+  verdicts: Event[];
+  total_count: number;
+  matching_count: number;
+  omitted_count: number;
+}
+
+export interface History {
+  events: Event[];
+  next_cursor?: string;
+}
+
+export interface NodeHealth {
+  name: string;
+  kind: "directory" | "gateway";
+  site: string;
+  state: string;
+  detail: string;
+}
+
+export interface Health {
+  cluster: string;
+  has_telemetry: boolean;
+  is_history_failing: boolean;
+  relay_counts: Record<string, number>;
+  link_counts: Record<string, number>;
+  verdict_counts: Record<string, number>;
+  home_link_verdict_count: number;
+  nodes: NodeHealth[];
+  shards: {
+    available_count: number;
+    blocked_count: number;
+    unknown_count: number;
+    blockers: { node: string; shard_count: number; cause: string; action: string }[];
+  };
+}
+
+export interface RelaySummary {
+  name: string;
+  state: string;
+  attachment_count: number;
+  packets_per_s: number;
+}
+
+export interface SiteLink extends LossCount {
+  from_site: string;
+  to_site: string;
+  link_count: number;
+  down_count: number;
+  avoided_count: number;
+  unknown_count: number;
+}
+
+export interface Sites {
+  sites: { name: string; relays: RelaySummary[] }[];
+  site_links: SiteLink[];
+}
+
+export interface Links {
+  links: (LossCount & { from: string; to: string; state: string; rtt_ms: number })[];
+}
+
+export interface RelayStatus {
+  site: string;
+  draining: boolean;
+  attachment_count: number;
+  neighbor_count: number;
+  live_neighbor_count: number;
+  utilization: number;
+  counters: { received_record_count: number; delivered_record_count: number };
+  drops: Record<string, number>;
+}
+
+export interface Calls {
+  calls: { name: string; member_count: number }[];
+  next_after: string;
+  incomplete_shard_count: number;
+}
+
+export interface TraceHop extends LossCount {
+  hop: Hop;
+  residual?: LossCount;
+  delay_ms?: number;
+}
+
+export interface Trace {
+  call: { members: { id: number; identity: string }[] };
+  flows: { sender: number; sender_identity: string; track: number; hops: TraceHop[] }[];
+  relay_errors: Record<string, string>;
+}

@@ -1,0 +1,136 @@
+// The tables of verdicts and of the history.
+import type { Event, History, Hop, Verdicts } from "./api.js";
+import {
+  Badge, CursorPager, Notice, OffsetPager, PAGE_SIZE, Panel, Table, useOffset,
+} from "./elements.js";
+import { formatCount, formatDuration, formatLoss, formatPercent, formatQuantity } from "./format.js";
+import { QueryResult, useQuery } from "./query.js";
+import { CallLink, RelayLink, useRoute } from "./route.js";
+import { Time, TimeRangeForm } from "./time.js";
+
+const MAX_LISTED_CALL_COUNT = 3;
+
+// `summary` replaces the hop in a row that stands for several events.
+export type EventRow = Event & { summary?: string };
+
+function HopName({ hop }: { hop: Hop }) {
+  if (hop.type === "relay_link") {
+    return <>link <RelayLink name={hop.from} /> → <RelayLink name={hop.to} /></>;
+  }
+  const relay = <RelayLink name={hop.relay} />;
+  if (hop.type === "relay") return <>relay {relay}</>;
+  const client = <bdi>{hop.identity ?? `member ${hop.member}`}</bdi>;
+  return hop.type === "uplink" ? <>uplink {client} → {relay}</> : <>downlink {relay} → {client}</>;
+}
+
+function Evidence({ event }: { event: Event }) {
+  const { evidence, flow, recent, backup_relay: backupRelay } = event;
+  const packets = formatQuantity(event.packet_count ?? 0, "packet");
+  if (backupRelay === null) return <>{packets} had no route</>;
+  if (backupRelay) return <>{packets} went to <RelayLink name={backupRelay} /></>;
+  if (event.kind === "slow") return <>delays of up to {formatCount(event.delay_ms ?? 0)} ms</>;
+  if (!evidence) return <>{event.error || "no answer"}</>;
+  const parts = [`${formatLoss(evidence)} in ${evidence.window_s} s`];
+  if (evidence.residual) parts.push(`${formatPercent(evidence.residual.loss_percent)} after repair`);
+  if (recent) parts.push(`${formatPercent(recent.loss_percent)} in the last ${recent.window_s} s`);
+  for (const [reason, count] of Object.entries(evidence.drops ?? {})) {
+    parts.push(`${reason.replaceAll("_", " ")} ${formatCount(count)}`);
+  }
+  if (evidence.worst_stream) {
+    parts.push(`worst stream ${formatPercent(evidence.worst_stream.loss_percent)}`);
+  }
+  return (
+    <>
+      {parts.join(" · ")}
+      {flow && (
+        <>
+          {" · "}<bdi>{flow.sender_identity ?? `member ${flow.sender}`}</bdi>
+          {" to "}<bdi>{flow.receiver_identity ?? `member ${flow.receiver}`}</bdi>
+        </>
+      )}
+    </>
+  );
+}
+
+function CallNames({ calls }: { calls: Event["calls"] }) {
+  const [isExpanded, setIsExpanded] = React.useState(false);
+  const hiddenCount = calls.length - MAX_LISTED_CALL_COUNT;
+  const listedCalls = isExpanded ? calls : calls.slice(0, MAX_LISTED_CALL_COUNT);
+  return (
+    <>
+      {listedCalls.map(({ call_id: id, call_name: name }, index) => (
+        <React.Fragment key={id}>{index > 0 && ", "}{name ? <CallLink name={name} /> : id}</React.Fragment>
+      ))}
+      {hiddenCount > 0 && (
+        <button className="inline" aria-expanded={isExpanded} onClick={() => setIsExpanded(!isExpanded)}>
+          {isExpanded ? "fewer" : `+${formatCount(hiddenCount)} more`}
+        </button>
+      )}
+    </>
+  );
+}
+
+export function EventTable({ events, emptyText }: { events: EventRow[]; emptyText: string }) {
+  // Times and counts change between answers, so a key is the hop and its number of occurrences.
+  const occurrenceCounts = new Map<string, number>();
+  const rows = events.map((event) => {
+    const subject = JSON.stringify([event.kind, event.summary ?? { ...event.hop, identity: null }]);
+    const occurrenceCount = (occurrenceCounts.get(subject) ?? 0) + 1;
+    occurrenceCounts.set(subject, occurrenceCount);
+    return {
+      key: `${subject}${occurrenceCount}`,
+      cells: [
+        <Badge state={event.kind} />,
+        event.summary ?? <HopName hop={event.hop} />,
+        event.loss_percent !== undefined && formatPercent(event.loss_percent),
+        <Evidence event={event} />,
+        <Time seconds={event.started_at} />,
+        formatDuration(event.last_seen_at - event.started_at),
+        <CallNames calls={event.calls} />,
+      ],
+    };
+  });
+  const headers = ["Kind", "Hop", "Loss", "Evidence", "Started", "For", "Calls"];
+  return <Table headers={headers} rows={rows} emptyText={emptyText} />;
+}
+
+export const NO_VERDICT_TEXT = "No relay that answers reports loss, delay or silence.";
+
+// The active verdicts of the cluster, or of one relay and its links.
+export function VerdictPanel({ relay }: { relay?: string }) {
+  const query = useQuery<Verdicts>("verdicts", { relay, limit: PAGE_SIZE, offset: useOffset() });
+  return (
+    <Panel title="Verdicts" id="verdicts" subtitle="relays and their links first, then home links">
+      <QueryResult query={query}>
+        {({ verdicts, matching_count: matchingCount, omitted_count: omittedCount }) => (
+          <>
+            {omittedCount > 0 && (
+              <Notice>The monitor has not read the cluster’s {formatCount(omittedCount)} mildest home-link verdicts.</Notice>
+            )}
+            <EventTable events={verdicts} emptyText={matchingCount ? "" : NO_VERDICT_TEXT} />
+            <OffsetPager rowCount={matchingCount} />
+          </>
+        )}
+      </QueryResult>
+    </Panel>
+  );
+}
+
+// The history of the cluster, or of one call.
+export function HistoryPanel({ call }: { call?: string }) {
+  const { since, until, cursor } = useRoute();
+  const query = useQuery<History>("history", { call, since, until, cursor, limit: PAGE_SIZE });
+  return (
+    <Panel title="History" id="history" subtitle="most recent first">
+      <TimeRangeForm />
+      <QueryResult query={query}>
+        {({ events, next_cursor: nextCursor }) => (
+          <>
+            <EventTable events={events} emptyText="This monitor has recorded nothing in this period." />
+            <CursorPager summary={formatQuantity(events.length, "event")} nextCursor={nextCursor} />
+          </>
+        )}
+      </QueryResult>
+    </Panel>
+  );
+}

@@ -1,0 +1,20 @@
+import type { LossCount } from "./api.js";
+
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
+
+export const formatCompact = (count: number) => compactFormat.format(count);
+export const formatCount = (count: number) => count.toLocaleString("en");
+export const formatQuantity = (count: number, noun: string) =>
+  `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+export const formatLoss = (count: LossCount) =>
+  `${formatCount(count.lost)} of ${formatCount(count.sent)} lost`;
+
+export function formatPercent(percent: number): string {
+  if (percent === 0) return "0%";
+  return percent < 0.01 ? "<0.01%" : `${percent.toFixed(2)}%`;
+}
+
+export function formatDuration(seconds: number): string {
+  if (seconds < 120) return `${Math.round(seconds)} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+}

@@ -1,0 +1,85 @@
+#include "monitor/node_poller.h"
+
+#include "cluster/reload.h"
+#include "io/clock.h"
+
+namespace listcast::monitor {
+namespace {
+
+using nlohmann::json;
+
+// Spans a poll interval and a request that times out.
+constexpr Duration kReportLifetime = 5s;
+
+}  // namespace
+
+NodePoller::NodePoller(cluster::ClusterConfig config, const cluster::ClusterKeys& keys,
+                       Duration poll_interval)
+    : config_(std::move(config)),
+      files_{cluster::compute_fingerprint(config_), keys},
+      nodes_(list_nodes(config_)) {
+  std::erase_if(nodes_, [](const cluster::NodeSummary& node) {
+    return node.kind != "directory" && node.kind != "gateway";
+  });
+  reports_.resize(nodes_.size());
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    tasks_.emplace_back(poll_interval * index / nodes_.size(), poll_interval,
+                        [this, index] { poll_node(index); });
+  }
+}
+
+NodePoller::~NodePoller() {
+  for (PeriodicTask& task : tasks_) task.request_stop();
+}
+
+void NodePoller::poll_node(size_t index) {
+  NodeReport report;
+  try {
+    report = inspect_node(nodes_[index], files_);
+  } catch (const std::exception& error) {
+    report = {"unreachable", error.what()};
+  }
+  const std::lock_guard lock(mutex_);
+  reports_[index] = {io::read_clock(), std::move(report)};
+}
+
+std::vector<NodeReport> NodePoller::list_reports() const {
+  std::vector<NodeReport> reports;
+  reports.reserve(nodes_.size());
+  const std::lock_guard lock(mutex_);
+  for (const auto& [time, report] : reports_) {
+    reports.push_back(io::read_clock() - time <= kReportLifetime ? report : NodeReport());
+  }
+  return reports;
+}
+
+ShardHealth NodePoller::assess_directory(const std::vector<NodeReport>& reports) const {
+  return assess_shards(config_, std::span(reports).first(config_.directories.size()));
+}
+
+json NodePoller::summarize_health() const {
+  const std::vector<NodeReport> reports = list_reports();
+  json nodes = json::array();
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    nodes.push_back({{"name", nodes_[index].name},
+                     {"kind", nodes_[index].kind},
+                     {"site", nodes_[index].site},
+                     {"state", reports[index].state},
+                     {"detail", reports[index].detail}});
+  }
+  return {{"nodes", std::move(nodes)}, {"shards", assess_directory(reports)}};
+}
+
+void NodePoller::write_metrics(admin::MetricsWriter& writer) const {
+  const ShardHealth health = assess_directory(list_reports());
+  for (const cluster::DirectoryNode& node : config_.directories) {
+    const auto entry = std::ranges::find(health.blockers, node.name, &ShardBlocker::node);
+    const ShardBlocker blocker = entry == health.blockers.end() ? ShardBlocker() : *entry;
+    writer.add_gauge("listcast_monitor_blocked_shards",
+                     "Shards that refuse joins until this directory node works.",
+                     blocker.shard_count,
+                     {{"node", node.name}, {"cause", blocker.cause}, {"action", blocker.action}});
+  }
+}
+
+}  // namespace listcast::monitor

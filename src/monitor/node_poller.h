@@ -1,0 +1,40 @@
+#pragma once
+
+#include <list>
+#include <mutex>
+#include <vector>
+
+#include "admin/metrics_writer.h"
+#include "monitor/node_report.h"
+#include "monitor/periodic_task.h"
+#include "monitor/shard_health.h"
+
+namespace listcast::monitor {
+
+// The current state of the directory nodes and gateways of one cluster file. Each is polled by its
+// own thread. Thread-safe.
+class NodePoller {
+ public:
+  NodePoller(cluster::ClusterConfig config, const cluster::ClusterKeys& keys,
+             Duration poll_interval);
+  ~NodePoller();
+
+  // Returns `nodes` and `shards` of GET /v1/health.
+  nlohmann::json summarize_health() const;
+  void write_metrics(admin::MetricsWriter& writer) const;
+
+ private:
+  void poll_node(size_t index);
+  // In the order of nodes_, so the directory nodes come first.
+  std::vector<NodeReport> list_reports() const;
+  ShardHealth assess_directory(const std::vector<NodeReport>& reports) const;
+
+  cluster::ClusterConfig config_;
+  LocalFiles files_;
+  std::vector<cluster::NodeSummary> nodes_;
+  mutable std::mutex mutex_;  // Guards reports_
+  std::vector<std::pair<TimePoint, NodeReport>> reports_;
+  std::list<PeriodicTask> tasks_;
+};
+
+}  // namespace listcast::monitor

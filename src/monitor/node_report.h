@@ -1,0 +1,28 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "cluster/cluster_keys.h"
+#include "cluster/node_list.h"
+
+namespace listcast::monitor {
+
+// What every node should have loaded.
+struct LocalFiles {
+  std::string cluster_fingerprint;
+  cluster::ClusterKeys keys;
+};
+
+struct NodeReport {
+  // One of the states of `listcast status` (docs/cli.md), or "unknown" without a recent answer.
+  std::string state = "unknown";
+  std::string detail;
+  // The node's /v1/status, or null.
+  nlohmann::json status;
+};
+
+// Blocks for one request per admin token at most. `files.keys.admin` is not empty.
+NodeReport inspect_node(const cluster::NodeSummary& node, const LocalFiles& files);
+
+}  // namespace listcast::monitor

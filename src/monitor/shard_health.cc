@@ -1,0 +1,122 @@
+#include "monitor/shard_health.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <optional>
+
+#include "cluster/reload.h"
+#include "membership/placement.h"
+
+namespace listcast::monitor {
+namespace {
+
+using nlohmann::json;
+
+bool is_shard_available(const NodeReport& report, uint32_t shard) {
+  if (report.status.is_null()) return false;
+  const auto shards = report.status.find("available_shards");
+  if (shards == report.status.end()) return report.status.at("ready");
+  return std::ranges::any_of(*shards, [&](const json& index) { return index == shard; });
+}
+
+// What the other directory nodes report about one.
+struct PeerView {
+  bool is_reached = false;
+  bool is_disk_stalled = false;
+  bool has_placement_mismatch = false;
+  std::vector<std::string> disconnected_peers;
+};
+
+PeerView collect_peer_view(std::span<const NodeReport> reports, const std::string& name) {
+  PeerView view;
+  for (const NodeReport& report : reports) {
+    if (report.status.is_null()) continue;
+    for (const json& peer : report.status.at("peers")) {
+      if (peer.at("name") != name) continue;
+      view.is_disk_stalled |= peer.value("disk_stalled", false);
+      if (peer.at("reachable")) {
+        view.is_reached = true;
+      } else if (peer.at("placement_mismatch")) {
+        view.has_placement_mismatch = true;
+      } else {
+        view.disconnected_peers.push_back(report.status.at("name"));
+      }
+    }
+  }
+  return view;
+}
+
+// Returns nothing for a node that works, or that only waits for others.
+std::optional<ShardBlocker> diagnose_node(const cluster::ClusterConfig& config,
+                                          std::span<const NodeReport> reports, size_t index) {
+  const cluster::DirectoryNode& node = config.directories[index];
+  const json status = reports[index].status.is_null() ? json::object() : reports[index].status;
+  const PeerView view = collect_peer_view(reports, node.name);
+  const auto make_blocker = [&](std::string cause, std::string action) {
+    return ShardBlocker{node.name, 0, std::move(cause), std::move(action)};
+  };
+  if (status.value("storage_failed", false)) {
+    return make_blocker("it cannot write to its disk",
+                        fmt::format("Free space or replace the disk, then run `systemctl restart "
+                                    "listcast-directory@{}`.",
+                                    node.name));
+  }
+  if (status.value("disk_stalled", false) || view.is_disk_stalled) {
+    return make_blocker("its disk is stalled",
+                        fmt::format("Repair the disk, or stop the node and run `listcast cluster "
+                                    "move-directory {} NEW_HOST`.",
+                                    node.name));
+  }
+  if (view.has_placement_mismatch &&
+      status.value("cluster_fingerprint", "") != cluster::compute_fingerprint(config)) {
+    return make_blocker("it has another shard placement",
+                        fmt::format("Copy the cluster file to it, then run `systemctl reload "
+                                    "listcast-directory@{}`.",
+                                    node.name));
+  }
+  if (reports[index].state == "unreachable" && !view.is_reached) {
+    return make_blocker(
+        "it is unreachable",
+        fmt::format("Run `systemctl start listcast-directory@{0}` or, if its machine is lost, "
+                    "`listcast cluster move-directory {0} NEW_HOST`.",
+                    node.name));
+  }
+  if (view.disconnected_peers.empty()) return std::nullopt;
+  return make_blocker(
+      fmt::format("{} cannot reach it", fmt::join(view.disconnected_peers, ", ")),
+      fmt::format("Allow UDP to and from {}, and compare the nodes' [[directory_link]] keys.",
+                  node.peer_address.advertised.to_string()));
+}
+
+}  // namespace
+
+ShardHealth assess_shards(const cluster::ClusterConfig& config,
+                          std::span<const NodeReport> reports) {
+  ShardHealth health;
+  std::map<size_t, size_t> blocked_shard_counts;
+  for (uint32_t shard = 0; shard < config.directory.shard_count; ++shard) {
+    const std::vector<size_t> nodes = membership::get_shard_nodes(config, shard);
+    const auto count_replicas = [&](const auto& predicate) -> size_t {
+      return std::ranges::count_if(nodes, [&](size_t node) { return predicate(reports[node]); });
+    };
+    if (count_replicas([&](const auto& report) { return is_shard_available(report, shard); }) > 0) {
+      ++health.available_count;
+    } else if (count_replicas([](const auto& report) { return !report.status.is_null(); }) > 0 ||
+               count_replicas([](const auto& report) { return report.state == "unreachable"; }) >
+                   nodes.size() / 2) {
+      ++health.blocked_count;
+      for (const size_t node : nodes) ++blocked_shard_counts[node];
+    } else {
+      ++health.unknown_count;
+    }
+  }
+  for (const auto& [node, shard_count] : blocked_shard_counts) {
+    if (std::optional<ShardBlocker> blocker = diagnose_node(config, reports, node)) {
+      health.blockers.emplace_back(std::move(*blocker)).shard_count = shard_count;
+    }
+  }
+  return health;
+}
+
+}  // namespace listcast::monitor

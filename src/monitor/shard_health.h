@@ -1,0 +1,39 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_config.h"
+#include "monitor/node_report.h"
+
+namespace listcast::monitor {
+
+// A directory node that shards wait for.
+struct ShardBlocker {
+  std::string node;
+  size_t shard_count = 0;
+  // A clause, such as "its disk is stalled".
+  std::string cause;
+  // A sentence for the operator, with commands between backticks.
+  std::string action;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardBlocker, node, shard_count, cause, action)
+
+struct ShardHealth {
+  size_t available_count = 0;
+  // Shards that refuse joins. One without a blocker is recovering, and needs no operator.
+  size_t blocked_count = 0;
+  // Shards of which no replica has reported yet, or accepts the admin token.
+  size_t unknown_count = 0;
+  std::vector<ShardBlocker> blockers;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardHealth, available_count, blocked_count, unknown_count,
+                                   blockers)
+
+// Combines the views of all replicas, because one that is cut off blames its healthy peers.
+// `reports` has one element per element of `config.directories`.
+ShardHealth assess_shards(const cluster::ClusterConfig& config,
+                          std::span<const NodeReport> reports);
+
+}  // namespace listcast::monitor

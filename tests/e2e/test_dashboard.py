@@ -1,0 +1,265 @@
+"""The dashboard in Chromium and Firefox, in front of real nodes."""
+
+import contextlib
+import json
+import signal
+import sqlite3
+import time
+import urllib.parse
+
+import pytest
+
+import listcast
+from dashboard_page import ARROW_DOWN, ARROW_RIGHT, ENTER, MONITOR, TAB, start_dashboard_browser
+from harness.local_cluster import Cluster, wait_until
+from harness.udp_proxy import UdpProxy
+from media_load import start_load
+
+# Must stay text, and must not widen a table.
+CALL_PREFIX = "<img src=x>/'&" + "w" * 100
+CALL = f"{CALL_PREFIX}-0"
+IDLE_CALLS = [f"idle-{index:02}" for index in range(60)]
+STORED_EVENT_COUNT = 120
+# 00:00 UTC today. Stored event N ended N minutes earlier.
+MIDNIGHT = int(time.time()) // 86400 * 86400
+DIRECTORIES = [f"site-{index}-directory-0" for index in range(3)]
+STORED_PERIOD = f"view=history&until={MIDNIGHT - 30}"
+
+
+def store_events(cluster):
+    with contextlib.closing(
+        sqlite3.connect(cluster.get_data_directory(MONITOR) / "history.sqlite")
+    ) as database, database:
+        for index in range(1, STORED_EVENT_COUNT + 1):
+            names = [CALL, *IDLE_CALLS[:4]]
+            body = {"kind": "slow", "hop": {"type": "relay", "relay": "site-0-relay-0"},
+                    "delay_ms": index,
+                    "calls": [{"call_id": name, "call_name": name} for name in names]}
+            end = MIDNIGHT - 60 * index
+            database.execute(
+                "INSERT INTO events (key, started_at, last_seen_at, loss_percent, body) "
+                "VALUES ('stored', ?, ?, 0, ?)", (end - 1, end, json.dumps(body)))
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), gateways_per_site=1) as shared_cluster:
+        shared_cluster.start_all()
+        store_events(shared_cluster)
+        with start_load(shared_cluster, 1, CALL_PREFIX) as load, contextlib.ExitStack() as clients:
+            for call in [*IDLE_CALLS, "ended"]:
+                client = listcast.Client(load.context, shared_cluster.create_token(call, "ann"))
+                clients.enter_context(client).join().wait()
+            shared_cluster.run_command("call", "end", "ended")
+            yield shared_cluster
+
+
+@pytest.fixture(scope="module", params=["chromium", "firefox"])
+def page(request, tmp_path_factory):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("TZ", "Asia/Kathmandu")
+        with start_dashboard_browser(request.param, tmp_path_factory.mktemp("browser")) as tab:
+            yield tab
+
+
+def test_sign_in_and_sign_out(cluster, page):
+    page.open_dashboard(cluster, width=390)
+    page.submit_text("#token", cluster.read_keys()["token"][0]["secret"])
+    page.wait_for_text("#login-error", "refused")
+    page.check_layout("sign-in")
+    page.sign_in(cluster)
+    page.wait_for_text(".tiles", "64 / 64")
+    page.click_element("#sign-out")
+    page.wait_for_text("#login-form", "Sign in")
+    assert page.list_texts("main") == []
+    assert page.run_script("return sessionStorage.length") == 0
+
+
+def test_updates_keep_focus_selection_scroll_position_and_clicks(cluster, page):
+    page.sign_in(cluster, height=400)
+    page.wait_for_text("#relays", "site-2")
+    page.run_script("getSelection().selectAllChildren(document.querySelector('#relays h2 small'))")
+    read_state = "return [document.activeElement.hash, getSelection().toString(), scrollY]"
+    page.run_script("document.querySelector('#relays a[href$=site-1-relay-1]').focus()")
+    page.run_script("scrollTo(0, 100)")
+    state = page.run_script(read_state)
+    assert "site-1-relay-1" in state[0]
+    assert "one cell per relay" in state[1] and state[2] > 0
+    page.wait_for_update()
+    page.wait_for_update()
+    assert page.run_script(read_state)[:2] == state[:2]
+    assert page.run_script("return scrollY") > 0
+
+    page.click_element("#relays a[href$=site-2-relay-0]", hold_ms=2500)
+    page.wait_for_text("h1", "Relay site-2-relay-0")
+
+
+def test_keyboard_alone_reaches_a_relay(cluster, page):
+    page.sign_in(cluster)
+    page.wait_for_text("#relays", "site-2")
+
+    def move_to_next_element():
+        page.press_keys(TAB)
+        return page.run_script("return document.activeElement.matches('#relays a')")
+
+    wait_until(move_to_next_element)
+    page.press_keys(TAB)
+    assert page.run_script("return document.activeElement.matches('#matrix a')")
+    page.press_keys(ARROW_DOWN + ARROW_DOWN + ARROW_RIGHT)
+    assert "site-2 → site-1: 4 links" in page.read_text("#matrix .caption")
+    page.press_keys(ENTER)
+    page.wait_for_text("h1", "Links from site-2 to site-1")
+    page.wait_for_text("#links", "site-2-relay-0")
+    assert page.run_script("return document.activeElement.tagName") == "MAIN"
+
+
+@pytest.mark.parametrize("width", [390, 1440])
+def test_every_view_fits_the_screen(cluster, page, width):
+    page.sign_in(cluster, width)
+    for route, selector, text in [
+        ("", "#matrix", "site-2"),
+        ("view=nodes", "#gateway-nodes", "site-2-gateway-0"),
+        ("view=calls", "#calls", CALL),
+        (STORED_PERIOD, "#history", CALL),
+        ("view=relay&name=site-0-relay-0", "#links", "site-1-relay-0"),
+        (f"view=call&name={urllib.parse.quote(CALL)}", ".tree", "m2"),
+    ]:
+        page.run_script("location.hash = values[0]", route)
+        page.wait_for_text(selector, text)
+        page.check_layout(selector[1:])
+        assert page.list_texts("img") == []
+    wait_until(lambda: all(" lost" in text for text in page.list_texts(".edge, .node.relay")))
+
+
+def test_calls_are_listed_in_pages(cluster, page):
+    page.sign_in(cluster)
+    page.open_view("calls")
+    page.wait_for_text("#calls", "more follow")
+    names = page.list_texts("#calls td a")
+    page.click_element("a[rel=next]")
+    page.wait_for_text("#calls", "last page")
+    assert names + page.list_texts("#calls td a") == [CALL, *IDLE_CALLS]
+    page.click_element("#calls td a")
+    page.wait_for_text("#members", "1 member: ann")
+
+
+def test_bad_names_are_not_reported_as_out_of_date(cluster, page):
+    page.sign_in(cluster)
+    for name, message in [("nobody", "no call is named"), ("x" * 300, "must be 1 to"),
+                          ("ended", "has ended")]:
+        page.submit_text("#call-name", name)
+        page.wait_for_text("#trace", message)
+        assert page.list_texts(".notice, .stale") == []
+    page.run_script("location.hash = 'view=relay&name=nobody'")
+    page.wait_for_text("main", "the cluster has no relay 'nobody'")
+
+
+def test_history_has_pages_time_ranges_and_zones(cluster, page):
+    def list_delays():
+        return [int(text.split()[-2]) for text in page.list_texts("td[data-label=Evidence]")]
+
+    def submit_range(since, until):
+        page.run_script("const form = document.querySelector('#time-range');"
+                        "[form.since.value, form.until.value] = values", since, until)
+        page.click_element("#time-range button")
+
+    page.sign_in(cluster)
+    page.run_script("location.hash = values[0]", STORED_PERIOD)
+    for first_delay in (1, 51):
+        wait_until(lambda: list_delays() == list(range(first_delay, first_delay + 50)))
+        page.click_element("a[rel=next]")
+    wait_until(lambda: list_delays() == list(range(101, STORED_EVENT_COUNT + 1)))
+    assert page.list_texts("a[rel=next]") == []
+
+    today = time.strftime("%Y-%m-%d", time.gmtime(MIDNIGHT))
+    submit_range(f"{today}T05:42", f"{today}T05:43")
+    wait_until(lambda: list_delays() == [2, 3])
+    assert page.list_texts("td time")[0] == f"{today} 05:42:59 UTC+05:45"
+    page.run_script("document.querySelector('#zone').focus()")
+    page.press_keys("U")
+    yesterday = time.strftime("%Y-%m-%d", time.gmtime(MIDNIGHT - 1))
+    page.wait_for_text("td time", f"{yesterday} 23:57:59 UTC")
+    submit_range(f"{yesterday}T23:50", f"{yesterday}T23:50:30")
+    wait_until(lambda: list_delays() == [10])
+    submit_range(f"{today}T00:00", f"{yesterday}T00:00")
+    page.wait_for_text("#time-range", "is after")
+
+    page.click_element("#history td button")
+    wait_until(lambda: page.list_texts("td[data-label=Calls] a") == [CALL, *IDLE_CALLS[:4]])
+
+
+def test_hung_or_stopped_monitor_is_not_shown_as_healthy(make_cluster, page):
+    cluster = make_cluster(site_count=1, replica_count=1)
+    cluster.start_all()
+    page.sign_in(cluster)
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        page.wait_for_text("#health", "Healthy")
+        wait_until(lambda: page.list_texts(".result:not(.stale) .cell.up"))
+        page.run_script("getSelection().selectAllChildren(document.querySelector('#relays'))")
+        cluster.processes[MONITOR].send_signal(signal_number)
+        page.wait_for_text("#health", "Out of date")
+        assert page.run_script("return document.title").startswith("Out of date")
+        assert page.list_texts(".result:not(.stale)") == []
+        page.check_layout("stale")
+        cluster.processes[MONITOR].send_signal(signal.SIGCONT)
+    page.open_view("calls")
+    page.wait_for_text("#calls", "No data")
+
+
+def test_failed_nodes_are_named(make_cluster, page):
+    cluster = make_cluster(gateways_per_site=1)
+    cluster.start_all()
+    page.sign_in(cluster)
+    page.wait_for_text("#health", "Healthy")
+
+    cluster.stop_node("site-1-gateway-0", signal.SIGKILL)
+    cluster.stop_node("site-1-relay-0", signal.SIGKILL)
+    cluster.stop_node(DIRECTORIES[1], signal.SIGKILL)
+    for text in ("1 gateway not ready", "1 relay unreachable", "1 directory node not ready"):
+        page.wait_for_text("#health", text)
+    page.wait_for_text("#relays a[href$=site-1-relay-0]", "×")
+    wait_until(lambda: page.list_texts("#matrix a.cell:not(.up)") == ["?"])
+    assert "64 / 64" in page.read_text(".tiles")
+
+    cluster.processes[DIRECTORIES[2]].send_signal(signal.SIGSTOP)
+    page.wait_for_text("#health", "Joins are refused")
+    wait_until(lambda: page.list_texts(".blocker b") == DIRECTORIES[1:])
+    assert f"systemctl start listcast-directory@{DIRECTORIES[1]}" in page.list_texts("code")
+    page.check_layout("blocked")
+    page.open_view("calls")
+    page.wait_for_text("#calls", "incomplete")
+    assert "No call has members" not in page.read_text("#calls")
+
+    cluster.processes[DIRECTORIES[2]].send_signal(signal.SIGCONT)
+    cluster.start_all()
+    page.wait_for_text("#health", "Healthy")
+
+
+def test_status_and_metrics_blame_only_what_blocks_a_shard(make_cluster):
+    def list_blockers():
+        blockers = cluster.run_json("status", exit_code=None)["shard_blockers"]
+        return [(blocker["node"], blocker["cause"]) for blocker in blockers]
+
+    cluster = make_cluster(relays_per_site=1)
+    isolated, second, third = DIRECTORIES
+    with UdpProxy(cluster, "peer", DIRECTORIES) as proxy:
+        cluster.start_all()
+        for peer in (second, third):
+            proxy.loss_ratios[isolated, peer] = proxy.loss_ratios[peer, isolated] = 1
+        wait_until(lambda: not cluster.fetch_json(isolated, "/v1/status")["ready"])
+        wait_until(lambda: list_blockers() == [])
+
+        cluster.stop_node(third, signal.SIGKILL)
+        wait_until(lambda: list_blockers() == [
+            (isolated, f"{second} cannot reach it"), (second, f"{isolated} cannot reach it"),
+            (third, "it is unreachable")])
+
+    cluster.stop_node(isolated, signal.SIGKILL)
+    cluster.stop_node(second, signal.SIGKILL)
+    output = cluster.run_command("status", exit_code=None).stdout
+    for node in DIRECTORIES:
+        assert f"{node} blocks 64 shards: it is unreachable" in output
+        wait_until(lambda: any(
+            line.startswith("listcast_monitor_blocked_shards") and line.endswith(" 64")
+            and f"systemctl start listcast-directory@{node}" in line
+            for line in cluster.fetch_text(MONITOR, "/metrics").splitlines()))
