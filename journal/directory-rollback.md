@@ -64,3 +64,17 @@ node now writes every second, and reports the larger of that age and the last du
 
 A stalled peer changes only the status. Taking it out of the protocol's majority would turn three slow disks from
 slow joins into no joins.
+
+## Positions of a replaced disk
+
+Adopting a lost position was not enough. A peer that was down during a disk replacement, and alone had seen the old disk's last
+positions, forced a second recovery after the node's next plain restart. With two other replicas down, three healthy ones then refused all joins.
+
+| Option | Finding |
+|---|---|
+| Number the recoveries | The highest number can be known to the one peer that is down. |
+| Order them by wall clock | A wrong clock brings the fault back. |
+| **A random lineage id per recovery; peers remember the last four that ended** | A recovery is forced only on proof. It replaces two flags. |
+
+The model now asserts that nothing forces a recovery without a memory restore, and finds the fault if a recovery keeps its lineage.
+It also found the price: an image whose lineage the peer never met looks like a replaced disk. Memory restores are outside the fault model.

@@ -3,15 +3,17 @@
  * old disk. This model derives that from the steps of a transaction (fsync, marker, vote), with a
  * crash, a reboot, a backup or a restore of every file between any two of them. It asserts that:
  * - a replica that votes has every transaction that it voted on before;
- * - a plain process restart needs no recovery.
+ * - a plain process restart needs no recovery, whatever a peer has seen of earlier disks.
  *
  * WITH_MEMORY_RESTORE also restores the marker, as the image of a whole machine does. The first
- * assertion then holds only beside a peer that has seen the replica's latest durable position.
+ * assertion then holds only beside a peer that has seen the image's lineage and the replica's latest
+ * durable position. Each recovery starts a lineage, and positions are compared only within one.
  *
  * A transaction's id is its bit in `transactions`. Recovery is one step; directory.pml expands it.
  */
 
 #define TRANSACTION_COUNT 5
+#define LINEAGE_COUNT 3
 #define BIT(item) (1 << (item))
 #define MAX(left, right) ((left) > (right) -> (left) : (right))
 #define NO_MARKER 255
@@ -21,6 +23,7 @@ typedef Disk {
   byte previous_id;
   byte transactions;
   byte position;
+  byte lineage;
   bit is_stored_as_recovered = 1;
 }
 
@@ -31,7 +34,7 @@ byte backup_marker;
 
 /* The process. */
 bit is_recovered = 1;
-bit has_skipped_recovery = 1;
+byte lineage;
 byte start_position;
 byte position;
 /* The transaction in progress, or 0, and its completed steps. */
@@ -40,11 +43,14 @@ bit is_synced, is_marked, awaits_vote;
 /* Whether it has the peer's answer to a challenge, without which their votes form no quorum. */
 bit knows_peer;
 
-/* The highest durable position that the peer has seen. */
+/* What the peer has seen: the lineage, its highest durable position, and a bit per earlier one. */
+byte seen_lineage;
 byte seen_position;
+byte ended_lineages;
 
 /* History, for the assertions. */
 byte last_id;
+byte last_lineage;
 byte voted_transactions;
 byte seen_transactions;
 bit is_provable = 1;
@@ -54,6 +60,7 @@ inline copy_disk(destination, source) {
   destination.previous_id = source.previous_id;
   destination.transactions = source.transactions;
   destination.position = source.position;
+  destination.lineage = source.lineage;
   destination.is_stored_as_recovered = source.is_stored_as_recovered
 }
 
@@ -67,12 +74,25 @@ inline end_transaction() {
 /* A crash between the fsync and the marker leaves the disk one transaction ahead. */
 #define MATCHES_MARKER (marker == disk.transaction_id || (marker != NO_MARKER && marker == disk.previous_id))
 
+/* Stands for a random id. */
+inline start_lineage() {
+#ifndef RECOVERY_KEEPS_LINEAGE
+  last_lineage++;
+  lineage = last_lineage;
+#endif
+  is_recovered = 0
+}
+
 inline start_process() {
   end_transaction();
   assert(!is_provable || MATCHES_MARKER);
   marker = (MATCHES_MARKER -> marker : NO_MARKER);
-  is_recovered = (marker != NO_MARKER && disk.is_stored_as_recovered);
-  has_skipped_recovery = is_recovered;
+  is_recovered = disk.is_stored_as_recovered;
+  lineage = disk.lineage;
+  if
+  :: marker == NO_MARKER -> start_lineage()
+  :: else
+  fi;
   start_position = disk.position;
   position = disk.position;
   knows_peer = 0
@@ -85,6 +105,7 @@ inline sync_transaction() {
   disk.transaction_id = pending_id;
   disk.transactions = disk.transactions | BIT(pending_id);
   disk.is_stored_as_recovered = is_recovered;
+  disk.lineage = lineage;
   /* Only a change of a register advances the position, and that needs a peer. */
   awaits_vote = knows_peer;
   position = position + knows_peer;
@@ -122,17 +143,34 @@ inline send_vote() {
   fi
 }
 
+#define IS_ROLLED_BACK \
+  (seen_lineage == lineage -> seen_position > start_position : ended_lineages & BIT(lineage))
+
+/* Without the peer, the replica can still recover from the others. */
 inline handle_challenge_answer() {
-  !knows_peer;
+  !knows_peer && last_lineage < LINEAGE_COUNT;
   knows_peer = 1;
 #ifndef REPLICA_IGNORES_SEEN_POSITION
-  is_recovered = is_recovered && !(has_skipped_recovery && seen_position > start_position);
+  if
+  :: IS_ROLLED_BACK ->
+#ifndef WITH_MEMORY_RESTORE
+    assert(!is_recovered);
 #endif
-  position = MAX(position, seen_position)
+    start_lineage()
+  :: else
+  fi;
+#endif
+  if
+  :: seen_lineage != lineage ->
+    ended_lineages = ended_lineages | BIT(seen_lineage);
+    seen_lineage = lineage;
+    seen_position = 0
+  :: else
+  fi
 }
 
 inline recover_from_peers() {
-  !is_recovered && knows_peer && !pending_id && last_id < TRANSACTION_COUNT;
+  !is_recovered && !pending_id && last_id < TRANSACTION_COUNT;
   is_recovered = 1;
   disk.transactions = disk.transactions | voted_transactions;
   last_id++;
@@ -150,6 +188,7 @@ inline restore_backup() {
 }
 
 active proctype run_replica() {
+end:
   do
   :: atomic { !pending_id && last_id < TRANSACTION_COUNT -> last_id++; pending_id = last_id }
   :: atomic { sync_transaction() }
@@ -158,9 +197,14 @@ active proctype run_replica() {
   :: atomic { is_synced && is_marked -> end_transaction() }
   :: atomic { handle_challenge_answer() }
   :: atomic { recover_from_peers() }
-  :: atomic { start_process() }
-  :: atomic { marker = NO_MARKER; is_provable = 0; start_process() } /* The machine reboots. */
+  :: atomic { last_lineage < LINEAGE_COUNT -> start_process() }
+  /* The machine reboots. */
+  :: atomic { last_lineage < LINEAGE_COUNT -> marker = NO_MARKER; is_provable = 0; start_process() }
+#ifdef WITH_MEMORY_RESTORE
+  :: atomic { disk.lineage == seen_lineage -> copy_disk(backup, disk); backup_marker = marker }
+#else
   :: atomic { copy_disk(backup, disk); backup_marker = marker }
-  :: atomic { restore_backup() }
+#endif
+  :: atomic { last_lineage < LINEAGE_COUNT -> restore_backup() }
   od
 }

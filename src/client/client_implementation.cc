@@ -13,6 +13,8 @@ namespace {
 // Bounds the leaves that wait for an unreachable directory. Beyond it the oldest one is merged into
 // the next, which also removes the identity's earlier member.
 constexpr size_t kMaxMembershipCount = 8;
+// Time for three notices to each peer.
+constexpr Duration kLingerDuration = 2500ms;
 
 }  // namespace
 
@@ -33,7 +35,9 @@ void ClientCore::Implementation::handle_datagram(TimePoint now, const SocketAddr
                                                  MutableBytes datagram) {
   if (link::get_channel(datagram) == link::Channel::kMedia) {
     events_.set_borrowed_datagram(datagram);
-    if (current_) current_->media_session->handle_datagram(now, source, datagram);
+    if (MediaSession* session = find_running_session())
+      session->handle_datagram(now, source, datagram);
+    if (lingering_) events_.discard_call_events();
     events_.set_borrowed_datagram({});
     return;
   }
@@ -48,13 +52,19 @@ void ClientCore::Implementation::handle_timeout(TimePoint now) {
     for (const auto& membership : memberships_) membership->directory.handle_timeout(now);
     process_events(now);
   }
-  if (current_) current_->media_session->handle_timeout(now);
+  if (MediaSession* session = find_running_session()) session->handle_timeout(now);
+  if (lingering_) events_.discard_call_events();
 }
 
 TimePoint ClientCore::Implementation::get_next_deadline() const {
   if (has_pending_events_ || !events_.is_empty()) return TimePoint{};
-  return std::min(directory_deadline_,
-                  current_ ? current_->media_session->get_next_deadline() : kNever);
+  const MediaSession* session = find_running_session();
+  return std::min(directory_deadline_, session ? session->get_next_deadline() : kNever);
+}
+
+MediaSession* ClientCore::Implementation::find_running_session() const {
+  const Membership* membership = current_ ? current_ : lingering_;
+  return membership ? membership->media_session.get() : nullptr;
 }
 
 std::optional<Event> ClientCore::Implementation::poll_event() {
@@ -151,7 +161,7 @@ void ClientCore::Implementation::apply_token_verdict(const std::string& token,
 void ClientCore::Implementation::set_topology(TimePoint now,
                                               std::shared_ptr<const topology::Topology> topology) {
   if (!topology) throw std::invalid_argument("topology is null");
-  if (current_) current_->media_session->set_topology(now, *topology);
+  if (MediaSession* session = find_running_session()) session->set_topology(now, *topology);
   options_.topology = std::move(topology);
   for (const auto& membership : memberships_) membership->directory.set_cluster(now, get_cluster());
   has_pending_events_ = true;
@@ -229,6 +239,7 @@ void ClientCore::Implementation::start_membership(
       AttachmentOptions{topology::hash_call_name(claims.call),
                         options_.site ? topology.find_site(*options_.site) : std::nullopt,
                         options_.audio_duplication});
+  lingering_ = nullptr;
   current_ = memberships_.emplace_back(std::move(membership)).get();
 }
 
@@ -253,6 +264,11 @@ void ClientCore::Implementation::process_events(TimePoint now) {
       } else if (&membership != current_) {
         continue;
       } else if (const auto* removal = std::get_if<membership::MemberRemoved>(&*event)) {
+        if (removal->has_call_ended && membership.is_joined) {
+          membership.media_session->announce_call_end(now);
+          lingering_ = current_;
+          linger_end_time_ = now + kLingerDuration;
+        }
         end_membership();
         events_.push_event(to_public_reason(removal->reason));
       } else if (std::holds_alternative<membership::DirectoryUnreachable>(*event)) {
@@ -266,8 +282,9 @@ void ClientCore::Implementation::process_events(TimePoint now) {
       }
     }
   }
+  if (now >= linger_end_time_) lingering_ = nullptr;
   erase_finished_memberships(now);
-  directory_deadline_ = kNever;
+  directory_deadline_ = lingering_ ? linger_end_time_ : kNever;
   for (const auto& membership : memberships_) {
     directory_deadline_ = std::min(directory_deadline_, membership->directory.get_next_deadline());
   }
@@ -275,7 +292,7 @@ void ClientCore::Implementation::process_events(TimePoint now) {
 
 void ClientCore::Implementation::erase_finished_memberships(TimePoint now) {
   std::erase_if(memberships_, [&](const std::unique_ptr<Membership>& membership) {
-    if (membership.get() == current_) return false;
+    if (membership.get() == current_ || membership.get() == lingering_) return false;
     if (membership->media_session)
       std::exchange(membership->media_session, {})->close_sessions(now);
     return membership->open_requests.empty();

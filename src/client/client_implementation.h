@@ -82,6 +82,8 @@ class ClientCore::Implementation {
                       membership::RosterVersion min_version);
   void start_membership(const std::optional<MediaSession::Resumption>& resumption);
   void end_membership();
+  // Returns the media session that handles datagrams and timers, if any.
+  MediaSession* find_running_session() const;
   void erase_finished_memberships(TimePoint now);
   // Reports what the directory clients have learned, and destroys what has ended.
   void process_events(TimePoint now);
@@ -101,6 +103,9 @@ class ClientCore::Implementation {
   std::vector<std::unique_ptr<Membership>> memberships_;
   // The last membership, unless it has ended.
   Membership* current_ = nullptr;
+  // A membership whose media session tells the peers of the end of the call, until that time.
+  Membership* lingering_ = nullptr;
+  TimePoint linger_end_time_;
   RequestId last_request_id_ = 0;
   bool has_pending_events_ = false;
   // The earliest deadline of the directory clients, which changes far less often than it is read.

@@ -113,6 +113,12 @@ void MediaSession::restore_peer(TimePoint now, MemberId member, const std::strin
   request_update(now);
 }
 
+void MediaSession::announce_call_end(TimePoint now) {
+  for (Peer& peer : peers_.list_peers()) remove_peer(now, peer);
+  // The application may destroy the client as soon as it sees the removal.
+  handle_timeout(now);
+}
+
 void MediaSession::stop_media() {
   dependencies_.directory.set_heard_member_source(nullptr);
 }

@@ -65,7 +65,9 @@ class MediaSession final : private link::EndpointHandler {
   MessageExchange& get_messages() { return control_.get_messages(); }
   Demand get_downlink_demand() const { return downlink_demand_; }
   void apply_settings(TimePoint now);
-  // Only close_sessions and the destructor may follow.
+  // The call has ended. Tells the peers, which may not reach the directory, while the session runs.
+  void announce_call_end(TimePoint now);
+  // Nothing may be sent or reported afterwards, other than the end of the call.
   void stop_media();
   // `track_id` is published and not muted.
   uint64_t send_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);

@@ -34,7 +34,7 @@ std::string describe_refusal(RefusalReason reason) {
     case RefusalReason::kExpiredToken:
       return "token expired before the join was saved";
     case RefusalReason::kInvalidToken:
-      return "token was issued before its identity was kicked, or names another identity";
+      return "token has no 'iat' claim after the kick of its identity, or names another identity";
     case RefusalReason::kNotMember:
       return "a later join of the same identity, or a leave, came first";
     case RefusalReason::kOverloaded:
@@ -61,6 +61,7 @@ void ClientService::handle_pause() {
 
 void ClientService::handle_datagram(const SocketAddress& source, MutableBytes datagram,
                                     Duration queue_delay) {
+  context_.client_queue_delay = queue_delay;
   const bool is_handshake = !datagram.empty() && link::get_datagram_type(datagram[0]) ==
                                                      link::DatagramType::kHandshakeRequest;
   if (queue_delay > (is_handshake ? kMaxHandshakeQueueDelay : kMaxQueueDelay)) {

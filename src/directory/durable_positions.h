@@ -8,6 +8,9 @@ namespace listcast::directory {
 
 // A node's durable position counts its synced batches that changed a register. Peers remember the
 // highest that they have seen, which reveals a rollback that also restored the restart marker.
+//
+// Positions are comparable only within a lineage. Each recovery of the whole node starts one, with
+// a random id, because it makes good whatever the earlier ones have lost.
 class DurablePositions {
  public:
   explicit DurablePositions(const NodeContext& context)
@@ -19,17 +22,22 @@ class DurablePositions {
   void complete_batch() { durable_position_ = started_position_; }
   uint64_t get_durable_position() const { return durable_position_; }
 
+  void start_lineage();
+  uint64_t get_lineage_id() const { return lineage_id_; }
+
+  // The peer has a new known boot, which belongs to `lineage_id`.
+  void observe_lineage(NodeIndex node, uint64_t lineage_id);
   // A message of the peer's known boot has announced `position`.
   void observe_peer(NodeIndex node, BootId boot_id, uint64_t position);
   const proto::SeenPosition& get_seen_position(NodeIndex node) const {
     return seen_positions_[node];
   }
-  // Returns whether a peer has seen a position of this node that its disk lacks. The position then
-  // continues from there, so that each loss is reported once.
-  bool adopt_lost_position(const proto::SeenPosition& seen);
+  // Whether a peer has seen a later state of this node than its disk has.
+  bool is_rolled_back(const proto::SeenPosition& seen) const;
 
  private:
   const NodeContext& context_;
+  uint64_t lineage_id_ = 0;
   uint64_t position_ = 0;
   uint64_t started_position_ = 0;
   uint64_t durable_position_ = 0;

@@ -42,6 +42,8 @@ struct NodeContext {
   // The time of the Replica call that is running.
   TimePoint now;
   WallTime wall_epoch;
+  // How long the latest client datagram had waited in the socket.
+  Duration client_queue_delay{};
   std::vector<Shard> shards;
   // Indexed by shard index.
   std::vector<Shard*> shard_table;

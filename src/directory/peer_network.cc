@@ -305,6 +305,7 @@ void PeerNetwork::complete_challenge(NodeIndex destination, proto::Challenge& ch
   challenge.set_recovered_shards(std::move(bits));
   challenge.set_placement_hash(context_.placement.hash);
   challenge.set_is_disk_stalled(store_.is_disk_stalled());
+  challenge.set_lineage_id(store_.get_positions().get_lineage_id());
   *challenge.mutable_seen_position() = store_.get_positions().get_seen_position(destination);
 }
 
@@ -313,7 +314,7 @@ void PeerNetwork::handle_challenge(NodeIndex sender, BootId boot_id, proto::Chal
   peer.has_placement_mismatch = challenge.placement_hash() != context_.placement.hash;
   if (peer.has_placement_mismatch) return;
   // This precedes learning the peer's boot id, without which their votes form no quorum.
-  if (store_.detect_rollback(challenge.seen_position(), peer.boot_id != 0)) {
+  if (store_.detect_rollback(challenge.seen_position())) {
     peers_[context_.placement.own_node].boot_id = context_.boot_id;
     listener_.handle_rollback();
   }
@@ -331,7 +332,10 @@ void PeerNetwork::handle_challenge(NodeIndex sender, BootId boot_id, proto::Chal
       peer.min_rtts = {rtt, peer.min_rtts[0]};
     }
     peer.min_rtts[0] = std::min(peer.min_rtts[0], rtt);
-    if (std::exchange(peer.boot_id, boot_id) != boot_id) listener_.handle_boot_change(sender);
+    if (std::exchange(peer.boot_id, boot_id) != boot_id) {
+      store_.get_positions().observe_lineage(sender, challenge.lineage_id());
+      listener_.handle_boot_change(sender);
+    }
   }
   if (boot_id == peer.boot_id) {
     peer.recovered_shards = challenge.recovered_shards();

@@ -98,9 +98,9 @@ void RegisterStore::load_state(const StoredState& state) {
     replace_value(context_, entry, std::move(value));
     counter_ = std::max(counter_, entry.accepted.counter);
   }
+  if (!is_current) positions_.start_lineage();
   for (Shard& shard : context_.shards) {
     shard.is_recovered &= is_current;
-    has_skipped_recovery_ |= shard.is_recovered;
     is_stored_as_recovered_[shard.index] = shard.is_recovered;
   }
 }
@@ -191,12 +191,10 @@ void RegisterStore::mark_recovered(Shard& shard, std::function<void()> handle_re
       });
 }
 
-bool RegisterStore::detect_rollback(const proto::SeenPosition& seen, bool was_checked) {
-  if (!positions_.adopt_lost_position(seen)) return false;
+bool RegisterStore::detect_rollback(const proto::SeenPosition& seen) {
+  if (!positions_.is_rolled_back(seen)) return false;
+  positions_.start_lineage();
   is_node_dirty_ = true;
-  // The recovery that followed the start covers whatever the disk had lost by then.
-  if (!has_skipped_recovery_ && !was_checked && seen.boot_id() != context_.boot_id) return false;
-  has_skipped_recovery_ = false;
   ++context_.counters.rollback_count;
   // The fence then discounts the votes that were lost.
   context_.boot_id = context_.random() | 1;

@@ -42,10 +42,9 @@ class RegisterStore {
   void mark_recovered(Shard& shard, std::function<void()> handle_recovered);
 
   DurablePositions& get_positions() { return positions_; }
-  // Handles what a peer has seen of this node. `was_checked` says that the peer has reported it
-  // before. Returns true if the node was rolled back: it then has a new boot id and no recovered
-  // shard.
-  bool detect_rollback(const proto::SeenPosition& seen, bool was_checked);
+  // Handles what a peer has seen of this node. Returns true if the node was rolled back: it then
+  // has a new boot id and no recovered shard.
+  bool detect_rollback(const proto::SeenPosition& seen);
 
   // Calls `callback`, possibly at once, when every change made so far is durable.
   void run_when_durable(std::function<void()> callback);
@@ -71,8 +70,6 @@ class RegisterStore {
   NodeContext& context_;
   Storage& storage_;
   DurablePositions positions_;
-  // Whether the disk was trusted at the start, and no recovery has followed.
-  bool has_skipped_recovery_ = false;
   uint64_t counter_ = 0;
   std::deque<std::pair<TimePoint, uint64_t>> counter_samples_;
   // Promises stay below the ceiling, so that a prepare rarely waits for the disk.

@@ -23,9 +23,6 @@ struct ReplicaOptions {
   // An ended call's tombstone is erased after one to three of these. Each purge rewrites the live
   // calls of its shard. Below 20 s, a delayed join could outlive the record of its leave.
   Duration purge_interval = 5min;
-  // From this many calls on, the node lets idle clients back off while it does not answer. With
-  // fewer, it can answer all their members even if each retries every 750 ms.
-  size_t backoff_call_count = 2000;
 };
 
 // All four outlive the replica.

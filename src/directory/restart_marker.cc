@@ -17,7 +17,8 @@ constexpr uint64_t kMagicNumber = 0x747361637473696c;  // "listcast"
 constexpr int kMode = 0600;
 
 bool is_private(const shmid_ds& status) {
-  return status.shm_perm.cuid == ::geteuid() && (status.shm_perm.mode & 0777) == kMode;
+  return status.shm_perm.cuid == ::geteuid() && status.shm_perm.uid == ::geteuid() &&
+         (status.shm_perm.mode & 0777) == kMode;
 }
 
 // Returns null on failure.
@@ -36,19 +37,25 @@ struct RestartMarker::Segment {
   std::array<char, 4000> data_directory;
 };
 
+// Two nodes whose keys collide overwrite each other's random ids, and so only recover more often.
+key_t RestartMarker::compute_key(const std::string& name) {
+  return static_cast<key_t>(topology::hash_call_name(fmt::format("{} {}", ::geteuid(), name)) | 1);
+}
+
 RestartMarker::RestartMarker(const std::string& name, const std::filesystem::path& data_directory) {
-  // Two nodes whose keys collide overwrite each other's random ids, and so only recover more often.
-  const auto key =
-      static_cast<key_t>(topology::hash_call_name(fmt::format("{} {}", ::geteuid(), name)) | 1);
+  const key_t key = compute_key(name);
   const int segment_id = ::shmget(key, sizeof(Segment), IPC_CREAT | kMode);
-  shmid_ds status{};
-  if (segment_id < 0 || ::shmctl(segment_id, IPC_STAT, &status) != 0) {
+  // EACCES and EINVAL mean that the key's segment is unreadable or too small.
+  if (segment_id < 0 && errno != EACCES && errno != EINVAL) {
     error_ = fmt::format("shmget failed: {}", std::strerror(errno));
     return;
   }
-  if (!is_private(status)) {
-    error_ = fmt::format("other users can write shared memory segment {}", segment_id);
-    return;
+  shmid_ds status{};
+  if (segment_id < 0 || ::shmctl(segment_id, IPC_STAT, &status) != 0 || !is_private(status)) {
+    throw std::runtime_error(fmt::format(
+        "the restart marker's shared memory segment is not private to user {}; remove it with "
+        "`ipcrm --shmem-key {:#010x}`, or choose another --marker-scope",
+        ::geteuid(), static_cast<uint32_t>(key)));
   }
   const std::string path = std::filesystem::absolute(data_directory);
   segment_ = static_cast<Segment*>(attach_segment(segment_id, 0));

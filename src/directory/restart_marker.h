@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -12,12 +14,14 @@ namespace listcast::directory {
 class RestartMarker {
  public:
   // Opens or creates this user's marker called `name`, and erases those of the user's other markers
-  // whose data directory no longer exists. Throws std::system_error if an existing marker cannot be
-  // opened, because it would become outdated.
+  // whose data directory no longer exists. Throws std::runtime_error if a segment has the marker's
+  // key and is not private to this user, or cannot be opened.
   RestartMarker(const std::string& name, const std::filesystem::path& data_directory);
   ~RestartMarker();
   RestartMarker(const RestartMarker&) = delete;
   RestartMarker& operator=(const RestartMarker&) = delete;
+
+  static key_t compute_key(const std::string& name);
 
   // Returns nothing if no id was written since the machine started.
   std::optional<uint64_t> read_transaction_id() const;

@@ -64,12 +64,10 @@ void revoke_tokens(proto::CallValue& value, uint64_t identity_hash,
 bool is_token_revoked(const proto::CallValue& value, uint64_t identity_hash,
                       const proto::TokenTimes& token) {
   return std::ranges::any_of(value.revocations(), [&](const proto::Revocation& revocation) {
-    const proto::TokenTimes& last = revocation.last_token();
-    // Without an issue time, only a later expiry shows that the token is a new one.
+    // Nothing shows that a token without an issue time, which is 0 here, is a new one.
     return (revocation.identity_hash() == identity_hash ||
             revocation.identity_hash() == kAllIdentities) &&
-           (token.issue_ms() != 0 ? token.issue_ms() <= last.issue_ms()
-                                  : token.expiry_ms() <= last.expiry_ms());
+           token.issue_ms() <= revocation.last_token().issue_ms();
   });
 }
 

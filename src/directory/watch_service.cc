@@ -16,9 +16,12 @@ constexpr Duration kMaxPushInterval = 800ms;
 // Time for the proposer's push, its acknowledgement and the report, at a 340 ms round trip.
 constexpr Duration kStandbyPushDelay = 550ms;
 constexpr uint8_t kEarlyPushCount = 2;
-// Limits the pushes that timers cause to about a tenth of a core. Without a limit, late
+// Limits the pushes that timers cause to about half a core, which repeats those of 50,000 clients
+// that are cut off in time.
+constexpr double kMaxTimedPushesPerSecond = 40'000;
+// A push counts this many times while the node is behind its socket. Otherwise late
 // acknowledgements cause repetitions, which delay the acknowledgements further.
-constexpr double kMaxTimedPushesPerSecond = 8000;
+constexpr double kBackloggedPushCost = 5;
 constexpr double kMaxTimedPushBurst = 256;
 // A commit follows its accept within one round trip, and a resend within another. After that the
 // proposer is presumed dead.
@@ -192,9 +195,6 @@ void WatchService::send_watch_response(ClientSession& client,
   response.set_ticket_key_id(context_.options.keys.ticket.front().id);
   response.set_lacks_majority(!network_.has_majority(*client.shard));
   response.set_unavailable_replicas(network_.get_unavailable_slots(*client.shard));
-  if (context_.call_count >= context_.options.backoff_call_count) {
-    response.set_max_retry_interval_ms(membership::kPollInterval / 1ms);
-  }
   send_response(context_.now, client, response);
 }
 
@@ -224,7 +224,8 @@ void WatchService::repeat_push(uint64_t client_id) {
   const Register* entry = client.shard->find_register(client.call_name);
   // This goes on until the session ends, because a client that is cut off may poll only rarely.
   if (entry != nullptr && entry->get_committed_version() > client.roster_version) {
-    push_limiter_.consume(context_.now, 1);
+    push_limiter_.consume(context_.now,
+                          context_.client_queue_delay > kPushMargin / 2 ? kBackloggedPushCost : 1);
     push_commit(client, *entry->commit, false);
   }
 }

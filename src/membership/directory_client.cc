@@ -1,6 +1,7 @@
 #include "membership/directory_client.h"
 
 #include "membership/membership_session.h"
+#include "membership/signed_roster.h"
 
 namespace listcast::membership {
 
@@ -59,6 +60,10 @@ void DirectoryClient::handle_address_change(TimePoint now) {
   session_->handle_address_change(now);
 }
 
+bool DirectoryClient::set_has_relay(TimePoint now, bool has_relay) {
+  return session_->connections_.set_has_relay(now, has_relay);
+}
+
 void DirectoryClient::send_keepalive(TimePoint now) {
   session_->connections_.send_keepalive(now);
 }
@@ -78,6 +83,11 @@ bool DirectoryClient::accept_signed_roster(TimePoint now, ByteView signed_roster
 
 void DirectoryClient::accept_removal_proof(TimePoint now, ByteView proof) {
   session_->accept_removal_proof(now, proof);
+}
+
+std::string DirectoryClient::get_removal_proof() const {
+  return session_->removal_proof_.empty() ? make_removal_proof(session_->signed_roster_)
+                                          : session_->removal_proof_;
 }
 
 void DirectoryClient::handle_datagram(TimePoint now, const SocketAddress& source,

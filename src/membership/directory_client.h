@@ -25,6 +25,8 @@ struct AddressChanged {};
 // The directory no longer lists this member, for a reason other than its own leave().
 struct MemberRemoved {
   RemovalReason reason{};
+  // Whether get_removal_proof shows that no member is left who could tell the others.
+  bool has_call_ended = false;
 };
 // No replica with a majority has answered for 25 s. Send something to every other member, so that
 // their polls keep this one from expiring.
@@ -104,6 +106,9 @@ class DirectoryClient {
   void set_heard_member_source(HeardMemberSource source);
   // Call it when this host's address has changed (NAT rebinding), so that pushes reach it again.
   void handle_address_change(TimePoint now);
+  // A client that reaches a relay backs off from silent replicas. Returns whether `has_relay` is a
+  // change, which moves the deadline.
+  bool set_has_relay(TimePoint now, bool has_relay);
   // Sends one unanswered datagram, which causes AddressChanged after a NAT rebinding.
   void send_keepalive(TimePoint now);
   // Replaces node addresses and directory keys.
@@ -118,6 +123,8 @@ class DirectoryClient {
   // Reports MemberRemoved if `proof` (see make_removal_proof) is authentic, newer and lacks this
   // member.
   void accept_removal_proof(TimePoint now, ByteView proof);
+  // Returns the proof of the latest roster, which may be one that only a proof has told of.
+  std::string get_removal_proof() const;
 
   // Takes the datagrams for which link::get_channel() is kDirectory, and decrypts them in place.
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);

@@ -240,10 +240,11 @@ void MembershipSession::accept_removal_proof(TimePoint now, ByteView proof) {
       summary->version <= roster_.version || summary->find_member(member_id_) != nullptr) {
     return;
   }
+  removal_proof_ = as_text(proof);
   const auto removal = std::ranges::find(summary->removals, member_id_, &Removal::member);
   handle_removal(now,
                  removal != summary->removals.end() ? removal->reason : RemovalReason::kUnknown,
-                 summary->version);
+                 summary->version, *summary);
 }
 
 void MembershipSession::handle_datagram(TimePoint now, const SocketAddress& source,
@@ -330,9 +331,10 @@ void MembershipSession::finish_membership(TimePoint now) {
   connections_.close_connections(now);
 }
 
-void MembershipSession::handle_removal(TimePoint now, RemovalReason reason, RosterVersion version) {
+void MembershipSession::handle_removal(TimePoint now, RemovalReason reason, RosterVersion version,
+                                       const Roster& latest_roster) {
   final_version_ = version;
-  if (!is_leaving_) events_.emplace_back(MemberRemoved{reason});
+  if (!is_leaving_) events_.emplace_back(MemberRemoved{reason, latest_roster.members.empty()});
   finish_membership(now);
 }
 
@@ -356,7 +358,8 @@ void MembershipSession::adopt_roster(TimePoint now, Roster roster, ByteView sign
   if (is_leaving_) return;
   const auto removal = std::ranges::find(roster_.removals, member_id_, &Removal::member);
   const bool is_listed = is_same_call && removal != roster_.removals.end();
-  handle_removal(now, is_listed ? removal->reason : RemovalReason::kUnknown, roster_.version);
+  handle_removal(now, is_listed ? removal->reason : RemovalReason::kUnknown, roster_.version,
+                 roster_);
 }
 
 bool MembershipSession::adopt_ticket(TimePoint now, const proto::Response& response) {
@@ -448,8 +451,8 @@ void MembershipSession::handle_removal_response(TimePoint now, const proto::Resp
     roster_ = std::move(*roster);
     signed_roster_.assign(signed_roster.begin(), signed_roster.end());
   }
-  handle_removal(now, decode_removal_reason(response.removal().reason()),
-                 response.roster_version());
+  handle_removal(now, decode_removal_reason(response.removal().reason()), response.roster_version(),
+                 roster_);
 }
 
 void MembershipSession::handle_session_loss(TimePoint now, size_t rank) {

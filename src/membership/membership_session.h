@@ -55,7 +55,8 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
 
   // Ends the incarnation and resolves its pending requests.
   void finish_membership(TimePoint now);
-  void handle_removal(TimePoint now, RemovalReason reason, RosterVersion version);
+  void handle_removal(TimePoint now, RemovalReason reason, RosterVersion version,
+                      const Roster& latest_roster);
   std::optional<Roster> parse_newer_roster(ByteView signed_roster) const;
   void adopt_roster(TimePoint now, Roster roster, ByteView signed_roster);
   bool adopt_ticket(TimePoint now, const proto::Response& response);
@@ -94,6 +95,8 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   MemberId member_id_{};
   Roster roster_;
   Bytes signed_roster_;
+  // Set if a peer has reported the removal.
+  std::string removal_proof_;
   // The version at which the directory confirmed that this incarnation is not a member.
   RosterVersion final_version_ = 0;
   auth::Ticket ticket_;

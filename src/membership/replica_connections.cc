@@ -12,10 +12,14 @@ namespace {
 // A handshake takes one round trip, up to 340 ms between sites plus the home link. After this time
 // requests go to the next rank, and another replica is tried.
 constexpr Duration kConnectTimeout = 450ms;
-// In a large directory, retries every kRetryInterval are a heavy load. There the interval is this
-// fraction of the time since the client last needed an answer, and the replicas ask the members
-// that lack a change to reconnect.
+// The retry interval of a silent replica is this fraction of the time since the client last needed
+// an answer, up to the poll interval. The replicas ask the members that lack a change to reconnect.
 constexpr int kBackoffDivisor = 4;
+// Limits the retries of all failed replicas together to one majority in this time. With a handshake
+// and a poll, the client still has a change within 2 s of regaining any majority.
+constexpr Duration kMajorityRetryPeriod = 1200ms;
+// The replicas notify a removed member for kSilenceTimeout. Before that ends, it has to ask itself.
+constexpr Duration kMaxBackoffDuration = kSilenceTimeout - kMaxPollGap;
 // How long a handshake keeps retrying in the background once a majority is healthy without it.
 constexpr Duration kSurplusGracePeriod = 1s;
 // How long until a client returns to a preferred replica that failed. The spread keeps a replica
@@ -45,12 +49,14 @@ void ReplicaConnections::open_connections(TimePoint now, const std::string& call
     const cluster::DirectoryNode& node = cluster_->directories[index];
     connections_.push_back({.node_name = node.name, .address = node.client_address.advertised});
   }
+  retry_limiter_ = TokenBucket(
+      get_quorum_size(connections_.size()) / to_seconds(kMajorityRetryPeriod), connections_.size());
   open_needed_connections(now);
 }
 
 void ReplicaConnections::start_watching(TimePoint now) {
   is_watching_ = true;
-  review_time_ = now;
+  review_time_ = majority_time_ = now;
   for (Connection& connection : connections_) {
     if (connection.state == State::kHealthy && connection.has_watch &&
         now < connection.open_time + kEarlyWatchLifetime) {
@@ -161,14 +167,28 @@ void ReplicaConnections::send_keepalive(TimePoint now) {
 }
 
 void ReplicaConnections::set_is_address_saved(TimePoint now, bool is_saved) {
-  if (std::exchange(is_address_saved_, is_saved) == is_saved) return;
-  for (Connection& connection : connections_) {
+  if (std::exchange(is_address_saved_, is_saved) != is_saved) expedite_retries(now);
+}
+
+bool ReplicaConnections::set_has_relay(TimePoint now, bool has_relay) {
+  if (std::exchange(has_relay_, has_relay) == has_relay) return false;
+  backoff_start_ = now;
+  expedite_retries(now);
+  return true;
+}
+
+void ReplicaConnections::expedite_retries(TimePoint now) {
+  for (size_t rank = 0; rank < connections_.size(); ++rank) {
+    Connection& connection = connections_[rank];
     if (has_backed_off(now, connection)) connection.deadline = now;
+    if (connection.state == State::kHealthy && connection.unanswered_poll_count > 0)
+      connection.deadline = std::min(connection.deadline, now + get_poll_timeout(now, rank));
   }
 }
 
 void ReplicaConnections::handle_reconnect_request(TimePoint now, const SocketAddress& source) {
-  for (Connection& connection : connections_) {
+  for (size_t rank = 0; rank < connections_.size(); ++rank) {
+    Connection& connection = connections_[rank];
     if (connection.address != source || now < connection.reconnect_time + kMinReconnectInterval) {
       continue;
     }
@@ -176,6 +196,8 @@ void ReplicaConnections::handle_reconnect_request(TimePoint now, const SocketAdd
     connection.reconnect_time = now;
     if (connection.state == State::kSuspect) connection.state = State::kHealthy;
     renew_watch(now, connection);
+    // It does not wait for the retry limiter, because this replica is known to be reachable.
+    if (connection.state == State::kFailed) run_timer(now, rank);
   }
 }
 
@@ -186,9 +208,15 @@ void ReplicaConnections::handle_datagram(TimePoint now, const SocketAddress& sou
 
 void ReplicaConnections::handle_timeout(TimePoint now) {
   for (size_t rank = 0; rank < connections_.size(); ++rank) {
-    if (connections_[rank].state != State::kClosed && connections_[rank].deadline <= now) {
+    const Connection& connection = connections_[rank];
+    if (connection.state != State::kClosed && connection.state != State::kFailed &&
+        connection.deadline <= now) {
       run_timer(now, rank);
     }
+  }
+  while (const std::optional<size_t> rank = find_next_retry()) {
+    if (connections_[*rank].deadline > now || retry_limiter_.get_tokens(now) < 1) break;
+    run_timer(now, *rank);
   }
   if (review_time_ <= now) {
     review_time_ = kNever;
@@ -201,9 +229,23 @@ void ReplicaConnections::handle_timeout(TimePoint now) {
 TimePoint ReplicaConnections::get_next_deadline() const {
   TimePoint deadline = std::min(review_time_, endpoint_.get_next_deadline());
   for (const Connection& connection : connections_) {
-    if (connection.state != State::kClosed) deadline = std::min(deadline, connection.deadline);
+    if (connection.state == State::kClosed) continue;
+    const TimePoint allowed_time =
+        connection.state == State::kFailed ? retry_limiter_.get_available_time(1) : TimePoint{};
+    deadline = std::min(deadline, std::max(connection.deadline, allowed_time));
   }
   return deadline;
+}
+
+std::optional<size_t> ReplicaConnections::find_next_retry() const {
+  std::optional<size_t> next_rank;
+  for (size_t rank = 0; rank < connections_.size(); ++rank) {
+    if (connections_[rank].state == State::kFailed &&
+        (!next_rank || connections_[rank].deadline < connections_[*next_rank].deadline)) {
+      next_rank = rank;
+    }
+  }
+  return next_rank;
 }
 
 void ReplicaConnections::handle_established(TimePoint now, link::Session& session) {
@@ -239,9 +281,9 @@ void ReplicaConnections::handle_record(TimePoint now, link::Session& session, ui
       listener_.handle_connection_change(now);
     }
   }
-  if (confirms_watch) {
-    max_retry_interval_ = std::min<Duration>(1ms * response.max_retry_interval_ms(), kPollInterval);
-    if (!response.lacks_majority()) skip_unavailable_replicas(now, response.unavailable_replicas());
+  if (confirms_watch && !response.lacks_majority()) {
+    majority_time_ = now;
+    skip_unavailable_replicas(now, response.unavailable_replicas());
   }
   listener_.handle_response(now, rank, response);
 }
@@ -299,7 +341,7 @@ void ReplicaConnections::run_timer(TimePoint now, size_t rank) {
       return handle_silence(now, rank);
     }
     ++connection.unanswered_poll_count;
-    connection.deadline = now + std::max(get_retry_interval(now), get_response_timeout(rank));
+    connection.deadline = now + get_poll_timeout(now, rank);
     return send_poll(now, rank);
   }
   if (connection.state == State::kSuspect && connection.has_watch &&
@@ -316,11 +358,15 @@ void ReplicaConnections::run_timer(TimePoint now, size_t rank) {
   }
   if (count_connections(State::kHealthy) >= get_quorum_size(connections_.size()) && !has_requests_)
     return;
-  if (connection.session->is_established()) {
-    send_poll(now, rank);
-  } else {
-    connection.session->probe_peer(now);
-  }
+  retry_limiter_.try_consume(now);
+  // The link then does not repeat a handshake that a reset has started.
+  connection.session->set_retries_slowly(now, true);
+  if (!connection.session->is_established()) return connection.session->probe_peer(now);
+  if (now < connection.session->get_last_receive_time() + kSilenceTimeout)
+    return send_poll(now, rank);
+  // The replica has closed the session. A new handshake saves the round trip of its reset.
+  close_connection(now, rank);
+  open_connection(now, rank);
 }
 
 void ReplicaConnections::handle_silence(TimePoint now, size_t rank) {
@@ -341,9 +387,16 @@ void ReplicaConnections::handle_silence(TimePoint now, size_t rank) {
 }
 
 Duration ReplicaConnections::get_retry_interval(TimePoint now) const {
-  if (!is_address_saved_) return kRetryInterval;
-  return std::max(kRetryInterval,
-                  std::min((now - backoff_start_) / kBackoffDivisor, max_retry_interval_));
+  // Without a relay the client's own link may be down, after which its NAT admits no replica.
+  const bool can_be_notified =
+      is_watching_ && is_address_saved_ && has_relay_ && now < majority_time_ + kMaxBackoffDuration;
+  if (!can_be_notified) return kRetryInterval;
+  return std::clamp<Duration>((now - backoff_start_) / kBackoffDivisor, kRetryInterval,
+                              kPollInterval);
+}
+
+Duration ReplicaConnections::get_poll_timeout(TimePoint now, size_t rank) const {
+  return std::max(get_retry_interval(now), get_response_timeout(rank));
 }
 
 bool ReplicaConnections::has_backed_off(TimePoint now, const Connection& connection) const {

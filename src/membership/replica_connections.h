@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/token_bucket.h"
 #include "cluster/cluster_config.h"
 #include "link/endpoint.h"
 #include "membership/messages.pb.h"
@@ -58,6 +59,8 @@ class ReplicaConnections final : private link::EndpointHandler {
   void send_keepalive(TimePoint now);
   // The client backs off only while the replicas know where to ask it to reconnect.
   void set_is_address_saved(TimePoint now, bool is_saved);
+  // The same holds for reaching a relay. Returns whether that has changed.
+  bool set_has_relay(TimePoint now, bool has_relay);
   // The replica at `source` has no session with this client, and asks for one.
   void handle_reconnect_request(TimePoint now, const SocketAddress& source);
 
@@ -95,12 +98,16 @@ class ReplicaConnections final : private link::EndpointHandler {
   void close_connection(TimePoint now, size_t rank);
   void renew_watch(TimePoint now, Connection& connection);
   void skip_unavailable_replicas(TimePoint now, uint32_t replica_mask);
+  void expedite_retries(TimePoint now);
+  // Returns the failed replica with the earliest deadline.
+  std::optional<size_t> find_next_retry() const;
   void run_timer(TimePoint now, size_t rank);
   void handle_silence(TimePoint now, size_t rank);
   void send_poll(TimePoint now, size_t rank);
   void open_needed_connections(TimePoint now);
   void close_surplus_connections(TimePoint now);
   Duration get_retry_interval(TimePoint now) const;
+  Duration get_poll_timeout(TimePoint now, size_t rank) const;
   bool has_backed_off(TimePoint now, const Connection& connection) const;
   TimePoint draw_poll_time(TimePoint now);
   size_t count_connections(State state) const;
@@ -114,12 +121,14 @@ class ReplicaConnections final : private link::EndpointHandler {
   bool is_watching_ = false;
   bool has_requests_ = false;
   bool is_address_saved_ = true;
+  bool has_relay_ = true;
   // When the set of open connections is next reviewed.
   TimePoint review_time_ = kNever;
   // When the client last began a request or had to register a watch.
   TimePoint backoff_start_;
-  // As the replicas allow it.
-  Duration max_retry_interval_{};
+  // When a replica with a majority last confirmed the watch.
+  TimePoint majority_time_;
+  TokenBucket retry_limiter_{1, 1};
   uint64_t sent_request_count_ = 0;
 };
 

@@ -40,7 +40,8 @@ std::string TestCluster::create_token(const std::string& identity, size_t call_i
   const std::string test_name = testing::UnitTest::GetInstance()->current_test_info()->name();
   return auth::create_token(token_key_, {.call = test_name + std::to_string(call_index),
                                          .identity = identity,
-                                         .expiry = io::read_wall_clock() + 1h});
+                                         .expiry = io::read_wall_clock() + 1h,
+                                         .issue_time = io::read_wall_clock()});
 }
 
 const TestCluster& get_shared_cluster() {

@@ -75,8 +75,6 @@ Cluster::Cluster(World& shared_world, const Plan& plan, DiskDefect defect)
         history::Node{node.name, history::NodeRole::kDirectory, replicas.size()});
     directory::ReplicaOptions options{config, generated.keys, node.name};
     options.purge_interval = kPurgeInterval;
-    // Half of the runs let clients back off, as a large directory does.
-    if (plan.clients.size() % 2 == 0) options.backoff_call_count = 0;
     replicas.emplace_back(world, network, node, topology->find_site(node.site).value_or(0),
                           std::move(options), defect);
     schedule_start(replicas.back(), World::kStartTime, World::kStartTime + 200ms);
@@ -95,7 +93,8 @@ Cluster::Cluster(World& shared_world, const Plan& plan, DiskDefect defect)
                                key = generated.keys.token.front()] {
       return auth::create_token(key, {.call = format_call_name(call),
                                       .identity = lab::format_identity(participant),
-                                      .expiry = kWallClockOrigin + world.get_time() + 48h});
+                                      .expiry = kWallClockOrigin + world.get_time() + 48h,
+                                      .issue_time = kWallClockOrigin + world.get_time()});
     };
     clients.emplace_back(
         world, network, plan, participant,

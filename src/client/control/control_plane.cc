@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "membership/signed_roster.h"
-
 namespace listcast::client {
 namespace {
 
@@ -138,7 +136,7 @@ void ControlPlane::handle_departure(TimePoint now, const Peer& peer) {
   messages_.remove_peer(peer.member.id);
   compare_tracks(peer, {});
   proto::ControlMessage message;
-  message.set_removal_proof(membership::make_removal_proof(directory_.get_signed_roster()));
+  message.set_removal_proof(directory_.get_removal_proof());
   RemovedMembers::Notice notice{{.id = peer.member.id}, message.SerializeAsString()};
   const bool has_left =
       std::ranges::count(directory_.get_roster().removals,

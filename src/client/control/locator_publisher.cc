@@ -22,6 +22,7 @@ bool LocatorPublisher::update_locators(TimePoint now, const membership::Member& 
   is_address_confirmed_ &= attachments_.has_relay();
   bool has_used_directory = publish_changes(now, member);
   has_used_directory |= request_introduction(now, member);
+  has_used_directory |= directory_.set_has_relay(now, attachments_.has_relay());
   has_used_directory |= send_keepalive(now);
   return has_used_directory;
 }

@@ -140,11 +140,10 @@ void CallFixture::rebind_nat(Participant& participant) {
   participant.nat_permissions.clear();
 }
 
-void CallFixture::remove_member(const Participant& participant) {
+void CallFixture::remove_member(const Participant& participant,
+                                directory::AdminRequest::Action action) {
   replica_->submit_admin_request(
-      now(),
-      {directory::AdminRequest::Action::kKick, participant.core.get_call_name(),
-       participant.core.get_identity()},
+      now(), {action, participant.core.get_call_name(), participant.core.get_identity()},
       [](const directory::AdminResult& result) {
         EXPECT_EQ(result.status, directory::AdminResult::Status::kSaved);
       });

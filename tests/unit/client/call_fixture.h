@@ -59,7 +59,8 @@ class CallFixture : public ::testing::TestWithParam<int>, private directory::Sto
   void kill_site(size_t site);
   void kill_all_relays();
   void rebind_nat(Participant& participant);
-  void remove_member(const Participant& participant);
+  void remove_member(const Participant& participant, directory::AdminRequest::Action action =
+                                                         directory::AdminRequest::Action::kKick);
 
   FlowSummary summarize_flow(Participant& sender, Participant& receiver, uint8_t track_id) const;
   // Returns the worst of each figure over the flows of a track between all participants.

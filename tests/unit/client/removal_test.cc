@@ -68,6 +68,57 @@ TEST_P(RemovalTest, SilentMemberLearnsWithinTwoSecondsOfRegainingItsPeers) {
   }
 }
 
+TEST_P(RemovalTest, EndOfTheCallReachesMembersWithoutDirectoryAlsoIfTheFirstNoticeIsLost) {
+  add_participants(3, 2);
+  start_call({});
+  participants_[0].is_cut_off_from_directory = participants_[1].is_cut_off_from_directory = true;
+  network_.filter = [&, end_time = now() + 700ms,
+                     route_datagram = network_.filter](const Datagram& datagram) {
+    return (datagram.source != participants_[2].port.address || now() >= end_time) &&
+           route_datagram(datagram);
+  };
+  remove_member(participants_[0], directory::AdminRequest::Action::kEnd);
+  run_for(2s);
+  for (const Participant& participant : participants_) {
+    EXPECT_EQ(participant.removal, RemovalReason::kRemoved);
+    EXPECT_EQ(participant.core.get_state(), MembershipState::kIdle);
+  }
+  run_for(5s);
+  for (const Participant& participant : participants_) {
+    EXPECT_EQ(participant.core.get_next_deadline(), kNever);
+  }
+}
+
+TEST_P(RemovalTest, MemberBehindANatLearnsWithinTwoSecondsOfRegainingItsLink) {
+  add_participants(2, 2);
+  Participant& removed = participants_[0];
+  for (int index = 0; index < 6; ++index) {
+    removed.removal.reset();
+    join_all();
+    run_for(1min);
+    // The NAT has forgotten the directory, and admits it once the member has sent to it.
+    const TimePoint end_time = now() + 40s + index * 1700ms;
+    const auto route_datagram = network_.filter;
+    bool is_mapped = false;
+    network_.filter = [&](const Datagram& datagram) {
+      if (datagram.source == removed.port.address) {
+        if (now() < end_time) return false;
+        is_mapped |= datagram.destination == directory_port_->address;
+      } else if (datagram.destination == removed.port.address && !is_mapped &&
+                 (now() < end_time || datagram.source == directory_port_->address)) {
+        return false;
+      }
+      return route_datagram(datagram);
+    };
+    run_for(1s);
+    // No peer outlasts the end of the call.
+    remove_member(removed, directory::AdminRequest::Action::kEnd);
+    run_for(end_time + 2s - now());
+    EXPECT_EQ(removed.removal, RemovalReason::kRemoved) << index;
+    network_.filter = route_datagram;
+  }
+}
+
 TEST_P(RemovalTest, MemberThatIgnoresItsRemovalLeavesTheDownlinksWithinTwoSeconds) {
   add_participants(2, 2);
   join_all();

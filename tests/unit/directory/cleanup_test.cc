@@ -107,7 +107,6 @@ TEST_F(CleanupTest, JoinsReplaceCrashedMembersOfAFullCall) {
 }
 
 TEST_F(CleanupTest, JoinRightAfterAnOutageReplacesNoLiveMember) {
-  backoff_call_count = 0;
   start_cluster();
   for (size_t index = 0; index < kMaxCallSize; ++index) join(std::to_string(index));
   for (const TestNode& node : nodes) isolate_host(node.client_port);

@@ -57,6 +57,51 @@ TEST_F(DiskTest, PeerForcesRecoveryOfAReplicaThatWasRestoredWithItsMarker) {
   EXPECT_THAT(read_identities(0), ElementsAre("alice", "bob", "carol"));
 }
 
+TEST_F(DiskTest, PeerForcesRecoveryOfAnImageFromBeforeADiskReplacement) {
+  start_cluster();
+  join("alice");
+  const StoredState image = nodes[0].disk;
+  for (int replacement = 0; replacement < 2; ++replacement) {
+    erase_disk(0);
+    start_node(0);
+    join("bob");
+    run_for(2s);
+  }
+  kill_node(0);
+  nodes[0].disk = image;
+  start_node(0);
+  run_for(2s);
+  EXPECT_EQ(get_status(0).counters.rollback_count, 1);
+  EXPECT_TRUE(is_available(0));
+}
+
+TEST_F(DiskTest, PositionOfAReplacedDiskDoesNotCostAMajorityItsAvailability) {
+  start_cluster(5);
+  // Only node 1 sees the last positions of node 0, which learns the changes from it.
+  const auto is_cut = [&](const SocketAddress& one, const SocketAddress& other) {
+    return one == nodes[0].peer_port->address && other != nodes[1].peer_port->address;
+  };
+  should_drop = [&](const MemoryNetwork::Datagram& datagram) {
+    return is_cut(datagram.source, datagram.destination) ||
+           is_cut(datagram.destination, datagram.source);
+  };
+  for (int index = 0; index < 30; ++index) join("alice");
+  run_for(3s);
+  kill_node(1);
+  should_drop = nullptr;
+  erase_disk(0);
+  start_node(0);
+  ASSERT_TRUE(wait_until([&] { return is_available(0); }, 3s));
+  kill_node(0);
+  start_node(0);
+  kill_node(3);
+  kill_node(4);
+  start_node(1);
+  run_for(2s);
+  EXPECT_EQ(get_status(0).counters.rollback_count, 0);
+  EXPECT_THAT(join("bob").list_identities(), ElementsAre("alice", "bob"));
+}
+
 TEST_F(DiskTest, RestartsAndDiskReplacementsAreNoRollbacks) {
   start_cluster(5);
   for (size_t index = 0; index < 15; ++index) {

@@ -331,13 +331,7 @@ TEST_P(ProposerDeathTest, MembersApplyTheLeaveWithinTwoSecondsOfItsAcknowledgeme
 
 INSTANTIATE_TEST_SUITE_P(EveryPhase, ProposerDeathTest, ::testing::Range(100, 1400, 170));
 
-// The parameter is ReplicaOptions::backoff_call_count.
-class PartitionTest : public DirectoryTest, public ::testing::WithParamInterface<size_t> {};
-
-INSTANTIATE_TEST_SUITE_P(WithAndWithoutBackoff, PartitionTest, ::testing::Values(0, 2000));
-
-TEST_P(PartitionTest, PartitionedMemberCatchesUpWithinTwoSeconds) {
-  backoff_call_count = GetParam();
+TEST_F(FaultTest, PartitionedMemberCatchesUpWithinTwoSeconds) {
   network.delay = 170ms;
   start_cluster();
   TestClient& alice = join("alice");
@@ -352,8 +346,7 @@ TEST_P(PartitionTest, PartitionedMemberCatchesUpWithinTwoSeconds) {
   }
 }
 
-TEST_P(PartitionTest, MemberCatchesUpWithinTwoSecondsWithoutPushes) {
-  backoff_call_count = GetParam();
+TEST_F(FaultTest, MemberCatchesUpWithinTwoSecondsWithoutPushes) {
   network.delay = 170ms;
   start_cluster();
   TestClient& alice = join("alice");
@@ -373,8 +366,7 @@ TEST_P(PartitionTest, MemberCatchesUpWithinTwoSecondsWithoutPushes) {
   }
 }
 
-TEST_P(PartitionTest, MemberLearnsOfAChangeLongAfterItsSessionsEnded) {
-  backoff_call_count = GetParam();
+TEST_F(FaultTest, MemberLearnsOfAChangeLongAfterItsSessionsEnded) {
   network.delay = 170ms;
   start_cluster(5);
   TestClient& alice = join("alice");
@@ -392,6 +384,21 @@ TEST_P(PartitionTest, MemberLearnsOfAChangeLongAfterItsSessionsEnded) {
   }
 }
 
+TEST_F(FaultTest, MemberLearnsOfARemovalThatPrecededTheEndOfALongPartition) {
+  network.delay = 170ms;
+  start_cluster(5);
+  kill_node(get_node(0));
+  kill_node(get_node(1));
+  for (const Duration outage : {100s, 170s, 185s, 203s, 251s, 400s, 1000s}) {
+    TestClient& alice = join("alice");
+    isolate_host(alice.port);
+    run_admin_request(get_node(2), {AdminRequest::Action::kEnd, "call"});
+    run_for(outage);
+    heal_network();
+    EXPECT_TRUE(wait_until([&] { return alice.removal.has_value(); }, 2s)) << outage / 1s;
+  }
+}
+
 TEST_F(FaultTest, UnwatchedReplicasStopNotifyingMembersThatHaveTheChange) {
   start_cluster(5);
   join("alice");
@@ -404,8 +411,7 @@ TEST_F(FaultTest, UnwatchedReplicasStopNotifyingMembersThatHaveTheChange) {
   EXPECT_EQ(nodes[unwatched].client_port->datagram_count, datagram_count);
 }
 
-TEST_P(PartitionTest, RequestAfterAPartitionDoesNotWaitForTheNextPoll) {
-  backoff_call_count = GetParam();
+TEST_F(FaultTest, RequestAfterAPartitionDoesNotWaitForTheNextPoll) {
   start_cluster();
   TestClient& alice = join("alice");
   for (int iteration = 0; iteration < 5; ++iteration) {
@@ -427,8 +433,7 @@ TEST_F(FaultTest, LossOfAReplicaCausesNoBurstOfDatagrams) {
     EXPECT_LE(count_client_datagrams(15s), 1.2 * normal_count);
 }
 
-TEST_F(FaultTest, OutageOfALargeDirectoryCausesNoRetryStorm) {
-  backoff_call_count = 50;
+TEST_F(FaultTest, OutageOfTheDirectoryCausesNoRetryStorm) {
   start_cluster(5);
   for (int index = 0; index < 100; ++index) join("alice", "call" + std::to_string(index));
   run_for(2min);
@@ -441,6 +446,28 @@ TEST_F(FaultTest, OutageOfALargeDirectoryCausesNoRetryStorm) {
   heal_network();
   run_for(20s);
   EXPECT_LE(count_client_datagrams(15s), 1.2 * normal_count);
+}
+
+TEST_F(FaultTest, LossAndReturnOfAMajorityCauseNoRetryStorm) {
+  start_cluster(5);
+  for (int index = 0; index < 100; ++index) join("alice", "call" + std::to_string(index));
+  run_for(2min);
+  const size_t normal_count = count_client_datagrams(15s);
+  for (size_t index = 0; index < 3; ++index) kill_node(index);
+  for (int period = 0; period < 6; ++period) {
+    if (period == 3)
+      std::ranges::for_each(std::array{0, 1, 2}, [&](int node) { start_node(node); });
+    EXPECT_LE(count_client_datagrams(15s), 5 * normal_count) << period;
+  }
+  EXPECT_LE(count_client_datagrams(15s), 1.2 * normal_count);
+}
+
+TEST_F(FaultTest, LongOutageCostsAtMostOneMajorityOfProbesPerInterval) {
+  start_cluster(5);
+  join("alice");
+  for (const TestNode& node : nodes) isolate_host(node.client_port);
+  run_for(5min);
+  EXPECT_LE(count_client_datagrams(2min), 1 + 3 * (2min / 1200ms));
 }
 
 TEST_F(FaultTest, BackloggedReplicaDropsHandshakesAndServesItsClients) {

@@ -42,17 +42,20 @@ TEST_F(IdentityTest, TokensIssuedBeforeAKickStayRefusedAfterTheCallEnded) {
   EXPECT_THAT(read_identities(0), ElementsAre("bob", "alice"));
 }
 
-TEST_F(IdentityTest, TokenWithoutIssueTimeNeedsALaterExpiryAfterAKick) {
+TEST_F(IdentityTest, NoTokenWithoutIssueTimeSurvivesAKick) {
   start_cluster();
-  const auto create_token = [&] {
-    return auth::create_token(keys.token.front(), {"call", "alice", {}, get_wall_time() + 1h});
+  const auto create_token = [&](const std::string& identity, Duration lifetime) {
+    return auth::create_token(keys.token.front(),
+                              {"call", identity, {}, get_wall_time() + lifetime});
   };
-  const std::string token = create_token();
-  ASSERT_EQ(try_join(token), RefusalReason::kNone);
+  const std::string used_token = create_token("alice", 1h);
+  const std::string unused_token = create_token("alice", 2h);
+  ASSERT_EQ(try_join(used_token), RefusalReason::kNone);
   kick_member("alice");
-  run_for(1s);
-  EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken);
-  EXPECT_EQ(try_join(create_token()), RefusalReason::kNone);
+  EXPECT_EQ(try_join(used_token), RefusalReason::kInvalidToken);
+  EXPECT_EQ(try_join(unused_token), RefusalReason::kInvalidToken);
+  EXPECT_EQ(try_join(create_token("bob", 1h)), RefusalReason::kNone);
+  EXPECT_EQ(try_join(make_token("alice")), RefusalReason::kNone);
 }
 
 TEST_F(IdentityTest, NoRevocationIsForgottenAmongManyKicks) {

@@ -3,6 +3,7 @@
 #include <SQLiteCpp/Database.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
+#include <sys/shm.h>
 
 #include <csignal>
 #include <fstream>
@@ -105,6 +106,27 @@ TEST_F(RecordDatabaseTest, MarkerIsErasedOnlyOnceItsDataDirectoryIsGone) {
   filesystem::remove_all(data);
   EXPECT_EQ(RestartMarker(marker + " other", data).get_error(), "");
   EXPECT_EQ(read_marker(), 0);
+}
+
+TEST_F(RecordDatabaseTest, MarkerThatAnotherUserCanWriteIsRefused) {
+  struct Segment {
+    size_t size;
+    int mode;
+    uid_t owner;
+  };
+  const std::string name = marker + " foreign";
+  const uid_t user = ::geteuid();
+  for (const auto& [size, mode, owner] :
+       {Segment{4096, 0666, user}, Segment{4096, 0600, user + 1}, Segment{1, 0600, user}}) {
+    const int id = ::shmget(RestartMarker::compute_key(name), size, IPC_CREAT | IPC_EXCL | mode);
+    shmid_ds status{};
+    ASSERT_EQ(::shmctl(id, IPC_STAT, &status), 0);
+    status.shm_perm.uid = owner;
+    EXPECT_EQ(::shmctl(id, IPC_SET, &status), 0);
+    EXPECT_THAT([&] { RecordDatabase(root / "other", name, state); },
+                ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("ipcrm")));
+    ::shmctl(id, IPC_RMID, nullptr);
+  }
 }
 
 TEST_F(RecordDatabaseTest, CrashBetweenCommitAndMarkerLeavesTheDiskCurrent) {

@@ -92,7 +92,7 @@ void DirectoryTest::add_node(const std::string& site) {
 }
 
 ReplicaOptions DirectoryTest::make_options(size_t index) const {
-  return {config, keys, config->directories[index].name, purge_interval, backoff_call_count};
+  return {config, keys, config->directories[index].name, purge_interval};
 }
 
 void DirectoryTest::start_node(size_t index) {

@@ -105,7 +105,6 @@ class DirectoryTest : public ::testing::Test {
   std::shared_ptr<const cluster::ClusterConfig> config;
   cluster::ClusterKeys keys;
   Duration purge_interval = 5min;
-  size_t backoff_call_count = ReplicaOptions{}.backoff_call_count;
   std::deque<TestNode> nodes;
   std::deque<TestClient> clients;
   std::set<uint32_t> isolated_hosts;

@@ -1,0 +1,39 @@
+# Backing off without missing a change
+
+## Problem
+
+Clients backed off only if their node held 2,000 calls. Both sides of that switch were wrong.
+
+- Below it, a client retried five replicas every 550 ms. 20,000 clients on 20 nodes are below it. In the unit test, 100
+  clients sent 13,600 datagrams per 15 s of an outage, against 298 when idle (simulated).
+- Above it, P2 depended on the replicas reaching the client. That failed after a NAT had forgotten them, and for a removal
+  that was over 3 minutes old: up to 19 s.
+
+## Options
+
+| Option | Finding (arithmetic, for 200,000 clients and five replicas) |
+|---|---|
+| Every cut-off client probes a majority per 1.2 s | Needs no notification, but any outage costs 500,000 datagrams per second, and every client returns in the same second. |
+| Replicas notify removed members for 24 h | One crashed member per second adds up to 700,000 datagrams per second, to addresses that others own by then. |
+| A stateless "has it changed?" datagram | Avoids the handshakes after a long outage, but not the probes, and reveals versions without a token. Not built. |
+| **Back off exactly while a notification can arrive** | Chosen |
+
+The earlier journal says that a client cannot tell its own partition from an outage. It can: its relays tell it. While one
+answers, its link works and its slow polls keep its NAT open. Without a relay it probes, and when a relay returns it retries at once.
+After 140 s without a majority it also probes, because the notification of its removal could end unseen.
+
+One token bucket per client limits all retries to a majority per 1.2 s. With two dead replicas the third probe finds a live one, and
+a handshake and a poll at 340 ms take 0.68 s more. A session that has been silent for 3 minutes is replaced first; its reset would
+cost a third round trip.
+
+The price: an outage of over 140 s costs 2.5 datagrams per second and client.
+
+## The replicas' side
+
+8,000 repeated pushes per second serve 12,000 cut-off clients within 1.5 s, and a node has up to 60,000. The limit is now 40,000, and
+stays 8,000 while the node is behind its socket, which is the state that it was introduced for.
+
+## The end of a call
+
+Peers tell a removed member of its removal, but an ended call has no peers. A member now keeps its media session for 2.5 s after the
+end, with no peers and no events, and so sends the usual proof three times. Sending it once before closing would lose it with one datagram.
