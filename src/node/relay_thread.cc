@@ -175,10 +175,6 @@ void RelayThread::count_kernel_drops(TimePoint now) {
     telemetry.count_dropped(kMalformed, counts.corrupt_count);
     socket->set_send_buffer_size(interfaces_.send_buffer_size);
   }
-  telemetry.count_kernel_drops(now, kInterfaceSendOverflow,
-                               interfaces_.send_drop_count.exchange(0));
-  telemetry.count_kernel_drops(now, kInterfaceReceiveOverflow,
-                               interfaces_.receive_drop_count.exchange(0));
 }
 
 // What a thread sends to neighbors follows its calls, not the slots of the peer sessions.

@@ -17,9 +17,6 @@ namespace listcast::node {
 struct InterfaceState {
   std::atomic<double> utilization = 0;
   std::atomic<int> send_buffer_size = SendBufferSizer::kMaxSize;
-  // Drops that no thread's telemetry has counted yet.
-  std::atomic<uint64_t> send_drop_count = 0;
-  std::atomic<uint64_t> receive_drop_count = 0;
 };
 
 // One forwarding thread of a relay, with its RelayCore and its socket on each of the two ports.

@@ -29,7 +29,7 @@ RelayThreadPool::RelayThreadPool(cluster::RelayNode node, relay::RelayConfig con
                                                   if (index < thread_count_)
                                                     threads_[index]->notify_of_message();
                                                 })),
-      interface_monitor_(node_.client_address.advertised),
+      interface_monitor_(node_.client_address.get_listen_address()),
       config_(std::move(config)),
       max_thread_count_(config_.topology->get_config().relay.max_thread_count),
       balancer_(max_thread_count_) {
@@ -103,12 +103,14 @@ bool RelayThreadPool::is_drained() {
 
 void RelayThreadPool::sample_interfaces() {
   const TimePoint now = io::read_clock();
-  const InterfaceSample sample = interface_monitor_.take_sample(now);
+  telemetry::SharedAttribution& shared = *group_->get_attribution();
+  const InterfaceSample sample = interface_monitor_.take_sample(now, shared.list_peer_addresses());
   interfaces_.utilization = std::min(sample.utilization, 1.0);
-  interfaces_.send_buffer_size = send_buffer_sizer_.update_size(now, sample.send_drop_count > 0);
-  interfaces_.send_drop_count += sample.send_drop_count;
-  interfaces_.receive_drop_count += sample.receive_drop_count;
   sample_idle_cpus(now);
+  const std::lock_guard lock(shared.mutex);
+  shared.attribution.add_interface_drops(now, sample.receive_drop_count, sample.send_drop_count);
+  interfaces_.send_buffer_size = send_buffer_sizer_.update_size(
+      now, sample.send_drop_count > 0, shared.attribution.get_interface_send_loss_count());
 }
 
 void RelayThreadPool::sample_idle_cpus(TimePoint now) {

@@ -15,6 +15,10 @@ constexpr double kStreamLossRatio = 0.005;
 constexpr uint64_t kMaxBatchLength = 64;
 // A drop shows as link loss only after the socket's backlog has drained and the loss has settled.
 constexpr int64_t kDropVisibilitySeconds = 6;
+// Clients leave an overloaded relay within this time, and their sessions then look like dead links.
+constexpr Duration kFailoverDuration = 5s;
+// A client that has lowered its rate because of the relay raises it again within this time.
+constexpr Duration kRateRecoveryDuration = kWindowSeconds * 1s;
 // A verdict survives one late sampling round.
 constexpr Duration kVerdictTimeout = 1200ms;
 
@@ -107,12 +111,34 @@ void Attribution::add_counts(TimePoint now, const RelayCounters& previous,
     if (increment == 0) continue;
     drop_windows_[index].add(now, 0, increment);
     round_drop_counts_[index] += increment;
+    const auto reason = DropReason(index);
+    has_round_kernel_drops_ |= is_kernel_drop(reason);
+    if (reason == DropReason::kExpired || reason == DropReason::kOverload) overload_time_ = now;
   }
+}
+
+void Attribution::add_interface_drops(TimePoint now, uint64_t receive_count, uint64_t send_count) {
+  interface_receive_drops_.add(now, 0, receive_count);
+  interface_send_drops_.add(now, 0, send_count);
+  has_round_kernel_drops_ |= receive_count + send_count > 0;
+}
+
+std::vector<SocketAddress> Attribution::list_peer_addresses() const {
+  std::vector<SocketAddress> addresses;
+  addresses.reserve(neighbors_.size() + clients_.size());
+  for (const auto& [relay, neighbor] : neighbors_) addresses.push_back(neighbor.address);
+  for (const auto& [hop, client] : clients_) addresses.push_back(client->address);
+  return addresses;
+}
+
+bool Attribution::was_overloaded(TimePoint now, Duration duration) const {
+  return overload_time_ >= now - duration || delay_meter_.follows_stall(now);
 }
 
 // When a session moves to another thread, its new datagrams overtake the old thread's backlog.
 void Attribution::note_delay(TimePoint now, Duration delay) {
   round_max_delay_ = std::max(round_max_delay_, delay);
+  if (delay >= kSlowDelay) overload_time_ = now;
   if (2 * delay >= link::LossCounter::kReorderAllowance) {
     reordering_end_time_ = now + 2 * link::LossCounter::kReorderAllowance;
   }
@@ -124,7 +150,7 @@ uint64_t Attribution::count_recent_drops(TimePoint now, DropReason reason) const
 
 LossAllowance Attribution::get_allowance(TimePoint now, const Hop& hop) const {
   return {kMaxBatchLength * count_recent_drops(now, get_overflow_reason(hop)) +
-              count_recent_drops(now, DropReason::kInterfaceReceiveOverflow),
+              interface_receive_drops_.get_sum(now, kDropVisibilitySeconds).lost,
           count_recent_send_failures(now)};
 }
 
@@ -134,7 +160,7 @@ bool Attribution::is_overflowing(TimePoint now, const Hop& hop) const {
 
 uint64_t Attribution::count_recent_send_failures(TimePoint now) const {
   return count_recent_drops(now, DropReason::kSendFailure) +
-         kMaxBatchLength * count_recent_drops(now, DropReason::kInterfaceSendOverflow);
+         kMaxBatchLength * interface_send_drops_.get_sum(now, kDropVisibilitySeconds).lost;
 }
 
 void Attribution::sample_link(TimePoint now, const Hop& hop,
@@ -143,14 +169,15 @@ void Attribution::sample_link(TimePoint now, const Hop& hop,
   if (hop.is_client()) {
     sample_client(now, hop, statistics, is_responsive, peer_address, counters);
   } else {
-    sample_neighbor(now, hop.relay, statistics, is_responsive, counters);
+    sample_neighbor(now, hop.relay, statistics, is_responsive, peer_address, counters);
   }
 }
 
 void Attribution::sample_neighbor(TimePoint now, RelayId relay,
                                   const link::SessionStatistics& statistics, bool is_responsive,
-                                  RelayCounters& counters) {
+                                  const SocketAddress& address, RelayCounters& counters) {
   Neighbor& neighbor = neighbors_[relay];
+  neighbor.address = address;
   if (now < std::max(neighbor.send_failure_end_time, reordering_end_time_)) {
     neighbor.meter.discard_pending_loss();
   }
@@ -161,10 +188,14 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay,
   counters
       .drop_counts[to_integer(is_working ? DropReason::kQueueOverflow : DropReason::kNoRoute)] +=
       increment.queue_drop_count;
+  if (is_working && increment.queue_drop_count > 0) {
+    dropped_calls_.add_calls(now, neighbor.outbound_calls);
+  }
   neighbor.inbound_total += increment.inbound;
   neighbor.is_responsive = is_responsive;
   neighbor.avoidance.update_state(now, neighbor.meter.get_outbound().raw);
-  record_overflow_loss(now, neighbor.meter, increment);
+  record_overflow_loss(now, Hop::for_relay(relay), neighbor.meter, increment.allowed_loss,
+                       counters);
   if (is_responsive) {
     delay_meter_.add_link_delay(neighbor.rtt_baseline.add_sample(statistics.smoothed_rtt));
   }
@@ -213,19 +244,24 @@ void Attribution::sample_client(TimePoint now, const Hop& hop,
     // An idle attachment is not sampled, but it has worked.
     client->outage_detector.add_sample(now, {.is_responsive = true});
   }
+  client->address = address;
   if (now < reordering_end_time_) client->meter.discard_pending_loss();
   const LinkIncrement increment =
       client->meter.add_sample(now, statistics, get_allowance(now, hop));
-  // Total silence is an outage of unknown location, not evidence against the home link.
-  if (!is_responsive && increment.inbound.sent == 0) client->meter.discard_pending_loss();
+  // An overloaded relay's own delay expires queued records, and makes a client ask for a lower
+  // rate. A downlink that was congested before the overload still is.
+  const bool is_congested =
+      is_responsive &&
+      (!was_overloaded(now, kRateRecoveryDuration) ||
+       verdicts_.find_active({VerdictKind::kCongestion, {HopType::kDownlink, relay_, hop}}));
   const LossCount congestion{increment.outbound.sent + increment.queue_drop_count,
-                             is_responsive ? increment.queue_drop_count : 0};
+                             is_congested ? increment.queue_drop_count : 0};
   client->congestion.raw.add(now, congestion.sent, congestion.lost);
   client->congestion.periods.add_sample(now, congestion, {});
   counters.drop_counts[to_integer(DropReason::kDownlinkCongestion)] += increment.queue_drop_count;
   counters.uplink_total += increment.inbound;
   counters.downlink_total += increment.outbound;
-  record_overflow_loss(now, client->meter, increment);
+  record_overflow_loss(now, hop, client->meter, increment.allowed_loss, counters);
 
   const auto name_client = [&](VerdictDetail* detail) {
     if (detail == nullptr) return;
@@ -241,27 +277,44 @@ void Attribution::sample_client(TimePoint now, const Hop& hop,
   evaluate_home_link(VerdictKind::kLoss, HopType::kDownlink, client->meter.get_outbound());
   evaluate_home_link(VerdictKind::kCongestion, HopType::kDownlink, client->congestion);
 
-  if (client->outage_detector.add_sample(
-          now, {is_responsive, increment.unsettled_inbound,
-                delay_meter_.is_slow() || delay_meter_.follows_stall(now)})) {
+  if (client->outage_detector.add_sample(now, {is_responsive, increment.unsettled_inbound,
+                                               was_overloaded(now, kFailoverDuration)})) {
     client->is_call_interrupted = calls_.has_call(hop.call);
   }
   const auto outage = client->outage_detector.get_outage(now);
   if (!outage) return;
-  if (outage->replaces_loss(now)) client->meter.discard_pending_loss();
+  // Total silence is no evidence of loss, once it has lasted long enough to count as an outage.
+  if (outage->replaces_loss(now) || increment.inbound.sent == 0) {
+    client->meter.discard_pending_loss();
+  }
   if (outage->follows_own_stall || !client->is_call_interrupted) return;
   const HopType type = outage->is_outbound_only() ? HopType::kDownlink : HopType::kUplink;
   name_client(verdicts_.extend_episode(now, {VerdictKind::kUnreachable, {type, relay_, hop}},
                                        {outage->start_time, now}));
 }
 
-void Attribution::record_overflow_loss(TimePoint now, const LinkMeter& meter,
-                                       const LinkIncrement& increment) {
-  round_overflow_loss_count_ += increment.overflow_loss_count;
+void Attribution::record_overflow_loss(TimePoint now, const Hop& hop, const LinkMeter& meter,
+                                       const LossAllowance& loss, RelayCounters& counters) {
+  if (loss.inbound_count + loss.outbound_count > 0) {
+    round_overflow_loss_count_ += loss.inbound_count + loss.outbound_count;
+    overload_time_ = now;
+    // The sockets count their own drops, so only the remainder is the interface's.
+    const auto count_interface_loss = [&](DropReason reason, uint64_t count,
+                                          uint64_t socket_count) {
+      count -= std::min(count, socket_count);
+      counters.drop_counts[to_integer(reason)] += count;
+      return count;
+    };
+    count_interface_loss(DropReason::kInterfaceReceiveOverflow, loss.inbound_count,
+                         kMaxBatchLength * count_recent_drops(now, get_overflow_reason(hop)));
+    interface_send_loss_count_ +=
+        count_interface_loss(DropReason::kInterfaceSendOverflow, loss.outbound_count,
+                             count_recent_drops(now, DropReason::kSendFailure));
+  }
   for (const LossWindow* window : {&meter.get_overflow_loss(), &meter.get_send_loss()}) {
-    const LossCount loss = window->get_sum(now);
-    overflow_loss_count_ += loss.lost;
-    has_significant_overflow_loss_ |= is_significant(loss, kHopLossRatio);
+    const LossCount sum = window->get_sum(now);
+    overflow_loss_count_ += sum.lost;
+    has_significant_overflow_loss_ |= is_significant(sum, kHopLossRatio);
   }
 }
 
@@ -274,11 +327,13 @@ void Attribution::remove_link(const Hop& hop) {
 }
 
 void Attribution::finish_round(TimePoint now) {
+  if (std::exchange(has_round_kernel_drops_, false)) overflow_calls_.add_calls(now, calls_);
   judge_relay_loss(now);
   judge_relay_delay(now, std::exchange(round_max_delay_, {}));
   round_drop_counts_ = {};
   round_overflow_loss_count_ = 0;
-  calls_.remove_idle_calls(now);
+  for (RecentCalls* calls : {&calls_, &dropped_calls_, &overflow_calls_})
+    calls->remove_idle_calls(now);
   verdicts_.end_idle_episodes(now);
 }
 
@@ -297,13 +352,15 @@ void Attribution::judge_relay_loss(TimePoint now) {
   evidence.count = count_relay_loss(read_count, evidence.overflow_loss_count, evidence.drop_counts);
 
   const VerdictKey key{VerdictKind::kLoss, {HopType::kRelay, relay_}};
+  VerdictDetail* detail = nullptr;
   if (std::exchange(has_significant_overflow_loss_, false)) {
-    VerdictDetail* detail = raise_verdict(now, key, evidence, relay_loss_periods_.get_latest());
-    // The kernel drops the datagrams of any call.
-    if (round_overflow_loss_count_ > 0) calls_.copy_calls(detail->calls);
+    detail = raise_verdict(now, key, evidence, relay_loss_periods_.get_latest());
   } else if (read_count > 0) {
-    evaluate_hop(now, key, evidence, relay_loss_periods_.get_latest());
+    detail = evaluate_hop(now, key, evidence, relay_loss_periods_.get_latest());
   }
+  if (detail == nullptr) return;
+  dropped_calls_.copy_calls(detail->calls);
+  if (evidence.overflow_loss_count > 0) overflow_calls_.copy_calls(detail->calls);
 }
 
 void Attribution::judge_relay_delay(TimePoint now, Duration max_delay) {
@@ -313,7 +370,9 @@ void Attribution::judge_relay_delay(TimePoint now, Duration max_delay) {
       verdicts_.extend_episode(now, {VerdictKind::kSlow, {HopType::kRelay, relay_}},
                                {slowdown->time - slowdown->delay, slowdown->time});
   detail->max_delay = std::max(detail->max_delay, slowdown->delay);
-  if (slowdown->time == now) calls_.copy_calls(detail->calls);
+  if (slowdown->time != now) return;
+  overload_time_ = now;
+  calls_.copy_calls(detail->calls);
 }
 
 void Attribution::add_affected_call(const PathHop& hop, const StreamLoss& loss) {

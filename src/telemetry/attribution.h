@@ -37,6 +37,16 @@ class Attribution {
   void note_relay_stream(TimePoint now, const StreamLoss& loss);
   void note_outbound_call(TimePoint now, RelayId neighbor, CallId call);
   void note_upstream_send_failure(TimePoint now, RelayId neighbor);
+  // The relay has dropped a record of `call`, or one whose call is unknown.
+  void note_dropped_call(TimePoint now, CallId call) { dropped_calls_.add_call(now, call); }
+  void note_drop_of_any_call(TimePoint now) { dropped_calls_.add_calls(now, calls_); }
+
+  // Takes the drops of any process on the interfaces that lead to list_peer_addresses. They become
+  // the relay's as far as its sessions miss datagrams.
+  void add_interface_drops(TimePoint now, uint64_t receive_count, uint64_t send_count);
+  std::vector<SocketAddress> list_peer_addresses() const;
+  // Returns the relay's own total of kInterfaceSendOverflow.
+  uint64_t get_interface_send_loss_count() const { return interface_send_loss_count_; }
 
   // Returns an empty meter for a hop that has not been sampled.
   const LinkMeter& get_meter(const Hop& hop) const;
@@ -47,7 +57,6 @@ class Attribution {
   // Whether the socket that receives from `hop` overflowed recently.
   bool is_overflowing(TimePoint now, const Hop& hop) const;
   uint64_t count_recent_send_failures(TimePoint now) const;
-  bool is_neighbor(RelayId relay) const { return neighbors_.contains(relay); }
   bool is_link_avoided(RelayId neighbor) const;
 
   void copy_calls(CallSet& calls) const { calls_.copy_calls(calls); }
@@ -80,6 +89,7 @@ class Attribution {
     CallSet interrupted_calls;  // By the latest outage
     RttBaseline rtt_baseline;
     TimePoint send_failure_end_time;
+    SocketAddress address;
   };
 
   struct Client {
@@ -87,17 +97,21 @@ class Attribution {
     LinkLoss congestion;
     LinkOutageDetector outage_detector;
     bool is_call_interrupted = false;  // By the latest outage
+    SocketAddress address;
   };
 
   void sample_neighbor(TimePoint now, RelayId relay, const link::SessionStatistics& statistics,
-                       bool is_responsive, RelayCounters& counters);
+                       bool is_responsive, const SocketAddress& address, RelayCounters& counters);
   void sample_client(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
                      bool is_responsive, const SocketAddress& address, RelayCounters& counters);
   void judge_link_outage(TimePoint now, const PathHop& hop, const LossCount& input,
                          Neighbor& neighbor);
   void judge_relay_loss(TimePoint now);
   void judge_relay_delay(TimePoint now, Duration max_delay);
-  void record_overflow_loss(TimePoint now, const LinkMeter& meter, const LinkIncrement& increment);
+  void record_overflow_loss(TimePoint now, const Hop& hop, const LinkMeter& meter,
+                            const LossAllowance& loss, RelayCounters& counters);
+  // Whether the relay was overloaded within `duration` before `now`.
+  bool was_overloaded(TimePoint now, Duration duration) const;
   LossAllowance get_allowance(TimePoint now, const Hop& hop) const;
   uint64_t count_recent_drops(TimePoint now, DropReason reason) const;
   // Raises or extends the verdict if `evidence` supports it, and returns it. Otherwise null.
@@ -112,9 +126,18 @@ class Attribution {
   absl::flat_hash_map<Hop, std::unique_ptr<Client>> clients_;
   EpisodeLog<VerdictKey, VerdictDetail> verdicts_;
   RecentCalls calls_;
+  RecentCalls dropped_calls_{kWindowSeconds * 1s};
+  // The calls that were present at a drop in the kernel, whose loss settles later.
+  RecentCalls overflow_calls_{kWindowSeconds * 1s};
   DelayMeter delay_meter_;
 
   std::array<LossWindow, kRelayFaultCount> drop_windows_;
+  LossWindow interface_receive_drops_;
+  LossWindow interface_send_drops_;
+  uint64_t interface_send_loss_count_ = 0;
+  bool has_round_kernel_drops_ = false;
+  // The latest time at which the relay was slow, or dropped records of arbitrary clients.
+  TimePoint overload_time_ = TimePoint::min();
   uint64_t round_read_count_ = 0;
   // Until then, gaps in the counters may be datagrams that still wait in this relay.
   TimePoint reordering_end_time_ = TimePoint::min();

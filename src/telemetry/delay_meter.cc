@@ -3,8 +3,6 @@
 namespace listcast::telemetry {
 namespace {
 
-// Ten times the overlay's delay budget, and more than a jitter buffer hides.
-constexpr Duration kSlowDelay = 100ms;
 // Slowdowns this close together are one verdict.
 constexpr Duration kSlowVerdictTimeout = 5s;
 // After a stall, the datagrams that waited make an abandoned session look alive for this long.

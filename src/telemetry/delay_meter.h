@@ -7,6 +7,9 @@
 
 namespace listcast::telemetry {
 
+// Ten times the overlay's delay budget, and more than a jitter buffer hides.
+inline constexpr Duration kSlowDelay = 100ms;
+
 // A link's usual round-trip time. It follows a decrease at once, and a lasting increase, such as a
 // longer network path, within minutes.
 class RttBaseline {
@@ -32,8 +35,6 @@ class DelayMeter {
   std::optional<Slowdown> finish_round(TimePoint now, Duration queue_delay);
   // Whether the relay has just resumed from a stall long enough for its peers to give up sessions.
   bool follows_stall(TimePoint now) const;
-  // Clients leave a relay that is merely slow, too.
-  bool is_slow() const { return latest_slowdown_.has_value(); }
 
  private:
   Duration get_round_lateness(TimePoint now) const;

@@ -20,8 +20,8 @@ struct LinkIncrement {
   // Like `inbound`, but with every gap at once, although a reordered datagram may still fill it.
   LossCount unsettled_inbound;
   uint64_t queue_drop_count = 0;
-  // Missing inbound datagrams that were within the allowance.
-  uint64_t overflow_loss_count = 0;
+  // Missing datagrams that were within the allowance.
+  LossAllowance allowed_loss;
 };
 
 // The loss of one direction of a link.
@@ -48,7 +48,7 @@ class LinkMeter {
   const LossWindow& get_overflow_loss() const { return overflow_loss_; }
   // The same for outbound datagrams.
   const LossWindow& get_send_loss() const { return send_loss_; }
-  uint32_t get_epoch() const { return previous_.epoch; }
+  uint32_t get_restart_count() const { return restart_count_; }
   Duration get_rtt() const { return previous_.smoothed_rtt; }
 
  private:
@@ -61,12 +61,14 @@ class LinkMeter {
 
     // Settled loss counts only above this value.
     uint64_t baseline = 0;
+    int settling_sample_count = 0;
     uint64_t previous_sent_count = 0;
     LinkLoss loss;
   };
 
   link::SessionStatistics previous_;
   std::optional<TimePoint> sample_time_;
+  uint32_t restart_count_ = 0;
   int discarding_sample_count_ = 0;
   DirectionMeter inbound_;
   DirectionMeter outbound_;

@@ -38,6 +38,10 @@ class LinkOutageDetector {
       outage_.reset();
     } else if (outage_) {
       outage_->input += sample.input;
+      // Another thread may report the stall only after the first failed sample.
+      outage_->follows_own_stall |=
+          sample.follows_own_stall &&
+          now - outage_->start_time < kMinOutageDuration + kSampleInterval;
     } else if (responsive_time_) {
       outage_ = {std::max(*responsive_time_, now - kSampleInterval), sample.follows_own_stall};
       return true;

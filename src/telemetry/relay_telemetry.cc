@@ -73,7 +73,7 @@ ProbeBlock RelayTelemetry::measure_stream(const ReceivedProbe& probe, const Hop&
     const uint32_t link_received_count =
         from.is_client() ? 0 : stream->get_link_counter(from.relay, Direction::kInbound);
     path.add_reading(now,
-                     {upstream, meter.get_epoch(), stream->generation, link_received_count,
+                     {upstream, meter.get_restart_count(), stream->generation, link_received_count,
                       stream->received_count, stream->dropped_count},
                      attribution_.is_overflowing(now, from));
   }
@@ -173,13 +173,14 @@ void RelayTelemetry::consume_probe(const ReceivedProbe& probe, MemberId receiver
 void RelayTelemetry::sample_link(TimePoint now, const Hop& hop,
                                  const link::SessionStatistics& statistics, bool is_responsive,
                                  const SocketAddress& peer_address) {
-  if (!options_.is_enabled && hop.is_client()) return;
+  if (!hop.is_client()) shared_->is_neighbor.at(to_integer(hop.relay)) = true;
   const std::lock_guard lock(shared_->mutex);
   report_counts(now);
   attribution_.sample_link(now, hop, statistics, is_responsive, peer_address, counters_);
 }
 
 void RelayTelemetry::remove_link(const Hop& hop) {
+  if (!hop.is_client()) shared_->is_neighbor.at(to_integer(hop.relay)) = false;
   const std::lock_guard lock(shared_->mutex);
   attribution_.remove_link(hop);
 }
@@ -188,6 +189,15 @@ void RelayTelemetry::report_counts(TimePoint now) {
   const std::lock_guard lock(shared_->mutex);
   attribution_.note_delay(now, std::exchange(max_delay_, {}));
   attribution_.add_counts(now, std::exchange(reported_counters_, counters_), counters_);
+}
+
+// A call that fails over sends no further probe that could report its drops.
+void RelayTelemetry::report_dropped_calls(TimePoint now) {
+  std::vector<CallId> calls;
+  if (std::exchange(has_stream_drops_, false)) calls = streams_.take_dropped_calls();
+  const std::lock_guard lock(shared_->mutex);
+  for (const CallId call : calls) attribution_.note_dropped_call(now, call);
+  if (std::exchange(has_streamless_drops_, false)) attribution_.note_drop_of_any_call(now);
 }
 
 void RelayTelemetry::count_kernel_drops(TimePoint now, DropReason reason, uint64_t count) {
@@ -199,6 +209,7 @@ void RelayTelemetry::count_kernel_drops(TimePoint now, DropReason reason, uint64
 void RelayTelemetry::transfer_calls(const std::function<bool(CallId)>& is_moved,
                                     RelayTelemetry& target) {
   streams_.transfer_streams(is_moved, target.streams_);
+  target.has_stream_drops_ |= has_stream_drops_;
   for (auto entry = paths_.begin(); entry != paths_.end();) {
     if (const auto path = entry++; is_moved(path->first.first.call)) {
       target.paths_.insert(paths_.extract(path));
@@ -209,9 +220,11 @@ void RelayTelemetry::transfer_calls(const std::function<bool(CallId)>& is_moved,
 void RelayTelemetry::record_failover(TimePoint now, CallId call, RelayId primary, RelayId backup) {
   if (backup != kNoRelay) ++counters_.failover_record_count;
   if (!options_.is_enabled) return;
-  const std::lock_guard lock(shared_->mutex);
   // A client may list any relay id, so only neighbors start an episode.
-  if (primary != options_.relay && !attribution_.is_neighbor(primary)) return;
+  if (primary != options_.relay &&
+      (to_integer(primary) > kMaxRelayId || !shared_->is_neighbor[to_integer(primary)])) {
+    return;
+  }
   if (FailoverDetail* detail =
           failovers_.extend_episode(now, {call, primary, backup}, {now, now})) {
     ++detail->packet_count;
@@ -219,8 +232,8 @@ void RelayTelemetry::record_failover(TimePoint now, CallId call, RelayId primary
 }
 
 void RelayTelemetry::handle_timeout(TimePoint now) {
-  if (!options_.is_enabled) return;
   report_counts(now);
+  report_dropped_calls(now);
   if (options_.is_primary) {
     const std::lock_guard lock(shared_->mutex);
     attribution_.finish_round(now);

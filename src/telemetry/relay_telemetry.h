@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <mutex>
 #include <vector>
 
@@ -17,13 +18,21 @@ namespace listcast::telemetry {
 struct SharedAttribution {
   explicit SharedAttribution(RelayId relay) : attribution(relay) {}
 
+  std::vector<SocketAddress> list_peer_addresses() {
+    const std::lock_guard lock(mutex);
+    return attribution.list_peer_addresses();
+  }
+
   std::recursive_mutex mutex;
   Attribution attribution;
+  // Indexed by RelayId. The data path reads it without `mutex`.
+  std::array<std::atomic<bool>, kMaxRelayId + 1> is_neighbor{};
 };
 
 struct TelemetryOptions {
   RelayId relay{};
-  // Off keeps only relay and link totals: no stream counters, probes, verdicts or link avoidance.
+  // Off keeps only relay and link totals: no stream counters, probes, listed verdicts or link
+  // avoidance.
   bool is_enabled = true;
   // Over ten times the streams that cross a mean relay of the design target.
   size_t stream_capacity = 20'000;
@@ -85,13 +94,16 @@ class RelayTelemetry {
   // Counts a record, or one branch of it, that was not offered to a session. A session's own drops
   // reach telemetry through sample_link.
   void count_dropped(StreamCounters* stream, DropReason reason, size_t count = 1) {
-    count_dropped(reason, count);
-    if (stream != nullptr && is_relay_fault(reason)) stream->dropped_count += count;
+    if (stream == nullptr || !is_relay_fault(reason)) return count_dropped(reason, count);
+    counters_.drop_counts[to_integer(reason)] += count;
+    stream->dropped_count += count;
+    stream->has_unreported_drops = has_stream_drops_ = true;
   }
 
   // Counts `count` further drops that belong to no known stream.
   void count_dropped(DropReason reason, uint64_t count = 1) {
     counters_.drop_counts[to_integer(reason)] += count;
+    has_streamless_drops_ |= count > 0 && is_relay_fault(reason) && !is_kernel_drop(reason);
   }
 
   // Counts drops in the kernel. The other threads' next samples take them into account.
@@ -148,6 +160,7 @@ class RelayTelemetry {
   using PathHops = absl::InlinedVector<HopMeasurement, 2 * kMaxProbeBlockCount + 1>;
 
   void report_counts(TimePoint now);
+  void report_dropped_calls(TimePoint now);
   ProbeBlock measure_stream(const ReceivedProbe& probe, const Hop& from,
                             const BranchCounters& upstream);
   PathHops list_path_hops(TimePoint now, const StreamId& stream, const StreamPath& path,
@@ -160,6 +173,10 @@ class RelayTelemetry {
   absl::flat_hash_map<std::pair<StreamId, RelayId>, std::unique_ptr<StreamPath>> paths_;
   TimePoint next_sweep_time_;
   Duration max_delay_{};  // Since report_counts
+  // Whether this thread dropped a record of a known or an unknown stream since
+  // report_dropped_calls.
+  bool has_stream_drops_ = false;
+  bool has_streamless_drops_ = false;
   std::shared_ptr<SharedAttribution> shared_;
   Attribution& attribution_;
   // What `attribution_` has of `counters_`.

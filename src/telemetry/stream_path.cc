@@ -15,7 +15,7 @@ void StreamPath::add_reading(TimePoint now, const ProbeReading& reading,
       static_cast<int32_t>(reading.upstream.sent_count - before->upstream.sent_count);
   if (!reading.upstream.is_counted || !before->upstream.is_counted || sent_count < 0 ||
       reading.upstream.generation != before->upstream.generation ||
-      reading.link_epoch != before->link_epoch) {
+      reading.link_restart_count != before->link_restart_count) {
     pending_packet_count = 0;
     return;
   }

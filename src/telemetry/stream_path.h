@@ -13,7 +13,7 @@ namespace listcast::telemetry {
 // The counters that one probe compares, upstream's and this relay's.
 struct ProbeReading {
   BranchCounters upstream;
-  uint32_t link_epoch = 0;
+  uint32_t link_restart_count = 0;
   uint16_t generation = 0;
   uint32_t link_received_count = 0;
   uint32_t received_count = 0;

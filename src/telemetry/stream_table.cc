@@ -1,5 +1,7 @@
 #include "telemetry/stream_table.h"
 
+#include <utility>
+
 namespace listcast::telemetry {
 
 StreamCounters* StreamTable::insert_stream(const StreamId& id) {
@@ -14,6 +16,14 @@ void StreamTable::transfer_streams(const std::function<bool(CallId)>& is_moved,
     if (StreamCounters* stream = target.find_or_insert(entry.first)) *stream = entry.second;
     return true;
   });
+}
+
+std::vector<CallId> StreamTable::take_dropped_calls() {
+  std::vector<CallId> calls;
+  for (auto& [id, stream] : streams_) {
+    if (std::exchange(stream.has_unreported_drops, false)) calls.push_back(id.call);
+  }
+  return calls;
 }
 
 void StreamTable::remove_idle_streams() {

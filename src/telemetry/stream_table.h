@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <vector>
 
 #include "telemetry/types.h"
 
@@ -38,6 +39,7 @@ struct StreamCounters {
   // Counts are comparable only within one generation.
   uint16_t generation = 0;
   bool is_used = true;
+  bool has_unreported_drops = false;
   uint8_t link_count = 0;
   // One inbound link and one branch per receiver.
   std::array<LinkCounter, kMaxCallSize> links{};
@@ -62,6 +64,9 @@ class StreamTable {
 
   // Moves the streams of the calls that satisfy `is_moved` to `target`.
   void transfer_streams(const std::function<bool(CallId)>& is_moved, StreamTable& target);
+
+  // Returns the call of each stream with has_unreported_drops, and clears that field.
+  std::vector<CallId> take_dropped_calls();
 
   // Removes the streams that were not used since the previous call.
   void remove_idle_streams();

@@ -58,7 +58,7 @@ enum class DropReason : uint8_t {
   // The relay's own fault.
   kClientSocketOverflow,  // Counted in batches by the kernel
   kPeerSocketOverflow,
-  kInterfaceReceiveOverflow,  // These two count the packets of all the host's processes.
+  kInterfaceReceiveOverflow,  // sample_link counts these two, as far as sessions miss datagrams.
   kInterfaceSendOverflow,
   kSendFailure,    // The kernel refused a datagram.
   kQueueOverflow,  // The queue to a responsive neighbor dropped a record. sample_link counts these.

@@ -1,10 +1,11 @@
 """`call history` names the hop that interrupted a call, and no other."""
 
 import contextlib
+import itertools
 import signal
 import time
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Callable, Iterator
 
 import pytest
 
@@ -89,6 +90,62 @@ def test_stall_names_the_relay_and_none_of_its_links(deployment: tuple[Cluster, 
         assert RELAY in [event["hop"] for event in list_events(cluster, "load-0", "slow")]
 
 
+def test_loss_in_a_short_stall_lists_its_calls(own_cluster: Cluster) -> None:
+    def list_rows(call: str) -> list[tuple[str, Any]]:
+        return [(row["kind"], row["hop"]) for row in list_events(own_cluster, call, "loss", "slow")]
+
+    with start_load(own_cluster, 6, sites=["site-1", "site-1"]) as load:
+        time.sleep(DISCOVERY_SECONDS)
+        relay_id = own_cluster.read_nodes()[DESTINATION]["id"]
+        calls = [members[0].client.call_name for members in load.calls
+                 if members[0].client.get_statistics().primary_relay == relay_id]
+        assert calls
+        own_cluster.processes[DESTINATION].send_signal(signal.SIGSTOP)
+        time.sleep(0.7)
+        own_cluster.processes[DESTINATION].send_signal(signal.SIGCONT)
+        for call in calls:
+            wait_until(lambda: ("loss", RELAY) in list_rows(call))
+            assert ("slow", RELAY) in list_rows(call)
+
+
+def test_overloaded_relay_causes_no_verdict_on_a_home_link(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(site_count=1, relays_per_site=1, replica_count=1)
+    cluster.start_all()
+    with start_load(cluster, 3, sites=cluster.sites * 4, has_backups=False) as load:
+        load.frame_sizes = itertools.repeat(3)
+        time.sleep(DISCOVERY_SECONDS)
+        # As under a CPU quota: the relay keeps answering, but falls behind.
+        for _ in range(70):
+            cluster.processes[SOURCE].send_signal(signal.SIGSTOP)
+            time.sleep(0.11)
+            cluster.processes[SOURCE].send_signal(signal.SIGCONT)
+            time.sleep(0.0005)
+        time.sleep(RECORDING_SECONDS)
+        events = cluster.fetch_json(SOURCE, "/v1/events")["events"]
+    verdicts = [event for event in events if "flow" not in event]
+    assert {event["hop"]["type"] for event in verdicts} == {"relay"}, verdicts
+
+
+def test_loss_that_repair_cannot_hide_degrades_its_flows(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    # Without a third relay, no route avoids the link.
+    cluster = make_cluster(site_count=2, relays_per_site=1, replica_count=1)
+    with UdpProxy(cluster, "peer", [DESTINATION]) as proxy:
+        cluster.start_all()
+        with start_load(cluster, 1):
+            # Feedback and audio pass, so the link stays up.
+            proxy.max_datagram_sizes[SOURCE, DESTINATION] = 600
+            events = wait_until(lambda: [
+                row for row in list_events(cluster, "load-0", "degraded") if row["hop"] == LINK])
+            assert {(event["flow"]["sender_identity"], event["flow"]["receiver_identity"])
+                    for event in events} == {("m0", "m1")}
+            assert all(event["loss_percent"] >= 1 for event in events)
+            assert LINK in [event["hop"] for event in list_events(cluster, "load-0", "loss")]
+
+
 def test_dead_link_is_named_instead_of_its_relays(deployment: tuple[Cluster, UdpProxy]) -> None:
     cluster, proxy = deployment
     with run_calls(cluster, 1, ["site-0", "site-1"]):
@@ -111,7 +168,7 @@ def test_loss_of_an_avoided_link_has_its_ratio_duration_and_calls(
         time.sleep(25)
         assert any(link["avoided"] for link in cluster.fetch_json(SOURCE, "/v1/status")["links"])
         proxy.loss_ratios = {}
-        time.sleep(RECORDING_SECONDS)
+        check_failed_hops(cluster, [])
         events = list_events(cluster, "load-0", "loss")
         [event] = [event for event in events if event["hop"] == LINK]
         assert event["loss_percent"] == pytest.approx(5, abs=1.5)

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import socket
+import statistics
 import struct
 import threading
 import time
@@ -61,8 +62,9 @@ class Hosts:
         cluster.start_all()
         return cluster
 
-    def count_queue_drops(self) -> int:
-        return int(json.loads(self.nodes.run_command("tc -j -s qdisc show dev eth0"))[0]["drops"])
+    def count_queue_drops(self, device: str = "eth0") -> int:
+        queues = json.loads(self.nodes.run_command(f"tc -j -s qdisc show dev {device}"))
+        return int(queues[0]["drops"])
 
 
 @pytest.fixture
@@ -133,7 +135,16 @@ def send_invalid_datagrams(
         thread.join()
 
 
-def test_interface_queue_drops_are_the_relays(hosts: Hosts) -> None:
+@pytest.mark.parametrize("is_bridged", [False, True])
+def test_interface_queue_drops_are_the_relays(hosts: Hosts, is_bridged: bool) -> None:
+    if is_bridged:
+        for command in (
+            "ip address flush dev eth0",
+            "ip link add bridge0 up type bridge",
+            "ip link set eth0 master bridge0",
+            f"ip address add {NODE_HOST}/24 dev bridge0",
+        ):
+            hosts.nodes.run_command(command)
     cluster = hosts.start_cluster()
     with start_call(cluster) as load:
         hosts.nodes.run_command(f"tc qdisc add dev eth0 root {TINY_QUEUE}")
@@ -153,6 +164,38 @@ def test_batches_fit_a_short_interface_queue(hosts: Hosts) -> None:
         load.wait_for_delivery(3)
         assert hosts.count_queue_drops() == drop_count
         load.check_delivery()
+
+
+def test_drops_of_an_unrelated_interface_are_not_the_relays(hosts: Hosts) -> None:
+    for command in (
+        "ip link add storage0 type veth peer name storage1",
+        "ip address add 10.1.0.2/24 dev storage0",
+        "ip link set storage0 up",
+        "ip link set storage1 up",
+        "ip neighbor add 10.1.0.1 lladdr 02:00:00:00:00:01 dev storage0",
+        "tc qdisc add dev storage0 root tbf rate 1mbit burst 3kb limit 4kb",
+    ):
+        hosts.nodes.run_command(command)
+    cluster = hosts.start_cluster()
+    with hosts.nodes.enter():
+        sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    with sender, start_call(cluster) as load:
+        # Real loss on the downlinks, which the relay must not take for its own.
+        hosts.clients.run_command(
+            "nft add table inet test ; add chain inet test input { type filter hook input"
+            " priority 0 ; } ; add rule inet test input meta l4proto udp numgen inc mod 20 0 drop")
+        utilizations = []
+        for _ in range(30):
+            for _ in range(10):
+                for _ in range(5):
+                    sender.sendto(bytes(1000), ("10.1.0.1", 9))
+                time.sleep(0.01)
+            utilizations.append(cluster.fetch_json(RELAY, "/v1/status")["utilization"])
+        assert hosts.count_queue_drops("storage0") > 100
+        assert cluster.fetch_json(RELAY, "/v1/status")["drops"]["interface_send_overflow"] == 0
+        assert statistics.median(utilizations) < 0.8
+        assert "downlink" in list_blamed_hop_types(cluster)
+        load.wait_for_delivery()
 
 
 @pytest.mark.parametrize("encode_packets", [encode_wrong_checksums, encode_unroutable_sources])

@@ -31,6 +31,8 @@ class UdpProxy:
     def __init__(self, cluster: Cluster, port_name: str, nodes: Container[str]) -> None:
         self.byte_counts: collections.Counter[tuple[object, object]] = collections.Counter()
         self.loss_ratios: dict[tuple[object, object], float] = {}
+        # The proxy drops the larger datagrams of these paths.
+        self.max_datagram_sizes: dict[tuple[object, object], int] = {}
         self._random = random.Random(1)
         self._selector = selectors.DefaultSelector()
         self._upstream_sockets: dict[tuple[Address, Address], socket.socket] = {}
@@ -88,5 +90,7 @@ class UdpProxy:
                     self._upstream_sockets[source, destination] = outbound
                 path = (self._names.get(source, source), self._names.get(destination, destination))
                 self.byte_counts[path] += len(datagram)
+                if len(datagram) > self.max_datagram_sizes.get(path, MAX_DATAGRAM_SIZE):
+                    continue
                 if self._random.random() >= self.loss_ratios.get(path, 0):
                     outbound.sendto(datagram, destination)

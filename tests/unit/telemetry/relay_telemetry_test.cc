@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <malloc.h>
 
+#include <future>
 #include <random>
 
 #include "telemetry/snapshot_limit.h"
@@ -50,7 +51,8 @@ class RelayTelemetryTest : public testing::Test {
   }
 
   TimePoint now{100s};
-  RelayTelemetry telemetry{{.relay = kRelay}};
+  const std::shared_ptr<SharedAttribution> shared = std::make_shared<SharedAttribution>(kRelay);
+  RelayTelemetry telemetry{{.relay = kRelay, .shared = shared}};
   link::SessionStatistics statistics{.epoch = 1};
 };
 
@@ -135,6 +137,67 @@ TEST_F(RelayTelemetryTest, DoesNotBlameAHomeLinkForAnOutageOrForLossWhileIdle) {
   EXPECT_EQ(list_verdict_keys().size(), 1);
 }
 
+TEST_F(RelayTelemetryTest, CountsLossOfANewSessionWithItsPredecessorsEpoch) {
+  const Hop neighbor = Hop::for_relay(kNeighbor);
+  run_rounds(20, [&] { sample_traffic(neighbor, 50, 50); });
+  run_rounds(30, [&] { sample_traffic(neighbor, 0, 0); });
+  statistics = {.epoch = 1};
+  run_rounds(4, [&] { sample_traffic(neighbor, 2, 2); });
+  const Snapshot snapshot = telemetry.take_snapshot(now);
+  EXPECT_EQ(snapshot.verdicts.size(), 1);
+  EXPECT_EQ(snapshot.links.at(0).inbound_window.lost, 6);
+  EXPECT_EQ(snapshot.links.at(0).outbound_window.lost, 6);
+}
+
+// A link's counters include data sessions that closed before their gaps had settled.
+TEST_F(RelayTelemetryTest, GapsThatNeverSettleHideNoLaterLoss) {
+  statistics.inbound.expected_count = 1000;
+  run_rounds(10, [&] { sample_traffic(Hop::for_relay(kNeighbor), 2, 0); });
+  EXPECT_EQ(list_verdict_keys().size(), 1);
+}
+
+TEST_F(RelayTelemetryTest, CountsASilenceThatIsTooShortForAnOutageAsLoss) {
+  run_rounds(4, [&] { sample_traffic(kClient, 0, 0); });
+  run_rounds(1, [&] { telemetry.sample_link(now, kClient, statistics, false, {}); });
+  run_rounds(1, [&] { sample_traffic(kClient, 60, 0); });
+  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(VerdictKey{
+                                       VerdictKind::kLoss, {HopType::kUplink, kRelay, kClient}}));
+}
+
+// Each round, the queue to kClient drops records.
+class CongestionTest : public RelayTelemetryTest {
+ protected:
+  void run_congested_rounds(
+      int round_count, const std::function<void()>& disturb_relay = [] {}) {
+    run_rounds(round_count, [&] {
+      disturb_relay();
+      statistics.dropped_record_count += 20;
+      sample_traffic(kClient, 0, 0);
+    });
+  }
+
+  const VerdictKey congestion{VerdictKind::kCongestion, {HopType::kDownlink, kRelay, kClient}};
+};
+
+TEST_F(CongestionTest, OverloadOfTheRelayIsNoCongestionOfADownlink) {
+  run_congested_rounds(30, [&] { telemetry.count_dropped(DropReason::kOverload, 10); });
+  run_congested_rounds(30, [&] { telemetry.note_delay(150ms); });
+  run_congested_rounds(10);
+  EXPECT_THAT(list_verdict_keys(), testing::Not(testing::Contains(congestion)));
+  EXPECT_EQ(telemetry.take_snapshot(now)
+                .counters.drop_counts[to_integer(DropReason::kDownlinkCongestion)],
+            69 * 20);
+  run_congested_rounds(20);
+  EXPECT_THAT(list_verdict_keys(), testing::Contains(congestion));
+}
+
+TEST_F(CongestionTest, EarlierCongestionOutlastsAnOverload) {
+  run_congested_rounds(4);
+  run_congested_rounds(40, [&] { telemetry.note_delay(150ms); });
+  EXPECT_THAT(telemetry.list_verdicts(now),
+              testing::Contains(testing::Field(&Verdict::key, congestion)));
+}
+
 // kClient sends a stream through the link to kNeighbor.
 class OutageTest : public RelayTelemetryTest {
  protected:
@@ -202,6 +265,33 @@ TEST_F(OutageTest, ReportsItsOwnStallInsteadOfItsLinks) {
   EXPECT_THAT(list_verdict_keys(), testing::UnorderedElementsAre(slow_relay, dead_link));
 }
 
+TEST_F(OutageTest, ClientThatLeavesASheddingRelayHasNoDeadHomeLink) {
+  telemetry.count_dropped(DropReason::kOverload, 50);
+  run_working_rounds(1);
+  run_failed_rounds(6);
+  EXPECT_THAT(list_verdict_keys(),
+              testing::UnorderedElementsAre(
+                  VerdictKey{VerdictKind::kLoss, {HopType::kRelay, kRelay}}, dead_link));
+}
+
+TEST_F(OutageTest, ListsTheCallsOfDroppedRecordsWithoutAFurtherProbe) {
+  const StreamId stream{CallId{8}};
+  telemetry.count_dropped(telemetry.count_received(stream, kClient, 50), DropReason::kExpired, 50);
+  run_rounds(1, [] {});
+  EXPECT_THAT(telemetry.list_verdicts(now).at(0).detail.calls, testing::ElementsAre(stream.call));
+  telemetry.count_dropped(DropReason::kOverload);
+  run_rounds(1, [] {});
+  EXPECT_THAT(telemetry.list_verdicts(now).at(0).detail.calls,
+              testing::ElementsAre(kClient.call, stream.call));
+}
+
+TEST_F(OutageTest, ListsTheCallsOfAnOverflowWhoseLossSettlesAfterTheyHaveLeft) {
+  telemetry.count_kernel_drops(now, DropReason::kClientSocketOverflow, 1);
+  run_rounds(8, [&] { sample_traffic(kClient, 0, 0); });
+  run_rounds(1, [&] { sample_traffic(kClient, 50, 0); });
+  EXPECT_THAT(telemetry.list_verdicts(now).at(0).detail.calls, testing::ElementsAre(kClient.call));
+}
+
 TEST_F(OutageTest, ReportsQueueDelayWithoutDropsAsSlow) {
   telemetry.note_delay(30ms);
   run_working_rounds(1);
@@ -245,9 +335,11 @@ TEST_F(RelayTelemetryTest, GapsDuringALongBacklogAreNoEvidenceAgainstAnUplink) {
 TEST_F(RelayTelemetryTest, KernelDropsAreEvidenceOnlyIfSessionsMissDatagrams) {
   const auto run_with_kernel_drops = [&](uint64_t outbound_lost_count) {
     run_rounds(6, [&] {
-      for (size_t index = 0; is_kernel_drop(DropReason(index)); ++index) {
-        telemetry.count_kernel_drops(now, DropReason(index), 5);
+      using enum DropReason;
+      for (const DropReason reason : {kClientSocketOverflow, kPeerSocketOverflow, kSendFailure}) {
+        telemetry.count_kernel_drops(now, reason, 5);
       }
+      shared->attribution.add_interface_drops(now, 5, 5);
       sample_traffic(kClient, 0, outbound_lost_count);
     });
   };
@@ -258,10 +350,40 @@ TEST_F(RelayTelemetryTest, KernelDropsAreEvidenceOnlyIfSessionsMissDatagrams) {
               testing::ElementsAre(VerdictKey{VerdictKind::kLoss, {HopType::kRelay, kRelay}}));
 }
 
+TEST_F(RelayTelemetryTest, InterfaceDropsAreItsOwnAsFarAsSessionsMissDatagrams) {
+  const auto run_with_interface_drops = [&](uint64_t lost_count) {
+    run_rounds(6, [&] {
+      shared->attribution.add_interface_drops(now, 50, 50);
+      sample_traffic(kClient, lost_count, 2 * lost_count);
+    });
+    return std::pair(telemetry.get_drop_count(DropReason::kInterfaceReceiveOverflow),
+                     telemetry.get_drop_count(DropReason::kInterfaceSendOverflow));
+  };
+  EXPECT_THAT(run_with_interface_drops(0), testing::Pair(0, 0));
+  EXPECT_THAT(list_verdict_keys(), IsEmpty());
+  EXPECT_THAT(run_with_interface_drops(5), testing::Pair(30, 60));
+  EXPECT_THAT(list_verdict_keys(),
+              testing::ElementsAre(VerdictKey{VerdictKind::kLoss, {HopType::kRelay, kRelay}}));
+}
+
+TEST_F(RelayTelemetryTest, RecordsAFailoverWhileAnotherThreadHoldsTheSharedMutex) {
+  run_rounds(1, [&] { sample_traffic(Hop::for_relay(kNeighbor), 0, 0); });
+  std::unique_lock lock(shared->mutex);
+  std::future<void> failovers = std::async(std::launch::async, [&] {
+    for (const RelayId primary : {kNeighbor, RelayId{9}, RelayId{UINT16_MAX}}) {
+      telemetry.record_failover(now, kClient.call, primary, kRelay);
+    }
+  });
+  EXPECT_EQ(failovers.wait_for(20s), std::future_status::ready);
+  lock.unlock();
+  failovers.get();
+  EXPECT_EQ(telemetry.take_snapshot(now).failovers.size(), 1);
+}
+
 TEST_F(RelayTelemetryTest, ThreadsShareVerdictsAndKernelDrops) {
-  const auto shared = std::make_shared<SharedAttribution>(kRelay);
-  RelayTelemetry primary({.relay = kRelay, .shared = shared});
-  RelayTelemetry second({.relay = kRelay, .shared = shared, .is_primary = false});
+  const auto state = std::make_shared<SharedAttribution>(kRelay);
+  RelayTelemetry primary({.relay = kRelay, .shared = state});
+  RelayTelemetry second({.relay = kRelay, .shared = state, .is_primary = false});
   run_rounds(5, [&] {
     sample_traffic(kClient, 5, 0);
     second.count_kernel_drops(now, DropReason::kPeerSocketOverflow, 1);
