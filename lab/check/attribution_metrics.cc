@@ -199,7 +199,8 @@ Measurement count_wrong_verdicts(const RunModel& model, const Expectation& expec
   for (const Verdict& verdict : model.get_history().get_events<Verdict>()) {
     const Hop& hop = verdict.hop;
     const Interval recent{verdict.time_ns - kBlameMemoryNs, verdict.time_ns};
-    if (!verdict.is_loss || !window.contains(verdict.time_ns) || drops.has_drop(hop, recent)) {
+    if (!verdict.is_loss || !window.contains(verdict.time_ns) ||
+        drops.has_certain_drop(hop, recent)) {
       continue;
     }
     if (hop.kind == HopKind::kRelay && relay_losses.has_loss(hop.from, recent)) continue;

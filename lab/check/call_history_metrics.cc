@@ -115,7 +115,7 @@ bool is_loss_real(const RunModel& model, const HistoryRow& row, const DropIndex&
   const int64_t delay_ns = row.kind == "degraded" ? 3 * kToleranceNs : kToleranceNs;
   const Interval period{row.from_ns - delay_ns, row.time_ns + kToleranceNs};
   if (hop.kind == HopKind::kRelay) {
-    return drops.has_drop(hop, period) || relay_losses.has_loss(hop.from, period);
+    return drops.has_certain_drop(hop, period) || relay_losses.has_loss(hop.from, period);
   }
   if (row.kind == "degraded") return drops.has_drop(hop, period);
   const uint64_t inner_count = drops.count_drops(hop, {row.from_ns + kSecond, row.time_ns});
@@ -124,6 +124,54 @@ bool is_loss_real(const RunModel& model, const HistoryRow& row, const DropIndex&
          (row.time_ns >= model.get_end_ns() - kToleranceNs ||
           row.lost_count <= drops.count_drops(hop, {period.from - kSecond, period.to + kSecond})) &&
          (inner_count < kMinComparableDropCount || 2 * row.lost_count >= inner_count);
+}
+
+// A relay is slow if a fault acted on it, on its host or on its links.
+bool is_delay_real(const RunModel& model, const HistoryRow& row) {
+  const Interval period{row.from_ns - kToleranceNs, row.time_ns + kToleranceNs};
+  const std::string& relay = row.hop.from;
+  return std::ranges::any_of(
+             model.get_faults().get_spans(),
+             [&](const FaultSpan& span) {
+               const bool is_delay =
+                   span.action == FaultAction::kLinkDelay || span.action == FaultAction::kLinkRate;
+               return span.interval.overlaps(period) &&
+                      (span.action == FaultAction::kHostStall ||
+                       (is_delay && std::ranges::any_of(span.hops, [&](const Hop& link) {
+                          return link.from == relay || link.to == relay;
+                        })));
+             }) ||
+         model.get_faults().get_failure_time(relay).overlaps(period);
+}
+
+// A home link can be congested if it dropped or was faulted, is shared, or has less than twice the
+// rate of the other members' video.
+bool is_congestion_real(const RunModel& model, const HistoryRow& row, const DropIndex& drops) {
+  const Interval period{row.from_ns - 3 * kToleranceNs, row.time_ns + kToleranceNs};
+  double video_mbps = 0;
+  const HomeLinkClass* link = nullptr;
+  for (const Member* member : model.get_call_members(row.call)) {
+    const auto& video = model.get_scenario().media[member->participant->media_profile].video;
+    if (member->get_participant() == row.hop.participant) {
+      link = member->home_link;
+    } else if (video && period.overlaps({member->join_request_ns, member->end_ns})) {
+      video_mbps += video->bit_rate_mbps;
+    }
+  }
+  return drops.has_drop(row.hop, period) ||
+         (row.hop.kind == HopKind::kDownlink && link != nullptr &&
+          (link->participants_per_link > 1 || link->down_mbps < 2 * video_mbps)) ||
+         std::ranges::any_of(model.get_faults().get_spans(), [&](const FaultSpan& span) {
+           return span.interval.overlaps(period) && is_hop_faulted(span, row.hop);
+         });
+}
+
+bool is_row_real(const RunModel& model, const HistoryRow& row, const DropIndex& drops,
+                 const RelayLosses& relay_losses) {
+  if (row.kind == "slow") return is_delay_real(model, row);
+  if (row.kind == "congestion") return is_congestion_real(model, row, drops);
+  if (row.kind == "unreachable" || row.kind == "failover") return is_outage_real(model, row, drops);
+  return is_loss_real(model, row, drops, relay_losses);
 }
 
 }  // namespace
@@ -164,12 +212,8 @@ Measurement count_false_history_rows(const RunModel& model, const Expectation& e
                               .intersect({.to = convert_seconds(model.get_scenario().duration_s)});
   Measurement result{0};
   for (const HistoryRow& row : model.get_history().get_events<HistoryRow>()) {
-    if (!window.contains(row.from_ns) || row.kind == "slow" || row.kind == "congestion") continue;
-    const bool is_outage = row.kind == "unreachable" || row.kind == "failover";
-    if (is_outage ? is_outage_real(model, row, drops)
-                  : is_loss_real(model, row, drops, relay_losses)) {
-      continue;
-    }
+    if (!window.contains(row.from_ns)) continue;
+    if (is_row_real(model, row, drops, relay_losses)) continue;
     result.count_violation([&] {
       return fmt::format("{} {} from {:.1f} to {:.1f} s", row.kind, format_hop(row.hop),
                          to_seconds(row.from_ns), to_seconds(row.time_ns));

@@ -12,7 +12,7 @@ namespace listcast::lab::check {
 Measurement count_missing_history_rows(const RunModel& model, const Expectation& expectation);
 
 // Counts the rows whose hop had no such fault at their start, or whose loss differs from the
-// emulator's in time or amount. `slow` and `congestion` rows are not judged.
+// emulator's in time or amount.
 Measurement count_false_history_rows(const RunModel& model, const Expectation& expectation,
                                      const DropIndex& drops, const RelayLosses& relay_losses);
 

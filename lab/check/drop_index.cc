@@ -28,6 +28,12 @@ const DropIndex::HopDrops& DropIndex::get_drops(const Hop& hop) const {
   return entry == drops_.end() ? kNone : entry->second;
 }
 
+bool DropIndex::has_certain_drop(const Hop& hop, const Interval& interval) const {
+  return get_drops(hop).drop_time.overlaps(interval) ||
+         (hop.kind == HopKind::kRelay &&
+          model_.get_faults().get_downtime(hop.from).overlaps(interval));
+}
+
 bool DropIndex::has_drop(const Hop& hop, const Interval& interval) const {
   return get_drops(hop).drop_time.overlaps(interval) ||
          (hop.kind == HopKind::kRelay &&

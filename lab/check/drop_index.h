@@ -20,7 +20,9 @@ class DropIndex {
  public:
   explicit DropIndex(const RunModel& model);
 
-  // A relay also drops while it is dead, paused or overloaded.
+  // A relay also drops while it is dead or paused.
+  bool has_certain_drop(const history::Hop& hop, const Interval& interval) const;
+  // Also true for a relay that is stalled or capped, and so may have dropped something.
   bool has_drop(const history::Hop& hop, const Interval& interval) const;
   // In the samples that end in `interval`.
   uint64_t count_drops(const history::Hop& hop, const Interval& interval) const;

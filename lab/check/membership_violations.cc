@@ -110,7 +110,9 @@ size_t count_unexplained_entries(const RunModel& model, const FinalCalls& final_
       if (entry.participant != member.get_participant()) continue;
       int64_t& time_ns =
           first_seen_ns.try_emplace({seen.call_id, entry.member}, kNever).first->second;
-      time_ns = std::min(time_ns, seen.time_ns);
+      // The final state is read after the clients have stopped, which is later than the drain's
+      // end.
+      time_ns = std::min(time_ns, seen.time_ns == model.get_end_ns() ? kNever : seen.time_ns);
     }
   }
   std::multiset<int64_t> join_times;

@@ -19,7 +19,29 @@ IntervalSet get_established_time(const Flow& flow) {
 
 }  // namespace
 
+void RelayLosses::add_slow_relay_losses(const Flow& flow) {
+  const FaultModel& faults = model_->get_faults();
+  for (const FaultSpan& span : faults.get_spans()) {
+    if (span.action != FaultAction::kRelayStall && span.action != FaultAction::kRelayOverload)
+      continue;
+    for (const FaultModel::Path& path : faults.list_paths(
+             flow.sender->get_participant(), flow.receiver->get_participant(), span.interval)) {
+      const Interval use{path.interval.from - kFlightNs, path.interval.to + kFlightNs};
+      for (const std::string& relay : {path.ingress, path.egress}) {
+        if (!span.targets.contains(relay)) continue;
+        for (const Interval& interval : flow.expected_time.intersect(use)) {
+          for (const Packet& packet : flow.get_packets(interval)) {
+            if (packet.is_delivered() || packet.is_rejected) continue;
+            slow_relay_loss_times_[relay].add({packet.send_ns, packet.send_ns + kFlightNs});
+          }
+        }
+      }
+    }
+  }
+}
+
 void RelayLosses::add_flow(const Flow& flow) {
+  if (flow.sender != nullptr) add_slow_relay_losses(flow);
   // The SDK may withhold other video on purpose.
   if (!has_gap_metric(model_->get_scenario(), flow)) return;
   const FaultModel& faults = model_->get_faults();
@@ -55,9 +77,15 @@ bool RelayLosses::is_loss_explained(const Flow& flow, const FaultModel::Path& pa
 
 void RelayLosses::merge(const RelayLosses& other) {
   for (const auto& [relays, time] : other.loss_times_) loss_times_[relays].add(time);
+  for (const auto& [relay, time] : other.slow_relay_loss_times_) {
+    slow_relay_loss_times_[relay].add(time);
+  }
 }
 
 bool RelayLosses::has_loss(const std::string& relay, const Interval& interval) const {
+  const auto slow_loss = slow_relay_loss_times_.find(relay);
+  if (slow_loss != slow_relay_loss_times_.end() && slow_loss->second.overlaps(interval))
+    return true;
   return std::ranges::any_of(loss_times_, [&](const auto& entry) {
     const auto& [ingress, egress] = entry.first;
     if (ingress != relay && egress != relay) return false;

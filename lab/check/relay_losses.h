@@ -11,7 +11,8 @@ namespace listcast::lab::check {
 
 // Works by elimination, and reads neither verdicts nor product counters: the SDK accepted a packet,
 // no link or socket of its path dropped anything, nothing on the path was faulted, and it did not
-// arrive. Each thread has its own instance, and they are merged at the end.
+// arrive. A relay that is stalled or capped is charged with every packet that its flows lose. Each
+// thread has its own instance, and they are merged at the end.
 class RelayLosses {
  public:
   RelayLosses(const RunModel& model, const DropIndex& drops) : model_(&model), drops_(&drops) {}
@@ -24,12 +25,14 @@ class RelayLosses {
   bool has_loss(const std::string& relay, const Interval& interval) const;
 
  private:
+  void add_slow_relay_losses(const Flow& flow);
   bool is_loss_explained(const Flow& flow, const FaultModel::Path& path, int64_t send_ns) const;
 
   const RunModel* model_;
   const DropIndex* drops_;
   // By ingress and egress relay.
   std::map<std::pair<std::string, std::string>, IntervalSet> loss_times_;
+  std::map<std::string, IntervalSet> slow_relay_loss_times_;
 };
 
 }  // namespace listcast::lab::check

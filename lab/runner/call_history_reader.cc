@@ -36,12 +36,7 @@ history::HistoryRow parse_row(uint32_t call, const json& event,
 void record_call_histories(const Scenario& scenario, const Workload& workload,
                            const Cluster& cluster, const ParticipantAddresses& addresses,
                            EventRecorder& events) {
-  if (std::ranges::none_of(scenario.expect, [](const Expectation& expectation) {
-        return expectation.metric == Metric::kMissingHistoryRowCount ||
-               expectation.metric == Metric::kFalseHistoryRowCount;
-      })) {
-    return;
-  }
+  if (std::ranges::none_of(scenario.expect, needs_call_histories)) return;
   for (const PlannedCall& call : workload.get_calls()) {
     const std::optional<std::string> body = cluster.fetch_call_history(call.name);
     if (!body) return;

@@ -94,4 +94,9 @@ struct Expectation {
 
 std::string_view get_name(Metric metric);
 
+inline bool needs_call_histories(const Expectation& expectation) {
+  return expectation.metric == Metric::kMissingHistoryRowCount ||
+         expectation.metric == Metric::kFalseHistoryRowCount;
+}
+
 }  // namespace listcast::lab

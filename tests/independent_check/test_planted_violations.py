@@ -221,6 +221,12 @@ def blame_link_of_dead_relay(builder):
     builder.add_verdicts(RELAY_LINK, 12)
 
 
+@expect_failures("P7 blamed hop has drops")
+def blame_stalled_relay_without_loss(builder):
+    builder.add_fault(10, "relay_stall", ["r1"])
+    builder.add_verdicts({**RELAY_LINK, "kind": "relay", "from": "r1", "to": ""}, 12)
+
+
 @expect_failures()
 def blame_downlink_of_paused_client(builder, kind="downlink"):
     builder.add_fault(10, "pause", participants=[0])

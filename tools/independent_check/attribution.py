@@ -8,7 +8,7 @@ from .delivery import GAP_LIMIT_S
 from .faults import Process, Timeline
 from .flows import Flow
 from .history import History, Json
-from .intervals import has_overlap
+from .intervals import Interval, has_overlap, pad_intervals
 from .report import Check
 
 Hop = tuple[str, int, str, str]
@@ -21,6 +21,7 @@ PART_COUNT = 3
 # Half an audio stream. A hop with less traffic carries only keepalives.
 MIN_MEDIA_PPS = 25
 BLAME_MEMORY_S = 20
+FLIGHT_S = 1
 
 
 def get_hop(hop: Json) -> Hop:
@@ -41,7 +42,27 @@ def has_failed_endpoint(timeline: Timeline, hop: Hop, start: float, end: float) 
         for fault in timeline.get_faults("relay_overload", "relay_stall", "partition"))
 
 
-def check_blame(history: History, timeline: Timeline) -> Check:
+def get_relay_loss_periods(history: History, timeline: Timeline, flows: list[Flow],
+                           relay: str) -> list[Interval]:
+    """Returns when `relay` was down or cut off, or was slow while one of its flows lost packets."""
+    periods = timeline.downtime[relay] + [
+        (fault.start, fault.end) for fault in timeline.get_faults("partition")
+        if relay in fault.targets | fault.side_b]
+    slow_periods = pad_intervals(
+        [(fault.start, fault.end) for fault in timeline.get_faults("relay_overload", "relay_stall")
+         if relay in fault.targets], FLIGHT_S, FLIGHT_S)
+    for flow in flows if slow_periods else []:
+        if relay not in (history.used_relays[flow.sender.participant, True]
+                         | history.used_relays[flow.receiver.participant, False]):
+            continue
+        for send_times, delivery_times in flow.iterate_expected_packets([]):
+            periods += [(second, second + FLIGHT_S)
+                        for second in np.unique(np.floor(send_times[np.isnan(delivery_times)]))
+                        if has_overlap(slow_periods, second, second + FLIGHT_S)]
+    return periods
+
+
+def check_blame(history: History, timeline: Timeline, flows: list[Flow]) -> Check:
     """Uses P7's goal: the failure of a relay justifies a verdict on it, but not on its links."""
     check = Check("P7 blamed hop has drops")
     samples = group_by_hop(history.events["hop_sample"])
@@ -50,10 +71,10 @@ def check_blame(history: History, timeline: Timeline) -> Check:
                  if sample["dropped_count"]]
         if hop[0] == "downlink":  # The history lacks the drops at a paused client's socket.
             drops += timeline.downtime[hop[1]]
+        if hop[0] == "relay":
+            drops += get_relay_loss_periods(history, timeline, flows, hop[2])
         times = [verdict["time"] for verdict in verdicts if verdict["is_loss"]]
-        wrong = [time for time in times if not has_overlap(drops, time - BLAME_MEMORY_S, time)
-                 and not (hop[0] == "relay"
-                          and has_failed_endpoint(timeline, hop, time - BLAME_MEMORY_S, time))]
+        wrong = [time for time in times if not has_overlap(drops, time - BLAME_MEMORY_S, time)]
         if times:
             check.add_case(not wrong, f"{hop} in {len(wrong)} polls from {wrong[:1]} s", len(wrong))
     return check

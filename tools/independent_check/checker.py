@@ -42,7 +42,7 @@ def check_history(history: History) -> list[Check]:
         load.check_uplink_load(history, timeline),
         attribution.check_lossy_hops(history, timeline),
         attribution.check_lossy_paths(history, timeline, flows),
-        attribution.check_blame(history, timeline),
+        attribution.check_blame(history, timeline, flows),
     ], key=lambda check: check.name)
 
 

@@ -76,6 +76,9 @@ int simulate_scenario(const ScenarioOptions& options) {
   lab::Scenario scenario = lab::load_scenario(options.scenario_file);
   scenario.seed = options.seed.value_or(scenario.seed);
   select_calls(options, scenario);
+  if (std::erase_if(scenario.expect, lab::needs_call_histories) > 0) {
+    fmt::print("The checks of call histories are left out: they need a real monitor.\n");
+  }
   const io::TemporaryDirectory temporary_directory;
   lab::RunOptions run_options{options.output_directory.empty() ? temporary_directory.get_path()
                                                                : options.output_directory};

@@ -116,6 +116,19 @@ TEST_F(AttributionMetricsTest, SeparatesOverloadedRelayFromItsLinks) {
   EXPECT_EQ(measure_metric(kFalseBlameCount), 0);
 }
 
+TEST_F(AttributionMetricsTest, CountsVerdictOnStalledRelayUnlessItOverflowedOrLostAPacket) {
+  add_fault(5, {.action = FaultAction::kRelayStall}, {.target = {.nodes = {"r1"}}});
+  add_verdict(8, relay);
+  drop_packets(0, 2, 6, 7);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 1);
+  const history::History without_overflow = events;
+  add_drops(relay, 6, 7, 1);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 0);
+  events = without_overflow;
+  drop_packets(0, 1, 6, 7);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 0);
+}
+
 TEST_F(AttributionMetricsTest, CountsVerdictWithoutRecentDrop) {
   add_drops(link, 0, 2, 1);
   add_verdict(21, link);

@@ -42,6 +42,17 @@ TEST_F(CallHistoryMetricsTest, DeadLinkNeedsARowOfTheLinkAndNoneOfItsRelays) {
   EXPECT_EQ(measure_metric(kFalseHistoryRowCount), 1);
 }
 
+TEST_F(CallHistoryMetricsTest, SlowAndCongestionRowsNeedACause) {
+  const Hop downlink{HopKind::kDownlink, 1};
+  add_row("slow", relay, 10, 11);
+  add_row("congestion", downlink, 10, 11);
+  EXPECT_EQ(measure_metric(kFalseHistoryRowCount), 2);
+  add_fault(10, {.action = FaultAction::kRelayStall}, {.target = {{"r1"}}});
+  EXPECT_EQ(measure_metric(kFalseHistoryRowCount), 1);
+  add_fault(9, {.action = FaultAction::kLinkRate}, {.hops = {downlink}});
+  EXPECT_EQ(measure_metric(kFalseHistoryRowCount), 0);
+}
+
 TEST_F(CallHistoryMetricsTest, LossMustMatchTheEmulatorInTimeAndAmount) {
   for (int64_t second = 5; second < 10; ++second) {
     events.add_event(history::HopSample{(second + 1) * kSecond, second * kSecond, link, 1000, 50});

@@ -69,6 +69,14 @@ TEST_F(MembershipMetricsTest, CountsRefusedJoinThatTakesEffect) {
   EXPECT_EQ(measure_metric(kRefusedJoinAppliedCount), 1);
 }
 
+TEST_F(MembershipMetricsTest, AcceptsJoinThatIsRequestedAfterTheDrain) {
+  add_outcome(32.7, 3, add_request(30, 3, kJoin), kRefused);
+  set_final_call(4, {0, 1, 2, 3});
+  EXPECT_EQ(measure_metric(kRefusedJoinAppliedCount), 1);
+  add_request(33.01, 3, kJoin);
+  EXPECT_EQ(measure_metric(kRefusedJoinAppliedCount), 0);
+}
+
 TEST_F(MembershipMetricsTest, TreatsRepeatAfterRefusalAsNewJoin) {
   add_outcome(5.5, 3, add_request(5, 3, kJoin), kRefused);
   add_outcome(10, 3, add_request(9, 3, kRepeatJoin), kSaved, 4);

@@ -157,7 +157,7 @@ def build_overload(builder: ScenarioBuilder) -> None:
     builder.add_calls("local", 10, {"camera": 1}, home_site=site, site_locality={"single_site": 1})
     builder.add_fault(2, 19, "relay_overload", faults.select_relay(site),
                       cpu_quota_fraction=builder.random.choice([0.1, 0.2, 0.3, 0.5]))
-    builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000, stream="audio")
+    builder.add_expectation("P5", "delivery_gap_max_ms", "<=", 1000)
     builder.add_expectation("C2", "delivery_ratio", ">=", 0.999, exclude_faulted_flows=True)
     expect_delivery(builder, 21)
 
