@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 BUILD_DIRECTORY := build/release
 
-.PHONY: bench-peer build configure demo package test test-clone test-scenarios sanitize fuzz lint model clean
+.PHONY: bench-peer build configure demo package test test-clone test-full-load test-scenarios sanitize fuzz lint model clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-lab
@@ -41,6 +41,13 @@ test-scenarios: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast-lab listcast-sim
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOBS) --output-on-failure --no-tests=error \
 	  -R '^scenario\.|^e2e\.fault_scenarios'
+
+# Five seeds of the scenario files at their own load, and 100,000 seeds of the simulator.
+test-full-load: configure
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast-sim
+	tools/run-scenarios.py --simulate --jobs $(JOBS) scenarios/call-quality.json scenarios/reference*.json \
+	  $(foreach name,attribution faults home-links independent relays stability,scenarios/$(name)/*.json)
+	$(BUILD_DIRECTORY)/test-bin/listcast-sim --count 100000
 
 # The unit tests and a simulator batch under ASan with UBSan. The unit and SDK tests under TSan, apart
 # from the long single-threaded ones. TSan cannot see the synchronization inside Debian's libraries.

@@ -65,7 +65,8 @@ Cluster::Cluster(World& shared_world, const Plan& plan, DiskDefect defect)
   for (const cluster::RelayNode& node : config->relays) {
     const size_t site = topology->find_site(node.site).value_or(0);
     world.print_trace("{} has id {}", node.name, to_integer(node.id));
-    relays.emplace_back(world, network, node, site, relay::RelayConfig{topology, generated.keys});
+    relays.emplace_back(world, network, node, site, relay::RelayConfig{topology, generated.keys},
+                        plan.relay_thread_count);
     schedule_start(relays.back(), World::kStartTime, World::kStartTime + 200ms);
     world.get_history().add_event(history::Node{node.name, history::NodeRole::kRelay, site});
   }

@@ -12,7 +12,7 @@ constexpr double kMaxLoadRatio = 1.1;
 constexpr double kMinAudioRatio = 0.98;
 
 lab::Window get_converged_window(const Plan& plan) {
-  return {to_seconds(plan.fallback_start + kRateConvergenceTime), to_seconds(plan.fault_end)};
+  return {to_seconds(plan.single_fault_start + kRateConvergenceTime), to_seconds(plan.fault_end)};
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "tests/sim/fault_schedule.h"
 
+#include "tests/sim/disturbance.h"
+
 namespace listcast::sim {
 namespace {
 
@@ -62,6 +64,10 @@ FaultSchedule::FaultSchedule(Cluster& cluster, Faults& faults, Plan& plan)
     schedule_fallback();
     return;
   }
+  if (plan.profile == Profile::kDisturbance) {
+    schedule_disturbance(cluster, faults, plan);
+    return;
+  }
   if (plan.profile == Profile::kSiteFaults) {
     schedule_single_faults(world_.draw_duration(0s, 2s), &FaultSchedule::inject_site_fault);
     return;
@@ -106,7 +112,8 @@ void FaultSchedule::schedule_fallback() {
   world_.schedule_at(start_time, [=, this] {
     faults_.partition_network(clients_, relays_, false, plan_.fault_end - start_time);
   });
-  plan_.fallback_start = start_time;
+  plan_.single_fault_start = start_time;
+  plan_.single_fault_end = plan_.fault_end;
 }
 
 Duration FaultSchedule::draw_fault_duration() {
@@ -313,6 +320,7 @@ void FaultSchedule::inject_random_partition(Duration duration) {
 }
 
 void FaultSchedule::inject_network_noise(Duration duration) {
+  plan_.has_network_noise = true;
   const NetworkRule rule{.loss_chance = world_.draw_item<double>({0, 0.02, 0.1, 0.4}),
                          .corruption_chance = world_.draw_item<double>({0, 0, 0.05}),
                          .duplication_chance = world_.draw_item<double>({0, 0.05, 0.5}),

@@ -13,6 +13,12 @@ std::string format_names(const Processes& processes) {
 
 }  // namespace
 
+HostSet to_host_set(const Processes& processes) {
+  HostSet hosts;
+  for (const Process* process : processes) hosts.set(process->get_host());
+  return hosts;
+}
+
 size_t Faults::record_fault(lab::Fault fault, const Processes& target, const Processes& side_b) {
   history::AppliedFault event{cluster_.world.get_time().count(), scenario_.faults.size()};
   for (const Process* process : target) process->add_to_endpoints(event.target);
@@ -83,8 +89,8 @@ void Faults::drain_relay(RelayProcess& relay, Duration downtime) {
 
 void Faults::add_rule(const Processes& sources, const Processes& destinations, NetworkRule rule,
                       Duration duration) {
-  for (const Process* process : sources) rule.sources.set(process->get_host());
-  for (const Process* process : destinations) rule.destinations.set(process->get_host());
+  rule.sources = to_host_set(sources);
+  rule.destinations = to_host_set(destinations);
   cluster_.world.schedule_after(duration, [this, handle = cluster_.network.add_rule(rule)] {
     cluster_.network.remove_rule(handle);
   });
@@ -114,6 +120,29 @@ void Faults::disturb_network(const Processes& side_a, const Processes& side_b, N
       format_names(side_a), format_names(side_b));
   add_rule(side_a, side_b, rule, duration);
   if (side_a != side_b) add_rule(side_b, side_a, rule, duration);
+}
+
+void Faults::stall_link(const Processes& sources, const Processes& destinations,
+                        bool drops_datagrams, Duration duration) {
+  cluster_.world.print_trace("a link {} datagrams for {:.3f} s:{} ->{}",
+                             drops_datagrams ? "drops" : "holds", to_seconds(duration),
+                             format_names(sources), format_names(destinations));
+  add_rule(sources, destinations,
+           {.loss_chance = drops_datagrams ? 1.0 : 0.0,
+            .stall_end = cluster_.world.get_time() + duration},
+           duration);
+}
+
+void Faults::add_bottleneck(const Processes& sources, const Processes& destinations,
+                            double bits_per_second, Duration duration) {
+  cluster_.world.print_trace("a bottleneck of {:.0f} kbps for {:.3f} s:{} ->{}",
+                             bits_per_second / 1000, to_seconds(duration), format_names(sources),
+                             format_names(destinations));
+  const emulation::LinkConfig config{
+      .bits_per_second = bits_per_second,
+      .queue_limit = from_seconds(scenario_.home_links.queue_limit_ms / 1000)};
+  add_rule(sources, destinations, {.bottleneck = std::make_shared<emulation::Link>(config, 0)},
+           duration);
 }
 
 void Faults::slow_disk(ReplicaProcess& replica, Duration max_sync_duration, Duration duration) {

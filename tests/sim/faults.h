@@ -18,6 +18,8 @@ Processes list_processes(Container& container) {
   return processes;
 }
 
+HostSet to_host_set(const Processes& processes);
+
 enum class DiskDamage : uint8_t { kNone, kPowerLoss, kEmpty, kOld };
 
 class Faults {
@@ -47,6 +49,12 @@ class Faults {
   // `rule` applies in both directions between the two sides.
   void disturb_network(const Processes& side_a, const Processes& side_b, NetworkRule rule,
                        Duration duration);
+  // Holds all datagrams from `sources` to `destinations`, or drops them, for `duration`.
+  void stall_link(const Processes& sources, const Processes& destinations, bool drops_datagrams,
+                  Duration duration);
+  // They share one FIFO with the plan's queue limit.
+  void add_bottleneck(const Processes& sources, const Processes& destinations,
+                      double bits_per_second, Duration duration);
   void slow_disk(ReplicaProcess& replica, Duration max_sync_duration, Duration duration);
   // Keeps a copy of every disk for later DiskDamage::kOld.
   void snapshot_disks();

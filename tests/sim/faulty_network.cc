@@ -32,7 +32,7 @@ void FaultyNetwork::add_home_links(size_t host, size_t class_index) {
           world_.get_random()()}});
   }
   hosts_[host].home_link_class = class_index;
-  set_home_link_limits(host, false);
+  set_home_link_limits(host, plan_.profile == Profile::kFallback);
 }
 
 void FaultyNetwork::set_home_link_limits(size_t host, bool is_limited) {
@@ -56,6 +56,10 @@ void FaultyNetwork::send_datagram(size_t host, uint16_t port, const SocketAddres
                   world_.get_time().count() + to;
   if (bytes.size() + (plan_.uses_ipv6 ? 48 : 28) > plan_.mtu_bytes) return;
   const emulation::Packet packet{get_address(host, port), destination, bytes};
+  if (plan_.profile >= Profile::kFallback) {
+    hosts_[host].sent_datagrams.push_back({world_.get_time(), static_cast<uint32_t>(to),
+                                           static_cast<uint32_t>(packet.get_wire_size())});
+  }
   if (hosts_[host].home_links.empty()) return cross_sites(packet, 0s);
   run_home_link(host, Direction::kUp, &packet);
 }
@@ -66,7 +70,10 @@ void FaultyNetwork::run_home_link(size_t host, Direction direction,
   const TimePoint now = read_clock();
   const auto forward_packet = [&](const emulation::Packet& output,
                                   std::optional<TimePoint> arrival_time) {
-    if (!arrival_time) return;
+    if (!arrival_time) {
+      if (direction == Direction::kUp) hosts_[host].uplink_drop_times.push_back(world_.get_time());
+      return;
+    }
     if (direction == Direction::kUp) return cross_sites(output, *arrival_time - now);
     world_.schedule_after(*arrival_time - now, [process = hosts_[host].process,
                                                 datagram = copy_packet(output)]() mutable {
@@ -81,6 +88,40 @@ void FaultyNetwork::run_home_link(size_t host, Direction direction,
   const TimePoint deadline = home_link.link.get_next_deadline();
   if (deadline == kNever || std::exchange(home_link.timer_time, deadline) == deadline) return;
   world_.schedule_after(deadline - now, [=, this] { run_home_link(host, direction, nullptr); });
+}
+
+void FaultyNetwork::cross_bottleneck(size_t from, size_t to, Datagram datagram) {
+  const auto rule = std::ranges::find_if(rules_, [&](const NetworkRule& candidate) {
+    return candidate.bottleneck && candidate.sources[from] && candidate.destinations[to];
+  });
+  if (rule == rules_.end()) return receive_datagram(to, std::move(datagram));
+  const TimePoint now = read_clock();
+  rule->bottleneck->send_packet(
+      now, {.bytes = datagram.bytes},
+      [&](const emulation::Packet& /*packet*/, std::optional<TimePoint> time) {
+        if (!time) return;
+        world_.schedule_after(*time - now, [this, to, datagram]() mutable {
+          receive_datagram(to, std::move(datagram));
+        });
+      });
+}
+
+uint64_t FaultyNetwork::count_sent_bytes(const HostSet& sources, const HostSet& destinations,
+                                         SimTime from, SimTime to) const {
+  uint64_t byte_count = 0;
+  for (size_t host = 0; host < hosts_.size(); ++host) {
+    if (!sources[host]) continue;
+    for (const SentDatagram& datagram : hosts_[host].sent_datagrams) {
+      if (datagram.time >= from && datagram.time < to && destinations[datagram.destination_host])
+        byte_count += datagram.wire_size;
+    }
+  }
+  return byte_count;
+}
+
+SimTime FaultyNetwork::find_uplink_drop(size_t host, SimTime time) const {
+  const auto drop = std::ranges::lower_bound(hosts_[host].uplink_drop_times, time);
+  return drop == hosts_[host].uplink_drop_times.end() ? SimTime::max() : *drop;
 }
 
 void FaultyNetwork::receive_datagram(size_t host, Datagram datagram) {
@@ -101,8 +142,8 @@ void FaultyNetwork::cross_sites(const emulation::Packet& packet, Duration delay)
   delay += from_seconds(
       delays_ms[hosts_[from].process->get_site()][hosts_[to].process->get_site()] / 1000);
   const auto schedule_arrival = [&](Duration after, Datagram arriving) {
-    world_.schedule_after(after, [this, to, arriving = std::move(arriving)]() mutable {
-      receive_datagram(to, std::move(arriving));
+    world_.schedule_after(after, [this, from, to, arriving = std::move(arriving)]() mutable {
+      cross_bottleneck(from, to, std::move(arriving));
     });
   };
   // Loss comes first, so that no duplicate crosses a partition.
@@ -112,6 +153,7 @@ void FaultyNetwork::cross_sites(const emulation::Packet& packet, Duration delay)
   for (const NetworkRule& rule : rules_) {
     if (!rule.sources[from] || !rule.destinations[to]) continue;
     delay += rule.added_delay;
+    if (rule.stall_end > world_.get_time() + delay) delay = rule.stall_end - world_.get_time();
     if (world_.draw_chance(rule.duplication_chance)) {
       schedule_arrival(delay + world_.draw_duration(0s, rule.max_delay), datagram);
     }

@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <list>
+#include <memory>
 #include <vector>
 
 #include "emulation/link.h"
@@ -23,6 +24,10 @@ struct NetworkRule {
   double delay_chance = 0;
   Duration max_delay{};    // Of a delayed datagram or a duplicate.
   Duration added_delay{};  // Of every datagram.
+  // Datagrams wait until this time, in order.
+  SimTime stall_end = SimTime::min();
+  // A FIFO that all these datagrams share when they have crossed the sites.
+  std::shared_ptr<emulation::Link> bottleneck;
 };
 
 class FaultyNetwork final : public Network {
@@ -44,6 +49,22 @@ class FaultyNetwork final : public Network {
   void send_datagram(size_t host, uint16_t port, const SocketAddress& destination,
                      ByteView bytes) override;
 
+  // Returns the wire size of the datagrams that `sources` sent to `destinations` in this period.
+  uint64_t count_sent_bytes(const HostSet& sources, const HostSet& destinations, SimTime from,
+                            SimTime to) const;
+  // Returns when the host's uplink first dropped a datagram from `time` on, or SimTime::max().
+  SimTime find_uplink_drop(size_t host, SimTime time) const;
+
+  struct SentDatagram {
+    SimTime time;
+    uint32_t destination_host;
+    uint32_t wire_size;
+  };
+  // Empty unless the profile checks traffic.
+  const std::vector<SentDatagram>& get_sent_datagrams(size_t host) const {
+    return hosts_[host].sent_datagrams;
+  }
+
   // Depends on the time, destination and content of every datagram sent so far.
   uint64_t get_traffic_hash() const { return traffic_hash_; }
 
@@ -57,6 +78,8 @@ class FaultyNetwork final : public Network {
     // By lab::Direction. A node has none.
     std::vector<HomeLink> home_links;
     size_t home_link_class = 0;
+    std::vector<SentDatagram> sent_datagrams;
+    std::vector<SimTime> uplink_drop_times;
   };
 
   // The emulator's time has to be positive.
@@ -64,6 +87,7 @@ class FaultyNetwork final : public Network {
   // Without `packet`, only serves the link's queue.
   void run_home_link(size_t host, lab::Direction direction, const emulation::Packet* packet);
   void cross_sites(const emulation::Packet& packet, Duration delay);
+  void cross_bottleneck(size_t from, size_t to, Datagram datagram);
   void receive_datagram(size_t host, Datagram datagram);
 
   World& world_;

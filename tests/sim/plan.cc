@@ -69,6 +69,36 @@ void draw_fallback_call(World& world, Plan& plan) {
   plan.mean_request_interval = 100s;
 }
 
+// Steady members, with or without video, on links that carry the whole call.
+void draw_disturbance_call(World& world, Plan& plan) {
+  plan.call_count = 1;
+  plan.clients.resize(world.draw_integer(3, 4), plan.clients.front());
+  const size_t video_sender_count = world.draw_integer(0, 2);
+  for (size_t index = 0; index < plan.clients.size(); ++index) {
+    ClientPlan& client = plan.clients[index];
+    client.call = 0;
+    client.sends_audio = true;
+    client.sends_video = index < video_sender_count;
+    client.follows_target_bit_rate = false;
+  }
+  if (auto& video = plan.scenario.media.front().video) {
+    video->bit_rate_mbps = 0.6;
+    video->frame_size_coefficient_of_variation = 0.25;
+    video->keyframe_size_ratio = 3;
+  }
+  for (lab::HomeLinkClass& link : plan.scenario.home_links.classes) {
+    draw_link_class(world, {5, 20, 100}, {20, 100}, {0}, link);
+  }
+  plan.mean_request_interval = 10000h;
+}
+
+// These draws do not change the others, so that a seed that is a regression test keeps its plan.
+enum class SeparateDraw : uint8_t { kDisturbance, kThreadCount };
+
+uint64_t draw_separately(const World& world, SeparateDraw draw, uint64_t bound) {
+  return emulation::FastRandom(world.get_seed(), static_cast<uint64_t>(draw)).draw_below(bound);
+}
+
 }  // namespace
 
 std::string_view get_name(Profile profile) {
@@ -93,6 +123,8 @@ Plan draw_plan(World& world) {
   if (plan.profile == Profile::kSiteFaults && scenario.sites.size() < 3) {
     plan.profile = Profile::kRelayFaults;
   }
+  if (draw_separately(world, SeparateDraw::kDisturbance, 8) == 0)
+    plan.profile = Profile::kDisturbance;
   scenario.media.push_back({"sim",
                             lab::AudioProfile{25, {{1, 0.1}, {40, 0.3}, {90, 0.4}, {160, 0.2}}},
                             lab::VideoProfile{.bit_rate_mbps = kLowVideoMbps,
@@ -108,7 +140,7 @@ Plan draw_plan(World& world) {
   plan.uses_ipv6 = world.draw_chance(0.2);
   plan.mtu_bytes = world.draw_item<size_t>({1280, 1400, 1500});
   plan.shard_count = world.draw_integer(1, 3);
-  plan.time_scale = plan.profile != Profile::kFallback && world.draw_chance(0.02) ? 25 : 1;
+  plan.time_scale = plan.profile < Profile::kFallback && world.draw_chance(0.02) ? 25 : 1;
   plan.call_count = plan.time_scale > 1 ? 1 : world.draw_integer(1, 2);
   for (uint32_t call = 0; call < plan.call_count; ++call) {
     const bool is_full = plan.time_scale == 1 && world.draw_chance(0.02);
@@ -130,6 +162,9 @@ Plan draw_plan(World& world) {
 void draw_call_conditions(World& world, Plan& plan) {
   lab::HomeLinks& links = plan.scenario.home_links;
   links.queue_limit_ms = world.draw_item<double>({50, 200, 200, 1000});
+  plan.relay_thread_count =
+      std::array{1, 1, 2, 3}[draw_separately(world, SeparateDraw::kThreadCount, 4)];
+  if (plan.profile == Profile::kDisturbance) return draw_disturbance_call(world, plan);
   if (plan.profile == Profile::kFallback) {
     for (lab::HomeLinkClass& link : links.classes) {
       draw_link_class(world, {1, 2, 5}, {20, 100}, {0, 0, 1}, link);

@@ -17,9 +17,11 @@ enum class Profile : uint8_t {
   kDirectoryFaults,  // Any directory faults, with healthy relays: P2 and P8.
   kRelayPairs,       // Two relay faults less than a second apart.
   kFallback,         // All relays are unreachable, and the uplinks cannot carry every copy: C5.
+  kDisturbance,      // One stall or shared bottleneck, and nothing else: Q5.
 };
 inline constexpr std::string_view kProfileNames[] = {
-    "mixed_faults", "relay_faults", "site_faults", "directory_faults", "relay_pairs", "fallback"};
+    "mixed_faults", "relay_faults", "site_faults", "directory_faults",
+    "relay_pairs",  "fallback",     "disturbance"};
 
 std::string_view get_name(Profile profile);
 
@@ -40,6 +42,7 @@ struct Plan {
   bool uses_ipv6 = false;
   size_t mtu_bytes = 1500;
   uint32_t shard_count = 1;
+  size_t relay_thread_count = 1;
   uint32_t call_count = 0;
   std::vector<ClientPlan> clients;
   // Stretches faults and pauses between requests, so that some runs reach the timeouts of minutes.
@@ -52,7 +55,13 @@ struct Plan {
   // From here until media_end everything has to work again.
   SimTime settle_end{};
   SimTime media_end{};
-  SimTime fallback_start{};  // With Profile::kFallback.
+  // When the only fault of Profile::kFallback or Profile::kDisturbance starts and ends.
+  SimTime single_fault_start{};
+  SimTime single_fault_end{};
+  // With Profile::kDisturbance: whether it is a bottleneck, which has room for all audio.
+  bool has_bottleneck = false;
+  // Whether some fault lost, corrupted or delayed datagrams at random.
+  bool has_network_noise = false;
 
   // Also moves the later times.
   void set_fault_end(SimTime time);
@@ -60,8 +69,8 @@ struct Plan {
 
 // Its home links have only a delay, and nobody is muted.
 Plan draw_plan(World& world);
-// Adds the rates, queues, loss, video rate and muting that suit the profile. Rates and loss apply
-// from 0 until fault_end.
+// Adds the rates, queues, loss, video rate, muting and relay threads that suit the profile. Rates
+// and loss apply until fault_end: from 0, or in a fallback from the start.
 void draw_call_conditions(World& world, Plan& plan);
 
 }  // namespace listcast::sim

@@ -15,88 +15,133 @@ constexpr Duration kCpuTimePerDatagram = 2500ns;
 constexpr size_t kReceiveBufferDatagramCount = 16384;
 constexpr size_t kMaxRoundDatagramCount = 1024;
 constexpr Duration kLoadPeriod = 100ms;
+constexpr Duration kMaxSlotMoveInterval = 2s;
 
 }  // namespace
 
 RelayProcess::RelayProcess(World& world, Network& network, const cluster::RelayNode& node,
-                           size_t site, relay::RelayConfig config)
+                           size_t site, relay::RelayConfig config, size_t thread_count)
     : Process(world, network, node.name, site),
       id_(node.id),
       config_(std::move(config)),
+      thread_count_(thread_count),
       client_socket_(*this, node.client_address.advertised.port),
       peer_socket_(*this, node.peer_address.advertised.port) {}
 
 void RelayProcess::create_core() {
-  core_ = std::make_unique<relay::RelayCore>(
-      read_clock(), relay::RelayOptions{id_, [this] { return read_wall_clock(); }}, config_,
-      client_socket_, peer_socket_, get_world().get_random());
-  receive_buffer_.clear();
-  unreported_overflow_counts_ = {};
-  busy_end_time_ = load_period_start_ = read_clock();
-  busy_duration_ = {};
+  group_ = std::make_shared<relay::CoreGroup>(id_);
+  const relay::RelayOptions options{id_, [this] { return read_wall_clock(); }, group_};
+  while (threads_.size() < thread_count_) {
+    Thread& thread = threads_.emplace_back();
+    thread.busy_end_time = thread.load_period_start = read_clock();
+    running_thread_index_ = threads_.size() - 1;
+    thread.core = std::make_unique<relay::RelayCore>(read_clock(), options, config_, client_socket_,
+                                                     peer_socket_, get_world().get_random());
+  }
+  if (thread_count_ > 1) move_random_slots();
+}
+
+// Far more often than the real balancer, so that moves coincide with faults.
+void RelayProcess::move_random_slots() {
+  World& world = get_world();
+  const size_t source = world.draw_integer(0, thread_count_ - 1);
+  const size_t target = (source + world.draw_integer(1, thread_count_ - 1)) % thread_count_;
+  relay::SlotSet slots;
+  for (size_t slot = 0; slot < relay::kSlotCount; ++slot) {
+    slots[slot] =
+        slot != relay::kControlSlot && group_->get_owner(slot) == source && world.draw_chance(0.7);
+  }
+  if (slots.any()) {
+    world.print_trace("{} moves {} slots from thread {} to {}", get_name(), slots.count(), source,
+                      target);
+    threads_[source].core->transfer_slots(read_clock(), slots, *threads_[target].core);
+  }
+  post_input(world.draw_duration(0s, kMaxSlotMoveInterval), [this] { move_random_slots(); });
 }
 
 void RelayProcess::handle_datagram(Datagram& datagram) {
   charge_datagram();
+  relay::RelayCore& core = *threads_[running_thread_index_].core;
   if (datagram.destination_port == client_socket_.get_port()) {
-    core_->handle_client_datagram(read_clock(), datagram.source, datagram.bytes);
+    core.handle_client_datagram(read_clock(), datagram.source, datagram.bytes);
   } else if (datagram.destination_port == peer_socket_.get_port()) {
-    core_->handle_peer_datagram(read_clock(), datagram.source, datagram.bytes);
+    core.handle_peer_datagram(read_clock(), datagram.source, datagram.bytes);
   }
 }
 
+// The kernel steers by slot.
 void RelayProcess::receive_datagram(Datagram datagram) {
-  if (!core_) return;
-  if (receive_buffer_.size() == kReceiveBufferDatagramCount) {
+  if (threads_.empty()) return;
+  Thread& thread = threads_[datagram.bytes.size() > link::kSlotOffset
+                                ? group_->get_owner(datagram.bytes[link::kSlotOffset])
+                                : 0];
+  if (thread.receive_buffer.size() == kReceiveBufferDatagramCount) {
     ++overflow_count_;
-    ++unreported_overflow_counts_[datagram.destination_port == peer_socket_.get_port()];
+    ++thread.unreported_overflow_counts[datagram.destination_port == peer_socket_.get_port()];
     return;
   }
-  receive_buffer_.emplace_back(read_clock(), std::move(datagram));
-  if (receive_buffer_.size() == 1) update_timer();
+  thread.receive_buffer.emplace_back(read_clock(), std::move(datagram));
+  if (thread.receive_buffer.size() == 1) update_timer();
 }
 
 void RelayProcess::handle_timeout() {
+  for (size_t index = 0; index < threads_.size(); ++index) {
+    if (threads_[index].get_next_deadline() <= read_clock()) run_round(index);
+  }
+}
+
+void RelayProcess::run_round(size_t thread_index) {
+  running_thread_index_ = thread_index;
+  Thread& thread = threads_[thread_index];
+  auto& buffer = thread.receive_buffer;
   const TimePoint now = read_clock();
-  if (now >= load_period_start_ + kLoadPeriod) report_load();
-  if (receive_buffer_.empty()) core_->set_backlog(now, {});
-  for (size_t count = 0; count < kMaxRoundDatagramCount && !receive_buffer_.empty(); ++count) {
-    auto& [arrival_time, datagram] = receive_buffer_.front();
-    core_->set_backlog(now, {now - arrival_time, static_cast<double>(receive_buffer_.size()) /
-                                                     kReceiveBufferDatagramCount});
+  if (now >= thread.load_period_start + kLoadPeriod) report_load(thread);
+  if (buffer.empty()) thread.core->set_backlog(now, {});
+  for (size_t count = 0; count < kMaxRoundDatagramCount && !buffer.empty(); ++count) {
+    auto& [arrival_time, datagram] = buffer.front();
+    thread.core->set_backlog(now, {now - arrival_time, static_cast<double>(buffer.size()) /
+                                                           kReceiveBufferDatagramCount});
     handle_datagram(datagram);
-    receive_buffer_.pop_front();
+    buffer.pop_front();
   }
   for (const bool is_peer : {false, true}) {
     using enum telemetry::DropReason;
-    if (const uint64_t count = std::exchange(unreported_overflow_counts_[is_peer], 0)) {
-      core_->get_telemetry().count_dropped(is_peer ? kPeerSocketOverflow : kClientSocketOverflow,
-                                           count);
+    if (const uint64_t count = std::exchange(thread.unreported_overflow_counts[is_peer], 0)) {
+      thread.core->get_telemetry().count_dropped(
+          is_peer ? kPeerSocketOverflow : kClientSocketOverflow, count);
     }
   }
-  core_->handle_timeout(now);
+  thread.core->handle_timeout(now);
+}
+
+TimePoint RelayProcess::Thread::get_next_deadline() const {
+  if (!receive_buffer.empty() || core->has_waiting_video()) return busy_end_time;
+  return std::max(busy_end_time,
+                  std::min(core->get_next_deadline(), load_period_start + kLoadPeriod));
 }
 
 TimePoint RelayProcess::get_next_deadline() const {
-  if (!receive_buffer_.empty() || core_->has_waiting_video()) return busy_end_time_;
-  return std::max(busy_end_time_,
-                  std::min(core_->get_next_deadline(), load_period_start_ + kLoadPeriod));
+  TimePoint deadline = kNever;
+  for (const Thread& thread : threads_) deadline = std::min(deadline, thread.get_next_deadline());
+  return deadline;
 }
 
 void RelayProcess::charge_datagram() {
+  Thread& thread = threads_[running_thread_index_];
   const Duration duration = from_seconds(to_seconds(kCpuTimePerDatagram) / core_count_);
   cpu_time_ += kCpuTimePerDatagram;
-  busy_duration_ += duration;
-  busy_end_time_ = std::max(busy_end_time_, read_clock()) + duration;
+  thread.busy_duration += duration;
+  thread.busy_end_time = std::max(thread.busy_end_time, read_clock()) + duration;
   record_progress();
 }
 
-void RelayProcess::report_load() {
+void RelayProcess::report_load(Thread& thread) {
   const TimePoint now = read_clock();
-  const double utilization = std::min(
-      1.0, background_utilization_ + to_seconds(std::exchange(busy_duration_, {})) /
-                                         to_seconds(now - std::exchange(load_period_start_, now)));
-  core_->set_load(now, {utilization, utilization});
+  const double utilization =
+      std::min(1.0, background_utilization_ +
+                        to_seconds(std::exchange(thread.busy_duration, {})) /
+                            to_seconds(now - std::exchange(thread.load_period_start, now)));
+  thread.core->set_load(now, {utilization, utilization});
 }
 
 void RelayProcess::set_background_utilization(double utilization) {
@@ -121,16 +166,17 @@ std::vector<telemetry::PublishedVerdict> RelayProcess::list_verdicts() const {
 void RelayProcess::start_drain(std::function<void()> handle_exit) {
   get_world().print_trace("{} drains", get_name());
   post_input(0s, [this, handle_exit = std::move(handle_exit)] {
-    core_->start_drain(read_clock());
+    for (const Thread& thread : threads_) thread.core->start_drain(read_clock());
     poll_drain(handle_exit);
   });
 }
 
 void RelayProcess::poll_drain(const std::function<void()>& handle_exit) {
-  if (!core_->is_drained(read_clock())) {
+  if (!std::ranges::all_of(
+          threads_, [&](const Thread& thread) { return thread.core->is_drained(read_clock()); })) {
     return post_input(kDrainPollInterval, [this, handle_exit] { poll_drain(handle_exit); });
   }
-  core_->close_sessions(read_clock());
+  for (const Thread& thread : threads_) thread.core->close_sessions(read_clock());
   handle_exit();
 }
 

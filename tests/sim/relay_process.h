@@ -9,56 +9,71 @@
 
 namespace listcast::sim {
 
-// A relay core on one modeled thread: each datagram takes CPU time, and input waits in a receive
-// buffer while the thread is busy or paused.
+// A relay whose cores each run on a modeled thread: each datagram takes CPU time, and input waits
+// in a receive buffer while the thread is busy or paused.
 class RelayProcess final : public Process {
  public:
   RelayProcess(World& world, Network& network, const cluster::RelayNode& node, size_t site,
-               relay::RelayConfig config);
+               relay::RelayConfig config, size_t thread_count = 1);
 
   RelayId get_id() const { return id_; }
-  // Only while it runs.
-  const telemetry::RelayTelemetry& get_telemetry() const { return core_->get_telemetry(); }
-  // What GET /v1/verdicts would return. Only while it runs.
+  // Of its first thread, and only while it runs.
+  const telemetry::RelayTelemetry& get_telemetry() const {
+    return threads_[0].core->get_telemetry();
+  }
+  // What GET /v1/verdicts would return. Only while it runs, and with one thread.
   std::vector<telemetry::PublishedVerdict> list_verdicts() const;
   // Modeled from the datagrams of all its processes so far.
   Duration get_cpu_time() const { return cpu_time_; }
-  // The datagrams that did not fit the receive buffer.
+  // The datagrams that did not fit a receive buffer.
   uint64_t get_overflow_count() const { return overflow_count_; }
-  // The thread does the work of `core_count` processors.
+
+  // Each thread does the work of `core_count` processors.
   void set_cpu_capacity(double core_count) { core_count_ = core_count; }
-  // Stands for calls that are not simulated. It adds to the utilization that the core is told.
+  // Stands for calls that are not simulated. It adds to the utilization that the cores are told.
   void set_background_utilization(double utilization);
   void receive_datagram(Datagram datagram) override;
   // As SIGTERM does. Calls `handle_exit` once the relay has closed its sessions.
   void start_drain(std::function<void()> handle_exit);
 
  private:
+  struct Thread {
+    TimePoint get_next_deadline() const;
+
+    std::unique_ptr<relay::RelayCore> core;
+    std::deque<std::pair<TimePoint, Datagram>> receive_buffer;
+    // By whether they were sent to the peer socket.
+    std::array<uint64_t, 2> unreported_overflow_counts{};
+    TimePoint busy_end_time;
+    TimePoint load_period_start;
+    Duration busy_duration{};  // Since load_period_start.
+  };
+
   void create_core() override;
-  void destroy_core() override { core_.reset(); }
+  void destroy_core() override { threads_.clear(); }
   void handle_datagram(Datagram& datagram) override;
   void handle_timeout() override;
   TimePoint get_next_deadline() const override;
   void send_datagram(uint16_t port, const SocketAddress& destination, ByteView bytes) override;
+  void run_round(size_t thread_index);
   void charge_datagram();
-  void report_load();
+  void report_load(Thread& thread);
+  void move_random_slots();
   void poll_drain(const std::function<void()>& handle_exit);
 
   RelayId id_;
   relay::RelayConfig config_;
+  size_t thread_count_;
   Socket client_socket_;
   Socket peer_socket_;
-  std::unique_ptr<relay::RelayCore> core_;
+  std::shared_ptr<relay::CoreGroup> group_;
+  std::deque<Thread> threads_;
+  // The thread that pays for sent datagrams.
+  size_t running_thread_index_ = 0;
   Duration cpu_time_{};
   double core_count_ = 1;
   double background_utilization_ = 0;
-  std::deque<std::pair<TimePoint, Datagram>> receive_buffer_;
   uint64_t overflow_count_ = 0;
-  // By whether they were sent to the peer socket.
-  std::array<uint64_t, 2> unreported_overflow_counts_{};
-  TimePoint busy_end_time_;
-  TimePoint load_period_start_;
-  Duration busy_duration_{};  // Since load_period_start_.
 };
 
 }  // namespace listcast::sim

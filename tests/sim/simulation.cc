@@ -13,6 +13,23 @@ using lab::Comparison;
 // The 1 s of P5 is only a goal for a whole site. At the longest round trip it takes one more to
 // reach the remote backup and one more for the new locators.
 constexpr double kMaxSiteGapMs = 1000 + 2 * 340;
+constexpr double kMinUncongestedMbps = 1;
+
+// Under random loss or congestion no time limit holds in every run, so P2 covers the members whose
+// links have neither.
+void add_roster_delay_expectation(Plan& plan) {
+  lab::Filter filter;
+  const std::vector<lab::HomeLinkClass>& classes = plan.scenario.home_links.classes;
+  for (size_t index = 0; index < classes.size(); ++index) {
+    const lab::HomeLinkClass& link = classes[index];
+    if (link.loss_percent == 0 && std::min(link.up_mbps, link.down_mbps) >= kMinUncongestedMbps) {
+      filter.home_link_classes.push_back(index);
+    }
+  }
+  if (plan.has_network_noise || filter.home_link_classes.empty()) return;
+  plan.scenario.expect.push_back({"P2", kMembershipApplyMaxMs, Comparison::kAtMost, 2000,
+                                  lab::Window{0, to_seconds(plan.media_end)}, filter});
+}
 
 void add_expectations(Plan& plan) {
   std::vector<lab::Expectation>& expect = plan.scenario.expect;
@@ -25,17 +42,12 @@ void add_expectations(Plan& plan) {
   expect.push_back({"P8", kRefusedJoinAppliedCount, Comparison::kEqual, 0});
   const lab::Window settled{to_seconds(plan.settle_end), to_seconds(plan.media_end)};
   expect.push_back({"recovery", kDeliveryRatio, Comparison::kAtLeast, 1, settled});
+  add_roster_delay_expectation(plan);
   if (plan.profile == Profile::kMixedFaults) return;
 
   const lab::Window run{0, settled.to_s};
   expect.push_back({"P1", kAcknowledgedChangeLossCount, Comparison::kEqual, 0});
   expect.push_back({"P1", kUnrequestedRemovalCount, Comparison::kEqual, 0});
-  // Under random loss or congestion no time limit holds in every run.
-  if (plan.profile != Profile::kFallback &&
-      std::ranges::none_of(plan.scenario.home_links.classes,
-                           [](const lab::HomeLinkClass& link) { return link.loss_percent > 0; })) {
-    expect.push_back({"P2", kMembershipApplyMaxMs, Comparison::kAtMost, 2000, run});
-  }
   if (plan.profile == Profile::kRelayFaults) {
     expect.push_back({"P5", kDeliveryGapMaxMs, Comparison::kAtMost, 1000, run});
   } else if (plan.profile == Profile::kSiteFaults) {
@@ -49,7 +61,7 @@ void add_expectations(Plan& plan) {
     if (relay_count <= 2) expect.back().filter.stream = lab::Stream::kAudio;
   } else if (plan.profile == Profile::kFallback) {
     add_fallback_expectations(plan);
-  } else {
+  } else if (plan.profile == Profile::kDirectoryFaults) {
     expect.push_back({"P8", kDeliveryRatio, Comparison::kAtLeast, 1, run});
   }
 }
@@ -140,7 +152,8 @@ SimulationResult run_simulation(const SimulationOptions& options) {
   } else {
     draw_call_conditions(world, plan);
   }
-  world.print_trace("profile {}, time scale {}", get_name(plan.profile), plan.time_scale);
+  world.print_trace("profile {}, time scale {}, {} threads per relay", get_name(plan.profile),
+                    plan.time_scale, plan.relay_thread_count);
   for (const std::vector<double>& delays_ms : plan.scenario.inter_site_one_way_delay_ms) {
     world.print_trace("one-way delays in ms: {:.1f}", fmt::join(delays_ms, " "));
   }
@@ -162,8 +175,8 @@ SimulationResult run_simulation(const SimulationOptions& options) {
     } else {
       schedule.emplace(cluster, faults, plan);
     }
-    add_expectations(plan);
     world.run_until(plan.media_end);
+    add_expectations(plan);
     read_final_state(cluster, plan);
     check_promises(cluster, plan, result);
     result.traffic_hash = cluster.network.get_traffic_hash();

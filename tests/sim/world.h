@@ -21,8 +21,9 @@ class World {
  public:
   static constexpr SimTime kStartTime = -8s;
 
-  World(uint64_t seed, bool is_traced) : random_(seed), is_traced_(is_traced) {}
+  World(uint64_t seed, bool is_traced) : seed_(seed), random_(seed), is_traced_(is_traced) {}
 
+  uint64_t get_seed() const { return seed_; }
   SimTime get_time() const { return time_; }
   // Tasks with equal times run in the order of these calls.
   void schedule_at(SimTime time, std::function<void()> task);
@@ -67,6 +68,7 @@ class World {
   SimTime time_ = kStartTime;
   std::vector<Task> tasks_;  // A min-heap.
   uint64_t task_count_ = 0;
+  uint64_t seed_;
   SeededRandom random_;
   history::History history_;
   std::vector<std::string> failures_;

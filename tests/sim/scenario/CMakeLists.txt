@@ -16,9 +16,12 @@ endforeach()
 listcast_add_scenario_test(every-action)
 listcast_add_scenario_test(relays/failure-series --call-count 4)
 listcast_add_scenario_test(relays/slow-relay --call-count 4)
-listcast_add_scenario_test(relays/hot-relay --call-count 26 --relay-speed 0.2)
+listcast_add_scenario_test(relays/hot-relay --call-count 40 --relay-speed 0.2)
 listcast_add_scenario_test(relays/full-site --call-count 32 --relay-speed 0.2)
 listcast_add_scenario_test(relays/all-overloaded --call-count 9 --relay-speed 0.1)
+listcast_add_scenario_test(attribution/one-overloaded)
+listcast_add_scenario_test(attribution/overload --call-count 12)
+listcast_add_scenario_test(attribution/relay-faults --call-count 12)
 
 file(GLOB home_link_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/home-links/*.json)
 # It shows a known fault of docs/home-links.md: probes exceed a policed uplink.
