@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 #include <sodium.h>
+#include <systemd/sd-daemon.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -33,6 +34,15 @@ AdminServer::AdminServer(AdminServerOptions options)
     if (collect) collect(writer);
     return HttpResponse{.body = writer.serialize(), .content_type = kTextContentType};
   });
+  add_route(Method::kPost, "/v1/reload", [this](const HttpRequest&) {
+    reloader_.request_reload();
+    return make_json_response({{"reloaded", true}});
+  });
+}
+
+void AdminServer::start() {
+  server_.start();
+  ::sd_notify(/*unset_environment=*/0, "READY=1");
 }
 
 void AdminServer::add_route(Method method, const std::string& pattern, Handler handler) {

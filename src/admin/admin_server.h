@@ -10,6 +10,7 @@
 
 #include "admin/http.h"
 #include "admin/metrics_writer.h"
+#include "admin/reloader.h"
 #include "http/server.h"
 
 namespace listcast::admin {
@@ -46,9 +47,14 @@ class AdminServer {
   void add_public_route(const std::string& pattern, Handler handler);
 
   // Starts the threads. They inherit the caller's signal mask.
-  void start() { server_.start(); }
+  // A node calls this last, so it also tells systemd that the node has started.
+  void start();
   // Waits for running handlers. Idempotent; the destructor calls it.
   void stop() { server_.stop(); }
+
+  // The node's SIGHUP handler calls this. `reload` throws std::runtime_error to refuse the files.
+  // POST /v1/reload raises that signal and returns the outcome.
+  void run_reload(const std::function<void()>& reload) { reloader_.run_reload(reload); }
 
   // Thread-safe.
   void set_tokens(std::vector<std::string> tokens);
@@ -60,6 +66,7 @@ class AdminServer {
   const std::function<std::string(std::string_view)> derive_token_;
   std::mutex tokens_mutex_;
   std::vector<std::string> tokens_;
+  Reloader reloader_;
   http::Server server_;
 };
 

@@ -49,7 +49,7 @@ class GenerateCommand final : public Command {
         "  monitors = [\"192.0.2.9\"]\n"
         "  [[sites]]\n"
         "  name = \"paris\"\n"
-        "  relays = [\"192.0.2.1\", \"192.0.2.2\"]\n"
+        "  relays = [\"192.0.2.1\", \"relay-2.example.com\"]\n"
         "  directories = [\"192.0.2.1\"]");
   }
 
@@ -64,8 +64,8 @@ class GenerateCommand final : public Command {
           fmt::format("{} exists; choose another --output-directory", file.string()));
     }
     SystemRandom random;
-    const auto [config, keys] =
-        cluster::generate_from_hosts(cluster::read_text_file(hosts_file_), hosts_file_, random);
+    const auto [config, keys] = cluster::generate_from_hosts(
+        cluster::read_text_file(hosts_file_), hosts_file_, random, cluster::resolve_host_name);
     std::filesystem::create_directories(directory);
     cluster::save_cluster_keys(keys_file, keys);
     cluster::save_cluster_config(cluster_file, config);
@@ -93,6 +93,7 @@ class ValidateCommand final : public Command {
 
   ExitCode run_command() override {
     const cluster::ClusterConfig config = options_.load_config();
+    cluster::check_unicast_addresses(config);
     if (!keys_file_.empty()) {
       const cluster::ClusterKeys keys = cluster::load_cluster_keys(keys_file_);
       // A file that was exported for another role has no directory key.

@@ -5,6 +5,7 @@
 
 #include "cli/common_options.h"
 #include "cli/node_requests.h"
+#include "cli/table.h"
 #include "cluster/cluster_file.h"
 #include "cluster/edit.h"
 #include "cluster/text_file.h"
@@ -14,6 +15,18 @@ namespace listcast::cli {
 namespace {
 
 using cluster::ClusterConfig;
+
+// Shows what names were resolved to, and what each node binds.
+std::string format_addresses(const ClusterConfig& config, const std::vector<std::string>& names) {
+  constexpr std::array kPortNames = {"client", "peer", "admin", "HTTP"};
+  std::vector<TableRow> rows = {{"NODE", "PORT", "ADDRESS", "BINDS"}};
+  for (const auto& [name, site, kind, address] : list_ports(config)) {
+    if (std::ranges::count(names, name) == 0) continue;
+    rows.push_back({name, kPortNames.at(to_integer(kind)), address.advertised.to_string(),
+                    address.get_listen_address().to_string()});
+  }
+  return rows.size() > 1 ? format_table(rows) : "";
+}
 
 // Rewrites the cluster file. Running nodes apply it on SIGHUP.
 class EditCommand : public Command {
@@ -32,9 +45,9 @@ class EditCommand : public Command {
     cluster::save_cluster_config(options_.get_cluster_file(), config);
     options_.print_result(
         {{edit.verb, edit.node_names}},
-        fmt::format("{}: {} {}\nDistribute the file, then send SIGHUP to every node.\n",
+        fmt::format("{}: {} {}\n{}Distribute the file, then run `listcast reload`.\n",
                     options_.get_cluster_file().string(), edit.verb,
-                    fmt::join(edit.node_names, ", ")));
+                    fmt::join(edit.node_names, ", "), format_addresses(config, edit.node_names)));
     return ExitCode::kSuccess;
   }
 
@@ -55,8 +68,11 @@ class EditCommand : public Command {
 class PortOptions {
  public:
   void add_options(CLI::App& app) {
-    app.add_option("--listen-host", listen_host_, "Bind this IP address instead, such as 0.0.0.0")
-        ->type_name("IP");
+    app.footer(
+        "HOST is a name or an IP address. Behind 1:1 NAT, write PUBLIC_HOST/LISTEN_HOST. Without a "
+        "listen\nhost, a node binds a wildcard if the other nodes of its site are behind NAT.");
+    app.add_option("--listen-host", listen_host_, "Bind this instead of HOST, such as 0.0.0.0")
+        ->type_name("HOST");
     app.add_option("--first-port", first_port_,
                    "Lowest client port; peer ports start 1000 and admin ports 2000 above it")
         ->type_name("PORT")
@@ -64,11 +80,14 @@ class PortOptions {
   }
 
   cluster::AddressAllocator make_allocator(const ClusterConfig& config,
-                                           const std::string& host) const {
-    std::optional<SocketAddress> listen_host;
-    if (!listen_host_.empty()) listen_host = cluster::parse_host("--listen-host", listen_host_);
-    return cluster::make_next_port_allocator(config, cluster::parse_host("host", host), listen_host,
-                                             first_port_);
+                                           const std::string& text) const {
+    cluster::Host host = cluster::parse_host("host", text, config, cluster::resolve_host_name);
+    if (!host.listen && !listen_host_.empty()) {
+      host.listen = cluster::parse_listen_host("--listen-host", listen_host_, config,
+                                               cluster::resolve_host_name);
+    }
+    const auto allocator = cluster::make_next_port_allocator(config, host, first_port_);
+    return host.listen ? allocator : cluster::inherit_listen_addresses(config, allocator);
   }
 
  private:
@@ -80,7 +99,7 @@ class AddRelayCommand : public EditCommand {
  protected:
   void add_edit_options(CLI::App& app) override {
     app.add_option("site", site_, "Site name")->type_name("NAME")->required();
-    app.add_option("host", hosts_, "One IP address per new relay")->type_name("IP")->required();
+    app.add_option("host", hosts_, "One host per new relay")->type_name("HOST")->required();
     app.add_option("--weight", weight_, "Each relay's relative share of the site's calls")
         ->capture_default_str();
     ports_.add_options(app);
@@ -157,7 +176,7 @@ class RemoveSiteCommand final : public EditCommand {
 class AddDirectoryCommand final : public EditCommand {
   void add_edit_options(CLI::App& app) override {
     app.add_option("site", site_, "Site name")->type_name("NAME")->required();
-    app.add_option("host", host_, "IP address of the new node")->type_name("IP")->required();
+    app.add_option("host", host_, "The new node's host")->type_name("HOST")->required();
     ports_.add_options(app);
   }
 
@@ -179,7 +198,7 @@ class AddDirectoryCommand final : public EditCommand {
 class AddGatewayCommand final : public EditCommand {
   void add_edit_options(CLI::App& app) override {
     app.add_option("site", site_, "Site name")->type_name("NAME")->required();
-    app.add_option("host", host_, "IP address of the new gateway")->type_name("IP")->required();
+    app.add_option("host", host_, "The new gateway's host")->type_name("HOST")->required();
     app.add_option("--url", url_, "Where browsers reach its HTTP port")->type_name("URL");
     ports_.add_options(app);
   }
@@ -214,7 +233,7 @@ class RemoveGatewayCommand final : public EditCommand {
 class MoveDirectoryCommand final : public EditCommand {
   void add_edit_options(CLI::App& app) override {
     app.add_option("node", name_, "Directory node name")->type_name("NAME")->required();
-    app.add_option("host", host_, "IP address of the new machine")->type_name("IP")->required();
+    app.add_option("host", host_, "The new machine")->type_name("HOST")->required();
     ports_.add_options(app);
   }
 

@@ -67,7 +67,7 @@ class RotateCommand final : public Command {
     }
     cluster::save_cluster_keys(files.emplace_back(options_.get_keys_file()), keys);
     options_.print_result({{"stage", stage_}, {"changed_files", files}},
-                          fmt::format("Distribute {}, then send SIGHUP to every node.\n{}\n",
+                          fmt::format("Distribute {}, then run `listcast reload`.\n{}\n",
                                       fmt::join(files, " and "), kNextSteps.at(stage_)));
     return ExitCode::kSuccess;
   }

@@ -23,7 +23,7 @@ const std::map<std::string, std::string> kGroupDescriptions = {
     {"cluster", "Generate, validate and edit the cluster file"},
     {"keys", "Rotate and export keys"},
     {"loss", "Find the hops that drop packets"},
-    {"token", "Create access tokens"},
+    {"token", "Create access tokens, and print the admin token"},
 };
 
 // Shows an option's argument, default and environment variable, without its validators.
@@ -119,6 +119,12 @@ ExitCode run_program(int argc, char** argv) {
     return report_error(error, ExitCode::kInvalidInput);
   } catch (const admin::HttpError& error) {
     return report_error(error, get_exit_code(error));
+  } catch (const std::system_error& error) {
+    report_error(error, ExitCode::kFailure);
+    if (error.code() == std::errc::address_not_available) {
+      fmt::print(stderr, "Behind NAT, a node needs *_listen addresses in the cluster file.\n");
+    }
+    return ExitCode::kFailure;
   } catch (const std::exception& error) {
     return report_error(error, ExitCode::kFailure);
   }

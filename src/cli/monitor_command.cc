@@ -22,13 +22,10 @@ cluster::ClusterKeys load_monitor_keys(const node::NodeOptions& options) {
 }
 
 void reload_files(const node::NodeOptions& options, monitor::Monitor& monitor) {
-  try {
+  monitor.run_reload([&] {
     monitor.reload_cluster(cluster::load_cluster_config(options.cluster_file),
                            load_monitor_keys(options));
-    spdlog::info("monitor {} reloaded its configuration", options.name);
-  } catch (const cluster::ConfigError& error) {
-    spdlog::error("reload refused, the previous configuration stays in effect: {}", error.what());
-  }
+  });
 }
 
 class MonitorCommand final : public Command {

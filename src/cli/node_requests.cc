@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <atomic>
 #include <future>
 
@@ -12,6 +13,20 @@ namespace {
 constexpr size_t kMaxConcurrentRequests = 768;
 
 }  // namespace
+
+std::vector<NodeSummary> select_nodes(const cluster::ClusterConfig& config,
+                                      const std::vector<std::string>& names) {
+  std::vector<NodeSummary> nodes = list_nodes(config);
+  if (names.empty()) return nodes;
+  for (const std::string& name : names) {
+    if (cluster::find_node(config.sites, name) == nullptr) get_node(nodes, "node or site", name);
+  }
+  std::erase_if(nodes, [&](const NodeSummary& node) {
+    return std::ranges::none_of(
+        names, [&](const std::string& name) { return name == node.name || name == node.site; });
+  });
+  return nodes;
+}
 
 admin::AdminClient make_admin_client(const SocketAddress& address, const std::string& token) {
   return {address.get_host(), address.port, token};

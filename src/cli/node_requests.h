@@ -14,6 +14,11 @@ namespace listcast::cli {
 
 using cluster::NodeSummary;
 
+// Returns the nodes that `names` lists by name or by site, or all without names, in the order of
+// list_nodes. Throws a CommandError for an unknown name.
+std::vector<NodeSummary> select_nodes(const cluster::ClusterConfig& config,
+                                      const std::vector<std::string>& names);
+
 admin::AdminClient make_admin_client(const SocketAddress& address, const std::string& token);
 
 // Calls visit(0) to visit(count - 1) concurrently, so that unreachable nodes time out together.

@@ -70,7 +70,7 @@ class StatusCommand final : public Command {
     const cluster::ClusterConfig config = options_.load_config();
     const LocalFiles files{cluster::compute_fingerprint(config), options_.load_keys()};
     cluster::require_keys(files.keys, cluster::KeyRole::kMonitor);
-    const std::vector<NodeSummary> nodes = select_nodes(config);
+    const std::vector<NodeSummary> nodes = select_nodes(config, names_);
     std::vector<NodeReport> reports;
     const TimePoint deadline = io::read_clock() + std::chrono::seconds(wait_seconds_);
     while (true) {
@@ -83,19 +83,6 @@ class StatusCommand final : public Command {
   }
 
  private:
-  std::vector<NodeSummary> select_nodes(const cluster::ClusterConfig& config) const {
-    std::vector<NodeSummary> nodes = list_nodes(config);
-    if (names_.empty()) return nodes;
-    for (const std::string& name : names_) {
-      if (cluster::find_node(config.sites, name) == nullptr) get_node(nodes, "node or site", name);
-    }
-    std::erase_if(nodes, [&](const NodeSummary& node) {
-      return std::ranges::none_of(
-          names_, [&](const std::string& name) { return name == node.name || name == node.site; });
-    });
-    return nodes;
-  }
-
   void print_reports(const cluster::ClusterConfig& config, const std::vector<NodeSummary>& nodes,
                      const std::vector<NodeReport>& reports,
                      const std::vector<monitor::ShardBlocker>& blockers) const {

@@ -45,22 +45,9 @@ std::optional<uint16_t> find_port(uint32_t begin, uint32_t end, const Predicate&
 
 std::set<uint16_t> list_used_ports(const ClusterConfig& config, const SocketAddress& host) {
   std::set<uint16_t> ports;
-  const auto add_port = [&](const NodeAddress& address) {
-    if (address.advertised.ip == host.ip) ports.insert(address.advertised.port);
-  };
-  const auto add_node = [&](const auto& node) {
-    add_port(node.client_address);
-    add_port(node.peer_address);
-    add_port(node.admin_address);
-  };
-  for (const RelayNode& relay : config.relays) add_node(relay);
-  for (const DirectoryNode& node : config.directories) add_node(node);
-  for (const GatewayNode& gateway : config.gateways) {
-    add_port(gateway.media_address);
-    add_port(gateway.http_address);
-    add_port(gateway.admin_address);
+  for (const NodePort& port : list_ports(config)) {
+    if (port.address.advertised.ip == host.ip) ports.insert(port.address.advertised.port);
   }
-  for (const MonitorNode& monitor : config.monitors) add_port(monitor.admin_address);
   return ports;
 }
 
@@ -92,17 +79,42 @@ AddressAllocator make_free_port_allocator(const SocketAddress& host) {
   };
 }
 
-AddressAllocator make_next_port_allocator(const ClusterConfig& config, const SocketAddress& host,
-                                          const std::optional<SocketAddress>& listen_host,
+AddressAllocator make_next_port_allocator(const ClusterConfig& config, const Host& host,
                                           uint16_t first_port) {
-  return [=, used_ports = list_used_ports(config, host)](const AddressRequest& request) mutable {
+  return [=, used_ports =
+                 list_used_ports(config, host.advertised)](const AddressRequest& request) mutable {
     const auto port =
         find_port(first_port + 1000 * to_integer(request.port_kind), UINT16_MAX + 1,
                   [&](uint16_t candidate) { return !used_ports.contains(candidate); });
-    if (!port) throw_no_free_port(host, request);
+    if (!port) throw_no_free_port(host.advertised, request);
     used_ports.insert(*port);
-    NodeAddress address{host.with_port(*port)};
-    if (listen_host) address.listen = listen_host->with_port(*port);
+    NodeAddress address{host.advertised.with_port(*port)};
+    if (host.listen && host.listen != host.advertised)
+      address.listen = host.listen->with_port(*port);
+    return address;
+  };
+}
+
+AddressAllocator inherit_listen_addresses(const ClusterConfig& config, AddressAllocator allocator) {
+  return [ports = list_ports(config),
+          allocator = std::move(allocator)](const AddressRequest& request) {
+    NodeAddress address = allocator(request);
+    // Only gateways have an HTTP port, and it is as public as a client port.
+    const PortKind kind =
+        request.port_kind == PortKind::kHttp ? PortKind::kClient : request.port_kind;
+    const auto rank_port = [&](const NodePort& port) {
+      const auto& [advertised, listen] = port.address;
+      // A port that differs belongs to a proxy, not to 1:1 NAT.
+      return std::tuple(port.kind == kind, advertised.ip == address.advertised.ip,
+                        port.site == request.site, listen && listen->port == advertised.port);
+    };
+    const NodePort& model = *std::ranges::max_element(ports, {}, rank_port);
+    const auto [is_same_kind, is_same_host, is_same_site, is_behind_nat] = rank_port(model);
+    if (!is_behind_nat) return address;
+    const SocketAddress wildcard =
+        address.advertised.is_ipv4() ? SocketAddress::from_ipv4(0, 0) : SocketAddress();
+    address.listen = (is_same_host ? model.address.get_listen_address() : wildcard)
+                         .with_port(address.advertised.port);
     return address;
   };
 }

@@ -3,14 +3,14 @@
 #include <functional>
 #include <string>
 
-#include "cluster/cluster_config.h"
+#include "cluster/host.h"
+#include "cluster/node_list.h"
 
 namespace listcast::cluster {
 
 inline constexpr uint16_t kDefaultFirstPort = 7000;
 
 enum class NodeKind { kRelay, kDirectory, kMonitor, kGateway };
-enum class PortKind { kClient, kPeer, kAdmin, kHttp };
 
 // One address that the generated cluster needs.
 struct AddressRequest {
@@ -34,9 +34,13 @@ AddressAllocator make_free_port_allocator(const SocketAddress& host);
 
 // Gives a node `host` and the lowest ports that `config` does not use there, from `first_port`
 // (client), + 1000 (peer), + 2000 (admin) and + 3000 (HTTP), which a firewall can tell apart.
-// The node binds the same ports of `listen_host`, if given.
-AddressAllocator make_next_port_allocator(const ClusterConfig& config, const SocketAddress& host,
-                                          const std::optional<SocketAddress>& listen_host = {},
+// The node binds the same ports of `host.listen`, if given.
+AddressAllocator make_next_port_allocator(const ClusterConfig& config, const Host& host,
                                           uint16_t first_port = kDefaultFirstPort);
+
+// Puts a new node behind 1:1 NAT if the nodes of `config` on its host are, or without any, those of
+// its site, or without any, those of the cluster. It binds what they bind on the same host, and
+// otherwise a wildcard, because its private address is unknown.
+AddressAllocator inherit_listen_addresses(const ClusterConfig& config, AddressAllocator allocator);
 
 }  // namespace listcast::cluster

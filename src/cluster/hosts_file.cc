@@ -8,7 +8,7 @@
 namespace listcast::cluster {
 namespace {
 
-void read_hosts(const TableReader& root, ClusterConfig& config) {
+void read_hosts(const TableReader& root, const HostResolver& resolver, ClusterConfig& config) {
   root.allow_keys({"name", "first_port", "listen_host", "monitors", "relay", "directory", "sites"});
   config.name = root.read_string("name");
   read_settings(root, config);
@@ -19,13 +19,15 @@ void read_hosts(const TableReader& root, ClusterConfig& config) {
   const auto first_port = root.read_integer<uint16_t>("first_port", kDefaultFirstPort);
   std::optional<SocketAddress> listen_host;
   if (root.has_key("listen_host")) {
-    listen_host = parse_host("listen_host", root.read_string("listen_host"));
+    listen_host =
+        parse_listen_host("listen_host", root.read_string("listen_host"), config, resolver);
   }
 
   const auto visit_hosts = [&](const TableReader& table, std::string_view key, const auto& visit) {
     for (const std::string& text : table.read_strings(key)) {
-      const SocketAddress host = parse_host(table.get_key_path(key), text);
-      visit(make_next_port_allocator(config, host, listen_host, first_port));
+      Host host = parse_host(table.get_key_path(key), text, config, resolver);
+      if (!host.listen) host.listen = listen_host;
+      visit(make_next_port_allocator(config, host, first_port));
     }
   };
   root.visit_tables("sites", [&](TableReader& table) {
@@ -48,10 +50,10 @@ void read_hosts(const TableReader& root, ClusterConfig& config) {
 }  // namespace
 
 GeneratedCluster generate_from_hosts(std::string_view text, std::string_view source_name,
-                                     Random& random) {
+                                     Random& random, const HostResolver& resolver) {
   GeneratedCluster cluster;
   TableReader::read_document(text, source_name, /*is_secret=*/false, [&](TableReader& root) {
-    read_hosts(root, cluster.config);
+    read_hosts(root, resolver, cluster.config);
     cluster = complete_cluster(cluster.config, random);
   });
   return cluster;

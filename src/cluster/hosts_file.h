@@ -7,9 +7,9 @@
 
 namespace listcast::cluster {
 
-// Generates a cluster from the text of a hosts file, which lists the IP addresses of each site's
-// machines. Throws ConfigError.
+// Generates a cluster from the text of a hosts file, which lists each site's machines.
+// Throws ConfigError.
 GeneratedCluster generate_from_hosts(std::string_view text, std::string_view source_name,
-                                     Random& random);
+                                     Random& random, const HostResolver& resolver);
 
 }  // namespace listcast::cluster

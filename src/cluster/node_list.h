@@ -16,9 +16,24 @@ struct NodeSummary {
   std::string name;
   std::string site;
   SocketAddress admin_address;
+  SocketAddress admin_listen_address;
 };
 
 // Returns the directory nodes, relays, gateways and monitors, in that order.
 std::vector<NodeSummary> list_nodes(const ClusterConfig& config);
+
+enum class PortKind { kClient, kPeer, kAdmin, kHttp };
+
+struct NodePort {
+  std::string node_name;
+  // Empty for a monitor.
+  std::string site;
+  // A gateway's media port is its client port.
+  PortKind kind{};
+  NodeAddress address;
+};
+
+// Returns every address of every node.
+std::vector<NodePort> list_ports(const ClusterConfig& config);
 
 }  // namespace listcast::cluster

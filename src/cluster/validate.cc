@@ -196,11 +196,6 @@ void validate_name(const std::string& key_path, std::string_view name) {
                                        kMaxNameSize, name));
 }
 
-SocketAddress parse_host(const std::string& key_path, const std::string& text) {
-  if (const auto host = SocketAddress::parse_host(text, 0)) return *host;
-  throw KeyError(key_path, fmt::format("expected an IP address without a port, found {:?}", text));
-}
-
 void validate_settings(const ClusterConfig& config) {
   validate_name("name", config.name);
   check_range("relay.max_thread_count", config.relay.max_thread_count, 1, kMaxThreadCount);

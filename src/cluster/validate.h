@@ -25,7 +25,4 @@ void validate_settings(const ClusterConfig& config);
 // Throws KeyError unless `name` is safe as a file name, metric label and URL path segment.
 void validate_name(const std::string& key_path, std::string_view name);
 
-// Returns the IP address in `text` with port 0, or throws KeyError.
-SocketAddress parse_host(const std::string& key_path, const std::string& text);
-
 }  // namespace listcast::cluster

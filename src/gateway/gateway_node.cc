@@ -177,7 +177,7 @@ class GatewayNode {
   }
 
   void reload_config() {
-    try {
+    admin_server_.run_reload([this] {
       auto config = load_gateway_config(options_.node, options_.issues_tokens);
       cluster::check_reload(context_.config->topology->get_config(),
                             config->topology->get_config());
@@ -190,10 +190,7 @@ class GatewayNode {
       admin_server_.set_tokens(config->keys.gateway);
       context_.config = std::move(config);
       for (auto& [id, session] : sessions_) session.apply_config();
-      spdlog::info("gateway {} reloaded its configuration", get_node().name);
-    } catch (const cluster::ConfigError& error) {
-      spdlog::error("reload refused, the previous configuration stays in effect: {}", error.what());
-    }
+    });
   }
 
   const GatewayOptions options_;

@@ -35,6 +35,8 @@ class Monitor {
 
   // Throws cluster::ConfigError, and changes nothing, if a running cluster cannot make this change.
   void reload_cluster(cluster::ClusterConfig config, const cluster::ClusterKeys& keys);
+  // See AdminServer::run_reload.
+  void run_reload(const std::function<void()>& reload) { server_.run_reload(reload); }
   uint16_t get_port() const { return server_.get_port(); }
 
  private:

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "admin/admin_client.h"
 #include "cluster/config_error.h"
 #include "cluster/reload.h"
 
@@ -34,28 +33,28 @@ std::string describe_load(const cluster::NodeSummary& node, const json& status) 
   return fmt::format("http://{}/", node.admin_address.to_string());
 }
 
-// During a rotation a node may know only one of the admin tokens.
-json fetch_status(const cluster::NodeSummary& node, const std::vector<std::string>& tokens) {
+}  // namespace
+
+json send_node_request(const cluster::NodeSummary& node, const cluster::ClusterKeys& keys,
+                       const std::function<json(admin::AdminClient)>& send_request) {
+  const std::vector<std::string> tokens =
+      node.key_role == cluster::KeyRole::kGateway ? cluster::list_gateway_keys(keys) : keys.admin;
   for (size_t index = 0;; ++index) {
     try {
-      // The per-link rows of 600 relays would be nearly all of the bytes.
-      return admin::AdminClient{node.admin_address.get_host(), node.admin_address.port,
-                                tokens[index]}
-          .get_json("/v1/status", {{"links", "0"}});
+      return send_request({node.admin_address.get_host(), node.admin_address.port, tokens[index]});
     } catch (const admin::HttpError& error) {
       if (error.get_status() != 401 || index + 1 == tokens.size()) throw;
     }
   }
 }
 
-}  // namespace
-
 NodeReport inspect_node(const cluster::NodeSummary& node, const LocalFiles& files) {
   json status;
   try {
-    status = fetch_status(node, node.key_role == cluster::KeyRole::kGateway
-                                    ? cluster::list_gateway_keys(files.keys)
-                                    : files.keys.admin);
+    status = send_node_request(node, files.keys, [](const admin::AdminClient& client) {
+      // The per-link rows of 600 relays would be nearly all of the bytes.
+      return client.get_json("/v1/status", {{"links", "0"}});
+    });
   } catch (const admin::HttpError& error) {
     return {error.get_status() == 401 ? "unauthorized" : "unreachable", error.what()};
   }

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "admin/admin_client.h"
 #include "cluster/cluster_keys.h"
 #include "cluster/node_list.h"
 
@@ -21,6 +22,12 @@ struct NodeReport {
   // The node's /v1/status, or null.
   nlohmann::json status;
 };
+
+// Calls `send_request` with each token of `keys` until the node accepts one, because during a
+// rotation it may know only one. `keys` has a token for the node.
+nlohmann::json send_node_request(
+    const cluster::NodeSummary& node, const cluster::ClusterKeys& keys,
+    const std::function<nlohmann::json(admin::AdminClient)>& send_request);
 
 // Blocks for one request per admin token at most. `files.keys.admin` is not empty.
 NodeReport inspect_node(const cluster::NodeSummary& node, const LocalFiles& files);

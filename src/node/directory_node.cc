@@ -217,7 +217,7 @@ class DirectoryNode {
   }
 
   void reload_config() {
-    try {
+    api_->run_reload([this] {
       directory::ReplicaOptions config = load_config(options_);
       cluster::check_reload(*config_.cluster, *config.cluster);
       if (get_listen_addresses(get_own_node(config)) !=
@@ -239,10 +239,7 @@ class DirectoryNode {
       api_->set_tokens(config.keys.admin);
       config_ = std::move(config);
       describe_config();
-      spdlog::info("directory {} reloaded its configuration", options_.name);
-    } catch (const std::runtime_error& error) {
-      spdlog::error("reload refused, the previous configuration stays in effect: {}", error.what());
-    }
+    });
   }
 
   void describe_config() {

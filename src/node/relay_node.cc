@@ -109,17 +109,14 @@ class RelayNode {
   }
 
   void reload_config() {
-    try {
+    api_->run_reload([this] {
       relay::RelayConfig config = load_config(options_);
       check_reloadable(config);
       pool_->apply_config(config);
       api_->set_tokens(config.keys.admin);
       const std::lock_guard lock(config_mutex_);
       config_ = std::move(config);
-      spdlog::info("relay {} reloaded its configuration", options_.name);
-    } catch (const cluster::ConfigError& error) {
-      spdlog::error("reload refused, the previous configuration stays in effect: {}", error.what());
-    }
+    });
   }
 
   void check_reloadable(const relay::RelayConfig& config) const {

@@ -78,7 +78,7 @@ def test_documented_hosts_file_generates_a_valid_cluster(tmp_path):
         (["token", "create", "--call=a", "--identity=a", "--lifetime=0"], 2, "--lifetime"),
         (["call", "show", "absent"], 4, "absent"),
         (["call", "end", "absent"], 4, "absent"),
-        (["cluster", "add-relay", "site-0", "relay.example"], 2, "expected an IP address"),
+        (["cluster", "add-relay", "site-0", "relay.example:7000"], 2, "without a port"),
         (["cluster", "add-relay", "site-9", "127.0.0.1"], 4, "site-9"),
         (["cluster", "add-site", "site-0", "127.0.0.1"], 2, "already used"),
         (["cluster", "remove-relay", "site-0-relay-0", "site-0-relay-1"], 2, "has no relay"),

@@ -36,7 +36,9 @@ auto parse_or_refuse(Parse parse) -> std::optional<decltype(parse())> {
 
 cluster::GeneratedCluster generate_cluster(std::string_view hosts_text) {
   SeededRandom random(1);
-  return cluster::generate_from_hosts(hosts_text, "hosts", random);
+  return cluster::generate_from_hosts(hosts_text, "hosts", random, [](const std::string&) {
+    return std::vector{SocketAddress::from_ipv4(0xc0000201, 0)};
+  });
 }
 
 template <typename Parse, typename Format>

@@ -18,9 +18,29 @@ relays = ["192.0.2.1", "192.0.2.1", "192.0.2.2"]
 directories = ["192.0.2.1", "192.0.2.2", "192.0.2.3", "192.0.2.4"]
 )";
 
+std::vector<SocketAddress> resolve_test_name(const std::string& name) {
+  const std::map<std::string, std::vector<std::string>> records = {
+      {"dual.test", {"2001:db8::7", "192.0.2.7", "192.0.2.7"}},
+      {"six.test", {"2001:db8::6"}},
+      {"pool.test", {"192.0.2.8", "192.0.2.9"}},
+      {"self.test", {"127.0.1.1"}},
+      {"group.test", {"239.1.1.1"}},
+      {"localhost", {"::1", "127.0.0.1"}}};
+  if (!records.contains(name)) throw std::runtime_error("no such name");
+  std::vector<SocketAddress> addresses;
+  for (const std::string& text : records.at(name)) {
+    addresses.push_back(SocketAddress::parse_host(text, 0).value());
+  }
+  return addresses;
+}
+
+Host parse_test_host(const std::string& text, const ClusterConfig& config = {}) {
+  return parse_host("host", text, config, resolve_test_name);
+}
+
 ClusterConfig generate_config(const std::string& hosts_text) {
   SeededRandom random(1);
-  return generate_from_hosts(hosts_text, "f", random).config;
+  return generate_from_hosts(hosts_text, "f", random, resolve_test_name).config;
 }
 
 TEST(HostsFileTest, NodesOnOneHostGetDistinctPortsInTheRangeOfTheirKind) {
@@ -39,18 +59,87 @@ TEST(HostsFileTest, ErrorsNameTheLine) {
     return [=] { generate_config(replace_text(kHostsFile, old_text, new_text)); };
   };
   EXPECT_THAT(generate_with("192.0.2.2", "host2"),
-              throws_config_error("f:8: sites[0].relays: expected an IP address"));
+              throws_config_error("f:8: sites[0].relays: cannot resolve \"host2\": no such name"));
   EXPECT_THAT(generate_with("= 4", "= 0"), throws_config_error("f:5: relay.max_thread_count"));
   EXPECT_THAT(generate_with("= 4", "= 100000"), throws_config_error("f:5: relay.max_thread_count"));
   EXPECT_THAT(generate_with("[relay]", "[directory]\nreplica_count = 5\n[relay]"),
               throws_config_error("f:5: directory.replica_count: 5 replicas"));
 }
 
+TEST(HostTest, NamesResolveToTheIpVersionOfTheRelays) {
+  for (const auto& [text, expected] :
+       std::map<std::string, std::string>{{"dual.test", "192.0.2.7"},
+                                          {"six.test", "2001:db8::6"},
+                                          {"localhost", "127.0.0.1"},
+                                          {"[2001:db8::1]", "2001:db8::1"},
+                                          {"dual.test/10.0.0.1", "192.0.2.7"}}) {
+    EXPECT_EQ(parse_test_host(text).advertised.get_host(), expected);
+  }
+  ClusterConfig config;
+  add_relay(config, "a", make_next_port_allocator(config, parse_test_host("six.test")));
+  EXPECT_EQ(parse_test_host("dual.test", config).advertised.get_host(), "2001:db8::7");
+}
+
+TEST(HostTest, RefusesWhatIsNotOneMachine) {
+  for (const auto& [text, message] :
+       std::map<std::string, std::string>{{"224.0.0.1", "multicast"},
+                                          {"::ffff:239.0.0.1", "multicast"},
+                                          {"ff02::1", "multicast"},
+                                          {"group.test", "multicast"},
+                                          {"192.0.2.1/224.0.0.1", "multicast"},
+                                          {"255.255.255.255", "broadcast"},
+                                          {"0.1.2.3", "reserved"},
+                                          {"fe80::1", "link-local"},
+                                          {"0.0.0.0", "cannot reach"},
+                                          {"::", "cannot reach"},
+                                          {"self.test", "loopback"},
+                                          {"pool.test", "192.0.2.8, 192.0.2.9"},
+                                          {"010.0.0.1", "expected a host"},
+                                          {"192.0.2", "expected a host"},
+                                          {"0x7f.1", "expected a host"},
+                                          {"", "expected a host"},
+                                          {"192.0.2.256", "expected a host"},
+                                          {"192.0.2.1:7000", "without a port"},
+                                          {"192.0.2.1/24", "found \"24\""}}) {
+    const std::string& host_text = text;
+    EXPECT_THAT([&] { parse_test_host(host_text); }, throws_config_error(message)) << text;
+  }
+}
+
+TEST(EditTest, NewNodesInheritNatFromTheirHostOrSite) {
+  ClusterConfig config = generate_config(R"(name = "test"
+[[sites]]
+name = "nat"
+relays = ["192.0.2.1/10.0.0.1"]
+directories = ["192.0.2.2/10.0.0.2"]
+[[sites]]
+name = "plain"
+relays = ["198.51.100.1"]
+)");
+  const auto make_allocator = [&](const std::string& host) {
+    return inherit_listen_addresses(config,
+                                    make_next_port_allocator(config, parse_test_host(host)));
+  };
+  const auto format_listen = [](const NodeAddress& address) {
+    return address.listen ? address.listen->to_string() : "none";
+  };
+  EXPECT_EQ(format_listen(add_relay(config, "nat", make_allocator("192.0.2.1")).peer_address),
+            "10.0.0.1:8001");
+  EXPECT_EQ(format_listen(add_relay(config, "nat", make_allocator("192.0.2.3")).peer_address),
+            "0.0.0.0:8000");
+  EXPECT_EQ(format_listen(add_relay(config, "plain", make_allocator("198.51.100.2")).peer_address),
+            "none");
+  EXPECT_EQ(format_listen(add_gateway(config, "nat", make_allocator("six.test")).http_address),
+            "[::]:10000");
+  move_directory(config.directories[0], make_allocator("192.0.2.4"));
+  EXPECT_EQ(format_listen(config.directories[0].admin_address), "0.0.0.0:9000");
+}
+
 TEST(EditTest, NewRelayDoesNotTakeTheIdOfARemovedOne) {
   ClusterConfig config = make_test_cluster().config;
   remove_relay(config, "a-relay-0");
   const RelayNode& relay =
-      add_relay(config, "a", make_next_port_allocator(config, parse_host("host", "10.0.0.2")));
+      add_relay(config, "a", make_next_port_allocator(config, parse_test_host("10.0.0.2")));
   EXPECT_EQ(relay.id, RelayId{7});
   EXPECT_EQ(relay.client_address.advertised.port, 7001);
   EXPECT_NO_THROW(validate_cluster_config(config));
@@ -76,7 +165,8 @@ relays = ["192.0.2.1"]
 directories = ["192.0.2.1"]
 gateways = ["192.0.2.1"]
 )";
-  ClusterConfig config = generate_from_hosts(kGatewayHosts, "hosts.toml", random).config;
+  ClusterConfig config =
+      generate_from_hosts(kGatewayHosts, "hosts.toml", random, resolve_test_name).config;
   config.gateways.at(0).url = "https://east.example.com";
   const GatewayNode gateway =
       parse_cluster_config(format_cluster_config(config), "cluster.toml").gateways.at(0);

@@ -1,0 +1,91 @@
+#include <fmt/format.h>
+
+#include <CLI/App.hpp>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "cli/common_options.h"
+#include "cli/node_requests.h"
+#include "cli/table.h"
+#include "io/clock.h"
+#include "monitor/node_report.h"
+
+namespace listcast::cli {
+namespace {
+
+// Longer than a node waits for its reload, so that its answer arrives.
+constexpr std::chrono::milliseconds kRequestTimeout = 15s;
+// A node that was sent SIGHUP just before may be about to accept a new admin token.
+constexpr Duration kTokenChangeTimeout = 2s;
+constexpr Duration kRetryInterval = 100ms;
+
+std::optional<admin::HttpError> reload_node(const NodeSummary& node,
+                                            const cluster::ClusterKeys& keys) {
+  const TimePoint deadline = io::read_clock() + kTokenChangeTimeout;
+  while (true) {
+    try {
+      monitor::send_node_request(node, keys, [](admin::AdminClient client) {
+        client.timeout = kRequestTimeout;
+        return client.request_json(admin::Method::kPost, "/v1/reload");
+      });
+      return std::nullopt;
+    } catch (const admin::HttpError& error) {
+      if (error.get_status() != 401 || io::read_clock() >= deadline) return error;
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+class ReloadCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    auto* names =
+        app.add_option("name", names_, "Reload only these nodes or sites")->type_name("NAME");
+    app.add_flag("--local", is_local_, "The nodes run on this machine: use the address they bind")
+        ->needs(names);
+    options_.add_all_options(app);
+    app.footer("Each node reads its own copies. Exits with 0 only if every node accepts them.");
+  }
+
+  ExitCode run_command() override {
+    const cluster::ClusterConfig config = options_.load_config();
+    const cluster::ClusterKeys keys = options_.load_keys();
+    std::vector<NodeSummary> nodes = select_nodes(config, names_);
+    for (NodeSummary& node : nodes) {
+      const bool is_gateway = node.key_role == cluster::KeyRole::kGateway;
+      cluster::require_keys(keys, is_gateway ? node.key_role : cluster::KeyRole::kMonitor);
+      if (is_local_) node.admin_address = node.admin_listen_address;
+    }
+    std::vector<std::optional<admin::HttpError>> errors(nodes.size());
+    visit_concurrently(nodes.size(),
+                       [&](size_t index) { errors[index] = reload_node(nodes[index], keys); });
+
+    ExitCode exit_code = ExitCode::kSuccess;
+    nlohmann::json entries = nlohmann::json::array();
+    std::vector<TableRow> rows = {{"NODE", "RESULT"}};
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      nlohmann::json& entry = entries.emplace_back(nlohmann::json{{"name", nodes[index].name}});
+      std::string result = "reloaded";
+      if (const std::optional<admin::HttpError>& error = errors[index]) {
+        const bool is_refused = error->get_status() == 409;
+        result = fmt::format("{}: {}", is_refused ? "refused" : "failed", error->what());
+        entry["error"] = error->what();
+        exit_code = is_refused ? ExitCode::kInvalidInput : get_exit_code(*error);
+      }
+      rows.push_back({nodes[index].name, result});
+    }
+    options_.print_result({{"nodes", entries}}, format_table(rows));
+    return exit_code;
+  }
+
+ private:
+  CommonOptions options_;
+  std::vector<std::string> names_;
+  bool is_local_ = false;
+};
+
+const Registration<ReloadCommand> kReload("reload",
+                                          "Make nodes reload their cluster and keys files");
+
+}  // namespace
+}  // namespace listcast::cli
