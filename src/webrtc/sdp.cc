@@ -16,6 +16,10 @@ namespace {
 
 // What a one-byte header extension can carry.
 constexpr size_t kMaxIdentifierSize = 16;
+// At its default of 300, Chromium scales a camera down to 180p, and takes 10 s to scale it up.
+// Every format has the value, because a section without it makes the next with it reset the
+// estimate.
+constexpr int kStartKbps = 700;
 
 struct ExtensionType {
   std::string_view uri;
@@ -167,7 +171,8 @@ void read_fingerprint(const osip_list_t& attributes, Offer& offer) {
 std::string format_payload(const PayloadFormat& format, const MediaSection& section) {
   const uint8_t type = format.payload_type;
   std::string text = fmt::format("a=rtpmap:{} {}\r\n", type, format.codec->rtp_map);
-  if (!format.parameters.empty()) text += fmt::format("a=fmtp:{} {}\r\n", type, format.parameters);
+  text += fmt::format("a=fmtp:{} {}{}x-google-start-bitrate={}\r\n", type, format.parameters,
+                      format.parameters.empty() ? "" : ";", kStartKbps);
   if (section.extension_ids.transport_sequence != 0) {
     text += fmt::format("a=rtcp-fb:{} transport-cc\r\n", type);
   }

@@ -3,6 +3,7 @@
 To run one file by hand: python3 -m pytest tests/e2e/test_cli.py
 """
 
+import contextlib
 import os
 from pathlib import Path
 from typing import Any, Callable, Iterator
@@ -10,6 +11,7 @@ from typing import Any, Callable, Iterator
 import pytest
 
 from harness.local_cluster import BUILD_DIRECTORY, Cluster
+from harness.network_namespace import NetworkNamespace
 
 os.environ.setdefault("LISTCAST_LIBRARY", str(BUILD_DIRECTORY / "lib" / "liblistcast.so"))
 # A developer's own cluster must not become the target of a test.
@@ -45,3 +47,13 @@ def own_cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
     private_cluster = make_cluster()
     private_cluster.start_all()
     return private_cluster
+
+
+@pytest.fixture
+def namespace() -> Iterator[NetworkNamespace]:
+    try:
+        private_namespace = NetworkNamespace()
+    except PermissionError:
+        pytest.skip("network namespaces need CAP_SYS_ADMIN")
+    with contextlib.closing(private_namespace), private_namespace.enter():
+        yield private_namespace

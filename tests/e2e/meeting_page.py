@@ -2,8 +2,9 @@
 
 import contextlib
 import json
+import urllib.parse
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Iterator, Optional
 
 import chromium
 from bidi import BidiTab, launch_firefox
@@ -100,9 +101,14 @@ class MeetingPage:
 
 
 class ChromiumPage(MeetingPage):
-    def __init__(self, allows_devices: bool = True) -> None:
+    def __init__(self, allows_devices: bool = True, trusted_url: Optional[str] = None) -> None:
         permission = "--use-fake-ui-for-media-stream" + ("" if allows_devices else "=deny")
-        self.browser = chromium.start_browser(*CHROMIUM_FLAGS, permission)
+        flags = [*CHROMIUM_FLAGS, permission]
+        if trusted_url:
+            host = urllib.parse.urlsplit(trusted_url).hostname
+            flags.append(f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {host}")
+            flags.append(f"--unsafely-treat-insecure-origin-as-secure={trusted_url}")
+        self.browser = chromium.start_browser(*flags)
 
     def close(self) -> None:
         self.browser.quit()
@@ -120,6 +126,7 @@ class FirefoxPage(BidiTab, MeetingPage):
 
 
 @contextlib.contextmanager
-def start_firefox(profile_directory: Path) -> Iterator[FirefoxPage]:
-    with launch_firefox(profile_directory, FIREFOX_PREFERENCES) as url:
+def start_firefox(profile_directory: Path, trusted_host: str = "") -> Iterator[FirefoxPage]:
+    preferences = {**FIREFOX_PREFERENCES, "dom.securecontext.allowlist": trusted_host}
+    with launch_firefox(profile_directory, preferences) as url:
         yield FirefoxPage(url)

@@ -146,16 +146,6 @@ def test_call_survives_relay_and_gateway_failures_without_directory(meeting: Mee
     assert ann.run_script("return room.localParticipant.memberId") == member_id
 
 
-@pytest.fixture
-def namespace() -> Iterator[NetworkNamespace]:
-    try:
-        private_namespace = NetworkNamespace()
-    except PermissionError:
-        pytest.skip("network namespaces need CAP_SYS_ADMIN")
-    with contextlib.closing(private_namespace), private_namespace.enter():
-        yield private_namespace
-
-
 def block_media_udp(namespace: NetworkNamespace, cluster: Cluster) -> None:
     namespace.run_command("nft add table ip test")
     namespace.run_command("nft add chain ip test input { type filter hook input priority 0 ; }")
