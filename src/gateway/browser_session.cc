@@ -54,7 +54,7 @@ SessionContext::SessionContext(io::EventLoop& event_loop,
 BrowserSession::Client::Client(BrowserSession& session, const std::string& token)
     : loop(session.context_.loop),
       socket(choose_client_address(session.context_.config->topology->get_config()),
-             {.receives_batches = true}),
+             {.receives_batches = true, .records_arrival_time = true}),
       core({.topology = session.context_.config->topology,
             .token = token,
             .site = session.context_.config->node.site,
@@ -79,6 +79,7 @@ BrowserSession::BrowserSession(SessionContext& context, std::shared_ptr<http::We
 
 void BrowserSession::run_guarded(const auto& function) {
   next_deadline_ = {};
+  const TimePoint start_time = io::read_clock();
   try {
     function();
   } catch (const webrtc::DtlsError& error) {
@@ -88,6 +89,7 @@ void BrowserSession::run_guarded(const auto& function) {
     send_error({"internal_error", "the gateway has failed to serve this connection"}, "", true);
     client_.reset();
   }
+  context_.load.add_busy_time(io::read_clock() - start_time);
 }
 
 void BrowserSession::handle_message(std::string_view text) {
@@ -309,16 +311,25 @@ void BrowserSession::read_client_socket() {
     const auto batches = client_->socket.receive_batch();
     const TimePoint now = io::read_clock();
     for (const ReceivedBatch& batch : batches) {
+      context_.load.add_read_delay(batch.read_delay);
+      connection_.get_downlink().set_shedding(context_.load.should_drop_video(batch.read_delay));
       split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
         client_->member.handle_datagram(now, batch.source, datagram);
       });
     }
+    connection_.get_downlink().set_shedding(false);
+    if (batches.size() < io::UdpSocket::kReceiveBatchSize) return;
+    const uint32_t count = client_->socket.read_receive_buffer().overflow_count;
+    context_.counters.socket_overflow_count +=
+        count - std::exchange(client_->overflow_count, count);
   });
 }
 
 void BrowserSession::handle_timeout(TimePoint now) {
   run_guarded([&] {
     check_timeouts(now);
+    context_.load.add_demand(connection_.get_downlink().get_demand());
+    connection_.get_downlink().set_load_limit(context_.load.get_member_limit(load_rank_));
     if (client_) client_->member.handle_timeout(now);
     if (state_ == State::kClosed) {
       release_client(now);

@@ -4,6 +4,7 @@
 #include "gateway/connection_table.h"
 #include "gateway/gateway_config.h"
 #include "gateway/ice_server.h"
+#include "gateway/load_controller.h"
 #include "http/websocket.h"
 
 namespace listcast::gateway {
@@ -18,6 +19,7 @@ struct SessionContext {
   SystemRandom random;
   ConnectionTable connections;
   webrtc::Counters counters;
+  LoadController load;
   uint64_t resumption_count = 0;
   std::map<std::string_view, uint64_t> error_counts;  // By code
   const webrtc::DtlsContext dtls;
@@ -59,6 +61,7 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
     io::UdpSocket socket;
     client::ClientCore core;
     CallMember member;
+    uint32_t overflow_count = 0;
   };
 
   void handle_request(TimePoint now, const JoinRequest& request);
@@ -104,6 +107,7 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   bool has_record_ = false;
   TimePoint next_deadline_;
   TokenBucket message_budget_;
+  const uint32_t load_rank_ = context_.random();
   IceServer::Session ice_;
   webrtc::PeerConnection connection_;
   LocalTracks local_tracks_{connection_};

@@ -53,6 +53,7 @@ class GatewayNode {
   void run() {
     for (TimePoint now; now < stop_time_ && (stop_time_ == kNever || !sessions_.empty());
          now = io::read_clock()) {
+      context_.load.update_limit(now);
       if (now >= status_time_) update_status();
       loop_.run_once(std::min(status_time_, run_sessions()));
     }
@@ -81,11 +82,7 @@ class GatewayNode {
             .port = address.port,
             .tokens = context_.config->keys.gateway,
             .derive_token = cluster::derive_gateway_key,
-            .check_readiness =
-                [this] {
-                  return get_status().is_draining ? std::optional<std::string>("draining")
-                                                  : std::nullopt;
-                },
+            .check_readiness = [this] { return find_problem(get_status()); },
             .collect_metrics =
                 [this](admin::MetricsWriter& writer) { write_metrics(get_status(), writer); }};
   }
@@ -139,7 +136,8 @@ class GatewayNode {
                context_.resumption_count,
                context_.ice.read_overflow_count(),
                context_.counters,
-               context_.error_counts};
+               context_.error_counts,
+               context_.load.get_limit()};
   }
 
   // Thread-safe, like request_drain.

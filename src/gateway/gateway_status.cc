@@ -1,17 +1,30 @@
 #include "gateway/gateway_status.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "cluster/reload.h"
+#include "gateway/load_controller.h"
 
 namespace listcast::gateway {
 
+std::optional<std::string> find_problem(const GatewayStatus& status) {
+  if (status.is_draining) return "draining";
+  if (!status.load_limit) return std::nullopt;
+  return fmt::format("overloaded: {} browsers are limited to {:.0f} to {:.0f} kbit/s each",
+                     status.member_count, *status.load_limit / 1000,
+                     LoadController::kMaxMemberRatio * *status.load_limit / 1000);
+}
+
 nlohmann::json describe_status(const GatewayStatus& status) {
+  const std::optional<std::string> problem = find_problem(status);
   const GatewayConfig& config = *status.config;
   return {
       {"name", config.node.name},
       {"site", config.node.site},
-      {"ready", !status.is_draining},
+      {"ready", !problem},
+      {"problem", problem ? nlohmann::json(*problem) : nullptr},
       {"draining", status.is_draining},
       {"member_count", status.member_count},
       {"standby_count", status.standby_count},
@@ -22,6 +35,8 @@ nlohmann::json describe_status(const GatewayStatus& status) {
 void write_metrics(const GatewayStatus& status, admin::MetricsWriter& writer) {
   const webrtc::Counters& counters = status.counters;
   writer.add_gauge("listcast_gateway_draining", "1 while the gateway drains.", status.is_draining);
+  writer.add_gauge("listcast_gateway_overloaded", "1 while the load limits the browsers' video.",
+                   status.load_limit.has_value());
   writer.add_gauge("listcast_gateway_members", "Browsers that are in a call.", status.member_count);
   writer.add_gauge("listcast_gateway_standbys", "Standby connections.", status.standby_count);
   writer.add_counter("listcast_gateway_resumptions_total", "Memberships taken over.",
@@ -40,7 +55,8 @@ void write_metrics(const GatewayStatus& status, admin::MetricsWriter& writer) {
       {"unknown_stream", counters.unknown_stream_count},
       {"oversized", counters.oversized_packet_count},
       {"congestion", counters.congestion_drop_count},
-      {"socket_overflow", status.socket_overflow_count}};
+      {"overload", counters.overload_drop_count},
+      {"socket_overflow", status.socket_overflow_count + counters.socket_overflow_count}};
   for (const auto& [reason, count] : drops) {
     writer.add_counter("listcast_gateway_dropped_packets_total", "Dropped packets.", count,
                        {{"reason", reason}});

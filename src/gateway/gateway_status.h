@@ -19,8 +19,12 @@ struct GatewayStatus {
   uint64_t socket_overflow_count = 0;
   webrtc::Counters counters;
   std::map<std::string_view, uint64_t> error_counts;
+  // See LoadController::get_limit.
+  std::optional<double> load_limit;
 };
 
+// Returns why new browsers should use another gateway.
+std::optional<std::string> find_problem(const GatewayStatus& status);
 nlohmann::json describe_status(const GatewayStatus& status);
 void write_metrics(const GatewayStatus& status, admin::MetricsWriter& writer);
 

@@ -52,9 +52,15 @@ class Downlink {
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 
-  void set_demand(congestion::Demand demand) { controller_.set_demand(demand); }
-  // In bits per second. Absent for a link that shows no limit.
-  std::optional<double> get_capacity() const { return controller_.get_sustained_rate(); }
+  void set_demand(congestion::Demand demand);
+  double get_demand() const { return demand_; }
+  // What the CPU time of an overloaded gateway allows.
+  void set_load_limit(std::optional<double> bits_per_second) { load_limit_ = bits_per_second; }
+  // Makes is_overloaded true, for video that has waited for the gateway's CPU.
+  void set_shedding(bool is_shedding) { is_shedding_ = is_shedding; }
+  bool is_shedding() const { return is_shedding_; }
+  // In bits per second. Absent without a limit of the link or the load.
+  std::optional<double> get_capacity() const;
   // Whether more video would be too late to be of use.
   bool is_overloaded() const;
   Duration get_round_trip_time() const { return round_trip_time_.value_or(0ns); }
@@ -80,6 +86,9 @@ class Downlink {
 
   Callbacks callbacks_;
   congestion::CongestionController controller_{congestion::Side::kSender};
+  double demand_ = 0;
+  std::optional<double> load_limit_;
+  bool is_shedding_ = false;
 
   // Retransmissions, then video.
   std::array<std::deque<SharedPacket>, 2> queues_;

@@ -261,6 +261,7 @@ Offer parse_offer(const std::string& text) {
   }
   Offer offer;
   read_fingerprint(message->a_attributes, offer);
+  offer.mixes_extensions = !list_attributes(message->a_attributes, "extmap-allow-mixed").empty();
   for (const sdp_media_t* media : media_list) {
     read_fingerprint(media->a_attributes, offer);
     MediaSection section = read_section(*media);
@@ -297,11 +298,14 @@ std::string format_answer(const Offer& offer, std::span<const SectionAnswer> ans
     }
     bundle += ' ' + section.mid;
   }
+  // Without it, Chromium restarts its encoders, with a keyframe, at every negotiation.
+  const char* mixing = offer.mixes_extensions ? "a=extmap-allow-mixed\r\n" : "";
   return fmt::format(
       "v=0\r\no=- 1 {} IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=ice-lite\r\na=group:BUNDLE{}\r\n"
-      "a=msid-semantic: WMS *\r\na=ice-ufrag:{}\r\na=ice-pwd:{}\r\na=fingerprint:sha-256 {}\r\n{}",
+      "a=msid-semantic: WMS *\r\na=ice-ufrag:{}\r\na=ice-pwd:{}\r\na=fingerprint:sha-256 "
+      "{}\r\n{}{}",
       version, bundle, transport.username_fragment, transport.password, transport.fingerprint,
-      sections);
+      mixing, sections);
 }
 
 }  // namespace listcast::webrtc

@@ -61,6 +61,8 @@ struct Offer {
   std::string fingerprint;
   // Of all sections together.
   ExtensionIds extension_ids;
+  // Whether the browser may use the two-byte form of extensions too (RFC 8285, section 6).
+  bool mixes_extensions = false;
   std::vector<MediaSection> sections;
 
   // Throws SdpError if there is no such section, or it is rejected.

@@ -69,7 +69,12 @@ bool SendStream::admit_video(const PacketView& packet) {
   }
   open_frame_track_id_ =
       packet.flags.is_end_of_frame ? std::nullopt : std::optional(packet.track_id);
-  counters_.congestion_drop_count += needs_keyframe_ && sequence_offset_;
+  is_shed_ = needs_keyframe_ && (is_shed_ || downlink_.is_shedding());
+  if (is_shed_) {
+    ++counters_.overload_drop_count;
+  } else if (needs_keyframe_ && sequence_offset_) {
+    ++counters_.congestion_drop_count;
+  }
   return !needs_keyframe_;
 }
 

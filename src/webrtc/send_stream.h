@@ -77,6 +77,8 @@ class SendStream {
   // The track whose frame has not ended.
   std::optional<uint8_t> open_frame_track_id_;
   bool needs_keyframe_ = true;
+  // Whether the gateway's load is the cause.
+  bool is_shed_ = false;
   // The sequence numbers from the start of the last keyframe. Older losses do not matter.
   uint64_t dependent_packet_count_ = 0;
   KeyframeBackoff keyframe_backoff_;

@@ -2,6 +2,7 @@
 //   INTERPOSER_REFUSE_SEGMENTATION   segmented sends fail with EIO
 //   INTERPOSER_RECEIVE_BUFFER_SIZE   replaces the requested SO_RCVBUF
 //   INTERPOSER_CLOCK_OFFSET_FILE     holds an int64 of seconds that is added to the wall clock
+//   INTERPOSER_SEND_COST_FILE        holds an int64 of nanoseconds that a send takes per byte
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <netinet/udp.h>
@@ -9,12 +10,14 @@
 #include <sys/socket.h>
 
 #include <cerrno>
+#include <chrono>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <ctime>
 #include <string>
 #include <string_view>
+#include <thread>
 
 namespace {
 
@@ -23,13 +26,16 @@ Function* find_original(const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
+// Returns null if the variable `name` is not set.
+const int64_t* map_setting(const char* name) {
+  const char* path = std::getenv(name);
+  if (path == nullptr) return nullptr;
+  return static_cast<int64_t*>(
+      mmap(nullptr, sizeof(int64_t), PROT_READ, MAP_SHARED, open(path, O_RDONLY | O_CLOEXEC), 0));
+}
+
 int64_t read_clock_offset() {
-  static const volatile int64_t* const offset = []() -> int64_t* {
-    const char* path = std::getenv("INTERPOSER_CLOCK_OFFSET_FILE");
-    if (path == nullptr) return nullptr;
-    return static_cast<int64_t*>(
-        mmap(nullptr, sizeof(int64_t), PROT_READ, MAP_SHARED, open(path, O_RDONLY | O_CLOEXEC), 0));
-  }();
+  static const volatile int64_t* const offset = map_setting("INTERPOSER_CLOCK_OFFSET_FILE");
   return offset == nullptr ? 0 : *offset;
 }
 
@@ -67,6 +73,10 @@ extern "C" {
 
 ssize_t sendmsg(int descriptor, const msghdr* message, int flags) {
   static auto* const original = find_original<decltype(sendmsg)>("sendmsg");
+  static const volatile int64_t* const cost = map_setting("INTERPOSER_SEND_COST_FILE");
+  if (cost != nullptr) {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(*cost * message->msg_iov->iov_len));
+  }
   static const bool is_enabled = std::getenv("INTERPOSER_REFUSE_SEGMENTATION") != nullptr;
   if (!is_enabled || !check_segmented_send(*message)) return original(descriptor, message, flags);
   errno = EIO;

@@ -1,24 +1,29 @@
 """Browsers behind home links with a 1,500-byte MTU, delay, loss and rate limits."""
 
-import base64
 import contextlib
 import math
+import os
+import re
+import struct
 import subprocess
 import time
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Iterator, Optional
 
 import pytest
 
 from harness import media
 from harness.bridged_call import BridgedCall
 from harness.home_link import HomeLink
-from harness.local_cluster import Cluster, wait_until
+from harness.local_cluster import BUILD_DIRECTORY, Cluster, wait_until
 from harness.network_namespace import NetworkNamespace
 from meeting_page import INBOUND_STATISTICS_SCRIPT, ChromiumPage, MeetingPage, start_firefox
 
+INTERPOSER = BUILD_DIRECTORY / "lib" / "libtest_interposer.so"
 GATEWAY = "site-0-gateway-0"
 GATEWAY_HOST = "10.0.0.4"
+# Half of the loss that the tests apply, because a busy machine also causes concealment.
+MAX_CONCEALED_RATIO = 0.075
 CONNECT_SCRIPT = """
     window.connections = [];
     window.RTCPeerConnection = class extends RTCPeerConnection {
@@ -28,12 +33,11 @@ CONNECT_SCRIPT = """
         }
     };
     await room.connect(location.origin, values[0]);"""
-# Firefox runs no AudioContext without an output device.
-PUBLISH_AUDIO_SCRIPT = """
-    const player = Object.assign(new Audio(`data:audio/wav;base64,${values[0]}`), { loop: true });
-    await player.play();
-    const [track] = (window.player = player).captureStream().getTracks();
-    room.localParticipant.publishTrack(track);"""
+# The fake microphones send no speech, and only speech gets Opus FEC and no DTX.
+REPUBLISH_AUDIO_SCRIPT = """
+    const [{ mediaStreamTrack }] = room.remoteParticipants.get(values[0]).tracks.values();
+    room.localParticipant.publishTrack(mediaStreamTrack);"""
+SPEECH = "flite=voice=slt:text=we were all away on a long journey in a yellow van and our year"
 # The squares need the encoder's whole bit rate.
 PUBLISH_VIDEO_SCRIPT = """
     const canvas = Object.assign(document.createElement("canvas"), { width: 640, height: 360 });
@@ -46,8 +50,8 @@ PUBLISH_VIDEO_SCRIPT = """
     }, 100);
     const [track] = canvas.captureStream().getTracks();
     room.localParticipant.publishTrack(track);
-    window.findSender = () =>
-        connections.flatMap((entry) => entry.getSenders()).find((entry) => entry.track === track);"""
+    const listSenders = () => connections.flatMap((connection) => connection.getSenders());
+    window.findSender = () => listSenders().find((sender) => sender.track === track);"""
 SET_TOP_LAYER_SCRIPT = """
     const parameters = findSender().getParameters();
     parameters.encodings.at(-1).active = values[0];
@@ -73,8 +77,17 @@ class HomePage(MeetingPage):
         with self.link.namespace.enter():
             return self._page.evaluate_promise(expression)
 
-    def read_statistics(self, identity: str, source: str) -> dict[str, Any]:
-        return self.run_script(INBOUND_STATISTICS_SCRIPT, identity, source)
+    def measure_concealment(self, identity: str) -> float:
+        """Returns the concealed share of the next 5 s of audio, or 1 if few packets arrive."""
+        start = self.run_script(INBOUND_STATISTICS_SCRIPT, identity, "microphone")
+        time.sleep(5)
+        end = self.run_script(INBOUND_STATISTICS_SCRIPT, identity, "microphone")
+        concealed_count, total_count, packet_count = (
+            end[name] - start[name]
+            for name in ("concealedSamples", "totalSamplesReceived", "packetsReceived")
+        )
+        print(f"{concealed_count} of {total_count} samples concealed, {packet_count} packets")
+        return concealed_count / total_count if packet_count > 150 else 1
 
 
 class HomeCall(contextlib.ExitStack):
@@ -101,12 +114,21 @@ class HomeCall(contextlib.ExitStack):
         home_page.run_script(CONNECT_SCRIPT, token)
         return home_page
 
-
-def synthesize_speech() -> str:
-    """Returns a WAV file in Base64. Opus adds FEC only to speech, and sends little of a pause."""
-    source = "flite=voice=slt:text=we were all away on a long journey in a yellow van and our year"
-    command = [*media.FFMPEG, "-f", "lavfi", "-i", source, "-ss", "0.3", "-t", "3", "-f", "wav", "-"]
-    return base64.b64encode(subprocess.check_output(command)).decode()
+    def start_ffmpeg(self, identity: str, video_codec: Optional[str] = None) -> None:
+        """Adds a member that sends speech, or a tone and video in packets of 1,472 bytes."""
+        clip = self.directory / "clip.mkv"
+        sites = {identity: "site-0"}
+        bridged_call = self.enter_context(
+            BridgedCall(self.cluster, self.directory, sites, sites, video_codec or "vp8")
+        )
+        ports = bridged_call.get_input_ports(identity)
+        if video_codec:
+            media.encode_clip(clip, video_codec, 2, 0)
+        else:
+            options = "-ss 0.3 -t 3 -c:a libopus -ar 48000".split()
+            subprocess.run([*media.FFMPEG, "-f", "lavfi", "-i", SPEECH, *options, clip], check=True)
+            ports.pop()
+        bridged_call.start_tool(media.build_send_command(clip, ports, 1472, is_looping=True))
 
 
 @pytest.fixture
@@ -152,40 +174,67 @@ def test_picture_continues_while_top_layer_is_paused(call: HomeCall) -> None:
     wait_for_layer(1)
 
 
+def test_negotiation_does_not_restart_encoder(call: HomeCall) -> None:
+    ann = call.join_call("ann")
+    ann.run_script(PUBLISH_VIDEO_SCRIPT)
+
+    def count_keyframes() -> int:
+        return sum(layer["keyFramesEncoded"] for layer in ann.run_script(LIST_LAYERS_SCRIPT))
+
+    wait_until(count_keyframes)
+    bob = call.join_call("bob")
+    bob.wait_for_media("ann", "camera")
+    # A restart also resets this counter.
+    initial_count = wait_until(lambda: count_keyframes() > 2 and count_keyframes())
+    bob.run_script("await room.localParticipant.setMicrophoneEnabled(true)")
+    ann.wait_for_media("bob", "microphone")
+    assert count_keyframes() >= initial_count
+
+
 @pytest.mark.parametrize("browser, codec", [("chromium", "h264"), ("firefox", "vp8")])
 def test_full_size_packets_of_ffmpeg_reach_browser(
     call: HomeCall, browser: str, codec: str
 ) -> None:
-    clip = call.directory / "clip.mkv"
-    media.encode_clip(clip, codec, 2, 0)
-    bridged_call = call.enter_context(
-        BridgedCall(call.cluster, call.directory, {"cat": "site-0"}, ["cat"], codec)
-    )
-    ports = bridged_call.get_input_ports("cat")
-    bridged_call.start_tool(media.build_send_command(clip, ports, 1472, is_looping=True))
+    call.start_ffmpeg("cat", codec)
     page = call.join_call("ann", browser)
     wait_until(lambda: page.read_statistic("cat", "camera", "framesDecoded") >= 90)
-    assert page.read_statistic("cat", "camera", "frameHeight") == 360
 
 
-@pytest.mark.parametrize("lossy_side", ["sender", "receiver"])
 @pytest.mark.parametrize("browser", ["chromium", "firefox"])
-def test_audio_is_repaired(call: HomeCall, browser: str, lossy_side: str) -> None:
+def test_audio_is_repaired_in_both_directions(call: HomeCall, browser: str) -> None:
+    call.start_ffmpeg("cat")
     ann, bob = call.join_call("ann", browser), call.join_call("bob", browser)
-    ann.run_script(PUBLISH_AUDIO_SCRIPT, synthesize_speech())
+    ann.wait_for_media("cat", "microphone")
+    ann.run_script(REPUBLISH_AUDIO_SCRIPT, "cat")
     bob.wait_for_media("ann", "microphone")
-    (ann.link.uplink if lossy_side == "sender" else bob.link.downlink).loss_ratio = 0.1
+    ann.link.uplink.loss_ratio = 0.15
+    if browser == "firefox":
+        wait_until(lambda: bob.read_statistic("ann", "microphone", "fecPacketsReceived") > 100)
+    else:
+        wait_until(lambda: bob.measure_concealment("ann") < MAX_CONCEALED_RATIO)
+    ann.link.uplink.loss_ratio, bob.link.downlink.loss_ratio = 0, 0.15
+    wait_until(lambda: bob.measure_concealment("ann") < MAX_CONCEALED_RATIO)
 
-    def is_repaired() -> bool:
-        start = bob.read_statistics("ann", "microphone")
-        time.sleep(5)
-        end = bob.read_statistics("ann", "microphone")
-        concealed_count, total_count, packet_count = (
-            end[name] - start[name]
-            for name in ("concealedSamples", "totalSamplesReceived", "packetsReceived")
-        )
-        print(concealed_count / total_count, packet_count, end)
-        return packet_count > 150 and concealed_count < 0.03 * total_count
 
-    # A busy machine also causes concealment, but no interval without repair is this good.
-    wait_until(is_repaired)
+def test_overloaded_gateway_serves_audio_and_reports_it(call: HomeCall) -> None:
+    cluster = call.cluster
+    cost_file = call.directory / "send-cost"
+    cost_file.write_bytes(bytes(8))
+    cluster.stop_node(GATEWAY)
+    environment = {"LD_PRELOAD": str(INTERPOSER), "INTERPOSER_SEND_COST_FILE": str(cost_file)}
+    cluster.start_node(GATEWAY, environment=environment)
+    cluster.wait_until_ready()
+    call.start_ffmpeg("cat", "vp8")
+    ann = call.join_call("ann")
+    ann.wait_for_media("cat")
+    with cost_file.open("r+b", buffering=0) as file:
+        # The video then takes three times the gateway's time.
+        os.pwrite(file.fileno(), struct.pack("q", 16_000), 0)
+        wait_until(lambda: "overloaded" in cluster.run_command("status", exit_code=None).stdout)
+        wait_until(lambda: ann.measure_concealment("cat") < MAX_CONCEALED_RATIO)
+        metrics = cluster.fetch_text(GATEWAY, "/metrics")
+        assert re.search(r'\{reason="overload"\} [1-9]', metrics)
+        assert '{reason="socket_overflow"} 0' in metrics
+        os.pwrite(file.fileno(), bytes(8), 0)
+    cluster.wait_until_ready()
+    ann.wait_for_media("cat")

@@ -1,0 +1,62 @@
+#include "gateway/load_controller.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace listcast::gateway {
+namespace {
+
+// One audio packet. Batching keeps a saturated thread busy at any delay, so its load is no measure.
+constexpr Duration kTargetDelay = 20ms;
+constexpr Duration kMaxVideoDelay = 3 * kTargetDelay;
+// Below it, a delay is the host's, and less video would not shorten it.
+constexpr double kMinBusyRatio = 0.75;
+constexpr double kDecreaseRatio = 0.8;
+// Per update, for a thread without and with only idle time.
+constexpr double kMinIncreaseRatio = 0.01;
+constexpr double kMaxIncreaseRatio = 0.25;
+// Leaves only audio, also after kMaxMemberRatio.
+constexpr double kMinLimit = 50e3;
+// At this multiple of the highest demand, a limit restricts nothing.
+constexpr double kSurplusRatio = 1.25;
+
+}  // namespace
+
+void LoadController::add_read_delay(Duration delay) {
+  total_delay_ += delay;
+  ++delay_count_;
+}
+
+void LoadController::update_limit(TimePoint now) {
+  const Duration interval = now - update_time_.value_or(now - kUpdateInterval);
+  if (interval < kUpdateInterval) return;
+  update_time_ = now;
+  const Duration delay =
+      std::exchange(total_delay_, {}) / std::max<int64_t>(std::exchange(delay_count_, 0), 1);
+  const Duration previous_delay = std::exchange(previous_delay_, delay);
+  const double busy_ratio = to_seconds(std::exchange(busy_time_, {})) / to_seconds(interval);
+  const double max_demand = std::exchange(max_demand_, 0);
+
+  // The backlog of a stall lasts one interval.
+  if (std::min(delay, previous_delay) > kTargetDelay && busy_ratio > kMinBusyRatio) {
+    const double mean_member_ratio = (1 + kMaxMemberRatio) / 2;
+    limit_ = std::max(limit_.value_or(max_demand / mean_member_ratio) * kDecreaseRatio, kMinLimit);
+    // The senders take the next interval to follow.
+    previous_delay_ = {};
+  } else if (limit_ && (delay < kTargetDelay || busy_ratio <= kMinBusyRatio)) {
+    const double idle_ratio = std::max(1 - busy_ratio, 0.0);
+    *limit_ *= 1 + std::max(kMinIncreaseRatio, kMaxIncreaseRatio * idle_ratio * idle_ratio);
+    if (*limit_ > max_demand * kSurplusRatio) limit_.reset();
+  }
+}
+
+std::optional<double> LoadController::get_member_limit(uint32_t rank) const {
+  if (!limit_) return std::nullopt;
+  return *limit_ * (1 + (kMaxMemberRatio - 1) * rank / UINT32_MAX);
+}
+
+bool LoadController::should_drop_video(Duration read_delay) const {
+  return limit_ && read_delay > kMaxVideoDelay;
+}
+
+}  // namespace listcast::gateway
