@@ -197,6 +197,9 @@ enum class GapReason : std::uint8_t {
   // Not sent to this receiver, or filtered by it: before its join, during a per-sender leave, on
   // another layer, or withheld for lack of bandwidth.
   kSkipped,
+  // The sender, a browser, has moved to another gateway, and its sequence numbers jump. The range
+  // includes the packets that were lost with the previous gateway, whose number nobody knows.
+  kInterrupted,
 };
 
 // Sequence numbers that are never delivered. Per (sender_id, track_id), packets and gaps together

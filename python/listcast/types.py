@@ -75,6 +75,7 @@ class TrackEvent(IntEnum):
 class GapReason(IntEnum):
     LOST = 0
     SKIPPED = 1
+    INTERRUPTED = 2
 
 
 class TransportMode(IntEnum):

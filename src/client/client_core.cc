@@ -91,19 +91,27 @@ bool ClientCore::is_superseded() const {
   return media_session != nullptr && media_session->is_superseded();
 }
 
-ErrorCode ClientCore::send_message(TimePoint now, std::string_view text) {
+ErrorCode ClientCore::set_peer_data(TimePoint now, std::uint32_t member_id, std::string data) {
   MediaSession* media_session = implementation_->find_media_session();
-  if (text.size() > kMaxMessageBytes) return ErrorCode::kPayloadTooLarge;
+  if (data.size() > kMaxPeerDataBytes) return ErrorCode::kPayloadTooLarge;
   if (media_session == nullptr) return ErrorCode::kNotJoined;
-  if (!media_session->can_publish()) return ErrorCode::kPermissionDenied;
-  media_session->get_messages().send_message(now, text);
+  if (media_session->get_peers().find_peer(MemberId{member_id}) == nullptr)
+    return ErrorCode::kInvalidArgument;
+  media_session->get_peer_data().set_data(now, MemberId{member_id}, std::move(data));
   return ErrorCode::kOk;
 }
 
-std::vector<MemberMessage> ClientCore::take_messages() {
+std::vector<PeerData> ClientCore::take_peer_data() {
   MediaSession* media_session = implementation_->find_media_session();
   if (media_session == nullptr) return {};
-  return media_session->get_messages().take_messages();
+  return media_session->get_peer_data().take_changes();
+}
+
+std::optional<auth::Grants> ClientCore::find_grants(std::uint32_t member_id) const {
+  const membership::DirectoryClient* directory = implementation_->find_directory_client();
+  const membership::Member* member =
+      directory ? directory->get_roster().find_member(MemberId{member_id}) : nullptr;
+  return member != nullptr ? std::optional(member->grants) : std::nullopt;
 }
 
 std::vector<TrackInfo> ClientCore::list_local_tracks() const {

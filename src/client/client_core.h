@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "auth/token.h"
 #include "base/datagram_sink.h"
 #include "base/random.h"
 #include "base/socket_address.h"
@@ -34,6 +35,8 @@ struct ClientOptions {
   AudioDuplication audio_duplication = AudioDuplication::kOnSuspicion;
   // See membership::JoinParameters::clock_id.
   uint64_t clock_id = 0;
+  // Whether the driver calls ClientCore::take_peer_data.
+  bool exchanges_peer_data = false;
 };
 
 // The sans-I/O state machine of one participant (one call name and identity) on one UDP socket.
@@ -94,11 +97,13 @@ class ClientCore {
   // Whether another member claims to know a later resumption of this one.
   bool is_superseded() const;
 
-  // Reliable messages of up to kMaxMessageBytes, to and from all other members. Grants and the
-  // source filter apply as they do to media.
+  // Peer data: one opaque value of up to kMaxPeerDataBytes for each other member, and one from
+  // each. The newest value arrives reliably, whatever the grants and source filters. A resumed core
+  // gets a member's value again once it has set its own.
 
-  ErrorCode send_message(TimePoint now, std::string_view text);
-  std::vector<MemberMessage> take_messages();
+  ErrorCode set_peer_data(TimePoint now, std::uint32_t member_id, std::string data);
+  // Returns the values that have changed.
+  std::vector<PeerData> take_peer_data();
 
   // Sending. Tracks can be published in any state and persist across incarnations, with sequence
   // numbers that restart at 0.
@@ -132,6 +137,8 @@ class ClientCore {
   std::optional<std::uint32_t> get_member_id() const;
   // Empty unless the state is kJoined.
   const RosterInfo& get_roster() const;
+  // Absent unless the roster lists the member.
+  std::optional<auth::Grants> find_grants(std::uint32_t member_id) const;
   const SourceFilter& get_source_filter() const;
   RelaySelection get_relays() const;
   ClientStatistics get_statistics() const;

@@ -240,6 +240,7 @@ void ClientCore::Implementation::start_membership(
                         options_.site ? topology.find_site(*options_.site) : std::nullopt,
                         options_.audio_duplication});
   lingering_ = nullptr;
+  if (options_.exchanges_peer_data) membership->media_session->get_peer_data().enable();
   current_ = memberships_.emplace_back(std::move(membership)).get();
 }
 

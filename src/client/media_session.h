@@ -62,7 +62,7 @@ class MediaSession final : private link::EndpointHandler {
   void resend_state(TimePoint now) { control_.resend_state(now); }
   void restore_peer(TimePoint now, MemberId member, const std::string& state);
   bool is_superseded() const { return control_.is_superseded(); }
-  MessageExchange& get_messages() { return control_.get_messages(); }
+  PeerDataExchange& get_peer_data() { return control_.get_peer_data(); }
   Demand get_downlink_demand() const { return downlink_demand_; }
   void apply_settings(TimePoint now);
   // The call has ended. Tells the peers, which may not reach the directory, while the session runs.

@@ -16,11 +16,19 @@ constexpr Duration kFirstMessageTimeout = 10s;
 constexpr Duration kConsentTimeout = 30s;
 // After this silence of its gateway, a browser resumes elsewhere.
 constexpr Duration kResumptionTimeout = 400ms;
-// Covers a directory failover. After it the member expires in the directory.
-constexpr Duration kLeaveTimeout = 5s;
+// Of the heartbeats on the WebSocket, and the longest pause of the datagrams to a browser.
+constexpr Duration kHeartbeatInterval = 100ms;
+// A browser sends a heartbeat every second. After this silence, the others see it as disconnected.
+constexpr Duration kPresenceTimeout = 2500ms;
+// How long a client outlasts its WebSocket. A member's leave has to outlast a directory outage. The
+// other limit also covers the cancellation of a join, which anybody can cause.
+constexpr Duration kLeaveTimeout = 10min;
+constexpr Duration kReleaseTimeout = 5s;
+// Far below the size at which the WebSocket closes.
+constexpr size_t kMaxBacklogBytes = http::kMaxWebSocketQueueBytes / 16;
 // A resumed client learns of its removal within this time, and must not renew its record before.
 constexpr Duration kMembershipCheckDuration = 3s;
-constexpr double kMessagesPerSecond = 50;
+constexpr double kMessagesPerSecond = 100;
 constexpr double kMaxMessageBurst = 200;
 
 SocketAddress choose_client_address(const cluster::ClusterConfig& config) {
@@ -58,9 +66,10 @@ BrowserSession::Client::Client(BrowserSession& session, const std::string& token
       core({.topology = session.context_.config->topology,
             .token = token,
             .site = session.context_.config->node.site,
-            .clock_id = io::read_clock_id()},
+            .clock_id = io::read_clock_id(),
+            .exchanges_peer_data = true},
            socket, session.context_.random),
-      member(core, session.connection_, session.local_tracks_, session) {
+      member(core, token, session.connection_, session.local_tracks_, session) {
   loop.add_reader(socket.get_descriptor(), [&session] { session.read_client_socket(); });
 }
 
@@ -71,11 +80,15 @@ BrowserSession::BrowserSession(SessionContext& context, std::shared_ptr<http::We
       message_budget_(kMessagesPerSecond, kMaxMessageBurst),
       ice_(context.ice, context.random,
            std::bind_front(&BrowserSession::handle_browser_datagram, this)),
-      connection_(context.dtls,
-                  {context.config->node.media_address.advertised, ice_.get_username_fragment(),
-                   ice_.get_password(), context.dtls.get_fingerprint()},
-                  std::bind_front(&IceServer::Session::send_batch, &ice_), *this,
-                  context.counters) {}
+      connection_(
+          context.dtls,
+          {context.config->node.media_address.advertised, ice_.get_username_fragment(),
+           ice_.get_password(), context.dtls.get_fingerprint()},
+          [this](ByteView batch, size_t datagram_size) {
+            has_sent_datagram_ = true;
+            ice_.send_batch(batch, datagram_size);
+          },
+          *this, context.counters) {}
 
 void BrowserSession::run_guarded(const auto& function) {
   next_deadline_ = {};
@@ -94,7 +107,7 @@ void BrowserSession::run_guarded(const auto& function) {
 
 void BrowserSession::handle_message(std::string_view text) {
   if (state_ == State::kClosed) return;
-  const TimePoint now = io::read_clock();
+  const TimePoint now = message_time_ = io::read_clock();
   if (!message_budget_.try_consume(now)) {
     return send_error(
         {"rate_limited", fmt::format("the limit is {} messages per second", kMessagesPerSecond)},
@@ -107,12 +120,10 @@ void BrowserSession::handle_message(std::string_view text) {
                  parse_request(text, type));
     } catch (const SignalingError& error) {
       send_error(error, type,
-                 state_ == State::kNew || type == "standby" ||
-                     (type == "resume" && state_ == State::kStandby));
+                 state_ == State::kNew || (state_ == State::kStandby && type != "offer"));
     } catch (const webrtc::SdpError& error) {
       send_error({"invalid_sdp", error.what()}, type, state_ == State::kNew);
     }
-    if (client_) client_->member.expedite_report();
   });
 }
 
@@ -160,58 +171,28 @@ void BrowserSession::handle_request(TimePoint now, const OfferRequest& request) 
   send_message({{"type", "answer"}, {"sdp", answer}});
 }
 
-void BrowserSession::handle_request(TimePoint now, const MuteRequest& request) {
-  local_tracks_.set_muted(request.label, request.is_muted);
-  if (client_) local_tracks_.update_tracks(now, client_->core);
+void BrowserSession::handle_request(TimePoint now, const StateRequest& request) {
+  require_state({State::kActive});
+  if (local_tracks_.set_muted_labels(request.muted_labels))
+    local_tracks_.update_tracks(now, client_->core);
+  client_->member.apply_state(now, request);
 }
 
-void BrowserSession::handle_request(TimePoint now, const SenderRequest& request) {
-  if (request.is_accepted) {
-    get_core().join_source(now, request.identity);
-  } else {
-    get_core().leave_source(now, request.identity);
-  }
-}
-
-void BrowserSession::handle_request(TimePoint now, const PreferenceRequest& request) {
-  client::ClientCore& core = get_core();
-  // The core keeps a preference for good, so other identities would let its memory grow.
-  if (std::ranges::count(core.get_roster().members, request.identity, &MemberInfo::identity) > 0) {
-    core.set_video_preference(now, request.identity, request.preference);
-  }
-}
-
-void BrowserSession::handle_request(TimePoint now, const MessageRequest& request) {
-  const ErrorCode error = get_core().send_message(now, request.text);
-  if (error == ErrorCode::kPayloadTooLarge) {
-    throw SignalingError("invalid_message",
-                         fmt::format("text has {} bytes; the limit is {}", request.text.size(),
-                                     client::kMaxMessageBytes));
-  }
-  if (error != ErrorCode::kOk)
-    throw SignalingError(to_string(error),
-                         "only a member with the publish grant can send a message");
-}
-
-void BrowserSession::handle_request(TimePoint now, const RefreshRequest& request) {
-  get_core().request_token_refresh(now, request.token);
-}
-
-void BrowserSession::handle_request(TimePoint now, const LeaveRequest& /*request*/) {
-  if (client_) client_->core.leave(now);
-  close_session();
+void BrowserSession::handle_request(TimePoint now, const LeaveRequest& request) {
+  if (!client_ && request.resumption) handle_request(now, *request.resumption);
+  if (!client_) return close_session();
+  if (std::exchange(state_, State::kLeaving) == State::kLeaving) return;
+  // The directory may take long to save the leave, and to tell the others.
+  client_->member.set_disconnected(true);
+  client_->member.handle_timeout(now);
+  client_->core.leave(now);
 }
 
 void BrowserSession::require_state(std::initializer_list<State> states) const {
   if (std::ranges::count(states, state_) > 0) return;
-  throw SignalingError("invalid_message", state_ == State::kActive
-                                              ? "the connection has already joined"
-                                              : "expected join or resume first");
-}
-
-client::ClientCore& BrowserSession::get_core() {
-  require_state({State::kActive});
-  return client_->core;
+  throw SignalingError("invalid_message", state_ < State::kActive
+                                              ? "expected join or resume first"
+                                              : "the connection has already joined or left");
 }
 
 ResumptionRecord BrowserSession::admit_record(const std::string& text, bool is_standby) {
@@ -224,8 +205,10 @@ ResumptionRecord BrowserSession::admit_record(const std::string& text, bool is_s
   return std::move(*record);
 }
 
-void BrowserSession::handle_replacement() {
-  send_error({"replaced", "the same identity has opened another connection"}, "", true);
+void BrowserSession::handle_replacement(bool is_same_incarnation) {
+  send_error({is_same_incarnation ? "superseded" : "replaced",
+              "the same identity has opened another connection"},
+             "", true);
   if (client_) client_->core.suspend(io::read_clock());
 }
 
@@ -247,9 +230,18 @@ void BrowserSession::send_message(const nlohmann::json& message) {
   if (state_ != State::kClosed) websocket_->send_text(http::serialize_json(message));
 }
 
+bool BrowserSession::is_backlogged() const {
+  return websocket_->get_queued_size() > kMaxBacklogBytes;
+}
+
+void BrowserSession::handle_left() {
+  send_message({{"type", "left"}});
+  close_session();
+}
+
 void BrowserSession::handle_joined() {
   const client::ClientCore& core = client_->core;
-  if (state_ == State::kClosed) return;
+  if (state_ != State::kActive) return;
   try {
     context_.connections.admit_connection(*this, {core.get_call_name(), core.get_identity()},
                                           get_incarnation(core));
@@ -330,16 +322,35 @@ void BrowserSession::handle_timeout(TimePoint now) {
     check_timeouts(now);
     context_.load.add_demand(connection_.get_downlink().get_demand());
     connection_.get_downlink().set_load_limit(context_.load.get_member_limit(load_rank_));
-    if (client_) client_->member.handle_timeout(now);
+    if (client_) {
+      client_->member.set_disconnected(state_ != State::kActive ||
+                                       now - std::max(message_time_, ice_.get_receive_time()) >=
+                                           kPresenceTimeout);
+      client_->member.handle_timeout(now);
+    }
     if (state_ == State::kClosed) {
       release_client(now);
       next_deadline_ = kNever;
     } else {
+      send_heartbeats(now);
       connection_.handle_timeout(now);
-      next_deadline_ = connection_.get_next_deadline();
+      if (std::exchange(has_sent_datagram_, false)) keepalive_time_ = now + kHeartbeatInterval;
+      next_deadline_ = std::min(
+          {connection_.get_next_deadline(), keepalive_time_, client_ ? heartbeat_time_ : kNever});
     }
     if (client_) next_deadline_ = std::min(next_deadline_, client_->member.get_next_deadline());
   });
+}
+
+void BrowserSession::send_heartbeats(TimePoint now) {
+  if (now >= keepalive_time_) {
+    keepalive_time_ = now + kHeartbeatInterval;
+    if (!has_sent_datagram_) connection_.send_keepalive();
+  }
+  if (!client_ || now < heartbeat_time_) return;
+  heartbeat_time_ = now + kHeartbeatInterval;
+  if (is_backlogged()) return;
+  send_message({{"type", "heartbeat"}, {"silence_ms", (now - ice_.get_receive_time()) / 1ms}});
 }
 
 void BrowserSession::check_timeouts(TimePoint now) {
@@ -365,7 +376,11 @@ void BrowserSession::release_client(TimePoint now) {
   const MembershipState state = core.get_state();
   if (!has_record_ && (state == MembershipState::kJoining || state == MembershipState::kJoined))
     core.leave(now);
-  if (core.get_state() == MembershipState::kLeaving && now - state_time_ < kLeaveTimeout) return;
+  const bool is_leaving = core.get_state() == MembershipState::kLeaving;
+  // After a removal, the core may still have to tell the others that the call has ended.
+  const bool is_lingering = state == MembershipState::kIdle && core.get_next_deadline() != kNever;
+  const Duration timeout = is_leaving && has_record_ ? kLeaveTimeout : kReleaseTimeout;
+  if ((is_leaving || is_lingering) && now - state_time_ < timeout) return;
   core.suspend(now);
   client_.reset();
 }

@@ -51,7 +51,7 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   bool is_finished() const { return state_ == State::kClosed && !client_; }
 
  private:
-  enum class State : uint8_t { kNew, kStandby, kActive, kClosed };
+  enum class State : uint8_t { kNew, kStandby, kActive, kLeaving, kClosed };
 
   struct Client {
     Client(BrowserSession& session, const std::string& token);
@@ -68,11 +68,8 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   void handle_request(TimePoint now, const StandbyRequest& request);
   void handle_request(TimePoint now, const ResumeRequest& request);
   void handle_request(TimePoint now, const OfferRequest& request);
-  void handle_request(TimePoint now, const MuteRequest& request);
-  void handle_request(TimePoint now, const SenderRequest& request);
-  void handle_request(TimePoint now, const PreferenceRequest& request);
-  void handle_request(TimePoint now, const MessageRequest& request);
-  void handle_request(TimePoint now, const RefreshRequest& request);
+  void handle_request(TimePoint now, const StateRequest& request);
+  void handle_request(TimePoint /*now*/, const HeartbeatRequest& /*request*/) {}
   void handle_request(TimePoint now, const LeaveRequest& request);
 
   void handle_media(TimePoint now, const std::string& mid, size_t layer, ByteView payload,
@@ -80,19 +77,21 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   void handle_keyframe_request(TimePoint now, webrtc::SourceId track) override;
   void handle_layer_change(TimePoint now) override;
   void send_message(const nlohmann::json& message) override;
+  bool is_backlogged() const override;
   void handle_joined() override;
+  void handle_left() override;
   void handle_state(const std::string& state) override;
-  void handle_replacement() override;
+  void handle_replacement(bool is_same_incarnation) override;
 
-  // These three throw SignalingError.
+  // Both throw SignalingError.
   void require_state(std::initializer_list<State> states) const;
-  client::ClientCore& get_core();
   ResumptionRecord admit_record(const std::string& text, bool is_standby);
 
   // Makes handle_timeout follow `function`, whose failure ends only this session.
   void run_guarded(const auto& function);
   bool handle_browser_datagram(TimePoint arrival_time, ByteView datagram);
   void read_client_socket();
+  void send_heartbeats(TimePoint now);
   void check_timeouts(TimePoint now);
   void release_client(TimePoint now);
 
@@ -105,6 +104,12 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   WallTime record_expiry_;
   // Whether the browser has a record of this session's membership.
   bool has_record_ = false;
+  // Of the browser's last signaling message.
+  TimePoint message_time_;
+  TimePoint heartbeat_time_;
+  TimePoint keepalive_time_;
+  // Whether a datagram has left since keepalive_time_ was set.
+  bool has_sent_datagram_ = false;
   TimePoint next_deadline_;
   TokenBucket message_budget_;
   const uint32_t load_rank_ = context_.random();

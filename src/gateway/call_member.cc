@@ -1,14 +1,18 @@
 #include "gateway/call_member.h"
 
-#include <nlohmann/json.hpp>
-
 #include "gateway/resumption_record.h"
 
 namespace listcast::gateway {
 namespace {
 
 constexpr Duration kReportInterval = 100ms;
+// Paces the browser's states and offers too, which follow these reports, whatever the others do.
+constexpr Duration kMinChangeInterval = 50ms;
 constexpr Duration kQualityInterval = 1s;
+// A record has several kilobytes, and changes with every member's tracks.
+constexpr Duration kMinRecordInterval = 1s;
+// A shared screen sends nothing while it is static.
+constexpr std::string_view kScreenLabel = "screen";
 // Each change of the limit repeats the allocation of layers.
 constexpr double kMinLimitChangeRatio = 0.03;
 
@@ -27,50 +31,160 @@ void CallMember::send_media(TimePoint now, uint8_t track_id, ByteView payload, P
   }
 }
 
+void CallMember::apply_state(TimePoint now, const StateRequest& state) {
+  now_ = now;
+  desired_state_ = state;
+  has_changes_ = true;
+  if (!state.token.empty() && state.token != token_)
+    core_.request_token_refresh(now, token_ = state.token);
+  converge_source_filter();
+  converge_video_preferences();
+  exchange_.apply_state(state);
+}
+
+void CallMember::converge_source_filter() {
+  if (!desired_state_) return;
+  const SourceFilter& filter = desired_state_->source_filter;
+  // A request of the previous gateway can be saved after the resumption.
+  const auto is_saved_differently = [&](const MemberInfo& member) {
+    return member.member_id == member_id_ && member.source_filter != filter;
+  };
+  if (core_.get_source_filter() != filter ||
+      (!filter_request_ && std::ranges::any_of(core_.get_roster().members, is_saved_differently))) {
+    filter_request_ = core_.set_source_filter(now_, filter);
+  }
+}
+
+void CallMember::converge_video_preferences() {
+  if (!desired_state_) return;
+  std::map<std::string, VideoPreference> preferences;
+  for (const MemberInfo& member : core_.get_roster().members) {
+    const auto entry = desired_state_->members.find(member.member_id);
+    if (entry != desired_state_->members.end())
+      preferences[member.identity] = entry->second.video_preference;
+  }
+  for (const auto& [identity, preference] : video_preferences_) {
+    if (!preferences.contains(identity)) core_.set_video_preference(now_, identity, {});
+  }
+  for (const auto& [identity, preference] : preferences) {
+    if (video_preferences_[identity] != preference)
+      core_.set_video_preference(now_, identity, preference);
+  }
+  video_preferences_ = std::move(preferences);
+}
+
 void CallMember::handle_timeout(TimePoint now) {
   now_ = now;
+  if (core_.get_state() == MembershipState::kJoined) exchange_browser_data();
   if (now >= core_.get_next_deadline()) core_.handle_timeout(now);
   client::dispatch_events(core_, *this);
-  const bool is_joined = core_.get_state() == MembershipState::kJoined;
-  if (is_joined && std::exchange(have_participants_changed_, false)) {
-    handler_.send_message(
-        {{"type", "participants"},
-         {"participants", remote_tracks_.describe_participants(core_.get_roster(), member_id_)}});
-    expedite_report();
-  }
-  for (const client::MemberMessage& message : core_.take_messages()) {
-    handler_.send_message({{"type", "message"},
-                           {"member_id", message.sender_id},
-                           {"identity", message.sender_identity},
-                           {"sequence", message.sequence},
-                           {"text", message.text}});
+  const auto can_report = [&] {
+    return core_.get_state() == MembershipState::kJoined && !handler_.is_backlogged();
+  };
+  if (has_changes_ && now >= change_report_time_) {
+    if (is_joined_) change_report_time_ = now + kMinChangeInterval;
+    if (can_report()) report_changes();
   }
   if (now < report_time_) return;
   report_time_ = now + kReportInterval;
-  if (!is_joined) return;
-  report_changes();
-  update_downlink_limit();
+  if (core_.get_state() == MembershipState::kJoined) update_downlink_limit();
+  if (!can_report()) return;
+  send_if_changed({{"type", "speakers"}, {"member_ids", speaker_detector_.list_speakers(now)}});
+  if (now >= record_time_) report_record();
+  if (now >= quality_report_time_) report_quality();
+}
+
+TimePoint CallMember::get_next_deadline() const {
+  return std::min({report_time_, has_changes_ && is_joined_ ? change_report_time_ : kNever,
+                   core_.get_next_deadline()});
+}
+
+void CallMember::exchange_browser_data() {
+  std::vector<BrowserExchange::Delivery> deliveries;
+  has_changes_ |= exchange_.exchange_data(now_, deliveries);
+  if (deliveries.empty()) return;
+  const std::vector<MemberInfo>& members = core_.get_roster().members;
+  auto messages = nlohmann::json::array();
+  for (const auto& [member_id, message] : deliveries) {
+    const auto sender = std::ranges::find(members, member_id, &MemberInfo::member_id);
+    messages.push_back({{"member_id", member_id},
+                        {"identity", sender != members.end() ? sender->identity : ""},
+                        {"sequence", message.sequence()},
+                        {"text", message.text()}});
+  }
+  handler_.send_message({{"type", "messages"}, {"messages", std::move(messages)}});
+}
+
+void CallMember::send_if_changed(const nlohmann::json& message) {
+  nlohmann::json& reported_message = reported_messages_[message["type"]];
+  if (reported_message != message) handler_.send_message(reported_message = message);
 }
 
 void CallMember::report_changes() {
-  handler_.send_message({{"type", "heartbeat"}});
-  if (std::string state = core_.export_state();
-      now_ >= first_record_time_ && (state != reported_state_ || now_ >= state_report_time_)) {
-    state_report_time_ = now_ + kRecordRenewalInterval;
-    handler_.handle_state(reported_state_ = std::move(state));
+  has_changes_ = false;
+  report_participants();
+  send_if_changed({{"type", "receipts"}, {"receipts", exchange_.describe_receipts()}});
+  if (desired_state_)
+    send_if_changed({{"type", "state_applied"}, {"version", desired_state_->version}});
+}
+
+void CallMember::report_participants() {
+  const auth::Grants grants = get_grants(member_id_);
+  auto participants = nlohmann::json::array();
+  for (const MemberInfo& member : core_.get_roster().members) {
+    const uint32_t id = member.member_id;
+    if (id == member_id_) continue;
+    const bool can_receive = grants.can_subscribe && get_grants(id).can_publish;
+    const proto::BrowserData* data = exchange_.find_data(id);
+    participants.push_back(
+        {{"member_id", id},
+         {"identity", member.identity},
+         {"metadata", data != nullptr ? nlohmann::json(data->metadata()) : nullptr},
+         {"tracks", can_receive ? remote_tracks_.describe_sources(id) : nlohmann::json::array()}});
   }
-  if (auto speakers = speaker_detector_.list_speakers(now_); speakers != reported_speakers_) {
-    reported_speakers_ = std::move(speakers);
-    handler_.send_message({{"type", "speakers"}, {"member_ids", reported_speakers_}});
-  }
-  if (now_ < quality_report_time_) return;
+  send_if_changed(
+      {{"type", "grants"}, {"publish", grants.can_publish}, {"subscribe", grants.can_subscribe}});
+  send_if_changed({{"type", "participants"},
+                   {"roster_version", core_.get_roster().version},
+                   {"participants", std::move(participants)}});
+}
+
+void CallMember::report_record() {
+  record_time_ = now_ + kMinRecordInterval;
+  std::string state = core_.export_state();
+  if (state == reported_state_ && now_ < record_renewal_time_) return;
+  record_renewal_time_ = now_ + kRecordRenewalInterval;
+  handler_.handle_state(reported_state_ = std::move(state));
+}
+
+void CallMember::report_quality() {
   quality_report_time_ = now_ + kQualityInterval;
-  handler_.send_message(
-      {{"type", "quality"},
-       {"members", quality_meter_.describe_members(core_.get_roster(), member_id_,
-                                                   connection_.get_uplink_loss(),
-                                                   connection_.get_downlink().get_loss())}});
+  std::vector<QualityMeter::Expectation> others;
+  for (const MemberInfo& member : core_.get_roster().members) {
+    const uint32_t id = member.member_id;
+    if (id == member_id_) continue;
+    const proto::BrowserData* data = exchange_.find_data(id);
+    others.push_back({id, member.identity, data != nullptr && data->is_disconnected()});
+    if (!get_grants(member_id_).can_subscribe || !get_grants(id).can_publish ||
+        std::ranges::count(core_.get_source_filter().identities, member.identity) > 0) {
+      continue;
+    }
+    const bool expects_video = video_preferences_[member.identity].is_enabled;
+    for (const TrackInfo& source : remote_tracks_.list_sources(id)) {
+      const bool is_continuous = source.config.kind == TrackKind::kAudio ||
+                                 (expects_video && source.config.label != kScreenLabel);
+      if (is_continuous && !source.is_muted) others.back().track_ids.insert(source.track_id);
+    }
+  }
+  handler_.send_message({{"type", "quality"},
+                         {"members", quality_meter_.describe_members(
+                                         others, member_id_, connection_.get_uplink_loss(),
+                                         connection_.get_downlink().get_loss())}});
   connection_.announce_uplink_loss(quality_meter_.get_uplink_loss());
+}
+
+auth::Grants CallMember::get_grants(uint32_t member_id) const {
+  return core_.find_grants(member_id).value_or(auth::Grants{false, false, false});
 }
 
 void CallMember::update_downlink_limit() {
@@ -84,21 +198,34 @@ void CallMember::update_downlink_limit() {
 }
 
 void CallMember::on_request_completed(const RequestResult& result) {
-  const bool is_join = result.kind == RequestKind::kJoin;
-  if (result.outcome == RequestOutcome::kRefused && result.error != ErrorCode::kSuperseded) {
-    const char* type = result.kind == RequestKind::kRefreshToken ? "refresh_token" : "leave_sender";
-    handler_.send_error({to_string(result.error), result.message}, is_join ? "join" : type,
-                        is_join);
-  } else if (result.outcome == RequestOutcome::kUnknown && is_join) {
+  const bool is_refused = result.outcome == RequestOutcome::kRefused;
+  const bool is_unknown = result.outcome == RequestOutcome::kUnknown;
+  const SignalingError error(to_string(result.error), result.message);
+  if (result.kind == RequestKind::kJoin && is_refused) {
+    handler_.send_error(error, "join", true);
+  } else if (result.kind == RequestKind::kJoin && is_unknown) {
     handler_.send_error({"directory_unavailable", "no directory majority has answered"}, "join",
                         true);
+  } else if (result.kind == RequestKind::kLeave && !is_unknown) {
+    handler_.handle_left();
+  } else if (result.kind == RequestKind::kRefreshToken && is_refused &&
+             result.error != ErrorCode::kSuperseded && is_joined_) {
+    handler_.send_error(error, "token", false);
+  } else if (result.request_id == filter_request_ && !is_unknown) {
+    filter_request_.reset();
   }
 }
 
 void CallMember::on_roster_changed(const RosterInfo& /*roster*/) {
-  have_participants_changed_ = true;
+  has_changes_ = true;
   member_id_ = core_.get_member_id().value_or(0);
-  if (!std::exchange(is_joined_, true)) handler_.handle_joined();
+  if (!std::exchange(is_joined_, true)) {
+    report_time_ = {};
+    handler_.handle_joined();
+  }
+  exchange_.handle_roster_change();
+  converge_source_filter();
+  converge_video_preferences();
 }
 
 void CallMember::on_removed(RemovalReason reason) {
@@ -110,9 +237,9 @@ void CallMember::on_removed(RemovalReason reason) {
 }
 
 void CallMember::on_packet(const PacketView& packet) {
-  quality_meter_.count_packet(packet);
   const RemoteTracks::Track* track = remote_tracks_.find_track(packet.sender_id, packet.track_id);
   if (track == nullptr) return;
+  quality_meter_.count_packet(packet, track->source.track_id);
   if (packet.kind == TrackKind::kAudio)
     speaker_detector_.add_packet(now_, packet.sender_id, packet.payload);
   connection_.send_packet(now_, track->source, packet, *track->codec);
@@ -126,7 +253,7 @@ void CallMember::on_gap(const Gap& gap) {
 
 void CallMember::on_track_event(TrackEvent event, const TrackInfo& track) {
   remote_tracks_.handle_track_event(event, track);
-  have_participants_changed_ = true;
+  has_changes_ = true;
 }
 
 void CallMember::on_keyframe_request(uint8_t track_id) {

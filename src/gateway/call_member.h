@@ -1,5 +1,8 @@
 #pragma once
 
+#include <nlohmann/json.hpp>
+
+#include "gateway/browser_exchange.h"
 #include "gateway/local_tracks.h"
 #include "gateway/quality_meter.h"
 #include "gateway/remote_tracks.h"
@@ -7,15 +10,19 @@
 
 namespace listcast::gateway {
 
-// A browser's membership: connects a client core to the browser's peer connection, and describes
-// the call in signaling messages. Sans-I/O.
+// A browser's membership: connects a client core to the browser's peer connection, makes the core
+// converge to the browser's desired state, and describes the call in signaling messages. Sans-I/O.
 class CallMember final : private Listener {
  public:
   class Handler {
    public:
     virtual ~Handler() = default;
     virtual void send_message(const nlohmann::json& message) = 0;
+    // Whether the browser is behind in reading. Reports then wait, and only the newest is sent.
+    virtual bool is_backlogged() const = 0;
     virtual void handle_joined() = 0;
+    // The leave is saved.
+    virtual void handle_left() = 0;
     // `state` is a new result of ClientCore::export_state.
     virtual void handle_state(const std::string& state) = 0;
     // After a fatal error, the browser is no member.
@@ -23,21 +30,27 @@ class CallMember final : private Listener {
                             bool is_fatal) = 0;
   };
 
-  // All arguments outlive the member.
-  CallMember(client::ClientCore& core, webrtc::PeerConnection& connection,
+  // All references outlive the member. `token` is the core's.
+  CallMember(client::ClientCore& core, std::string token, webrtc::PeerConnection& connection,
              const LocalTracks& local_tracks, Handler& handler)
-      : core_(core), connection_(connection), local_tracks_(local_tracks), handler_(handler) {}
+      : core_(core),
+        connection_(connection),
+        local_tracks_(local_tracks),
+        handler_(handler),
+        token_(std::move(token)) {}
 
   // `datagram` is for the core.
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
   void send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
-  // Reports any change of the core's state with the next handle_timeout.
-  void expedite_report() { report_time_ = {}; }
+  // Throws SignalingError.
+  void apply_state(TimePoint now, const StateRequest& state);
+  // Tells the other browsers whether this one is still heard.
+  void set_disconnected(bool is_disconnected) { exchange_.set_disconnected(is_disconnected); }
   // Calls Handler::handle_state no earlier than `time`.
-  void postpone_record(TimePoint time) { first_record_time_ = time; }
+  void postpone_record(TimePoint time) { record_time_ = time; }
 
   void handle_timeout(TimePoint now);
-  TimePoint get_next_deadline() const { return std::min(report_time_, core_.get_next_deadline()); }
+  TimePoint get_next_deadline() const;
 
  private:
   void on_request_completed(const RequestResult& result) override;
@@ -49,8 +62,18 @@ class CallMember final : private Listener {
   void on_keyframe_request(uint8_t track_id) override;
   void on_target_bit_rate(uint64_t bits_per_second) override;
 
-  void report_changes();
+  void converge_source_filter();
+  void converge_video_preferences();
+  void exchange_browser_data();
   void update_downlink_limit();
+
+  // Sends `message` unless it equals the previous one of its type.
+  void send_if_changed(const nlohmann::json& message);
+  void report_changes();
+  void report_participants();
+  void report_record();
+  void report_quality();
+  auth::Grants get_grants(uint32_t member_id) const;
 
   client::ClientCore& core_;
   webrtc::PeerConnection& connection_;
@@ -64,14 +87,24 @@ class CallMember final : private Listener {
   RemoteTracks remote_tracks_;
   SpeakerDetector speaker_detector_;
   QualityMeter quality_meter_;
+  BrowserExchange exchange_{core_};
   std::optional<double> downlink_limit_;
 
+  // Absent until the browser has sent one. Until then, what the core has inherited holds.
+  std::optional<StateRequest> desired_state_;
+  // The last one that was given to the core.
+  std::string token_;
+  std::optional<RequestId> filter_request_;
+  // Those that the core has, by identity.
+  std::map<std::string, VideoPreference> video_preferences_;
+
+  bool has_changes_ = false;
+  TimePoint change_report_time_;
   TimePoint report_time_;
   TimePoint quality_report_time_;
-  TimePoint first_record_time_;
-  TimePoint state_report_time_;
-  bool have_participants_changed_ = false;
-  std::vector<uint32_t> reported_speakers_;
+  TimePoint record_time_;
+  TimePoint record_renewal_time_;
+  std::map<std::string, nlohmann::json> reported_messages_;  // By type
   std::string reported_state_;
 };
 

@@ -22,7 +22,9 @@ void ConnectionTable::admit_connection(Connection& connection, const Key& key,
     throw SignalingError("replaced", "the same identity has joined again since this record");
   }
   const Entry previous = std::exchange(entry, {&connection, incarnation});
-  if (previous.connection != nullptr) previous.connection->handle_replacement();
+  if (previous.connection != nullptr)
+    previous.connection->handle_replacement(previous.incarnation.member_id ==
+                                            incarnation.member_id);
 }
 
 void ConnectionTable::remove_connection(const Connection& connection) {

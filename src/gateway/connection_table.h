@@ -14,7 +14,7 @@ class ConnectionTable {
    public:
     virtual ~Connection() = default;
     // Another connection has taken its entry. It must not call `admit_connection`.
-    virtual void handle_replacement() = 0;
+    virtual void handle_replacement(bool is_same_incarnation) = 0;
   };
 
   struct Key {

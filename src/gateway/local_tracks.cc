@@ -40,17 +40,6 @@ void LocalTracks::check_publications(const Publications& publications) {
                                    kMaxTracksPerMember));
 }
 
-void LocalTracks::set_muted(const std::string& label, bool is_muted) {
-  if (publications_) {
-    for (auto& [mid, publication] : *publications_) {
-      if (publication.label != label) continue;
-      publication.is_muted = is_muted;
-      return;
-    }
-  }
-  throw SignalingError("invalid_message", fmt::format("no publication has the label {:?}", label));
-}
-
 void LocalTracks::update_tracks(TimePoint now, client::ClientCore& core) {
   if (!publications_) return;
   const Publications& publications = *publications_;
@@ -74,10 +63,12 @@ void LocalTracks::update_tracks(TimePoint now, client::ClientCore& core) {
       if (result.error == ErrorCode::kOk) layers_[result.track_id] = {mid, config.layer};
     }
   }
+  if (!muted_labels_) return;
   for (const auto& [track_id, layer] : layers_) {
     // The receivers of a muted layer move to another.
-    const bool is_paused = connection_.is_layer_paused(layer.mid, layer.index);
-    core.set_track_muted(now, track_id, publications.at(layer.mid).is_muted || is_paused);
+    const bool is_muted = muted_labels_->contains(publications.at(layer.mid).label) ||
+                          connection_.is_layer_paused(layer.mid, layer.index);
+    core.set_track_muted(now, track_id, is_muted);
   }
 }
 

@@ -23,8 +23,10 @@ class LocalTracks {
   static void check_publications(const Publications& publications);
 
   void set_publications(Publications publications) { publications_ = std::move(publications); }
-  // Throws SignalingError for an unknown label.
-  void set_muted(const std::string& label, bool is_muted);
+  // Returns whether they have changed.
+  bool set_muted_labels(const std::set<std::string>& labels) {
+    return std::exchange(muted_labels_, labels) != labels;
+  }
   // Publishes, mutes and unpublishes tracks. Those that `core` has inherited keep their ids.
   void update_tracks(TimePoint now, client::ClientCore& core);
 
@@ -36,6 +38,8 @@ class LocalTracks {
   const webrtc::PeerConnection& connection_;
   // Absent before the first offer.
   std::optional<Publications> publications_;
+  // Absent before the first state.
+  std::optional<std::set<std::string>> muted_labels_;
   std::map<uint8_t, Layer> layers_;  // By track id
 };
 

@@ -13,11 +13,16 @@ namespace {
 constexpr double kMinLossyRatio = 0.01;
 constexpr double kMinPoorRatio = 0.05;
 constexpr double kDecayRatio = 0.7;
+// In whole intervals between descriptions. A failover is shorter, and so is a pause of Opus DTX.
+constexpr int kMinStallCount = 2;
 
 nlohmann::json describe_member(uint32_t member_id, double loss, const char* hop_kind,
                                const std::string& hop_name) {
-  nlohmann::json entry = {
-      {"member_id", member_id}, {"quality", "excellent"}, {"loss", loss}, {"lossy_hop", nullptr}};
+  nlohmann::json entry = {{"member_id", member_id},
+                          {"quality", "excellent"},
+                          {"loss", loss},
+                          {"lossy_hop", nullptr},
+                          {"stalled_track_ids", nlohmann::json::array()}};
   if (loss < kMinLossyRatio) return entry;
   entry["quality"] = loss < kMinPoorRatio ? "good" : "poor";
   entry["lossy_hop"] = {{"kind", hop_kind}, {"name", hop_name}};
@@ -36,11 +41,12 @@ double QualityMeter::Hop::update_loss() {
   return recent_lost_count > 1 ? recent_lost_count / recent_packet_count : 0;
 }
 
-void QualityMeter::count_packet(const PacketView& packet) {
+void QualityMeter::count_packet(const PacketView& packet, uint8_t source_track_id) {
   Sender& sender = senders_[packet.sender_id];
   ++sender.overlay.total.packet_count;
   const std::optional<rtp::Packet> parsed = rtp::parse_packet(packet.payload);
   if (!parsed) return;
+  sender.silence_counts[source_track_id] = 0;
   const ByteView loss = rtp::find_extension_element(parsed->extension, rtp::kTrackUplinkLossId);
   sender.uplink_loss = loss.empty() ? 0 : loss[0] / 256.0;
 }
@@ -51,34 +57,45 @@ void QualityMeter::count_loss(uint32_t member_id, uint64_t count) {
   total.lost_count += count;
 }
 
-nlohmann::json QualityMeter::describe_members(const RosterInfo& roster, uint32_t own_member_id,
-                                              webrtc::LossCount uplink,
+nlohmann::json QualityMeter::describe_members(const std::vector<Expectation>& others,
+                                              uint32_t own_member_id, webrtc::LossCount uplink,
                                               webrtc::LossCount downlink) {
   std::erase_if(senders_, [&](const auto& entry) {
-    return std::ranges::count(roster.members, entry.first, &MemberInfo::member_id) == 0;
+    return std::ranges::count(others, entry.first, &Expectation::member_id) == 0;
   });
   uplink_.total = uplink;
   downlink_.total = downlink;
   uplink_loss_ = uplink_.update_loss();
   const double downlink_loss = downlink_.update_loss();
   auto members = nlohmann::json::array();
-  for (const MemberInfo& member : roster.members) {
-    const uint32_t id = member.member_id;
-    const double upstream_loss = senders_[id].overlay.update_loss();
-    const double sender_loss = std::exchange(senders_[id].uplink_loss, 0);
-    if (id == own_member_id) {
-      members.push_back(describe_member(id, uplink_loss_, "uplink", "your uplink"));
-    } else if (sender_loss > std::max(upstream_loss, downlink_loss)) {
-      members.push_back(
-          describe_member(id, sender_loss, "uplink", "the uplink of " + member.identity));
-    } else if (upstream_loss > downlink_loss) {
-      members.push_back(
-          describe_member(id, upstream_loss, "upstream", "the relays from " + member.identity));
-    } else {
-      members.push_back(describe_member(id, downlink_loss, "downlink", "your downlink"));
-    }
-  }
+  members.push_back(downlink_loss > uplink_loss_
+                        ? describe_member(own_member_id, downlink_loss, "downlink", "your downlink")
+                        : describe_member(own_member_id, uplink_loss_, "uplink", "your uplink"));
+  for (const Expectation& expectation : others) members.push_back(describe_sender(expectation));
   return members;
+}
+
+nlohmann::json QualityMeter::describe_sender(const Expectation& expectation) {
+  const auto& [id, identity, is_disconnected, track_ids] = expectation;
+  Sender& sender = senders_[id];
+  const double upstream_loss = sender.overlay.update_loss();
+  const double uplink_loss = std::exchange(sender.uplink_loss, 0);
+  nlohmann::json entry =
+      uplink_loss > upstream_loss
+          ? describe_member(id, uplink_loss, "uplink", "the uplink of " + identity)
+          : describe_member(id, upstream_loss, "upstream", "the relays from " + identity);
+
+  std::erase_if(sender.silence_counts,
+                [&](const auto& count) { return !expectation.track_ids.contains(count.first); });
+  nlohmann::json& stalled_ids = entry["stalled_track_ids"];
+  for (const uint8_t track_id : track_ids) {
+    if (sender.silence_counts[track_id]++ >= kMinStallCount) stalled_ids.push_back(track_id);
+  }
+  sender.disconnection_count = is_disconnected ? sender.disconnection_count + 1 : 0;
+  if (!stalled_ids.empty())
+    entry["quality"] = stalled_ids.size() < track_ids.size() ? "poor" : "lost";
+  if (sender.disconnection_count >= kMinStallCount) entry["quality"] = "lost";
+  return entry;
 }
 
 }  // namespace listcast::gateway

@@ -2,19 +2,33 @@
 
 #include <map>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 
 #include "listcast/types.h"
 #include "webrtc/counters.h"
 
 namespace listcast::gateway {
 
-// Rates the path from each member to one browser, and names its worst hop by that hop's own count.
+// Rates each member's connection as one browser receives it, and names the worst hop by that hop's
+// own count. The browser's home link counts only against the browser itself.
 class QualityMeter {
  public:
-  void count_packet(const PacketView& packet);
+  // What the browser should be receiving from a member.
+  struct Expectation {
+    uint32_t member_id = 0;
+    std::string identity;
+    // Whether its own gateway no longer hears it.
+    bool is_disconnected = false;
+    // The sources that should be sending continuously.
+    std::set<uint8_t> track_ids;
+  };
+
+  // `source_track_id` names the packet's simulcast group.
+  void count_packet(const PacketView& packet, uint8_t source_track_id);
   void count_loss(uint32_t member_id, uint64_t count);
-  // Returns the list of the `quality` message. Call it every second, with running totals.
-  nlohmann::json describe_members(const RosterInfo& roster, uint32_t own_member_id,
+  // Returns the list of the `quality` message, with the browser itself first. Call it every second,
+  // with running totals.
+  nlohmann::json describe_members(const std::vector<Expectation>& others, uint32_t own_member_id,
                                   webrtc::LossCount uplink, webrtc::LossCount downlink);
   double get_uplink_loss() const { return uplink_loss_; }
 
@@ -33,7 +47,12 @@ class QualityMeter {
     Hop overlay;
     // As its gateway has announced it since the last description.
     double uplink_loss = 0;
+    // The descriptions since each source's last packet, and those that found it disconnected.
+    std::map<uint8_t, int> silence_counts;
+    int disconnection_count = 0;
   };
+
+  nlohmann::json describe_sender(const Expectation& expectation);
 
   double uplink_loss_ = 0;
   Hop uplink_;

@@ -30,32 +30,33 @@ const RemoteTracks::Track* RemoteTracks::find_track(uint32_t member_id, uint8_t 
   return entry != tracks_.end() ? &entry->second : nullptr;
 }
 
-nlohmann::json RemoteTracks::describe_participants(const RosterInfo& roster,
-                                                   uint32_t own_member_id) const {
-  std::map<webrtc::SourceId, size_t> layer_counts;
+std::vector<TrackInfo> RemoteTracks::list_sources(uint32_t member_id) const {
   std::set<webrtc::SourceId> unmuted_sources;
   for (const auto& [id, track] : tracks_) {
-    ++layer_counts[track.source];
-    if (!track.info.is_muted) unmuted_sources.insert(track.source);
+    if (id.member_id == member_id && !track.info.is_muted) unmuted_sources.insert(track.source);
   }
-  auto participants = nlohmann::json::array();
-  for (const MemberInfo& member : roster.members) {
-    if (member.member_id == own_member_id) continue;
-    auto tracks = nlohmann::json::array();
-    for (const auto& [source, layer_count] : layer_counts) {
-      if (source.member_id != member.member_id) continue;
-      const TrackInfo& info = tracks_.at(source).info;
-      tracks.push_back({{"track_id", info.track_id},
-                        {"kind", info.config.kind == TrackKind::kAudio ? "audio" : "video"},
-                        {"codec", info.config.codec},
-                        {"label", info.config.label},
-                        {"muted", !unmuted_sources.contains(source)},
-                        {"layer_count", layer_count}});
-    }
-    participants.push_back(
-        {{"member_id", member.member_id}, {"identity", member.identity}, {"tracks", tracks}});
+  std::vector<TrackInfo> sources;
+  for (const auto& [id, track] : tracks_) {
+    if (id.member_id != member_id || track.source != id) continue;
+    sources.emplace_back(track.info).is_muted = !unmuted_sources.contains(id);
   }
-  return participants;
+  return sources;
+}
+
+nlohmann::json RemoteTracks::describe_sources(uint32_t member_id) const {
+  auto sources = nlohmann::json::array();
+  for (const TrackInfo& info : list_sources(member_id)) {
+    const auto is_layer = [&](const auto& entry) {
+      return entry.second.source == webrtc::SourceId{member_id, info.track_id};
+    };
+    sources.push_back({{"track_id", info.track_id},
+                       {"kind", info.config.kind == TrackKind::kAudio ? "audio" : "video"},
+                       {"codec", info.config.codec},
+                       {"label", info.config.label},
+                       {"muted", info.is_muted},
+                       {"layer_count", std::ranges::count_if(tracks_, is_layer)}});
+  }
+  return sources;
 }
 
 }  // namespace listcast::gateway

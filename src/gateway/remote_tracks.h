@@ -18,8 +18,10 @@ class RemoteTracks {
   void handle_track_event(TrackEvent event, const TrackInfo& info);
   // Returns null for a track that is unknown or has another codec.
   const Track* find_track(uint32_t member_id, uint8_t track_id) const;
-  // Returns the list of the `participants` message.
-  nlohmann::json describe_participants(const RosterInfo& roster, uint32_t own_member_id) const;
+  // Returns one track for each source of the member. It is muted if all of its layers are.
+  std::vector<TrackInfo> list_sources(uint32_t member_id) const;
+  // Returns the member's `tracks` in the `participants` message.
+  nlohmann::json describe_sources(uint32_t member_id) const;
 
  private:
   std::map<webrtc::SourceId, Track> tracks_;  // By the track's own ids

@@ -5,12 +5,16 @@
 #include <nlohmann/json.hpp>
 
 #include "auth/token.h"
+#include "membership/roster.h"
 
 namespace listcast::gateway {
 namespace {
 
 using nlohmann::json;
 using Type = json::value_t;
+
+// With every character escaped, they still fit a WebSocket message.
+constexpr size_t kMaxMessagesPerState = 16;
 
 const json& get_field(const json& object, const char* name, Type type) {
   const auto field = object.find(name);
@@ -39,12 +43,73 @@ Integer read_integer(const json& object, const char* name,
                                                       std::numeric_limits<Integer>::max()));
 }
 
-std::string read_identity(const json& object) {
-  std::string identity = read_text(object, "identity");
-  if (auth::is_valid_name(identity)) return identity;
+// An absent field is empty.
+std::string read_limited_text(const json& object, const char* name, size_t max_size) {
+  std::string text = object.contains(name) ? read_text(object, name) : "";
+  if (text.size() <= max_size) return text;
+  throw SignalingError("invalid_message", fmt::format("{} has {} bytes; the limit is {}", name,
+                                                      text.size(), max_size));
+}
+
+// An absent field is empty.
+const json& get_list(const json& object, const char* name, size_t max_count) {
+  static const json kEmptyList = json::array();
+  const json& list = object.contains(name) ? get_field(object, name, Type::array) : kEmptyList;
+  if (list.size() <= max_count) return list;
+  throw SignalingError("invalid_message", fmt::format("{} has {} elements; the limit is {}", name,
+                                                      list.size(), max_count));
+}
+
+template <typename Element>
+std::set<Element> read_set(const json& object, const char* name, size_t max_count) {
+  constexpr bool kIsText = std::is_same_v<Element, std::string>;
+  std::set<Element> elements;
+  for (const json& element : get_list(object, name, max_count)) {
+    if (kIsText ? !element.is_string() : !element.is_number_unsigned() || element > UINT32_MAX) {
+      throw SignalingError(
+          "invalid_message",
+          fmt::format("expected {} in \"{}\"", kIsText ? "strings" : "member ids", name));
+    }
+    elements.insert(element.get<Element>());
+  }
+  return elements;
+}
+
+SourceFilter read_source_filter(const json& message) {
+  using Filter = membership::SourceFilter;
+  const auto identities =
+      read_set<std::string>(message, "excluded_identities", Filter::kMaxIdentityCount);
+  const Filter filter{.identities = {identities.begin(), identities.end()}};
+  if (filter.is_valid()) return {.identities = filter.identities};
   throw SignalingError(
       "invalid_message",
-      fmt::format("identity must be 1 to {} bytes without control characters", auth::kMaxNameSize));
+      fmt::format("excluded_identities must be valid names of at most {} bytes in total",
+                  Filter::kMaxTotalSize));
+}
+
+StateRequest read_state(const json& message) {
+  StateRequest state{read_integer<uint64_t>(message, "version"),
+                     read_limited_text(message, "token", auth::kMaxTokenSize),
+                     read_limited_text(message, "metadata", kMaxMetadataBytes),
+                     read_set<std::string>(message, "muted_labels", kMaxTracksPerMember),
+                     read_source_filter(message)};
+  for (const json& entry : get_list(message, "members", kMaxCallSize)) {
+    state.members[read_integer<uint32_t>(entry, "member_id")] = {
+        {read_flag(entry, "video_enabled", true),
+         read_integer<uint8_t>(entry, "max_layer", UINT8_MAX),
+         read_integer<uint8_t>(entry, "priority", 0)},
+        read_integer<uint32_t>(entry, "received_sequence", 0)};
+  }
+  for (const json& entry : get_list(message, "messages", kMaxMessagesPerState)) {
+    state.messages.push_back({read_integer<uint32_t>(entry, "sequence"),
+                              read_limited_text(entry, "text", kMaxMessageBytes),
+                              read_set<uint32_t>(entry, "recipients", kMaxCallSize)});
+  }
+  return state;
+}
+
+ResumeRequest read_resumption(const json& message) {
+  return {read_text(message, "record"), read_integer<uint16_t>(message, "attempt", 1)};
 }
 
 OfferRequest read_offer(const json& message) {
@@ -52,8 +117,8 @@ OfferRequest read_offer(const json& message) {
   std::set<std::string> labels;
   for (const json& entry : get_field(message, "publications", Type::array)) {
     const webrtc::MediaSection& section = request.offer.get_section(read_text(entry, "mid"));
-    const Publication publication{read_text(entry, "label"), read_flag(entry, "muted", false),
-                                  section.formats.front().codec, section.get_layer_count()};
+    const Publication publication{read_text(entry, "label"), section.formats.front().codec,
+                                  section.get_layer_count()};
     if (!labels.insert(publication.label).second ||
         !request.publications.emplace(section.mid, publication).second) {
       throw SignalingError("invalid_message",
@@ -81,23 +146,12 @@ Request parse_request(std::string_view text, std::string& type) {
   type = read_text(message, "type");
   if (type == "join") return JoinRequest{read_text(message, "token")};
   if (type == "standby") return StandbyRequest{read_text(message, "record")};
-  if (type == "resume")
-    return ResumeRequest{read_text(message, "record"),
-                         read_integer<uint16_t>(message, "attempt", 1)};
+  if (type == "resume") return read_resumption(message);
   if (type == "offer") return read_offer(message);
-  if (type == "mute")
-    return MuteRequest{read_text(message, "label"), read_flag(message, "muted", true)};
-  if (type == "leave_sender") return SenderRequest{read_identity(message), false};
-  if (type == "join_sender") return SenderRequest{read_identity(message), true};
-  if (type == "video_preference") {
-    return PreferenceRequest{read_identity(message),
-                             {read_flag(message, "enabled", true),
-                              read_integer<uint8_t>(message, "max_layer", UINT8_MAX),
-                              read_integer<uint8_t>(message, "priority", 0)}};
-  }
-  if (type == "message") return MessageRequest{read_text(message, "text")};
-  if (type == "refresh_token") return RefreshRequest{read_text(message, "token")};
-  if (type == "leave") return LeaveRequest{};
+  if (type == "state") return read_state(message);
+  if (type == "heartbeat") return HeartbeatRequest{};
+  if (type == "leave")
+    return message.contains("record") ? LeaveRequest{read_resumption(message)} : LeaveRequest{};
   throw SignalingError("invalid_message", fmt::format("unknown type {:?}", type));
 }
 

@@ -8,6 +8,9 @@
 
 namespace listcast::gateway {
 
+inline constexpr size_t kMaxMessageBytes = 1000;
+inline constexpr size_t kMaxMetadataBytes = 512;
+
 // Becomes an `error` message.
 class SignalingError : public std::runtime_error {
  public:
@@ -35,7 +38,6 @@ struct ResumeRequest {
 
 struct Publication {
   std::string label;
-  bool is_muted = false;
   const rtp::Codec* codec = nullptr;
   size_t layer_count = 1;
 };
@@ -48,34 +50,39 @@ struct OfferRequest {
   std::map<webrtc::SourceId, std::string> subscriptions;
 };
 
-struct MuteRequest {
-  std::string label;
-  bool is_muted = false;
+// What the browser expects of one other member, and has received from it.
+struct MemberState {
+  VideoPreference video_preference;
+  uint32_t received_sequence = 0;
 };
 
-struct SenderRequest {
-  std::string identity;
-  bool is_accepted = false;
-};
-
-struct PreferenceRequest {
-  std::string identity;
-  VideoPreference preference;
-};
-
-struct MessageRequest {
+struct OutgoingMessage {
+  uint32_t sequence = 0;
   std::string text;
+  std::set<uint32_t> recipients;
 };
 
-struct RefreshRequest {
+// Replaces the previous state completely, except that `messages` add to the earlier ones.
+struct StateRequest {
+  uint64_t version = 0;
+  // Empty unless the application has refreshed it.
   std::string token;
+  std::string metadata;
+  std::set<std::string> muted_labels;
+  SourceFilter source_filter;
+  std::map<uint32_t, MemberState> members;  // By member id
+  std::vector<OutgoingMessage> messages;
 };
 
-struct LeaveRequest {};
+struct HeartbeatRequest {};
 
-using Request =
-    std::variant<JoinRequest, StandbyRequest, ResumeRequest, OfferRequest, MuteRequest,
-                 SenderRequest, PreferenceRequest, MessageRequest, RefreshRequest, LeaveRequest>;
+struct LeaveRequest {
+  // Names the membership on a connection that is not active.
+  std::optional<ResumeRequest> resumption;
+};
+
+using Request = std::variant<JoinRequest, StandbyRequest, ResumeRequest, OfferRequest, StateRequest,
+                             HeartbeatRequest, LeaveRequest>;
 
 // Throws SignalingError or webrtc::SdpError. Sets `type` first, if `text` has one.
 Request parse_request(std::string_view text, std::string& type);

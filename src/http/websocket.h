@@ -9,7 +9,7 @@
 namespace listcast::http {
 
 // A larger message from the peer closes the connection with status 1009.
-inline constexpr size_t kMaxWebSocketMessageBytes = 64 * 1024;
+inline constexpr size_t kMaxWebSocketMessageBytes = 128 * 1024;
 // A peer that leaves more than this unread is disconnected.
 inline constexpr size_t kMaxWebSocketQueueBytes = 1024 * 1024;
 
@@ -22,6 +22,8 @@ class WebSocket {
   // Queues a text message, which must be valid UTF-8.
   virtual void send_text(std::string message) = 0;
   virtual void send_binary(std::string message) = 0;
+  // The bytes that the kernel has not accepted yet.
+  virtual size_t get_queued_size() const = 0;
   // Closes the connection after the queued messages.
   virtual void close() = 0;
 };

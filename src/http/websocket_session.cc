@@ -40,6 +40,11 @@ class SendQueue final : public WebSocket {
     wake_session_();
   }
 
+  size_t get_queued_size() const override {
+    const std::lock_guard lock(mutex_);
+    return size_;
+  }
+
   void close() override { leave_open_state(State::kClosing); }
 
   void leave_open_state(State state) {

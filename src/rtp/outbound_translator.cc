@@ -29,7 +29,7 @@ std::optional<OutboundTranslator::Datagrams> OutboundTranslator::translate_packe
 }
 
 void OutboundTranslator::handle_gap(const Gap& gap) {
-  if (gap.track_id == track_id_ && gap.reason == GapReason::kSkipped) {
+  if (gap.track_id == track_id_ && gap.reason != GapReason::kLost) {
     rewriter_.close_sequence_gap();
   }
 }

@@ -265,6 +265,10 @@ void PeerConnection::send_transport_feedback() {
                              .get_datagram());
 }
 
+void PeerConnection::send_keepalive() {
+  transport_.send_packet(rtp::RtcpWriter(kFeedbackSsrc, kFeedbackName).get_datagram());
+}
+
 void PeerConnection::request_keyframe(TimePoint now, const std::string& mid, size_t layer) {
   if (is_layer_paused(mid, layer)) return;
   receivers_.at(mid).layers.at(layer).request_keyframe();

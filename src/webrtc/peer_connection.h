@@ -50,6 +50,8 @@ class PeerConnection {
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 
+  // Queues an empty receiver report, which shows the browser that an idle path works.
+  void send_keepalive();
   void request_keyframe(TimePoint now, const std::string& mid, size_t layer);
   bool is_layer_paused(const std::string& mid, size_t layer) const;
   // Limits the sum of the browser's encoders, or lifts the limit with kUnlimitedBitRate.

@@ -201,4 +201,9 @@ def test_page_explains_denied_camera_full_call_and_unreachable_service(meeting: 
     page.wait_for_text("#notice", "This call is full")
     cluster.stop_node("site-0-gateway-0", signal.SIGKILL)
     page.click_button("#join")
+    page.wait_for_text("#notice", "This call is full")  # Another gateway has answered.
+    for name in ("site-1-gateway-0", "site-2-gateway-0"):
+        cluster.stop_node(name, signal.SIGKILL)
+    page.click_button("#join")
     page.wait_for_text("#notice", "The service is unreachable")
+    assert "The camera is unavailable" in page.read_text("#notice")

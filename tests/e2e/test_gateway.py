@@ -6,6 +6,7 @@ import signal
 import socket
 import ssl
 import subprocess
+import time
 import tomllib
 import urllib.error
 import urllib.request
@@ -29,6 +30,24 @@ class Connection:
 
     def send_message(self, message_type: str, **fields: Any) -> None:
         self.socket.send(json.dumps({"type": message_type, **fields}))
+
+    def send_state(
+        self, peer_id: int, *texts: str, received_sequence: int = 0, **fields: Any
+    ) -> None:
+        """Sends `texts` to one other member, with sequence numbers from 1."""
+        self.send_message(
+            "state",
+            version=1,
+            members=[{"member_id": peer_id, "received_sequence": received_sequence}],
+            messages=[
+                {"sequence": index + 1, "text": text, "recipients": [peer_id]}
+                for index, text in enumerate(texts)
+            ],
+            **fields,
+        )
+
+    def read_texts(self) -> list[str]:
+        return [message["text"] for message in self.read_message("messages")["messages"]]
 
     def read_message(self, message_type: str) -> Any:
         def read_next() -> Optional[Any]:
@@ -63,15 +82,16 @@ def cluster(make_cluster: Any) -> Cluster:
 
 def test_member_moves_from_draining_gateway_without_directory(cluster: Cluster) -> None:
     bob = join_call(cluster, "bob", SECOND)
-    bob.read_message("joined")
+    bob_id = bob.read_message("joined")["member_id"]
     ann = join_call(cluster, "ann")
     member_id = ann.read_message("joined")["member_id"]
     record = ann.read_message("resumption")["record"]
     standby = Connection(cluster, SECOND, "standby", record=record)
     standby.read_message("standby_ready")
     assert join_call(cluster, "cat", SECOND).read_message("error")["code"] == "gateway_full"
-    ann.send_message("message", text="first")
-    assert bob.read_message("message")["text"] == "first"
+    ann.send_state(bob_id, "first")
+    bob.send_state(member_id, "unconfirmed", excluded_identities=["ann"])
+    assert (bob.read_texts(), ann.read_texts()) == (["first"], ["unconfirmed"])
 
     for stage in ("add", "promote"):
         cluster.run_command("keys", "rotate", stage)
@@ -84,9 +104,30 @@ def test_member_moves_from_draining_gateway_without_directory(cluster: Cluster) 
     standby.send_message("resume", record=record)
     assert standby.read_message("joined")["member_id"] == member_id
     assert cluster.wait_for_exit(FIRST) == 0
-    for sender, receiver in ((standby, bob), (bob, standby)):
-        sender.send_message("message", text="second")
-        assert receiver.read_message("message")["text"] == "second"
+    standby.send_state(bob_id, "first", "second")
+    assert standby.read_texts() == ["unconfirmed"]
+    bob.send_state(member_id, received_sequence=1)
+    assert bob.read_texts() == ["second"]
+    expected_receipts = [{"member_id": bob_id, "sequence": 1}]
+    wait_until(lambda: standby.read_message("receipts")["receipts"] == expected_receipts)
+
+
+def test_leave_by_record_is_saved_after_a_directory_outage(cluster: Cluster) -> None:
+    bob = join_call(cluster, "bob", SECOND)
+    ann = join_call(cluster, "ann")
+    record = ann.read_message("resumption")["record"]
+    wait_until(lambda: bob.read_message("participants")["participants"])
+    ann.socket.close()
+    directory = cluster.processes["site-0-directory-0"]
+    directory.send_signal(signal.SIGSTOP)
+    leaving = Connection(cluster, FIRST, "leave", record=record)
+    leaving.read_message("heartbeat")
+    leaving.socket.close()
+    time.sleep(6)
+    directory.send_signal(signal.SIGCONT)
+    wait_until(lambda: not bob.read_message("participants")["participants"])
+    bob.send_message("leave")
+    bob.read_message("left")
 
 
 def test_record_admits_one_standby_and_is_not_renewed_after_a_kick(cluster: Cluster) -> None:
@@ -96,7 +137,7 @@ def test_record_admits_one_standby_and_is_not_renewed_after_a_kick(cluster: Clus
     for _ in range(4):  # The gateway's limit is 2 connections.
         standbys.append(Connection(cluster, SECOND, "standby", record=record))
         standbys[-1].read_message("standby_ready")
-    assert [standby.read_message("error")["code"] for standby in standbys[:-1]] == 3 * ["replaced"]
+    assert {standby.read_message("error")["code"] for standby in standbys[:-1]} == {"superseded"}
     join_call(cluster, "ann", SECOND).read_message("joined")
     standbys[-1].send_message("resume", record=record)
     messages = [json.loads(text) for text in iter(standbys[-1].socket.recv, "")]
@@ -134,15 +175,16 @@ def test_bad_input_gets_an_error_or_a_counted_drop(cluster: Cluster) -> None:
         (Connection(cluster, FIRST, "join", token="text"), "invalid_token"),
         (Connection(cluster, FIRST, "join", token=forged_token), "invalid_token"),
         (Connection(cluster, FIRST, "resume", record=record[:40] + record[44:]), "invalid_record"),
-        (Connection(cluster, FIRST, "message", text="early"), "invalid_message"),
+        (Connection(cluster, FIRST, "state", version=1), "invalid_message"),
     ):
         error = connection.read_message("error")
         assert (error["code"], error["fatal"]) == (code, True)
+    long_message = {"sequence": 1, "text": "a" * 1001}
     for text, expected_message in (
         ("[" * 30000 + "]" * 30000, "expected a JSON object"),
-        ('{"type": "mute", "label": 1}', 'field "label" of type string'),
+        ('{"type": "state", "version": 1, "muted_labels": [1]}', 'strings in "muted_labels"'),
         ('{"type": "offer", "sdp": "v="}', "not a session description"),
-        (json.dumps({"type": "message", "text": "a" * 1001}), "the limit is 1000"),
+        (json.dumps({"type": "state", "version": 1, "messages": [long_message]}), "limit is 1000"),
     ):
         ann.socket.send(text)
         error = ann.read_message("error")

@@ -14,7 +14,9 @@ std::vector<Bytes> make_requests() {
       "subscriptions": [{"mid": "1", "member_id": 1, "track_id": 2}]})");
   offer["sdp"] = testing::kWebRtcOffer;
   return {copy_bytes(offer.dump()), copy_bytes(R"({"type":"resume","record":"a","attempt":1})"),
-          copy_bytes(R"({"type":"video_preference","identity":"a","max_layer":1})")};
+          copy_bytes(R"({"type": "state", "version": 1, "muted_labels": ["a"], "metadata": "",
+              "excluded_identities": ["b"], "members": [{"member_id": 1, "max_layer": 1}],
+              "messages": [{"sequence": 1, "text": "a", "recipients": [1]}]})")};
 }
 
 void answer_request(ByteView input) {

@@ -1,122 +1,150 @@
-import type { LocalTrackPublication } from "./local_participant.js";
+import { Liveness } from "./liveness.js";
 import { MediaConnection } from "./media_connection.js";
-import { ListcastError } from "./protocol.js";
-import type { BrowserMessage, GatewayMessage } from "./protocol.js";
-import type { RemoteTrack } from "./remote_participant.js";
+import type { MediaConnectionHost } from "./media_connection.js";
+import { ListcastError, openSignalingSocket } from "./protocol.js";
+import type { BrowserMessage, DesiredState, GatewayMessage, OutgoingMessage } from "./protocol.js";
 
-const HEARTBEAT_INTERVAL_MS = 100;
-
-export interface GatewayConnectionHost {
-  listPublications(): LocalTrackPublication[];
-  listRemoteTracks(): RemoteTrack[];
-  /** Returns how long `connection` may be silent. */
-  getTimeoutMs(connection: GatewayConnection): number;
+export interface GatewayConnectionHost extends MediaConnectionHost {
+  describeState(): DesiredState;
+  /** Returns the texts to send after `sequence`. */
+  listMessages(sequence: number): OutgoingMessage[];
+  getTimeMs(): number;
   /** An answer is passed on after it has been applied. */
   handleMessage(connection: GatewayConnection, message: GatewayMessage): void;
   /** Called once, unless `close` came first. */
   handleFailure(connection: GatewayConnection, error: ListcastError): void;
 }
 
-/** The signaling and media connections to one gateway. */
+/**
+ * The signaling and media connections to one gateway. At most one offer and one state await their
+ * answers, so the gateway paces both, and changes in between are merged.
+ */
 export class GatewayConnection {
-  readonly media = new MediaConnection();
-  private readonly socket: WebSocket;
-  private readonly timer: number;
-  private silenceMs = 0;
+  readonly socket: WebSocket;
+  readonly media: MediaConnection;
+  readonly liveness: Liveness;
+  /** Whether the gateway has made this connection the member. */
+  isJoined = false;
+  private isActive = false;
   private negotiation: "initial" | "pending" | "stable" | "closed" = "initial";
+  private stateVersion = 0;
+  private appliedVersion = 0;
+  private sentState = "";
+  private sentSequence = 0;
 
+  /** Throws a DOMException if the page may not connect to `url`. */
   constructor(
     public url: string,
-    firstMessage: BrowserMessage,
+    private firstMessage: BrowserMessage,
     private readonly host: GatewayConnectionHost,
   ) {
-    this.socket = new WebSocket(`${url.replace(/^http/, "ws")}/v1/signal`);
+    this.socket = openSignalingSocket(url);
+    this.media = new MediaConnection(host);
+    this.liveness = new Liveness(host.getTimeMs());
     this.socket.onopen = () => {
-      this.sendMessage(firstMessage);
-      this.negotiateTracks();
+      this.sendMessage(this.firstMessage);
+      this.synchronize();
     };
     this.socket.onmessage = ({ data }: MessageEvent<string>) => {
       this.catchFailure(this.handleMessage(data));
     };
-    this.socket.onclose = () => this.reportUnreachable("the WebSocket closed");
+    this.socket.onclose = () => this.reportFailure("unreachable", "the WebSocket closed");
     const { peerConnection } = this.media;
     peerConnection.onconnectionstatechange = () => {
-      if (peerConnection.connectionState !== "failed") return;
-      const message = `gateway ${this.url}: ICE or DTLS failed`;
-      this.reportFailure(new ListcastError("media_unreachable", message));
+      const state = peerConnection.connectionState;
+      if (state === "failed") this.reportFailure("media_unreachable", "ICE or DTLS failed");
+      if (state !== "connected" || this.liveness.isEstablished) return;
+      this.liveness.isEstablished = true;
+      this.liveness.mediaTimeMs = host.getTimeMs();
     };
-    // Counting ticks instead of time keeps a stalled or throttled page from causing a timeout.
-    this.timer = setInterval(() => {
-      this.silenceMs += HEARTBEAT_INTERVAL_MS;
-      const timeoutMs = host.getTimeoutMs(this);
-      if (this.silenceMs > timeoutMs) this.reportUnreachable(`no message for ${timeoutMs} ms`);
-    }, HEARTBEAT_INTERVAL_MS);
   }
 
-  isConnected(): boolean {
-    return this.media.peerConnection.connectionState === "connected";
+  isOpen(): boolean {
+    return this.socket.readyState === WebSocket.OPEN;
   }
 
-  startSending(): void {
-    this.silenceMs = 0;
-    this.catchFailure(this.media.startSending());
+  /** Sends `request`, a join or a resumption, and from then on the state and the media. */
+  activate(request: BrowserMessage): void {
+    if (!this.sendMessage(request)) this.firstMessage = request;
+    this.isActive = this.media.isSending = true;
+    this.liveness.messageTimeMs = this.host.getTimeMs();
+    this.synchronize();
   }
 
   sendMessage(message: BrowserMessage): boolean {
-    const isOpen = this.socket.readyState === WebSocket.OPEN;
-    if (isOpen) this.socket.send(JSON.stringify(message));
-    return isOpen;
+    if (this.isOpen()) this.socket.send(JSON.stringify(message));
+    return this.isOpen();
   }
 
-  /** Sends an offer if the tracks have changed, now or after the pending answer. */
-  negotiateTracks(): void {
-    if (this.negotiation === "pending" || this.socket.readyState !== WebSocket.OPEN) return;
-    this.catchFailure(this.sendOffer());
+  /** Sends whatever differs from the room's state and tracks, now or after the pending answer. */
+  synchronize(): void {
+    if (!this.isOpen() || this.negotiation === "closed") return;
+    if (this.isActive && this.appliedVersion === this.stateVersion) this.sendState();
+    if (this.negotiation !== "pending") this.catchFailure(this.sendOffer());
+    this.catchFailure(this.media.updateSenders());
+  }
+
+  async sampleTraffic(): Promise<void> {
+    const { hasReceived, hasSent } = await this.media.readActivity();
+    this.liveness.addSample(this.host.getTimeMs(), hasReceived, hasSent);
+  }
+
+  /** Ends the media and all events, and leaves the socket to the caller. */
+  releaseSocket(): WebSocket {
+    this.negotiation = "closed";
+    this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
+    this.media.peerConnection.close();
+    return this.socket;
   }
 
   close(): void {
-    this.negotiation = "closed";
-    clearInterval(this.timer);
-    this.socket.close();
-    this.media.peerConnection.close();
+    this.releaseSocket().close();
+  }
+
+  reportFailure(code: string, cause: string): void {
+    if (this.negotiation === "closed") return;
+    this.close();
+    this.host.handleFailure(this, new ListcastError(code, `gateway ${this.url}: ${cause}`));
+  }
+
+  private sendState(): void {
+    const state = this.host.describeState();
+    const messages = this.host.listMessages(this.sentSequence);
+    const stateText = JSON.stringify(state);
+    if (stateText === this.sentState && messages.length === 0) return;
+    this.sentState = stateText;
+    this.sentSequence = messages[messages.length - 1]?.sequence ?? this.sentSequence;
+    this.sendMessage({ type: "state", version: ++this.stateVersion, ...state, messages });
   }
 
   private async sendOffer(): Promise<void> {
-    const { host, media } = this;
-    const isChanged = media.updateTracks(host.listPublications(), host.listRemoteTracks());
-    if (!isChanged && this.negotiation === "stable") return;
+    if (!this.media.updateTransceivers() && this.negotiation === "stable") return;
     this.negotiation = "pending";
-    this.sendMessage(await media.createOffer());
+    this.sendMessage(await this.media.createOffer());
   }
 
   private async handleMessage(text: string): Promise<void> {
-    this.silenceMs = 0;
+    const nowMs = (this.liveness.messageTimeMs = this.host.getTimeMs());
     const message = JSON.parse(text) as GatewayMessage;
-    if (message.type === "error" && (message.fatal || message.request === "offer")) {
-      throw new ListcastError(message.code, message.message);
+    if (
+      message.type === "error" &&
+      (message.fatal || ["offer", "state"].includes(message.request ?? ""))
+    ) {
+      return this.reportFailure(message.code, message.message);
     }
-    if (message.type !== "answer") return this.host.handleMessage(this, message);
-    await this.media.peerConnection.setRemoteDescription(message);
-    if (this.negotiation === "closed") return;
-    this.negotiation = "stable";
+    if (message.type === "heartbeat") return this.liveness.addHeartbeat(nowMs, message.silence_ms);
+    if (message.type === "joined") this.isJoined = true;
+    if (message.type === "state_applied") this.appliedVersion = message.version;
+    if (message.type === "answer") {
+      await this.media.peerConnection.setRemoteDescription(message);
+      if (this.negotiation === "closed") return;
+      this.negotiation = "stable";
+    }
     this.host.handleMessage(this, message);
-    this.negotiateTracks();
+    if (message.type === "answer" || message.type === "state_applied") this.synchronize();
   }
 
   private catchFailure(operation: Promise<void>): void {
-    operation.catch((error: unknown) => {
-      const isKnown = error instanceof ListcastError;
-      this.reportFailure(isKnown ? error : new ListcastError("invalid_sdp", String(error)));
-    });
-  }
-
-  private reportUnreachable(cause: string): void {
-    this.reportFailure(new ListcastError("unreachable", `gateway ${this.url}: ${cause}`));
-  }
-
-  private reportFailure(error: ListcastError): void {
-    if (this.negotiation === "closed") return;
-    this.close();
-    this.host.handleFailure(this, error);
+    operation.catch((error: unknown) => this.reportFailure("negotiation_failed", String(error)));
   }
 }

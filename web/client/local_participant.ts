@@ -1,34 +1,31 @@
-import { ListcastError, MAX_MESSAGE_BYTES } from "./protocol.js";
-import type { BrowserMessage, QualityReport } from "./protocol.js";
-
-export interface PublishOptions {
-  /** Unique per participant. The default is `microphone` or `camera`. */
-  source?: string;
-  /** The default is true for the source `camera`. */
-  simulcast?: boolean;
-  videoCodec?: "vp8" | "h264";
-}
-
-export interface LocalTrackPublication extends Readonly<Required<PublishOptions>> {
-  readonly track: MediaStreamTrack;
-  isMuted: boolean;
-}
+import type { TextReceipt } from "./chat.js";
+import { LocalTrackPublication } from "./local_track.js";
+import type { LocalTrackHost, PublishOptions } from "./local_track.js";
+import { checkText, LIMITS, ListcastError } from "./protocol.js";
+import type { Grants, QualityReport } from "./protocol.js";
 
 /** @internal */
-export interface LocalParticipantHost {
-  /** Returns false if no gateway is connected. */
-  sendMessage(message: BrowserMessage): boolean;
+export interface LocalParticipantHost extends LocalTrackHost {
+  sendText(text: string): Promise<TextReceipt>;
   handlePublicationChange(publication: LocalTrackPublication, isPublished: boolean): void;
+  handleTrackReplacement(publication: LocalTrackPublication): void;
 }
+
+type CaptureFunction = (constraints: MediaTrackConstraints) => Promise<MediaStream>;
 
 export class LocalParticipant {
   identity = "";
   memberId = 0;
   quality?: QualityReport;
+  /** What the token allows. */
+  grants: Grants = { publish: true, subscribe: true };
   /** By source. Publications outlast reconnections. */
   readonly trackPublications = new Map<string, LocalTrackPublication>();
-  private readonly capturedTracks = new WeakSet<MediaStreamTrack>();
-  private readonly enabledSources = new Set<string>();
+  private sharedMetadata = "";
+  // The tracks that this object has opened, with their constraints as JSON.
+  private readonly capturedTracks = new WeakMap<MediaStreamTrack, string>();
+  // By source. Any later request for the source cancels the capture.
+  private readonly pendingCaptures = new Map<string, Promise<MediaStream>>();
 
   /** @internal */
   private readonly host: LocalParticipantHost;
@@ -38,21 +35,29 @@ export class LocalParticipant {
     this.host = host;
   }
 
+  get metadata(): string {
+    return this.sharedMetadata;
+  }
+
+  /** Shows `metadata`, of at most 512 bytes, to all other browsers, also to those that join later. */
+  setMetadata(metadata: string): void {
+    this.sharedMetadata = checkText("metadata", metadata, LIMITS.metadataBytes);
+    this.host.handleStateChange();
+  }
+
   /** Replaces an earlier publication of the same source. */
   publishTrack(track: MediaStreamTrack, options: PublishOptions = {}): LocalTrackPublication {
-    const source = options.source ?? (track.kind === "audio" ? "microphone" : "camera");
-    const { simulcast = source === "camera", videoCodec = "vp8" } = options;
-    const publication = { track, source, simulcast, videoCodec, isMuted: !track.enabled };
-    this.unpublishTrack(source);
-    this.trackPublications.set(source, publication);
-    track.addEventListener("ended", () => {
-      if (this.trackPublications.get(source) === publication) this.unpublishTrack(source);
-    });
+    this.checkPublishGrant();
+    const publication = new LocalTrackPublication(track, options, this.host);
+    this.unpublishTrack(publication.source);
+    this.trackPublications.set(publication.source, publication);
+    this.unpublishAtEnd(publication);
     this.host.handlePublicationChange(publication, true);
     return publication;
   }
 
   unpublishTrack(source: string): void {
+    this.pendingCaptures.delete(source);
     const publication = this.trackPublications.get(source);
     if (!publication) return;
     this.trackPublications.delete(source);
@@ -65,64 +70,105 @@ export class LocalParticipant {
     if (!publication) return;
     publication.isMuted = isMuted;
     publication.track.enabled = !isMuted;
-    this.host.sendMessage({ type: "mute", label: source, muted: isMuted });
+    this.host.handleStateChange();
   }
 
   /** A muted microphone stays open, so that unmuting loses no speech. */
-  async setMicrophoneEnabled(isEnabled: boolean, audio: MediaTrackConstraints = {}): Promise<void> {
-    if (this.trackPublications.has("microphone")) return this.setMuted("microphone", !isEnabled);
-    await this.setCaptureEnabled("microphone", isEnabled, () =>
+  async setMicrophoneEnabled(
+    isEnabled: boolean,
+    constraints?: MediaTrackConstraints,
+  ): Promise<void> {
+    if (!isEnabled && !this.trackPublications.has("microphone"))
+      return this.unpublishTrack("microphone");
+    this.setMuted("microphone", !isEnabled);
+    if (!isEnabled) return;
+    await this.captureSource("microphone", constraints, (audio) =>
       navigator.mediaDevices.getUserMedia({ audio }),
     );
   }
 
-  setCameraEnabled(isEnabled: boolean, constraints: MediaTrackConstraints = {}): Promise<void> {
-    const video = { width: 1280, height: 720, ...constraints };
-    return this.setCaptureEnabled("camera", isEnabled, () =>
-      navigator.mediaDevices.getUserMedia({ video }),
+  /** New `constraints` also apply to a camera that is on. */
+  async setCameraEnabled(isEnabled: boolean, constraints?: MediaTrackConstraints): Promise<void> {
+    if (!isEnabled) return this.unpublishTrack("camera");
+    await this.captureSource("camera", constraints, (video) =>
+      navigator.mediaDevices.getUserMedia({ video: { width: 1280, height: 720, ...video } }),
     );
   }
 
-  setScreenShareEnabled(isEnabled: boolean): Promise<void> {
-    return this.setCaptureEnabled("screen", isEnabled, () =>
+  async setScreenShareEnabled(isEnabled: boolean): Promise<void> {
+    if (!isEnabled) return this.unpublishTrack("screen");
+    await this.captureSource("screen", undefined, () =>
       navigator.mediaDevices.getDisplayMedia({ video: true }),
     );
   }
 
-  /** Sends a reliable message to all other members. */
-  sendText(text: string): void {
-    const size = new TextEncoder().encode(text).length;
-    if (size > MAX_MESSAGE_BYTES) {
-      const message = `text has ${size} bytes; the limit is ${MAX_MESSAGE_BYTES}`;
-      throw new ListcastError("invalid_message", message);
-    }
-    if (!this.host.sendMessage({ type: "message", text })) {
-      throw new ListcastError("not_connected", "the room has no connected gateway");
-    }
+  /**
+   * Sends `text` to the current members, once and in order, also across reconnections. The promise
+   * resolves when each of them has confirmed it or cannot.
+   */
+  sendText(text: string): Promise<TextReceipt> {
+    this.checkPublishGrant();
+    return this.host.sendText(checkText("text", text, LIMITS.messageBytes));
   }
 
   /** @internal */
   stopPublishing(): void {
-    this.enabledSources.clear();
+    this.pendingCaptures.clear();
     for (const source of this.trackPublications.keys()) this.unpublishTrack(source);
   }
 
-  private async setCaptureEnabled(
+  private checkPublishGrant(): void {
+    if (!this.grants.publish)
+      throw new ListcastError("permission_denied", "the token forbids publishing");
+  }
+
+  private unpublishAtEnd(publication: LocalTrackPublication): void {
+    const { track, source } = publication;
+    track.addEventListener("ended", () => {
+      if (this.trackPublications.get(source)?.track === track) this.unpublishTrack(source);
+    });
+  }
+
+  private async captureSource(
     source: string,
-    isEnabled: boolean,
-    captureStream: () => Promise<MediaStream>,
+    constraints: MediaTrackConstraints | undefined,
+    captureStream: CaptureFunction,
   ): Promise<void> {
-    if (!isEnabled) {
-      this.enabledSources.delete(source);
-      return this.unpublishTrack(source);
+    this.checkPublishGrant();
+    const constraintsText = JSON.stringify(constraints ?? {});
+    const previousTrack = this.trackPublications.get(source)?.track;
+    if (previousTrack) {
+      const previousText = this.capturedTracks.get(previousTrack);
+      const isCurrent = previousTrack.readyState === "live" && previousText === constraintsText;
+      if (!constraints || isCurrent) return;
+      // An open camera keeps its resolution, and a phone opens only one camera at a time.
+      if (previousText !== undefined) previousTrack.stop();
     }
-    this.enabledSources.add(source);
-    if (this.trackPublications.has(source)) return;
-    for (const track of (await captureStream()).getTracks()) {
-      this.capturedTracks.add(track);
-      // The source can be disabled again while the browser asks for permission.
-      if (this.enabledSources.has(source)) this.publishTrack(track, { source });
-      else track.stop();
+    const capture = captureStream(constraints ?? {});
+    this.pendingCaptures.set(source, capture);
+    const isCancelled = (): boolean => this.pendingCaptures.get(source) !== capture;
+    const stream = await capture.catch((error: unknown) => {
+      if (!isCancelled()) this.unpublishTrack(source);
+      throw error;
+    });
+    for (const track of stream.getTracks()) {
+      this.capturedTracks.set(track, constraintsText);
+      if (isCancelled()) track.stop();
+      else this.adoptTrack(source, track);
     }
+  }
+
+  private adoptTrack(source: string, track: MediaStreamTrack): void {
+    const publication = this.trackPublications.get(source);
+    // The source can be muted while the device opens.
+    track.enabled = !publication?.isMuted;
+    if (!publication?.canReplaceTrack(track)) {
+      const { simulcast, videoCodec, maxBitrate } = publication ?? {};
+      this.publishTrack(track, { source, simulcast, videoCodec, maxBitrate });
+      return;
+    }
+    publication.track = track;
+    this.unpublishAtEnd(publication);
+    this.host.handleTrackReplacement(publication);
   }
 }

@@ -1,55 +1,106 @@
-import type { LocalTrackPublication } from "./local_participant.js";
+import type { LocalTrackPublication } from "./local_track.js";
 import type { BrowserMessage } from "./protocol.js";
 import type { RemoteTrack } from "./remote_participant.js";
 
-const SIMULCAST_ENCODINGS: RTCRtpEncodingParameters[] = [
-  { rid: "q", scaleResolutionDownBy: 4, maxBitrate: 150_000 },
-  { rid: "h", scaleResolutionDownBy: 2, maxBitrate: 500_000 },
-  { rid: "f", scaleResolutionDownBy: 1, maxBitrate: 1_500_000 },
-];
+/** Keeps an offer within the gateway's limits, whatever the other members publish. */
+export const MAX_RECEIVERS_PER_KIND = 24;
 
-/** Chromium omits the highest layers of a small picture, so those get fewer layers. */
-function selectEncodings({ track, simulcast }: LocalTrackPublication): RTCRtpEncodingParameters[] {
-  const { width = 0, height = 0 } = track.getSettings();
-  if (!simulcast || width * height < 480 * 270) return [{}];
-  return SIMULCAST_ENCODINGS.slice(width * height < 960 * 540 ? 1 : 0);
+export interface MediaOptions {
+  /** For example `{ encodedInsertableStreams: true }`. `bundlePolicy` is always `max-bundle`. */
+  rtcConfiguration?: RTCConfiguration;
+  /**
+   * Called for each new sender before it sends, also for those of a standby or a later gateway.
+   * Set `sender.transform` here for end-to-end encryption.
+   */
+  configureSender?: (sender: RTCRtpSender, publication: LocalTrackPublication) => void;
+  /** The same for each new receiver. */
+  configureReceiver?: (receiver: RTCRtpReceiver, track: RemoteTrack) => void;
+}
+
+export interface MediaConnectionHost {
+  options: MediaOptions;
+  listPublications(): LocalTrackPublication[];
+  /** Returns at most MAX_RECEIVERS_PER_KIND of each kind. */
+  listRemoteTracks(): RemoteTrack[];
 }
 
 /** Offering all of a browser's codecs for 11 senders would exceed the size limit of a message. */
-function selectCodecs(transceiver: RTCRtpTransceiver, videoCodecs: string[]): RTCRtpTransceiver {
-  const types = ["audio/opus", "audio/red", "video/rtx", ...videoCodecs.map((name) => `video/${name}`)];
+function selectCodecs(transceiver: RTCRtpTransceiver, names: string[]): RTCRtpTransceiver {
   const codecs = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
   transceiver.setCodecPreferences(
     codecs.filter(({ mimeType, sdpFmtpLine = "" }) => {
       const type = mimeType.toLowerCase();
       const isBaseline = ["mode=1", "42e01f"].every((text) => sdpFmtpLine.includes(text));
-      return types.includes(type) && (type !== "video/h264" || isBaseline);
+      return names.includes(type) && (type !== "video/h264" || isBaseline);
     }),
   );
   return transceiver;
 }
 
+/** Stops the transceivers whose keys are not among `keys`, and returns those keys. */
+function stopOthers<Key>(transceivers: Map<Key, RTCRtpTransceiver>, keys: Key[]): Key[] {
+  const removedKeys = [...transceivers.keys()].filter((key) => !keys.includes(key));
+  for (const key of removedKeys) {
+    transceivers.get(key)?.stop();
+    transceivers.delete(key);
+  }
+  return removedKeys;
+}
+
 /** Keeps the transceivers of one RTCPeerConnection equal to the room's tracks. */
 export class MediaConnection {
-  readonly peerConnection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+  readonly peerConnection: RTCPeerConnection;
   readonly receivers = new Map<RemoteTrack, RTCRtpTransceiver>();
   readonly senders = new Map<LocalTrackPublication, RTCRtpTransceiver>();
-  private isSending = false;
+  /** A standby connection encodes nothing. */
+  isSending = false;
+  private readonly appliedBitrates = new WeakMap<RTCRtpSender, number | undefined>();
+  private senderUpdate = Promise.resolve();
+  // By the id of the candidate pair.
+  private byteCounts = new Map<string, { received: number; sent: number }>();
 
-  constructor() {
+  constructor(private readonly host: MediaConnectionHost) {
+    const configuration = host.options.rtcConfiguration;
+    this.peerConnection = new RTCPeerConnection({ ...configuration, bundlePolicy: "max-bundle" });
     // The first section carries the bundled transport, so it is one that never ends.
     this.addReceiver("audio");
   }
 
   /** Returns whether the change needs an offer. */
-  updateTracks(publications: LocalTrackPublication[], tracks: RemoteTrack[]): boolean {
-    const hasNewSenders = this.updateTransceivers(this.senders, publications, (publication) =>
-      this.addSender(publication),
-    );
-    const hasNewReceivers = this.updateTransceivers(this.receivers, tracks, ({ kind }) =>
-      this.addReceiver(kind),
-    );
-    return hasNewSenders || hasNewReceivers;
+  updateTransceivers(): boolean {
+    const { host, senders, receivers } = this;
+    const publications = host.listPublications();
+    const tracks = host.listRemoteTracks();
+    let isChanged = stopOthers(senders, publications).length > 0;
+    // A stopped section is free for another track only after this offer's answer.
+    const stoppedTracks = stopOthers(receivers, tracks);
+    for (const publication of publications.filter((candidate) => !senders.has(candidate))) {
+      senders.set(publication, this.addSender(publication));
+      isChanged = true;
+    }
+    for (const track of tracks.filter((candidate) => !receivers.has(candidate))) {
+      const sections = [...receivers.keys(), ...stoppedTracks].filter(
+        ({ kind }) => kind === track.kind,
+      );
+      if (sections.length >= MAX_RECEIVERS_PER_KIND) continue;
+      const transceiver = this.addReceiver(track.kind);
+      host.options.configureReceiver?.(transceiver.receiver, track);
+      receivers.set(track, transceiver);
+      isChanged = true;
+    }
+    return isChanged || stoppedTracks.length > 0;
+  }
+
+  /** Applies the publications' current tracks and bit rate limits, which needs no offer. */
+  updateSenders(): Promise<void> {
+    // setParameters fails while another call is pending.
+    return (this.senderUpdate = this.senderUpdate.then(async () => {
+      await Promise.all(
+        [...this.senders].map(([publication, { sender }]) =>
+          this.updateSender(publication, sender),
+        ),
+      );
+    }));
   }
 
   async createOffer(): Promise<BrowserMessage> {
@@ -57,11 +108,7 @@ export class MediaConnection {
     return {
       type: "offer",
       sdp: this.peerConnection.localDescription?.sdp ?? "",
-      publications: [...this.senders].map(([{ source, isMuted }, { mid }]) => ({
-        mid,
-        label: source,
-        muted: isMuted,
-      })),
+      publications: [...this.senders].map(([{ source }, { mid }]) => ({ mid, label: source })),
       subscriptions: [...this.receivers].map(([{ participant, id }, { mid }]) => ({
         mid,
         member_id: participant.memberId,
@@ -70,38 +117,67 @@ export class MediaConnection {
     };
   }
 
-  /** A standby connection encodes nothing until this call. */
-  async startSending(): Promise<void> {
-    this.isSending = true;
-    await Promise.all([...this.senders].map(([{ track }, { sender }]) => sender.replaceTrack(track)));
+  /** Returns whether anything but ICE checks has arrived, and has left, since the previous call. */
+  async readActivity(): Promise<{ hasReceived: boolean; hasSent: boolean }> {
+    const activity = { hasReceived: false, hasSent: false };
+    const previousCounts = this.byteCounts;
+    this.byteCounts = new Map();
+    // It rejects if the connection closes meanwhile.
+    const report = await this.peerConnection.getStats().catch(() => undefined);
+    report?.forEach((pair: RTCIceCandidatePairStats) => {
+      if (pair.type !== "candidate-pair") return;
+      const counts = { received: pair.bytesReceived ?? 0, sent: pair.bytesSent ?? 0 };
+      activity.hasReceived ||= counts.received > (previousCounts.get(pair.id)?.received ?? 0);
+      activity.hasSent ||= counts.sent > (previousCounts.get(pair.id)?.sent ?? 0);
+      this.byteCounts.set(pair.id, counts);
+    });
+    return activity;
+  }
+
+  private async updateSender(
+    publication: LocalTrackPublication,
+    sender: RTCRtpSender,
+  ): Promise<void> {
+    try {
+      if (this.isSending && sender.track !== publication.track)
+        await sender.replaceTrack(publication.track);
+      if (this.appliedBitrates.get(sender) === publication.maxBitrate) return;
+      this.appliedBitrates.set(sender, publication.maxBitrate);
+      const parameters = sender.getParameters();
+      publication.listEncodings().forEach(({ active, maxBitrate }, index) => {
+        Object.assign(parameters.encodings[index] ?? {}, { active, maxBitrate });
+      });
+      await sender.setParameters(parameters);
+    } catch (error) {
+      // The sender may have been stopped meanwhile.
+      if (this.senders.has(publication)) throw error;
+    }
   }
 
   private addSender(publication: LocalTrackPublication): RTCRtpTransceiver {
     const { track, videoCodec } = publication;
     const transceiver = this.peerConnection.addTransceiver(this.isSending ? track : track.kind, {
       direction: "sendonly",
-      sendEncodings: selectEncodings(publication),
+      sendEncodings: publication.listEncodings(),
     });
-    return selectCodecs(transceiver, [videoCodec]);
+    this.appliedBitrates.set(transceiver.sender, publication.maxBitrate);
+    this.host.options.configureSender?.(transceiver.sender, publication);
+    return selectCodecs(transceiver, this.listCodecs([videoCodec]));
   }
 
   private addReceiver(kind: string): RTCRtpTransceiver {
     const transceiver = this.peerConnection.addTransceiver(kind, { direction: "recvonly" });
-    return selectCodecs(transceiver, ["vp8", "h264"]);
+    return selectCodecs(transceiver, this.listCodecs(["vp8", "h264"]));
   }
 
-  private updateTransceivers<Key>(
-    transceivers: Map<Key, RTCRtpTransceiver>,
-    keys: Key[],
-    addTransceiver: (key: Key) => RTCRtpTransceiver,
-  ): boolean {
-    const removed = [...transceivers].filter(([key]) => !keys.includes(key));
-    const added = keys.filter((key) => !transceivers.has(key));
-    for (const [key, transceiver] of removed) {
-      transceiver.stop();
-      transceivers.delete(key);
-    }
-    for (const key of added) transceivers.set(key, addTransceiver(key));
-    return removed.length + added.length > 0;
+  private listCodecs(videoCodecs: string[]): string[] {
+    // The gateway must read redundant audio, and a transform would encrypt its headers.
+    const redundancy = this.host.options.configureSender ? [] : ["audio/red"];
+    return [
+      "audio/opus",
+      ...redundancy,
+      "video/rtx",
+      ...videoCodecs.map((name) => `video/${name}`),
+    ];
   }
 }

@@ -1,7 +1,8 @@
 // The messages of the signaling protocol (docs/gateway.md).
 
 export type TrackKind = "audio" | "video";
-export type ConnectionQuality = "excellent" | "good" | "poor";
+/** `lost`: nothing arrives from the participant. `unknown`: this browser is reconnecting. */
+export type ConnectionQuality = "excellent" | "good" | "poor" | "lost" | "unknown";
 
 export interface Gateway {
   name: string;
@@ -20,6 +21,8 @@ export interface TrackDescription {
 export interface ParticipantDescription {
   member_id: number;
   identity: string;
+  /** Null until it has arrived, and for an SDK member. */
+  metadata: string | null;
   tracks: TrackDescription[];
 }
 
@@ -29,6 +32,46 @@ export interface QualityReport {
   /** The lost fraction of the packets. */
   loss: number;
   lossy_hop: { kind: "uplink" | "downlink" | "upstream"; name: string } | null;
+  /** The unmuted tracks of which nothing has arrived for 2 s. */
+  stalled_track_ids: number[];
+}
+
+export interface Grants {
+  publish: boolean;
+  subscribe: boolean;
+}
+
+export interface IncomingMessage {
+  member_id: number;
+  identity: string;
+  sequence: number;
+  text: string;
+}
+
+export interface OutgoingMessage {
+  sequence: number;
+  text: string;
+  recipients: number[];
+}
+
+export interface Receipt {
+  member_id: number;
+  /** The newest message that the member has received, or null if it receives none. */
+  sequence: number | null;
+}
+
+export interface DesiredState {
+  metadata: string;
+  muted_labels: string[];
+  excluded_identities: string[];
+  members: {
+    member_id: number;
+    received_sequence: number;
+    video_enabled?: boolean;
+    max_layer?: number;
+    priority?: number;
+  }[];
+  token?: string;
 }
 
 export type GatewayMessage =
@@ -40,40 +83,44 @@ export type GatewayMessage =
       gateway: string;
       gateways: Gateway[];
     }
-  | { type: "standby_ready" | "heartbeat" }
+  | { type: "standby_ready" | "left" }
+  | { type: "heartbeat"; silence_ms: number }
   | { type: "answer"; sdp: string }
-  | { type: "participants"; participants: ParticipantDescription[] }
+  | { type: "state_applied"; version: number }
+  | ({ type: "grants" } & Grants)
+  | { type: "participants"; roster_version: number; participants: ParticipantDescription[] }
   | { type: "speakers"; member_ids: number[] }
   | { type: "quality"; members: QualityReport[] }
-  | { type: "message"; member_id: number; identity: string; text: string; sequence: number }
+  | { type: "messages"; messages: IncomingMessage[] }
+  | { type: "receipts"; receipts: Receipt[] }
   | { type: "resumption"; record: string }
   | { type: "error"; code: string; message: string; fatal: boolean; request?: string };
 
 export type BrowserMessage =
-  | { type: "join" | "refresh_token"; token: string }
+  | { type: "join"; token: string }
   | { type: "standby"; record: string }
-  | { type: "resume"; record: string; attempt: number }
+  | { type: "resume" | "leave"; record?: string; attempt: number }
   | {
       type: "offer";
       sdp: string;
-      publications: { mid: string | null; label: string; muted: boolean }[];
+      publications: { mid: string | null; label: string }[];
       subscriptions: { mid: string | null; member_id: number; track_id: number }[];
     }
-  | { type: "mute"; label: string; muted: boolean }
-  | { type: "leave_sender" | "join_sender"; identity: string }
-  | {
-      type: "video_preference";
-      identity: string;
-      enabled?: boolean;
-      max_layer?: number;
-      priority?: number;
-    }
-  | { type: "message"; text: string }
-  | { type: "leave" };
+  | ({ type: "state"; version: number; messages: OutgoingMessage[] } & DesiredState)
+  | { type: "heartbeat" };
 
-export const MAX_MESSAGE_BYTES = 1000;
+/** The gateway's limits. */
+export const LIMITS = {
+  messageBytes: 1000,
+  messagesPerState: 16,
+  pendingMessages: 256,
+  metadataBytes: 512,
+  tokenBytes: 4096,
+  excludedIdentities: 64,
+  excludedIdentityBytes: 1536,
+};
 
-/** `code` is one of the gateway's error codes, or `unreachable`, `left` or `not_connected`. */
+/** `code` is one of those in docs/browser.md. */
 export class ListcastError extends Error {
   override readonly name = "ListcastError";
 
@@ -83,4 +130,18 @@ export class ListcastError extends Error {
   ) {
     super(message);
   }
+}
+
+/** Throws unless `text` has at most `maxBytes` in UTF-8, in which it returns the text. */
+export function checkText(name: string, text: string, maxBytes: number): string {
+  const bytes = new TextEncoder().encode(text);
+  // The round trip replaces unpaired surrogates, which the gateway's JSON parser refuses.
+  if (bytes.length <= maxBytes) return new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
+  const message = `${name} has ${bytes.length} bytes; the limit is ${maxBytes}`;
+  throw new ListcastError("invalid_message", message);
+}
+
+/** Throws a DOMException if the page may not connect to `url`. */
+export function openSignalingSocket(url: string): WebSocket {
+  return new WebSocket(`${url.replace(/^http/, "ws")}/v1/signal`);
 }

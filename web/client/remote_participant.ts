@@ -1,4 +1,5 @@
-import type { BrowserMessage, QualityReport, TrackDescription, TrackKind } from "./protocol.js";
+import { checkText, LIMITS } from "./protocol.js";
+import type { DesiredState, QualityReport, TrackDescription, TrackKind } from "./protocol.js";
 
 function getSource({ kind, label }: TrackDescription): string {
   return label || (kind === "audio" ? "microphone" : "camera");
@@ -19,12 +20,18 @@ export class RemoteTrack {
   constructor(
     readonly participant: RemoteParticipant,
     description: TrackDescription,
+    private readonly handleBlockedPlayback: () => void,
   ) {
     this.id = description.track_id;
     this.kind = description.kind;
     this.source = getSource(description);
     this.codec = description.codec;
     this.isMuted = description.muted;
+  }
+
+  /** Whether nothing has arrived for 2 s although the track is not muted, so that a picture is stale. */
+  get isStalled(): boolean {
+    return this.participant.quality?.stalled_track_ids.includes(this.id) ?? false;
   }
 
   /** Changes at the room's `reconnected` event. Attached elements follow by themselves. */
@@ -40,8 +47,11 @@ export class RemoteTrack {
   attach(element: HTMLMediaElement = document.createElement(this.kind)): HTMLMediaElement {
     this.elements.add(element);
     element.autoplay = true;
+    // Browsers let a muted element play without a user's gesture.
+    if (this.kind === "video") element.muted = true;
     element.setAttribute("playsinline", "");
     element.srcObject = this.mediaStreamTrack ? new MediaStream([this.mediaStreamTrack]) : null;
+    void this.playElements();
     return element;
   }
 
@@ -60,9 +70,23 @@ export class RemoteTrack {
   }
 
   /** @internal */
-  setReceiver(receiver: RTCRtpReceiver): void {
+  async playElements(): Promise<boolean> {
+    const elements = [...this.elements].filter(({ srcObject, paused }) => srcObject && paused);
+    const results = await Promise.allSettled(elements.map((element) => element.play()));
+    // Other errors mean that the element has been given another source meanwhile.
+    const isBlocked = results.some(
+      (result) =>
+        result.status === "rejected" && (result.reason as Error).name === "NotAllowedError",
+    );
+    if (isBlocked) this.handleBlockedPlayback();
+    return !isBlocked;
+  }
+
+  /** @internal */
+  setReceiver(receiver?: RTCRtpReceiver): void {
     if (receiver === this.receiver) return;
     this.receiver = receiver;
+    if (receiver) receiver.track.enabled = this.participant.isSubscribed;
     for (const element of this.elements) this.attach(element);
   }
 }
@@ -77,13 +101,15 @@ export interface VideoPreference {
 
 /** @internal */
 export interface RemoteParticipantHost {
-  sendMessage(message: BrowserMessage): void;
+  handleStateChange(): void;
   handleSubscriptionChange(participant: RemoteParticipant): void;
 }
 
 export class RemoteParticipant {
   readonly tracks = new Map<number, RemoteTrack>();
   quality?: QualityReport;
+  /** As the participant has set it. Nobody has verified it. */
+  metadata = "";
   private videoPreference?: VideoPreference;
 
   /** @internal */
@@ -100,28 +126,41 @@ export class RemoteParticipant {
 
   /** Stops or restarts all media of this identity, also after it has rejoined. */
   setSubscribed(isSubscribed: boolean): void {
-    if (isSubscribed) this.leftSenders.delete(this.identity);
-    else this.leftSenders.add(this.identity);
-    if (isSubscribed) this.host.sendMessage({ type: "join_sender", identity: this.identity });
-    this.applySettings();
+    if (isSubscribed) {
+      this.leftSenders.delete(this.identity);
+    } else {
+      const identities = [...new Set(this.leftSenders).add(this.identity)];
+      checkText("the unsubscribed identities", identities.join(""), LIMITS.excludedIdentityBytes);
+      if (identities.length > LIMITS.excludedIdentities) {
+        throw new RangeError(`at most ${LIMITS.excludedIdentities} identities can be unsubscribed`);
+      }
+      this.leftSenders.add(this.identity);
+    }
+    for (const { mediaStreamTrack } of this.tracks.values()) {
+      if (mediaStreamTrack) mediaStreamTrack.enabled = isSubscribed;
+    }
     this.host.handleSubscriptionChange(this);
   }
 
   setVideoPreference(preference: VideoPreference): void {
-    if (JSON.stringify(preference) === JSON.stringify(this.videoPreference)) return;
+    for (const name of ["maxLayer", "priority"] as const) {
+      const value = preference[name] ?? 0;
+      if (Number.isInteger(value) && value >= 0 && value <= 255) continue;
+      throw new RangeError(`${name} is ${value}; expected an integer from 0 to 255`);
+    }
     this.videoPreference = { ...preference };
-    this.applySettings();
+    this.host.handleStateChange();
   }
 
   /** @internal */
-  applySettings(): void {
-    const { identity, isSubscribed, videoPreference } = this;
-    for (const { mediaStreamTrack } of this.tracks.values()) {
-      if (mediaStreamTrack) mediaStreamTrack.enabled = isSubscribed;
-    }
-    if (!isSubscribed) this.host.sendMessage({ type: "leave_sender", identity });
-    if (!videoPreference) return;
-    const { enabled, maxLayer: max_layer, priority } = videoPreference;
-    this.host.sendMessage({ type: "video_preference", identity, enabled, max_layer, priority });
+  describeState(receivedSequence: number): DesiredState["members"][number] {
+    const { enabled, maxLayer, priority } = this.videoPreference ?? {};
+    return {
+      member_id: this.memberId,
+      received_sequence: receivedSequence,
+      video_enabled: enabled,
+      max_layer: maxLayer,
+      priority,
+    };
   }
 }

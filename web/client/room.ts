@@ -1,14 +1,20 @@
+import { Chat } from "./chat.js";
+import type { TextReceipt } from "./chat.js";
 import { Emitter } from "./emitter.js";
 import type { GatewayConnection } from "./gateway_connection.js";
 import { GatewaySession } from "./gateway_session.js";
 import { LocalParticipant } from "./local_participant.js";
-import type { LocalTrackPublication } from "./local_participant.js";
-import { ListcastError } from "./protocol.js";
+import type { LocalTrackPublication } from "./local_track.js";
+import { MAX_RECEIVERS_PER_KIND } from "./media_connection.js";
+import type { MediaOptions } from "./media_connection.js";
+import { checkText, LIMITS, ListcastError } from "./protocol.js";
 import type {
-  BrowserMessage,
+  DesiredState,
   GatewayMessage,
+  Grants,
   ParticipantDescription,
   QualityReport,
+  Receipt,
   TrackDescription,
 } from "./protocol.js";
 import { RemoteParticipant, RemoteTrack } from "./remote_participant.js";
@@ -30,17 +36,37 @@ export interface RoomEvents {
   subscriptionChanged: [participant: RemoteParticipant];
   localTrackPublished: [publication: LocalTrackPublication];
   localTrackUnpublished: [publication: LocalTrackPublication];
+  localTrackReplaced: [publication: LocalTrackPublication];
+  participantMetadataChanged: [metadata: string, participant: RemoteParticipant];
+  grantsChanged: [grants: Grants];
+  audioPlaybackChanged: [canPlayAudio: boolean];
   activeSpeakersChanged: [speakers: Participant[]];
   connectionQualityChanged: [report: QualityReport, participant: Participant];
   textReceived: [text: string, identity: string];
-  /** The gateway refused one request. The call continues. */
+  /** A refreshed token was refused, or no media passes. The call continues. */
   error: [error: ListcastError];
 }
 
 function normalizeUrl(url: string): string {
   const { protocol, host, pathname } = new URL(url);
-  if (!/^(http|ws)s?:$/.test(protocol)) throw new TypeError(`url "${url}" is not HTTP or WebSocket`);
+  if (!/^(http|ws)s?:$/.test(protocol))
+    throw new TypeError(`url "${url}" is not HTTP or WebSocket`);
   return `${protocol.replace("ws", "http")}//${host}${pathname.replace(/\/+$/, "")}`;
+}
+
+/** Returns the tracks to receive. Over the limit, every member's first tracks take precedence. */
+function selectTracks(participants: RemoteParticipant[]): RemoteTrack[] {
+  return ["audio", "video"].flatMap((kind) =>
+    participants
+      .flatMap(({ tracks }) =>
+        [...tracks.values()]
+          .filter((track) => track.kind === kind)
+          .map((track, rank) => ({ track, rank })),
+      )
+      .sort((first, second) => first.rank - second.rank)
+      .slice(0, MAX_RECEIVERS_PER_KIND)
+      .map(({ track }) => track),
+  );
 }
 
 /** One participant's view of one call. */
@@ -49,78 +75,162 @@ export class Room extends Emitter<RoomEvents> {
   state: ConnectionState = "disconnected";
   /** The name of the gateway that carries the media. */
   gateway = "";
+  /** False once the browser has refused to play audio without a user's gesture. See `startAudio`. */
+  canPlayAudio = true;
   /** By identity. */
   readonly remoteParticipants = new Map<string, RemoteParticipant>();
   readonly localParticipant = new LocalParticipant({
-    sendMessage: (message) => this.sendMessage(message),
+    sendText: (text) => this.sendText(text),
+    findSender: (publication) => this.session?.active?.media.senders.get(publication)?.sender,
+    handleStateChange: () => this.session?.synchronize(),
     handlePublicationChange: (publication, isPublished) => {
-      this.session?.negotiateTracks();
+      this.session?.synchronize();
       this.emit(isPublished ? "localTrackPublished" : "localTrackUnpublished", publication);
+    },
+    handleTrackReplacement: (publication) => {
+      this.session?.synchronize();
+      this.emit("localTrackReplaced", publication);
     },
   });
   private readonly leftSenders = new Set<string>();
-  // The sequence number of the last text, by member id. A resumption can repeat a text.
-  private readonly textSequences = new Map<number, number>();
+  private chat = new Chat();
+  private receipts: Receipt[] = [];
+  private rosterVersion = 0;
+  private refreshedToken?: string;
   private session?: GatewaySession;
   private completeJoin?: (error?: ListcastError) => void;
+
+  constructor(private readonly options: MediaOptions = {}) {
+    super();
+  }
 
   /** Resolves when the join is saved. Of several URLs, the first that works is used. */
   async connect(url: string | string[], token: string): Promise<void> {
     if (this.session) throw new Error(`connect needs the state disconnected, not ${this.state}`);
-    const urls = [url].flat().map(normalizeUrl);
+    const urls = [...new Set([url].flat().map(normalizeUrl))];
     if (urls.length === 0) throw new TypeError("url is an empty list");
     this.session = new GatewaySession(urls, token, {
+      options: this.options,
       listPublications: () => [...this.localParticipant.trackPublications.values()],
-      listRemoteTracks: () =>
-        [...this.remoteParticipants.values()].flatMap(({ tracks }) => [...tracks.values()]),
+      listRemoteTracks: () => selectTracks([...this.remoteParticipants.values()]),
+      describeState: () => this.describeState(),
+      listMessages: (sequence) => this.chat.listMessages(sequence),
       handleMessage: (connection, message) => this.handleMessage(connection, message),
-      handleReconnecting: () => {
-        if (this.state === "connected") this.emit("reconnecting");
-        this.state = "reconnecting";
-      },
-      handleEnd: (error) => this.endSession(error),
+      handleHealth: (hasMedia) => this.handleHealth(hasMedia),
+      handleWarning: (error) => this.emit("error", error),
+      handleEnd: (error) => void this.endSession(error),
     });
     this.state = "connecting";
-    addEventListener("pagehide", this.disconnect);
+    addEventListener("pagehide", this.handlePageHide);
     const error = await new Promise<ListcastError | undefined>((resolve) => {
       this.completeJoin = resolve;
     });
     if (error) throw error;
   }
 
-  /** Leaves the call, and releases the devices that the room has opened. */
-  readonly disconnect = (): void => {
+  /**
+   * Leaves the call at once, and releases the devices that the room has opened. The promise tells
+   * whether the leave was saved, which is retried for 90 s.
+   */
+  readonly disconnect = (): Promise<boolean> =>
     this.endSession(new ListcastError("left", "the participant has left the call"));
-  };
 
+  /** Presents a new token for the same call and identity, now or after a reconnection. */
   refreshToken(token: string): void {
-    if (this.session) this.session.token = token;
-    this.sendMessage({ type: "refresh_token", token });
+    if (!this.session) return;
+    this.refreshedToken = this.session.token = checkText("token", token, LIMITS.tokenBytes);
+    this.session.synchronize();
   }
 
-  private sendMessage(message: BrowserMessage): boolean {
-    return this.session?.sendMessage(message) ?? false;
+  /** Plays the attached elements. Call it in a click handler if `canPlayAudio` is false. */
+  async startAudio(): Promise<void> {
+    const results = await Promise.all(this.listTracks().map((track) => track.playElements()));
+    this.setCanPlayAudio(results.every(Boolean));
   }
 
-  private endSession(reason: ListcastError): void {
+  private readonly handlePageHide = (): void => void this.disconnect();
+
+  private setCanPlayAudio(canPlayAudio: boolean): void {
+    if (this.canPlayAudio !== canPlayAudio) this.emit("audioPlaybackChanged", canPlayAudio);
+    this.canPlayAudio = canPlayAudio;
+  }
+
+  private listTracks(): RemoteTrack[] {
+    return [...this.remoteParticipants.values()].flatMap(({ tracks }) => [...tracks.values()]);
+  }
+
+  private describeState(): DesiredState {
+    const { metadata, trackPublications } = this.localParticipant;
+    return {
+      metadata,
+      muted_labels: [...trackPublications.values()]
+        .filter(({ isMuted }) => isMuted)
+        .map(({ source }) => source),
+      excluded_identities: [...this.leftSenders],
+      members: [...this.remoteParticipants.values()].map((participant) =>
+        participant.describeState(this.chat.getReceivedSequence(participant.memberId)),
+      ),
+      token: this.refreshedToken,
+    };
+  }
+
+  private sendText(text: string): Promise<TextReceipt> {
+    if (!this.session || this.state === "connecting") {
+      throw new ListcastError(
+        "not_connected",
+        `sendText needs a call, but the room is ${this.state}`,
+      );
+    }
+    const receipt = this.chat.addText(text, [...this.remoteParticipants.values()]);
+    // The gateway does not repeat that a member receives no texts.
+    this.receipts.forEach((known) => this.chat.applyReceipt(known));
+    this.session.synchronize();
+    return receipt;
+  }
+
+  private async endSession(reason: ListcastError): Promise<boolean> {
     const { session } = this;
     this.session = undefined;
     this.localParticipant.stopPublishing();
-    if (!session) return;
+    if (!session) return true;
+    // A member that has only lost its media must not stay listed.
+    const hasEnded = ["removed", "replaced"].includes(reason.code);
+    const hasLeft = hasEnded || session.leaveCall();
     session.close();
-    removeEventListener("pagehide", this.disconnect);
+    removeEventListener("pagehide", this.handlePageHide);
     this.state = "disconnected";
     this.updateParticipants([]);
     this.leftSenders.clear();
-    this.textSequences.clear();
+    this.chat = new Chat();
+    this.receipts = [];
+    this.rosterVersion = 0;
+    this.refreshedToken = this.localParticipant.quality = undefined;
+    this.updateGrants({ publish: true, subscribe: true });
     this.completeJoin?.(reason);
     this.emit("disconnected", reason);
+    return hasLeft;
   }
 
   private findParticipant(memberId: number): Participant | undefined {
     return [this.localParticipant, ...this.remoteParticipants.values()].find(
       (participant) => participant.memberId === memberId,
     );
+  }
+
+  private handleHealth(hasMedia: boolean): void {
+    if (this.state !== (hasMedia ? "reconnecting" : "connected")) return;
+    this.state = hasMedia ? "connected" : "reconnecting";
+    this.emit(hasMedia ? "reconnected" : "reconnecting");
+    for (const { memberId } of [this.localParticipant, ...this.remoteParticipants.values()]) {
+      const quality = memberId === this.localParticipant.memberId && !hasMedia ? "lost" : "unknown";
+      this.updateQuality({
+        member_id: memberId,
+        quality,
+        loss: 0,
+        lossy_hop: null,
+        stalled_track_ids: [],
+      });
+    }
   }
 
   private handleMessage(connection: GatewayConnection, message: GatewayMessage): void {
@@ -130,46 +240,62 @@ export class Room extends Emitter<RoomEvents> {
         this.gateway = message.gateway;
         this.localParticipant.identity = message.identity;
         this.localParticipant.memberId = message.member_id;
-        this.emit(this.state === "connecting" ? "connected" : "reconnected");
-        this.state = "connected";
-        this.completeJoin?.();
-        this.adoptReceivers(connection);
-        return this.restoreSettings(connection);
+        return this.adoptReceivers(connection);
       case "answer":
-        this.adoptReceivers(connection);
-        return this.restoreSettings(connection);
+        return this.adoptReceivers(connection);
+      case "grants":
+        return this.updateGrants({ publish: message.publish, subscribe: message.subscribe });
       case "participants":
-        return this.updateParticipants(message.participants);
+        // A resumed gateway starts from the roster in its record.
+        if (message.roster_version < this.rosterVersion) return;
+        this.rosterVersion = message.roster_version;
+        if (this.state === "connecting") {
+          this.state = "connected";
+          this.emit("connected");
+        }
+        this.updateParticipants(message.participants);
+        return this.completeJoin?.();
       case "speakers":
         return this.emit(
           "activeSpeakersChanged",
           message.member_ids.flatMap((memberId) => this.findParticipant(memberId) ?? []),
         );
       case "quality":
-        return message.members.forEach((report) => this.updateQuality(report));
-      case "message":
-        if (message.sequence <= (this.textSequences.get(message.member_id) ?? -1)) return;
-        this.textSequences.set(message.member_id, message.sequence);
-        return this.emit("textReceived", message.text, message.identity);
+        if (this.state === "connected")
+          message.members.forEach((report) => this.updateQuality(report));
+        return;
+      case "messages":
+        for (const incoming of message.messages) {
+          if (this.chat.acceptMessage(incoming))
+            this.emit("textReceived", incoming.text, incoming.identity);
+        }
+        return this.session?.synchronize();
+      case "receipts":
+        this.receipts = message.receipts;
+        return this.receipts.forEach((receipt) => this.chat.applyReceipt(receipt));
       case "error":
-        // A mute can precede the offer that publishes its track, and is repeated after the answer.
-        if (message.request === "mute") return;
+        if (message.request === "token") this.refreshedToken = undefined;
         return this.emit("error", new ListcastError(message.code, message.message));
     }
   }
 
-  private restoreSettings(connection: GatewayConnection): void {
-    for (const publication of this.localParticipant.trackPublications.values()) {
-      if (!connection.media.senders.has(publication)) continue;
-      this.localParticipant.setMuted(publication.source, publication.isMuted);
-    }
-    for (const participant of this.remoteParticipants.values()) participant.applySettings();
+  private updateGrants(grants: Grants): void {
+    const { localParticipant } = this;
+    if (JSON.stringify(grants) === JSON.stringify(localParticipant.grants)) return;
+    localParticipant.grants = grants;
+    if (!grants.publish) localParticipant.stopPublishing();
+    this.emit("grantsChanged", grants);
   }
 
   private adoptReceivers(connection: GatewayConnection): void {
-    for (const [track, { receiver }] of connection.media.receivers) {
-      if (track.participant.tracks.get(track.id) !== track) continue;
-      if (!track.mediaStreamTrack) this.emit("trackSubscribed", track, track.participant);
+    const selectedTracks = selectTracks([...this.remoteParticipants.values()]);
+    for (const track of this.listTracks()) {
+      const receiver = connection.media.receivers.get(track)?.receiver;
+      // A selected track without a receiver gets one with the next offer.
+      if (!receiver && selectedTracks.includes(track)) continue;
+      if (Boolean(receiver) !== Boolean(track.mediaStreamTrack)) {
+        this.emit(receiver ? "trackSubscribed" : "trackUnsubscribed", track, track.participant);
+      }
       track.setReceiver(receiver);
     }
   }
@@ -186,21 +312,29 @@ export class Room extends Emitter<RoomEvents> {
       if (descriptions.some(({ member_id }) => member_id === participant.memberId)) continue;
       this.updateTracks(participant, []);
       this.remoteParticipants.delete(participant.identity);
+      this.chat.applyReceipt({ member_id: participant.memberId, sequence: null });
       this.emit("participantDisconnected", participant);
     }
-    for (const { member_id, identity, tracks } of descriptions) {
+    for (const { member_id, identity, metadata, tracks } of descriptions) {
       let participant = this.remoteParticipants.get(identity);
       if (!participant) {
         participant = new RemoteParticipant(member_id, identity, this.leftSenders, {
-          sendMessage: (message) => this.sendMessage(message),
-          handleSubscriptionChange: (sender) => this.emit("subscriptionChanged", sender),
+          handleStateChange: () => this.session?.synchronize(),
+          handleSubscriptionChange: (sender) => {
+            this.session?.synchronize();
+            this.emit("subscriptionChanged", sender);
+          },
         });
         this.remoteParticipants.set(identity, participant);
         this.emit("participantConnected", participant);
       }
+      if (metadata !== null && metadata !== participant.metadata) {
+        participant.metadata = metadata;
+        this.emit("participantMetadataChanged", metadata, participant);
+      }
       this.updateTracks(participant, tracks);
     }
-    this.session?.negotiateTracks();
+    this.session?.synchronize();
   }
 
   private updateTracks(participant: RemoteParticipant, descriptions: TrackDescription[]): void {
@@ -212,7 +346,10 @@ export class Room extends Emitter<RoomEvents> {
     for (const description of descriptions) {
       const track = participant.tracks.get(description.track_id);
       if (!track) {
-        participant.tracks.set(description.track_id, new RemoteTrack(participant, description));
+        const newTrack = new RemoteTrack(participant, description, () =>
+          this.setCanPlayAudio(false),
+        );
+        participant.tracks.set(description.track_id, newTrack);
       } else if (track.isMuted !== description.muted) {
         track.isMuted = description.muted;
         this.emit(track.isMuted ? "trackMuted" : "trackUnmuted", track, participant);

@@ -1,10 +1,33 @@
 // One tile per participant, and one per shared screen.
-import type { Participant, RemoteTrack, Room } from "../client/index.js";
+import type {
+  LocalTrackPublication,
+  Participant,
+  RemoteParticipant,
+  RemoteTrack,
+  Room,
+} from "../client/index.js";
 import { createElement, getElement } from "./elements.js";
+import { getDisplayName } from "./invitation.js";
 
 const ASPECT_RATIO = 16 / 9;
 // The widest picture, in CSS pixels, that each of the lower simulcast layers is used for.
 const MAX_LAYER_WIDTHS = [400, 800];
+const TILE_EVENTS = [
+  "connected",
+  "reconnecting",
+  "reconnected",
+  "connectionQualityChanged",
+  "participantConnected",
+  "participantDisconnected",
+  "subscriptionChanged",
+  "trackSubscribed",
+  "trackUnsubscribed",
+  "trackMuted",
+  "trackUnmuted",
+  "localTrackPublished",
+  "localTrackReplaced",
+  "localTrackUnpublished",
+] as const;
 
 const grid = getElement("grid");
 
@@ -24,96 +47,123 @@ function updateLayout(room: Room): void {
   for (const sender of room.remoteParticipants.values()) sender.setVideoPreference({ maxLayer });
 }
 
+interface TileState {
+  name: string;
+  /** Follows the name, and stays visible however long that is. */
+  label?: "you" | "muted" | "hidden";
+  /** Covers a picture that is not live. */
+  warning?: string;
+}
+
 class Tile {
-  private readonly caption = createElement("span");
-  readonly element = createElement("div", this.caption);
+  private readonly name = createElement("bdi");
+  private readonly label = createElement("span");
+  private readonly warning = createElement("span");
+  private readonly caption = createElement("span", this.name, this.label);
+  readonly element = createElement("div", this.caption, this.warning);
 
   constructor(className: string) {
     this.caption.className = "caption";
+    this.warning.className = "warning";
     this.element.className = `tile ${className}`;
     this.element.setAttribute("role", "listitem");
     grid.append(this.element);
   }
 
-  setCaption(text: string): void {
-    this.caption.textContent = text;
+  showState({ name, label, warning = "" }: TileState): void {
+    this.name.textContent = name;
+    this.label.textContent = label ? ` (${label})` : "";
+    this.label.className = label ?? "";
+    this.warning.textContent = warning;
   }
+}
+
+function describeParticipant({
+  identity,
+  tracks,
+  isSubscribed,
+  quality,
+}: RemoteParticipant): TileState {
+  const unmutedTracks = [...tracks.values()].filter(({ isMuted }) => !isMuted);
+  const isAudible = unmutedTracks.some(({ kind }) => kind === "audio");
+  const stalledKind = unmutedTracks.find(({ isStalled }) => isStalled)?.kind;
+  return {
+    name: getDisplayName(identity),
+    label: !isSubscribed ? "hidden" : isAudible ? undefined : "muted",
+    warning: quality?.quality === "lost" ? "No signal" : stalledKind && `No ${stalledKind}`,
+  };
 }
 
 export function bindGrid(room: Room): void {
   const local = room.localParticipant;
-  const tiles = new Map<Participant, Tile>([[local, new Tile("mirrored")]]);
-  // The element to remove when a track or publication ends.
-  const trackElements = new Map<object, HTMLElement>();
+  const localTile = new Tile("mirrored");
+  const tiles = new Map<RemoteParticipant, Tile>();
+  const players = new Map<
+    RemoteTrack | LocalTrackPublication,
+    { player: HTMLMediaElement; owner: Participant; screen?: Tile }
+  >();
 
-  const updateCaptions = (): void => {
-    tiles.get(local)?.setCaption(`${local.identity} (you)`);
-    for (const participant of room.remoteParticipants.values()) {
-      const isAudible = [...participant.tracks.values()].some(
-        ({ kind, isMuted }) => kind === "audio" && !isMuted,
-      );
-      const suffix = !participant.isSubscribed ? " (hidden)" : isAudible ? "" : " (muted)";
-      tiles.get(participant)?.setCaption(participant.identity + suffix);
+  const findTile = (participant: Participant): Tile | undefined =>
+    "tracks" in participant ? tiles.get(participant) : localTile;
+  const updateTiles = (): void => {
+    localTile.showState({ name: getDisplayName(local.identity), label: "you" });
+    for (const [participant, tile] of tiles) tile.showState(describeParticipant(participant));
+    for (const [track, { player, owner, screen }] of players) {
+      const warning = owner.quality?.quality === "lost" ? "No signal" : "";
+      screen?.showState({ name: `Screen of ${getDisplayName(owner.identity)}`, warning });
+      (screen?.element ?? player).hidden =
+        track.isMuted || ("tracks" in owner && !owner.isSubscribed);
     }
-  };
-  const addTrack = (key: { source: string }, owner: Participant, player: HTMLElement): void => {
-    const isScreen = key.source === "screen";
-    const tile = isScreen ? new Tile("screen") : tiles.get(owner);
-    if (!tile) return;
-    if (isScreen) tile.setCaption(`Screen of ${owner.identity}`);
-    tile.element.append(player);
-    trackElements.set(key, isScreen ? tile.element : player);
-    updateCaptions();
-  };
-  const removeTrack = (key: object): void => {
-    trackElements.get(key)?.remove();
-    trackElements.delete(key);
-    updateCaptions();
-  };
-  const updateVisibility = (track: RemoteTrack): void => {
-    const isHidden = track.isMuted || !track.participant.isSubscribed;
-    trackElements.get(track)?.toggleAttribute("hidden", isHidden);
-    updateCaptions();
+    grid.classList.toggle("stale", room.state === "reconnecting");
     updateLayout(room);
+  };
+  const addPlayer = (
+    track: RemoteTrack | LocalTrackPublication,
+    owner: Participant,
+    player: HTMLMediaElement,
+  ): void => {
+    const screen =
+      track.source === "screen" && player instanceof HTMLVideoElement
+        ? new Tile("screen")
+        : undefined;
+    (screen ?? findTile(owner))?.element.prepend(player);
+    players.set(track, { player, owner, screen });
+  };
+  const removePlayer = (track: RemoteTrack | LocalTrackPublication): void => {
+    const entry = players.get(track);
+    (entry?.screen?.element ?? entry?.player)?.remove();
+    players.delete(track);
+  };
+  const showLocalTrack = (publication: LocalTrackPublication): void => {
+    if (publication.track.kind !== "video") return;
+    const player = createElement("video");
+    player.autoplay = player.muted = player.playsInline = true;
+    player.srcObject = new MediaStream([publication.track]);
+    removePlayer(publication);
+    addPlayer(publication, local, player);
   };
 
   room
-    .on("connected", updateCaptions)
-    .on("participantConnected", (participant) => {
-      tiles.set(participant, new Tile("remote"));
-      updateCaptions();
-    })
+    .on("participantConnected", (participant) => tiles.set(participant, new Tile("remote")))
     .on("participantDisconnected", (participant) => {
       tiles.get(participant)?.element.remove();
       tiles.delete(participant);
     })
-    .on("trackSubscribed", (track, participant) => {
-      addTrack(track, participant, track.attach());
-      updateVisibility(track);
-    })
+    .on("trackSubscribed", (track: RemoteTrack) =>
+      addPlayer(track, track.participant, track.attach()),
+    )
     .on("trackUnsubscribed", (track) => {
       track.detach();
-      removeTrack(track);
+      removePlayer(track);
     })
+    .on("localTrackPublished", showLocalTrack)
+    .on("localTrackReplaced", showLocalTrack)
+    .on("localTrackUnpublished", removePlayer)
     .on("activeSpeakersChanged", (speakers) => {
-      for (const [participant, { element }] of tiles) {
-        element.classList.toggle("speaking", speakers.includes(participant));
+      for (const participant of [local, ...tiles.keys()]) {
+        findTile(participant)?.element.classList.toggle("speaking", speakers.includes(participant));
       }
-    })
-    .on("subscriptionChanged", ({ tracks }) => {
-      tracks.forEach(updateVisibility);
-      updateCaptions();
-    })
-    .on("trackMuted", updateVisibility)
-    .on("trackUnmuted", updateVisibility)
-    .on("localTrackPublished", (publication) => {
-      if (publication.track.kind !== "video") return;
-      const player = createElement("video");
-      player.autoplay = player.muted = player.playsInline = true;
-      player.srcObject = new MediaStream([publication.track]);
-      addTrack(publication, local, player);
-    })
-    .on("localTrackUnpublished", removeTrack);
+    });
+  for (const name of TILE_EVENTS) room.on(name, updateTiles);
   new ResizeObserver(() => updateLayout(room)).observe(grid);
-  new MutationObserver(() => updateLayout(room)).observe(grid, { childList: true });
 }

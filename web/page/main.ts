@@ -1,124 +1,127 @@
 // The meeting page: joining, leaving and the call controls.
-import { ListcastError, Room } from "../client/index.js";
-import { getConstraints, isDeviceSelected, startPreview, stopPreview } from "./devices.js";
-import { getElement } from "./elements.js";
+import { Room } from "../client/index.js";
+import { bindChat } from "./chat.js";
+import * as devices from "./devices.js";
+import { createElement, getElement } from "./elements.js";
 import { bindGrid } from "./grid.js";
+import { listGatewayUrls, obtainToken, readInvitation } from "./invitation.js";
 import { showCallError, showDeviceError, showNotice } from "./notices.js";
 import { bindPanels } from "./panels.js";
 
-const SOURCES = ["microphone", "camera", "screen"] as const;
+const SOURCES = [...devices.DEVICE_SOURCES, "screen"] as const;
 type Source = (typeof SOURCES)[number];
 
 export const room = new Room();
 const local = room.localParticipant;
 const joinButton = getElement<HTMLButtonElement>("join");
-const callInput = getElement<HTMLInputElement>("call");
-const tokenInput = getElement<HTMLInputElement>("token");
-
-async function fetchJson<Body>(path: string, request?: object): Promise<Body> {
-  const options = request && {
-    method: "POST",
-    headers: { "Content-Type": "application/json" },
-    body: JSON.stringify(request),
-  };
-  const response = await fetch(path, options).catch((error: unknown) => {
-    throw new ListcastError("unreachable", String(error));
-  });
-  if (!response.ok) throw new ListcastError("refused", await response.text());
-  return (await response.json()) as Body;
-}
-
-async function obtainToken(): Promise<string> {
-  if (!tokenInput.disabled) return tokenInput.value.trim();
-  const identity = getElement<HTMLInputElement>("identity").value.trim();
-  const request = { call: callInput.value.trim(), identity };
-  return (await fetchJson<{ token: string }>("v1/tokens", request)).token;
-}
 
 function isSourceEnabled(source: Source): boolean {
   return local.trackPublications.get(source)?.isMuted === false;
 }
 
-function updateControls(): void {
-  for (const source of SOURCES) {
-    getElement(source).setAttribute("aria-pressed", String(isSourceEnabled(source)));
-  }
+/** Makes the source's button and selector show what is sent. */
+function updateControl(source: Source): void {
+  const button = getElement<HTMLButtonElement>(source);
+  button.setAttribute("aria-pressed", String(isSourceEnabled(source)));
+  button.disabled = !local.grants.publish;
+  if (source !== "screen") devices.setDeviceSelected(source, isSourceEnabled(source));
 }
 
 async function setSourceEnabled(source: Source, isEnabled: boolean): Promise<void> {
+  showNotice(source, "");
   try {
-    if (source === "screen") await local.setScreenShareEnabled(isEnabled);
-    else if (source === "camera") await local.setCameraEnabled(isEnabled, getConstraints(source));
-    else await local.setMicrophoneEnabled(isEnabled, getConstraints(source));
+    if (source === "screen") {
+      await local.setScreenShareEnabled(isEnabled);
+    } else {
+      const constraints = devices.getConstraints(source);
+      if (source === "camera") await local.setCameraEnabled(isEnabled, constraints);
+      else await local.setMicrophoneEnabled(isEnabled, constraints);
+      if (isEnabled) void devices.listDevices(source);
+    }
   } catch (error) {
     showDeviceError(source, error);
   }
-  updateControls();
+  updateControl(source);
+}
+
+function applyDeviceSelection(source: devices.DeviceSource): void {
+  if (getElement("meeting").hidden) void devices.startPreview();
+  else void setSourceEnabled(source, local.grants.publish && devices.isDeviceSelected(source));
 }
 
 function showMeeting(isInCall: boolean): void {
   getElement("lobby").hidden = isInCall;
   getElement("meeting").hidden = !isInCall;
-  joinButton.disabled = false;
-  (isInCall ? getElement("microphone") : joinButton).focus();
-  if (isInCall) stopPreview();
-  else void startPreview();
+  getElement(isInCall ? "devices" : "lobby-devices").append(getElement("device-selectors"));
+  // No button gets the focus, because the user may still be typing.
+  getElement(isInCall ? "grid" : "lobby-title").focus();
 }
 
 async function joinCall(event: Event): Promise<void> {
   event.preventDefault();
   joinButton.disabled = true;
-  showNotice("");
+  showNotice("call", "");
   try {
-    await room.connect(new URL(".", location.href).href, await obtainToken());
+    await room.connect(listGatewayUrls(), await obtainToken());
   } catch (error) {
-    joinButton.disabled = false;
     return showCallError(error);
+  } finally {
+    joinButton.disabled = false;
   }
+  devices.stopPreview();
   showMeeting(true);
-  if (tokenInput.disabled) location.hash = new URLSearchParams({ call: room.name }).toString();
-  for (const source of ["microphone", "camera"] as const) {
-    void setSourceEnabled(source, isDeviceSelected(source));
+  devices.DEVICE_SOURCES.forEach(applyDeviceSelection);
+}
+
+/** Opens no device: the user may have left the computer. */
+function returnToLobby(reason: unknown): void {
+  if (!getElement("meeting").hidden) {
+    SOURCES.forEach(updateControl);
+    (["connection", "audio", ...SOURCES] as const).forEach((topic) => showNotice(topic, ""));
+    showMeeting(false);
   }
+  showCallError(reason);
 }
 
 async function copyInvitation(): Promise<void> {
   try {
     await navigator.clipboard.writeText(location.href);
-    showNotice(`The invitation link is copied: ${location.href}`);
+    showNotice("call", `The invitation link is copied: ${location.href}`);
   } catch {
-    showNotice(`Invitation link: ${location.href}`);
+    showNotice("call", `Invitation link: ${location.href}`);
   }
 }
 
-/** Asks for a name on a local cluster, and for a token elsewhere unless the link has one. */
 async function prepareLobby(): Promise<void> {
-  const parameters = new URLSearchParams(location.hash.slice(1));
-  callInput.value = parameters.get("call") ?? "demo";
-  tokenInput.value = parameters.get("token") ?? "";
-  const issuesToken =
-    !tokenInput.value && (await fetchJson<{ issues_tokens: boolean }>("v1/gateways")).issues_tokens;
-  const unusedFields = document.querySelectorAll(issuesToken ? "[data-token]" : "[data-local]");
-  for (const field of unusedFields) {
-    field.setAttribute("hidden", "");
-    field.querySelector("input")?.setAttribute("disabled", "");
-  }
-  if (tokenInput.value) tokenInput.parentElement?.setAttribute("hidden", "");
+  await readInvitation();
   joinButton.disabled = false;
   (document.querySelector<HTMLElement>("#lobby input:invalid") ?? joinButton).focus();
-  await startPreview();
+  await devices.startPreview();
 }
 
 bindGrid(room);
 bindPanels(room);
+bindChat(room);
+devices.bindDevices(applyDeviceSelection);
 room
-  .on("reconnecting", () => showNotice("Reconnecting…"))
-  .on("reconnected", () => showNotice(""))
-  .on("localTrackUnpublished", updateControls)
-  .on("error", showCallError)
-  .on("disconnected", (reason) => {
-    if (getElement("lobby").hidden) showMeeting(false);
-    showCallError(reason);
+  .on("reconnecting", () => showNotice("connection", "Reconnecting…"))
+  .on("reconnected", () => showNotice("connection", ""))
+  .on("error", (error) =>
+    showCallError(error, error.code === "media_unreachable" ? "connection" : "call"),
+  )
+  .on("disconnected", returnToLobby)
+  .on("localTrackUnpublished", ({ source }) => {
+    SOURCES.filter((known) => known === source).forEach(updateControl);
+  })
+  .on("grantsChanged", ({ publish }) => {
+    SOURCES.forEach(updateControl);
+    if (!publish)
+      showNotice("call", "Your invitation lets you watch and listen, but not speak or write.");
+  })
+  .on("audioPlaybackChanged", (canPlayAudio) => {
+    const button = createElement("button", "Play sound");
+    button.onclick = () => room.startAudio();
+    showNotice("audio", canPlayAudio ? "" : "The browser has blocked the call's sound.", button);
   });
 for (const source of SOURCES) {
   getElement(source).onclick = () => setSourceEnabled(source, !isSourceEnabled(source));
@@ -127,5 +130,4 @@ getElement("screen").hidden = !(isSecureContext && "getDisplayMedia" in navigato
 getElement("lobby").onsubmit = joinCall;
 getElement("invite").onclick = copyInvitation;
 getElement("leave").onclick = room.disconnect;
-getElement("meeting").addEventListener("click", () => showNotice(""), { capture: true });
 prepareLobby().catch(showCallError);

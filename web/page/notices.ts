@@ -1,15 +1,22 @@
+// The notices above the page. Each topic has its own, so that none hides another.
 import { ListcastError } from "../client/index.js";
-import { getElement } from "./elements.js";
+import { createElement, getElement } from "./elements.js";
 
+export type Topic = "connection" | "call" | "chat" | "audio" | "camera" | "microphone" | "screen";
+
+const BUSY_TEXT = "The service cannot admit anybody at the moment. Try again shortly.";
 const CALL_ERRORS: Partial<Record<string, string>> = {
   call_full: "This call is full. It can have 12 people.",
-  directory_unavailable: "The service cannot admit anybody at the moment. Try again shortly.",
+  directory_unavailable: BUSY_TEXT,
+  draining: BUSY_TEXT,
+  gateway_full: BUSY_TEXT,
+  invalid_name: "Your name or the call's name is empty, too long or has invisible characters.",
   invalid_token: "This invitation is not valid. Ask for a new one.",
   left: "",
   media_unreachable: "Audio and video cannot reach the service. A firewall may block them.",
-  not_connected: "The message was not sent, because the call is reconnecting.",
+  permission_denied: "This invitation does not allow that.",
   removed: "You were removed from the call, or it has ended.",
-  replaced: "You joined this call elsewhere under the same name.",
+  replaced: "You joined this call in another tab or on another device.",
   token_expired: "This invitation has expired. Ask for a new one.",
   unreachable: "The service is unreachable. Check your connection and try again.",
 };
@@ -18,20 +25,36 @@ const DEVICE_ERRORS: Partial<Record<string, string>> = {
   NotAllowedError: "access was denied. Allow it in the browser's settings for this site.",
   NotFoundError: "none was found.",
   NotReadableError: "another program is using it.",
+  OverconstrainedError: "the selected one is not connected.",
 };
 
-export function showNotice(text: string): void {
-  getElement("notice").textContent = text;
+const notices = new Map<Topic, HTMLElement>();
+
+/** Replaces the topic's notice, or with an empty `text` removes it. `button` replaces Dismiss. */
+export function showNotice(topic: Topic, text: string, button?: HTMLElement): void {
+  notices.get(topic)?.remove();
+  if (!text) return;
+  const notice = createElement("p", createElement("span", text));
+  // A state lasts until it ends.
+  if (topic !== "connection") {
+    const dismissButton = createElement("button", "Dismiss");
+    dismissButton.onclick = () => notice.remove();
+    notice.append(button ?? dismissButton);
+  }
+  notices.set(topic, notice);
+  getElement("notice").append(notice);
 }
 
-export function showCallError(error: unknown): void {
-  const isKnown = error instanceof ListcastError;
-  showNotice(isKnown ? (CALL_ERRORS[error.code] ?? error.message) : String(error));
+export function showCallError(error: unknown, topic: Topic = "call"): void {
+  const text = CALL_ERRORS[error instanceof ListcastError ? error.code : ""];
+  if (text === undefined) console.error(error);
+  showNotice(topic, text ?? "Something went wrong. Try again.");
 }
 
-export function showDeviceError(source: string, error: unknown): void {
+export function showDeviceError(source: "camera" | "microphone" | "screen", error: unknown): void {
+  if (error instanceof ListcastError) return showCallError(error, source);
   const cause = isSecureContext
-    ? (DEVICE_ERRORS[error instanceof Error ? error.name : ""] ?? String(error))
+    ? (DEVICE_ERRORS[(error as Error).name] ?? "it could not be started.")
     : "the page was not loaded over HTTPS.";
-  showNotice(`The ${source} is unavailable: ${cause}`);
+  showNotice(source, `The ${source} is unavailable: ${cause}`);
 }

@@ -1,44 +1,33 @@
-// The chat, and the list of people with their connection quality.
+// The side panels, and the list of people with their connection quality.
 import type { Participant, QualityReport, Room } from "../client/index.js";
 import { createElement, getElement } from "./elements.js";
-import { showCallError } from "./notices.js";
+import { getDisplayName } from "./invitation.js";
 
-const PANEL_IDS = ["chat", "people"];
-const MAX_MESSAGE_COUNT = 500;
+const PANEL_IDS = ["chat", "people", "devices"];
+const HOP_NAMES = {
+  uplink: "when sending",
+  downlink: "when receiving",
+  upstream: "in the service",
+};
 
-function describeQuality({ quality, loss, lossy_hop }: QualityReport): string {
+function describeQuality({ quality, loss, lossy_hop, stalled_track_ids }: QualityReport): string {
   const text = `Connection: ${quality}`;
-  return lossy_hop ? `${text}. ${(100 * loss).toFixed(1)}% loss: ${lossy_hop.name}` : text;
-}
-
-function bindChat(room: Room): void {
-  const messages = getElement("messages");
-  const input = getElement<HTMLInputElement>("chat-text");
-  const addMessage = (text: string, identity: string): void => {
-    const isAtEnd = messages.scrollHeight - messages.scrollTop - messages.clientHeight < 1;
-    messages.append(createElement("p", createElement("bdi", identity), text));
-    if (messages.children.length > MAX_MESSAGE_COUNT) messages.firstChild?.remove();
-    if (isAtEnd) messages.scrollTop = messages.scrollHeight;
-    getElement("show-chat").classList.toggle("unread", Boolean(getElement("chat").hidden));
-  };
-  room.on("textReceived", addMessage).on("disconnected", () => messages.replaceChildren());
-  getElement("chat-form").onsubmit = (event) => {
-    event.preventDefault();
-    try {
-      room.localParticipant.sendText(input.value);
-      addMessage(input.value, room.localParticipant.identity);
-      input.value = "";
-    } catch (error) {
-      showCallError(error);
-    }
-  };
+  if (quality === "lost") return text;
+  if (stalled_track_ids.length > 0) return `${text}. Some media does not arrive`;
+  return lossy_hop
+    ? `${text}. ${(100 * loss).toFixed(1)}% loss ${HOP_NAMES[lossy_hop.kind]}`
+    : text;
 }
 
 function bindPeople(room: Room): void {
   const qualityElements = new Map<Participant, HTMLElement>();
   const addRow = (participant: Participant, ...controls: HTMLElement[]): void => {
     const quality = createElement("small");
-    const summary = createElement("div", createElement("bdi", participant.identity), quality);
+    const summary = createElement(
+      "div",
+      createElement("bdi", getDisplayName(participant.identity)),
+      quality,
+    );
     getElement("people-list").append(createElement("li", summary, ...controls));
     qualityElements.set(participant, quality);
   };
@@ -53,7 +42,10 @@ function bindPeople(room: Room): void {
       const button = createElement("button");
       const updateButton = (): void => {
         button.textContent = participant.isSubscribed ? "Hide" : "Show";
-        button.setAttribute("aria-label", `${button.textContent} ${participant.identity}`);
+        button.setAttribute(
+          "aria-label",
+          `${button.textContent} ${getDisplayName(participant.identity)}`,
+        );
       };
       button.onclick = () => {
         participant.setSubscribed(!participant.isSubscribed);
@@ -77,7 +69,7 @@ function togglePanel(selectedId: string): void {
     if (panel.hidden) continue;
     button.classList.remove("unread");
     panel.querySelector("#messages > :last-child")?.scrollIntoView();
-    panel.querySelector<HTMLElement>("input, button")?.focus();
+    panel.querySelector<HTMLElement>("input, button, select")?.focus();
   }
 }
 
@@ -91,6 +83,5 @@ export function bindPanels(room: Room): void {
       button.focus();
     };
   }
-  bindChat(room);
   bindPeople(room);
 }

@@ -27,15 +27,13 @@ struct TargetBitRate {
   uint64_t bits_per_second = 0;
 };
 
-inline constexpr size_t kMaxMessageBytes = 1000;
+inline constexpr size_t kMaxPeerDataBytes = 2048;
 
-// See ClientCore::take_messages. It is no Event, because Listener has no method for it.
-struct MemberMessage {
-  uint32_t sender_id = 0;
-  std::string sender_identity;
-  // Increases per sender.
-  uint64_t sequence = 0;
-  std::string text;
+// See ClientCore::take_peer_data. It is no Event, because Listener has no method for it.
+struct PeerData {
+  uint32_t member_id = 0;
+  // Absent if the member has answered that it does not exchange peer data.
+  std::optional<std::string> data;
 };
 
 using Event = std::variant<PacketEvent, Gap, RequestResult, RosterInfo, RemovalReason, TrackChange,

@@ -40,7 +40,10 @@ TrackInfo describe_track(const Peer& peer, const proto::Track& track) {
 
 const proto::Track* find_same_track(const proto::PeerState& state, const proto::Track& track) {
   const auto found = std::ranges::find_if(state.tracks(), [&](const proto::Track& other) {
-    return other.id() == track.id() && other.generation() == track.generation();
+    // A member that resumes from an old state can use a generation again, for another track.
+    return other.id() == track.id() && other.generation() == track.generation() &&
+           other.label() == track.label() && other.codec() == track.codec() &&
+           other.layer() == track.layer() && other.simulcast_group() == track.simulcast_group();
   });
   return found != state.tracks().end() ? &*found : nullptr;
 }
@@ -92,8 +95,8 @@ bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes
     return false;
   }
   peer->last_receive_time = now;
-  if (message.message_sequence() != 0) {
-    messages_.handle_message(now, *peer, message);
+  if (message.data_version() != 0) {
+    peer_data_.handle_message(now, *peer, message);
     return false;
   }
   is_superseded_ |= message.acknowledged_version() >> kEpochShift >
@@ -133,7 +136,7 @@ void ControlPlane::restore_peer(TimePoint now, MemberId member, const std::strin
 }
 
 void ControlPlane::handle_departure(TimePoint now, const Peer& peer) {
-  messages_.remove_peer(peer.member.id);
+  peer_data_.remove_peer(peer.member.id);
   compare_tracks(peer, {});
   proto::ControlMessage message;
   message.set_removal_proof(directory_.get_removal_proof());
@@ -156,7 +159,7 @@ void ControlPlane::handle_stray_record(TimePoint now, MemberId sender, bool is_m
 }
 
 void ControlPlane::handle_timeout(TimePoint now) {
-  messages_.handle_timeout(now);
+  peer_data_.handle_timeout(now);
   if (now >= removed_members_.get_next_deadline()) {
     for (const RemovedMembers::Notice& notice : removed_members_.take_due_notices(now)) {
       router_.send_control(now, notice.receiver, nullptr, as_bytes(notice.message),
@@ -184,6 +187,7 @@ void ControlPlane::apply_state(TimePoint now, Peer& peer, proto::PeerState state
   const bool is_first_state = peer.remote_state.relays().empty();
   if (is_first_state || previous_locators.relays[0] != peer.member.locators.relays[0]) {
     peer.channel.restart_retransmission(now);
+    peer_data_.restart_retransmission(now, peer.member.id);
   }
   compare_tracks(peer, state);
   peer.remote_state = std::move(state);

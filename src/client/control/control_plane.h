@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/control/message_exchange.h"
+#include "client/control/peer_data_exchange.h"
 #include "client/control/removed_members.h"
 #include "client/control/roster_chunks.h"
 #include "client/paths/router.h"
@@ -25,7 +25,7 @@ class ControlPlane {
   // `shared_state` holds the fields that are the same for every peer.
   void publish_state(TimePoint now, proto::PeerState shared_state);
   void resend_state(TimePoint now);
-  MessageExchange& get_messages() { return messages_; }
+  PeerDataExchange& get_peer_data() { return peer_data_; }
   // `bytes` is a PeerState that this member knew before it resumed.
   void restore_peer(TimePoint now, MemberId member, const std::string& bytes);
   // Whether a peer has acknowledged a state of a later epoch than this core's.
@@ -41,7 +41,7 @@ class ControlPlane {
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const {
     return std::min(
-        {next_deadline_, removed_members_.get_next_deadline(), messages_.get_next_deadline()});
+        {next_deadline_, removed_members_.get_next_deadline(), peer_data_.get_next_deadline()});
   }
 
   // Returns and forgets the changes of remote tracks, oldest first.
@@ -63,7 +63,7 @@ class ControlPlane {
   RosterAssembler roster_assembler_;
   std::optional<uint32_t> published_primary_;
   RemovedMembers removed_members_;
-  MessageExchange messages_{peers_, router_};
+  PeerDataExchange peer_data_{peers_, router_};
   bool is_superseded_ = false;
   std::vector<std::pair<TrackEvent, TrackInfo>> track_events_;
   TimePoint next_deadline_ = kNever;

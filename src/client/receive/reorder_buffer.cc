@@ -2,10 +2,25 @@
 
 #include <algorithm>
 
+#include "client/common/control_channel.h"
+
 namespace listcast::client {
+namespace {
+
+uint64_t get_epoch_start(uint64_t sequence) {
+  return sequence >> kEpochShift << kEpochShift;
+}
+
+}  // namespace
 
 void ReorderBuffer::add_gap(SequenceRange range, GapReason reason, Output& output) {
   if (range.is_empty() || range.end <= next_sequence_) return;
+  // A resumed sender skips all earlier epochs, but does not know what it had sent in them.
+  const uint64_t epoch_start = get_epoch_start(range.end);
+  if (reason == GapReason::kSkipped && next_sequence_ > 0 && range.begin < epoch_start) {
+    add_gap({range.begin, epoch_start}, GapReason::kLost, output);
+    return add_gap({epoch_start, range.end}, reason, output);
+  }
   std::erase_if(declared_gaps_, [&](const DeclaredGap& gap) {
     if (gap.reason != reason || gap.range.end < range.begin || range.end < gap.range.begin) {
       return false;
@@ -87,6 +102,7 @@ void ReorderBuffer::report_gaps_until(uint64_t sequence, Output& output) {
     next_sequence_ = gap.end;
     output.report_gap(gap, reason);
   };
+  if (next_sequence_ > 0) report_until(get_epoch_start(sequence), GapReason::kInterrupted);
   for (const auto& [range, reason] : declared_gaps_) {
     if (reason != GapReason::kSkipped) continue;
     report_until(range.begin, GapReason::kLost);

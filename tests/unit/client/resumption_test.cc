@@ -1,4 +1,4 @@
-// What a gateway needs of a client: resumption on another host, messages and a downlink limit.
+// What a gateway needs of a client: resumption on another host, peer data and a downlink limit.
 #include <gmock/gmock.h>
 
 #include "tests/unit/client/call_fixture.h"
@@ -46,6 +46,8 @@ TEST_P(ResumptionTest, MemberContinuesOnAnotherHostWithoutDirectory) {
   const Flow& sent_flow = peer.get_flow(resumed, kAudio);
   EXPECT_GT(sent_flow.deliveries.back().receive_time, now() - 100ms);
   EXPECT_LT(find_longest_gap(sent_flow), 300ms);
+  EXPECT_THAT(sent_flow.gaps,
+              ::testing::ElementsAre(::testing::Field(&Gap::reason, GapReason::kInterrupted)));
   for (const uint8_t track_id : {kAudio, kVideo}) {
     const Flow::Delivery& first = resumed.get_flow(peer, track_id).deliveries.at(0);
     EXPECT_LT(first.receive_time - start_time, 400ms);
@@ -117,28 +119,54 @@ TEST_P(ResumptionTest, RemovedMemberCannotResume) {
   EXPECT_THROW(resumed.core.resume(now(), state, 0), std::invalid_argument);
 }
 
-TEST_P(ResumptionTest, MessagesArriveOnceAndInOrderDespiteLossAndARelayFailure) {
-  add_participants(3, 2);
+TEST_P(ResumptionTest, NewestPeerDataArrivesDespiteLossAFilterARelayFailureAndAResumption) {
+  add_participant(0);
+  exchanges_peer_data_ = true;
+  add_participants(2, 2);
   join_all();
-  ClientCore& sender = participants_[0].core;
-  participants_[0].uplink.loss_ratio = participants_[1].downlink.loss_ratio = 0.2;
-  participants_[2].core.leave_source(now(), "member 0");
-  std::vector<std::string> expected_texts;
+  Participant& ignoring = participants_[0];
+  Participant& sender = participants_[1];
+  Participant& receiver = participants_[2];
+  sender.uplink.loss_ratio = receiver.downlink.loss_ratio = 0.2;
+  receiver.core.leave_source(now(), "member 1");
+  std::string data;
   for (int index = 0; index < 20; ++index) {
-    ASSERT_EQ(
-        sender.send_message(now(), expected_texts.emplace_back(kMaxMessageBytes, 'a' + index)),
-        ErrorCode::kOk);
-    if (index == 5) kill_relay(get_relay(participants_[1].core.get_relays().primary));
+    data.assign(kMaxPeerDataBytes, 'a' + index);
+    ASSERT_EQ(sender.core.set_peer_data(now(), receiver.member_id, data), ErrorCode::kOk);
+    if (index == 5) kill_relay(get_relay(receiver.core.get_relays().primary));
     run_for(30ms);
   }
-  run_for(30s);
-  std::vector<std::string> texts;
-  for (const MemberMessage& message : participants_[1].core.take_messages())
-    texts.push_back(message.text);
-  EXPECT_EQ(texts, expected_texts);
-  EXPECT_TRUE(participants_[2].core.take_messages().empty());
-  EXPECT_EQ(sender.send_message(now(), std::string(kMaxMessageBytes + 1, 'a')),
+  sender.core.set_peer_data(now(), ignoring.member_id, data);
+  EXPECT_EQ(sender.core.set_peer_data(now(), receiver.member_id, data + 'a'),
             ErrorCode::kPayloadTooLarge);
+  run_for(30s);
+  const auto has_only = [](uint32_t member_id, const std::optional<std::string>& value) {
+    return ::testing::ElementsAre(::testing::FieldsAre(member_id, value));
+  };
+  EXPECT_THAT(receiver.core.take_peer_data(), has_only(sender.member_id, data));
+  EXPECT_THAT(sender.core.take_peer_data(), has_only(ignoring.member_id, std::nullopt));
+  EXPECT_THAT(ignoring.core.take_peer_data(), ::testing::IsEmpty());
+
+  receiver.port.is_stopped = true;
+  Participant& resumed = resume_member(receiver.core.export_state(), 2);
+  resumed.core.set_peer_data(now(), sender.member_id, "");
+  run_for(5s);
+  EXPECT_THAT(resumed.core.take_peer_data(), has_only(sender.member_id, data));
+}
+
+TEST_P(ResumptionTest, PacketsLostBeforeAResumptionAreNotReportedAsSkipped) {
+  add_participants(2, 2);
+  start_call({});
+  Participant& original = participants_[0];
+  original.uplink.loss_ratio = 1;
+  run_for(100ms);
+  original.port.is_stopped = true;
+  Participant& resumed = resume_member(original.core.export_state(), 1);
+  const uint64_t skipped_count = participants_[1].core.get_statistics().skipped_packet_count;
+  run_for(2s);
+  EXPECT_THAT(participants_[1].get_flow(resumed, kAudio).gaps,
+              ::testing::ElementsAre(::testing::Field(&Gap::reason, GapReason::kInterrupted)));
+  EXPECT_EQ(participants_[1].core.get_statistics().skipped_packet_count, skipped_count);
 }
 
 TEST_P(ResumptionTest, DownlinkLimitSelectsALowerLayer) {

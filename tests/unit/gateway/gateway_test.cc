@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
 
@@ -27,7 +27,7 @@ TEST(ResumptionRecordTest, OpensWithAnyListedKeyUntilItExpires) {
 }
 
 struct TestConnection final : ConnectionTable::Connection {
-  void handle_replacement() override { is_replaced = true; }
+  void handle_replacement(bool /*is_same_incarnation*/) override { is_replaced = true; }
 
   bool is_replaced = false;
 };
@@ -55,19 +55,42 @@ TEST(QualityMeterTest, NamesTheWorstHopOfEachMember) {
   QualityMeter meter;
   webrtc::ReceiveStream stream({rtp::find_codec("opus"), 111}, 0,
                                [&](ByteView payload, PacketFlags) {
-                                 meter.count_packet({.sender_id = 2, .payload = payload});
+                                 meter.count_packet({.sender_id = 2, .payload = payload}, 0);
                                });
   stream.set_uplink_loss(25);
   stream.handle_packet({}, {.payload_type = 111, .payload = as_bytes("audio")});
   meter.count_loss(3, 10);
-  const RosterInfo roster{.members = {{1, "ann"}, {2, "bob"}, {3, "cat"}, {4, "dan"}}};
-  const nlohmann::json members = meter.describe_members(roster, 1, {1000, 0}, {1000, 20});
-  EXPECT_EQ(members[0]["quality"], "excellent");
-  EXPECT_TRUE(members[0]["lossy_hop"].is_null());
+  const nlohmann::json members =
+      meter.describe_members({{2, "bob"}, {3, "cat"}, {4, "dan"}}, 1, {1000, 0}, {1000, 20});
+  EXPECT_EQ(members[0]["quality"], "good");
+  EXPECT_EQ(members[0]["lossy_hop"]["kind"], "downlink");
   EXPECT_EQ(members[1]["quality"], "poor");
   EXPECT_EQ(members[1]["lossy_hop"]["name"], "the uplink of bob");
   EXPECT_EQ(members[2]["lossy_hop"]["kind"], "upstream");
-  EXPECT_EQ(members[3]["lossy_hop"]["kind"], "downlink");
+  EXPECT_EQ(members[3]["quality"], "excellent");
+  EXPECT_TRUE(members[3]["lossy_hop"].is_null());
+}
+
+TEST(QualityMeterTest, ReportsSilentTracksAndDisconnectedMembers) {
+  QualityMeter meter;
+  const Bytes packet = rtp::encode_packet({.payload_type = 111, .payload = as_bytes("audio")});
+  const std::vector<QualityMeter::Expectation> others = {
+      {2, "bob", false, {0, 1}}, {3, "cat", false, {0}}, {4, "dan", true}, {5, "eve"}};
+  const auto list_qualities = [&] {
+    meter.count_packet({.sender_id = 2, .payload = packet}, 0);
+    std::vector<std::string> qualities;
+    for (const nlohmann::json& member : meter.describe_members(others, 1, {}, {})) {
+      qualities.push_back(member["quality"].get<std::string>() +
+                          member["stalled_track_ids"].dump());
+    }
+    return qualities;
+  };
+  EXPECT_THAT(list_qualities(), ::testing::Each("excellent[]"));
+  list_qualities();
+  EXPECT_THAT(list_qualities(),
+              ::testing::ElementsAre("excellent[]", "poor[1]", "lost[0]", "lost[]", "excellent[]"));
+  meter.count_packet({.sender_id = 3, .payload = packet}, 0);
+  EXPECT_EQ(list_qualities()[2], "excellent[]");
 }
 
 }  // namespace

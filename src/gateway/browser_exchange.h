@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <nlohmann/json_fwd.hpp>
+
+#include "client/client_core.h"
+#include "gateway/browser_data.pb.h"
+#include "gateway/signaling.h"
+
+namespace listcast::gateway {
+
+// Carries chat, metadata and presence between one browser and the other browsers of its call.
+//
+// Only browsers confirm messages, and they keep whatever is unconfirmed. The failure of a gateway
+// therefore loses nothing, and a sender has at most one batch in transit to each receiver.
+class BrowserExchange {
+ public:
+  // The most messages that one member may leave unconfirmed.
+  static constexpr size_t kMaxPendingCount = 256;
+
+  struct Peer {
+    // Absent until the member has answered, and for an SDK member.
+    std::optional<proto::BrowserData> data;
+    bool is_sdk_member = false;
+    std::deque<proto::ChatMessage> pending_messages;
+    // Of the member's messages: the newest that was passed to the browser, and that it confirmed.
+    uint32_t forwarded_sequence = 0;
+    uint32_t received_sequence = 0;
+  };
+
+  struct Delivery {
+    uint32_t member_id = 0;
+    proto::ChatMessage message;
+  };
+
+  // `core` outlives the exchange.
+  explicit BrowserExchange(client::ClientCore& core) : core_(core) {}
+
+  // Throws SignalingError if a recipient is over kMaxPendingCount.
+  void apply_state(const StateRequest& state);
+  void set_disconnected(bool is_disconnected);
+  void handle_roster_change() { is_outdated_ = true; }
+  // Reads and writes the peer data of the core, which is joined. Appends the new messages for the
+  // browser to `deliveries`, and returns whether anything else may have changed.
+  bool exchange_data(TimePoint now, std::vector<Delivery>& deliveries);
+
+  // Returns null unless the member is known to be a browser.
+  const proto::BrowserData* find_data(uint32_t member_id) const;
+  // Returns the list of the `receipts` message.
+  nlohmann::json describe_receipts() const;
+
+ private:
+  bool ignores_messages(uint32_t member_id, const Peer& peer) const;
+  void forward_messages(uint32_t member_id, Peer& peer, std::vector<Delivery>& deliveries) const;
+  std::string encode_data(const Peer& peer) const;
+
+  client::ClientCore& core_;
+  std::map<uint32_t, Peer> peers_;  // By member id
+  // The members that the browser knows, whom a resumed core's roster may lack. Absent until the
+  // browser has said what it has received.
+  std::optional<std::set<uint32_t>> listed_members_;
+  std::string metadata_;
+  bool is_disconnected_ = false;
+  bool is_outdated_ = false;
+};
+
+}  // namespace listcast::gateway

@@ -1,0 +1,86 @@
+// Decides from arriving media whether a gateway works. A gateway sends a datagram at least every
+// 100 ms, also to a standby. All times are those of the session's Ticker.
+
+const SILENCE_TIMEOUT_MS = 375;
+// While heartbeats arrive on the WebSocket, the gateway runs, and random loss is the likelier cause.
+const RUNNING_GATEWAY_TIMEOUT_MS = 750;
+const INTERRUPTION_TIMEOUT_MS = 1000;
+const HANDSHAKE_TIMEOUT_MS = 2000;
+// So many ticks with sent datagrams, none of which has reached the gateway, are no random loss.
+const MAX_UNHEARD_TICK_COUNT = 6;
+// One datagram can be left over from before a stall of the home link.
+const MIN_ANSWER_COUNT = 2;
+
+/** What has arrived on one connection, and when. */
+export class Liveness {
+  /** Whether the DTLS handshake has completed. */
+  isEstablished = false;
+  /** Whether the gateway reports that the browser's datagrams do not reach it. */
+  isUplinkSilent = false;
+  mediaTimeMs: number;
+  messageTimeMs: number;
+  private readonly sendTimesMs: number[] = [];
+
+  constructor(readonly startTimeMs: number) {
+    this.mediaTimeMs = this.messageTimeMs = startTimeMs;
+  }
+
+  addSample(nowMs: number, hasReceived: boolean, hasSent: boolean): void {
+    if (hasReceived) this.mediaTimeMs = nowMs;
+    if (hasSent && this.sendTimesMs.push(nowMs) > MAX_UNHEARD_TICK_COUNT) this.sendTimesMs.shift();
+  }
+
+  /** The gateway has received no datagram for `silenceMs`. */
+  addHeartbeat(nowMs: number, silenceMs: number): void {
+    const unheardTimes = this.sendTimesMs.filter((timeMs) => timeMs > nowMs - silenceMs);
+    this.isUplinkSilent = unheardTimes.length === MAX_UNHEARD_TICK_COUNT;
+  }
+
+  /** Whether media flows in both directions, as far as a user could notice. */
+  hasMedia(nowMs: number): boolean {
+    const isSilent = this.isUplinkSilent || nowMs - this.mediaTimeMs >= INTERRUPTION_TIMEOUT_MS;
+    return this.isEstablished && !isSilent;
+  }
+
+  isSuspect(nowMs: number): boolean {
+    if (!this.isEstablished) return nowMs - this.startTimeMs >= HANDSHAKE_TIMEOUT_MS;
+    return this.isUplinkSilent || nowMs - this.mediaTimeMs >= SILENCE_TIMEOUT_MS;
+  }
+}
+
+export type FailoverAction = "none" | "replace_standby" | "use_standby";
+
+/**
+ * A gateway has failed if it stays silent while another answers. If both are silent, the cause is
+ * the home link, a new network or a firewall: only a new connection can tell, and until that
+ * answers the active one is kept.
+ */
+export class FailoverPolicy {
+  /** When the active connection became suspect, if it is. */
+  suspicionTimeMs?: number;
+  // The ticks in which only the standby has received anything, since the active connection last did.
+  private answerCount = 0;
+
+  /** Call it once per tick, after both samples. */
+  selectAction(nowMs: number, active: Liveness, standby?: Liveness): FailoverAction {
+    if (active.mediaTimeMs === nowMs) this.answerCount = 0;
+    else if (standby?.mediaTimeMs === nowMs) ++this.answerCount;
+    if (!active.isSuspect(nowMs)) {
+      this.suspicionTimeMs = undefined;
+      return "none";
+    }
+    if (this.suspicionTimeMs === undefined) {
+      this.suspicionTimeMs = nowMs;
+      if (!standby) return "replace_standby";
+    }
+    if (!standby) return "none";
+    const isNew = standby.startTimeMs >= this.suspicionTimeMs;
+    // An old standby sends too little to show that its own uplink works.
+    if (!isNew && (active.isUplinkSilent || standby.isSuspect(nowMs))) return "replace_standby";
+    if (!standby.isEstablished || standby.isSuspect(nowMs)) return "none";
+    const hasTimedOut =
+      nowMs - active.messageTimeMs >= SILENCE_TIMEOUT_MS ||
+      nowMs - active.mediaTimeMs >= RUNNING_GATEWAY_TIMEOUT_MS;
+    return isNew || (hasTimedOut && this.answerCount >= MIN_ANSWER_COUNT) ? "use_standby" : "none";
+  }
+}
