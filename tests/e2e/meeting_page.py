@@ -105,8 +105,8 @@ class ChromiumPage(MeetingPage):
         permission = "--use-fake-ui-for-media-stream" + ("" if allows_devices else "=deny")
         flags = [*CHROMIUM_FLAGS, permission]
         if trusted_url:
-            host = urllib.parse.urlsplit(trusted_url).hostname
-            flags.append(f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {host}")
+            subnet = str(urllib.parse.urlsplit(trusted_url).hostname).rpartition(".")[0]
+            flags.append(f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {subnet}.*")
             flags.append(f"--unsafely-treat-insecure-origin-as-secure={trusted_url}")
         self.browser = chromium.start_browser(*flags)
 

@@ -1,43 +1,25 @@
 """Browsers behind home links with a 1,500-byte MTU, delay, loss and rate limits."""
 
-import contextlib
 import math
 import os
 import re
 import struct
-import subprocess
-import time
 from pathlib import Path
-from typing import Any, Iterator, Optional
+from typing import Any, Iterator
 
 import pytest
 
-from harness import media
-from harness.bridged_call import BridgedCall
-from harness.home_link import HomeLink
-from harness.local_cluster import BUILD_DIRECTORY, Cluster, wait_until
+from harness.local_cluster import BUILD_DIRECTORY, wait_until
 from harness.network_namespace import NetworkNamespace
-from meeting_page import INBOUND_STATISTICS_SCRIPT, ChromiumPage, MeetingPage, start_firefox
+from home_call import GATEWAY, HomeCall, start_home_call
 
 INTERPOSER = BUILD_DIRECTORY / "lib" / "libtest_interposer.so"
-GATEWAY = "site-0-gateway-0"
-GATEWAY_HOST = "10.0.0.4"
 # Half of the loss that the tests apply, because a busy machine also causes concealment.
 MAX_CONCEALED_RATIO = 0.075
-CONNECT_SCRIPT = """
-    window.connections = [];
-    window.RTCPeerConnection = class extends RTCPeerConnection {
-        constructor(configuration) {
-            super(configuration);
-            connections.push(this);
-        }
-    };
-    await room.connect(location.origin, values[0]);"""
 # The fake microphones send no speech, and only speech gets Opus FEC and no DTX.
 REPUBLISH_AUDIO_SCRIPT = """
     const [{ mediaStreamTrack }] = room.remoteParticipants.get(values[0]).tracks.values();
     room.localParticipant.publishTrack(mediaStreamTrack);"""
-SPEECH = "flite=voice=slt:text=we were all away on a long journey in a yellow van and our year"
 # The squares need the encoder's whole bit rate.
 PUBLISH_VIDEO_SCRIPT = """
     const canvas = Object.assign(document.createElement("canvas"), { width: 640, height: 360 });
@@ -62,85 +44,9 @@ LIST_LAYERS_SCRIPT = """
     return layers.sort((first, second) => first.encodingIndex - second.encodingIndex);"""
 
 
-class HomePage(MeetingPage):
-    """A page whose browser, with its WebDriver port, is behind `link`."""
-
-    def __init__(self, page: MeetingPage, link: HomeLink) -> None:
-        self._page = page
-        self.link = link
-
-    def open_url(self, url: str) -> None:
-        with self.link.namespace.enter():
-            self._page.open_url(url)
-
-    def evaluate_promise(self, expression: str) -> str:
-        with self.link.namespace.enter():
-            return self._page.evaluate_promise(expression)
-
-    def measure_concealment(self, identity: str) -> float:
-        """Returns the concealed share of the next 5 s of audio, or 1 if few packets arrive."""
-        start = self.run_script(INBOUND_STATISTICS_SCRIPT, identity, "microphone")
-        time.sleep(5)
-        end = self.run_script(INBOUND_STATISTICS_SCRIPT, identity, "microphone")
-        concealed_count, total_count, packet_count = (
-            end[name] - start[name]
-            for name in ("concealedSamples", "totalSamplesReceived", "packetsReceived")
-        )
-        print(f"{concealed_count} of {total_count} samples concealed, {packet_count} packets")
-        return concealed_count / total_count if packet_count > 150 else 1
-
-
-class HomeCall(contextlib.ExitStack):
-    def __init__(self, cluster: Cluster, servers: NetworkNamespace, directory: Path) -> None:
-        super().__init__()
-        self.cluster = cluster
-        self.directory = directory
-        self._servers = servers
-        self._link_count = 0
-
-    def join_call(self, identity: str, browser: str = "chromium") -> HomePage:
-        self._link_count += 1
-        link = self.enter_context(contextlib.closing(HomeLink(self._servers, self._link_count)))
-        url = self.cluster.get_gateway_url(GATEWAY)
-        with link.namespace.enter():
-            if browser == "firefox":
-                page = self.enter_context(start_firefox(self.directory / identity, GATEWAY_HOST))
-            else:
-                page = ChromiumPage(trusted_url=url)
-                self.callback(link.namespace.enter()(page.close))
-        home_page = HomePage(page, link)
-        home_page.open_url(url)
-        token = self.cluster.create_token(self.directory.name, identity)
-        home_page.run_script(CONNECT_SCRIPT, token)
-        return home_page
-
-    def start_ffmpeg(self, identity: str, video_codec: Optional[str] = None) -> None:
-        """Adds a member that sends speech, or a tone and video in packets of 1,472 bytes."""
-        clip = self.directory / "clip.mkv"
-        sites = {identity: "site-0"}
-        bridged_call = self.enter_context(
-            BridgedCall(self.cluster, self.directory, sites, sites, video_codec or "vp8")
-        )
-        ports = bridged_call.get_input_ports(identity)
-        if video_codec:
-            media.encode_clip(clip, video_codec, 2, 0)
-        else:
-            options = "-ss 0.3 -t 3 -c:a libopus -ar 48000".split()
-            subprocess.run([*media.FFMPEG, "-f", "lavfi", "-i", SPEECH, *options, clip], check=True)
-            ports.pop()
-        bridged_call.start_tool(media.build_send_command(clip, ports, 1472, is_looping=True))
-
-
 @pytest.fixture
 def call(namespace: NetworkNamespace, make_cluster: Any, tmp_path: Path) -> Iterator[HomeCall]:
-    hosts = ["10.0.0.1", "10.0.0.2", "10.0.0.3", GATEWAY_HOST]
-    for host in hosts:
-        namespace.run_command(f"ip address add {host} dev lo")
-    cluster = make_cluster(
-        site_count=1, relays_per_site=1, replica_count=1, gateways_per_site=1, host_addresses=hosts
-    )
-    cluster.start_all()
-    with HomeCall(cluster, namespace, tmp_path) as started_call:
+    with start_home_call(namespace, make_cluster, tmp_path) as started_call:
         yield started_call
 
 
