@@ -10,6 +10,7 @@
 #include "lab/runner/cpu_plan.h"
 #include "lab/runner/process_backend.h"
 #include "lab/runner/run_command.h"
+#include "lab/summary/merge.h"
 
 namespace listcast::lab {
 namespace {
@@ -109,6 +110,14 @@ int execute_command(int argument_count, char** argument_values) {
                   "Searched recursively for history files")
       ->required()
       ->check(CLI::ExistingDirectory);
+  CLI::App& merge =
+      *app.add_subcommand("merge", "Check a run on several machines by their summaries");
+  add_scenario_options(merge, arguments);
+  merge
+      .add_option("directory", arguments.history_directory,
+                  "Searched recursively for summary files")
+      ->required()
+      ->check(CLI::ExistingDirectory);
   CLI::App& model = *app.add_subcommand("model", "Extrapolate relay load without running anything");
   add_scenario_options(model, arguments);
   model
@@ -133,6 +142,12 @@ int execute_command(int argument_count, char** argument_values) {
   }
   if (check.parsed())
     return print_report(check::check_history(scenario, arguments.history_directory));
+  if (merge.parsed()) {
+    const MergedReport merged =
+        merge_summaries(scenario, load_summaries(arguments.history_directory));
+    fmt::print("{}", merged.notes);
+    return print_report(merged.report);
+  }
   fmt::print("{}", format_capacity_model(scenario, arguments.costs));
   return 0;
 }

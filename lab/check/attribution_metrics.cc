@@ -191,7 +191,7 @@ Measurement measure_attribution_delay(const RunModel& model, const Expectation& 
 
 // A verdict stays listed over many polls, so each wrongly named hop counts once.
 Measurement count_wrong_verdicts(const RunModel& model, const Expectation& expectation,
-                                 const DropIndex& drops, const RelayLosses& relay_losses) {
+                                 const DropIndex& drops) {
   if (!has_verdict_polls(model)) return {.is_supported = false};
   const Interval window = model.get_violation_window(expectation);
   Measurement result{0};
@@ -203,7 +203,6 @@ Measurement count_wrong_verdicts(const RunModel& model, const Expectation& expec
         drops.has_certain_drop(hop, recent)) {
       continue;
     }
-    if (hop.kind == HopKind::kRelay && relay_losses.has_loss(hop.from, recent)) continue;
     const bool is_adjacent =
         hop.kind != HopKind::kRelay && has_dropping_relay(model, drops, hop, recent);
     const bool is_participant_down =

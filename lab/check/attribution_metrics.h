@@ -4,8 +4,8 @@
 #include <map>
 #include <vector>
 
+#include "lab/check/drop_index.h"
 #include "lab/check/measurement.h"
-#include "lab/check/relay_losses.h"
 
 namespace listcast::lab::check {
 
@@ -21,6 +21,6 @@ Measurement measure_attribution_delay(const RunModel& model, const Expectation& 
                                       const DropIndex& drops, const FlowLosses& flow_losses);
 // false_blame_count and adjacent_link_blame_count.
 Measurement count_wrong_verdicts(const RunModel& model, const Expectation& expectation,
-                                 const DropIndex& drops, const RelayLosses& relay_losses);
+                                 const DropIndex& drops);
 
 }  // namespace listcast::lab::check

@@ -108,14 +108,13 @@ bool is_outage_real(const RunModel& model, const HistoryRow& row, const DropInde
   });
 }
 
-bool is_loss_real(const RunModel& model, const HistoryRow& row, const DropIndex& drops,
-                  const RelayLosses& relay_losses) {
+bool is_loss_real(const RunModel& model, const HistoryRow& row, const DropIndex& drops) {
   const Hop& hop = row.hop;
   // A stream's loss is known only two probes later.
   const int64_t delay_ns = row.kind == "degraded" ? 3 * kToleranceNs : kToleranceNs;
   const Interval period{row.from_ns - delay_ns, row.time_ns + kToleranceNs};
   if (hop.kind == HopKind::kRelay) {
-    return drops.has_certain_drop(hop, period) || relay_losses.has_loss(hop.from, period);
+    return drops.has_certain_drop(hop, period);
   }
   if (row.kind == "degraded") return drops.has_drop(hop, period);
   const uint64_t inner_count = drops.count_drops(hop, {row.from_ns + kSecond, row.time_ns});
@@ -166,12 +165,11 @@ bool is_congestion_real(const RunModel& model, const HistoryRow& row, const Drop
          });
 }
 
-bool is_row_real(const RunModel& model, const HistoryRow& row, const DropIndex& drops,
-                 const RelayLosses& relay_losses) {
+bool is_row_real(const RunModel& model, const HistoryRow& row, const DropIndex& drops) {
   if (row.kind == "slow") return is_delay_real(model, row);
   if (row.kind == "congestion") return is_congestion_real(model, row, drops);
   if (row.kind == "unreachable" || row.kind == "failover") return is_outage_real(model, row, drops);
-  return is_loss_real(model, row, drops, relay_losses);
+  return is_loss_real(model, row, drops);
 }
 
 }  // namespace
@@ -205,7 +203,7 @@ Measurement count_missing_history_rows(const RunModel& model, const Expectation&
 }
 
 Measurement count_false_history_rows(const RunModel& model, const Expectation& expectation,
-                                     const DropIndex& drops, const RelayLosses& relay_losses) {
+                                     const DropIndex& drops) {
   if (!has_history_reads(model)) return {.is_supported = false};
   // The lab's clients vanish after the run.
   const Interval window = model.get_violation_window(expectation)
@@ -213,7 +211,7 @@ Measurement count_false_history_rows(const RunModel& model, const Expectation& e
   Measurement result{0};
   for (const HistoryRow& row : model.get_history().get_events<HistoryRow>()) {
     if (!window.contains(row.from_ns)) continue;
-    if (is_row_real(model, row, drops, relay_losses)) continue;
+    if (is_row_real(model, row, drops)) continue;
     result.count_violation([&] {
       return fmt::format("{} {} from {:.1f} to {:.1f} s", row.kind, format_hop(row.hop),
                          to_seconds(row.from_ns), to_seconds(row.time_ns));

@@ -3,7 +3,6 @@
 
 #include "lab/check/drop_index.h"
 #include "lab/check/measurement.h"
-#include "lab/check/relay_losses.h"
 
 namespace listcast::lab::check {
 
@@ -14,6 +13,6 @@ Measurement count_missing_history_rows(const RunModel& model, const Expectation&
 // Counts the rows whose hop had no such fault at their start, or whose loss differs from the
 // emulator's in time or amount.
 Measurement count_false_history_rows(const RunModel& model, const Expectation& expectation,
-                                     const DropIndex& drops, const RelayLosses& relay_losses);
+                                     const DropIndex& drops);
 
 }  // namespace listcast::lab::check

@@ -12,6 +12,7 @@
 #include "lab/check/gap_report.h"
 #include "lab/check/load_metrics.h"
 #include "lab/check/membership_metrics.h"
+#include "lab/check/relay_losses.h"
 #include "lab/history/parallel.h"
 
 namespace listcast::lab::check {
@@ -56,8 +57,7 @@ FlowTotals accumulate_flows(const RunModel& model, const DropIndex& drops, size_
 }
 
 Measurement measure_metric(const RunModel& model, const Expectation& expectation,
-                           const FlowAccumulator& flows, const DropIndex& drops,
-                           const RelayLosses& relay_losses) {
+                           const FlowAccumulator& flows, const DropIndex& drops) {
   Measurement from_flows = flows.get_measurement();
   switch (expectation.metric) {
     case Metric::kParticipantsPerRelayCore:
@@ -104,24 +104,13 @@ Measurement measure_metric(const RunModel& model, const Expectation& expectation
     case Metric::kMissingHistoryRowCount:
       return count_missing_history_rows(model, expectation);
     case Metric::kFalseHistoryRowCount:
-      return count_false_history_rows(model, expectation, drops, relay_losses);
+      return count_false_history_rows(model, expectation, drops);
     case Metric::kFalseBlameCount:
     case Metric::kAdjacentLinkBlameCount:
-      return count_wrong_verdicts(model, expectation, drops, relay_losses);
+      return count_wrong_verdicts(model, expectation, drops);
     default:
       return from_flows;
   }
-}
-
-Status get_status(const Expectation& expectation, const Measurement& measurement) {
-  if (!measurement.is_supported) return Status::kUnsupported;
-  if (!measurement.value) return Status::kNotExercised;
-  const double value = *measurement.value;
-  const Comparison comparison = expectation.comparison;
-  const bool is_met = comparison == Comparison::kReport || value == expectation.threshold ||
-                      (comparison == Comparison::kAtMost && value < expectation.threshold) ||
-                      (comparison == Comparison::kAtLeast && value > expectation.threshold);
-  return is_met ? Status::kPass : Status::kFail;
 }
 
 std::vector<std::string> find_invalidity_reasons(const history::History& history) {
@@ -149,16 +138,18 @@ std::vector<std::string> find_invalidity_reasons(const history::History& history
 Report check_history(const Scenario& scenario, const history::History& history,
                      size_t thread_count) {
   const RunModel model(scenario, history);
-  const DropIndex drops(model);
+  DropIndex drops(model);
   const FlowTotals totals = accumulate_flows(model, drops, thread_count);
   Report report{find_invalidity_reasons(history), std::vector<CheckResult>(scenario.expect.size()),
-                totals.gaps.format_json()};
+                totals.gaps.format_json(), totals.relay_losses.get_loss_times()};
+  drops.set_relay_loss_times(report.relay_loss_times);
   history::run_in_parallel(thread_count, scenario.expect.size(), [&](size_t index) {
     const Expectation& expectation = scenario.expect[index];
     const Measurement measurement =
-        measure_metric(model, expectation, totals.accumulators[index], drops, totals.relay_losses);
-    report.checks[index] = {expectation.promise, expectation.metric, measurement.value,
-                            get_status(expectation, measurement), measurement.evidence};
+        measure_metric(model, expectation, totals.accumulators[index], drops);
+    report.checks[index] = {expectation.promise,  expectation.metric,
+                            measurement.value,    get_status(expectation, measurement),
+                            measurement.evidence, measurement.weight};
   });
   return report;
 }
@@ -172,6 +163,22 @@ Report check_history(const Scenario& scenario, const std::filesystem::path& dire
     throw std::runtime_error("cannot write " + path.string());
   }
   return report;
+}
+
+Status get_status(const Expectation& expectation, const Measurement& measurement) {
+  if (!measurement.is_supported) return Status::kUnsupported;
+  if (!measurement.value) return Status::kNotExercised;
+  const double value = *measurement.value;
+  const Comparison comparison = expectation.comparison;
+  const bool is_met = comparison == Comparison::kReport || value == expectation.threshold ||
+                      (comparison == Comparison::kAtMost && value < expectation.threshold) ||
+                      (comparison == Comparison::kAtLeast && value > expectation.threshold);
+  return is_met ? Status::kPass : Status::kFail;
+}
+
+bool is_punctual(const history::Validity& part) {
+  return part.lateness_p99_ms <= kMaxLatenessMs &&
+         part.dropped_count <= kMaxOwnDropRatio * part.packet_count;
 }
 
 bool is_success(const Report& report) {

@@ -3,15 +3,19 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "lab/check/intervals.h"
+#include "lab/check/measurement.h"
 #include "lab/scenario/scenario.h"
 
 namespace listcast::lab::history {
 class History;
-}
+struct Validity;
+}  // namespace listcast::lab::history
 
 namespace listcast::lab::check {
 
@@ -23,12 +27,15 @@ struct CheckResult {
   std::optional<double> value;  // Infinite for a request that never succeeded.
   Status status = Status::kNotExercised;
   std::string evidence;  // The worst case or the first violation, for a person to read.
+  double weight = 0;     // As in Measurement.
 };
 
 struct Report {
   std::vector<std::string> invalidity_reasons;  // Empty for a valid run.
   std::vector<CheckResult> checks;              // In the order of Scenario::expect.
   std::string gap_report;                       // The text of gaps.json.
+  // By relay: when it lost packets inside its process.
+  std::map<std::string, IntervalSet> relay_loss_times;
 };
 
 // Throws std::runtime_error on a history that names something it does not define.
@@ -39,6 +46,9 @@ Report check_history(const Scenario& scenario, const history::History& history,
 // gaps of each fault to directory/gaps.json. Throws std::runtime_error on a malformed history.
 Report check_history(const Scenario& scenario, const std::filesystem::path& directory);
 
+Status get_status(const Expectation& expectation, const Measurement& measurement);
+// Whether that part of the lab was within the limits of a valid run.
+bool is_punctual(const history::Validity& part);
 // True for a valid run in which every check passes.
 bool is_success(const Report& report);
 

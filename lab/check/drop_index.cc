@@ -20,6 +20,14 @@ DropIndex::DropIndex(const RunModel& model) : model_(model) {
       relay_link_drop_times_[sample.hop.to].add(interval);
     }
   }
+  for (const auto& loss : model.get_history().get_events<history::ObservedLoss>()) {
+    for (const Hop& hop : loss.hops) {
+      drops_[hop].drop_time.add({loss.from_ns, loss.time_ns});
+      if (hop.kind != HopKind::kRelayLink) continue;
+      relay_link_drop_times_[hop.from].add({loss.from_ns, loss.time_ns});
+      relay_link_drop_times_[hop.to].add({loss.from_ns, loss.time_ns});
+    }
+  }
 }
 
 const DropIndex::HopDrops& DropIndex::get_drops(const Hop& hop) const {
@@ -29,9 +37,11 @@ const DropIndex::HopDrops& DropIndex::get_drops(const Hop& hop) const {
 }
 
 bool DropIndex::has_certain_drop(const Hop& hop, const Interval& interval) const {
-  return get_drops(hop).drop_time.overlaps(interval) ||
-         (hop.kind == HopKind::kRelay &&
-          model_.get_faults().get_downtime(hop.from).overlaps(interval));
+  if (get_drops(hop).drop_time.overlaps(interval)) return true;
+  if (hop.kind != HopKind::kRelay) return false;
+  const auto loss = relay_loss_times_.find(hop.from);
+  return model_.get_faults().get_downtime(hop.from).overlaps(interval) ||
+         (loss != relay_loss_times_.end() && loss->second.overlaps(interval));
 }
 
 bool DropIndex::has_drop(const Hop& hop, const Interval& interval) const {

@@ -1,4 +1,4 @@
-// The drops that the emulator and the kernel counted, by hop.
+// The drops that the emulator and the kernel counted, and the loss on a real network, by hop.
 #pragma once
 
 #include <map>
@@ -20,9 +20,14 @@ class DropIndex {
  public:
   explicit DropIndex(const RunModel& model);
 
-  // A relay also drops while it is dead or paused.
+  // Adds what RelayLosses has found. Only has_certain_drop uses it.
+  void set_relay_loss_times(std::map<std::string, IntervalSet> times) {
+    relay_loss_times_ = std::move(times);
+  }
+
+  // A relay also drops while it is dead or paused, and when it loses packets inside its process.
   bool has_certain_drop(const history::Hop& hop, const Interval& interval) const;
-  // Also true for a relay that is stalled or capped, and so may have dropped something.
+  // A relay counts as dropping while it is dead, paused, stalled or capped.
   bool has_drop(const history::Hop& hop, const Interval& interval) const;
   // In the samples that end in `interval`.
   uint64_t count_drops(const history::Hop& hop, const Interval& interval) const;
@@ -51,6 +56,7 @@ class DropIndex {
   const RunModel& model_;
   std::map<history::Hop, HopDrops> drops_;
   std::map<std::string, IntervalSet> relay_link_drop_times_;
+  std::map<std::string, IntervalSet> relay_loss_times_;
 };
 
 }  // namespace listcast::lab::check

@@ -166,6 +166,7 @@ Measurement FlowAccumulator::get_measurement() const {
   Measurement result = extreme_;
   const auto expected_count = static_cast<double>(expected_count_);
   const auto delivered_count = static_cast<double>(delivered_count_);
+  result.weight = expected_count;
   switch (expectation_->metric) {
     case Metric::kDeliveryRatio:
       if (result.value) result.value = delivered_count / expected_count;

@@ -175,7 +175,7 @@ Measurement FrameAccumulator::get_measurement() const {
     return {delays_.get_percentile_ms(99), worst_.evidence};
   }
   if (denominator_ == 0) return {};
-  return {numerator_ / denominator_, worst_.evidence};
+  return {numerator_ / denominator_, worst_.evidence, true, denominator_};
 }
 
 Measurement count_keyframe_requests(const RunModel& model, const Expectation& expectation) {

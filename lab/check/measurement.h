@@ -16,6 +16,7 @@ struct Measurement {
   std::optional<double> value;  // Absent: not exercised.
   std::string evidence;
   bool is_supported = true;  // False: the history lacks the records that the metric needs.
+  double weight = 0;         // Of a ratio or a mean: its denominator.
 
   // `describe` returns the evidence, and is called only when it is kept.
   template <typename Describe>

@@ -82,21 +82,19 @@ void RelayLosses::merge(const RelayLosses& other) {
   }
 }
 
-bool RelayLosses::has_loss(const std::string& relay, const Interval& interval) const {
-  const auto slow_loss = slow_relay_loss_times_.find(relay);
-  if (slow_loss != slow_relay_loss_times_.end() && slow_loss->second.overlaps(interval))
-    return true;
-  return std::ranges::any_of(loss_times_, [&](const auto& entry) {
-    const auto& [ingress, egress] = entry.first;
-    if (ingress != relay && egress != relay) return false;
-    IntervalSet time = entry.second.intersect(interval);
-    const std::string& other = ingress == relay ? egress : ingress;
-    const auto other_loss = loss_times_.find({other, other});
-    if (other != relay && other_loss != loss_times_.end()) {
-      time.subtract(other_loss->second.widen(kFlightNs, kFlightNs));
+std::map<std::string, IntervalSet> RelayLosses::get_loss_times() const {
+  std::map<std::string, IntervalSet> result = slow_relay_loss_times_;
+  for (const auto& [path, path_time] : loss_times_) {
+    for (const auto& [relay, other] : {path, std::pair(path.second, path.first)}) {
+      IntervalSet time = path_time;
+      const auto other_loss = loss_times_.find({other, other});
+      if (other != relay && other_loss != loss_times_.end()) {
+        time.subtract(other_loss->second.widen(kFlightNs, kFlightNs));
+      }
+      result[relay].add(time);
     }
-    return !time.is_empty();
-  });
+  }
+  return result;
 }
 
 }  // namespace listcast::lab::check

@@ -20,9 +20,9 @@ class RelayLosses {
   void add_flow(const Flow& flow);
   void merge(const RelayLosses& other);
 
-  // Whether `relay` lost a packet that was sent in `interval`. Loss on a path of two relays counts
-  // for one of them only if the other was not losing the packets that it handled alone.
-  bool has_loss(const std::string& relay, const Interval& interval) const;
+  // Returns, by relay, the send times of the packets that it lost. Loss on a path of two relays
+  // counts for one of them only if the other was not losing the packets that it handled alone.
+  std::map<std::string, IntervalSet> get_loss_times() const;
 
  private:
   void add_slow_relay_losses(const Flow& flow);

@@ -39,7 +39,9 @@ constexpr std::string_view kEventNames[] = {"node",
                                             "mute",
                                             "shared_link",
                                             "client_load",
-                                            "bottleneck_sample"};
+                                            "bottleneck_sample",
+                                            "observed_loss",
+                                            "stall"};
 static_assert(std::size(kEventNames) == std::variant_size_v<Event>);
 
 size_t find_name(const nlohmann::json& value, std::span<const std::string_view> names) {
@@ -94,6 +96,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Mute, time_ns, incarnation, is_muted)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SharedLink, participant, first_participant)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientLoad, time_ns, datagram_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BottleneckSample, time_ns, fault, offered_bytes, capacity_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedLoss, time_ns, from_ns, hops)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, time_ns, from_ns, machine)
 
 namespace {
 

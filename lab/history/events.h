@@ -217,6 +217,20 @@ struct BottleneckSample {
   uint64_t capacity_bytes = 0;
 };
 
+// These hops lost datagrams that no emulator dropped. With several machines, the real network did.
+struct ObservedLoss {
+  int64_t time_ns = 0;
+  int64_t from_ns = 0;
+  std::vector<Hop> hops;
+};
+
+// Over a tenth of the events of a machine's emulators were late from from_ns to time_ns.
+struct Stall {
+  int64_t time_ns = 0;
+  int64_t from_ns = 0;
+  size_t machine = 0;
+};
+
 // How well one part of the lab kept up over the run.
 struct Validity {
   std::string component;
@@ -230,9 +244,10 @@ struct RunError {
   std::string message;
 };
 
-using Event = std::variant<Node, Call, Participant, Incarnation, Request, Outcome, Roster, Removal,
-                           FinalCall, AppliedFault, RelayUse, HopSample, CpuSample, Verdict,
-                           VerdictPoll, HistoryRow, HistoryRead, DirectoryLoad, Validity, RunError,
-                           KeyframeRequest, Mute, SharedLink, ClientLoad, BottleneckSample>;
+using Event =
+    std::variant<Node, Call, Participant, Incarnation, Request, Outcome, Roster, Removal, FinalCall,
+                 AppliedFault, RelayUse, HopSample, CpuSample, Verdict, VerdictPoll, HistoryRow,
+                 HistoryRead, DirectoryLoad, Validity, RunError, KeyframeRequest, Mute, SharedLink,
+                 ClientLoad, BottleneckSample, ObservedLoss, Stall>;
 
 }  // namespace listcast::lab::history

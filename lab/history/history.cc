@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 #include <span>
+#include <utility>
 
 #include "lab/history/event_codec.h"
 #include "lab/history/parallel.h"
@@ -41,7 +42,11 @@ History History::read_directory(const std::filesystem::path& directory, size_t t
   std::ranges::sort(media_paths);
 
   History history;
-  for (const auto& path : event_paths) history.read_events(path, thread_count);
+  bool has_shared_events = false;
+  for (const auto& path : event_paths) {
+    if (path.stem().stem() == kSharedFileStem && std::exchange(has_shared_events, true)) continue;
+    history.read_events(path, thread_count);
+  }
   history.sort_events();
   std::vector<History> parts(media_paths.size());
   run_in_parallel(thread_count, parts.size(),

@@ -11,6 +11,9 @@
 
 namespace listcast::lab::history {
 
+// Of the event file that each machine of a run has a copy of: the nodes, calls and faults.
+inline constexpr std::string_view kSharedFileStem = "shared";
+
 class History {
  public:
   using RecordsByOwner = std::unordered_map<uint32_t, std::vector<MediaRecord>>;

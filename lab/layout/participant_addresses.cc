@@ -28,6 +28,7 @@ ParticipantAddresses::ParticipantAddresses(const ClusterLayout& layout, size_t c
   }
   for (size_t i = layout.first_participant_machine; i < machines_.size(); ++i) {
     machines_[i].locations.resize(capacity);
+    if (layout.machines.is_distributed()) machine_by_host_[layout.machines.hosts[i]] = i;
   }
 }
 
@@ -66,10 +67,9 @@ std::optional<ParticipantSlot> ParticipantAddresses::find_slot(const SocketAddre
     if (ipv4 >> 23 != kLoopbackPrefix >> 23) return {};
     return ParticipantSlot{0, ipv4 & kSlotMask};
   }
-  const auto host = std::ranges::find(machines.hosts, ipv4);
-  if (host == machines.hosts.end() || address.port < machines.first_port) return {};
-  return ParticipantSlot{static_cast<size_t>(host - machines.hosts.begin()),
-                         (address.port - machines.first_port) / kPortsPerSlot};
+  const auto host = machine_by_host_.find(ipv4);
+  if (host == machine_by_host_.end() || address.port < machines.first_port) return {};
+  return ParticipantSlot{host->second, (address.port - machines.first_port) / kPortsPerSlot};
 }
 
 std::optional<ParticipantLocation> ParticipantAddresses::find_participant(

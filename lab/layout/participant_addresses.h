@@ -49,6 +49,7 @@ class ParticipantAddresses {
 
   const ClusterLayout& layout_;
   std::vector<Machine> machines_;
+  absl::flat_hash_map<uint32_t, size_t> machine_by_host_;
 };
 
 }  // namespace listcast::lab

@@ -11,6 +11,8 @@ constexpr size_t kSharedSocketCount = 6;
 constexpr size_t kClientMemorySize = 40 * 1024;
 // Within the history format's limit of 100 ms.
 constexpr Duration kLoadSampleInterval = 50ms;
+// Bounds how often all participants of a thread are listed.
+constexpr Duration kUplinkLossDuration = 5s;
 
 Duration get_poll_interval(const Scenario& scenario) {
   Duration interval = 1ms;
@@ -199,7 +201,27 @@ TimePoint GeneratorThread::run_modeled_cpu(ModeledCpu& cpu) {
   return cpu.busy_end_time;
 }
 
+// No emulator sees what a relay receives, so every uplink counts as lossy while a downlink is.
+void GeneratorThread::record_network_loss() {
+  const TimePoint now = context_.now;
+  history::ObservedLoss downlinks{to_event_time(now),
+                                  to_event_time(load_sample_time_ - kLoadSampleInterval)};
+  for (const uint32_t participant : std::exchange(context_.lossy_participants, {})) {
+    downlinks.hops.push_back({history::HopKind::kDownlink, participant});
+  }
+  if (now >= uplink_loss_end_time_) {
+    uplink_loss_end_time_ = now + kUplinkLossDuration;
+    history::ObservedLoss uplinks{to_event_time(uplink_loss_end_time_), downlinks.from_ns};
+    for (const Participant& participant : participants_) {
+      uplinks.hops.push_back({history::HopKind::kUplink, participant.get_index()});
+    }
+    context_.events.record_event(std::move(uplinks));
+  }
+  context_.events.record_event(std::move(downlinks));
+}
+
 void GeneratorThread::record_load_samples() {
+  if (!context_.lossy_participants.empty()) record_network_loss();
   load_sample_time_ = context_.now + kLoadSampleInterval;
   const int64_t time_ns = to_event_time(context_.now);
   if (const uint64_t count = std::exchange(context_.directory_request_count, 0)) {

@@ -63,6 +63,7 @@ class GeneratorThread final : public EmulatorThread {
     return context_.sent_datagram_count + context_.received_datagram_count;
   }
   void record_load_samples();
+  void record_network_loss();
 
   ThreadContext context_;
   std::deque<HomeLink> home_links_;
@@ -74,6 +75,7 @@ class GeneratorThread final : public EmulatorThread {
   link::TimerHeap<Participant> background_timers_;
   TimePoint load_sample_time_;
   uint64_t sampled_datagram_count_ = 0;
+  TimePoint uplink_loss_end_time_;
   TimePoint media_start_time_;
   uint64_t setup_datagram_count_ = 0;
   std::optional<ModeledCpu> modeled_cpu_;

@@ -131,6 +131,11 @@ void HomeNetwork::handle_received_datagram(const ReceivedDatagram& received) {
   if (!remote) return;
   ++context_.received_datagram_count;
   const ClusterLayout& layout = context_.machine.layout;
+  if (layout.machines.is_distributed() && remote->endpoint < layout.relay_count &&
+      context_.loss_detector.detect_loss(uint64_t{remote->endpoint} << 32 | participant_,
+                                         received.bytes)) {
+    context_.lossy_participants.insert(participant_);
+  }
   Duration delay{};
   if (remote->endpoint < layout.nodes.size()) {
     const std::optional<Duration> added_delay = context_.thread.get_link_faults().apply_rules(

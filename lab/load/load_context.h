@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/random.h"
@@ -11,6 +12,7 @@
 #include "lab/load/event_recorder.h"
 #include "lab/network/counter.h"
 #include "lab/network/emulator_thread.h"
+#include "lab/network/loss_detector.h"
 #include "topology/topology.h"
 
 namespace listcast::lab {
@@ -49,6 +51,10 @@ struct ThreadContext {
   uint64_t directory_request_count = 0;  // Since its last sample.
   uint64_t sent_datagram_count = 0;
   uint64_t received_datagram_count = 0;
+  // With several machines.
+  LossDetector loss_detector;
+  // The participants whose downlinks have lost datagrams on the real network since the last sample.
+  std::set<uint32_t> lossy_participants;
   bool is_media_running = false;
   TimePoint origin;
   // The time of the call into a client core that is in progress, and the source of its datagram.

@@ -36,7 +36,7 @@ void MediaSource::start_source(TimePoint origin, TimePoint now) {
   // One phase spreads keyframes over their interval, and thereby also frames and audio packets.
   const double keyframe_interval_s = profile_.video ? profile_.video->keyframe_interval_s : 0;
   origin += from_seconds(phase_ * std::max(keyframe_interval_s, 1.0));
-  if (profile_.audio) {
+  if (profile_.audio && profile_.audio->pps > 0) {
     const Duration interval = from_seconds(1 / profile_.audio->pps);
     next_audio_time_ = origin + interval * get_next_tick_index(origin, interval, now);
   }

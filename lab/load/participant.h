@@ -29,6 +29,7 @@ class Participant {
   // Starts again on a new port, as a member of no call.
   void restart_process();
 
+  uint32_t get_index() const { return plan_.index; }
   bool has_media() const { return network_.has_media(); }
   void update_media();
   HomeNetwork& get_network() { return network_; }

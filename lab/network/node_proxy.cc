@@ -1,5 +1,7 @@
 #include "lab/network/node_proxy.h"
 
+#include "lab/network/loss_detector.h"
+
 namespace listcast::lab {
 namespace {
 
@@ -14,6 +16,8 @@ class NodeProxy::Worker final : public EmulatorThread {
  public:
   Worker(Platform& platform, NodeProxy& proxy, emulation::FastRandom random)
       : EmulatorThread(platform, kPollInterval, /*uses_gro=*/true, random), proxy_(proxy) {}
+
+  LossDetector loss_detector;
 
  private:
   void handle_received_datagram(const ReceivedDatagram& datagram) override {
@@ -57,7 +61,7 @@ std::vector<EmulatorThread*> NodeProxy::list_threads() const {
   return threads;
 }
 
-void NodeProxy::forward_datagram(EmulatorThread& thread, const ReceivedDatagram& received) {
+void NodeProxy::forward_datagram(Worker& thread, const ReceivedDatagram& received) {
   const auto entry = port_by_source_.find(received.source);
   if (entry == port_by_source_.end()) return;
   const Port& source = ports_[entry->second];
@@ -66,8 +70,9 @@ void NodeProxy::forward_datagram(EmulatorThread& thread, const ReceivedDatagram&
 
   // The sender's machine emulates the link. The receiver's machine adds only its polling delay.
   TimePoint due_time = received.arrival_time + kPollInterval;
+  const size_t link_index = destination.node * layout_.nodes.size() + source.node;
+  LinkCounters& counters = counters_[link_index];
   if (source.is_local) {
-    LinkCounters& counters = counters_[destination.node * layout_.nodes.size() + source.node];
     counters.packet_count.increment();
     counters.byte_count.increment(received.bytes.size() + emulation::kIpAndUdpHeaderSize);
     if (received.bytes.size() >= kMinMediaDatagramSize) counters.media_count.increment();
@@ -85,6 +90,8 @@ void NodeProxy::forward_datagram(EmulatorThread& thread, const ReceivedDatagram&
         layout_.site_delays[layout_.nodes[source.node].site][layout_.nodes[destination.node].site];
   } else if (!destination.is_local || !fits_mtu) {
     return;
+  } else if (thread.loss_detector.detect_loss(link_index, received.bytes)) {
+    counters.gap_count.increment();
   }
 
   Datagram& datagram = thread.get_delay_line().add_datagram(due_time, received.bytes);

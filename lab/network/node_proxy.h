@@ -16,6 +16,8 @@ struct LinkCounters {
   // Datagrams that are too large to hold only link-layer feedback.
   Counter media_count;
   Counter dropped_count;
+  // On the machine of the destination: how often datagrams from another machine were missing.
+  Counter gap_count;
   // With IP and UDP headers.
   Counter byte_count;
 };
@@ -29,7 +31,7 @@ class NodeProxy {
   ~NodeProxy();
 
   std::vector<EmulatorThread*> list_threads() const;
-  // Counts only on the machine of `source`.
+  // Apart from gap_count, counts only on the machine of `source`.
   const LinkCounters& get_counters(EndpointIndex source, EndpointIndex destination) const {
     return counters_[destination * layout_.nodes.size() + source];
   }
@@ -48,7 +50,7 @@ class NodeProxy {
     int tunnel_descriptor = -1;
   };
 
-  void forward_datagram(EmulatorThread& thread, const ReceivedDatagram& received);
+  void forward_datagram(Worker& thread, const ReceivedDatagram& received);
 
   const ClusterLayout& layout_;
   std::vector<Port> ports_;

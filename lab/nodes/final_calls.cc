@@ -12,7 +12,7 @@
 namespace listcast::lab {
 namespace {
 
-// A read takes a majority round trip, so reads overlap.
+// A read takes a majority round trip, so reads overlap. All machines share these.
 constexpr size_t kReadersPerNode = 12;
 // Replicas that have just been restarted recover within a few of these.
 constexpr Duration kRetryInterval = 200ms;
@@ -59,7 +59,10 @@ std::vector<history::FinalCall> LocalCluster::read_final_calls(
 
   std::atomic<size_t> next_index = 0;
   std::vector<std::future<std::vector<history::FinalCall>>> readers;
-  while (readers.size() < std::min(calls.size(), kReadersPerNode * config_.directories.size())) {
+  const size_t machine_count = layout_.machines.get_count() - layout_.first_participant_machine;
+  const size_t reader_count =
+      std::max<size_t>(kReadersPerNode * config_.directories.size() / machine_count, 2);
+  while (readers.size() < std::min(calls.size(), reader_count)) {
     readers.push_back(std::async(std::launch::async, [&] {
       std::vector<history::FinalCall> results;
       for (size_t i = next_index++; i < calls.size() && io::read_clock() < deadline;

@@ -1,1 +1,1 @@
-listcast_add_library(lab_runner listcast_lab_timeline listcast_lab_check)
+listcast_add_library(lab_runner listcast_lab_timeline listcast_lab_summary)

@@ -25,15 +25,18 @@ LoadLog::LoadLog(const std::filesystem::path& path, const ClusterLayout& layout,
            "relay_cores\tdirectory_cores\tmonitor_cores\n";
 }
 
-void LoadLog::write_due_row(std::optional<TimePoint> origin) {
+std::optional<TimePoint> LoadLog::write_due_row(std::optional<TimePoint> origin) {
   const TimePoint now = io::read_clock();
-  if (now < row_time_ + 1s) return;
+  if (now < row_time_ + 1s) return {};
+  const TimePoint start_time = row_time_;
+  bool has_stalled = false;
   const double elapsed_s = to_seconds(now - std::exchange(row_time_, now));
   file_ << (origin ? fmt::format("{:.1f}", to_seconds(now - *origin)) : "setup");
   for (Emulator& emulator : emulators_) {
     EmulatorTotals change;
     for (EmulatorThread* thread : emulator.threads) change.add_totals(thread->read_totals());
     change.add_totals(std::exchange(emulator.totals, change), -1);
+    has_stalled |= 10 * change.late_count > change.timed_count;
     file_ << fmt::format("\t{:.2f}\t{:.0f}\t{:.2f}", to_seconds(change.cpu_time) / elapsed_s,
                          change.packet_count / elapsed_s,
                          100.0 * change.late_count / std::max<uint64_t>(change.timed_count, 1));
@@ -47,6 +50,7 @@ void LoadLog::write_due_row(std::optional<TimePoint> origin) {
         to_seconds(cpu_time < previous_time ? cpu_time : cpu_time - previous_time) / elapsed_s;
   }
   file_ << fmt::format("\t{:.2f}\n", fmt::join(core_counts, "\t")) << std::flush;
+  return has_stalled ? std::optional(start_time) : std::nullopt;
 }
 
 }  // namespace listcast::lab

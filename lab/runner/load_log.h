@@ -18,7 +18,8 @@ class LoadLog {
           std::vector<EmulatorThread*> proxy_threads);
 
   // Writes at most one row per second. `origin` is that of the scenario clock, once it is known.
-  void write_due_row(std::optional<TimePoint> origin);
+  // Returns the start of the row's period if over a tenth of an emulator's events were late in it.
+  std::optional<TimePoint> write_due_row(std::optional<TimePoint> origin);
 
  private:
   struct Emulator {

@@ -4,10 +4,12 @@
 
 #include <csignal>
 
+#include "io/cpu_affinity.h"
 #include "io/process_resources.h"
 #include "io/temporary_directory.h"
 #include "lab/runner/output_directory.h"
 #include "lab/runner/scenario_run.h"
+#include "lab/summary/machine_summary.h"
 
 namespace listcast::lab {
 namespace {
@@ -52,7 +54,17 @@ int run_and_check_scenario(const Scenario& scenario, const std::filesystem::path
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
   if (options.machines.is_distributed()) {
-    fmt::print("Collect every machine's history directory and run `listcast-lab check` on them.\n");
+    const size_t machine = options.machines.own_index;
+    const size_t thread_count = io::list_allowed_cpus().size();
+    const std::filesystem::path path =
+        options.output_directory / fmt::format("machine{}{}", machine, kSummarySuffix);
+    save_summary(summarize_history(scenario, machine,
+                                   history::History::read_directory(
+                                       options.output_directory / "history", thread_count),
+                                   thread_count),
+                 path);
+    fmt::print("Collect {} of every machine and run `listcast-lab merge` on them.\n",
+               path.string());
     return 0;
   }
   const check::Report report = check::check_history(scenario, options.output_directory / "history");

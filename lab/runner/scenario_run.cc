@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "lab/history/history.h"
 #include "lab/nodes/cluster_generation.h"
 #include "lab/runner/call_history_reader.h"
 #include "lab/runner/cpu_plan.h"
@@ -49,10 +50,6 @@ class ScenarioRun {
   std::string get_machine_name() const {
     return fmt::format("machine{}", options_.machines.own_index);
   }
-  // One machine records what all machines know.
-  bool records_shared_events() const {
-    return options_.machines.own_index == layout_.first_participant_machine;
-  }
   std::vector<EmulatorThread*> list_emulator_threads() const;
 
   void check_health();
@@ -87,6 +84,8 @@ class ScenarioRun {
   const ScopedAffinity affinity_{cpu_plan_.node_cpus.shared};
 
   EventRecorder events_{history_directory_, get_machine_name()};
+  // Every machine records what all machines know. A merged history takes one of these files.
+  EventRecorder shared_events_{history_directory_, std::string(history::kSharedFileStem)};
   NodeProxy proxy_;
   const std::unique_ptr<Cluster> nodes_;
   LoadGenerator generator_;
@@ -99,7 +98,7 @@ class ScenarioRun {
   TrafficSampler sampler_{platform_, layout_, *nodes_, proxy_, generator_, events_};
   PredictedTraffic prediction_{scenario_, layout_, *topology_, population_};
   TargetResolver resolver_;
-  ParticipantDriver driver_{population_, generator_, records_shared_events() ? &events_ : nullptr};
+  ParticipantDriver driver_{population_, generator_, shared_events_};
   ChurnPhases churn_phases_{scenario_, population_, driver_, timeline_};
   ChurnEvents churn_events_{scenario_, population_, driver_, resolver_, timeline_};
   FaultInjector faults_{
@@ -138,8 +137,7 @@ ScenarioRun::ScenarioRun(const Scenario& scenario, const RunOptions& options, Ba
 
 void ScenarioRun::execute_run() {
   for (const NodeLayout& node : layout_.nodes) {
-    if (!records_shared_events()) break;
-    events_.record_event(history::Node{
+    shared_events_.record_event(history::Node{
         node.name, node.is_relay ? history::NodeRole::kRelay : history::NodeRole::kDirectory,
         node.site});
   }
@@ -172,6 +170,7 @@ void ScenarioRun::execute_run() {
   events_.record_event(
       report_validity(prefix + "node proxy", proxy_.list_threads(), validity_end_s_));
   events_.flush_events();
+  shared_events_.flush_events();
 }
 
 std::vector<EmulatorThread*> ScenarioRun::list_emulator_threads() const {
@@ -186,7 +185,11 @@ void ScenarioRun::check_health() {
     throw std::runtime_error(fmt::format("interrupted by signal {}", *signal));
   }
   for (EmulatorThread* thread : list_emulator_threads()) thread->check_thread();
-  load_log_.write_due_row(origin_ == TimePoint() ? std::nullopt : std::optional(origin_));
+  if (const auto stall_time =
+          load_log_.write_due_row(origin_ == TimePoint() ? std::nullopt : std::optional(origin_))) {
+    events_.record_event(history::Stall{to_event_time(platform_.read_clock()),
+                                        to_event_time(*stall_time), options_.machines.own_index});
+  }
   for (const std::string& description : nodes_->detect_crashes()) {
     if (origin_ == TimePoint()) throw std::runtime_error(description);
     events_.record_event(history::RunError{description});
@@ -203,9 +206,12 @@ void ScenarioRun::wait_until(TimePoint time) {
 void ScenarioRun::wait_for_nodes() {
   const TimePoint start_time = platform_.read_clock();
   while (const std::optional<std::string> node = nodes_->find_unready_node()) {
-    if (platform_.read_clock() > start_time + kSetupTimeout) {
+    const Duration elapsed_time = platform_.read_clock() - start_time;
+    // Other machines may have started much later.
+    if (options_.machines.is_distributed() ? platform_.read_wall_clock() > options_.start_time
+                                           : elapsed_time > kSetupTimeout) {
       throw std::runtime_error(
-          fmt::format("{} is not ready after {} s", *node, to_seconds(kSetupTimeout)));
+          fmt::format("{} is not ready after {:.0f} s", *node, to_seconds(elapsed_time)));
     }
     wait_until(platform_.read_clock() + kSetupPollInterval);
   }
@@ -254,6 +260,7 @@ void ScenarioRun::choose_origin() {
   }
   origin_ = platform_.read_clock() + lead_time;
   events_.set_origin(origin_);
+  shared_events_.set_origin(origin_);
 }
 
 void ScenarioRun::schedule_steps() {
@@ -319,7 +326,7 @@ void ScenarioRun::apply_fault(size_t fault_index) {
   fmt::print("{} s: {}, {} nodes{}, {} participants, {} links\n", fault.at_s,
              get_name(fault.action), nodes.size(), nodes.size() == 1 ? " (" + nodes[0] + ")" : "",
              record.target.participants.size(), record.hops.size());
-  if (records_shared_events()) events_.record_event(std::move(record));
+  shared_events_.record_event(std::move(record));
 }
 
 void ScenarioRun::record_final_calls() {
@@ -328,9 +335,9 @@ void ScenarioRun::record_final_calls() {
     if (generator_.is_local(call.participants.front())) calls.push_back(&call);
   }
   faults_.restore_directory();
-  const size_t reader_count = options_.machines.get_count() - layout_.first_participant_machine;
-  const TimePoint deadline = platform_.read_clock() + kFinalReadTimeout +
-                             kFinalReadTimePerCall * (population_.calls.size() / reader_count);
+  // The directory bounds the rate, however many machines read.
+  const TimePoint deadline =
+      platform_.read_clock() + kFinalReadTimeout + kFinalReadTimePerCall * population_.calls.size();
   std::vector<history::FinalCall> records = nodes_->read_final_calls(calls, deadline);
   if (records.size() < calls.size()) {
     events_.record_event(history::RunError{

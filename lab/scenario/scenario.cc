@@ -120,7 +120,7 @@ MediaProfile parse_media_profile(const std::string& name, const JsonField& field
   if (const auto audio = field.find_key("audio")) {
     audio->check_keys({"pps", "payload_bytes_distribution"});
     profile.audio = {
-        (*audio)["pps"].get_positive_number(),
+        (*audio)["pps"].get_number(),
         parse_integer_distribution((*audio)["payload_bytes_distribution"], kMaxPacketBytes)};
   }
   if (const auto video = field.find_key("video")) {

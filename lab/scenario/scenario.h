@@ -67,7 +67,7 @@ struct CallGroup {
 };
 
 struct AudioProfile {
-  double pps = 0;
+  double pps = 0;  // 0: the track is published, and nothing is sent on it.
   Distribution payload_bytes_distribution;
 };
 

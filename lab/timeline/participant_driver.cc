@@ -4,9 +4,9 @@ namespace listcast::lab {
 
 void ParticipantDriver::register_newcomers() {
   const Workload& workload = population_.get_workload();
-  for (; events_ != nullptr && call_count_ < workload.get_calls().size(); ++call_count_) {
+  for (; call_count_ < workload.get_calls().size(); ++call_count_) {
     const PlannedCall& call = workload.get_calls()[call_count_];
-    events_->record_event(history::Call{call.index, call.name, call.group});
+    events_.record_event(history::Call{call.index, call.name, call.group});
   }
   for (; participant_count_ < workload.get_participants().size(); ++participant_count_) {
     generator_.add_participant(workload.get_participants()[participant_count_]);

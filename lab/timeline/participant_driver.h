@@ -8,8 +8,8 @@ namespace listcast::lab {
 // Makes each membership request both in the population and on the participant's client.
 class ParticipantDriver {
  public:
-  // `events` receives each call's description. It is null on all machines but one.
-  ParticipantDriver(Population& population, LoadGenerator& generator, EventRecorder* events)
+  // `events` receives each call's description.
+  ParticipantDriver(Population& population, LoadGenerator& generator, EventRecorder& events)
       : population_(population), generator_(generator), events_(events) {}
 
   // Gives the generator the calls and participants that the population has gained.
@@ -27,7 +27,7 @@ class ParticipantDriver {
  private:
   Population& population_;
   LoadGenerator& generator_;
-  EventRecorder* events_;
+  EventRecorder& events_;
   size_t call_count_ = 0;
   size_t participant_count_ = 0;
 };

@@ -57,25 +57,31 @@ void TrafficSampler::take_sample() {
 }
 
 void TrafficSampler::record_link_drops(TimePoint now) {
+  history::ObservedLoss loss{to_event_time(now), to_event_time(drop_sample_time_)};
   for (size_t index = 0; index < link_totals_.size(); ++index) {
     const EndpointIndex source = index % layout_.relay_count;
     const EndpointIndex destination = index / layout_.relay_count;
     const LinkCounters& counters = proxy_.get_counters(source, destination);
     LinkTotals& totals = link_totals_[index];
+    const auto get_hop = [&] {
+      return history::Hop{history::HopKind::kRelayLink, 0, layout_.nodes[source].name,
+                          layout_.nodes[destination].name};
+    };
+    if (const uint32_t count = counters.gap_count.get_value();
+        std::exchange(totals.gap_count, count) != count) {
+      loss.hops.push_back(get_hop());
+    }
     const uint32_t dropped_count = counters.dropped_count.get_value() - totals.dropped_count;
     const uint32_t packet_count = counters.packet_count.get_value() - totals.packet_count;
     totals.dropped_count += dropped_count;
     totals.packet_count += packet_count;
     if (dropped_count > 0) totals.last_drop_time = now;
     if (totals.dropped_count == 0 || now > totals.last_drop_time + kDropSampleLinger) continue;
-    events_.record_event(
-        history::HopSample{to_event_time(now),
-                           to_event_time(drop_sample_time_),
-                           {history::HopKind::kRelayLink, 0, layout_.nodes[source].name,
-                            layout_.nodes[destination].name},
-                           std::max(packet_count, dropped_count),
-                           dropped_count});
+    events_.record_event(history::HopSample{to_event_time(now), to_event_time(drop_sample_time_),
+                                            get_hop(), std::max(packet_count, dropped_count),
+                                            dropped_count});
   }
+  if (!loss.hops.empty()) events_.record_event(std::move(loss));
 }
 
 void TrafficSampler::record_socket_drops(TimePoint now) {

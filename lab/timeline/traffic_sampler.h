@@ -43,6 +43,7 @@ class TrafficSampler final : public TrafficView {
   struct LinkTotals {
     uint32_t packet_count = 0;
     uint32_t dropped_count = 0;
+    uint32_t gap_count = 0;
     TimePoint last_drop_time;
   };
 

@@ -155,6 +155,45 @@ def spread_over_machines(scenario: JsonObject, machine_count: int) -> JsonObject
     return scenario
 
 
+def create_fleet(machine_count: int) -> JsonObject:
+    """Every client publishes, and all calls with a member in the failing site send audio.
+
+    The rates keep a relay machine of that site under about 80,000 packets per second.
+    """
+    relays_per_machine, call_count, pps = (4, 2000, 5) if machine_count == 250 else (1, 3000, 10)
+    relay_machine_count = len(SITES) * math.ceil(30 / relays_per_machine)
+    scenario = create_site_return()
+    scenario.update(name=f"fleet-{machine_count}", duration_s=120,
+                    purpose="40,000 calls lose a site during a join burst, then the directory.")
+    scenario["environment"] = {
+        "machine_count": machine_count, "cores_per_machine": 4 if machine_count == 250 else 2,
+        "relay_machine_count": relay_machine_count, "relays_per_machine": relays_per_machine,
+        "directory_machine_count": 20,
+        "participant_machine_count": machine_count - relay_machine_count - 20}
+    audio = REFERENCE["media"]["paced"]["audio"]
+    scenario["media"] = {name: {"audio": {**audio, "pps": rate}, "video": None}
+                         for name, rate in (("published", 0), ("voice", pps), ("canary", 50))}
+    scenario["sites"][0]["participant_weight"] = 0
+    scenario["calls"] = [
+        create_group("background", 39900 - call_count, {"published": 1}),
+        create_group("failing-site", call_count, {"voice": 1}, home_site="frankfurt"),
+        create_group("canary", 100, {"canary": 1})]
+    scenario["churn"]["phases"].append(create_churn(60, 120, 100, 100, whole_calls=False))
+    directory = {"type": "directory_replicas", "select": "all"}
+    scenario["faults"] += [{"at_s": 70, "action": "kill", "silent": True, "target": directory},
+                           {"at_s": 100, "action": "restart", "target": directory}]
+    scenario["expect"] += [
+        create_check("Q5", "delivery_ratio", ">=", 0.999, window_s=window)
+        for window in ([0, 9], [12, 70], [70, 120])]
+    scenario["expect"] += [
+        create_check(promise, metric, window_s=window)
+        for promise, metric in (("C4", "directory_peak_requests_per_s"),
+                                ("Q5", "client_peak_datagram_ratio"))
+        for window in ([10, 70], [70, 100], [100, 120])]
+    scenario["expect"].append(create_check("Q5", "client_datagrams_per_s", window_s=[2, 10]))
+    return scenario
+
+
 def create_full_media() -> JsonObject:
     scenario = create_scenario("full-media", "The target load, for `listcast-lab model`.", 20, 30)
     scenario["calls"] = [{**REFERENCE["calls"][0], "count": 40000}]
@@ -177,8 +216,6 @@ def create_throughput(machine_count: int, call_count: int) -> JsonObject:
         "directory_machine_count": machine_count // 10,
         "participant_machine_count": machine_count - relay_machine_count - machine_count // 10}
     scenario["calls"] = [create_group("background", call_count, {"paced": 0.6, "bursty": 0.4})]
-    # The history does not know what a real network drops, so it cannot judge blame.
-    scenario["expect"] = [check for check in scenario["expect"] if check["promise"] != "P7"]
     scenario["expect"] += [
         create_check("main", "delivery_ratio", ">=", 0.999),
         create_check("main", "flow_delivery_ratio_p1", ">=", 0.995),
@@ -195,7 +232,9 @@ def create_machine_faults(machine_count: int, call_count: int) -> JsonObject:
     scenario["name"] = f"machine-faults-{machine_count}"
     scenario["duration_s"] = 60
     scenario["churn"]["phases"] = [create_churn(0, 60, 5, 5, whole_calls=False)]
-    scenario["expect"] = [check for check in scenario["expect"] if check["promise"] != "main"]
+    # The history does not know which machines the operator fails, so it cannot judge blame.
+    scenario["expect"] = [check for check in scenario["expect"]
+                          if check["promise"] not in ("main", "P7")]
     scenario["expect"] += [create_check("main", "delivery_ratio"),
                            create_check("P1", "join_ack_p99_ms", "<=", 2000)]
     return scenario
@@ -203,18 +242,20 @@ def create_machine_faults(machine_count: int, call_count: int) -> JsonObject:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--machines", type=int, default=1, choices=(1, 10, 30, 100))
+    parser.add_argument("--machines", type=int, default=1, choices=(1, 10, 30, 100, 250, 1000))
     parser.add_argument("--calls", type=int, default=10, help="for the last two scenarios")
     generators: dict[str, Callable[[], JsonObject]] = {
         "full-scale": lambda: spread_over_machines(create_full_scale(), arguments.machines),
         "site-return": lambda: spread_over_machines(create_site_return(), arguments.machines),
         "directory-load": lambda: spread_over_machines(create_directory_load(), arguments.machines),
+        "fleet": lambda: create_fleet(arguments.machines),
         "full-media": create_full_media,
         "throughput": lambda: create_throughput(arguments.machines, arguments.calls),
         "machine-faults": lambda: create_machine_faults(arguments.machines, arguments.calls)}
     parser.add_argument("name", choices=generators)
     arguments: argparse.Namespace = parser.parse_args()
-    allowed_counts = (10, 30, 100) if arguments.name in list(generators)[-2:] else (1, 100)
+    allowed_counts = {"throughput": (10, 30, 100), "machine-faults": (10, 30, 100),
+                      "fleet": (250, 1000)}.get(arguments.name, (1, 100))
     if arguments.machines not in allowed_counts:
         parser.error(f"{arguments.name} needs --machines to be one of {allowed_counts}")
     scenario = generators[arguments.name]()

@@ -3,10 +3,13 @@
 import csv
 import json
 import os
+import shutil
 import subprocess
 import time
 from pathlib import Path
 from typing import Any
+
+import pytest
 
 from harness.processes import is_running, list_children
 from lab_runs import LAB, SCENARIO_DIRECTORY, assert_checks_pass, read_events, run_lab
@@ -65,7 +68,22 @@ def test_machines_share_one_scenario(tmp_path: Path) -> None:
     participants = [{event["participant"] for event in read_events(tmp_path / name, "participant")}
                     for name in ("4", "5")]
     assert all(participants) and not participants[0] & participants[1]
-    assert len(read_events(tmp_path, "fault")) == 1
+    assert len(read_events(tmp_path / "0", "fault")) == 1
+    assert read_events(tmp_path, "observed_loss") == []
+
+    # The summaries alone give the same counts and maxima.
+    summaries = tmp_path / "summaries"
+    summaries.mkdir()
+    for index in range(6):
+        shutil.copy(tmp_path / str(index) / f"machine{index}.summary.gz", summaries)
+    whole, merged = (json.loads(run_lab(command, scenario, directory).stdout.splitlines()[-1])
+                     for command, directory in (("check", tmp_path), ("merge", summaries)))
+    assert merged["valid"] == whole["valid"]
+    for actual, expected in zip(merged["checks"], whole["checks"], strict=True):
+        if expected["metric"].endswith(("_count", "_max_ms", "delivery_ratio")):
+            assert actual == {**expected, "value": pytest.approx(expected["value"])}
+    (summaries / "machine5.summary.gz").unlink()
+    assert "no summary of machines 5" in run_lab("merge", scenario, summaries).stdout
 
 
 def test_nodes_end_with_a_killed_lab(tmp_path: Path) -> None:

@@ -66,9 +66,14 @@ def check_blame(history: History, timeline: Timeline, flows: list[Flow]) -> Chec
     """Uses P7's goal: the failure of a relay justifies a verdict on it, but not on its links."""
     check = Check("P7 blamed hop has drops")
     samples = group_by_hop(history.events["hop_sample"])
+    observed_losses: dict[Hop, list[Interval]] = defaultdict(list)
+    for loss in history.events["observed_loss"]:
+        for lossy_hop in loss["hops"]:
+            observed_losses[get_hop(lossy_hop)].append((loss["from_ns"] / 1e9, loss["time"]))
     for hop, verdicts in group_by_hop(history.events["verdict"]).items():
         drops = [(sample["from_ns"] / 1e9, sample["time"]) for sample in samples[hop]
                  if sample["dropped_count"]]
+        drops += observed_losses[hop]
         if hop[0] == "downlink":  # The history lacks the drops at a paused client's socket.
             drops += timeline.downtime[hop[1]]
         if hop[0] == "relay":

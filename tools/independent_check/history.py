@@ -124,7 +124,8 @@ def read_events(directory: Path) -> dict[str, list[Json]]:
     if not paths:
         raise ValueError(f"{directory} contains no *.events.jsonl file")
     events: dict[str, list[Json]] = defaultdict(list)
-    for path in paths:
+    shared_copies = [path for path in paths if path.name == "shared.events.jsonl"][1:]
+    for path in sorted(set(paths) - set(shared_copies)):
         for line in path.read_text().splitlines():
             event = json.loads(line)
             event["time"] = event.get("time_ns", math.inf) / 1e9

@@ -1,1 +1,1 @@
-listcast_add_unit_test(lab_check listcast_lab_check)
+listcast_add_unit_test(lab_check listcast_lab_summary listcast_io)

@@ -2,6 +2,7 @@
 
 #include "emulation/packet.h"
 #include "lab/network/link_faults.h"
+#include "lab/network/loss_detector.h"
 #include "lab/network/nat.h"
 
 namespace listcast::lab {
@@ -62,6 +63,26 @@ TEST(LinkFaultsTest, LinksOfAllThreadsShareABottleneckAndKeepTheirOrderAfterItsH
   first.remove_rules(0);
   EXPECT_EQ(first.apply_bottleneck(kStart, 1, 2, bytes), kStart + 1500us);
   EXPECT_EQ(first.apply_bottleneck(kStart + 2ms, 1, 2, bytes), kStart + 2ms);
+}
+
+TEST(LossDetectorTest, FindsSkippedCountersOfEachSession) {
+  LossDetector detector;
+  const auto receive = [&](uint32_t session_id, uint32_t counter,
+                           link::DatagramType type = link::DatagramType::kData) {
+    const link::DataHeader header{link::encode_first_byte(link::Channel::kMedia, type), counter,
+                                  session_id};
+    Bytes datagram(100);
+    std::memcpy(datagram.data(), &header, sizeof(header));
+    return detector.detect_loss(1, datagram);
+  };
+  EXPECT_FALSE(receive(7, 0xffffff));
+  EXPECT_FALSE(receive(8, 500));
+  EXPECT_FALSE(receive(7, 0));
+  EXPECT_FALSE(receive(7, 9, link::DatagramType::kMtuProbe));
+  EXPECT_TRUE(receive(7, 2));
+  EXPECT_FALSE(receive(7, 1));
+  EXPECT_FALSE(receive(7, 3));
+  EXPECT_FALSE(receive(8, 501));
 }
 
 }  // namespace

@@ -1,0 +1,75 @@
+// A summary file is gzipped JSON lines: the machine and its measurements, then one event per line.
+#include <fmt/format.h>
+#include <zlib.h>
+
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "lab/history/event_codec.h"
+#include "lab/summary/machine_summary.h"
+
+namespace listcast::lab {
+namespace {
+
+using nlohmann::json;
+
+[[noreturn]] void throw_file_error(const std::filesystem::path& path, std::string_view reason) {
+  throw std::runtime_error(fmt::format("summary file {}: {}", path.string(), reason));
+}
+
+gzFile open_file(const std::filesystem::path& path, const char* mode) {
+  gzFile file = gzopen(path.c_str(), mode);
+  if (file == nullptr) throw_file_error(path, "cannot open");
+  return file;
+}
+
+std::string read_text(const std::filesystem::path& path) {
+  gzFile file = open_file(path, "rb");
+  std::string text;
+  std::array<char, 65536> buffer;
+  int size = 0;
+  while ((size = gzread(file, buffer.data(), buffer.size())) > 0) text.append(buffer.data(), size);
+  if (gzclose(file) != Z_OK || size < 0) throw_file_error(path, "truncated or corrupt");
+  return text;
+}
+
+}  // namespace
+
+void save_summary(const MachineSummary& summary, const std::filesystem::path& path) {
+  json measurements = json::array();
+  for (const check::Measurement& measurement : summary.measurements) {
+    // JSON has no infinity, so the value is text.
+    measurements.push_back({{"value", measurement.value ? fmt::to_string(*measurement.value) : ""},
+                            {"evidence", measurement.evidence},
+                            {"is_supported", measurement.is_supported},
+                            {"weight", measurement.weight}});
+  }
+  std::string text =
+      json{{"machine", summary.machine}, {"measurements", measurements}}.dump() + '\n';
+  for (const history::Event& event : summary.events) text += history::encode_event(event) + '\n';
+  gzFile file = open_file(path, "wb9");
+  const bool is_written = gzfwrite(text.data(), 1, text.size(), file) == text.size();
+  if (gzclose(file) != Z_OK || !is_written) throw_file_error(path, "cannot write");
+}
+
+MachineSummary load_summary(const std::filesystem::path& path) {
+  std::istringstream lines(read_text(path));
+  try {
+    std::string line;
+    std::getline(lines, line);
+    const json header = json::parse(line);
+    MachineSummary summary{header.at("machine")};
+    for (const json& entry : header.at("measurements")) {
+      const std::string value = entry.at("value");
+      summary.measurements.push_back(
+          {value.empty() ? std::nullopt : std::optional(std::stod(value)), entry.at("evidence"),
+           entry.at("is_supported"), entry.at("weight")});
+    }
+    while (std::getline(lines, line)) summary.events.push_back(history::decode_event(line));
+    return summary;
+  } catch (const std::exception& error) {
+    throw_file_error(path, error.what());
+  }
+}
+
+}  // namespace listcast::lab
