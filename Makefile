@@ -1,13 +1,13 @@
 JOBS ?= $(shell nproc)
 BUILD_DIRECTORY := build/release
 
-.PHONY: bench-peer build configure demo package test test-clone test-full-load test-scenarios sanitize fuzz lint model clean
+.PHONY: bench-peer build configure demo package sdk-arm64 test test-clone test-sdk-builds test-full-load test-scenarios sanitize fuzz lint model clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-lab
 
 configure:
-	tools/install-packages build
+	tools/install-packages sdk build
 	cmake --preset release --log-level=WARNING
 
 demo: configure
@@ -20,6 +20,20 @@ package: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast_shared
 	rm -rf build/packages
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B build/packages
+
+sdk-arm64:
+	tools/install-packages sdk cross
+	tools/create-sysroot arm64
+	cmake --preset sdk-arm64 --log-level=WARNING
+	cmake --build build/sdk-arm64 -j $(JOBS)
+	cmake --install build/sdk-arm64 --prefix build/sdk-arm64/install
+
+# Holds a call between a pip installation of the last commit and an emulated arm64 client. Each is a
+# build of its own.
+test-sdk-builds: configure sdk-arm64
+	tools/install-packages pip test
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) /usr/bin/python3 -B -m pytest -q tests/e2e/check_sdk_builds.py
 
 # Packages a fresh clone of the last commit, and tests those packages. It rebuilds everything.
 test-clone:
@@ -53,7 +67,7 @@ test-full-load: configure
 # from the long single-threaded ones. TSan cannot see the synchronization inside Debian's libraries.
 sanitize: export TSAN_OPTIONS := ignore_noninstrumented_modules=1:suppressions=$(CURDIR)/tests/tsan.supp
 sanitize:
-	tools/install-packages build
+	tools/install-packages sdk build
 	cmake --preset asan --log-level=WARNING
 	cmake --build build/asan -j $(JOBS) --target unit_tests listcast-sim
 	ctest --test-dir build/asan -j $(JOBS) --output-on-failure --no-tests=error -R '^unit\.|^sim\.batch'
@@ -68,7 +82,7 @@ model:
 
 FUZZ_SECONDS ?= 20
 fuzz:
-	tools/install-packages build lint
+	tools/install-packages sdk build lint
 	cmake --preset fuzz --log-level=WARNING
 	cmake --build build/fuzz -j $(JOBS) --target listcast-fuzz
 	tools/run-fuzzers $(FUZZ_SECONDS)

@@ -1,8 +1,5 @@
-# Install rules, and the Debian packages that CPack makes of them: one per component.
-include(CMakePackageConfigHelpers)
-
-set(library_directory lib/${CMAKE_LIBRARY_ARCHITECTURE})
-set(cmake_package_directory ${library_directory}/cmake/Listcast)
+# The other install rules, and the Debian packages that CPack makes: one per component.
+include(cmake/copyright.cmake)
 
 install(TARGETS listcast COMPONENT nodes)
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system COMPONENT nodes)
@@ -11,22 +8,16 @@ install(FILES README.md CHANGELOG.md DESTINATION share/doc/listcast COMPONENT no
 install(DIRECTORY docs deploy DESTINATION share/doc/listcast COMPONENT nodes
   PATTERN debian EXCLUDE PATTERN systemd EXCLUDE)
 
-install(TARGETS listcast_shared EXPORT ListcastConfig
-  LIBRARY DESTINATION ${library_directory} COMPONENT library NAMELINK_COMPONENT development
-  INCLUDES DESTINATION include)
-install(DIRECTORY include/listcast TYPE INCLUDE COMPONENT development)
-install(DIRECTORY examples DESTINATION share/doc/liblistcast-dev COMPONENT development)
-install(EXPORT ListcastConfig NAMESPACE Listcast:: DESTINATION ${cmake_package_directory}
-  COMPONENT development)
-write_basic_package_version_file(ListcastConfigVersion.cmake COMPATIBILITY SameMajorVersion)
-install(FILES ${PROJECT_BINARY_DIR}/ListcastConfigVersion.cmake
-  DESTINATION ${cmake_package_directory} COMPONENT development)
-configure_file(cmake/listcast.pc.in listcast.pc @ONLY)
-install(FILES ${PROJECT_BINARY_DIR}/listcast.pc DESTINATION ${library_directory}/pkgconfig
-  COMPONENT development)
-
 install(DIRECTORY python/listcast DESTINATION lib/python3/dist-packages COMPONENT python
   PATTERN __pycache__ EXCLUDE)
+
+# Boost's license needs no notice in object code.
+set(sdk_embedded libabsl-dev libcpp-jwt-dev libfmt-dev libprotobuf-dev libspdlog-dev
+  libtomlplusplus-dev nlohmann-json3-dev)
+listcast_install_copyright(listcast nodes ${sdk_embedded} libcli11-dev libsqlitecpp-dev node-react-dom)
+listcast_install_copyright(liblistcast0 library ${sdk_embedded})
+listcast_install_copyright(liblistcast-dev development)
+listcast_install_copyright(python3-listcast python)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Listcast project")
@@ -38,7 +29,7 @@ set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 
 set(CPACK_DEBIAN_NODES_PACKAGE_NAME listcast)
 set(CPACK_DEBIAN_NODES_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_NODES_DESCRIPTION "Relay, directory and monitor nodes, and the command-line tool.")
+set(CPACK_DEBIAN_NODES_DESCRIPTION "Relay, directory, gateway and monitor nodes, and the command-line tool.")
 set(CPACK_DEBIAN_NODES_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_NODES_PACKAGE_DEPENDS "adduser, procps")
 set(CPACK_DEBIAN_NODES_PACKAGE_CONTROL_EXTRA

@@ -8,6 +8,18 @@ function(listcast_add_subdirectories)
   endforeach()
 endfunction()
 
+# Adds the directory in src/ that defines `target`, and those of the libraries that it links.
+function(listcast_add_with_dependencies target)
+  if(TARGET ${target} OR NOT target MATCHES "^listcast_(.+)")
+    return()
+  endif()
+  add_subdirectory(src/${CMAKE_MATCH_1})
+  get_target_property(libraries ${target} LINK_LIBRARIES)
+  foreach(library IN LISTS libraries)
+    listcast_add_with_dependencies(${library})
+  endforeach()
+endfunction()
+
 # Defines the static library listcast_<name> from the .cc and .proto files of the current directory,
 # apart from main.cc. RECURSIVE includes subdirectories. The remaining arguments are the libraries it
 # links.

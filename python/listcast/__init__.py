@@ -7,7 +7,7 @@
         client.send(track_id, b"payload")
         packet = client.read_event(listcast.Packet, timeout=5)
 
-The package loads liblistcast.so.0, or the file that $LISTCAST_LIBRARY names.
+The package loads $LISTCAST_LIBRARY, or the library that pip built, or liblistcast.so.0.
 """
 
 from .client import Client, Request

@@ -4,6 +4,7 @@ import os
 import threading
 from typing import Any, Callable
 
+from ._interrupts import call_interruptibly
 from ._native import check_status
 from .types import ErrorCode, ListcastError
 
@@ -39,7 +40,7 @@ class Handle:
                 raise ListcastError(ErrorCode.INVALID_STATE, f"the {self._name} is closed")
             self._reference_count += 1
         try:
-            check_status(function(self._pointer, *arguments))
+            check_status(call_interruptibly(function, self._pointer, *arguments))
         finally:
             self._release_reference()
 

@@ -199,7 +199,9 @@ _PARAMETER_TYPES: dict[str, list[Any]] = {
 
 def _load_library() -> ctypes.CDLL:
     # CDLL releases the GIL during each call. Some calls wait for a callback, which needs it.
-    loaded = ctypes.CDLL(os.environ.get("LISTCAST_LIBRARY", "liblistcast.so.0"))
+    bundled_file = os.path.join(os.path.dirname(__file__), "liblistcast.so")
+    default_file = bundled_file if os.path.exists(bundled_file) else "liblistcast.so.0"
+    loaded = ctypes.CDLL(os.environ.get("LISTCAST_LIBRARY", default_file))
     for name, parameter_types in _PARAMETER_TYPES.items():
         getattr(loaded, f"listcast_{name}").argtypes = parameter_types
     loaded.listcast_destroy_client.argtypes = [c_void_p]

@@ -11,7 +11,9 @@ from ._native import check_range, decode_text, encode_text, library
 from .context import Context
 from .types import (
     AudioDuplication,
+    ErrorCode,
     Event,
+    ListcastError,
     MembershipState,
     Roster,
     Statistics,
@@ -20,6 +22,8 @@ from .types import (
 )
 
 EventType = TypeVar("EventType", bound=Event)
+# Python runs a signal's handler only between calls into the library.
+_SIGNAL_CHECK_INTERVAL_MS = 100
 _handler_keys = itertools.count(1)
 
 
@@ -35,17 +39,30 @@ class Request(NamedTuple):
         Raises ListcastError with the reason of a refusal, or with ErrorCode.TIMEOUT if the outcome
         is still unknown after `timeout` seconds.
         """
-        self.client._handle.call(
-            library.listcast_wait_for_request, self.request_id, _native.convert_timeout(timeout)
-        )
+        remaining_ms = _native.convert_timeout(timeout)
+        while True:
+            wait_ms = min(remaining_ms, _SIGNAL_CHECK_INTERVAL_MS)
+            remaining_ms -= wait_ms
+            try:
+                self.client._handle.call(
+                    library.listcast_wait_for_request, self.request_id, wait_ms
+                )
+                return
+            except ListcastError as error:
+                if error.code != ErrorCode.TIMEOUT:
+                    raise
+            if remaining_ms == 0:
+                message = f"the outcome of request {self.request_id} is unknown after {timeout} s"
+                raise ListcastError(ErrorCode.TIMEOUT, message)
 
 
 class Client:
     """One identity in one call. Methods are thread-safe, and raise ListcastError on failure.
 
     Events go to `on_event`, on the thread that processes the context's events; an exception in it
-    is printed and ignored. Without it, they queue up for read_event. Past 16,384 the oldest are
-    dropped and counted in `dropped_event_count`. listcast/client.h describes the methods in full.
+    is printed and ignored, except KeyboardInterrupt and SystemExit on the main thread. Without
+    it, they queue up for read_event. Past 16,384 the oldest are dropped and counted in
+    `dropped_event_count`. listcast/client.h describes the methods in full.
     """
 
     def __init__(

@@ -6,6 +6,7 @@ $LISTCAST_PACKAGE_DIRECTORY names packages to test in place of those of the curr
 import contextlib
 import json
 import os
+import re
 import shlex
 import shutil
 import signal
@@ -16,7 +17,8 @@ from typing import Any
 
 import pytest
 
-from harness.local_cluster import BUILD_DIRECTORY, TIMEOUT_SECONDS, start_process, wait_until
+from example_chat import hold_chat
+from harness.local_cluster import BUILD_DIRECTORY, SOURCE_DIRECTORY, start_process, wait_until
 
 PACKAGE_NAMES = {"listcast", "liblistcast0", "liblistcast-dev", "python3-listcast"}
 
@@ -51,7 +53,28 @@ def test_packages_declare_dependencies(packages: dict[str, Path]) -> None:
     assert "liblistcast0" in fields["python3-listcast"]
 
 
-@pytest.mark.parametrize("kind", ["relay", "directory", "monitor"])
+def test_packages_have_copyright_files(prefix: Path) -> None:
+    texts = {name: (prefix / f"share/doc/{name}/copyright").read_text() for name in PACKAGE_NAMES}
+    assert all("the Listcast project" in text for text in texts.values())
+    assert "Niels Lohmann" in texts["liblistcast0"] and "Facebook" in texts["listcast"]
+
+
+def test_cpp_symbols_have_the_version_of_the_minor_release(prefix: Path) -> None:
+    minor_version = run_tool(prefix / "bin/listcast", "--version").split(".")[1]
+    library = next(prefix.glob("lib/*/liblistcast.so.0"))
+    symbols = run_tool("nm", "--dynamic", "--defined-only", library).split()
+    versions = {symbol.split("@@")[1] for symbol in symbols if symbol.startswith("_Z")}
+    assert versions == {f"LISTCAST_CXX_{minor_version}"}
+
+
+def test_sdk_alone_needs_no_library_of_the_nodes(tmp_path: Path) -> None:
+    run_tool("cmake", "-S", SOURCE_DIRECTORY, "--preset", "sdk", "-B", tmp_path)
+    commands = run_tool("ninja", "-C", tmp_path, "-t", "commands")
+    assert "liblistcast.so" in commands
+    assert not re.search("sqlite|srtp|systemd|libnl|prometheus|/tsc", commands, re.IGNORECASE)
+
+
+@pytest.mark.parametrize("kind", ["relay", "directory", "gateway", "monitor"])
 def test_unit_command_is_accepted(prefix: Path, kind: str) -> None:
     unit = (prefix / f"lib/systemd/system/listcast-{kind}@.service").read_text()
     line = unit.replace("\\\n", "").split("ExecStart=/usr/")[1].splitlines()[0]
@@ -88,30 +111,6 @@ def test_examples_build_and_carry_a_call(prefix: Path, tmp_path: Path) -> None:
         cluster = stack.enter_context(start_process(["listcast", "up"], stdout=log, **options))
         stack.callback(cluster.send_signal, signal.SIGINT)
         wait_until(lambda: "ready" in (tmp_path / "up.log").read_text())
-        chats = {}
-        for name, program in programs.items():
-            create = ["listcast", "token", "create", "--call", "chat", "--identity", name]
-            chats[name] = subprocess.Popen(
-                [*program, ".listcast/cluster.toml", run_tool(*create, **options).strip()],
-                stdin=subprocess.PIPE,
-                stdout=stack.enter_context((tmp_path / f"{name}.log").open("w")),
-                bufsize=0,
-                **options,
-            )
-            stack.callback(chats[name].kill)
-
-        def exchange_greetings() -> bool:
-            for name, chat in chats.items():
-                chat.stdin.write(f"hello from {name}\n".encode())
-            return all(
-                f"{sender}: hello from {sender}\n" in (tmp_path / f"{receiver}.log").read_text()
-                for receiver in chats
-                for sender in chats.keys() - {receiver}
-            )
-
-        wait_until(exchange_greetings)
-        for chat in chats.values():
-            chat.stdin.close()
-            assert chat.wait(TIMEOUT_SECONDS) == 0
+        hold_chat(programs, ".listcast/cluster.toml", "listcast", **options)
         calls = json.loads(run_tool("listcast", "call", "list", "--json", **options))["calls"]
         assert sum(call["member_count"] for call in calls) == 0

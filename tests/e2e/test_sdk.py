@@ -248,11 +248,51 @@ def test_interpreter_exit_leaves_the_call(
     assert list(ann.get_roster().members) == ["ann"]
 
 
+INTERRUPTED_SCRIPT = """
+import os, signal, sys, threading, time, listcast
+signal.signal(signal.SIGINT, signal.default_int_handler)
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(7))
+def interrupt_later(signal_number):
+    threading.Timer(0.2, os.kill, (os.getpid(), signal_number)).start()
+context = listcast.Context(sys.argv[1], own_thread=sys.argv[3] == "wait")
+def handle_event(event):
+    interrupt_later(signal.SIGTERM if sys.argv[3] == "exit" else signal.SIGINT)
+    time.sleep(600)
+try:
+    if sys.argv[3] == "wait":
+        request = listcast.Client(context, sys.argv[2]).join()
+        interrupt_later(signal.SIGINT)
+        request.wait(600)
+    listcast.Client(context, sys.argv[2], on_event=handle_event).join()
+    while True:
+        context.process_events(1)
+except KeyboardInterrupt:
+    sys.exit(9)
+"""
+
+
+@pytest.mark.parametrize("case, exit_code", [("handler", 9), ("exit", 7), ("wait", 9)])
+def test_signal_interrupts_a_handler_or_a_wait(
+    make_cluster: Callable[..., Cluster], case: str, exit_code: int
+) -> None:
+    # No node runs, so the join stays open for seconds, and is then refused.
+    cluster = make_cluster()
+    arguments = [cluster.cluster_file, cluster.create_token("call", "ann"), case]
+    result = subprocess.run(
+        [sys.executable, "-c", INTERRUPTED_SCRIPT, *arguments],
+        env={**os.environ, "PYTHONPATH": str(SOURCE_DIRECTORY / "python")},
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+    )
+    assert (result.returncode, result.stderr) == (exit_code, "")
+
+
 def test_library_exports_only_its_interface() -> None:
     command = ["nm", "--dynamic", "--defined-only", "--demangle", "--just-symbols"]
     output = subprocess.check_output([*command, BUILD_DIRECTORY / "lib/liblistcast.so"], text=True)
     symbols = {line.split("@")[0] for line in output.splitlines()}
-    symbols -= {"LISTCAST_0", "LISTCAST_CXX_3"}
+    symbols = {name for name in symbols if not re.fullmatch(r"LISTCAST_(0|CXX_\d+)", name)}
     methods = {name for name in symbols if re.match(r"listcast::(Client|Context)::", name)}
     header = (SOURCE_DIRECTORY / "include/listcast/listcast.h").read_text()
     assert methods and symbols - methods == set(re.findall(r"\b(listcast_\w+)\(", header))
