@@ -9,6 +9,7 @@
 #include "cluster/keys_file.h"
 #include "cluster/reload.h"
 #include "cluster/text_file.h"
+#include "cluster/validate.h"
 
 namespace listcast::cli {
 namespace {
@@ -94,6 +95,7 @@ class ValidateCommand final : public Command {
   ExitCode run_command() override {
     const cluster::ClusterConfig config = options_.load_config();
     cluster::check_unicast_addresses(config);
+    cluster::check_region_spelling(config);
     if (!keys_file_.empty()) {
       const cluster::ClusterKeys keys = cluster::load_cluster_keys(keys_file_);
       // A file that was exported for another role has no directory key.

@@ -133,6 +133,7 @@ class AddSiteCommand final : public AddRelayCommand {
 
   Edit edit_config(ClusterConfig& config) override {
     config.sites.push_back({get_site(), region_});
+    cluster::check_region_spelling(config);
     return AddRelayCommand::edit_config(config);
   }
 

@@ -42,6 +42,7 @@ void read_hosts(const TableReader& root, const HostResolver& resolver, ClusterCo
                 [&](const auto& allocator) { add_gateway(config, site, allocator); });
   });
   visit_hosts(root, "monitors", [&](const auto& allocator) { add_monitor(config, allocator); });
+  check_region_spelling(config);
   if (!has_replica_count) {
     config.directory.replica_count = find_max_replica_count(config.directories.size());
   }

@@ -1,5 +1,6 @@
 #include "cluster/toml_table.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <sodium.h>
@@ -40,6 +41,22 @@ std::string format_line_suffix(const toml::table& root, std::string_view path) {
   }
 }
 
+// Names what an editor or a copy from a web page may have put into a line that is invalid TOML.
+std::string_view describe_line_fault(std::string_view text, size_t line_number) {
+  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
+    return " (the file is UTF-16; save it as UTF-8)";
+  }
+  const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
+  const std::string_view line = lines[std::clamp<size_t>(line_number, 1, lines.size()) - 1];
+  if (line.starts_with("```")) return " (remove this Markdown fence)";
+  if (line.substr(0, line.size() - 1).find('\r') != std::string_view::npos) {
+    return " (a line ends with CR alone; use LF or CRLF)";
+  }
+  if (std::ranges::all_of(line, absl::ascii_isascii)) return "";
+  return " (the line has a character outside ASCII, such as a no-break space or a curly quote; "
+         "expected UTF-8 text)";
+}
+
 std::string describe_value(const toml::node& node, bool is_secret) {
   std::ostringstream text;
   if (is_secret || !node.is_value()) {
@@ -64,8 +81,9 @@ void TableReader::read_document(std::string_view text, std::string_view source_n
     visit(reader);
   } catch (const toml::parse_error& error) {
     // The library's description can quote the input.
-    throw ConfigError(fmt::format("{}:{}:{}: invalid TOML (expected UTF-8 text){}", source_name,
+    throw ConfigError(fmt::format("{}:{}:{}: invalid TOML{}{}", source_name,
                                   error.source().begin.line, error.source().begin.column,
+                                  describe_line_fault(text, error.source().begin.line),
                                   is_secret ? "" : fmt::format(": {}", error.description())));
   } catch (const KeyError& error) {
     throw ConfigError(fmt::format("{}{}: {}", source_name,
@@ -109,7 +127,8 @@ double TableReader::read_number(std::string_view key, double fallback, double ma
   if (!has_key(key)) return fallback;
   const double value = get_node(key).value_or(-1.0);
   if (!(value >= 0 && value <= maximum)) {
-    reject_value(key, fmt::format("a number from 0 to {}", maximum));
+    reject_value(key, fmt::format("a number from 0 to {}{}", maximum,
+                                  get_node(key).is_string() ? " without quotes" : ""));
   }
   return value;
 }
@@ -180,7 +199,9 @@ const toml::node& TableReader::get_node(std::string_view key) const {
 
 int64_t TableReader::read_bounded_integer(std::string_view key, int64_t maximum) const {
   const std::optional<int64_t> value = get_node(key).value_exact<int64_t>();
-  if (!value) reject_value(key, "an integer");
+  if (!value) {
+    reject_value(key, get_node(key).is_string() ? "an integer without quotes" : "an integer");
+  }
   if (*value < 0) reject_value(key, "an integer that is not negative");
   if (*value > maximum) reject_value(key, "a smaller integer");
   return *value;

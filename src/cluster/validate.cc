@@ -196,6 +196,20 @@ void validate_name(const std::string& key_path, std::string_view name) {
                                        kMaxNameSize, name));
 }
 
+void check_region_spelling(const ClusterConfig& config) {
+  std::map<std::string, std::string> spellings;
+  for (size_t index = 0; index < config.sites.size(); ++index) {
+    const std::string& region = config.sites[index].region;
+    std::string key = absl::AsciiStrToLower(region);
+    std::erase_if(key, absl::ascii_ispunct);
+    const std::string& spelling = spellings.try_emplace(key, region).first->second;
+    if (spelling == region) continue;
+    throw KeyError(
+        fmt::format("sites[{}].region", index),
+        fmt::format("{:?} is a different region than {:?}; use one spelling", region, spelling));
+  }
+}
+
 void validate_settings(const ClusterConfig& config) {
   validate_name("name", config.name);
   check_range("relay.max_thread_count", config.relay.max_thread_count, 1, kMaxThreadCount);

@@ -22,6 +22,10 @@ void validate_client_config(const ClusterConfig& config);
 // Checks only the name and the [relay] and [directory] tables.
 void validate_settings(const ClusterConfig& config);
 
+// Throws KeyError if two regions differ only in letter case or punctuation, which would silently
+// separate their sites. Loading a cluster file does not check this.
+void check_region_spelling(const ClusterConfig& config);
+
 // Throws KeyError unless `name` is safe as a file name, metric label and URL path segment.
 void validate_name(const std::string& key_path, std::string_view name);
 

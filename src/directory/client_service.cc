@@ -26,6 +26,8 @@ constexpr size_t kMaxPendingRequestCount = 128;
 constexpr Duration kMaxHandshakeQueueDelay = 100ms;
 // By then the client has repeated any request, so an answer would only prolong the backlog.
 constexpr Duration kMaxQueueDelay = 1500ms;
+// Keeps a flood of invalid handshakes from costing a send each.
+constexpr double kMaxUnknownKeyAnswersPerSecond = 1000;
 
 std::string describe_refusal(RefusalReason reason) {
   switch (reason) {
@@ -53,7 +55,9 @@ ClientService::ClientService(NodeContext& context, Proposer& proposer, WatchServ
       watches_(watches),
       expiry_(expiry),
       notifier_(notifier),
-      endpoint_(membership::make_endpoint_options(), *this, sink, context.random) {}
+      endpoint_(membership::make_endpoint_options(), *this, sink, context.random),
+      sink_(sink),
+      unknown_key_limiter_(kMaxUnknownKeyAnswersPerSecond, kMaxUnknownKeyAnswersPerSecond) {}
 
 void ClientService::handle_pause() {
   join_refusal_end_ = context_.now + kJoinRefusalAfterPause;
@@ -68,7 +72,12 @@ void ClientService::handle_datagram(const SocketAddress& source, MutableBytes da
     ++context_.counters.shed_datagram_count;
     return;
   }
+  const uint64_t refused_count = get_statistics().refused_handshake_count;
   endpoint_.handle_datagram(context_.now, source, datagram);
+  if (get_statistics().refused_handshake_count > refused_count &&
+      unknown_key_limiter_.try_consume(context_.now)) {
+    sink_.send_datagram(source, membership::kUnknownKeyDatagram);
+  }
 }
 
 void ClientService::handle_timeout() {

@@ -57,6 +57,8 @@ class ClientService final : private link::EndpointHandler {
   MemberExpiry& expiry_;
   ChangeNotifier& notifier_;
   link::Endpoint endpoint_;
+  DatagramSink& sink_;
+  TokenBucket unknown_key_limiter_;
   absl::node_hash_map<uint64_t, ClientSession> clients_;
   TimerQueue<uint64_t> silence_timers_;
   uint64_t last_client_id_ = 0;

@@ -43,4 +43,8 @@ link::EndpointOptions make_endpoint_options();
 // and the directory can compute it.
 Bytes make_reconnect_datagram(uint64_t incarnation);
 
+// A replica's answer to a handshake that was made for a directory key that it does not hold. It is
+// not authenticated, so it only selects the text of an error.
+inline constexpr std::array<uint8_t, 4> kUnknownKeyDatagram = {0xff, 'k', 'e', 'y'};
+
 }  // namespace listcast::membership

@@ -1,5 +1,7 @@
 #include "membership/replica_connections.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "cluster/find_node.h"
@@ -203,7 +205,27 @@ void ReplicaConnections::handle_reconnect_request(TimePoint now, const SocketAdd
 
 void ReplicaConnections::handle_datagram(TimePoint now, const SocketAddress& source,
                                          MutableBytes datagram) {
-  endpoint_.handle_datagram(now, source, datagram);
+  if (!std::ranges::equal(datagram, kUnknownKeyDatagram)) {
+    return endpoint_.handle_datagram(now, source, datagram);
+  }
+  for (Connection& connection : connections_) {
+    connection.has_refused_key |= connection.address == source;
+  }
+}
+
+std::string ReplicaConnections::describe_silence() const {
+  if (std::ranges::any_of(connections_, &Connection::has_refused_key)) {
+    return fmt::format(
+        "the directory does not hold key {} of this cluster file: the key is retired, or the file "
+        "is of another cluster",
+        cluster_->directory_keys.front().id);
+  }
+  std::vector<std::string> addresses(connections_.size());
+  std::ranges::transform(connections_, addresses.begin(), [](const Connection& connection) {
+    return connection.address.to_string();
+  });
+  return fmt::format("no directory replica answered: UDP to {} is blocked, or those nodes are down",
+                     fmt::join(addresses, ", "));
 }
 
 void ReplicaConnections::handle_timeout(TimePoint now) {
@@ -253,7 +275,7 @@ void ReplicaConnections::handle_established(TimePoint now, link::Session& sessio
   Connection& connection = connections_[rank];
   session.set_retries_slowly(now, false);
   connection.state = State::kHealthy;
-  connection.is_authorized = connection.has_watch = false;
+  connection.is_authorized = connection.has_watch = connection.has_refused_key = false;
   connection.unanswered_poll_count = 0;
   // The poll shares the datagram that completes the handshake.
   connection.deadline = review_time_ = backoff_start_ = now;

@@ -52,6 +52,8 @@ class ReplicaConnections final : private link::EndpointHandler {
   void send_request(TimePoint now, size_t rank, proto::Request request);
   // Returns how long an immediate answer from `rank` may take.
   Duration get_response_timeout(size_t rank) const;
+  // Returns the likely reason why no replica has answered a request.
+  std::string describe_silence() const;
   uint64_t get_sent_request_count() const { return sent_request_count_; }
 
   void poll_all(TimePoint now);
@@ -82,6 +84,8 @@ class ReplicaConnections final : private link::EndpointHandler {
     bool is_authorized = false;
     // Whether it has confirmed the watch, at this client's current address.
     bool has_watch = false;
+    // Whether it has refused the directory key since its last completed handshake.
+    bool has_refused_key = false;
     uint8_t unanswered_poll_count = 0;
     TimePoint open_time;
     TimePoint reconnect_time;

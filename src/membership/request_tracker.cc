@@ -51,11 +51,8 @@ TimePoint RequestTracker::PendingRequest::get_deadline() const {
 
 void RequestTracker::add_request(TimePoint now, proto::Request message, bool is_held) {
   const RequestId id = message.request_id();
-  requests_[id] = {.message = std::move(message),
-                   .start_time = now,
-                   .send_time = now,
-                   .is_held = is_held,
-                   .refusal_message = "no directory replica answered"};
+  requests_[id] = {
+      .message = std::move(message), .start_time = now, .send_time = now, .is_held = is_held};
   connections_.set_has_requests(now, true);
 }
 
@@ -203,6 +200,7 @@ void RequestTracker::send_attempt(TimePoint now, PendingRequest& request) {
 }
 
 void RequestTracker::refuse_request(TimePoint now, PendingRequest& request) {
+  if (request.refusal_message.empty()) request.refusal_message = connections_.describe_silence();
   RequestResult result{.request_id = request.message.request_id(),
                        .outcome = Outcome::kRefused,
                        .reason = request.reason,

@@ -1,4 +1,5 @@
-// QEMU's user mode lacks SO_TIMESTAMPNS. A program that links this gets the time of the read instead.
+// QEMU's user mode lacks SO_TIMESTAMPNS. A program that links this gets the time of the read
+// instead.
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>

@@ -1,6 +1,7 @@
-"""Host names and 1:1 NAT, on machines that are network namespaces."""
+"""Host names, 1:1 NAT and unreachable nodes, on machines that are network namespaces."""
 
 import contextlib
+import shutil
 import subprocess
 from pathlib import Path
 from typing import Iterator
@@ -124,6 +125,25 @@ def test_multicast_relay_of_an_older_file_is_reported_and_can_be_removed(make_cl
     assert "site-0-relay-1" in cluster.run_command("cluster", "validate", exit_code=2).stderr
     cluster.run_command("cluster", "remove-relay", "site-0-relay-1")
     cluster.run_command("cluster", "validate")
+
+
+def test_blocked_udp_and_a_retired_key_give_different_errors(own_cluster, tmp_path):
+    def read_join_error(cluster_file):
+        token = cluster.create_token("call", "ann")
+        return cluster.run_command("join", "--cluster", cluster_file, "--token", token,
+                                   exit_code=3, cwd=tmp_path).stderr
+
+    cluster = own_cluster
+    old_file = shutil.copy(cluster.cluster_file, tmp_path / "old.toml")
+    for stage in (["add", "--only", "directory"], ["promote"], ["retire"]):
+        cluster.run_command("keys", "rotate", *stage)
+        cluster.run_command("reload")
+    assert "the key is retired" in read_join_error(old_file)
+    # No datagram leaves this namespace.
+    with contextlib.closing(NetworkNamespace()) as machine, machine.enter():
+        error = read_join_error(cluster.cluster_file)
+    assert "is blocked" in error and "retired" not in error
+    assert cluster.read_nodes()["site-0-directory-0"]["client_address"] in error
 
 
 def test_node_without_its_address_suggests_a_listen_address(make_cluster):

@@ -66,6 +66,34 @@ TEST(HostsFileTest, ErrorsNameTheLine) {
               throws_config_error("f:5: directory.replica_count: 5 replicas"));
 }
 
+TEST(HostsFileTest, SyntaxErrorsNameInvisibleCauses) {
+  const std::string text = kHostsFile;
+  for (const auto& entry : std::map<std::string, std::string>{
+           {"\xff\xfe" + text, "UTF-16"},
+           {"```toml\n" + text, "Markdown"},
+           {replace_text(text, "\n", "\r"), "CR alone"},
+           {replace_text(text, "= ", "=\u00a0"), "no-break space"},
+           {replace_text(text, "= 4", "= \"4\""), "without quotes"}}) {
+    EXPECT_THAT([&] { generate_config(entry.first); }, throws_config_error(entry.second));
+  }
+}
+
+TEST(HostsFileTest, RefusesARegionThatIsSpelledTwoWays) {
+  const std::string text = R"(name = "test"
+[[sites]]
+name = "a"
+region = "europe"
+relays = ["192.0.2.1"]
+directories = ["192.0.2.1"]
+[[sites]]
+name = "b"
+region = "Europe."
+relays = ["192.0.2.2"]
+)";
+  EXPECT_THAT([&] { generate_config(text); }, throws_config_error("f:9: sites[1].region"));
+  EXPECT_NO_THROW(generate_config(replace_text(text, "Europe.", "europe")));
+}
+
 TEST(HostTest, NamesResolveToTheIpVersionOfTheRelays) {
   for (const auto& [text, expected] :
        std::map<std::string, std::string>{{"dual.test", "192.0.2.7"},
