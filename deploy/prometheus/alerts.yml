@@ -51,6 +51,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The clients of {{ $labels.relay }} lose over 2% on their {{ $labels.direction }}s
+      - alert: ListcastGatewayOverloaded
+        expr: avg_over_time(listcast_gateway_overloaded[1m]) > 0.5
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Gateway {{ $labels.instance }} limits its browsers' video
       - alert: ListcastShardsUnavailable
         expr: listcast_directory_available_shards < listcast_directory_shards
         for: 30s

@@ -12,6 +12,7 @@ namespace listcast::bridge {
 namespace {
 
 constexpr std::array kTransportModeNames = {"connecting", "relay", "mixed", "direct"};
+constexpr Duration kPlayerCheckInterval = 200ms;
 
 }  // namespace
 
@@ -37,6 +38,12 @@ Bridge::~Bridge() {
 
 void Bridge::process_events(TimePoint deadline) {
   for (const RtpInput& input : inputs_) deadline = std::min(deadline, input.get_next_deadline());
+  if (std::ranges::any_of(outputs_, [](const auto& entry) { return entry.second.has_video(); })) {
+    if (const TimePoint now = io::read_clock(); now >= player_check_time_) {
+      request_keyframes_for_new_players(now);
+    }
+    deadline = std::min(deadline, player_check_time_);
+  }
   loop_.run_once(deadline);
   for (RtpInput& input : inputs_) input.handle_timeout(io::read_clock());
 }
@@ -105,8 +112,6 @@ void Bridge::on_packet(const PacketView& packet) {
   const TimePoint now = io::read_clock();
   if (entry == outputs_.end() || !entry->second.forward_packet(now, packet)) {
     ++unforwarded_packet_count_;
-  } else if (entry->second.poll_keyframe_request(now, packet.track_id)) {
-    client_.request_keyframe(packet.sender_id, packet.track_id);
   }
 }
 
@@ -173,6 +178,16 @@ void Bridge::receive_player_feedback() {
         const std::optional<uint8_t> track_id = output.find_video_track(ssrc);
         if (track_id) client_.request_keyframe(member_id, *track_id);
       }
+    }
+  }
+}
+
+void Bridge::request_keyframes_for_new_players(TimePoint now) {
+  player_check_time_ = now + kPlayerCheckInterval;
+  const BoundSockets sockets = read_bound_sockets();
+  for (auto& [member_id, output] : outputs_) {
+    for (const uint8_t track_id : output.poll_keyframe_requests(now, sockets)) {
+      client_.request_keyframe(member_id, track_id);
     }
   }
 }

@@ -63,6 +63,7 @@ class Bridge final : private Listener {
   void on_transport_changed(const TransportStatus& status) override;
 
   void receive_player_feedback();
+  void request_keyframes_for_new_players(TimePoint now);
   void open_input(const InputOptions& input, const SocketAddress& host);
   void open_output(RtpOutput& output, const TrackInfo& track);
   void report_warning(const std::string& message);
@@ -73,6 +74,7 @@ class Bridge final : private Listener {
   PortAllocator port_allocator_;
   io::UdpSocket output_socket_;
   std::map<uint32_t, RtpOutput> outputs_;  // By member_id
+  TimePoint player_check_time_;
   uint64_t unforwarded_packet_count_ = 0;
   std::optional<RemovalReason> removal_reason_;
   Context context_;

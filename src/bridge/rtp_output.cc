@@ -5,12 +5,6 @@
 #include "bridge/sdp.h"
 
 namespace listcast::bridge {
-namespace {
-
-// A browser encodes keyframes only on request, and ffmpeg requests none when it starts.
-constexpr Duration kMaxKeyframeInterval = 3s;
-
-}  // namespace
 
 RtpOutput::RtpOutput(DatagramSink& socket, const std::filesystem::path& sdp_directory,
                      const MemberInfo& member)
@@ -51,8 +45,7 @@ bool RtpOutput::forward_packet(TimePoint now, const PacketView& packet) {
   Stream& stream = *entry->second;
   const auto datagrams = stream.translator.translate_packet(now, packet);
   if (!datagrams) return false;
-  if (packet.kind == TrackKind::kVideo && packet.flags.is_keyframe)
-    stream.keyframe_request_time = now + kMaxKeyframeInterval;
+  if (packet.flags.is_keyframe && packet.flags.is_end_of_frame) stream.needs_keyframe = false;
   if (!datagrams->rtp.empty())
     socket_.send_datagram(stream.ports.get_rtp_address(), datagrams->rtp);
   if (!datagrams->rtcp.empty()) {
@@ -61,11 +54,28 @@ bool RtpOutput::forward_packet(TimePoint now, const PacketView& packet) {
   return true;
 }
 
-bool RtpOutput::poll_keyframe_request(TimePoint now, uint8_t track_id) {
-  const auto entry = streams_.find(track_id);
-  if (entry == streams_.end() || now < entry->second->keyframe_request_time) return false;
-  entry->second->keyframe_request_time = now + kMaxKeyframeInterval;
-  return true;
+std::vector<uint8_t> RtpOutput::poll_keyframe_requests(TimePoint now, const BoundSockets& sockets) {
+  std::vector<uint8_t> track_ids;
+  for (const auto& [track_id, stream] : streams_) {
+    if (stream->translator.get_codec().kind != TrackKind::kVideo) continue;
+    const auto player = sockets.find(stream->ports.get_rtp_address().port);
+    const uint64_t inode = player != sockets.end() ? player->second : 0;
+    if (std::exchange(stream->player_inode, inode) != inode) {
+      stream->needs_keyframe = inode != 0 && stream->translator.get_track_id();
+      stream->keyframe_backoff = {};
+    }
+    if (stream->needs_keyframe && stream->translator.get_track_id() == track_id &&
+        stream->keyframe_backoff.try_request(now)) {
+      track_ids.push_back(track_id);
+    }
+  }
+  return track_ids;
+}
+
+bool RtpOutput::has_video() const {
+  return std::ranges::any_of(streams_, [](const auto& entry) {
+    return entry.second->translator.get_codec().kind == TrackKind::kVideo;
+  });
 }
 
 void RtpOutput::handle_gap(const Gap& gap) {

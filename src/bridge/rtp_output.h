@@ -5,9 +5,11 @@
 #include <memory>
 #include <optional>
 
+#include "bridge/bound_sockets.h"
 #include "bridge/port_allocator.h"
 #include "io/udp_socket.h"
 #include "listcast/types.h"
+#include "rtp/keyframe_backoff.h"
 #include "rtp/outbound_translator.h"
 
 namespace listcast::bridge {
@@ -30,8 +32,10 @@ class RtpOutput {
 
   // Returns false, and drops the packet, for an unknown track or a payload that is not RTP.
   bool forward_packet(TimePoint now, const PacketView& packet);
-  // Returns true once per interval in which the track's video stream has had no keyframe.
-  bool poll_keyframe_request(TimePoint now, uint8_t track_id);
+  // Returns the video tracks to ask for a keyframe now, because their players have had none since
+  // they started. A browser encodes keyframes only on request, and ffmpeg requests none.
+  std::vector<uint8_t> poll_keyframe_requests(TimePoint now, const BoundSockets& sockets);
+  bool has_video() const;
   void handle_gap(const Gap& gap);
   // Returns the video track that players get as `ssrc`.
   std::optional<uint8_t> find_video_track(uint32_t ssrc) const;
@@ -44,7 +48,10 @@ class RtpOutput {
     rtp::OutboundTranslator translator;
     PortReservation ports;
     uint8_t simulcast_group = 0;
-    TimePoint keyframe_request_time = kNever;
+    // Of the player's socket, or 0.
+    uint64_t player_inode = 0;
+    bool needs_keyframe = false;
+    rtp::KeyframeBackoff keyframe_backoff;
   };
 
   void release_stream(uint8_t track_id);

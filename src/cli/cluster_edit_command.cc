@@ -201,12 +201,15 @@ class AddGatewayCommand final : public EditCommand {
     app.add_option("site", site_, "Site name")->type_name("NAME")->required();
     app.add_option("host", host_, "The new gateway's host")->type_name("HOST")->required();
     app.add_option("--url", url_, "Where browsers reach its HTTP port")->type_name("URL");
+    app.add_option("--http-port", http_port_, "Its HTTP port, such as 443")
+        ->check(CLI::Range(1, 65535));
     ports_.add_options(app);
   }
 
   Edit edit_config(ClusterConfig& config) override {
     get_node(config.sites, "site", site_);
-    auto& gateway = cluster::add_gateway(config, site_, ports_.make_allocator(config, host_));
+    auto& gateway =
+        cluster::add_gateway(config, site_, ports_.make_allocator(config, host_), http_port_);
     gateway.url = url_;
     return {"added", {gateway.name}};
   }
@@ -214,6 +217,7 @@ class AddGatewayCommand final : public EditCommand {
   std::string site_;
   std::string host_;
   std::string url_;
+  uint16_t http_port_ = 0;
   PortOptions ports_;
 };
 

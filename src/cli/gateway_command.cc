@@ -22,9 +22,8 @@ class GatewayCommand final : public Command {
     app.add_flag("--issue-tokens", options_.issues_tokens,
                  "Give a token to anybody who asks; allowed only on loopback");
     app.footer(
-        "SIGHUP reloads the cluster and keys files. SIGTERM drains the gateway, and SIGINT stops "
-        "it "
-        "at once.");
+        "SIGHUP reloads the cluster, keys and TLS files. SIGTERM drains the gateway, and SIGINT "
+        "stops it at once.");
   }
 
   ExitCode run_command() override {

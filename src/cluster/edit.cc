@@ -72,10 +72,16 @@ DirectoryNode& add_directory(ClusterConfig& config, const std::string& site,
 }
 
 GatewayNode& add_gateway(ClusterConfig& config, const std::string& site,
-                         const AddressAllocator& allocate_address) {
+                         const AddressAllocator& allocate_address, uint16_t http_port) {
   const std::string name = find_unused_name(config.gateways, site + "-gateway-");
   const auto allocate_port = [&](PortKind port_kind) {
-    return allocate_address({NodeKind::kGateway, name, site, count_nodes(config), port_kind});
+    NodeAddress address =
+        allocate_address({NodeKind::kGateway, name, site, count_nodes(config), port_kind});
+    if (port_kind == PortKind::kHttp && http_port != 0) {
+      address.advertised.port = http_port;
+      if (address.listen) address.listen->port = http_port;
+    }
+    return address;
   };
   return config.gateways.emplace_back(GatewayNode{name, site, allocate_port(PortKind::kClient),
                                                   allocate_port(PortKind::kHttp),

@@ -14,8 +14,9 @@ RelayNode& add_relay(ClusterConfig& config, const std::string& site,
                      const AddressAllocator& allocate_address);
 DirectoryNode& add_directory(ClusterConfig& config, const std::string& site,
                              const AddressAllocator& allocate_address);
+// An `http_port` of 0 leaves that port to the allocator.
 GatewayNode& add_gateway(ClusterConfig& config, const std::string& site,
-                         const AddressAllocator& allocate_address);
+                         const AddressAllocator& allocate_address, uint16_t http_port = 0);
 MonitorNode& add_monitor(ClusterConfig& config, const AddressAllocator& allocate_address);
 
 // Gives `node` new addresses. Its id, and thus its shards, stay the same.

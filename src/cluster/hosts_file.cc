@@ -9,7 +9,8 @@ namespace listcast::cluster {
 namespace {
 
 void read_hosts(const TableReader& root, const HostResolver& resolver, ClusterConfig& config) {
-  root.allow_keys({"name", "first_port", "listen_host", "monitors", "relay", "directory", "sites"});
+  root.allow_keys({"name", "first_port", "gateway_http_port", "listen_host", "monitors", "relay",
+                   "directory", "sites"});
   config.name = root.read_string("name");
   read_settings(root, config);
   validate_settings(config);
@@ -17,6 +18,7 @@ void read_hosts(const TableReader& root, const HostResolver& resolver, ClusterCo
   root.visit_table("directory",
                    [&](TableReader& table) { has_replica_count = table.has_key("replica_count"); });
   const auto first_port = root.read_integer<uint16_t>("first_port", kDefaultFirstPort);
+  const auto http_port = root.read_integer<uint16_t>("gateway_http_port", 0);
   std::optional<SocketAddress> listen_host;
   if (root.has_key("listen_host")) {
     listen_host =
@@ -31,15 +33,23 @@ void read_hosts(const TableReader& root, const HostResolver& resolver, ClusterCo
     }
   };
   root.visit_tables("sites", [&](TableReader& table) {
-    table.allow_keys({"name", "region", "relays", "directories", "gateways"});
+    table.allow_keys({"name", "region", "relays", "directories", "gateways", "gateway_urls"});
     const std::string site = table.read_string("name");
     config.sites.push_back({site, table.read_string("region", "")});
     visit_hosts(table, "relays",
                 [&](const auto& allocator) { add_relay(config, site, allocator); });
     visit_hosts(table, "directories",
                 [&](const auto& allocator) { add_directory(config, site, allocator); });
-    visit_hosts(table, "gateways",
-                [&](const auto& allocator) { add_gateway(config, site, allocator); });
+    std::vector<std::string> urls = table.read_strings("gateway_urls");
+    const size_t gateway_count = table.read_strings("gateways").size();
+    if (!urls.empty() && urls.size() != gateway_count) {
+      table.reject_value("gateway_urls", "one URL for each host of gateways");
+    }
+    urls.resize(gateway_count);
+    auto url = urls.begin();
+    visit_hosts(table, "gateways", [&](const auto& allocator) {
+      add_gateway(config, site, allocator, http_port).url = *url++;
+    });
   });
   visit_hosts(root, "monitors", [&](const auto& allocator) { add_monitor(config, allocator); });
   check_region_spelling(config);

@@ -63,11 +63,16 @@ class GatewayNode {
  private:
   const cluster::GatewayNode& get_node() const { return context_.config->node; }
 
+  void check_url(const cluster::GatewayNode& node) const {
+    if (!options_.tls || node.url.starts_with("https://")) return;
+    throw cluster::ConfigError(
+        fmt::format("with TLS, gateway {} needs an https:// url in the cluster file, which "
+                    "gateway_urls of the hosts file sets",
+                    node.name));
+  }
+
   http::ServerOptions make_public_options() const {
-    if (options_.tls && !get_node().url.starts_with("https://")) {
-      throw cluster::ConfigError(fmt::format(
-          "with TLS, gateway {} needs an https:// url in the cluster file", get_node().name));
-    }
+    check_url(get_node());
     const SocketAddress address = get_node().http_address.get_listen_address();
     // The surplus lets a full gateway say so.
     return {.host = address.get_host(),
@@ -185,6 +190,8 @@ class GatewayNode {
       if (get_addresses(config->node) != get_addresses(get_node())) {
         throw cluster::ConfigError("a change of this gateway's addresses needs a restart");
       }
+      check_url(config->node);
+      public_server_.reload_certificate();
       admin_server_.set_tokens(config->keys.gateway);
       context_.config = std::move(config);
       for (auto& [id, session] : sessions_) session.apply_config();

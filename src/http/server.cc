@@ -97,7 +97,7 @@ awaitable<std::string> read_body(Connection& connection, size_t size) {
 
 }  // namespace
 
-// All but the constructor, start, stop and call_handler run on the event loop.
+// All but the constructor, start, stop, reload_certificate and call_handler run on the event loop.
 class Server::Implementation {
  public:
   explicit Implementation(const ServerOptions& options)
@@ -128,6 +128,13 @@ class Server::Implementation {
     });
     thread_.join();
     pool_->join();
+  }
+
+  void reload_certificate() {
+    if (!options_.tls) return;
+    asio::post(context_, [this, tls_context = create_tls_context(*options_.tls)] {
+      tls_context_ = tls_context;
+    });
   }
 
   Router router;
@@ -275,6 +282,10 @@ void Server::start() {
 
 void Server::stop() {
   implementation_->stop();
+}
+
+void Server::reload_certificate() {
+  implementation_->reload_certificate();
 }
 
 uint16_t Server::get_port() const {

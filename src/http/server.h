@@ -66,6 +66,10 @@ class Server {
   // it.
   void stop();
 
+  // Loads the TLS files again for new connections, or throws std::runtime_error and keeps the
+  // previous certificate.
+  void reload_certificate();
+
   uint16_t get_port() const;
 
  private:

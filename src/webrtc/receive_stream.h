@@ -3,8 +3,8 @@
 #include <map>
 
 #include "rtp/inbound_translator.h"
+#include "rtp/keyframe_backoff.h"
 #include "webrtc/counters.h"
-#include "webrtc/keyframe_backoff.h"
 #include "webrtc/sdp.h"
 
 namespace listcast::webrtc {
@@ -54,7 +54,7 @@ class ReceiveStream {
   uint64_t skipped_packet_count_ = 0;
   bool needs_keyframe_ = false;
   bool is_keyframe_open_ = false;
-  KeyframeBackoff keyframe_backoff_;
+  rtp::KeyframeBackoff keyframe_backoff_;
   // From a request to its retransmission, smoothed.
   Duration repair_delay_ = 80ms;
 

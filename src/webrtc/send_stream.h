@@ -1,9 +1,9 @@
 #pragma once
 
+#include "rtp/keyframe_backoff.h"
 #include "rtp/outbound_translator.h"
 #include "rtp/red.h"
 #include "webrtc/downlink.h"
-#include "webrtc/keyframe_backoff.h"
 #include "webrtc/sdp.h"
 
 namespace listcast::webrtc {
@@ -81,7 +81,7 @@ class SendStream {
   bool is_shed_ = false;
   // The sequence numbers from the start of the last keyframe. Older losses do not matter.
   uint64_t dependent_packet_count_ = 0;
-  KeyframeBackoff keyframe_backoff_;
+  rtp::KeyframeBackoff keyframe_backoff_;
 };
 
 }  // namespace listcast::webrtc

@@ -23,6 +23,8 @@ tests:
       - {series: 'listcast_relay_home_link_lost_datagrams_total{relay="bad", direction="uplink"}', values: 0+3000x60}
       - {series: 'listcast_relay_home_link_datagrams_total{relay="quiet", direction="uplink"}', values: 0+1000x60}
       - {series: 'listcast_relay_home_link_lost_datagrams_total{relay="quiet", direction="uplink"}', values: 0+300x60}
+      - {series: 'listcast_gateway_overloaded{instance="bad"}', values: 1x60}
+      - {series: 'listcast_gateway_overloaded{instance="good"}', values: 0x58 1 0}
       - {series: 'listcast_directory_shards{instance="bad"}', values: 64x60}
       - {series: 'listcast_directory_available_shards{instance="bad"}', values: 63x60}
       - {series: 'listcast_directory_shards{instance="good"}', values: 64x60}
@@ -48,6 +50,7 @@ tests:
           - {labels: '{alertname="ListcastLinkAvoided", relay="bad", neighbor="good"}', value: 1}
           - {labels: '{alertname="ListcastLinkDown", relay="bad"}', value: 1}
           - {labels: '{alertname="ListcastHomeLinkLossHigh", relay="bad", direction="uplink"}', value: 1}
+          - {labels: '{alertname="ListcastGatewayOverloaded", instance="bad"}', value: 1}
           - {labels: '{alertname="ListcastShardsUnavailable", instance="bad"}', value: 1}
           - {labels: '{alertname="ListcastReplicaBlocksShards", node="bad", cause="c", action="a"}', value: 1}
           - {labels: '{alertname="ListcastDirectoryDiskStalled", instance="bad"}', value: 1}

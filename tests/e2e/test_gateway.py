@@ -1,6 +1,7 @@
 """The gateway's signaling, limits and operation, without a browser."""
 
 import contextlib
+import http.client
 import json
 import signal
 import socket
@@ -10,12 +11,14 @@ import time
 import tomllib
 import urllib.error
 import urllib.request
+from pathlib import Path
 from typing import Any, Optional
 
 import pytest
 import websocket
 
-from harness.local_cluster import TIMEOUT_SECONDS, Cluster, wait_until
+from harness.local_cluster import TIMEOUT_SECONDS, Cluster, run_listcast, wait_until
+from harness.network_namespace import NetworkNamespace
 from harness.udp_proxy import parse_address
 
 FIRST, SECOND = "site-0-gateway-0", "site-1-gateway-0"
@@ -216,15 +219,59 @@ def test_tokens_are_issued_only_on_request_and_on_loopback(cluster: Cluster) -> 
     assert list(cluster.read_nodes("gateway")) == [FIRST, SECOND]
 
 
-def test_meeting_page_is_served_over_tls(cluster: Cluster) -> None:
-    [host] = cluster.allocate_hosts(1)
-    certificate, key = cluster.directory / "chain.pem", cluster.directory / "key.pem"
+def create_certificate(directory: Path, host: str) -> tuple[Path, Path]:
+    certificate, key = directory / "chain.pem", directory / "key.pem"
     command = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=gateway -addext".split()
     subprocess.run(
         [*command, f"subjectAltName=IP:{host}", "-out", certificate, "-keyout", key], check=True
     )
-    url = f"https://{host}:{cluster.first_port + 3000}"
-    options = ("--url", url, "--first-port", cluster.first_port)
+    return certificate, key
+
+
+def test_gateway_of_hosts_file_serves_port_443_and_reloads_certificate(
+    namespace: NetworkNamespace, make_cluster: Any
+) -> None:
+    cluster = make_cluster(site_count=1, replica_count=1, gateways_per_site=1)
+    host, _ = parse_address(cluster.read_nodes()[FIRST]["http_address"])
+    hosts_file = cluster.directory / "hosts.toml"
+    hosts = f'gateway_http_port = 443\n{hosts_file.read_text()}gateway_urls = ["https://{host}"'
+    for path in (cluster.cluster_file, cluster.keys_file):
+        path.unlink()
+    arguments = ("cluster", "generate", hosts_file)
+    hosts_file.write_text(hosts + ', "https://other"]')
+    result = run_listcast(*arguments, cwd=cluster.directory, exit_code=2)
+    assert "one URL for each host of gateways" in result.stderr
+    hosts_file.write_text(hosts + "]")
+    run_listcast(*arguments, cwd=cluster.directory)
+    certificate, key = create_certificate(cluster.directory, host)
+    cluster.start_node(FIRST, "--tls-certificate", certificate, "--tls-key", key)
+    cluster.start_all()
+
+    def open_connection() -> http.client.HTTPSConnection:
+        context = ssl.create_default_context(cafile=certificate)
+        connection = http.client.HTTPSConnection(host, timeout=TIMEOUT_SECONDS, context=context)
+        connection.connect()
+        return connection
+
+    old_connection = open_connection()
+    create_certificate(cluster.directory, host)
+    with pytest.raises(ssl.SSLCertVerificationError):
+        open_connection()
+    cluster.run_command("reload", FIRST)
+    old_connection.request("GET", "/v1/gateways")
+    assert json.load(old_connection.getresponse())["gateways"][0]["url"] == f"https://{host}"
+    key.write_text("")
+    result = cluster.run_command("reload", FIRST, exit_code=2)
+    assert "refused: cannot load TLS certificate" in result.stdout
+    open_connection()
+
+
+def test_meeting_page_is_served_over_tls(cluster: Cluster) -> None:
+    [host] = cluster.allocate_hosts(1)
+    certificate, key = create_certificate(cluster.directory, host)
+    first_port = cluster.first_port
+    url = f"https://{host}:{first_port + 3050}"
+    options = (f"--url={url}", "--first-port", first_port, "--http-port", first_port + 3050)
     [name] = cluster.run_json("cluster", "add-gateway", "site-0", host, *options)["added"]
     cluster.start_node(name, "--tls-certificate", certificate, "--tls-key", key)
     cluster.wait_until_ready(name)

@@ -39,7 +39,8 @@ PROMTOOL = PROMETHEUS.with_name("promtool")
 
 @pytest.fixture(scope="module")
 def deployment(tmp_path_factory):
-    with Cluster(tmp_path_factory.mktemp("cluster"), relays_per_site=1) as cluster:
+    directory = tmp_path_factory.mktemp("cluster")
+    with Cluster(directory, relays_per_site=1, gateways_per_site=1) as cluster:
         with UdpProxy(cluster, "peer", [DESTINATION]) as proxy, contextlib.ExitStack() as media:
             cluster.start_all()
             media.enter_context(start_load(cluster, 1, CALL_PREFIX))

@@ -100,21 +100,33 @@ def test_every_h264_keyframe_gets_parameter_sets(cluster: Cluster, tmp_path: Pat
         assert stream.receive_packets(4)[1:] == list(enumerate(units, 2))
 
 
+def wait_for_picture_loss(stream: VideoStream) -> None:
+    indication = struct.pack("!BBHII", 0x81, 206, 2, ~SSRC % 2**32, SSRC)
+    while indication not in stream.encoder.recv(2048):
+        pass
+
+
+def test_restarted_player_causes_picture_loss_indication(stream: VideoStream) -> None:
+    time.sleep(1)  # The bridge notices the first player.
+    stream.send_frame(1, VP8_KEYFRAME)
+    stream.receive_packets(1)
+    _, port = stream.player.getsockname()
+    stream.player.close()
+    open_socket(stream.call, port)
+    wait_for_picture_loss(stream)
+
+
 def test_joiner_and_player_cause_picture_loss_indications(
     cluster: Cluster, stream: VideoStream
 ) -> None:
-    def wait_for_picture_loss() -> None:
-        indication = struct.pack("!BBHII", 0x81, 206, 2, ~SSRC % 2**32, SSRC)
-        while indication not in stream.encoder.recv(2048):
-            pass
-
+    time.sleep(1)  # The bridge notices the player, which needs no request before the first frame.
     stream.send_frame(1, VP8_KEYFRAME)
     _, bridge_address = stream.player.recvfrom(2048)
     stream.player_rtcp.sendto(struct.pack("!BBHII", 0x81, 206, 2, 1, SSRC), bridge_address)
-    wait_for_picture_loss()
+    wait_for_picture_loss(stream)
     stream.send_frame(2, VP8_KEYFRAME)
     time.sleep(3)  # A screen share without changes sends nothing.
     with listcast.Context(cluster.cluster_file) as context:
         joiner = listcast.Client(context, cluster.create_token(stream.call.name, "cat"))
         joiner.join().wait()
-        wait_for_picture_loss()
+        wait_for_picture_loss(stream)

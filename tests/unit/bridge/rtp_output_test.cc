@@ -60,6 +60,36 @@ TEST(RtpOutput, ForwardsStreamAndRemovesFileAtEnd) {
   EXPECT_FALSE(std::filesystem::exists(sdp_file));
 }
 
+TEST(RtpOutput, RequestsKeyframesOnlyForNewPlayersOfVideo) {
+  RecordingSink sink;
+  PortAllocator ports(SocketAddress::from_ipv4(0x7f000001, 6000));
+  RtpOutput output(sink, testing::TempDir(), {1, "player_test_" + std::to_string(getpid())});
+  const SocketAddress audio = output.add_track({.track_id = 0}, *rtp::find_codec("opus"), ports);
+  const SocketAddress video = output.add_track({.track_id = 1}, *rtp::find_codec("vp8"), ports);
+  TimePoint now{1h};
+  const auto send_frames = [&](bool is_keyframe) {
+    for (const uint8_t track_id : {0, 1}) {
+      output.forward_packet(now, {.track_id = track_id,
+                                  .flags = {is_keyframe, true},
+                                  .payload = rtp::make_rtp_packet(1, true, {1, 2})});
+    }
+  };
+  const auto poll_requests = [&] {
+    return output.poll_keyframe_requests(now += 10s, read_bound_sockets());
+  };
+  send_frames(true);
+  EXPECT_THAT(poll_requests(), ElementsAre());
+  for (int start = 0; start < 2; ++start) {
+    const io::UdpSocket audio_player(audio);
+    const io::UdpSocket video_player(video);
+    EXPECT_THAT(poll_requests(), ElementsAre(1));
+    send_frames(false);
+    EXPECT_THAT(poll_requests(), ElementsAre(1));
+    send_frames(true);
+    EXPECT_THAT(poll_requests(), ElementsAre());
+  }
+}
+
 TEST(Sdp, EncodesIdentityAsOneHarmlessFileName) {
   EXPECT_EQ(encode_file_stem("ann.b-c_1", 1), "ann.b-c_1");
   EXPECT_EQ(encode_file_stem("../x\r\n", 1), "%2E.%2Fx%0D%0A");

@@ -4,7 +4,7 @@
 
 #include "base/time.h"
 
-namespace listcast::webrtc {
+namespace listcast::rtp {
 
 // Spaces the keyframe requests for one stream. The interval doubles while they keep coming.
 class KeyframeBackoff {
@@ -31,4 +31,4 @@ class KeyframeBackoff {
   Duration interval_ = kMinInterval;
 };
 
-}  // namespace listcast::webrtc
+}  // namespace listcast::rtp
