@@ -118,3 +118,17 @@ it as late, and no relay counter moved.
 | `congestion` and `unreachable` on healthy home links of an overloaded relay | The relay's own delay expires queued records and lowers the rate that clients ask for. Shedding without 100 ms of delay did not count as a stall. | Charging these drops to the relay was rejected: one slow moment beside a really congested downlink would blame the relay, and that verdict would sustain itself. **Chosen:** they are nobody's evidence for 12 s, unless the downlink's verdict is older than the overload. | 9 calls of 4, every relay capped at half its CPU use (measured, one run each, busy machine): 41 `congestion` and 1 `unreachable` before, none after. The simulator shows only the `unreachable` ones (16 to 0), because its records do not age in the socket. |
 | A relay took the drops and the load of an unrelated interface | It summed all interfaces but loopback. | The interface of the listen address is wrong for wildcards and multihoming. `IP_PKTINFO` costs time per datagram. **Chosen:** route lookups for 32 of its peers per sample, plus the devices below (bond, bridge, VLAN). Its counter and its send buffer follow only the datagrams that its sessions miss. | The buffer shrinks about 1 s later than before. Loss on a link while another process overflows the same queue remains ambiguous, and goes to the relay. My first lookup found nothing: `nl_wait_for_ack` returns after the response, and the unread acknowledgement broke every later request. |
 | A stalled relay's `loss` row had no calls | Calls were listed by their next probe, and they had failed over. | A drop marks its stream, and the sampling round collects the marks. | A cluster with one relay per site does not show the fault, because the calls return. |
+
+## Browsers and gateways
+
+In 0.3.0 a relay took the gateway for the member's client. A browser's real home link had no verdict, and an overloaded gateway's
+drops appeared as home-link loss.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who judges a browser's link? | A second set of rules in the gateway, or the relay's `Attribution` fed with transport-wide sequence numbers | The relay's class, so thresholds and the handling of the node's own overload exist once. |
+| Who knows that an attachment is a gateway's? | The source address is wrong behind NAT and on loopback. A flag in the attachment protocol would let the relay name the hop, but not tell a dead gateway from a dead link. | The monitor, which needs each gateway's outages anyway. The cost is that a relay's own list still says `uplink`. |
+| How does the monitor learn the browsers? | All members in each poll is 12 MB/s for 200,000 browsers (computed). | Only the connections that started or ended since the last poll. |
+| Which calls did a silent gateway interrupt? | A neighbor confirms a relay's outage, but browsers resume elsewhere before a relay's verdict. | Those whose browser appeared at another gateway at that time. |
+
+The gateway's counters took a reordered packet for a lost one as soon as feedback had left, 50 ms later. They now wait 500 ms, as a link does.

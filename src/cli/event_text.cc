@@ -70,14 +70,14 @@ std::string describe_evidence(const json& event) {
 
 std::string describe_hop(const json& hop) {
   const std::string type = hop.at("type");
-  if (type == "relay_link") {
+  if (hop.contains("from")) {
     return fmt::format("link {} -> {}", get_text(hop, "from"), get_text(hop, "to"));
   }
-  const std::string relay = hop.at("relay");
-  if (type == "relay") return "relay " + relay;
+  const std::string node = hop.at(hop.contains("gateway") ? "gateway" : "relay");
+  if (!hop.contains("member")) return fmt::format("{} {}", type, node);
   const std::string client = describe_member(hop, "member", "identity");
-  return type == "uplink" ? fmt::format("uplink {} -> {}", client, relay)
-                          : fmt::format("downlink {} -> {}", relay, client);
+  return type == "uplink" ? fmt::format("uplink {} -> {}", client, node)
+                          : fmt::format("downlink {} -> {}", node, client);
 }
 
 std::string format_event_table(const json& events) {

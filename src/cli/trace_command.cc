@@ -20,7 +20,9 @@ std::string format_flow(const json& flow) {
     rows.push_back(
         {std::to_string(rows.size()), describe_hop(hop.at("hop")), hop.at("sent").dump(),
          hop.at("received").dump(), fmt::format("{:.2f}%", hop.value("loss_percent", 0.0)),
-         fmt::format("{:.2f}%", hop.at("residual").value("loss_percent", 0.0)),
+         hop.contains("residual")
+             ? fmt::format("{:.2f}%", hop["residual"].value("loss_percent", 0.0))
+             : "-",
          hop.contains("delay_ms") ? fmt::format("{:.1f} ms", hop.value("delay_ms", 0.0)) : "-"});
   }
   return fmt::format(
@@ -55,10 +57,12 @@ class TraceCommand final : public Command {
                 ? "Counts cover the last 12 s. Links count the datagrams of all streams.\n"
                 : fmt::format("No media from {:?} to {:?} crossed the relays in the last 6 s\n",
                               sender_, receiver_);
-    for (const auto& error : trace["relay_errors"].items()) {
-      text +=
-          escape_text(fmt::format("Relay {}: {}", error.key(), error.value().get<std::string>())) +
-          "\n";
+    for (const auto& [key, kind] :
+         {std::pair("relay_errors", "Relay"), std::pair("gateway_errors", "Gateway")}) {
+      for (const auto& error : trace[key].items()) {
+        const std::string message = error.value();
+        text += escape_text(fmt::format("{} {}: {}", kind, error.key(), message)) + "\n";
+      }
     }
     options_.print_result(trace, text);
     if (has_flows) return ExitCode::kSuccess;

@@ -305,6 +305,7 @@ void BrowserSession::read_client_socket() {
     for (const ReceivedBatch& batch : batches) {
       context_.load.add_read_delay(batch.read_delay);
       connection_.get_downlink().set_shedding(context_.load.should_drop_video(batch.read_delay));
+      context_.max_read_delay = std::max(context_.max_read_delay, batch.read_delay);
       split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
         client_->member.handle_datagram(now, batch.source, datagram);
       });
@@ -315,6 +316,23 @@ void BrowserSession::read_client_socket() {
     context_.counters.socket_overflow_count +=
         count - std::exchange(client_->overflow_count, count);
   });
+}
+
+BrowserSample BrowserSession::take_sample(TimePoint now) {
+  const client::ClientCore& core = client_->core;
+  webrtc::Downlink& downlink = connection_.get_downlink();
+  return {.member = telemetry::Hop::for_client(CallId{core.get_roster().call_id},
+                                               MemberId{core.get_member_id().value_or(0)}),
+          .address = ice_.get_address(),
+          .uplink = connection_.get_uplink_loss(),
+          .downlink = downlink.get_loss(),
+          .sent_packet_count = downlink.get_sent_count(),
+          .congestion_drop_count = downlink.get_drop_counts().congestion_count,
+          .overload_drop_count = downlink.get_drop_counts().overload_count +
+                                 client_->overflow_count +
+                                 client_->socket.get_statistics().send_overflow_count,
+          .round_trip_time = downlink.get_round_trip_time(),
+          .silence = connection_.is_connected() ? now - ice_.get_receive_time() : 0s};
 }
 
 void BrowserSession::handle_timeout(TimePoint now) {

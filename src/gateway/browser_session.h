@@ -3,6 +3,7 @@
 #include "gateway/call_member.h"
 #include "gateway/connection_table.h"
 #include "gateway/gateway_config.h"
+#include "gateway/gateway_telemetry.h"
 #include "gateway/ice_server.h"
 #include "gateway/load_controller.h"
 #include "http/websocket.h"
@@ -20,6 +21,8 @@ struct SessionContext {
   ConnectionTable connections;
   webrtc::Counters counters;
   LoadController load;
+  // The longest wait of a datagram in a socket, since the last telemetry sample.
+  Duration max_read_delay{};
   uint64_t resumption_count = 0;
   std::map<std::string_view, uint64_t> error_counts;  // By code
   const webrtc::DtlsContext dtls;
@@ -46,6 +49,8 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   bool is_member() const {
     return client_ && client_->core.get_state() == MembershipState::kJoined;
   }
+  // Requires is_member.
+  BrowserSample take_sample(TimePoint now);
   bool is_standby() const { return state_ == State::kStandby; }
   // Whether it is closed and has no leave left to save.
   bool is_finished() const { return state_ == State::kClosed && !client_; }

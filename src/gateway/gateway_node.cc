@@ -11,9 +11,11 @@
 #include "gateway/browser_session.h"
 #include "gateway/gateway_status.h"
 #include "gateway/public_api.h"
+#include "gateway/telemetry_api.h"
 #include "io/clock.h"
 #include "io/process_resources.h"
 #include "io/signal_reader.h"
+#include "node/interface_monitor.h"
 
 namespace listcast::gateway {
 namespace {
@@ -27,9 +29,11 @@ class GatewayNode {
       : options_(options),
         context_(loop_, load_gateway_config(options.node, options.issues_tokens),
                  options.max_connection_count),
+        interface_monitor_(get_node().media_address.get_listen_address()),
         public_server_(make_public_options()),
         admin_server_(make_admin_options()) {
     update_status();
+    sample_telemetry();
     loop_.add_reader(signals_.get_descriptor(), [this] { handle_signal(); });
     public_server_.add_websocket_route({.pattern = "/v1/signal"},
                                        [this](const http::HttpRequest&, const auto& websocket) {
@@ -40,6 +44,7 @@ class GatewayNode {
     admin_server_.add_route(http::Method::kGet, "/v1/status", [this](const http::HttpRequest&) {
       return http::make_json_response(describe_status(get_status()));
     });
+    add_telemetry_routes(admin_server_, telemetry_, [this] { return get_status(); });
     admin_server_.add_route(http::Method::kPost, "/v1/drain", [this](const http::HttpRequest&) {
       request_drain();
       return http::make_json_response({{"draining", true}});
@@ -55,7 +60,8 @@ class GatewayNode {
          now = io::read_clock()) {
       context_.load.update_limit(now);
       if (now >= status_time_) update_status();
-      loop_.run_once(std::min(status_time_, run_sessions()));
+      if (now >= sample_time_) sample_telemetry();
+      loop_.run_once(std::min({status_time_, sample_time_, run_sessions()}));
     }
     spdlog::info("gateway {} stops", get_node().name);
   }
@@ -89,7 +95,11 @@ class GatewayNode {
             .derive_token = cluster::derive_gateway_key,
             .check_readiness = [this] { return find_problem(get_status()); },
             .collect_metrics =
-                [this](admin::MetricsWriter& writer) { write_metrics(get_status(), writer); }};
+                [this](admin::MetricsWriter& writer) {
+                  const GatewayStatus status = get_status();
+                  write_metrics(status, writer);
+                  write_telemetry_metrics(telemetry_, status.config->node.name, writer);
+                }};
   }
 
   // Runs on the HTTP server's thread, like the callbacks that it returns.
@@ -143,6 +153,30 @@ class GatewayNode {
                context_.counters,
                context_.error_counts,
                context_.load.get_limit()};
+  }
+
+  void sample_telemetry() {
+    const TimePoint now = io::read_clock();
+    sample_time_ = now + telemetry::kSampleInterval;
+    std::vector<BrowserSample> browsers;
+    std::vector<SocketAddress> addresses;
+    for (auto& [id, session] : sessions_) {
+      if (!session.is_member()) continue;
+      addresses.push_back(browsers.emplace_back(session.take_sample(now)).address);
+    }
+    const node::InterfaceSample interfaces = interface_monitor_.take_sample(now, addresses);
+    const webrtc::Counters& counters = context_.counters;
+    telemetry_.add_round(
+        now,
+        {.packet_count = counters.received_packet_count + counters.sent_packet_count,
+         .overflow_count = context_.ice.read_overflow_count(),
+         .send_failure_count = context_.ice.get_send_overflow_count(),
+         .interface_receive_drop_count = interfaces.receive_drop_count,
+         .interface_send_drop_count = interfaces.send_drop_count,
+         .max_delay = std::max(context_.ice.take_max_read_delay(),
+                               std::exchange(context_.max_read_delay, {})),
+         .limits_video = context_.load.get_limit().has_value()},
+        browsers);
   }
 
   // Thread-safe, like request_drain.
@@ -205,6 +239,9 @@ class GatewayNode {
   std::map<uint64_t, BrowserSession> sessions_;
   // kNever until a drain starts.
   TimePoint stop_time_ = kNever;
+  GatewayTelemetry telemetry_;
+  node::InterfaceMonitor interface_monitor_;
+  TimePoint sample_time_;
   TimePoint status_time_;
   std::mutex status_mutex_;
   GatewayStatus status_;

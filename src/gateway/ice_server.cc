@@ -70,6 +70,7 @@ IceServer::IceServer(io::EventLoop& loop, const SocketAddress& listen_address,
       const auto datagrams = udp_socket_.receive_batch();
       const TimePoint now = io::read_clock();
       for (const ReceivedBatch& datagram : datagrams) {
+        max_read_delay_ = std::max(max_read_delay_, datagram.read_delay);
         handle_datagram(now - datagram.read_delay, {datagram.source}, datagram.bytes);
       }
       if (datagrams.size() < io::UdpSocket::kReceiveBatchSize) return;

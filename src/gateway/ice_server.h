@@ -38,6 +38,7 @@ class IceServer {
     const std::string& get_password() const { return password_; }
     // Of the last authentic datagram, or else of the session's start.
     TimePoint get_receive_time() const { return receive_time_; }
+    SocketAddress get_address() const { return selected_route_.value_or(Route{}).address; }
     // Uses the route on which the browser sends.
     void send_batch(ByteView batch, size_t datagram_size);
 
@@ -61,6 +62,11 @@ class IceServer {
             const SocketAddress& advertised_address, webrtc::Counters& counters);
   ~IceServer() { loop_.remove_reader(udp_socket_.get_descriptor()); }
 
+  // Returns the longest wait of a datagram in the UDP socket since the previous call.
+  Duration take_max_read_delay() { return std::exchange(max_read_delay_, {}); }
+  uint64_t get_send_overflow_count() const {
+    return udp_socket_.get_statistics().send_overflow_count;
+  }
   uint32_t read_overflow_count() const { return udp_socket_.read_receive_buffer().overflow_count; }
 
  private:
@@ -72,6 +78,7 @@ class IceServer {
   io::EventLoop& loop_;
   webrtc::Counters& counters_;
   io::UdpSocket udp_socket_;
+  Duration max_read_delay_{};
   IceTcpListener tcp_listener_;
   std::map<std::string, Session*, std::less<>> sessions_by_username_;
   absl::flat_hash_map<Route, Session*> sessions_by_route_;

@@ -4,6 +4,7 @@
 
 #include "admin/admin_client.h"
 #include "cluster/cluster_config.h"
+#include "cluster/key_roles.h"
 
 namespace listcast::monitor {
 
@@ -14,6 +15,11 @@ struct ClusterAccess {
 
   admin::AdminClient make_client(const cluster::NodeAddress& admin_address) const {
     return {admin_address.advertised.get_host(), admin_address.advertised.port, token};
+  }
+  admin::AdminClient make_gateway_client(const cluster::GatewayNode& gateway) const {
+    admin::AdminClient client = make_client(gateway.admin_address);
+    client.token = cluster::derive_gateway_key(token);
+    return client;
   }
 };
 

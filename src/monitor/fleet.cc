@@ -30,20 +30,38 @@ std::pair<bool, double> get_rank(const json& verdict) {
   return {is_home_link, -loss.value("loss_percent", is_home_link ? 0.0 : 100.0)};
 }
 
+// Each browser has its own session on a gateway link. `merged` keeps the counts of the worst one,
+// and the calls of all.
+void merge_verdict(json& verdict, json& merged) {
+  if (merged.is_null()) return merged.swap(verdict);
+  if (get_rank(verdict) < get_rank(merged)) merged.swap(verdict);
+  json& calls = merged.at("calls");
+  for (json& call : verdict.at("calls")) {
+    if (std::ranges::count(calls, call) == 0) calls.push_back(std::move(call));
+  }
+}
+
 }  // namespace
 
 Fleet::Fleet(ClusterAccess access, Duration poll_interval) : access_(std::move(access)) {
   const auto relay_count = static_cast<int64_t>(access_.config.relays.size());
   const Duration detail_interval =
       std::max(poll_interval * 3 / 2, relay_count * kDetailTimePerRelay);
+  const size_t verdict_share = get_verdict_share(relay_count + access_.config.gateways.size());
   for (const cluster::RelayNode& relay : access_.config.relays) {
     // Spreads the polls of the fleet evenly over each interval.
     const auto index = static_cast<int64_t>(tasks_.size());
     auto& poller = pollers_[relay.name] = std::make_unique<RelayPoller>(
         relay.name, access_.make_client(relay.admin_address), detail_interval,
-        detail_interval * index / relay_count, get_verdict_share(relay_count));
+        detail_interval * index / relay_count, verdict_share);
     const Duration phase = poll_interval * index / relay_count;
     tasks_.emplace_back(phase, poll_interval, [&poller] { poller->poll_relay(); });
+  }
+  // Without a phase, so that the browsers are known before the relays' first events are stored.
+  for (const cluster::GatewayNode& gateway : access_.config.gateways) {
+    auto& poller = pollers_[gateway.name] = std::make_unique<RelayPoller>(
+        gateway.name, access_.make_gateway_client(gateway), verdict_share, browsers_);
+    tasks_.emplace_back(0s, poll_interval, [&poller] { poller->poll_relay(); });
   }
   tasks_.emplace_back(poll_interval, poll_interval, [this] { update_verdict_limits(); });
 }
@@ -76,10 +94,38 @@ RelayPoller* Fleet::find_suspect(const json& event) const {
   return entry == pollers_.end() ? nullptr : entry->second.get();
 }
 
+std::optional<Cause> Fleet::explain_browser_event(json& event) const {
+  json& hop = event.at("hop");
+  const std::optional<std::string> gateway = browsers_.find_gateway(hop, event.at("started_at"));
+  if (!gateway) return std::nullopt;
+  const Cause cause = pollers_.at(*gateway)->explain_gateway_link(event);
+  if (cause == Cause::kOther) hop = make_gateway_link(hop, *gateway);
+  if (cause == Cause::kRelay) hop = {{"type", "gateway"}, {"gateway", *gateway}};
+  return cause;
+}
+
+// Browsers leave a silent gateway before any relay could confirm its failure.
+void Fleet::add_moved_calls(json& event) const {
+  if (event.at("kind") != "unreachable" || event.at("hop").at("type") != "gateway" ||
+      !event.at("calls").empty()) {
+    return;
+  }
+  for (const std::string& call_id :
+       browsers_.list_moved_calls(event["hop"].at("gateway"), event.at("started_at"))) {
+    event["calls"].push_back({{"call_id", call_id}});
+  }
+}
+
 json Fleet::list_verdicts() const {
   json verdicts = json::array();
+  std::map<std::string, json> gateway_link_verdicts;
   for (const auto& [name, poller] : pollers_) {
     for (json& verdict : poller->list_verdicts()) {
+      if (const std::optional<Cause> cause = explain_browser_event(verdict)) {
+        if (cause == Cause::kOther)
+          merge_verdict(verdict, gateway_link_verdicts[make_event_key(verdict)]);
+        continue;
+      }
       // A dead relay is one verdict, not one per neighbor.
       RelayPoller* suspect = find_suspect(verdict);
       if (suspect == nullptr || (suspect->explain_event(verdict) == Cause::kOther &&
@@ -88,6 +134,7 @@ json Fleet::list_verdicts() const {
       }
     }
   }
+  for (auto& [key, verdict] : gateway_link_verdicts) verdicts.push_back(std::move(verdict));
   std::multimap<std::pair<bool, double>, json*> ranking;
   for (json& verdict : verdicts) ranking.emplace(get_rank(verdict), &verdict);
   json sorted_verdicts = json::array();
@@ -104,12 +151,19 @@ size_t Fleet::count_omitted_verdicts() const {
 json Fleet::take_events() {
   json events = json::array();
   const auto select_event = [&](json& event) {
-    RelayPoller* suspect = find_suspect(event);
-    if (suspect == nullptr) return events.push_back(std::move(event));
-    // A failover names the relay, and a silent link names the link. Each is stored only if that hop
-    // was the one that failed.
-    const Cause cause = suspect->explain_event(event);
-    if (cause == (event["kind"] == "failover" ? Cause::kRelay : Cause::kOther)) {
+    add_moved_calls(event);
+    std::optional<Cause> cause = explain_browser_event(event);
+    // A gateway has its own verdict, but only relays see degraded flows.
+    bool is_stored = cause == Cause::kOther || (cause == Cause::kRelay && event.contains("flow"));
+    if (!cause) {
+      RelayPoller* suspect = find_suspect(event);
+      if (suspect == nullptr) return events.push_back(std::move(event));
+      // A failover names the relay, and a silent link names the link. Each is stored only if that
+      // hop was the one that failed.
+      cause = suspect->explain_event(event);
+      is_stored = cause == (event["kind"] == "failover" ? Cause::kRelay : Cause::kOther);
+    }
+    if (is_stored) {
       events.push_back(std::move(event));
     } else if (cause == Cause::kUndecided && undecided_events_.size() < kMaxUndecidedEventCount) {
       undecided_events_[{make_event_key(event), event["started_at"].get<int64_t>()}].swap(event);

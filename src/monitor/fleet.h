@@ -10,8 +10,8 @@
 
 namespace listcast::monitor {
 
-// The current state of all relays of one cluster file. Each relay is polled by its own thread, so a
-// dead site delays no other relay's verdicts. Thread-safe.
+// The current state of all relays and gateways of one cluster file. Each is polled by its own
+// thread, so a dead site delays no other node's verdicts. Thread-safe.
 class Fleet {
  public:
   Fleet(ClusterAccess access, Duration poll_interval);
@@ -35,8 +35,13 @@ class Fleet {
   void update_verdict_limits();
   // Returns the relay that a failover or a silent link may be due to. Null for other events.
   RelayPoller* find_suspect(const nlohmann::json& event) const;
+  // For a relay's `event` about the attachment of a browser's member, names the gateway link and
+  // returns kOther, or returns that the gateway is or may be the cause. Otherwise returns nothing.
+  std::optional<Cause> explain_browser_event(nlohmann::json& event) const;
+  void add_moved_calls(nlohmann::json& event) const;
 
   ClusterAccess access_;
+  BrowserIndex browsers_;
   std::map<std::string, std::unique_ptr<RelayPoller>> pollers_;
   // The latest report of each episode whose cause is undecided, by key and start second.
   std::map<std::pair<std::string, int64_t>, nlohmann::json> undecided_events_;

@@ -48,7 +48,7 @@ struct Outage {
 
 enum class Cause : uint8_t {
   kUndecided,  // Until the relay answers or fails further polls
-  kRelay,
+  kRelay,      // Or the gateway, in its own log
   kOther,
 };
 

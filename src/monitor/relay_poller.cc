@@ -9,13 +9,14 @@ namespace listcast::monitor {
 namespace {
 
 using nlohmann::json;
+using telemetry::kMaxEventAge;
 
 // Spans one failed poll of an overloaded relay.
 constexpr Duration kVerdictLifetime = 4s;
-constexpr Duration kMaxEventAge = 24h;
 // Events are read less often than verdicts, so each read may be larger, up to the relay's maximum.
 constexpr size_t kEventLimitFactor = 8;
-constexpr size_t kMaxEventLimit = 10'000;
+// The verdicts that a gateway's overload causes on its links end within this time after it.
+constexpr double kOverloadEffectSeconds = 12;
 // Bounds memory while the history cannot keep up.
 constexpr size_t kMaxPendingEventCount = 20'000;
 
@@ -36,10 +37,12 @@ json RelayPoller::fetch_events(const std::string& key, const admin::QueryParamet
     for (const char* field : {"started_at", "last_seen_at"}) {
       event[field] = event.at(field).get<double>() + clock_offset;
     }
-    if (event.at("kind") != "slow") continue;
+    const bool is_gateway_loss =
+        event.at("kind") == "loss" && event.at("hop").at("type") == "gateway";
+    if (event["kind"] != "slow" && !is_gateway_loss) continue;
     const std::lock_guard lock(mutex_);
     outages_.record_slowdown({event["started_at"], event["last_seen_at"]},
-                             event.at("delay_ms").get<double>() / 1000);
+                             event.value("delay_ms", 0.0) / 1000);
   }
   return response;
 }
@@ -76,9 +79,22 @@ void RelayPoller::poll_verdicts() {
 void RelayPoller::poll_details(TimePoint now) {
   const Duration max_age =
       detail_time_ ? std::min(now - *detail_time_ + 2s, kMaxEventAge) : kMaxEventAge;
-  const size_t limit = std::min(kEventLimitFactor * verdict_limit_, kMaxEventLimit);
+  const size_t limit = std::min(kEventLimitFactor * verdict_limit_, telemetry::kMaxEpisodeCount);
   json response = fetch_events(
       "events", {{"max_age_s", std::to_string(max_age / 1s)}, {"limit", std::to_string(limit)}});
+  if (browsers_ == nullptr) poll_status(now);
+
+  const std::lock_guard lock(mutex_);
+  if (browsers_ != nullptr) {
+    browsers_->add_connections(name_, outages_.get_last_answer().value_or(PollAnswer{}).process_id,
+                               read_unix_seconds(), response.at("connections"));
+  }
+  if (events_.size() >= kMaxPendingEventCount) return;
+  for (json& event : response["events"]) events_.push_back(std::move(event));
+  if (std::exchange(detail_time_, now)) detail_phase_ = {};
+}
+
+void RelayPoller::poll_status(TimePoint now) {
   const json status = client_.get_json("/v1/status");
   std::vector<InboundLink> links;
   for (const json& link : status.at("links")) {
@@ -100,9 +116,6 @@ void RelayPoller::poll_details(TimePoint now) {
           ? (received_count - received_record_count_) / to_seconds(now - *detail_time_)
           : 0;
   received_record_count_ = received_count;
-  if (events_.size() >= kMaxPendingEventCount) return;
-  for (json& event : response["events"]) events_.push_back(std::move(event));
-  if (std::exchange(detail_time_, now)) detail_phase_ = {};
 }
 
 void RelayPoller::poll_relay() {
@@ -140,8 +153,9 @@ json RelayPoller::format_outage(const Outage& outage) const {
   for (const CallId call : outage.calls) {
     if (outage.interrupts_calls()) calls.push_back({{"call_id", telemetry::format_call_id(call)}});
   }
+  const char* type = browsers_ != nullptr ? "gateway" : "relay";
   return {{"kind", "unreachable"},
-          {"hop", {{"type", "relay"}, {"relay", name_}}},
+          {"hop", {{"type", type}, {type, name_}}},
           {"active", !outage.ended_at},
           {"started_at", outage.started_at},
           {"last_seen_at", outage.ended_at.value_or(read_unix_seconds())},
@@ -176,6 +190,19 @@ Cause RelayPoller::explain_event(json& event) {
   const Cause cause = outages_.explain_silence(period);
   if (cause == Cause::kOther) event["started_at"] = period.start;
   return cause;
+}
+
+Cause RelayPoller::explain_gateway_link(const json& event) {
+  const double started_at = event.at("started_at");
+  const double last_seen_at = event.at("last_seen_at");
+  const bool is_silence = event.at("kind") == "unreachable";
+  const std::lock_guard lock(mutex_);
+  if (Period period{started_at, last_seen_at}; is_silence) outages_.explain_silence(period);
+  const Cause cause = outages_.explain_failover(started_at);
+  // A relay keeps a crashed gateway's attachments for a while, whereas loss that outlasts an
+  // overload has another cause.
+  if (cause != Cause::kRelay || is_silence) return cause;
+  return outages_.explain_failover(std::max(started_at, last_seen_at - kOverloadEffectSeconds));
 }
 
 }  // namespace listcast::monitor

@@ -9,6 +9,7 @@
 
 #include "admin/admin_client.h"
 #include "base/time.h"
+#include "monitor/browser_index.h"
 #include "monitor/outage_log.h"
 #include "telemetry/types.h"
 
@@ -38,7 +39,7 @@ struct RelayReport {
   size_t omitted_verdict_count = 0;
 };
 
-// Polls one relay. One thread calls poll_relay; the other methods are thread-safe.
+// Polls one relay or gateway. One thread calls poll_relay; the other methods are thread-safe.
 class RelayPoller {
  public:
   // Every poll reads the verdicts. Polls `detail_interval` apart also read status and events;
@@ -51,6 +52,12 @@ class RelayPoller {
         detail_interval_(detail_interval),
         detail_phase_(detail_phase),
         verdict_limit_(verdict_limit) {}
+  // For a gateway. Every poll also reads the events, and adds the connections to `browsers`.
+  RelayPoller(std::string name, admin::AdminClient client, size_t verdict_limit,
+              BrowserIndex& browsers)
+      : RelayPoller(std::move(name), std::move(client), 0s, 0s, verdict_limit) {
+    browsers_ = &browsers;
+  }
 
   void poll_relay();
   void set_verdict_limit(size_t limit) { verdict_limit_ = limit; }
@@ -66,12 +73,15 @@ class RelayPoller {
   // Returns the cause of another relay's `event` about this one: a failover or a silent link. May
   // move its start, see OutageLog::explain_silence.
   Cause explain_event(nlohmann::json& event);
+  // Returns the cause of a relay's `event` about its link to this gateway.
+  Cause explain_gateway_link(const nlohmann::json& event);
 
  private:
   // Returns the response, with the times in its array `key` converted to this clock.
   nlohmann::json fetch_events(const std::string& key, const admin::QueryParameters& query);
   void poll_verdicts();
   void poll_details(TimePoint now);
+  void poll_status(TimePoint now);
   nlohmann::json format_outage(const Outage& outage) const;
 
   std::string name_;
@@ -79,6 +89,7 @@ class RelayPoller {
   Duration detail_interval_;
   Duration detail_phase_;
   std::atomic<size_t> verdict_limit_;
+  BrowserIndex* browsers_ = nullptr;  // Only for a gateway
   std::optional<TimePoint> detail_time_;
   uint64_t received_record_count_ = 0;
 

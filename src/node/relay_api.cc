@@ -20,8 +20,7 @@ using nlohmann::json;
 // A trace scans a thread's stream paths on the forwarding thread.
 constexpr double kTracesPerSecond = 10;
 constexpr double kTraceBurstCount = 20;
-constexpr uint64_t kMaxEpisodeCount = 10'000;
-constexpr uint64_t kMaxEventAgeSeconds = 24 * 3600;
+constexpr uint64_t kMaxEventAgeSeconds = telemetry::kMaxEventAge / 1s;
 
 class RelayApi {
  public:
@@ -82,10 +81,7 @@ class RelayApi {
     response["total_count"] = snapshot.verdicts.size() + omitted_count;
     response["process_started_at"] = telemetry::to_unix_seconds(start_time_);
     response["draining"] = access_.is_draining();
-    if (lists_calls) {
-      std::ranges::transform(calls, std::back_inserter(response["call_ids"] = json::array()),
-                             telemetry::format_call_id);
-    }
+    if (lists_calls) response["call_ids"] = telemetry::format_call_ids(calls);
     return response;
   }
 
@@ -150,7 +146,8 @@ class RelayApi {
   }
 
   static size_t get_limit(const HttpRequest& request) {
-    return request.get_integer_parameter("limit", kMaxEpisodeCount, kMaxEpisodeCount);
+    return request.get_integer_parameter("limit", telemetry::kMaxEpisodeCount,
+                                         telemetry::kMaxEpisodeCount);
   }
 
   json format_events(const char* key, const auto&... episode_lists) const {

@@ -15,10 +15,6 @@ double round_to_thousandths(double value) {
   return std::round(value * 1000) / 1000;
 }
 
-double to_percent(double ratio) {
-  return round_to_thousandths(100 * ratio);
-}
-
 json format_stream(const StreamId& stream) {
   return {{"call_id", format_call_id(stream.call)},
           {"sender", to_integer(stream.sender)},
@@ -31,7 +27,7 @@ json format_window(const LossCount& count) {
   return result;
 }
 
-json format_evidence(const Verdict& verdict) {
+json format_evidence(const Verdict& verdict, bool has_residual) {
   const Evidence& evidence = verdict.detail.total;
   json result = format_loss_count(evidence.count);
   result["window_s"] =
@@ -43,7 +39,7 @@ json format_evidence(const Verdict& verdict) {
       const uint64_t count = evidence.drop_counts[index];
       if (count > 0) drops[std::string(kDropReasonNames[index])] = count;
     }
-  } else if (verdict.key.kind == VerdictKind::kLoss) {
+  } else if (verdict.key.kind == VerdictKind::kLoss && has_residual) {
     result["residual"] = format_loss_count(evidence.residual);
   }
   if (evidence.worst_stream) {
@@ -55,6 +51,10 @@ json format_evidence(const Verdict& verdict) {
 
 }  // namespace
 
+double to_percent(double ratio) {
+  return round_to_thousandths(100 * ratio);
+}
+
 double to_unix_seconds(WallTime time) {
   return round_to_thousandths(to_seconds(time.time_since_epoch()));
 }
@@ -65,6 +65,12 @@ json format_loss_count(const LossCount& count) {
           {"received", sent_count - count.lost},
           {"lost", count.lost},
           {"loss_percent", to_percent(count.get_ratio())}};
+}
+
+json format_call_ids(const CallSet& calls) {
+  json call_ids = json::array();
+  for (const CallId call : calls) call_ids.push_back(format_call_id(call));
+  return call_ids;
 }
 
 std::string ApiFormat::get_relay_name(RelayId relay) const {
@@ -79,7 +85,12 @@ json ApiFormat::format_hop(const PathHop& hop) const {
     result["to"] = get_relay_name(hop.relay);
     return result;
   }
-  result["relay"] = get_relay_name(hop.relay);
+  if (gateway_name_.empty()) {
+    result["relay"] = get_relay_name(hop.relay);
+  } else {
+    result["gateway"] = gateway_name_;
+    if (hop.type == HopType::kRelay) result["type"] = "gateway";
+  }
   if (hop.type != HopType::kRelay) {
     result["call_id"] = format_call_id(hop.peer.call);
     result["member"] = to_integer(hop.peer.member);
@@ -111,7 +122,7 @@ json ApiFormat::format_event(const Verdict& verdict) const {
     event["delay_ms"] = std::lround(to_milliseconds(verdict.detail.max_delay));
   } else if (verdict.key.kind != VerdictKind::kUnreachable) {
     event["loss_percent"] = to_percent(verdict.detail.total.count.get_ratio());
-    event["evidence"] = format_evidence(verdict);
+    event["evidence"] = format_evidence(verdict, gateway_name_.empty());
     if (verdict.is_active) event["recent"] = format_window(verdict.detail.current.count);
   }
   return event;
@@ -137,6 +148,17 @@ json ApiFormat::format_event(const Failover& failover) const {
   return event;
 }
 
+json ApiFormat::format_measurement(const HopMeasurement& measurement) const {
+  json row = format_loss_count(measurement.count);
+  // A browser does not report what its own repair achieves.
+  if (gateway_name_.empty()) row["residual"] = format_loss_count(measurement.residual);
+  row["hop"] = format_hop(measurement.hop);
+  if (measurement.hop.type != HopType::kRelay) {
+    row["delay_ms"] = round_to_thousandths(to_milliseconds(measurement.delay));
+  }
+  return row;
+}
+
 json ApiFormat::format_trace(const Trace& trace) const {
   json flow = format_stream(trace.stream);
   flow["receiver"] = to_integer(trace.receiver);
@@ -145,13 +167,7 @@ json ApiFormat::format_trace(const Trace& trace) const {
   flow["residual_loss_percent"] =
       to_percent(compute_path_loss_ratio(trace.hops, &HopMeasurement::residual));
   for (const HopMeasurement& measurement : trace.hops) {
-    json row = format_loss_count(measurement.count);
-    row["residual"] = format_loss_count(measurement.residual);
-    row["hop"] = format_hop(measurement.hop);
-    if (measurement.hop.type != HopType::kRelay) {
-      row["delay_ms"] = round_to_thousandths(to_milliseconds(measurement.delay));
-    }
-    flow["hops"].push_back(std::move(row));
+    flow["hops"].push_back(format_measurement(measurement));
   }
   return flow;
 }

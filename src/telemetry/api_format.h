@@ -8,18 +8,32 @@
 
 namespace listcast::telemetry {
 
+// The limits of a node's GET /v1/verdicts and /v1/events.
+inline constexpr uint64_t kMaxEpisodeCount = 10'000;
+inline constexpr Duration kMaxEventAge = 24h;
+
+// Rounds to thousandths of a percent.
+double to_percent(double ratio);
+
 // Returns seconds since the Unix epoch, rounded to milliseconds.
 double to_unix_seconds(WallTime time);
 
 // Returns {sent, received, lost, loss_percent}.
 nlohmann::json format_loss_count(const LossCount& count);
 
+nlohmann::json format_call_ids(const CallSet& calls);
+
 // Writes snapshots in the JSON shapes of docs/monitoring.md.
 class ApiFormat {
  public:
-  // `now` and `wall_time` are the same moment on the two clocks.
-  ApiFormat(const topology::Topology& topology, TimePoint now, WallTime wall_time)
-      : topology_(topology), now_(now), wall_time_(wall_time) {}
+  // `now` and `wall_time` are the same moment on the two clocks. With `gateway_name`, that gateway
+  // takes the place of the relay in every hop.
+  ApiFormat(const topology::Topology& topology, TimePoint now, WallTime wall_time,
+            std::string gateway_name = {})
+      : topology_(topology),
+        now_(now),
+        wall_time_(wall_time),
+        gateway_name_(std::move(gateway_name)) {}
 
   // A relay that has left the cluster file is named by its id.
   std::string get_relay_name(RelayId relay) const;
@@ -27,6 +41,7 @@ class ApiFormat {
   nlohmann::json format_event(const Verdict& verdict) const;
   nlohmann::json format_event(const Degradation& degradation) const;
   nlohmann::json format_event(const Failover& failover) const;
+  nlohmann::json format_measurement(const HopMeasurement& measurement) const;
   nlohmann::json format_trace(const Trace& trace) const;
   nlohmann::json format_link(const LinkSnapshot& link) const;
 
@@ -39,6 +54,7 @@ class ApiFormat {
   const topology::Topology& topology_;
   TimePoint now_;
   WallTime wall_time_;
+  std::string gateway_name_;
 };
 
 }  // namespace listcast::telemetry

@@ -144,6 +144,11 @@ void Attribution::note_delay(TimePoint now, Duration delay) {
   }
 }
 
+void Attribution::note_load_limit(TimePoint now) {
+  overload_time_ = now;
+  delay_meter_.mark_round_as_slow();
+}
+
 uint64_t Attribution::count_recent_drops(TimePoint now, DropReason reason) const {
   return drop_windows_[to_integer(reason)].get_sum(now, kDropVisibilitySeconds).lost;
 }
@@ -350,6 +355,7 @@ void Attribution::judge_relay_loss(TimePoint now) {
   }
   const uint64_t read_count = received_window_.get_sum(now).sent;
   evidence.count = count_relay_loss(read_count, evidence.overflow_loss_count, evidence.drop_counts);
+  relay_loss_ = evidence.count;
 
   const VerdictKey key{VerdictKind::kLoss, {HopType::kRelay, relay_}};
   VerdictDetail* detail = nullptr;

@@ -29,6 +29,8 @@ class Attribution {
   void remove_link(const Hop& hop);
   // Takes how long a packet waited in the relay.
   void note_delay(TimePoint now, Duration delay);
+  // The node keeps its delay short only by limiting its input, so this round counts as slow.
+  void note_load_limit(TimePoint now);
   // Judges the relay itself, and ends the verdicts that no longer hold.
   void finish_round(TimePoint now);
 
@@ -52,6 +54,8 @@ class Attribution {
   const LinkMeter& get_meter(const Hop& hop) const;
   // Includes the records that the relay dropped to fit the downlink.
   HopMeasurement measure_downlink(TimePoint now, const Hop& client) const;
+  // Returns the packets that reached the relay in the loss window, and those that it dropped.
+  const LossCount& get_relay_loss() const { return relay_loss_; }
   // Returns the time since the downlink last lost a record for good.
   Duration get_downlink_loss_age(TimePoint now, const Hop& client) const;
   // Whether the socket that receives from `hop` overflowed recently.
@@ -147,6 +151,7 @@ class Attribution {
   uint64_t round_overflow_loss_count_ = 0;
   LossPeriodTracker relay_loss_periods_;
   LossWindow received_window_;
+  LossCount relay_loss_;
   WorstStream worst_relay_stream_;
   // Over this round's links: the loss that the kernel's drops explain, and whether one link's share
   // alone would have been a verdict.

@@ -1,5 +1,7 @@
 #include "telemetry/delay_meter.h"
 
+#include <utility>
+
 namespace listcast::telemetry {
 namespace {
 
@@ -41,7 +43,7 @@ std::optional<DelayMeter::Slowdown> DelayMeter::finish_round(TimePoint now, Dura
   link_count_ = 0;
   min_link_delay_ = Duration::max();
 
-  if (delay >= kSlowDelay) latest_slowdown_ = {now, delay};
+  if (std::exchange(is_round_slow_, false) || delay >= kSlowDelay) latest_slowdown_ = {now, delay};
   if (latest_slowdown_ && now - latest_slowdown_->time > kSlowVerdictTimeout) {
     latest_slowdown_.reset();
   }

@@ -31,6 +31,7 @@ class DelayMeter {
 
   // Adds one responsive neighbor's round-trip time above its baseline to this round.
   void add_link_delay(Duration delay);
+  void mark_round_as_slow() { is_round_slow_ = true; }
   // Returns the latest slowdown if it is recent. `queue_delay` is the round's longest wait.
   std::optional<Slowdown> finish_round(TimePoint now, Duration queue_delay);
   // Whether the relay has just resumed from a stall long enough for its peers to give up sessions.
@@ -40,6 +41,7 @@ class DelayMeter {
   Duration get_round_lateness(TimePoint now) const;
 
   std::optional<TimePoint> round_time_;
+  bool is_round_slow_ = false;
   size_t link_count_ = 0;
   Duration min_link_delay_ = Duration::max();
   std::optional<Slowdown> latest_slowdown_;

@@ -13,15 +13,16 @@ void ArrivalLog::add_packet(TimePoint arrival_time, uint16_t transport_sequence)
     times.clear();
     index = 0;
   }
-  if (index < 0) return;
+  last_arrival_time_ = arrival_time;
+  if (index < 0) return loss_.add_late_arrival(transport_sequence);
   times.resize(std::max<size_t>(times.size(), index + 1));
   times[index] = arrival_time.time_since_epoch();
 }
 
 rtp::TransportFeedback ArrivalLog::take_feedback() {
   const auto& times = feedback_.arrival_times;
-  loss_.packet_count += times.size();
-  loss_.lost_count += std::count(times.begin(), times.end(), std::nullopt);
+  uint16_t sequence = feedback_.base_sequence;
+  for (const auto& time : times) loss_.add_result(last_arrival_time_, sequence++, !time);
   return std::exchange(feedback_, {static_cast<uint16_t>(feedback_.base_sequence + times.size()),
                                    static_cast<uint8_t>(feedback_.feedback_count + 1)});
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "rtp/transport_feedback.h"
-#include "webrtc/counters.h"
+#include "webrtc/loss_counter.h"
 
 namespace listcast::webrtc {
 
@@ -11,18 +11,19 @@ class ArrivalLog {
   // Feedback on this many packets fits one datagram.
   static constexpr int kMaxPacketCount = 400;
 
-  // Ignores a packet that has been reported as missing.
+  // A packet that has been reported as missing is not reported again.
   void add_packet(TimePoint arrival_time, uint16_t transport_sequence);
   bool is_empty() const { return feedback_.arrival_times.empty(); }
   bool is_half_full() const { return feedback_.arrival_times.size() >= kMaxPacketCount / 2; }
   rtp::TransportFeedback take_feedback();
 
-  const LossCount& get_loss() const { return loss_; }
+  const LossCount& get_loss() const { return loss_.get_count(); }
 
  private:
   rtp::TransportFeedback feedback_;
   bool has_started_ = false;
-  LossCount loss_;
+  TimePoint last_arrival_time_;
+  LossCounter loss_;
 };
 
 }  // namespace listcast::webrtc

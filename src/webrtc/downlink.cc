@@ -45,6 +45,7 @@ std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
   std::optional<Duration> delay;
   for (const std::optional<Duration>& arrival_time : feedback.arrival_times) {
     const uint16_t age = next_sequence_ - sequence++;
+    if (age > sent_packets_.size() && arrival_time) loss_.add_late_arrival(next_sequence_ - age);
     if (age == 0 || age > sent_packets_.size()) continue;
     // The feedback on any older packets was lost.
     sent_packets_.erase(sent_packets_.begin(), sent_packets_.end() - age);
@@ -55,8 +56,7 @@ std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
     delay = now.time_since_epoch() - sent.feedback.send_time;
     recent_loss_ratio_ += (is_lost - recent_loss_ratio_) / kLossAveragingCount;
     // The report on a duplicated packet shows the loss after its repair.
-    loss_.packet_count += !sent.is_duplicated;
-    loss_.lost_count += !sent.is_duplicated && is_lost;
+    if (!sent.is_duplicated) loss_.add_result(now, next_sequence_ - age, is_lost);
     if (SharedPacket packet = sent.packet.lock()) {
       packet->status = is_lost ? OutgoingPacket::Status::kLost : OutgoingPacket::Status::kArrived;
       if (is_lost) lost_packets.push_back(std::move(packet));
@@ -166,6 +166,7 @@ void Downlink::request_duplicate(TimePoint now, OutgoingPacket& packet, Priority
 void Downlink::transmit_packet(TimePoint now, const SharedPacket& packet) {
   const uint32_t size = (packet->datagram.size() + kPacketOverhead) * (1 + packet->is_duplicated);
   if (packet->has_transport_sequence) {
+    ++sent_count_;
     ByteWriter(MutableBytes(packet->datagram).subspan(kTransportSequenceOffset))
         .write(htobe16(next_sequence_++));
     sent_packets_.push_back({{now.time_since_epoch(), {}, size}, packet, packet->is_duplicated});

@@ -6,7 +6,7 @@
 #include "base/token_bucket.h"
 #include "congestion/congestion_controller.h"
 #include "rtp/transport_feedback.h"
-#include "webrtc/counters.h"
+#include "webrtc/loss_counter.h"
 
 namespace listcast::webrtc {
 
@@ -39,6 +39,12 @@ class Downlink {
     std::function<SharedPacket()> create_padding;
   };
 
+  // This browser's share of the two drop counts in Counters. Its streams count them.
+  struct DropCounts {
+    uint64_t congestion_count = 0;
+    uint64_t overload_count = 0;
+  };
+
   // Audio never waits.
   enum class Priority : uint8_t { kAudio, kRetransmission, kVideo };
   enum class LossLevel : uint8_t { kNone, kLow, kHigh };
@@ -64,7 +70,9 @@ class Downlink {
   // Whether more video would be too late to be of use.
   bool is_overloaded() const;
   Duration get_round_trip_time() const { return round_trip_time_.value_or(0ns); }
-  const LossCount& get_loss() const { return loss_; }
+  const LossCount& get_loss() const { return loss_.get_count(); }
+  uint64_t get_sent_count() const { return sent_count_; }
+  DropCounts& get_drop_counts() { return drop_counts_; }
   // Of the last 1,000 or so packets.
   LossLevel get_loss_level() const;
   // Redundancy protects against a loss that has not happened yet. On a link with a limit, it has a
@@ -105,7 +113,9 @@ class Downlink {
   std::deque<SentPacket> sent_packets_;
   uint16_t next_sequence_ = 1;
   std::optional<Duration> round_trip_time_;
-  LossCount loss_;
+  LossCounter loss_;
+  uint64_t sent_count_ = 0;
+  DropCounts drop_counts_;
   double recent_loss_ratio_ = 0;
 };
 

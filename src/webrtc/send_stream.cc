@@ -72,8 +72,10 @@ bool SendStream::admit_video(const PacketView& packet) {
   is_shed_ = needs_keyframe_ && (is_shed_ || downlink_.is_shedding());
   if (is_shed_) {
     ++counters_.overload_drop_count;
+    ++downlink_.get_drop_counts().overload_count;
   } else if (needs_keyframe_ && sequence_offset_) {
     ++counters_.congestion_drop_count;
+    ++downlink_.get_drop_counts().congestion_count;
   }
   return !needs_keyframe_;
 }

@@ -9,7 +9,10 @@ export interface LossCount {
 export type Hop =
   | { type: "relay_link"; from: string; to: string }
   | { type: "relay"; relay: string }
-  | { type: "uplink" | "downlink"; relay: string; call_id: string; member: number; identity?: string };
+  | { type: "gateway"; gateway: string }
+  | { type: "gateway_link"; from: string; to: string; gateway: string }
+  | ({ type: "uplink" | "downlink"; call_id: string; member: number; identity?: string }
+    & ({ relay: string } | { gateway: string }));
 
 export interface Event {
   kind: string;
@@ -121,4 +124,5 @@ export interface Trace {
   call: { members: { id: number; identity: string }[] };
   flows: { sender: number; sender_identity: string; track: number; hops: TraceHop[] }[];
   relay_errors: Record<string, string>;
+  gateway_errors: Record<string, string>;
 }

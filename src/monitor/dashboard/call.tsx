@@ -14,7 +14,7 @@ function describeCount(count: TraceHop): string {
   return count.lost > 0 ? `${formatLoss(count)} (${formatPercent(count.loss_percent)})` : formatLoss(count);
 }
 
-// A path alternates links and relays. `paths` share their hops before `index`, which is a link.
+// A path alternates links and nodes. `paths` share their hops before `index`, which is a link.
 function Branches({ paths, index }: { paths: TraceHop[][]; index: number }) {
   const branches = groupItems(paths, (hops) => JSON.stringify(hops[index]?.hop));
   return (
@@ -27,10 +27,11 @@ function Branches({ paths, index }: { paths: TraceHop[][]; index: number }) {
               {describeCount(link)} · {link.delay_ms?.toFixed(1)} ms
               {link.lost > 0 && link.residual && <small>{formatPercent(link.residual.loss_percent)} after repair</small>}
             </span>
-            {relay?.hop.type === "relay" ? (
+            {relay?.hop.type === "relay" || relay?.hop.type === "gateway" ? (
               <>
                 <span className={`node relay ${getLossClass(relay)}`}>
-                  <RelayLink name={relay.hop.relay} /><small>{describeCount(relay)}</small>
+                  {relay.hop.type === "relay" ? <RelayLink name={relay.hop.relay} /> : relay.hop.gateway}
+                  <small>{describeCount(relay)}</small>
                 </span>
                 <Branches paths={branchPaths} index={index + 2} />
               </>
@@ -42,7 +43,7 @@ function Branches({ paths, index }: { paths: TraceHop[][]; index: number }) {
   );
 }
 
-function Streams({ trace: { call, flows, relay_errors: relayErrors } }: { trace: Trace }) {
+function Streams({ trace: { call, flows, relay_errors: relayErrors, gateway_errors: gatewayErrors } }: { trace: Trace }) {
   const streams = groupItems(flows, (flow) => `${flow.sender} ${flow.track}`);
   return (
     <>
@@ -54,6 +55,9 @@ function Streams({ trace: { call, flows, relay_errors: relayErrors } }: { trace:
       </p>
       {Object.entries(relayErrors).map(([relay, error]) => (
         <Notice key={relay}>Paths that end at <RelayLink name={relay} /> are missing: {error}.</Notice>
+      ))}
+      {Object.entries(gatewayErrors).map(([gateway, error]) => (
+        <Notice key={gateway}>The hops of browsers at {gateway} are missing: {error}.</Notice>
       ))}
       {streams.size === 0 && <p className="muted">No relay that answers carries media of this call.</p>}
       {[...streams].map(([key, streamFlows]) => (

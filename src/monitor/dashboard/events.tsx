@@ -17,10 +17,11 @@ function HopName({ hop }: { hop: Hop }) {
   if (hop.type === "relay_link") {
     return <>link <RelayLink name={hop.from} /> → <RelayLink name={hop.to} /></>;
   }
-  const relay = <RelayLink name={hop.relay} />;
-  if (hop.type === "relay") return <>relay {relay}</>;
+  if (hop.type === "gateway_link") return <>link {hop.from} → {hop.to}</>;
+  const node = "gateway" in hop ? hop.gateway : <RelayLink name={hop.relay} />;
+  if (hop.type === "relay" || hop.type === "gateway") return <>{hop.type} {node}</>;
   const client = <bdi>{hop.identity ?? `member ${hop.member}`}</bdi>;
-  return hop.type === "uplink" ? <>uplink {client} → {relay}</> : <>downlink {relay} → {client}</>;
+  return hop.type === "uplink" ? <>uplink {client} → {node}</> : <>downlink {node} → {client}</>;
 }
 
 function Evidence({ event }: { event: Event }) {

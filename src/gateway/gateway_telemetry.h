@@ -1,0 +1,100 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <mutex>
+#include <span>
+
+#include "telemetry/attribution.h"
+#include "webrtc/counters.h"
+
+namespace listcast::gateway {
+
+// The running totals of one browser that is in a call.
+struct BrowserSample {
+  telemetry::Hop member;
+  SocketAddress address;
+  webrtc::LossCount uplink;
+  webrtc::LossCount downlink;
+  // Including the packets that the browser has not reported on.
+  uint64_t sent_packet_count = 0;
+  // Video that did not fit the downlink.
+  uint64_t congestion_drop_count = 0;
+  // Shed video, and drops at the full buffers of the member's socket to the relays.
+  uint64_t overload_drop_count = 0;
+  Duration round_trip_time{};
+  // Since the browser's last authentic datagram.
+  Duration silence{};
+};
+
+// What a gateway measured for all its browsers. The drop counts of its interfaces and `max_delay`
+// are since the previous sample, and the others are running totals.
+struct GatewaySample {
+  uint64_t packet_count = 0;
+  // Of the socket to the browsers.
+  uint64_t overflow_count = 0;
+  uint64_t send_failure_count = 0;
+  uint64_t interface_receive_drop_count = 0;
+  uint64_t interface_send_drop_count = 0;
+  // The longest time that a datagram waited in a socket.
+  Duration max_delay{};
+  // The gateway lacks the CPU time for all video.
+  bool limits_video = false;
+};
+
+// A time in which a member's browser was connected to this gateway.
+struct Connection {
+  telemetry::Hop member;
+  TimePoint start_time;
+  TimePoint end_time = kNever;
+};
+
+// The hops of one browser, over the loss window.
+struct BrowserHops {
+  telemetry::HopMeasurement uplink;
+  telemetry::HopMeasurement gateway;
+  telemetry::HopMeasurement downlink;
+};
+
+// Judges a gateway and its browsers' home links, by the rules of a relay: in its verdicts, the
+// gateway is the hop of type kRelay. Sans-I/O and thread-safe.
+class GatewayTelemetry {
+ public:
+  struct Status {
+    // Of the latest round.
+    TimePoint time;
+    Duration max_delay{};
+    telemetry::RelayCounters counters;
+  };
+
+  // Call it every telemetry::kSampleInterval.
+  void add_round(TimePoint now, const GatewaySample& gateway,
+                 std::span<const BrowserSample> browsers);
+
+  Status get_status() const;
+  std::vector<telemetry::Verdict> list_verdicts(TimePoint now, TimePoint since = kNever) const;
+  telemetry::CallSet list_calls() const;
+  // Returns the connections that started or ended at or after `since`.
+  std::vector<Connection> list_connections(TimePoint since) const;
+  std::vector<BrowserHops> list_hops(TimePoint now, CallId call) const;
+
+ private:
+  struct Browser {
+    TimePoint start_time;
+    TimePoint sample_time;
+    BrowserSample sample;
+  };
+
+  void sample_browser(TimePoint now, const BrowserSample& sample, const BrowserSample& previous);
+  void remove_absent_browsers(TimePoint now);
+  void report_counts(TimePoint now);
+
+  mutable std::mutex mutex_;
+  telemetry::Attribution attribution_{kNoRelay};
+  Status status_;
+  telemetry::RelayCounters reported_counters_;
+  std::map<telemetry::Hop, Browser> browsers_;
+  std::deque<Connection> ended_connections_;
+};
+
+}  // namespace listcast::gateway

@@ -1,0 +1,17 @@
+// A gateway's verdicts, events and traces on its admin address (docs/monitoring.md).
+#pragma once
+
+#include "admin/admin_server.h"
+#include "gateway/gateway_status.h"
+#include "gateway/gateway_telemetry.h"
+
+namespace listcast::gateway {
+
+// `telemetry` outlives `server`. `get_status` is thread-safe.
+void add_telemetry_routes(admin::AdminServer& server, const GatewayTelemetry& telemetry,
+                          std::function<GatewayStatus()> get_status);
+
+void write_telemetry_metrics(const GatewayTelemetry& telemetry, const std::string& gateway_name,
+                             admin::MetricsWriter& writer);
+
+}  // namespace listcast::gateway

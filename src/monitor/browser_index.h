@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+namespace listcast::monitor {
+
+// Which members are browsers, and which gateway served each of them when. A relay takes a gateway
+// for the member's own client. Times are Unix seconds on the monitor's clock. Thread-safe.
+class BrowserIndex {
+ public:
+  // Takes the `connections` of a gateway's GET /v1/events, which it answered at `now`.
+  // `process_id` changes when the gateway restarts.
+  void add_connections(const std::string& gateway, double process_id, double now,
+                       const nlohmann::json& connections);
+  // Returns the gateway of the member that `hop` names at `time`. Nothing for any other hop.
+  std::optional<std::string> find_gateway(const nlohmann::json& hop, double time) const;
+  // Returns the ids of the calls in which a browser left `gateway` for another at about `time`.
+  std::set<std::string> list_moved_calls(const std::string& gateway, double time) const;
+
+ private:
+  struct Connection {
+    std::string gateway;
+    double started_at = 0;
+    std::optional<double> ended_at;
+  };
+
+  void remove_old_connections(double now);
+
+  mutable std::mutex mutex_;
+  // By call id and member, in the order of started_at.
+  std::map<std::pair<std::string, uint32_t>, std::vector<Connection>> connections_;
+  std::map<std::string, double> process_ids_;
+  double next_removal_at_ = 0;
+};
+
+// Returns the link between `gateway` and the relay of `home_link`, in the same direction.
+nlohmann::json make_gateway_link(const nlohmann::json& home_link, const std::string& gateway);
+
+}  // namespace listcast::monitor

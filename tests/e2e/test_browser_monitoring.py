@@ -1,0 +1,153 @@
+"""A browser's home link and its gateway are hops in verdicts, traces and the call's history."""
+
+import contextlib
+import signal
+import time
+from typing import Any, Callable, Iterator
+
+import pytest
+
+from chromium import read_text, start_browser, submit_text
+from harness.local_cluster import Cluster, wait_until
+from harness.network_namespace import NetworkNamespace
+from test_browser import Meeting
+
+CALL = "standup"
+ANN_GATEWAY, BOB_GATEWAY = "site-0-gateway-0", "site-1-gateway-0"
+ANN_RELAY, BOB_RELAY = "site-0-relay-0", "site-1-relay-0"
+# The promised limit, in seconds.
+MAX_ATTRIBUTION_TIME = 15
+# Two polls, a read of the events, the search for their cause and their storage.
+RECORDING_SECONDS = 7
+
+Event = dict[str, Any]
+
+
+@contextlib.contextmanager
+def run_call(cluster: Cluster, bob_site: str) -> Iterator[None]:
+    cluster.start_all()
+    with Meeting(cluster, CALL) as meeting:
+        ann = meeting.join_call(meeting.start_chromium(), "ann")
+        bob = meeting.join_call(meeting.start_chromium(), "bob", bob_site)
+        ann.wait_for_media("bob")
+        bob.wait_for_media("ann")
+        wait_until(lambda: trace_flows(cluster))
+        yield
+
+
+def trace_flows(cluster: Cluster) -> list[Event]:
+    time.sleep(0.1)  # Stays below the relays' rate limit.
+    return list(cluster.run_json("trace", CALL, "ann", "bob", exit_code=None)["flows"])
+
+
+def list_verdicts(cluster: Cluster) -> list[Event]:
+    return list(cluster.run_json("loss", "list")["verdicts"])
+
+
+def list_history(cluster: Cluster) -> list[Event]:
+    return list(cluster.run_json("call", "history", CALL)["events"])
+
+
+def describe_hop(hop: dict[str, Any]) -> str:
+    ends = [hop[key] for key in ("from", "to")] if "from" in hop else [
+        hop[key] for key in ("identity", "gateway", "relay") if key in hop]
+    return " ".join([hop["type"], *ends])
+
+
+def list_blamed_links(events: list[Event]) -> set[str]:
+    """Leaves out nodes, which really do drop packets when the test machine stalls them."""
+    return {describe_hop(event["hop"]) for event in events
+            if event["kind"] == "loss" and event["hop"]["type"] not in ("relay", "gateway")}
+
+
+def wait_for_blame(cluster: Cluster, links: set[str]) -> None:
+    deadline = time.monotonic() + MAX_ATTRIBUTION_TIME
+    while not list_blamed_links(list_verdicts(cluster)) >= links:
+        assert time.monotonic() < deadline, cluster.run_command("loss", "list").stdout
+        time.sleep(0.2)
+
+
+def drop_datagrams(namespace: NetworkNamespace, direction: str, address: str) -> None:
+    """Drops 5% of the datagrams whose source ("s") or destination ("d") is `address`."""
+    host, port = address.split(":")
+    namespace.run_command(
+        "nft add table ip test ; add chain ip test input { type filter hook input priority 0 ; } ;"
+        f" add rule ip test input ip {direction}addr {host} udp {direction}port {port}"
+        " numgen inc mod 20 0 drop")
+
+
+def test_each_lossy_link_of_a_browser_is_named(
+    namespace: NetworkNamespace, make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(site_count=2, relays_per_site=1, replica_count=1, gateways_per_site=1)
+    nodes = cluster.read_nodes()
+    with run_call(cluster, "site-1"):
+        assert list_blamed_links(list_verdicts(cluster)) == set()
+        drop_datagrams(namespace, "d", nodes[ANN_GATEWAY]["media_address"])
+        drop_datagrams(namespace, "s", nodes[BOB_GATEWAY]["media_address"])
+        home_links = {f"uplink ann {ANN_GATEWAY}", f"downlink bob {BOB_GATEWAY}"}
+        wait_for_blame(cluster, home_links)
+        assert f"uplink ann -> {ANN_GATEWAY}" in cluster.run_command("loss", "list").stdout
+
+        expected_path = [
+            f"uplink ann {ANN_GATEWAY}", f"gateway {ANN_GATEWAY}",
+            f"gateway_link {ANN_GATEWAY} {ANN_RELAY}", f"relay {ANN_RELAY}",
+            f"relay_link {ANN_RELAY} {BOB_RELAY}", f"relay {BOB_RELAY}",
+            f"gateway_link {BOB_RELAY} {BOB_GATEWAY}", f"gateway {BOB_GATEWAY}",
+            f"downlink bob {BOB_GATEWAY}"]
+        hops = wait_until(lambda: next(
+            (flow["hops"] for flow in trace_flows(cluster)
+             if [describe_hop(row["hop"]) for row in flow["hops"]] == expected_path), None))
+        assert [row["lost"] > 0 for row in hops[::2]] == [True, False, False, False, True]
+        text = cluster.run_command("trace", CALL, "ann", "bob").stdout
+        assert f"gateway {ANN_GATEWAY}" in text and f"downlink {BOB_GATEWAY} -> bob" in text
+
+        drop_datagrams(namespace, "d", nodes[ANN_RELAY]["client_address"])
+        links = home_links | {f"gateway_link {ANN_GATEWAY} {ANN_RELAY}"}
+        wait_for_blame(cluster, links)
+        wait_until(lambda: list_blamed_links(list_history(cluster)) >= links)
+        # Bob's gateway may send through the same relay.
+        assert list_blamed_links(list_history(cluster)) <= links | {
+            f"gateway_link {BOB_GATEWAY} {ANN_RELAY}"}
+
+        with start_browser() as dashboard:
+            dashboard.get(cluster.get_url("monitor-0", "/"))
+            submit_text(dashboard, "token", cluster.read_keys()["admin"][0]["secret"])
+            wait_until(lambda: f"uplink ann → {ANN_GATEWAY}" in read_text(dashboard, "main"))
+            submit_text(dashboard, "call-name", CALL)
+            wait_until(lambda: BOB_GATEWAY in read_text(dashboard, ".tree"))
+
+
+def test_overloaded_gateway_is_named_instead_of_its_links(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(site_count=1, relays_per_site=1, replica_count=1, gateways_per_site=1)
+    with run_call(cluster, "site-0"):
+        gateway = cluster.processes[ANN_GATEWAY]
+        # As under a CPU quota.
+        for _ in range(40):
+            gateway.send_signal(signal.SIGSTOP)
+            time.sleep(0.2)
+            gateway.send_signal(signal.SIGCONT)
+            time.sleep(0.002)
+        time.sleep(RECORDING_SECONDS)
+        events = list_history(cluster)
+        assert ("slow", f"gateway {ANN_GATEWAY}") in [
+            (event["kind"], describe_hop(event["hop"])) for event in events]
+        assert {event["hop"]["type"] for event in events} <= {"gateway", "relay"}, events
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_failed_gateway_is_recorded_for_its_calls(
+    make_cluster: Callable[..., Cluster], signal_number: int
+) -> None:
+    cluster = make_cluster(site_count=2, relays_per_site=1, replica_count=1, gateways_per_site=1)
+    with run_call(cluster, "site-1"):
+        time.sleep(2)  # Until the monitor has polled the gateway.
+        cluster.processes[ANN_GATEWAY].send_signal(signal_number)
+        wait_until(lambda: [row for row in list_history(cluster) if row["kind"] == "unreachable"])
+        time.sleep(RECORDING_SECONDS)
+        for events in (list_history(cluster), list_verdicts(cluster)):
+            hops = {describe_hop(row["hop"]) for row in events if row["kind"] == "unreachable"}
+            assert hops == {f"gateway {ANN_GATEWAY}"}, events
+            assert list_blamed_links(events) == set(), events

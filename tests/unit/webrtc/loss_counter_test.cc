@@ -1,0 +1,53 @@
+#include <gtest/gtest.h>
+
+#include "webrtc/arrival_log.h"
+#include "webrtc/downlink.h"
+
+namespace listcast::webrtc {
+namespace {
+
+// Of every 10 packets, the fourth is lost and the sixth arrives after the feedback on all 10.
+constexpr int kLostIndex = 3;
+constexpr int kLateIndex = 5;
+constexpr int kGroupCount = 7000;
+constexpr Duration kGroupInterval = 100ms;
+// The losses of the last 500 ms have not settled.
+constexpr int kExpectedLostCount = kGroupCount - 5;
+
+TEST(LossCounterTest, ReorderedPacketsOfAnUplinkAreNotLost) {
+  ArrivalLog log;
+  TimePoint now{1s};
+  for (int group = 0; group < kGroupCount; ++group, now += kGroupInterval) {
+    for (int index = 0; index < 10; ++index) {
+      if (index != kLostIndex && index != kLateIndex) log.add_packet(now, 10 * group + index);
+    }
+    log.take_feedback();
+    log.add_packet(now, 10 * group + kLateIndex);
+  }
+  EXPECT_EQ(log.get_loss().packet_count, 10 * kGroupCount);
+  EXPECT_EQ(log.get_loss().lost_count, kExpectedLostCount);
+}
+
+TEST(LossCounterTest, ReorderedPacketsOfADownlinkAreNotLost) {
+  Downlink downlink({.send_packet = [](ByteView packet) { return packet; },
+                     .create_padding = [] { return SharedPacket(); }});
+  TimePoint now{1s};
+  for (int group = 0; group < kGroupCount; ++group, now += kGroupInterval) {
+    rtp::TransportFeedback feedback{static_cast<uint16_t>(1 + 10 * group)};
+    for (int index = 0; index < 10; ++index) {
+      const OutgoingPacket packet{.datagram = Bytes(100), .has_transport_sequence = true};
+      downlink.send_packet(now, std::make_shared<OutgoingPacket>(packet),
+                           Downlink::Priority::kAudio);
+      feedback.arrival_times.emplace_back(now.time_since_epoch());
+    }
+    feedback.arrival_times[kLostIndex] = feedback.arrival_times[kLateIndex] = std::nullopt;
+    downlink.handle_feedback(now, feedback);
+    feedback.arrival_times[kLateIndex] = now.time_since_epoch();
+    downlink.handle_feedback(now, feedback);
+  }
+  EXPECT_EQ(downlink.get_loss().packet_count, 10 * kGroupCount);
+  EXPECT_EQ(downlink.get_loss().lost_count, kExpectedLostCount);
+}
+
+}  // namespace
+}  // namespace listcast::webrtc
