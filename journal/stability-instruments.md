@@ -22,8 +22,11 @@ checks had been loosened. All figures are of the data path of c65bb35, seed 1, o
 | `disturbance` seeds | 48 of 133 fail: 43 send over twice as much, 7 lose media, 4 have not recovered after 2 s | |
 | `directory_faults` seeds | 1 of 2,107 moves a member twice in 40 ms. 4 lose one or two packets when a slot changes threads. | 0 |
 
+The lost packets were traced in three seeds: the neighbor closes a data session after its 5 s of idleness just as the new thread
+uses it again, and its unacknowledged records are dropped with it.
+
 Restored checks that pass: `hot-relay` at twice the capacity (40 calls at speed 0.2), one capped relay among healthy ones, the 1 s gap
-of `relay-faults` (12 calls), blame on a stalled relay only with a drop, and P2 in mixed and fallback seeds (8,000 seeds).
+of `relay-faults` (12 calls), blame on a stalled relay only with a drop, and P2 in mixed and fallback seeds (none of 8,000 seeds fails it).
 
 ## Decisions
 
@@ -48,6 +51,6 @@ an upper bound and needs no histograms.
 | A sequence number in the proxies' tunnel | It exceeds the MTU, and covers only relay links. |
 | Gaps in the sessions' clear counters | Chosen. Exact for relay links and downlinks. Uplinks end at a relay's own socket, so they are excused by their thread's downlinks. |
 
-A late participant machine qualifies only its own calls. A late relay machine is listed with its times but qualifies nothing,
-because a participant machine does not know of it when it summarizes. The result is still decided by all machines: overload makes
+A participant machine does not know which relay machines were late when it summarizes. It therefore also lists each call's media
+results and relays, and the merge reports the calls that used no late machine. The result is still decided by all machines: overload makes
 machines late, so leaving those out would hide the collapse that the run looks for.

@@ -95,6 +95,7 @@ MachineSummary summarize_history(const Scenario& scenario, size_t machine, const
   check::Report report;
   if (!history.get_events<history::Participant>().empty()) {
     report = check::check_history(scenario, history, thread_count);
+    summary.calls = measure_calls(scenario, history, thread_count);
   }
   for (const check::CheckResult& result : report.checks) {
     summary.measurements.push_back({result.value, result.evidence,

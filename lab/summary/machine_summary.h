@@ -5,7 +5,7 @@
 #include <filesystem>
 
 #include "lab/check/checker.h"
-#include "lab/history/history.h"
+#include "lab/summary/call_results.h"
 
 namespace listcast::lab {
 
@@ -17,6 +17,7 @@ struct MachineSummary {
   std::vector<check::Measurement> measurements;
   // Enough for the metrics that span machines: faults, drops, verdicts, loads and validity.
   std::vector<history::Event> events;
+  std::vector<CallResult> calls;
 };
 
 MachineSummary summarize_history(const Scenario& scenario, size_t machine,

@@ -9,7 +9,12 @@ namespace listcast::lab {
 namespace {
 
 using check::Measurement;
-using Summaries = std::vector<const MachineSummary*>;
+
+// The measurements of one machine or one call.
+struct Part {
+  size_t machine;
+  const std::vector<Measurement>* measurements;
+};
 
 constexpr size_t kMaxListedCount = 10;
 
@@ -61,7 +66,7 @@ bool is_higher_better(Metric metric) {
          metric == kDecodableFrameRatio || metric == kDeliveredVideoMbps;
 }
 
-Measurement aggregate_measurements(const Summaries& summaries, size_t index,
+Measurement aggregate_measurements(const std::vector<Part>& parts, size_t index,
                                    const Expectation& expectation) {
   const Aggregation aggregation = get_aggregation(expectation);
   if (aggregation == Aggregation::kUnsupported) return {.is_supported = false};
@@ -70,11 +75,11 @@ Measurement aggregate_measurements(const Summaries& summaries, size_t index,
   std::optional<Measurement> unmeasured;
   double sum = 0;
   double weight = 0;
-  for (const MachineSummary* summary : summaries) {
-    const Measurement& part = summary->measurements[index];
+  for (const Part& source : parts) {
+    const Measurement& part = source.measurements->at(index);
     const auto describe = [&] {
       return part.evidence.empty() ? ""
-                                   : fmt::format("machine {}: {}", summary->machine, part.evidence);
+                                   : fmt::format("machine {}: {}", source.machine, part.evidence);
     };
     if (!part.value) {
       // A count that one machine could not take prevents a pass.
@@ -93,9 +98,9 @@ Measurement aggregate_measurements(const Summaries& summaries, size_t index,
           worst.evidence};
 }
 
-check::CheckResult check_calls(const Summaries& summaries, size_t index,
+check::CheckResult check_calls(const std::vector<Part>& parts, size_t index,
                                const Expectation& expectation) {
-  const Measurement measurement = aggregate_measurements(summaries, index, expectation);
+  const Measurement measurement = aggregate_measurements(parts, index, expectation);
   return {expectation.promise, expectation.metric, measurement.value,
           check::get_status(expectation, measurement), measurement.evidence};
 }
@@ -121,6 +126,44 @@ std::string describe_stalls(const Scenario& scenario, const history::History& hi
                         fmt::join(machines, " "), count > machines.size() ? " ..." : "");
   }
   return text;
+}
+
+// Checks the calls of which neither the participants nor any relay were on a late machine.
+std::string describe_punctual_calls(const Scenario& scenario,
+                                    const std::vector<MachineSummary>& summaries) {
+  std::set<size_t> late_machines;
+  std::set<std::string> late_relays;
+  for (const MachineSummary& summary : summaries) {
+    if (!is_late(summary)) continue;
+    late_machines.insert(summary.machine);
+    for (const history::Event& event : summary.events) {
+      if (const auto* sample = std::get_if<history::CpuSample>(&event))
+        late_relays.insert(sample->node);
+    }
+  }
+  if (late_machines.empty()) return "";
+  size_t call_count = 0;
+  std::vector<Part> punctual_calls;
+  for (const MachineSummary& summary : summaries) {
+    call_count += summary.calls.size();
+    for (const CallResult& call : summary.calls) {
+      if (!late_machines.contains(summary.machine) &&
+          std::ranges::none_of(
+              call.relays, [&](const std::string& relay) { return late_relays.contains(relay); })) {
+        punctual_calls.push_back({summary.machine, &call.measurements});
+      }
+    }
+  }
+  check::Report report;
+  for (size_t index = 0; index < scenario.expect.size() && !punctual_calls.empty(); ++index) {
+    if (!is_call_quality(scenario.expect[index].metric)) continue;
+    report.checks.push_back(check_calls(punctual_calls, index, scenario.expect[index]));
+  }
+  return fmt::format(
+      "{} of {} machines were late or dropped datagrams. {} of {} calls with media used none of "
+      "them:\n{}All calls:\n",
+      late_machines.size(), summaries.size(), punctual_calls.size(), call_count,
+      check::format_summary(report));
 }
 
 std::vector<std::string> find_merge_errors(const Scenario& scenario,
@@ -149,39 +192,25 @@ std::vector<std::string> find_merge_errors(const Scenario& scenario,
 
 }  // namespace
 
-MergedReport merge_summaries(const Scenario& scenario, std::vector<MachineSummary> summaries) {
+MergedReport merge_summaries(const Scenario& scenario,
+                             const std::vector<MachineSummary>& summaries) {
   const std::vector<std::string> errors = find_merge_errors(scenario, summaries);
   history::History history;
   for (const std::string& error : errors) history.add_event(history::RunError{error});
-  Summaries with_calls;
-  Summaries punctual_with_calls;
-  size_t late_count = 0;
-  for (MachineSummary& summary : summaries) {
-    const bool was_late = is_late(summary);
-    late_count += was_late;
-    if (!summary.measurements.empty()) {
-      with_calls.push_back(&summary);
-      if (!was_late) punctual_with_calls.push_back(&summary);
-    }
-    for (history::Event& event : summary.events) history.add_event(std::move(event));
+  std::vector<Part> machines;
+  for (const MachineSummary& summary : summaries) {
+    if (!summary.measurements.empty()) machines.push_back({summary.machine, &summary.measurements});
+    for (const history::Event& event : summary.events) history.add_event(event);
   }
   history.sort_events();
 
-  MergedReport merged{check::check_history(scenario, history, 1),
-                      describe_stalls(scenario, history)};
-  check::Report punctual;
+  MergedReport merged{
+      check::check_history(scenario, history, 1),
+      describe_stalls(scenario, history) + describe_punctual_calls(scenario, summaries)};
   for (size_t index = 0; index < scenario.expect.size(); ++index) {
     const Expectation& expectation = scenario.expect[index];
     if (get_aggregation(expectation) == Aggregation::kEvents) continue;
-    merged.report.checks[index] = check_calls(with_calls, index, expectation);
-    punctual.checks.push_back(check_calls(punctual_with_calls, index, expectation));
-  }
-  merged.notes += fmt::format("{} of {} machines were late or dropped datagrams.\n", late_count,
-                              summaries.size());
-  if (!punctual_with_calls.empty() && punctual_with_calls.size() < with_calls.size()) {
-    merged.notes += fmt::format(
-        "The calls of the {} of {} participant machines that were not:\n{}All machines:\n",
-        punctual_with_calls.size(), with_calls.size(), check::format_summary(punctual));
+    merged.report.checks[index] = check_calls(machines, index, expectation);
   }
   std::vector<std::string>& reasons = merged.report.invalidity_reasons;
   if (const size_t count = reasons.size(); count > kMaxListedCount) {

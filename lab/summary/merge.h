@@ -13,7 +13,8 @@ struct MergedReport {
 };
 
 // Throws std::runtime_error if a summary does not belong to `scenario`.
-MergedReport merge_summaries(const Scenario& scenario, std::vector<MachineSummary> summaries);
+MergedReport merge_summaries(const Scenario& scenario,
+                             const std::vector<MachineSummary>& summaries);
 
 // Loads every summary file below `directory`.
 std::vector<MachineSummary> load_summaries(const std::filesystem::path& directory);

@@ -33,19 +33,39 @@ std::string read_text(const std::filesystem::path& path) {
   return text;
 }
 
+json encode_measurements(const std::vector<check::Measurement>& measurements) {
+  json entries = json::array();
+  for (const check::Measurement& measurement : measurements) {
+    // JSON has no infinity, so the value is text.
+    entries.push_back({{"value", measurement.value ? fmt::to_string(*measurement.value) : ""},
+                       {"evidence", measurement.evidence},
+                       {"is_supported", measurement.is_supported},
+                       {"weight", measurement.weight}});
+  }
+  return entries;
+}
+
+std::vector<check::Measurement> decode_measurements(const json& entries) {
+  std::vector<check::Measurement> measurements;
+  for (const json& entry : entries) {
+    const std::string value = entry.at("value");
+    measurements.push_back({value.empty() ? std::nullopt : std::optional(std::stod(value)),
+                            entry.at("evidence"), entry.at("is_supported"), entry.at("weight")});
+  }
+  return measurements;
+}
+
 }  // namespace
 
 void save_summary(const MachineSummary& summary, const std::filesystem::path& path) {
-  json measurements = json::array();
-  for (const check::Measurement& measurement : summary.measurements) {
-    // JSON has no infinity, so the value is text.
-    measurements.push_back({{"value", measurement.value ? fmt::to_string(*measurement.value) : ""},
-                            {"evidence", measurement.evidence},
-                            {"is_supported", measurement.is_supported},
-                            {"weight", measurement.weight}});
+  json header{{"machine", summary.machine},
+              {"measurements", encode_measurements(summary.measurements)},
+              {"calls", json::array()}};
+  for (const CallResult& call : summary.calls) {
+    header["calls"].push_back(
+        {{"relays", call.relays}, {"measurements", encode_measurements(call.measurements)}});
   }
-  std::string text =
-      json{{"machine", summary.machine}, {"measurements", measurements}}.dump() + '\n';
+  std::string text = header.dump() + '\n';
   for (const history::Event& event : summary.events) text += history::encode_event(event) + '\n';
   gzFile file = open_file(path, "wb9");
   const bool is_written = gzfwrite(text.data(), 1, text.size(), file) == text.size();
@@ -58,12 +78,9 @@ MachineSummary load_summary(const std::filesystem::path& path) {
     std::string line;
     std::getline(lines, line);
     const json header = json::parse(line);
-    MachineSummary summary{header.at("machine")};
-    for (const json& entry : header.at("measurements")) {
-      const std::string value = entry.at("value");
-      summary.measurements.push_back(
-          {value.empty() ? std::nullopt : std::optional(std::stod(value)), entry.at("evidence"),
-           entry.at("is_supported"), entry.at("weight")});
+    MachineSummary summary{header.at("machine"), decode_measurements(header.at("measurements"))};
+    for (const json& call : header.at("calls")) {
+      summary.calls.push_back({call.at("relays"), decode_measurements(call.at("measurements"))});
     }
     while (std::getline(lines, line)) summary.events.push_back(history::decode_event(line));
     return summary;

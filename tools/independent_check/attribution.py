@@ -5,7 +5,7 @@ from collections import defaultdict
 import numpy as np
 
 from .delivery import GAP_LIMIT_S
-from .faults import Process, Timeline
+from .faults import SLOW_RELAY_ACTIONS, Process, Timeline
 from .flows import Flow
 from .history import History, Json
 from .intervals import Interval, has_overlap, pad_intervals
@@ -39,7 +39,7 @@ def has_failed_endpoint(timeline: Timeline, hop: Hop, start: float, end: float) 
     endpoints: set[Process] = {hop[1]} if hop[0] in HOME_LINK_KINDS else {hop[2], hop[3]}
     return any(has_overlap(timeline.downtime[each], start, end) for each in endpoints) or any(
         endpoints & (fault.targets | fault.side_b) and fault.start <= end and start <= fault.end
-        for fault in timeline.get_faults("relay_overload", "relay_stall", "partition"))
+        for fault in timeline.get_faults(*SLOW_RELAY_ACTIONS, "partition"))
 
 
 def get_relay_loss_periods(history: History, timeline: Timeline, flows: list[Flow],
@@ -49,7 +49,7 @@ def get_relay_loss_periods(history: History, timeline: Timeline, flows: list[Flo
         (fault.start, fault.end) for fault in timeline.get_faults("partition")
         if relay in fault.targets | fault.side_b]
     slow_periods = pad_intervals(
-        [(fault.start, fault.end) for fault in timeline.get_faults("relay_overload", "relay_stall")
+        [(fault.start, fault.end) for fault in timeline.get_faults(*SLOW_RELAY_ACTIONS)
          if relay in fault.targets], FLIGHT_S, FLIGHT_S)
     for flow in flows if slow_periods else []:
         if relay not in (history.used_relays[flow.sender.participant, True]

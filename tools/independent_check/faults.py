@@ -9,6 +9,10 @@ from .intervals import Interval
 # A node's name or a participant's number.
 Process = str | int
 
+SLOW_RELAY_ACTIONS = ("relay_overload", "relay_stall", "host_stall")
+# A stalled host has this long to work off its backlog.
+HOST_RECOVERY_S = 3
+
 
 @dataclass
 class Fault:
@@ -72,7 +76,7 @@ class Timeline:
     def get_failed_relays(self, time: float) -> set[Process]:
         """A partition fails the relay that is alone on its side, or else every relay it names."""
         failed = {relay for relay in self.relays if not self.is_running(relay, time)}
-        for fault in self.get_faults("partition", "relay_overload", "relay_stall"):
+        for fault in self.get_faults("partition", *SLOW_RELAY_ACTIONS):
             if fault.start <= time < fault.end:
                 sides = [fault.targets, fault.side_b]
                 single = [side for side in sides if len(side) == 1 and side <= self.relays]
@@ -101,7 +105,10 @@ class Timeline:
                     self.downtime[process].append((time, math.inf))
         if action.startswith(("resume", "restart")):
             self._end_downtime(targets, time)
-        self.faults.append(Fault(step, time, math.inf, targets, side_b, event["hops"]))
+        end = math.inf
+        if action == "host_stall":
+            targets, end = self.relays, time + step["pause_ms"] / 1000 + HOST_RECOVERY_S
+        self.faults.append(Fault(step, time, end, targets, side_b, event["hops"]))
 
     def _end_downtime(self, processes: set[Process], time: float) -> None:
         for process in processes:

@@ -79,7 +79,7 @@ void RecordedRun::set_final_call(uint64_t version, const std::vector<uint32_t>& 
   final_call = {0, kCallId, version, make_members(participants)};
 }
 
-Report RecordedRun::check_run(const Expectation& expectation) {
+history::History RecordedRun::build_history() const {
   history::History history = events;
   history.add_event(final_call);
   history.sort_events();
@@ -100,8 +100,12 @@ Report RecordedRun::check_run(const Expectation& expectation) {
       }
     }
   }
+  return history;
+}
+
+Report RecordedRun::check_run(const Expectation& expectation) {
   scenario.expect = {expectation};
-  return check_history(scenario, history, 2);
+  return check_history(scenario, build_history(), 2);
 }
 
 double RecordedRun::measure_metric(Metric metric, std::optional<Window> window, Filter filter) {

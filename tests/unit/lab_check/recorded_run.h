@@ -48,6 +48,7 @@ class RecordedRun : public testing::Test {
                   const std::vector<uint32_t>& participants);
   void set_final_call(uint64_t version, const std::vector<uint32_t>& participants);
 
+  history::History build_history() const;
   Report check_run(const Expectation& expectation);
   // NaN when the metric was not measured.
   double measure_metric(Metric metric, std::optional<Window> window = {}, Filter filter = {});

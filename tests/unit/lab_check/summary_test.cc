@@ -26,7 +26,7 @@ class SummaryTest : public RecordedRun {
   const history::Validity punctual{"generator", 1};
 };
 
-TEST_F(SummaryTest, AggregatesEachKindOfMetricAndSeparatesLateMachines) {
+TEST_F(SummaryTest, AggregatesEachKindOfMetric) {
   scenario.expect = {{"", kDeliveryRatio, Comparison::kAtLeast, 0.99},
                      {"", kDuplicateCount},
                      {"", kMembershipApplyMaxMs},
@@ -46,7 +46,24 @@ TEST_F(SummaryTest, AggregatesEachKindOfMetricAndSeparatesLateMachines) {
   EXPECT_EQ(checks[4].status, Status::kNotExercised);
   EXPECT_EQ(merged.report.invalidity_reasons.size(), 1);
   EXPECT_THAT(merged.notes, testing::HasSubstr("at 3 s, 1 machines stalled: 1\n"));
-  EXPECT_THAT(merged.notes, testing::ContainsRegex("pass +delivery_ratio +1 "));
+}
+
+TEST_F(SummaryTest, ALateRelayMachineQualifiesOnlyTheCallsThatUsedIt) {
+  drop_packets(0, 1, 0, 15);
+  const double ratio = measure_metric(kDeliveryRatio);
+  const history::History history = build_history();
+  MachineSummary participants = summarize_history(scenario, 0, history, 1);
+  ASSERT_EQ(participants.calls.size(), 1);
+  EXPECT_EQ(participants.calls[0].measurements[0].value, ratio);
+  participants.calls.push_back({{"r0"}, {{.value = 1, .weight = 10}}});
+  const auto get_notes = [&](const std::string& late_relay) {
+    return merge_machines(
+               participants,
+               {1, {}, {history::Validity{"proxy", 9}, history::CpuSample{0, late_relay}}})
+        .notes;
+  };
+  EXPECT_THAT(get_notes("r1"), testing::ContainsRegex("1 of 2 calls.*delivery_ratio +1 "));
+  EXPECT_THAT(get_notes("r9"), testing::ContainsRegex("2 of 2 calls.*delivery_ratio +0.9"));
 }
 
 TEST_F(SummaryTest, AVerdictOnLossThatAnotherMachineObservedIsNotFalseBlame) {
