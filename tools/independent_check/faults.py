@@ -31,6 +31,7 @@ class Timeline:
         self.replicas: dict[Process, int] = {
             node["name"]: node["site"] for node in nodes if node["role"] == "directory"}
         self.majority_size = len(history.scenario["directory"]["replica_sites"]) // 2 + 1
+        self._participants = list(history.participants)
         self.faults: list[Fault] = []
         # A restart of a running process is an interval of length 0.
         self.downtime: dict[Process, list[Interval]] = defaultdict(list)
@@ -108,6 +109,8 @@ class Timeline:
         end = math.inf
         if action == "host_stall":
             targets, end = self.relays, time + step["pause_ms"] / 1000 + HOST_RECOVERY_S
+            for participant in self._participants:
+                self.downtime[participant].append((time, end))
         self.faults.append(Fault(step, time, end, targets, side_b, event["hops"]))
 
     def _end_downtime(self, processes: set[Process], time: float) -> None:
