@@ -38,7 +38,8 @@ class Timeline:
         for event in history.events["fault"]:
             self._apply_step(history.scenario["faults"][event["fault"]], event)
         self.partitions = self.get_faults("partition")
-        times = [fault.start for fault in self.faults] + [math.inf]
+        times = sorted([fault.start for fault in self.faults]
+                       + [stall.end for stall in self.get_faults("host_stall")] + [math.inf])
         self._relay_failures = [
             ((start, end), self.get_failed_relays(start)) for start, end in zip(times, times[1:])
         ] + [((fault.start, fault.start), fault.targets) for fault in self.faults
