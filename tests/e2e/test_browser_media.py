@@ -43,6 +43,10 @@ LIST_LAYERS_SCRIPT = """
     const layers = [...report.values()].filter(({ type }) => type === "outbound-rtp");
     return layers.sort((first, second) => first.encodingIndex - second.encodingIndex);"""
 
+READ_ESTIMATE_SCRIPT = """
+    const report = [...(await findSender().getStats()).values()];
+    return report.find((entry) => entry.availableOutgoingBitrate).availableOutgoingBitrate;"""
+
 
 @pytest.fixture
 def call(namespace: NetworkNamespace, make_cluster: Any, tmp_path: Path) -> Iterator[HomeCall]:
@@ -78,6 +82,27 @@ def test_picture_continues_while_top_layer_is_paused(call: HomeCall) -> None:
     wait_for_layer(0)
     ann.link.uplink.bits_per_second = math.inf
     wait_for_layer(1)
+
+
+def test_uplink_estimate_jumps_after_recovery(call: HomeCall) -> None:
+    ann, bob = call.join_call("ann"), call.join_call("bob")
+    ann.link.uplink.bits_per_second = 500e3
+    ann.run_script(PUBLISH_VIDEO_SCRIPT)
+    # A probe repeats a negotiation, here one with an ended section.
+    bob.run_script("await room.localParticipant.setCameraEnabled(true, { width: 160, height: 90 })")
+    ann.wait_for_media("bob", "camera")
+    bob.run_script("await room.localParticipant.setCameraEnabled(false)")
+    bob.wait_for_media("ann", "camera")
+    wait_until(lambda: ann.run_script(READ_ESTIMATE_SCRIPT) < 500e3)
+    estimates = [500e3]
+    ann.link.uplink.bits_per_second = math.inf
+
+    def has_jumped() -> bool:
+        estimates.append(ann.run_script(READ_ESTIMATE_SCRIPT))
+        return estimates[-1] > 1.5 * max(estimates[0], estimates[-2])
+
+    wait_until(has_jumped)
+    assert ann.run_script("return connections.length") == 1
 
 
 def test_negotiation_does_not_restart_encoder(call: HomeCall) -> None:

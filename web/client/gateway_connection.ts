@@ -3,6 +3,7 @@ import { MediaConnection } from "./media_connection.js";
 import type { MediaConnectionHost } from "./media_connection.js";
 import { ListcastError, openSignalingSocket } from "./protocol.js";
 import type { BrowserMessage, DesiredState, GatewayMessage, OutgoingMessage } from "./protocol.js";
+import { UplinkProber } from "./uplink_prober.js";
 
 export interface GatewayConnectionHost extends MediaConnectionHost {
   describeState(): DesiredState;
@@ -25,6 +26,7 @@ export class GatewayConnection {
   readonly liveness: Liveness;
   /** Whether the gateway has made this connection the member. */
   isJoined = false;
+  private readonly prober = new UplinkProber();
   private isActive = false;
   private negotiation: "initial" | "pending" | "stable" | "closed" = "initial";
   private stateVersion = 0;
@@ -85,8 +87,10 @@ export class GatewayConnection {
   }
 
   async sampleTraffic(): Promise<void> {
-    const { hasReceived, hasSent } = await this.media.readActivity();
+    const { hasReceived, hasSent, uplinkEstimate } = await this.media.readActivity();
     this.liveness.addSample(this.host.getTimeMs(), hasReceived, hasSent);
+    if (this.isActive && this.negotiation === "stable")
+      this.catchFailure(this.probeUplink(uplinkEstimate));
   }
 
   /** Ends the media and all events, and leaves the socket to the caller. */
@@ -123,6 +127,24 @@ export class GatewayConnection {
     this.sendMessage(await this.media.createOffer());
   }
 
+  private async probeUplink(estimate: number): Promise<void> {
+    const nowMs = this.host.getTimeMs();
+    const encodings = [...this.media.senders.keys()]
+      .filter(({ track, isMuted }) => track.kind === "video" && !isMuted)
+      .flatMap((publication) => publication.listEncodings());
+    if (!this.prober.isProbeDue(nowMs, estimate, encodings)) return;
+    this.negotiation = "pending";
+    await this.prober.startProbe(nowMs, this.media.peerConnection);
+    this.finishNegotiation();
+    this.synchronize();
+  }
+
+  /** Returns false if the connection has closed meanwhile. */
+  private finishNegotiation(): boolean {
+    if (this.negotiation !== "closed") this.negotiation = "stable";
+    return this.negotiation === "stable";
+  }
+
   private async handleMessage(text: string): Promise<void> {
     const nowMs = (this.liveness.messageTimeMs = this.host.getTimeMs());
     const message = JSON.parse(text) as GatewayMessage;
@@ -137,8 +159,7 @@ export class GatewayConnection {
     if (message.type === "state_applied") this.appliedVersion = message.version;
     if (message.type === "answer") {
       await this.media.peerConnection.setRemoteDescription(message);
-      if (this.negotiation === "closed") return;
-      this.negotiation = "stable";
+      if (!this.finishNegotiation()) return;
     }
     this.host.handleMessage(this, message);
     if (message.type === "answer" || message.type === "state_applied") this.synchronize();

@@ -117,9 +117,12 @@ export class MediaConnection {
     };
   }
 
-  /** Returns whether anything but ICE checks has arrived, and has left, since the previous call. */
-  async readActivity(): Promise<{ hasReceived: boolean; hasSent: boolean }> {
-    const activity = { hasReceived: false, hasSent: false };
+  /**
+   * Returns whether anything but ICE checks has arrived, and has left, since the previous call, and
+   * the browser's estimate of its uplink in bits per second.
+   */
+  async readActivity(): Promise<{ hasReceived: boolean; hasSent: boolean; uplinkEstimate: number }> {
+    const activity = { hasReceived: false, hasSent: false, uplinkEstimate: Infinity };
     const previousCounts = this.byteCounts;
     this.byteCounts = new Map();
     // It rejects if the connection closes meanwhile.
@@ -129,6 +132,7 @@ export class MediaConnection {
       const counts = { received: pair.bytesReceived ?? 0, sent: pair.bytesSent ?? 0 };
       activity.hasReceived ||= counts.received > (previousCounts.get(pair.id)?.received ?? 0);
       activity.hasSent ||= counts.sent > (previousCounts.get(pair.id)?.sent ?? 0);
+      activity.uplinkEstimate = pair.availableOutgoingBitrate ?? activity.uplinkEstimate;
       this.byteCounts.set(pair.id, counts);
     });
     return activity;
@@ -172,7 +176,8 @@ export class MediaConnection {
 
   private listCodecs(videoCodecs: string[]): string[] {
     // The gateway must read redundant audio, and a transform would encrypt its headers.
-    const redundancy = this.host.options.configureSender ? [] : ["audio/red"];
+    const { configureSender, configureReceiver } = this.host.options;
+    const redundancy = (configureSender ?? configureReceiver) ? [] : ["audio/red"];
     return [
       "audio/opus",
       ...redundancy,
