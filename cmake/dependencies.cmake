@@ -13,6 +13,10 @@ if(NOT LISTCAST_SDK_ONLY)
   pkg_check_modules(netlink REQUIRED IMPORTED_TARGET libnl-route-3.0)
 endif()
 
+# Debian 12's libspdlog exports functions of an older fmt, which abort when they quote truncated
+# UTF-8. The dynamic linker takes the first definition, so libfmt precedes every other library.
+add_link_options($<TARGET_LINKER_FILE:fmt::fmt>)
+
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
   find_library(RAPIDCHECK_LIBRARY rapidcheck REQUIRED)

@@ -281,3 +281,9 @@ def test_meeting_page_is_served_over_tls(cluster: Cluster) -> None:
     handler = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=certificate))
     with urllib.request.build_opener(urllib.request.ProxyHandler({}), handler).open(url) as page:
         assert b"<html" in page.read()
+
+
+def test_path_with_truncated_utf8_is_not_found(cluster: Cluster) -> None:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with pytest.raises(urllib.error.HTTPError, match="404"):
+        opener.open(cluster.get_gateway_url(FIRST) + "/a%C3", timeout=TIMEOUT_SECONDS)
