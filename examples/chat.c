@@ -20,11 +20,15 @@ static void print_packet(void* output, const ListcastPacket* packet) {
 
 int main(int argc, char** argv) {
   if (argc != 3) {
-    fprintf(stderr, "usage: chat_c CLUSTER_FILE TOKEN\n");
+    fprintf(stderr, "usage: chat_c URL_OR_CLUSTER_FILE TOKEN\n");
     return 1;
   }
+  const char* source = argv[1];
+  const bool is_url = strstr(source, "://") != NULL;
   const ListcastContextOptions context_options = {.struct_size = sizeof(context_options),
-                                                  .cluster_file = argv[1],
+                                                  .urls = &source,
+                                                  .url_count = is_url ? 1 : 0,
+                                                  .cluster_file = is_url ? NULL : source,
                                                   .threading = LISTCAST_THREADING_APPLICATION_LOOP};
   ListcastContext* context;
   check_status(listcast_create_context(&context_options, &context));

@@ -14,8 +14,11 @@ class Printer : public listcast::Listener {
 };
 
 int main(int argc, char** argv) try {
-  if (argc != 3) throw std::invalid_argument("usage: chat_cpp CLUSTER_FILE TOKEN");
-  listcast::Context context({.cluster_file = argv[1]});
+  if (argc != 3) throw std::invalid_argument("usage: chat_cpp URL_OR_CLUSTER_FILE TOKEN");
+  const std::string source = argv[1];
+  listcast::Context context(source.find("://") != std::string::npos
+                                ? listcast::ContextOptions{.urls = {source}}
+                                : listcast::ContextOptions{.cluster_file = source});
   Printer printer;
   listcast::Client client(context, {.token = argv[2]}, printer);
 

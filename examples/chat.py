@@ -11,8 +11,9 @@ def print_packet(event: listcast.Event) -> None:
 
 
 if len(sys.argv) != 3:
-    sys.exit("usage: chat.py CLUSTER_FILE TOKEN")
-with listcast.Context(sys.argv[1]) as context:
+    sys.exit("usage: chat.py URL_OR_CLUSTER_FILE TOKEN")
+source = sys.argv[1]
+with listcast.Context(urls=[source]) if "://" in source else listcast.Context(source) as context:
     client = listcast.Client(context, sys.argv[2], on_event=print_packet)
     client.join().wait()
     track_id = client.publish_track(listcast.TrackKind.AUDIO, codec="text")

@@ -20,6 +20,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "listcast/export.h"
 #include "listcast/listener.h"
@@ -40,7 +41,7 @@ enum class Threading : std::uint8_t {
 };
 
 struct ContextOptions {
-  // The path of the public cluster file, or its content. Set exactly one.
+  // The path of the public cluster file, or its content. Set exactly one of these and `urls`.
   std::string cluster_file;
   std::string cluster_text;
   Threading threading = Threading::kOwnThread;
@@ -48,12 +49,18 @@ struct ContextOptions {
   // most of the SDK's CPU time. Set it where CPU time matters more than delay; it is off by default
   // because it delays each packet by up to its value (journal/sdk-cpu.md).
   std::chrono::microseconds batch_interval{0};
+  // Up to 64 gateway URLs, the nearest first, such as "https://east.example.com". The Context gets
+  // the signed list of nodes from any of them, and then follows the cluster by itself.
+  std::vector<std::string> urls;
+  // A PEM file of the certificates to trust for gateways. If empty, the system's.
+  std::string ca_file;
 };
 
 // The event loop of any number of clients of one cluster. It uses at most one core.
 class LISTCAST_EXPORT Context {
  public:
-  // Throws std::invalid_argument for an unreadable or invalid cluster file.
+  // With `urls`, blocks until one of them has answered, and throws std::system_error if none does.
+  // Throws std::invalid_argument for an invalid URL, and for an unreadable or invalid file.
   explicit Context(const ContextOptions& options);
   // Makes every client leave, and waits up to 1 s for the directory to save that. A Client that
   // outlives its Context stays safe to use, but no longer communicates.
@@ -70,7 +77,8 @@ class LISTCAST_EXPORT Context {
   void process_events(std::chrono::milliseconds timeout = {});
 
   // Gives all clients a newer cluster file, with added or removed nodes or rotated keys. Throws
-  // std::invalid_argument if it is invalid, or is a change that a running cluster cannot make.
+  // std::invalid_argument if it is invalid, or is a change that a running cluster cannot make, and
+  // std::logic_error if the Context has `urls`.
   void update_cluster(std::string_view cluster_text);
 
  private:
@@ -88,7 +96,8 @@ struct ClientOptions {
   AudioDuplication audio_duplication = AudioDuplication::kOnSuspicion;
 };
 
-// One participant: one identity in one call, on one UDP socket.
+// One participant: one identity in one call, on one UDP socket. While no node answers there, it
+// sends through a gateway over TLS.
 class LISTCAST_EXPORT Client {
  public:
   // `listener` must outlive the client. Throws std::invalid_argument for a malformed token or

@@ -59,6 +59,8 @@ enum {
   LISTCAST_DIAGNOSTIC_SEND_FAILURE,
   LISTCAST_DIAGNOSTIC_CALLBACK_EXCEPTION,
   LISTCAST_DIAGNOSTIC_CLIENT_FAILURE,
+  LISTCAST_DIAGNOSTIC_TUNNEL,
+  LISTCAST_DIAGNOSTIC_NODE_LIST,
 };
 enum { LISTCAST_TRACK_AUDIO, LISTCAST_TRACK_VIDEO };
 enum { LISTCAST_TRACK_PUBLISHED, LISTCAST_TRACK_MUTE_CHANGED, LISTCAST_TRACK_UNPUBLISHED };
@@ -83,11 +85,14 @@ typedef struct ListcastClient ListcastClient;
 
 typedef struct ListcastContextOptions {
   size_t struct_size;
-  // The path of the public cluster file, or its content. Set exactly one.
+  // The path of the public cluster file, or its content. Set exactly one of these and `urls`.
   const char* cluster_file;
   const char* cluster_text;
   uint32_t threading;  // LISTCAST_THREADING_*
   uint32_t batch_interval_us;
+  const char* const* urls;
+  size_t url_count;
+  const char* ca_file;  // Optional
 } ListcastContextOptions;
 
 typedef struct ListcastClientOptions {
@@ -191,6 +196,8 @@ typedef struct ListcastStatistics {
   uint32_t primary_relay;
   uint32_t backup_relay;
   uint32_t remote_relay;
+  uint32_t cluster_revision;
+  bool is_tunneled;
 } ListcastStatistics;
 
 typedef void (*ListcastRosterCallback)(void* user_data, const ListcastRoster* roster);
@@ -219,6 +226,7 @@ LISTCAST_EXPORT const char* listcast_get_status_name(ListcastStatus status);
 // Describes this thread's latest failure. Valid until its next one.
 LISTCAST_EXPORT const char* listcast_get_error_message(void);
 
+// Returns LISTCAST_SYSTEM_ERROR if none of the `urls` answers.
 LISTCAST_EXPORT ListcastStatus listcast_create_context(const ListcastContextOptions* options,
                                                        ListcastContext** context);
 // Accepts NULL. In a callback, returns LISTCAST_INVALID_STATE and destroys nothing.

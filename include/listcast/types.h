@@ -286,6 +286,10 @@ enum class DiagnosticKind : std::uint8_t {
   kCallbackException,
   // The SDK has hit an internal error, such as a failed allocation, and has stopped this client.
   kClientFailure,
+  // The client has entered or left a tunnel because of blocked UDP, or finds no gateway for one.
+  kTunnel,
+  // A directory node has offered a node list that the client cannot accept.
+  kNodeList,
 };
 
 // A local problem that no method call could report.
@@ -318,6 +322,10 @@ struct ClientStatistics {
   std::chrono::microseconds round_trip_time{0};
   TransportMode mode = TransportMode::kConnecting;
   RelaySelection relays;
+  // Whether the client sends through a gateway over TLS, because UDP is blocked.
+  bool is_tunneled = false;
+  // The `revision` of the cluster file that the client's nodes come from.
+  std::uint32_t cluster_revision = 0;
 };
 
 }  // namespace listcast

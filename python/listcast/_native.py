@@ -44,6 +44,9 @@ class ContextOptions(SizedStructure):
         ("cluster_text", c_char_p),
         ("threading", c_uint32),
         ("batch_interval_us", c_uint32),
+        ("urls", POINTER(c_char_p)),
+        ("url_count", c_size_t),
+        ("ca_file", c_char_p),
     ]
 
 
@@ -137,11 +140,14 @@ class Transport(Structure):
     ]
 
 
+def _select_statistics_type(name: str) -> Any:
+    if name.startswith("is_"):
+        return c_bool
+    return c_uint32 if name.endswith(("mode", "_relay", "_revision")) else c_uint64
+
+
 class StatisticsBuffer(SizedStructure):
-    _fields_ = [
-        (name, c_uint32 if name == "mode" or name.endswith("_relay") else c_uint64)
-        for name in Statistics._fields
-    ]
+    _fields_ = [(name, _select_statistics_type(name)) for name in Statistics._fields]
 
 
 RosterCallback = CFUNCTYPE(None, c_void_p, POINTER(Roster))

@@ -3,7 +3,7 @@
 import atexit
 import ctypes
 import os
-from typing import Optional, Union
+from typing import Optional, Sequence, Union
 
 from . import _events, _native
 from ._handle import Handle
@@ -14,8 +14,12 @@ from .types import ErrorCode, ListcastError
 class Context:
     """Hosts any number of clients of one cluster.
 
-    Pass the path of the public cluster file, or its content as `cluster_text`. With `own_thread`
-    false, call process_events whenever fileno is readable, for example from asyncio's add_reader.
+    Pass one or more gateway `urls`: the constructor then blocks until one has answered, and the
+    context follows the cluster by itself. `ca_file` replaces the system's trusted certificates.
+    Or pass the path of the public cluster file, or its content as `cluster_text`.
+
+    With `own_thread` false, call process_events whenever fileno is readable, for example from
+    asyncio's add_reader.
     `batch_interval`, in seconds, trades delay for CPU time; see listcast/client.h.
     """
 
@@ -24,10 +28,18 @@ class Context:
         cluster_file: Union[str, "os.PathLike[str]"] = "",
         *,
         cluster_text: str = "",
+        urls: Union[str, Sequence[str]] = (),
+        ca_file: Union[str, "os.PathLike[str]"] = "",
         own_thread: bool = True,
         batch_interval: float = 0,
     ) -> None:
+        encoded_urls = [
+            encode_text("urls", url) for url in ([urls] if isinstance(urls, str) else urls)
+        ]
         options = _native.ContextOptions(
+            urls=(ctypes.c_char_p * len(encoded_urls))(*encoded_urls),
+            url_count=len(encoded_urls),
+            ca_file=os.fsencode(ca_file),
             cluster_file=os.fsencode(cluster_file),
             cluster_text=encode_text("cluster_text", cluster_text),
             threading=(

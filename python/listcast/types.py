@@ -202,6 +202,8 @@ class Statistics(NamedTuple):
     primary_relay: int
     backup_relay: int
     remote_relay: int
+    cluster_revision: int
+    is_tunneled: bool
 
 
 Event = Union[

@@ -28,6 +28,7 @@ struct SocketAddress {
   bool is_ipv4() const;
   // 0.0.0.0 or ::
   bool is_wildcard() const { return is_ipv4() ? get_ipv4() == 0 : ip == decltype(ip){}; }
+  bool is_loopback() const { return is_ipv4() ? get_ipv4() >> 24 == 127 : get_host() == "::1"; }
   // Returns the IPv4 address in host byte order.
   uint32_t get_ipv4() const;
   SocketAddress with_port(uint16_t new_port) const { return {ip, new_port}; }

@@ -14,6 +14,11 @@ namespace {
 constexpr std::array kTransportModeNames = {"connecting", "relay", "mixed", "direct"};
 constexpr Duration kPlayerCheckInterval = 200ms;
 
+ContextOptions select_application_loop(ContextOptions options) {
+  options.threading = Threading::kApplicationLoop;
+  return options;
+}
+
 }  // namespace
 
 Bridge::Bridge(io::EventLoop& loop, const BridgeOptions& options, EventHandler handle_event)
@@ -22,7 +27,7 @@ Bridge::Bridge(io::EventLoop& loop, const BridgeOptions& options, EventHandler h
       sdp_directory_(options.sdp_directory),
       port_allocator_(options.first_rtp_address),
       output_socket_(options.first_rtp_address.with_port(0)),
-      context_({.cluster_file = options.cluster_file, .threading = Threading::kApplicationLoop}),
+      context_(select_application_loop(options.context)),
       client_(context_, options.client, *this) {
   if (sdp_directory_.empty()) sdp_directory_ = "sdp/" + encode_file_stem(client_.get_identity(), 0);
   std::filesystem::create_directories(sdp_directory_);
@@ -68,6 +73,7 @@ void Bridge::report_statistics() {
        {"skipped_packet_count", client.skipped_packet_count},
        {"failover_count", client.failover_count},
        {"primary_relay", client.relays.primary.value_or(0)},
+       {"is_tunneled", client.is_tunneled},
        {"malformed_packet_count", input.malformed_packet_count},
        {"oversized_packet_count", input.oversized_packet_count},
        {"competing_packet_count", input.competing_packet_count},

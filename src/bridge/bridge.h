@@ -22,7 +22,8 @@ struct InputOptions {
 };
 
 struct BridgeOptions {
-  std::filesystem::path cluster_file;
+  // The bridge sets its threading.
+  ContextOptions context;
   ClientOptions client;
   std::vector<InputOptions> inputs;
   // The local IP address of all RTP ports, and the first port to select from.

@@ -19,6 +19,10 @@ class GatewayCommand final : public Command {
                    "The most browsers, active and standby together")
         ->check(CLI::Range(1, 10000))
         ->capture_default_str();
+    app.add_option("--max-tunnels", options_.max_tunnel_count,
+                   "The most SDK clients that send through this gateway because UDP is blocked")
+        ->check(CLI::Range(0, 10000))
+        ->capture_default_str();
     app.add_flag("--issue-tokens", options_.issues_tokens,
                  "Give a token to anybody who asks; allowed only on loopback");
     app.footer(

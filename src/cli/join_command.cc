@@ -60,6 +60,14 @@ class JoinCommand final : public Command {
  public:
   void add_options(CLI::App& app) override {
     common_.add_cluster_option(app);
+    app.add_option("--url", context_.urls,
+                   "Discover the nodes through this gateway, instead of reading a cluster file. "
+                   "Repeat it for each gateway, the nearest first")
+        ->type_name("URL")
+        ->envname("LISTCAST_URL");
+    app.add_option("--ca-file", context_.ca_file,
+                   "PEM certificates to trust for gateways (default: the system's)")
+        ->envname("LISTCAST_CA_FILE");
     common_.add_json_option(app);
     app.add_option("--token", token_, "Access token; it names the call and the identity")
         ->envname("LISTCAST_TOKEN");
@@ -78,7 +86,7 @@ class JoinCommand final : public Command {
         ->capture_default_str();
     app.add_option("--duration", duration_seconds_, "Leave after this many seconds")
         ->check(CLI::Range(0.001, 1e9));
-    app.footer("SIGUSR1 reloads the cluster file and the token file.");
+    app.footer("SIGUSR1 reloads the token file, and without --url the cluster file.");
   }
 
   ExitCode run_command() override {
@@ -89,6 +97,9 @@ class JoinCommand final : public Command {
       bridge.emplace(loop, build_options(), std::bind_front(&JoinCommand::print_event, this));
     } catch (const std::invalid_argument& error) {
       throw CommandError(ExitCode::kInvalidInput, error.what());
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::host_unreachable) throw;
+      throw CommandError(ExitCode::kUnavailable, error.what());
     }
     Client& client = bridge->get_client();
     loop.add_reader(signals.get_descriptor(), [&] {
@@ -123,10 +134,11 @@ class JoinCommand final : public Command {
       throw std::invalid_argument(
           "pass --token or --token-file, or set LISTCAST_TOKEN; `listcast token create` makes one");
     }
-    bridge::BridgeOptions options{.cluster_file = common_.get_cluster_file(),
+    bridge::BridgeOptions options{.context = context_,
                                   .client = {.token = read_token(), .site = site_},
                                   .first_rtp_address = *address,
                                   .sdp_directory = sdp_directory_};
+    if (context_.urls.empty()) options.context.cluster_file = common_.get_cluster_file();
     for (const std::string& input : inputs_) options.inputs.push_back(parse_input(input));
     return options;
   }
@@ -142,7 +154,8 @@ class JoinCommand final : public Command {
   void reload_files(bridge::Bridge& bridge) const {
     std::string result;
     try {
-      bridge.get_context().update_cluster(cluster::format_cluster_config(common_.load_config()));
+      if (context_.urls.empty())
+        bridge.get_context().update_cluster(cluster::format_cluster_config(common_.load_config()));
       result = to_string(bridge.get_client().refresh_token(read_token()));
     } catch (const std::exception& error) {
       result = error.what();
@@ -180,6 +193,7 @@ class JoinCommand final : public Command {
   }
 
   CommonOptions common_;
+  ContextOptions context_;
   std::string token_;
   std::string token_file_;
   std::string site_;

@@ -57,8 +57,13 @@ class ReloadCommand final : public Command {
       if (is_local_) node.admin_address = node.admin_listen_address;
     }
     std::vector<std::optional<admin::HttpError>> errors(nodes.size());
-    visit_concurrently(nodes.size(),
-                       [&](size_t index) { errors[index] = reload_node(nodes[index], keys); });
+    // Clients learn of a change from the directory, and need the other nodes to have it.
+    for (const bool is_directory : {false, true}) {
+      visit_concurrently(nodes.size(), [&](size_t index) {
+        if ((nodes[index].key_role == cluster::KeyRole::kDirectory) == is_directory)
+          errors[index] = reload_node(nodes[index], keys);
+      });
+    }
 
     ExitCode exit_code = ExitCode::kSuccess;
     nlohmann::json entries = nlohmann::json::array();

@@ -184,8 +184,7 @@ class UpCommand final : public Command {
                                           ? "none"
                                           : fmt::format("http://{}/", rows.back().back());
     const auto& gateways = cluster.get_config().gateways;
-    const std::string meeting_url =
-        gateways.empty() ? "none" : gateway::get_gateway_url(gateways.front()) + "/";
+    const std::string meeting_url = gateways.empty() ? "none" : gateways.front().get_url() + "/";
     const std::string setup = state_directory_ == kDefaultStateDirectory
                                   ? "in this directory:"
                                   : fmt::format("after `export LISTCAST_CLUSTER={}`:",

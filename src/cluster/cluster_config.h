@@ -50,6 +50,10 @@ struct GatewayNode {
   NodeAddress admin_address;
   // Where browsers reach `http_address`, such as "https://host:443". Empty for "http://<address>".
   std::string url;
+
+  std::string get_url() const {
+    return url.empty() ? "http://" + http_address.advertised.to_string() : url;
+  }
 };
 
 struct MonitorNode {

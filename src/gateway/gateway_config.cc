@@ -44,21 +44,13 @@ std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions
 nlohmann::json describe_gateways(const GatewayConfig& config) {
   auto gateways = nlohmann::json::array();
   for (const cluster::GatewayNode& node : config.topology->get_config().gateways) {
-    gateways.push_back({{"name", node.name}, {"site", node.site}, {"url", get_gateway_url(node)}});
+    gateways.push_back({{"name", node.name}, {"site", node.site}, {"url", node.get_url()}});
   }
   return gateways;
 }
 
 bool is_local_gateway(const cluster::GatewayNode& node) {
-  return is_loopback(node.http_address.get_listen_address()) && node.url.empty();
-}
-
-std::string get_gateway_url(const cluster::GatewayNode& node) {
-  return node.url.empty() ? "http://" + node.http_address.advertised.to_string() : node.url;
-}
-
-bool is_loopback(const SocketAddress& address) {
-  return address.is_ipv4() ? address.get_ipv4() >> 24 == 127 : address.get_host() == "::1";
+  return node.http_address.get_listen_address().is_loopback() && node.url.empty();
 }
 
 }  // namespace listcast::gateway

@@ -25,8 +25,5 @@ nlohmann::json describe_gateways(const GatewayConfig& config);
 
 // Whether only this machine can reach the gateway.
 bool is_local_gateway(const cluster::GatewayNode& node);
-std::string get_gateway_url(const cluster::GatewayNode& node);
-
-bool is_loopback(const SocketAddress& address);
 
 }  // namespace listcast::gateway

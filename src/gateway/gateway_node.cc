@@ -11,6 +11,7 @@
 #include "gateway/browser_session.h"
 #include "gateway/gateway_status.h"
 #include "gateway/public_api.h"
+#include "gateway/sdk_service.h"
 #include "gateway/telemetry_api.h"
 #include "io/clock.h"
 #include "io/process_resources.h"
@@ -30,6 +31,7 @@ class GatewayNode {
         context_(loop_, load_gateway_config(options.node, options.issues_tokens),
                  options.max_connection_count),
         interface_monitor_(get_node().media_address.get_listen_address()),
+        sdk_service_(context_.config->topology->get_config(), options.max_tunnel_count),
         public_server_(make_public_options()),
         admin_server_(make_admin_options()) {
     update_status();
@@ -39,6 +41,7 @@ class GatewayNode {
                                        [this](const http::HttpRequest&, const auto& websocket) {
                                          return accept_websocket(websocket);
                                        });
+    sdk_service_.add_routes(public_server_);
     add_public_routes(
         public_server_, [this] { return get_status().config; }, options.issues_tokens);
     admin_server_.add_route(http::Method::kGet, "/v1/status", [this](const http::HttpRequest&) {
@@ -56,7 +59,8 @@ class GatewayNode {
   }
 
   void run() {
-    for (TimePoint now; now < stop_time_ && (stop_time_ == kNever || !sessions_.empty());
+    for (TimePoint now; now < stop_time_ &&
+                        (stop_time_ == kNever || !sessions_.empty() || sdk_service_.has_clients());
          now = io::read_clock()) {
       context_.load.update_limit(now);
       if (now >= status_time_) update_status();
@@ -84,7 +88,8 @@ class GatewayNode {
     return {.host = address.get_host(),
             .port = address.port,
             .tls = options_.tls,
-            .max_websocket_count = 2 * options_.max_connection_count + 16};
+            .max_websocket_count = 2 * options_.max_connection_count + 16 +
+                                   SdkService::get_max_websocket_count(options_.max_tunnel_count)};
   }
 
   admin::AdminServerOptions make_admin_options() {
@@ -99,6 +104,7 @@ class GatewayNode {
                   const GatewayStatus status = get_status();
                   write_metrics(status, writer);
                   write_telemetry_metrics(telemetry_, status.config->node.name, writer);
+                  sdk_service_.write_metrics(writer);
                 }};
   }
 
@@ -188,6 +194,7 @@ class GatewayNode {
   void request_drain() {
     const std::lock_guard lock(status_mutex_);
     if (std::exchange(status_.is_draining, true)) return;
+    sdk_service_.start_drain();
     loop_.post([this] {
       spdlog::info("gateway {} drains", get_node().name);
       stop_time_ = io::read_clock() + context_.config->topology->get_config().relay.drain_timeout;
@@ -227,6 +234,7 @@ class GatewayNode {
       check_url(config->node);
       public_server_.reload_certificate();
       admin_server_.set_tokens(config->keys.gateway);
+      sdk_service_.set_config(config->topology->get_config());
       context_.config = std::move(config);
       for (auto& [id, session] : sessions_) session.apply_config();
     });
@@ -246,6 +254,7 @@ class GatewayNode {
   std::mutex status_mutex_;
   GatewayStatus status_;
   uint64_t last_session_id_ = 0;
+  SdkService sdk_service_;
   http::Server public_server_;
   admin::AdminServer admin_server_;
 };

@@ -12,6 +12,8 @@ struct GatewayOptions {
   std::optional<http::TlsOptions> tls;
   // Of active and standby connections together.
   size_t max_connection_count = 400;
+  // Of the SDK clients whose UDP is blocked.
+  size_t max_tunnel_count = 200;
   // Gives a token to anybody who asks, which is allowed only on loopback.
   bool issues_tokens = false;
 };

@@ -15,7 +15,7 @@ constexpr Duration kTokenLifetime = 12h;
 
 bool is_local_authority(std::string_view authority) {
   const std::optional<SocketAddress> address = SocketAddress::parse(authority);
-  return address ? is_loopback(*address) : authority.starts_with("localhost:");
+  return address ? address->is_loopback() : authority.starts_with("localhost:");
 }
 
 // Any web site can make a browser send a request to loopback, also under the site's own name.

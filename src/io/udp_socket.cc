@@ -138,6 +138,14 @@ SocketAddress from_native_address(const sockaddr_storage& native) {
   return address;
 }
 
+SocketAddress get_wildcard_address() {
+  static const bool lacks_ipv6 = [] {
+    const FileDescriptor descriptor(socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    return descriptor.get() < 0 && errno == EAFNOSUPPORT;
+  }();
+  return lacks_ipv6 ? SocketAddress::from_ipv4(0, 0) : SocketAddress{};
+}
+
 UdpSocket::UdpSocket(const SocketAddress& address, const UdpSocketOptions& options)
     : family_(address.is_ipv4() ? AF_INET : AF_INET6),
       descriptor_(check_system_call(socket(family_, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),

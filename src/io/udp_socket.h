@@ -16,6 +16,9 @@ namespace listcast::io {
 socklen_t to_native_address(const SocketAddress& address, int family, sockaddr_storage& native);
 SocketAddress from_native_address(const sockaddr_storage& native);
 
+// Returns the address that reaches the most peers: [::]:0, or 0.0.0.0:0 on a kernel without IPv6.
+SocketAddress get_wildcard_address();
+
 // Returns the payload of an ancillary message, which may be unaligned for `Value`.
 template <typename Value>
 Value read_control_value(const cmsghdr& control) {

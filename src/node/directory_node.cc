@@ -10,6 +10,7 @@
 #include "cluster/keys_file.h"
 #include "cluster/reload.h"
 #include "directory/disk_storage.h"
+#include "discovery/list_responder.h"
 #include "io/clock.h"
 #include "io/event_loop.h"
 #include "io/signal_reader.h"
@@ -82,8 +83,11 @@ class DirectoryNode {
                          Duration) { replica_->handle_peer_datagram(now, source, datagram); });
     });
     loop_.add_reader(client_socket_.get_descriptor(), [this] {
-      read_socket(client_socket_,
-                  [this](auto... arguments) { replica_->handle_client_datagram(arguments...); });
+      read_socket(client_socket_, [this](TimePoint now, const SocketAddress& source,
+                                         MutableBytes datagram, Duration queue_delay) {
+        if (list_responder_.handle_datagram(now, source, datagram)) return;
+        replica_->handle_client_datagram(now, source, datagram, queue_delay);
+      });
     });
     api_ = start_directory_api(get_own_node(config_).admin_address.get_listen_address(),
                                config_.keys.admin,
@@ -243,6 +247,10 @@ class DirectoryNode {
   }
 
   void describe_config() {
+    const auto edit_time =
+        std::chrono::file_clock::to_sys(std::filesystem::last_write_time(options_.cluster_file));
+    list_responder_.set_list(
+        discovery::sign_node_list(*config_.cluster, edit_time, config_.keys.directory));
     status_.name = options_.name;
     status_.site = get_own_node(config_).site;
     status_.cluster_fingerprint = cluster::compute_fingerprint(*config_.cluster);
@@ -292,6 +300,7 @@ class DirectoryNode {
   SystemRandom random_;
   io::UdpSocket client_socket_;
   io::UdpSocket peer_socket_;
+  discovery::ListResponder list_responder_{client_socket_};
   DirectoryNodeStatus status_;
   uint64_t storage_generation_ = 0;
   bool is_running_ = true;

@@ -1,5 +1,6 @@
 listcast_add_library(sdk
-  listcast_client listcast_cluster listcast_io listcast_topology absl::cleanup fmt::fmt Threads::Threads)
+  listcast_client listcast_cluster listcast_discovery listcast_io listcast_topology listcast_tunnel
+  absl::cleanup fmt::fmt Threads::Threads)
 target_compile_definitions(listcast_sdk PRIVATE LISTCAST_VERSION="${PROJECT_VERSION}")
 
 configure_file(exports.map.in exports.map @ONLY)

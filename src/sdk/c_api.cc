@@ -31,7 +31,7 @@ static_assert(LISTCAST_UNLIMITED_BIT_RATE == kUnlimitedBitRate);
 static_assert(LISTCAST_SUPERSEDED == to_integer(ErrorCode::kSuperseded));
 static_assert(LISTCAST_THREADING_APPLICATION_LOOP == to_integer(Threading::kApplicationLoop));
 static_assert(LISTCAST_REQUEST_REFRESH_TOKEN == to_integer(RequestKind::kRefreshToken));
-static_assert(LISTCAST_DIAGNOSTIC_CLIENT_FAILURE == to_integer(DiagnosticKind::kClientFailure));
+static_assert(LISTCAST_DIAGNOSTIC_NODE_LIST == to_integer(DiagnosticKind::kNodeList));
 static_assert(LISTCAST_OUTCOME_UNKNOWN == to_integer(RequestOutcome::kUnknown));
 static_assert(LISTCAST_FILTER_INCLUDE == to_integer(SourceFilter::Mode::kInclude));
 static_assert(LISTCAST_STATE_LEAVING == to_integer(MembershipState::kLeaving));
@@ -116,6 +116,15 @@ std::string read_optional_text(const char* text) {
   return text ? text : "";
 }
 
+std::vector<std::string> read_texts(const char* const* texts, size_t count, std::string_view name) {
+  std::vector<std::string> copies;
+  for (size_t index = 0; index < count; ++index) {
+    copies.emplace_back(
+        require_pointer(require_pointer(texts, name)[index], fmt::format("{}[{}]", name, index)));
+  }
+  return copies;
+}
+
 Client& get_client(ListcastClient* client) {
   return require_pointer(client, "client")->client;
 }
@@ -152,7 +161,9 @@ ListcastStatus listcast_create_context(const ListcastContextOptions* options,
         {.cluster_file = read_optional_text(copy.cluster_file),
          .cluster_text = read_optional_text(copy.cluster_text),
          .threading = require_enumerator(copy.threading, Threading::kApplicationLoop, "threading"),
-         .batch_interval = std::chrono::microseconds(copy.batch_interval_us)})};
+         .batch_interval = std::chrono::microseconds(copy.batch_interval_us),
+         .urls = read_texts(copy.urls, copy.url_count, "options->urls"),
+         .ca_file = read_optional_text(copy.ca_file)})};
   });
 }
 
@@ -222,11 +233,8 @@ ListcastStatus listcast_set_source_filter(ListcastClient* client, uint32_t mode,
                                           const char* const* identities, size_t identity_count,
                                           uint64_t* request_id) {
   return convert_exceptions([&] {
-    SourceFilter filter{.mode = require_enumerator(mode, SourceFilter::Mode::kInclude, "mode")};
-    for (size_t index = 0; index < identity_count; ++index) {
-      filter.identities.emplace_back(
-          require_pointer(require_pointer(identities, "identities")[index], "an identity"));
-    }
+    const SourceFilter filter{require_enumerator(mode, SourceFilter::Mode::kInclude, "mode"),
+                              read_texts(identities, identity_count, "identities")};
     write_optional_output(request_id, get_client(client).set_source_filter(filter));
   });
 }
@@ -408,7 +416,9 @@ ListcastStatus listcast_get_statistics(ListcastClient* client, ListcastStatistic
         .mode = to_integer(values.mode),
         .primary_relay = values.relays.primary.value_or(0),
         .backup_relay = values.relays.backup.value_or(0),
-        .remote_relay = values.relays.remote.value_or(0)};
+        .remote_relay = values.relays.remote.value_or(0),
+        .cluster_revision = values.cluster_revision,
+        .is_tunneled = values.is_tunneled};
     std::memcpy(statistics, &converted, size);
   });
 }

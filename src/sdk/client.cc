@@ -138,7 +138,8 @@ RosterInfo Client::get_roster() const {
 }
 
 ClientStatistics Client::get_statistics() const {
-  return Access(*driver_, *hosted_).get_core().get_statistics();
+  const Access access(*driver_, *hosted_);
+  return hosted_->get_statistics();
 }
 
 }  // namespace listcast

@@ -2,7 +2,6 @@
 
 #include <stdexcept>
 
-#include "cluster/cluster_file.h"
 #include "listcast/client.h"
 #include "sdk/driver.h"
 
@@ -11,27 +10,6 @@ namespace {
 
 // Longer intervals would look like queueing delay to the bandwidth estimator.
 constexpr Duration kMaxBatchInterval = 10ms;
-
-// The internal exception types are not exported, so the application could not catch them.
-template <typename Function>
-auto convert_config_error(Function function) {
-  try {
-    return function();
-  } catch (const std::runtime_error& error) {
-    throw std::invalid_argument(error.what());
-  }
-}
-
-cluster::ClusterConfig load_config(const ContextOptions& options) {
-  if (options.cluster_file.empty() == options.cluster_text.empty()) {
-    throw std::invalid_argument("exactly one of cluster_file and cluster_text must be set");
-  }
-  return convert_config_error([&] {
-    return options.cluster_file.empty()
-               ? cluster::parse_cluster_config(options.cluster_text, "cluster_text")
-               : cluster::load_cluster_config(options.cluster_file);
-  });
-}
 
 Duration validate_batch_interval(const ContextOptions& options) {
   const Duration limit = options.threading == Threading::kOwnThread ? kMaxBatchInterval : 0ms;
@@ -46,8 +24,7 @@ Duration validate_batch_interval(const ContextOptions& options) {
 }  // namespace
 
 Context::Context(const ContextOptions& options)
-    : driver_(sdk::Driver::create_driver(load_config(options), options.threading,
-                                         validate_batch_interval(options))) {}
+    : driver_(sdk::Driver::create_driver(options, validate_batch_interval(options))) {}
 
 Context::~Context() {
   driver_->shut_down();
@@ -62,9 +39,7 @@ void Context::process_events(std::chrono::milliseconds timeout) {
 }
 
 void Context::update_cluster(std::string_view cluster_text) {
-  convert_config_error([&] {
-    driver_->update_cluster(cluster::parse_cluster_config(cluster_text, "cluster_text"));
-  });
+  driver_->update_cluster(cluster_text);
 }
 
 }  // namespace listcast

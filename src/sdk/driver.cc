@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "cluster/reload.h"
 #include "io/clock.h"
 #include "io/clock_id.h"
 #include "io/signal_block.h"
@@ -22,6 +21,8 @@ constexpr Duration kShutdownTimeout = 1s;
 constexpr Duration kRequestPollInterval = 10ms;
 // After a dispatch has run this long, an answer may wait in a socket whose timer has expired.
 constexpr Duration kMaxEventAge = 2ms;
+// For connecting to a gateway, and for its silence afterwards.
+constexpr std::chrono::milliseconds kTunnelTimeout = 5s;
 
 // Clamps `timeout`, because milliseconds::max() overflows a TimePoint.
 TimePoint compute_deadline(std::chrono::milliseconds timeout) {
@@ -38,14 +39,6 @@ bool wait_until_readable(int descriptor, TimePoint deadline) {
   pollfd entry{.fd = descriptor, .events = POLLIN};
   const timespec timeout = to_timespec(std::max(Duration{}, deadline - io::read_clock()));
   return ppoll(&entry, 1, &timeout, nullptr) > 0;
-}
-
-// A dual-stack socket needs IPv6 support in the kernel, so only a cluster with IPv6 gets one.
-SocketAddress select_wildcard_address(const cluster::ClusterConfig& config) {
-  const auto has_ipv4 = [](const auto& node) { return node.client_address.advertised.is_ipv4(); };
-  const bool is_ipv4_only = std::ranges::all_of(config.relays, has_ipv4) &&
-                            std::ranges::all_of(config.directories, has_ipv4);
-  return is_ipv4_only ? SocketAddress::from_ipv4(0, 0) : SocketAddress{};
 }
 
 }  // namespace
@@ -65,20 +58,21 @@ void Driver::Access::wait_for_delivery() {
   if (!is_in_callback()) hosted_.wait_for_callback(lock_);
 }
 
-std::shared_ptr<Driver> Driver::create_driver(cluster::ClusterConfig config, Threading threading,
+std::shared_ptr<Driver> Driver::create_driver(const ContextOptions& options,
                                               Duration batch_interval) {
-  return {new Driver(std::move(config), threading, batch_interval), [](Driver* driver) {
+  return {new Driver(options, batch_interval), [](Driver* driver) {
             if (!driver->is_forked()) delete driver;
           }};
 }
 
-Driver::Driver(cluster::ClusterConfig config, Threading threading, Duration batch_interval)
-    : threading_(threading),
+Driver::Driver(const ContextOptions& options, Duration batch_interval)
+    : threading_(options.threading),
       batch_interval_(batch_interval),
+      http_client_(options.ca_file),
+      cluster_source_(options, http_client_),
       epoll_(io::check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       timer_(io::check_system_call(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC),
-                                   "timerfd_create")),
-      topology_(std::make_shared<topology::Topology>(std::move(config))) {
+                                   "timerfd_create")) {
   watch_descriptor(timer_.get(), nullptr);
   if (threading_ == Threading::kOwnThread) {
     const io::ScopedSignalBlock signal_block;
@@ -130,39 +124,37 @@ void Driver::shut_down() {
     run_once(deadline);
   // Sends what the completed leaves queued, such as the closing of sessions.
   run_once(TimePoint{});
+  http_client_.stop();
 }
 
-void Driver::update_cluster(cluster::ClusterConfig config) {
+void Driver::update_cluster(std::string_view cluster_text) {
   check_process();
   check_outside_callback("update_cluster");
-  auto topology = std::make_shared<topology::Topology>(std::move(config));
-  {
-    const std::lock_guard lock(mutex_);
-    cluster::check_reload(topology_->get_config(), topology->get_config());
-    topology_ = std::move(topology);
-  }
-  for (const auto& hosted : list_clients()) {
-    const Access access(*this, *hosted);
-    if (!hosted->has_failed()) access.get_core().set_topology(access.get_time(), get_topology());
-  }
+  cluster_source_.replace_cluster_file(cluster_text);
+  distribute_view();
 }
 
 HostedClient& Driver::create_client(const ClientOptions& options, Listener& listener) {
   check_process();
   const std::lock_guard lock(mutex_);
   const std::optional<SocketAddress> local_address =
-      options.local_address.empty() ? select_wildcard_address(topology_->get_config())
+      options.local_address.empty() ? io::get_wildcard_address()
                                     : SocketAddress::parse(options.local_address);
   if (!local_address) {
     throw std::invalid_argument(
         fmt::format("local_address {:?} is not an IP address and port", options.local_address));
   }
-  client::ClientOptions core_options{.topology = topology_, .token = options.token};
+  const std::shared_ptr<const ClusterView> view = cluster_source_.get_view();
+  // A context without clients follows no changes, so its list may lack a new site.
+  if (clients_.empty() && !options.site.empty() && !view->topology.find_site(options.site))
+    refresh_list();
+  client::ClientOptions core_options{.topology = {view, &view->topology}, .token = options.token};
   core_options.clock_id = io::read_clock_id();
   core_options.audio_duplication = options.audio_duplication;
   if (!options.site.empty()) core_options.site = options.site;
   const auto hosted =
-      std::make_shared<HostedClient>(std::move(core_options), *local_address, listener);
+      std::make_shared<HostedClient>(std::move(core_options), view, *local_address, listener,
+                                     std::bind_front(&Driver::open_tunnel, this));
   watch_descriptor(hosted->get_descriptor(), hosted.get());
   clients_.emplace(hosted.get(), hosted);
   return *hosted;
@@ -207,9 +199,66 @@ std::vector<std::shared_ptr<HostedClient>> Driver::list_clients() {
   return clients;
 }
 
-std::shared_ptr<const topology::Topology> Driver::get_topology() {
-  const std::lock_guard lock(mutex_);
-  return topology_;
+void Driver::distribute_view() {
+  for (const auto& hosted : list_clients()) {
+    const Access access(*this, *hosted);
+    hosted->set_view(cluster_source_.get_view());
+  }
+}
+
+void Driver::adopt_download(HostedClient& hosted, const std::string& bytes) {
+  try {
+    if (cluster_source_.adopt_successor(bytes)) distribute_view();
+  } catch (const std::runtime_error& error) {
+    refresh_list();
+    const Access access(*this, hosted);
+    hosted.get_network().report_diagnostic(
+        {DiagnosticKind::kNodeList,
+         fmt::format("a directory node's list is refused: {}", error.what())});
+  }
+}
+
+void Driver::refresh_list() {
+  cluster_source_.start_refresh([this](const discovery::NodeList& list, std::string_view bytes) {
+    try {
+      cluster_source_.adopt_successor(bytes);
+    } catch (const std::runtime_error&) {
+      // The context has missed a whole key rotation, or the URL lies. A new context would trust it,
+      // but no call may be redirected by it.
+      if (!has_joined_client()) cluster_source_.adopt_list(list);
+    }
+    distribute_view();
+  });
+}
+
+bool Driver::has_joined_client() {
+  return std::ranges::any_of(list_clients(), [](const auto& hosted) {
+    const auto lock = hosted->acquire_lock();
+    return !hosted->has_failed() && hosted->get_core().get_state() == MembershipState::kJoined;
+  });
+}
+
+void Driver::open_tunnel(const std::weak_ptr<HostedClient>& client, uint64_t id,
+                         const http::Url& url) {
+  using Kind = TunnelEvent::Kind;
+  const auto push_event = [this, client, id](Kind kind, std::string_view bytes,
+                                             const std::shared_ptr<http::WebSocket>& socket = {}) {
+    if (const std::shared_ptr<HostedClient> hosted = client.lock()) {
+      const Access access(*this, *hosted);
+      hosted->get_network().push_event({id, kind, std::string(bytes), socket, access.get_time()});
+    } else if (socket) {
+      socket->close();
+    }
+  };
+  http_client_.open_websocket(
+      url, kTunnelTimeout,
+      [=](const http::HttpRequest&, const std::shared_ptr<http::WebSocket>& socket) {
+        push_event(Kind::kOpened, {}, socket);
+        return http::WebSocketCallbacks{
+            [=](std::string_view message) { push_event(Kind::kMessage, message); },
+            [=] { push_event(Kind::kClosed, "the connection is closed"); }};
+      },
+      [=](const std::string& error) { push_event(Kind::kClosed, error); });
 }
 
 void Driver::watch_descriptor(int descriptor, HostedClient* hosted) {
@@ -289,7 +338,16 @@ void Driver::run_client(HostedClient& hosted, bool is_readable) {
   // Closing the socket is not enough while a forked process still holds it.
   if (is_finished || hosted.has_failed())
     epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, hosted.get_descriptor(), nullptr);
-  if (!is_finished) return schedule_client(hosted, deadline, /*keeps_earlier_deadline=*/false);
+  if (!is_finished) {
+    schedule_client(hosted, deadline, /*keeps_earlier_deadline=*/false);
+    discovery::ListPoller& poller = hosted.get_network().get_poller();
+    const std::optional<std::string> download = poller.take_download();
+    const bool is_directory_silent = poller.take_silence_report();
+    lock.unlock();
+    if (download) adopt_download(hosted, *download);
+    if (is_directory_silent) refresh_list();
+    return;
+  }
   lock.unlock();
   const std::lock_guard driver_lock(mutex_);
   deadlines_.cancel(hosted);

@@ -12,7 +12,6 @@
 #include "io/file_descriptor.h"
 #include "listcast/client.h"
 #include "sdk/hosted_client.h"
-#include "topology/topology.h"
 
 namespace listcast::sdk {
 
@@ -48,7 +47,7 @@ class Driver {
   };
 
   // A forked process never destroys the driver, whose descriptors it shares with its parent.
-  static std::shared_ptr<Driver> create_driver(cluster::ClusterConfig config, Threading threading,
+  static std::shared_ptr<Driver> create_driver(const ContextOptions& options,
                                                Duration batch_interval);
 
   // Throws std::logic_error if the calling thread is inside a callback of any driver.
@@ -58,8 +57,7 @@ class Driver {
   void process_events(std::chrono::milliseconds timeout);
   // Stops the thread, makes every client leave and waits briefly for that. Call it once.
   void shut_down();
-  // Throws cluster::KeyError for a change that a running cluster cannot make.
-  void update_cluster(cluster::ClusterConfig config);
+  void update_cluster(std::string_view cluster_text);
 
   HostedClient& create_client(const ClientOptions& options, Listener& listener);
   // The driver destroys `hosted` once it has left.
@@ -70,14 +68,20 @@ class Driver {
  private:
   using EventBuffer = std::array<epoll_event, 256>;
 
-  Driver(cluster::ClusterConfig config, Threading threading, Duration batch_interval);
+  Driver(const ContextOptions& options, Duration batch_interval);
 
   // A child process has copies of its parent's keys and counters, so any datagram that it sent
   // would repeat a nonce. The locks may also belong to threads that it does not have.
   bool is_forked() const { return getpid() != process_id_; }
   void check_process() const;
   std::vector<std::shared_ptr<HostedClient>> list_clients();
-  std::shared_ptr<const topology::Topology> get_topology();
+  // The caller of the next three holds no lock.
+  void distribute_view();
+  void adopt_download(HostedClient& hosted, const std::string& bytes);
+  bool has_joined_client();
+  // Asks a URL in the background, for clients that no directory node gives a usable list.
+  void refresh_list();
+  void open_tunnel(const std::weak_ptr<HostedClient>& client, uint64_t id, const http::Url& url);
   // A null `hosted` stands for the timer.
   void watch_descriptor(int descriptor, HostedClient* hosted);
   std::span<const epoll_event> read_events(EventBuffer& buffer, int timeout_ms) const;
@@ -94,6 +98,9 @@ class Driver {
   const pid_t process_id_ = getpid();
   const Threading threading_;
   const Duration batch_interval_;
+  // Its thread takes clients' locks like an application's thread, and runs no callback.
+  http::AsyncClient http_client_;
+  ClusterSource cluster_source_;
   // Not an io::EventLoop, because other threads add sockets while the driver's thread waits.
   const io::FileDescriptor epoll_;
   // Makes epoll_ readable at the earliest deadline of all clients.
@@ -106,7 +113,6 @@ class Driver {
 
   // Guards the members below.
   std::mutex mutex_;
-  std::shared_ptr<const topology::Topology> topology_;
   TimePoint armed_deadline_ = kNever;
   link::TimerHeap<HostedClient> deadlines_;
   std::unordered_map<HostedClient*, std::shared_ptr<HostedClient>> clients_;

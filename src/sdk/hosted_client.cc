@@ -5,7 +5,6 @@
 #include <fmt/format.h>
 
 #include "io/clock.h"
-#include "link/types.h"
 
 namespace listcast::sdk {
 namespace {
@@ -14,8 +13,6 @@ constexpr size_t kMaxTrackedRequestCount = 64;
 // How long a released client retries its leave. It covers a directory failover; after that the
 // member expires in the directory.
 constexpr Duration kReleaseTimeout = 5s;
-// Media this late is useless to a conversation. Delivering it would prolong an overload.
-constexpr Duration kMaxMediaAge = 400ms;
 
 thread_local bool is_thread_in_callback = false;
 
@@ -41,21 +38,43 @@ bool is_in_callback() {
   return is_thread_in_callback;
 }
 
-HostedClient::HostedClient(client::ClientOptions options, const SocketAddress& local_address,
-                           Listener& listener)
+HostedClient::HostedClient(client::ClientOptions options, std::shared_ptr<const ClusterView> view,
+                           const SocketAddress& local_address, Listener& listener,
+                           TunnelOpener open_tunnel)
     : listener_(&listener),
-      socket_(local_address, {.receives_batches = true, .records_arrival_time = true}),
-      core_(std::move(options), socket_, random_) {}
+      network_(
+          local_address, options.site.value_or(""),
+          [this, open_tunnel = std::move(open_tunnel)](uint64_t id, const http::Url& url) {
+            open_tunnel(weak_from_this(), id, url);
+          },
+          random_),
+      core_(std::move(options), network_, random_) {
+  network_.set_view(std::move(view));
+}
 
 client::ClientCore& HostedClient::get_core() {
   if (failure_message_) throw std::runtime_error(*failure_message_);
   return core_;
 }
 
+ClientStatistics HostedClient::get_statistics() {
+  ClientStatistics statistics = get_core().get_statistics();
+  statistics.is_tunneled = network_.is_tunneled();
+  statistics.cluster_revision = network_.get_view()->topology.get_config().revision;
+  return statistics;
+}
+
+void HostedClient::set_view(std::shared_ptr<const ClusterView> view) {
+  if (view == network_.get_view()) return;
+  network_.set_view(std::move(view));
+  has_new_view_ = true;
+}
+
 void HostedClient::receive_datagrams(Lock& lock) {
   if (has_failed()) return;
   try {
-    read_socket(lock);
+    network_.read_socket([&](const ReceivedBatch& batch) { handle_batch(lock, batch); });
+    observe_core();
   } catch (const std::exception& error) {
     handle_failure(lock, error);
   }
@@ -64,14 +83,21 @@ void HostedClient::receive_datagrams(Lock& lock) {
 void HostedClient::run_timers(Lock& lock) {
   if (has_failed()) return;
   try {
+    if (std::exchange(has_new_view_, false))
+      core_.set_topology(io::read_clock(), {network_.get_view(), &network_.get_view()->topology});
+    network_.read_tunnels([&](const ReceivedBatch& batch) { handle_batch(lock, batch); });
     core_.handle_timeout(io::read_clock());
     dispatch_events(lock);
+    observe_core();
+    network_.handle_timeout(io::read_clock());
   } catch (const std::exception& error) {
     handle_failure(lock, error);
   }
-  if (const auto diagnostic = socket_monitor_.check_socket(io::read_clock(), socket_)) {
-    invoke_listener(lock, [&](Listener& listener) { listener.on_diagnostic(*diagnostic); });
-  }
+  std::vector<Diagnostic> diagnostics = network_.take_diagnostics();
+  if (auto diagnostic = socket_monitor_.check_socket(io::read_clock(), network_.get_socket()))
+    diagnostics.push_back(std::move(*diagnostic));
+  for (const Diagnostic& diagnostic : diagnostics)
+    invoke_listener(lock, [&](Listener& listener) { listener.on_diagnostic(diagnostic); });
 }
 
 void HostedClient::track_request(RequestId request_id, RequestKind kind) {
@@ -137,24 +163,23 @@ bool HostedClient::is_finished(TimePoint now) const {
 
 TimePoint HostedClient::get_next_deadline() const {
   if (is_finished(TimePoint{})) return TimePoint{};
-  return has_failed() ? kNever : std::min(core_.get_next_deadline(), release_deadline_);
+  if (has_failed()) return kNever;
+  if (has_new_view_) return TimePoint{};
+  return std::min({core_.get_next_deadline(), network_.get_next_deadline(), release_deadline_});
 }
 
-void HostedClient::read_socket(Lock& lock) {
-  // A read that ends with discarded datagrams has cost little, so the next one follows at once.
-  for (bool is_stale = true; std::exchange(is_stale, false);) {
-    const WallTime oldest_time = io::read_wall_clock() - kMaxMediaAge;
-    for (const auto& batch : socket_.receive_batch()) {
-      is_stale = batch.arrival_time < oldest_time &&
-                 link::get_channel(batch.bytes) == link::Channel::kMedia;
-      if (is_stale) continue;
-      split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
-        // Another thread may have passed a later time to the core during the last callback.
-        core_.handle_datagram(io::read_clock(), batch.source, datagram);
-        dispatch_events(lock);
-      });
-    }
-  }
+void HostedClient::handle_batch(Lock& lock, const ReceivedBatch& batch) {
+  split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
+    // Another thread may have passed a later time to the core during the last callback.
+    const TimePoint now = io::read_clock();
+    if (network_.get_poller().handle_datagram(now, datagram)) return;
+    core_.handle_datagram(now, batch.source, datagram);
+    dispatch_events(lock);
+  });
+}
+
+void HostedClient::observe_core() {
+  network_.observe_core(io::read_clock(), core_.get_state(), core_.get_statistics());
 }
 
 void HostedClient::dispatch_events(Lock& lock) {

@@ -6,9 +6,9 @@
 #include <thread>
 
 #include "client/client_core.h"
-#include "io/udp_socket.h"
 #include "link/timer_heap.h"
 #include "listcast/listener.h"
+#include "sdk/client_network.h"
 #include "sdk/socket_monitor.h"
 
 namespace listcast::sdk {
@@ -16,17 +16,21 @@ namespace listcast::sdk {
 // Returns whether the calling thread is inside a callback of any client.
 bool is_in_callback();
 
-// One client core with its socket and its lock. It passes events to the application's listener,
+// One client core with its network and its lock. It passes events to the application's listener,
 // with the lock released, and retains request results for Client::wait_for_request.
-class HostedClient {
+class HostedClient : public std::enable_shared_from_this<HostedClient> {
  public:
   using Lock = std::unique_lock<std::mutex>;
+  // See ClientNetwork::TunnelOpener.
+  using TunnelOpener =
+      std::function<void(const std::weak_ptr<HostedClient>&, uint64_t id, const http::Url&)>;
 
-  HostedClient(client::ClientOptions options, const SocketAddress& local_address,
-               Listener& listener);
+  // `options` has the topology of `view`.
+  HostedClient(client::ClientOptions options, std::shared_ptr<const ClusterView> view,
+               const SocketAddress& local_address, Listener& listener, TunnelOpener open_tunnel);
 
   Lock acquire_lock() { return Lock(mutex_); }
-  int get_descriptor() const { return socket_.get_descriptor(); }
+  int get_descriptor() const { return network_.get_socket().get_descriptor(); }
   const std::string& get_call_name() const { return call_name_; }
   const std::string& get_identity() const { return identity_; }
 
@@ -34,6 +38,10 @@ class HostedClient {
 
   // Throws std::runtime_error if the client has failed.
   client::ClientCore& get_core();
+  ClientNetwork& get_network() { return network_; }
+  ClientStatistics get_statistics();
+  // The core adopts it in the next run_timers.
+  void set_view(std::shared_ptr<const ClusterView> view);
 
   // For the thread that processes events. An exception of the core makes the client fail.
   void receive_datagrams(Lock& lock);
@@ -60,7 +68,8 @@ class HostedClient {
  private:
   friend class link::TimerHeap<HostedClient>;
 
-  void read_socket(Lock& lock);
+  void handle_batch(Lock& lock, const ReceivedBatch& batch);
+  void observe_core();
   void dispatch_events(Lock& lock);
   void handle_failure(Lock& lock, const std::exception& error);
   template <typename Callback>
@@ -80,7 +89,8 @@ class HostedClient {
   // Guarded by the driver's lock.
   uint32_t timer_index_ = link::kNotScheduled;
   SystemRandom random_;
-  io::UdpSocket socket_;
+  ClientNetwork network_;
+  bool has_new_view_ = false;
   SocketMonitor socket_monitor_;
   client::ClientCore core_;
   const std::string call_name_ = core_.get_call_name();

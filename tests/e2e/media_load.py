@@ -1,10 +1,11 @@
 """Calls that send media in the background, and a check of what arrived."""
 
+import contextlib
 import itertools
 import threading
 import time
 from pathlib import Path
-from typing import Iterator, Optional
+from typing import Callable, ContextManager, Iterator, Optional
 
 import jwt
 
@@ -26,15 +27,20 @@ class Member:
 
     def __init__(self, context: listcast.Context, token: str, site: str) -> None:
         self.sent_counts = dict.fromkeys(PAYLOAD_SIZES, 0)
+        self.send_times: dict[listcast.TrackKind, list[float]] = {key: [] for key in PAYLOAD_SIZES}
         # (sender identity, kind) -> [(index, arrival time)]
         self.arrivals: dict[tuple[str, listcast.TrackKind], list[tuple[int, float]]] = {}
         self.errors: list[object] = []
+        self.modes: set[listcast.TransportMode] = set()
         self.client = listcast.Client(context, token, site=site, on_event=self._handle_event)
+        start_time = time.monotonic()
         self.client.join().wait()
+        self.join_duration = time.monotonic() - start_time
         self._track_ids = {kind: self.client.publish_track(kind) for kind in PAYLOAD_SIZES}
 
     def send_keyframe(self, kind: listcast.TrackKind, packet_count: int) -> None:
         for part in range(packet_count):
+            self.send_times[kind].append(time.monotonic())
             self.client.send(
                 self._track_ids[kind],
                 make_payload(self.client.identity, self.sent_counts[kind], kind),
@@ -46,6 +52,8 @@ class Member:
     def _handle_event(self, event: listcast.Event) -> None:
         if isinstance(event, listcast.Removal):
             self.errors.append(event)
+        elif isinstance(event, listcast.Transport):
+            self.modes.add(event.mode)
         elif isinstance(event, listcast.Packet):
             index = int(event.payload.split()[1])
             if event.payload != make_payload(event.sender_identity, index, event.kind):
@@ -58,25 +66,34 @@ Track = tuple[Member, listcast.TrackKind]
 
 
 class MediaLoad:
-    """Calls with one member in each of `sites`. Every flow runs when the constructor returns."""
+    """Calls with one member in each of `sites`. Every flow runs when the constructor returns.
+
+    `source` is the cluster file, or a context that the load closes. Each call's first member is
+    created inside `enter_first_network`.
+    """
 
     def __init__(
         self,
-        cluster_file: Path,
+        source: Path | listcast.Context,
         token_key: dict[str, str],
         sites: list[str],
         call_count: int,
         prefix: str = "load",
         first_member_context: Optional[listcast.Context] = None,
         has_backups: bool = True,
+        enter_first_network: Callable[[], ContextManager[None]] = contextlib.nullcontext,
     ) -> None:
-        self.context = listcast.Context(cluster_file)
-        contexts = [first_member_context or self.context] + [self.context] * (len(sites) - 1)
+        def create_member(call: int, index: int) -> Member:
+            token = create_token(token_key, f"{prefix}-{call}", f"m{index}")
+            if index > 0:
+                return Member(context, token, sites[index])
+            with enter_first_network():
+                return Member(first_member_context or context, token, sites[index])
+
+        context = source if isinstance(source, listcast.Context) else listcast.Context(source)
+        self.context = context
         self.calls = [
-            [
-                Member(context, create_token(token_key, f"{prefix}-{call}", f"m{index}"), site)
-                for index, (context, site) in enumerate(zip(contexts, sites))
-            ]
+            [create_member(call, index) for index in range(len(sites))]
             for call in range(call_count)
         ]
         self.members = list(itertools.chain(*self.calls))

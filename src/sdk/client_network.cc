@@ -1,0 +1,146 @@
+#include "sdk/client_network.h"
+
+#include <algorithm>
+
+#include "io/clock.h"
+
+namespace listcast::sdk {
+namespace {
+
+// Media this late is useless to a conversation. Delivering it would prolong an overload.
+constexpr Duration kMaxMediaAge = 400ms;
+// Far above a gateway's window, which stays closed while the application processes no events.
+constexpr size_t kMaxEventSize = 4 * 1024 * 1024;
+
+size_t get_size(const TunnelEvent& event) {
+  return sizeof(event) + event.bytes.size();
+}
+
+bool is_media(ByteView datagram) {
+  return link::get_channel(datagram) == link::Channel::kMedia;
+}
+
+}  // namespace
+
+ClientNetwork::ClientNetwork(const SocketAddress& local_address, std::string site,
+                             TunnelOpener open_tunnel, Random& random)
+    : random_(random),
+      open_tunnel_(std::move(open_tunnel)),
+      site_(std::move(site)),
+      socket_(local_address, {.receives_batches = true, .records_arrival_time = true}) {}
+
+void ClientNetwork::set_view(std::shared_ptr<const ClusterView> view) {
+  view_ = std::move(view);
+  const cluster::ClusterConfig& config = view_->topology.get_config();
+  selector_.set_cluster({view_, &config}, {view_, &view_->nodes});
+  if (view_->list_version) poller_.set_list(config, view_->list_version);
+}
+
+void ClientNetwork::send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                                        size_t datagram_size) {
+  if (!is_tunneled()) return socket_.send_datagram_batch(destination, batch, datagram_size);
+  selector_.send_batch(io::read_clock(), destination, batch, datagram_size);
+}
+
+void ClientNetwork::read_socket(const BatchHandler& handle_batch) {
+  // A read that ends with discarded datagrams has cost little, so the next one follows at once.
+  for (bool is_stale = true; std::exchange(is_stale, false);) {
+    const WallTime oldest_time = io::read_wall_clock() - kMaxMediaAge;
+    const TimePoint read_time = io::read_clock();
+    for (ReceivedBatch batch : socket_.receive_batch()) {
+      const TimePoint now = io::read_clock();
+      selector_.observe_udp_batch(now, batch.source, batch.bytes);
+      is_stale = batch.arrival_time < oldest_time && is_media(batch.bytes);
+      batch.read_delay += now - read_time;
+      if (!is_stale) handle_batch(batch);
+    }
+  }
+}
+
+void ClientNetwork::read_tunnels(const BatchHandler& handle_batch) {
+  // Events that arrive meanwhile wait for the other clients' turns.
+  for (size_t count = events_.size(); count > 0; --count) {
+    TunnelEvent event = std::move(events_.front());
+    events_.pop_front();
+    event_size_ -= get_size(event);
+    const TimePoint now = io::read_clock();
+    if (event.kind == TunnelEvent::Kind::kOpened) {
+      selector_.handle_open(now, event.id, std::move(event.socket));
+    } else if (event.kind == TunnelEvent::Kind::kClosed) {
+      selector_.handle_close(now, event.id, event.bytes);
+    } else {
+      for (const auto& [source, bytes] : selector_.handle_message(now, event.id, event.bytes)) {
+        const Duration read_delay = io::read_clock() - event.time;
+        if (read_delay <= kMaxMediaAge || !is_media(bytes))
+          handle_batch({source, bytes, bytes.size(), {}, read_delay});
+      }
+    }
+  }
+}
+
+void ClientNetwork::push_event(TunnelEvent event) {
+  if (event.kind == TunnelEvent::Kind::kMessage && event_size_ > kMaxEventSize)
+    return selector_.handle_close(event.time, event.id, "the gateway exceeds its window");
+  event_size_ += get_size(event);
+  events_.push_back(std::move(event));
+}
+
+void ClientNetwork::observe_core(TimePoint now, MembershipState state,
+                                 const ClientStatistics& statistics) {
+  const bool has_relay =
+      statistics.mode == TransportMode::kRelay || statistics.mode == TransportMode::kMixed;
+  selector_.set_is_cut_off(now, state != MembershipState::kIdle && !has_relay);
+  if (!site_.empty() || !has_relay) return;
+  if (const auto* relay =
+          view_->topology.find_relay(RelayId{statistics.relays.primary.value_or(0)}))
+    site_ = relay->site;
+}
+
+void ClientNetwork::handle_timeout(TimePoint now) {
+  selector_.handle_timeout(now);
+  poller_.handle_timeout(now);
+}
+
+TimePoint ClientNetwork::get_next_deadline() const {
+  if (!events_.empty() || !diagnostics_.empty()) return TimePoint{};
+  return std::min(selector_.get_next_deadline(), poller_.get_next_deadline());
+}
+
+void ClientNetwork::report_diagnostic(Diagnostic diagnostic) {
+  if (std::exchange(last_diagnostic_message_, diagnostic.message) != diagnostic.message)
+    diagnostics_.push_back(std::move(diagnostic));
+}
+
+std::vector<http::Url> ClientNetwork::list_gateway_urls() {
+  std::vector<cluster::GatewayNode> gateways = view_->topology.get_config().gateways;
+  std::ranges::shuffle(gateways, random_);
+  std::vector<http::Url> urls;
+  const auto add_url = [&](const http::Url& url) {
+    if (std::ranges::count(urls, url.to_string(), &http::Url::to_string) == 0) urls.push_back(url);
+  };
+  const auto add_gateways = [&](bool is_near) {
+    for (const cluster::GatewayNode& gateway : gateways) {
+      if ((gateway.site == site_) != is_near) continue;
+      try {
+        add_url(http::Url::parse(gateway.get_url()));
+      } catch (const std::invalid_argument& error) {
+        report_transport(error.what());
+      }
+    }
+  };
+  add_gateways(/*is_near=*/true);
+  // The backend or its DNS may have chosen these for this client.
+  std::ranges::for_each(view_->configured_urls, add_url);
+  add_gateways(/*is_near=*/false);
+  return urls;
+}
+
+void ClientNetwork::open_tunnel(tunnel::TransportSelector::TunnelId id, const http::Url& url) {
+  open_tunnel_(id, url);
+}
+
+void ClientNetwork::report_transport(const std::string& message) {
+  report_diagnostic({DiagnosticKind::kTunnel, message});
+}
+
+}  // namespace listcast::sdk

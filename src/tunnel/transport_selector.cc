@@ -1,0 +1,272 @@
+#include "tunnel/transport_selector.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include "link/format.h"
+
+namespace listcast::tunnel {
+namespace {
+
+// From losing the relay to the first round of pings, and from each round to the next. The last
+// repeats.
+constexpr std::array<Duration, 4> kPingDelays = {100ms, 150ms, 300ms, 500ms};
+// A search starts when this many rounds are unanswered.
+constexpr uint32_t kMaxSilentRoundCount = 2;
+constexpr size_t kRandomRelayCount = 3;
+constexpr Duration kMinRecheckDelay = 500ms;
+constexpr Duration kMaxRecheckDelay = 8s;
+
+// How long one gateway has before the next is tried too.
+constexpr Duration kAttemptInterval = 300ms;
+constexpr size_t kMaxCandidateCount = 3;
+// Nodes send through the previous tunnel until they have validated the new address.
+constexpr Duration kRetirementDelay = 1s;
+
+constexpr Duration kUdpPingInterval = 1s;
+// A firewall that passes only small datagrams does not count as open.
+constexpr size_t kUdpPingSize = 1200;
+// If UDP fails again within this time, the next return needs twice as many answers.
+constexpr Duration kMinStableDuration = 30s;
+constexpr uint32_t kMaxReturnAnswerCount = 96;
+constexpr size_t kMaxNoticeSize = 200;
+
+// A node answers a datagram of an unknown session with a reset, and keeps no state for it.
+Bytes make_ping(link::Channel channel, uint32_t session_id, size_t size) {
+  Bytes ping(size);
+  ByteWriter(ping).write(
+      link::DataHeader{link::encode_first_byte(channel, link::DatagramType::kData), 0, session_id});
+  return ping;
+}
+
+// Other datagrams also arrive while only the direction toward the node is blocked.
+bool is_answer(ByteView datagram) {
+  if (datagram.empty() || link::get_version(datagram[0]) != link::kProtocolVersion) return false;
+  const link::DatagramType type = link::get_datagram_type(datagram[0]);
+  return type == link::DatagramType::kReset || type == link::DatagramType::kHandshakeResponse;
+}
+
+}  // namespace
+
+void TransportSelector::set_cluster(std::shared_ptr<const cluster::ClusterConfig> config,
+                                    std::shared_ptr<const NodeSet> nodes) {
+  config_ = std::move(config);
+  nodes_ = std::move(nodes);
+}
+
+void TransportSelector::set_is_cut_off(TimePoint now, bool is_cut_off) {
+  if (is_cut_off_ == is_cut_off || (is_cut_off && config_->gateways.empty())) return;
+  is_cut_off_ = is_cut_off;
+  recheck_delay_ = kMinRecheckDelay;
+  ping_round_count_ = 0;
+  if (is_tunneled() && tunnels_.at(current_id_).notice) return;
+  end_search(now);
+  check_time_ = is_cut_off ? now + kPingDelays[0] : kNever;
+}
+
+void TransportSelector::send_batch(TimePoint now, const SocketAddress& destination, ByteView batch,
+                                   size_t datagram_size) {
+  if (!is_tunneled() || !nodes_->find_channel(destination))
+    return udp_sink_.send_datagram_batch(destination, batch, datagram_size);
+  if (auto& channel = tunnels_.at(current_id_).channel)
+    channel->send_batch(now, destination, batch, datagram_size);
+}
+
+void TransportSelector::observe_udp_batch(TimePoint now, const SocketAddress& source,
+                                          ByteView batch) {
+  observe_datagram(now, kUdp, source, batch);
+}
+
+void TransportSelector::handle_open(TimePoint now, TunnelId id,
+                                    std::shared_ptr<http::WebSocket> socket) {
+  if (!is_candidate(id)) return socket->close();
+  tunnels_.at(id).channel.emplace(std::move(socket));
+  // UDP gets the same pings first, so that it wins if it works.
+  const std::vector<SocketAddress> targets = select_ping_targets(/*includes_random_nodes=*/true);
+  for (const TunnelId transport : {kUdp, id})
+    send_pings(now, transport, targets, link::kDatagramOverhead);
+}
+
+std::vector<Datagram> TransportSelector::handle_message(TimePoint now, TunnelId id,
+                                                        std::string& bytes) {
+  const auto entry = tunnels_.find(id);
+  if (entry == tunnels_.end()) return {};
+  Tunnel& tunnel = entry->second;
+  std::optional<Message> message =
+      tunnel.channel ? tunnel.channel->receive_message(now, bytes) : std::nullopt;
+  if (!message) {
+    handle_close(now, id, "the gateway has sent a malformed message");
+    return {};
+  }
+  if (const std::optional<std::string_view> notice = message->notice) {
+    tunnel.notice = absl::CHexEscape(std::string(notice->substr(0, kMaxNoticeSize)));
+    id == current_id_ ? start_search(now) : handle_close(now, id, "");
+    return {};
+  }
+  // A gateway speaks for nodes only, not for other members.
+  std::erase_if(message->datagrams,
+                [&](const Datagram& datagram) { return !nodes_->find_channel(datagram.address); });
+  for (const auto& [source, datagram] : message->datagrams)
+    observe_datagram(now, id, source, datagram);
+  return std::move(message->datagrams);
+}
+
+void TransportSelector::handle_close(TimePoint now, TunnelId id, const std::string& error) {
+  const auto entry = tunnels_.find(id);
+  if (entry == tunnels_.end()) return;
+  const std::string cause =
+      fmt::format("{}: {}", entry->second.url, entry->second.notice.value_or(error));
+  const bool was_candidate = is_candidate(id);
+  tunnels_.erase(entry);
+  if (id == current_id_) {
+    owner_.report_transport("the tunnel has ended; " + cause);
+    current_id_ = kUdp;
+    udp_ping_time_ = kNever;
+    start_search(now);
+  } else if (was_candidate && search_) {
+    search_->next_attempt_time = now;
+    if (++search_->failure_count == std::min(search_->urls.size(), kMaxCandidateCount))
+      owner_.report_transport("no node answers on UDP, and no gateway accepts a tunnel; " + cause);
+  }
+}
+
+void TransportSelector::handle_timeout(TimePoint now) {
+  std::erase_if(tunnels_, [&](const auto& entry) { return now >= entry.second.close_time; });
+  for (auto& [id, tunnel] : tunnels_) {
+    if (tunnel.channel) tunnel.channel->handle_timeout(now);
+  }
+  if (now >= check_time_) check_transports(now);
+  if (search_ && now >= get_attempt_time()) {
+    attempt_limiter_.consume(now, 1);
+    search_->next_attempt_time =
+        now + random_.draw_duration(kAttemptInterval, kAttemptInterval * 5 / 4);
+    const http::Url& url = search_->urls[search_->attempt_count++ % search_->urls.size()];
+    tunnels_[++last_id_].url = url.to_string();
+    owner_.open_tunnel(last_id_, url.append_path(kTunnelPath));
+  }
+  if (now >= udp_ping_time_) {
+    const bool was_answered = std::exchange(is_udp_ping_answered_, false);
+    if (!was_answered) udp_answer_count_ = 0;
+    udp_ping_time_ = now + kUdpPingInterval;
+    // The nodes that have answered in the tunnel may have failed since.
+    const std::vector<SocketAddress> targets = select_ping_targets(!was_answered);
+    send_pings(now, kUdp, {targets[random_.draw_below(targets.size())]}, kUdpPingSize);
+  }
+}
+
+TimePoint TransportSelector::get_next_deadline() const {
+  TimePoint deadline = std::min({check_time_, udp_ping_time_, get_attempt_time()});
+  for (const auto& [id, tunnel] : tunnels_) {
+    deadline = std::min({deadline, tunnel.close_time,
+                         tunnel.channel ? tunnel.channel->get_next_deadline() : kNever});
+  }
+  return deadline;
+}
+
+void TransportSelector::observe_datagram(TimePoint now, TunnelId id, const SocketAddress& source,
+                                         ByteView datagram) {
+  if (!is_answer(datagram) || !nodes_->find_channel(source)) return;
+  last_answer_source_ = source;
+  if (id == kUdp && is_tunneled()) return handle_udp_answer(now);
+  if (is_candidate(id)) return select_transport(now, id);
+  if (id == current_id_ && (id == kUdp || !tunnels_.at(id).notice)) end_search(now);
+}
+
+void TransportSelector::handle_udp_answer(TimePoint now) {
+  if (!std::exchange(is_udp_ping_answered_, true)) ++udp_answer_count_;
+  if (search_ || udp_answer_count_ >= required_answer_count_) select_transport(now, kUdp);
+}
+
+void TransportSelector::select_transport(TimePoint now, TunnelId id) {
+  if (is_tunneled()) {
+    tunnels_.at(current_id_).close_time = now + kRetirementDelay;
+  } else if (const std::optional<TimePoint> time = std::exchange(return_time_, std::nullopt)) {
+    required_answer_count_ = now < *time + kMinStableDuration
+                                 ? std::min(2 * required_answer_count_, kMaxReturnAnswerCount)
+                                 : kMinReturnAnswerCount;
+  }
+  current_id_ = id;
+  end_search(now);
+  udp_answer_count_ = 0;
+  is_udp_ping_answered_ = false;
+  udp_ping_time_ = is_tunneled() ? now + kUdpPingInterval : kNever;
+  if (!is_tunneled()) return_time_ = now;
+  owner_.report_transport(is_tunneled() ? "no node answers on UDP, so the client tunnels through " +
+                                              tunnels_.at(id).url
+                                        : "UDP works again, so the client has left its tunnel");
+}
+
+void TransportSelector::check_transports(TimePoint now) {
+  if (ping_round_count_ >= kMaxSilentRoundCount) start_search(now);
+  const std::vector<SocketAddress> targets = select_ping_targets(ping_round_count_ > 0);
+  if (search_ || !is_tunneled()) send_pings(now, kUdp, targets, link::kDatagramOverhead);
+  for (const auto& [id, tunnel] : tunnels_) {
+    if (tunnel.close_time == kNever) send_pings(now, id, targets, link::kDatagramOverhead);
+  }
+  check_time_ = now + kPingDelays[std::min<size_t>(++ping_round_count_, kPingDelays.size() - 1)];
+}
+
+void TransportSelector::start_search(TimePoint now) {
+  if (search_) return;
+  std::vector<http::Url> urls = owner_.list_gateway_urls();
+  if (urls.empty()) return;
+  if (is_tunneled()) {
+    std::stable_partition(urls.begin(), urls.end(), [&](const http::Url& url) {
+      return url.to_string() != tunnels_.at(current_id_).url;
+    });
+  }
+  search_ = {std::move(urls), now};
+  check_time_ = std::min(check_time_, now + kPingDelays.back());
+}
+
+void TransportSelector::end_search(TimePoint now) {
+  search_.reset();
+  std::erase_if(tunnels_, [&](const auto& entry) { return is_candidate(entry.first); });
+  if (std::exchange(ping_round_count_, 0) > 0)
+    recheck_delay_ = std::min(2 * recheck_delay_, kMaxRecheckDelay);
+  check_time_ = is_cut_off_ ? now + recheck_delay_ : kNever;
+}
+
+TimePoint TransportSelector::get_attempt_time() const {
+  if (!search_) return kNever;
+  const size_t candidate_count =
+      std::ranges::count_if(tunnels_, [&](const auto& entry) { return is_candidate(entry.first); });
+  if (candidate_count >= std::min(search_->urls.size(), kMaxCandidateCount)) return kNever;
+  return std::max(search_->next_attempt_time, attempt_limiter_.get_available_time(1));
+}
+
+bool TransportSelector::is_candidate(TunnelId id) const {
+  const auto entry = tunnels_.find(id);
+  return id != current_id_ && entry != tunnels_.end() && entry->second.close_time == kNever;
+}
+
+std::vector<SocketAddress> TransportSelector::select_ping_targets(bool includes_random_nodes) {
+  std::vector<SocketAddress> targets;
+  const auto add_random_node = [&](const auto& nodes) {
+    targets.push_back(nodes[random_.draw_below(nodes.size())].client_address.advertised);
+  };
+  if (last_answer_source_ && nodes_->find_channel(*last_answer_source_)) {
+    targets.push_back(*last_answer_source_);
+  } else {
+    add_random_node(config_->relays);
+  }
+  if (!includes_random_nodes) return targets;
+  for (size_t count = 0; count < kRandomRelayCount; ++count) add_random_node(config_->relays);
+  add_random_node(config_->directories);
+  return targets;
+}
+
+void TransportSelector::send_pings(TimePoint now, TunnelId id,
+                                   const std::vector<SocketAddress>& targets, size_t size) {
+  for (const SocketAddress& target : targets) {
+    const Bytes ping =
+        make_ping(nodes_->find_channel(target).value_or(link::Channel::kMedia), random_(), size);
+    if (id == kUdp) {
+      udp_sink_.send_datagram(target, ping);
+    } else if (auto& channel = tunnels_.at(id).channel) {
+      channel->send_batch(now, target, ping, size);
+    }
+  }
+}
+
+}  // namespace listcast::tunnel

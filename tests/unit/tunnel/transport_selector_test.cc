@@ -1,0 +1,196 @@
+#include "tunnel/transport_selector.h"
+
+#include <gmock/gmock.h>
+
+#include <list>
+#include <set>
+
+#include "link/format.h"
+#include "tests/unit/discovery/test_cluster.h"
+#include "tests/unit/tunnel/simulated_socket.h"
+
+namespace listcast::tunnel {
+namespace {
+
+constexpr Duration kDelay = 50ms;
+constexpr Duration kConnectDuration = 6 * kDelay;
+
+// A client, three gateways, and nodes that answer every datagram with a reset.
+class TransportSelectorTest : public testing::Test, TransportSelector::Owner, DatagramSink {
+ protected:
+  struct Connection {
+    TransportSelector::TunnelId id;
+    std::string host;
+    TimePoint open_time;
+    std::shared_ptr<SimulatedSocket> uplink;
+    std::shared_ptr<SimulatedSocket> downlink;
+    std::unique_ptr<Channel> channel;
+  };
+
+  TransportSelectorTest() {
+    const auto config =
+        std::make_shared<cluster::ClusterConfig>(discovery::make_cluster(3, 2).config);
+    selector.set_cluster(config, std::make_shared<NodeSet>(*config));
+  }
+
+  void run_for(Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
+      for (; !udp_answers_.empty() && udp_answers_.front().first <= now; udp_answers_.pop_front())
+        selector.observe_udp_batch(now, udp_answers_.front().second, reset_);
+      for (Connection& connection : connections) run_connection(connection);
+      if (now >= selector.get_next_deadline()) selector.handle_timeout(now);
+      ASSERT_GT(selector.get_next_deadline(), now);
+    }
+  }
+
+  // Returns how long it took. The client's relay answers again afterwards.
+  Duration wait_for_transport(bool is_tunneled) {
+    const TimePoint start_time = now;
+    selector.set_is_cut_off(now, is_tunneled);
+    while (selector.is_tunneled() != is_tunneled && now < start_time + 200s) run_for(1ms);
+    selector.set_is_cut_off(now, false);
+    return now - start_time;
+  }
+
+  size_t count_open_connections() const {
+    return std::ranges::count_if(connections, [](const Connection& connection) {
+      return connection.channel && !connection.uplink->is_closed;
+    });
+  }
+
+  TimePoint now{1h};
+  SeededRandom random{1};
+  TransportSelector selector{*this, *this, random};
+  size_t max_udp_size = 0;
+  bool are_nodes_alive = true;
+  std::set<std::string> silent_hosts;
+  std::set<std::string> refusing_hosts;
+  size_t udp_count = 0;
+  std::list<Connection> connections;
+  std::vector<std::string> reports;
+
+ private:
+  std::vector<http::Url> list_gateway_urls() override {
+    return {http::Url::parse("https://a"), http::Url::parse("https://b"),
+            http::Url::parse("https://c")};
+  }
+
+  void open_tunnel(TransportSelector::TunnelId id, const http::Url& url) override {
+    connections.push_back({id, url.host, now + kConnectDuration,
+                           std::make_shared<SimulatedSocket>(now, kDelay),
+                           std::make_shared<SimulatedSocket>(now, kDelay)});
+  }
+
+  void report_transport(const std::string& message) override { reports.push_back(message); }
+
+  void send_datagram_batch(const SocketAddress& destination, ByteView batch, size_t) override {
+    ++udp_count;
+    if (are_nodes_alive && batch.size() <= max_udp_size)
+      udp_answers_.emplace_back(now + 2 * kDelay, destination);
+  }
+
+  void run_connection(Connection& connection) {
+    if (silent_hosts.contains(connection.host)) return;
+    if (now == connection.open_time) {
+      if (refusing_hosts.contains(connection.host))
+        return selector.handle_close(now, connection.id, "Connection refused");
+      connection.channel = std::make_unique<Channel>(connection.downlink);
+      selector.handle_open(now, connection.id, connection.uplink);
+    }
+    while (std::optional<std::string> bytes = connection.uplink->take_message()) {
+      const Message message = connection.channel->receive_message(now, *bytes).value_or(Message());
+      for (const Datagram& datagram : message.datagrams) {
+        if (are_nodes_alive)
+          connection.channel->send_batch(now, datagram.address, reset_, reset_.size());
+      }
+    }
+    while (std::optional<std::string> bytes = connection.downlink->take_message())
+      selector.handle_message(now, connection.id, *bytes);
+  }
+
+  const Bytes reset_{link::encode_first_byte(link::Channel::kMedia, link::DatagramType::kReset)};
+  std::deque<std::pair<TimePoint, SocketAddress>> udp_answers_;
+};
+
+TEST_F(TransportSelectorTest, AClientWithARelaySendsNothing) {
+  run_for(10s);
+  EXPECT_EQ(udp_count, 0);
+  EXPECT_EQ(selector.get_next_deadline(), kNever);
+}
+
+TEST_F(TransportSelectorTest, AClientWithoutRelaysButWithUdpPingsRarely) {
+  max_udp_size = 1500;
+  selector.set_is_cut_off(now, true);
+  run_for(60s);
+  EXPECT_THAT(connections, testing::IsEmpty());
+  EXPECT_LE(udp_count, 12);
+}
+
+TEST_F(TransportSelectorTest, TunnelsThroughTheFirstGatewayAndClosesTheOthers) {
+  EXPECT_LT(wait_for_transport(true), 1100ms);
+  run_for(2s);
+  EXPECT_EQ(count_open_connections(), 1);
+  EXPECT_THAT(reports, testing::ElementsAre(testing::EndsWith("tunnels through https://a")));
+}
+
+TEST_F(TransportSelectorTest, SkipsGatewaysThatAreSilentOrRefuse) {
+  silent_hosts = {"a"};
+  refusing_hosts = {"b"};
+  EXPECT_LT(wait_for_transport(true), 1800ms);
+  EXPECT_THAT(reports.back(), testing::EndsWith("https://c"));
+}
+
+TEST_F(TransportSelectorTest, AnOutageOfAllNodesMovesNobody) {
+  max_udp_size = 1500;
+  are_nodes_alive = false;
+  selector.set_is_cut_off(now, true);
+  run_for(20s);
+  are_nodes_alive = true;
+  run_for(1s);
+  EXPECT_FALSE(selector.is_tunneled());
+  EXPECT_EQ(count_open_connections(), 0);
+}
+
+TEST_F(TransportSelectorTest, RetriesSlowlyWhileAllGatewaysRefuse) {
+  refusing_hosts = {"a", "b", "c"};
+  selector.set_is_cut_off(now, true);
+  run_for(60s);
+  EXPECT_LE(connections.size(), 24);
+  EXPECT_THAT(reports, testing::ElementsAre(testing::HasSubstr("Connection refused")));
+  refusing_hosts.clear();
+  EXPECT_LT(wait_for_transport(true), 5s);
+}
+
+TEST_F(TransportSelectorTest, StaysWhileOnlySmallDatagramsPass) {
+  wait_for_transport(true);
+  max_udp_size = 512;
+  run_for(30s);
+  EXPECT_TRUE(selector.is_tunneled());
+}
+
+TEST_F(TransportSelectorTest, ReturnsLaterEachTimeThatUdpFailsAgain) {
+  for (const Duration expected : {3s, 6s, 12s}) {
+    max_udp_size = 0;
+    wait_for_transport(true);
+    max_udp_size = 1500;
+    EXPECT_NEAR(to_seconds(wait_for_transport(false)), to_seconds(expected), 0.2);
+    run_for(2s);
+    EXPECT_EQ(count_open_connections(), 0);
+  }
+}
+
+TEST_F(TransportSelectorTest, LeavesADrainingGatewayOnlyForAnother) {
+  wait_for_transport(true);
+  run_for(2s);
+  refusing_hosts = {"a", "b", "c"};
+  connections.front().channel->send_notice("the gateway is about to stop");
+  run_for(3s);
+  EXPECT_FALSE(connections.front().uplink->is_closed);
+  refusing_hosts = {"a"};
+  run_for(12s);
+  EXPECT_TRUE(connections.front().uplink->is_closed);
+  EXPECT_TRUE(selector.is_tunneled());
+}
+
+}  // namespace
+}  // namespace listcast::tunnel
