@@ -145,15 +145,17 @@ bool RelayThread::exchange_datagrams() {
       if (batches.empty()) continue;
       input.age = batches.front().read_delay;
       core_->set_backlog(
-          now, {std::max(inputs[0].age, inputs[1].age) + send_delay,
-                std::max(client_socket_.get_buffer_fill(), peer_socket_.get_buffer_fill())});
+          now,
+          {std::max(inputs[0].age, inputs[1].age) + send_delay,
+           std::max(client_socket_.get_buffer_fill(), peer_socket_.get_buffer_fill()), send_delay});
       for (const ReceivedBatch& batch : batches) {
         datagram_count += count_datagrams(batch.bytes, batch.datagram_size);
       }
       (*core_.*input.handle_batches)(now, batches);
     }
     if (!inputs[0].is_empty || !inputs[1].is_empty) continue;
-    if (datagram_count == 0) core_->set_backlog(io::read_clock(), {send_delay});
+    if (datagram_count == 0)
+      core_->set_backlog(io::read_clock(), {.age = send_delay, .send_delay = send_delay});
     return true;
   }
   return false;

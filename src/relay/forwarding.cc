@@ -13,9 +13,8 @@ using telemetry::Hop;
 constexpr uint8_t kInitialHopLimit = 5;
 // Enough runs to overlap their cache misses, and few enough to stay in the cache.
 constexpr size_t kMaxRunCount = 24;
-// An overloaded core spends delay on larger batches before it sheds more. A drop notice is held for
-// as long, so that it leaves with the next audio packet.
-constexpr Duration kOverloadHoldTime = 20ms;
+// A drop notice is held for one audio packet interval, so that it needs no datagram of its own.
+constexpr Duration kDropNoticeHoldTime = 20ms;
 
 bool can_forward(const Hop& from, const wire::MediaHeader& header, const Branch& branch) {
   // Sending an entry back unchanged would start a loop. A rewritten entry has no backup.
@@ -53,9 +52,8 @@ struct RelayCore::Network {
     if (downlink == nullptr) return LocalDelivery::kImpossible;
     if (!downlink->session->is_responsive()) return LocalDelivery::kDoubtful;
     // The missing datagrams may be in this core's own backlog, to which duplicates would add.
-    return downlink->session->is_suspect() && !core.overload_.is_overloaded()
-               ? LocalDelivery::kSuspect
-               : LocalDelivery::kConfirmed;
+    return downlink->session->is_suspect() && !core.is_overloaded(now) ? LocalDelivery::kSuspect
+                                                                       : LocalDelivery::kConfirmed;
   }
 
   void handle_failover(RelayId primary, RelayId backup) const {
@@ -98,27 +96,23 @@ void RelayCore::forward_runs(TimePoint now) {
     }
   }
   for (PacketRun& run : runs_) {
-    if (!run.is_sheddable() || video_queue_.can_bypass() || overload_.is_above_cutoff(run.header)) {
+    offered_work_ += run.count_work();
+    if (!run.is_sheddable() || now > run.arrival_time + kRecordLifetime ||
+        (round_budget_.has_room() && scheduler_.can_bypass(run.header.get_rank()))) {
       forward_run(now, run);
-    } else if (!video_queue_.is_full()) {
-      video_queue_.push(std::move(run));
     } else {
-      forward_run(now, run, /*has_overflowed=*/true);
+      schedule_run(now, std::move(run));
     }
   }
   runs_.clear();
 }
 
-void RelayCore::forward_waiting_video(TimePoint now) {
-  while (std::optional<PacketRun> run = video_queue_.try_pop()) forward_run(now, *run);
-  video_queue_.begin_round();
-}
-
-void RelayCore::forward_run(TimePoint now, PacketRun& run, bool has_overflowed) {
+void RelayCore::forward_run(TimePoint now, const PacketRun& run) {
+  forwarded_work_ += run.count_work();
   const wire::MediaHeader& header = run.header;
   const bool has_expired = now > run.arrival_time + kRecordLifetime;
   if (header.is_probe) {
-    // A probe is never shed, because it reports the shedding. A stale one has a false delay.
+    // A stale probe has a false delay.
     if (!has_expired) forward_probe(now, run);
     return;
   }
@@ -135,17 +129,11 @@ void RelayCore::forward_run(TimePoint now, PacketRun& run, bool has_overflowed) 
   const ListSplit split(header.receivers, self_, network,
                         run.is_bulk() ? SuspectPolicy::kSwitch : SuspectPolicy::kDuplicate,
                         run.from.relay);
-  const size_t copy_count = split.get_local().size() + split.get_branches().size();
-  if (run.is_drop_notice && !overload_.admit_drop_notice(packet_count * copy_count)) return;
-  if (!run.is_drop_notice &&
-      (has_overflowed || !overload_.admit_packets(header, packet_count, copy_count))) {
-    telemetry_.count_dropped(std::exchange(stream, nullptr), DropReason::kOverload, packet_count);
-    if (has_overflowed) overload_.count_overflow(packet_count * copy_count);
-    if (!run.is_bulk() || !overload_.admit_drop_notice(copy_count)) return;
-    run.convert_to_drop_notices();
-  }
   if (header.media_class != wire::MediaClass::kControl) last_track_packet_time_ = now;
-  if (run.is_sheddable()) video_queue_.count_copies(packet_count * copy_count);
+  if (run.is_sheddable()) {
+    round_budget_.count_copies(packet_count *
+                               (split.get_local().size() + split.get_branches().size()));
+  }
 
   send_copies(now, run, split, stream);
   for (const wire::Receiver& receiver : split.get_undeliverable()) {
@@ -156,20 +144,24 @@ void RelayCore::forward_run(TimePoint now, PacketRun& run, bool has_overflowed) 
   }
 }
 
+TimePoint RelayCore::get_downlink_deadline(TimePoint now, const PacketRun& run) const {
+  constexpr Duration kTick = RoundBudget::kSheddingTick;
+  if (run.is_drop_notice) return now + kDropNoticeHoldTime;
+  return scheduler_.is_shedding()
+             ? run.arrival_time - run.arrival_time.time_since_epoch() % kTick + kTick
+             : hold_policy_.get_downlink_deadline(run.arrival_time, run.header.held_time);
+}
+
 void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit& split,
                             telemetry::StreamCounters* stream) {
   const wire::MediaHeader& header = run.header;
   // Small records take more memory in the sessions' queues than their payload does, so a flood of
   // them is neither held nor kept for repair.
-  const bool is_flood =
-      header.is_sheddable() && header.media_class != wire::MediaClass::kVideo &&
-      (run.is_drop_notice || overload_.is_overloaded() || !video_queue_.can_bypass());
-  const TimePoint deadline =
-      run.is_drop_notice || overload_.is_behind()
-          ? now + kOverloadHoldTime
-          : hold_policy_.get_downlink_deadline(run.arrival_time, header.held_time);
-  link::SendOptions options = make_send_options(header.media_class, run.is_drop_notice,
-                                                run.arrival_time, is_flood ? now : deadline);
+  const bool is_flood = header.is_sheddable() && header.media_class != wire::MediaClass::kVideo &&
+                        (run.is_drop_notice || is_overloaded(now) || !scheduler_.is_empty());
+  link::SendOptions options =
+      make_send_options(header.media_class, run.is_drop_notice, run.arrival_time,
+                        is_flood ? now : get_downlink_deadline(now, run));
   for (const wire::Receiver& receiver : split.get_local()) {
     Attachments::Downlink& downlink = *attachments_.find_downlink(header.call, receiver.member);
     if (downlink.denies_sender(header.sender)) {
@@ -179,7 +171,7 @@ void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit
     if (receiver.primary == self_ && receiver.backup != kNoRelay) downlink.backup = receiver.backup;
     // A client that acknowledges nothing would make the core keep all its records for repair.
     const bool skips_repair = is_flood || !downlink.session->is_responsive() ||
-                              (overload_.is_overloaded() && downlink.session->is_suspect());
+                              (downlink.session->is_suspect() && is_overloaded(now));
     options.reliability =
         skips_repair ? link::Reliability::kUnreliable : link::Reliability::kRetransmit;
     size_t sent_count = 0;
@@ -200,16 +192,21 @@ void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit
       telemetry_.count_dropped(stream, DropReason::kHopLimit, run.packets.size());
       continue;
     }
-    wire::MediaHeader branch_header = make_branch_header(now, run, branch);
-    size_t sent_count = 0;
-    for (const Packet& packet : run.packets) {
-      PacketRun::apply_packet(packet, branch_header);
-      sent_count +=
-          send_transit_record(now, run, branch.next_hop, branch_header, packet.get_payload()) ? 1
-                                                                                              : 0;
+    if (!run.is_sheddable() || !try_schedule_branch(now, run, branch)) {
+      send_branch(now, run, branch, stream);
     }
-    telemetry_.count_sent(stream, Hop::for_relay(branch.next_hop), sent_count);
   }
+}
+
+void RelayCore::send_branch(TimePoint now, const PacketRun& run, const Branch& branch,
+                            telemetry::StreamCounters* stream) {
+  wire::MediaHeader header = make_branch_header(now, run, branch);
+  size_t sent_count = 0;
+  for (const Packet& packet : run.packets) {
+    PacketRun::apply_packet(packet, header);
+    if (send_transit_record(now, run, branch.next_hop, header, packet.get_payload())) ++sent_count;
+  }
+  telemetry_.count_sent(stream, Hop::for_relay(branch.next_hop), sent_count);
 }
 
 void RelayCore::forward_probe(TimePoint now, const PacketRun& run) {
@@ -238,10 +235,22 @@ bool RelayCore::send_transit_record(TimePoint now, const PacketRun& run, RelayId
       make_send_options(header.media_class, run.is_drop_notice, run.arrival_time, now));
 }
 
+void RelayCore::reroute_waiting_video(TimePoint now, RelayId neighbor) {
+  const auto link = congested_links_.find(neighbor);
+  if (link == congested_links_.end()) return;
+  for (const PacketRun& run :
+       link->second.get_scheduler().take_items([](const PacketRun&) { return true; })) {
+    Network network{*this, now, run.header.call};
+    send_copies(now, run, ListSplit(run.header.receivers, self_, network),
+                telemetry_.find_stream(run.get_stream_id()));
+  }
+}
+
 // Forwards the records again, to those of their receivers that now have another path.
 void RelayCore::handle_path_suspect(TimePoint now, const Hop& to,
                                     std::span<const link::PendingRecord> records) {
-  if (to.is_client() && overload_.is_overloaded()) return;
+  if (!to.is_client()) reroute_waiting_video(now, to.relay);
+  if (to.is_client() ? is_overloaded(now) : now < stall_end_) return;
   for (const link::PendingRecord& record : records) {
     auto media = wire::parse_media_record(record.type, record.payload.get_bytes());
     if (!media || media->header.is_probe) continue;

@@ -7,17 +7,23 @@ namespace listcast::relay {
 
 // How far a core is behind its input. It applies to the datagrams that follow.
 struct Backlog {
+  // Above this fill a receive buffer is about to drop datagrams of every sender.
+  static constexpr double kCriticalBufferFill = 0.5;
+
   // How long the oldest of them has waited.
   Duration age{};
   // The used fraction of the fuller receive buffer.
   double buffer_fill = 0;
+  // How long sent datagrams wait for the interface. `age` includes it.
+  Duration send_delay{};
 };
 
 // Fractions of the last 50 to 100 ms.
 struct Load {
-  // The busy time of the thread that runs the core.
+  // The CPU time of the thread that runs the core.
   double thread_utilization = 0;
   // The larger of the relay's CPU use over all its usable processors and its interface's use.
+  // It is 1 if a thread falls behind for lack of CPU time.
   double relay_utilization = 0;
 };
 

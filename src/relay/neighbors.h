@@ -45,6 +45,16 @@ class Neighbors final : private link::EndpointHandler {
                ? session->send_record(now, type, {}, record, options)
                : send_on_control_session(now, neighbor, type, record, options);
   }
+  // The session on which this core sends media. Null if core 0 sends it instead.
+  const link::Session* find_media_session(RelayId neighbor) const {
+    const Peer& peer = peers_[to_integer(neighbor)];
+    return peer.media_session != nullptr ? peer.media_session : peer.session;
+  }
+  // Whether the last handle_timeout left video in that session that was older than `delay`.
+  bool has_queue(RelayId neighbor, Duration delay) const {
+    const link::Session* session = find_media_session(neighbor);
+    return session != nullptr && session->get_queue_delay(last_timeout_time_) > delay;
+  }
   // Passes a transit media record to the core that owns its call. Returns false if it is malformed.
   bool dispatch_media(TimePoint now, TimePoint arrival_time, RelayId neighbor, ByteView record);
   // Takes any message other than MisdirectedDatagram and InboundMedia.

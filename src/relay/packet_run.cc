@@ -40,22 +40,4 @@ bool PacketRun::try_append(const telemetry::Hop& source, const wire::MediaRecord
   return true;
 }
 
-void PacketRun::convert_to_drop_notices() {
-  wire::MediaHeader notice = header;
-  size_t notice_count = 0;
-  for (size_t index = 0; index < packets.size();) {
-    apply_packet(packets[index], notice);
-    notice.dropped_count = 1;
-    while (++index < packets.size() &&
-           packets[index].sequence == notice.sequence + notice.dropped_count) {
-      ++notice.dropped_count;
-      notice.is_keyframe |= packets[index].is_keyframe;
-      notice.is_end_of_frame = packets[index].is_end_of_frame;
-    }
-    assign_packet(notice, {}, packets[notice_count++]);
-  }
-  packets.resize(notice_count);
-  is_drop_notice = true;
-}
-
 }  // namespace listcast::relay

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/rank_scheduler.h"
 #include "link/payload.h"
 #include "telemetry/types.h"
 #include "wire/records.h"
@@ -30,8 +31,6 @@ struct PacketRun {
 
   // Returns false if `record` does not continue the run.
   bool try_append(const telemetry::Hop& source, const wire::MediaRecord& record);
-  // Replaces the packets with one drop notice per range of sequence numbers.
-  void convert_to_drop_notices();
 
   // Makes `target`, a copy of `header`, describe `packet`.
   static void apply_packet(const Packet& packet, wire::MediaHeader& target) {
@@ -42,7 +41,12 @@ struct PacketRun {
   }
 
   bool is_bulk() const { return header.media_class == wire::MediaClass::kVideo && !is_drop_notice; }
-  bool is_sheddable() const { return header.is_sheddable() && !is_drop_notice; }
+  // A probe is never shed, because it reports the shedding.
+  bool is_sheddable() const { return header.is_sheddable() && !is_drop_notice && !header.is_probe; }
+  size_t count_work() const {
+    return is_drop_notice ? 0 : packets.size() * header.receivers.size();
+  }
+  telemetry::StreamId get_stream_id() const { return {header.call, header.sender, header.track}; }
 
   TimePoint arrival_time;
   telemetry::Hop from;
@@ -50,5 +54,10 @@ struct PacketRun {
   bool is_drop_notice;
   absl::InlinedVector<Packet, kMaxPacketCount> packets;
 };
+
+// An item's size is its packet count.
+using RunScheduler = RankScheduler<PacketRun>;
+// Holds simultaneous keyframes of 390 senders.
+inline constexpr size_t kMaxWaitingPacketCount = 16384;
 
 }  // namespace listcast::relay

@@ -20,9 +20,11 @@ void RelayCore::offer_calls(TimePoint now) {
   const double invalid_rate =
       static_cast<double>(invalid_count - std::exchange(offer_invalid_count_, invalid_count)) /
       to_seconds(elapsed);
+  const double demand_ratio = static_cast<double>(std::exchange(offered_work_, 0) + 1) /
+                              static_cast<double>(std::exchange(forwarded_work_, 0) + 1);
   const double load = ledger_->get_load(now);
   attachments_.set_load_percent(std::lround(100 * load));
-  if (load <= LoadLedger::kMinOfferLoad && !overload_.is_shedding()) return;
+  if (load <= LoadLedger::kMinOfferLoad && !scheduler_.is_congested()) return;
 
   std::vector<LoadLedger::Candidate> candidates;
   for (const LinkState& link : neighbors_.get_routes().get_links()) {
@@ -32,7 +34,7 @@ void RelayCore::offer_calls(TimePoint now) {
                           link.rtt});
   }
   for (const auto& [target, call, call_load] :
-       ledger_->select_offers(now, this, overload_.get_demand_ratio(), invalid_rate,
+       ledger_->select_offers(now, this, scheduler_.is_congested() ? demand_ratio : 1, invalid_rate,
                               attachments_.list_calls(now), candidates)) {
     send_placement(now, target,
                    {.kind = wire::PlacementKind::kOffer, .call = call, .call_load = call_load});

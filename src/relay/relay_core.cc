@@ -1,6 +1,8 @@
 // A core's life cycle and timers. forwarding.cc has its data path.
 #include "relay/relay_core.h"
 
+#include <numeric>
+
 namespace listcast::relay {
 namespace {
 
@@ -12,8 +14,8 @@ constexpr Duration kMinDrainDuration = 1500ms;
 constexpr Duration kReportedBacklogAge = 10ms;
 // Spans the stalls of a thread that is near saturation.
 constexpr Duration kBacklogReportDuration = 500ms;
-// Above this fill a receive buffer is about to drop datagrams of every sender.
-constexpr double kCriticalBufferFill = 0.5;
+// No round of the thread's own takes this long.
+constexpr Duration kStallAge = RoundBudget::kMaxRoundDuration * 6 / 5;
 
 }  // namespace
 
@@ -50,10 +52,12 @@ void RelayCore::set_backlog(TimePoint now, const Backlog& backlog) {
   if (backlog.age > get_tick() + kReportedBacklogAge) {
     attachments_.get_endpoint().report_backlog(now + kBacklogReportDuration);
   }
-  const TimePoint oldest_time = std::min(now - backlog.age, video_queue_.get_oldest_arrival_time());
-  overload_.set_queue_state(now, now - oldest_time,
-                            video_queue_.is_full() || backlog.buffer_fill > kCriticalBufferFill);
-  if (overload_.suspends_repair(now)) {
+  round_budget_.set_backlog(backlog);
+  if (backlog.age > kStallAge) {
+    stall_end_ = std::max(stall_end_, now + std::min(backlog.age, kBacklogReportDuration));
+  }
+  // Repairs of what an overflowing socket loses would keep it overflowing.
+  if (backlog.buffer_fill > Backlog::kCriticalBufferFill) {
     attachments_.get_endpoint().suspend_bulk_repair(now + kBacklogReportDuration);
     neighbors_.get_endpoint().suspend_bulk_repair(now + kBacklogReportDuration);
   }
@@ -61,7 +65,8 @@ void RelayCore::set_backlog(TimePoint now, const Backlog& backlog) {
 
 void RelayCore::set_load(TimePoint now, const Load& load) {
   hold_policy_.set_utilization(load.thread_utilization);
-  overload_.set_utilization(std::max(load.thread_utilization, load.relay_utilization));
+  const double utilization = std::max(load.thread_utilization, load.relay_utilization);
+  utilization_ = std::max(utilization, std::midpoint(utilization, utilization_));
   ledger_->set_utilization(now, load.relay_utilization);
   offer_calls(now);
 }
@@ -85,9 +90,15 @@ void RelayCore::handle_timeout(TimePoint now) {
 }
 
 TimePoint RelayCore::get_next_deadline() const {
-  if (group_->has_messages(index_)) return start_time_;
-  return std::min({sample_time_, video_queue_.get_oldest_arrival_time(),
-                   neighbors_.get_next_deadline(), attachments_.get_next_deadline()});
+  if (group_->has_messages(index_) || has_waiting_video()) return start_time_;
+  return std::min({sample_time_, get_shedding_deadline(), neighbors_.get_next_deadline(),
+                   attachments_.get_next_deadline()});
+}
+
+Duration RelayCore::get_tick() const {
+  // The session of a congested link is fed once per round.
+  return scheduler_.is_shedding() && congested_links_.empty() ? RoundBudget::kSheddingTick
+                                                              : hold_policy_.get_tick();
 }
 
 RelayCore::InvalidDatagramCounts RelayCore::count_invalid_datagrams() {

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <map>
+
 #include "relay/attachments.h"
+#include "relay/congested_link.h"
+#include "relay/drop_notice_buffer.h"
 #include "relay/hold_policy.h"
 #include "relay/load.h"
 #include "relay/neighbors.h"
-#include "relay/overload_controller.h"
-#include "relay/video_queue.h"
+#include "relay/round_budget.h"
 
 namespace listcast::relay {
 
@@ -63,11 +66,11 @@ class RelayCore final : private MediaHandler {
 
   // If this is not zero, the driver may read and call handle_timeout just once per tick. A wakeup
   // costs as much as forwarding several packets.
-  Duration get_tick() const { return hold_policy_.get_tick(); }
+  Duration get_tick() const;
   // Whether the core has forwarded audio or video in the last second.
   bool has_live_tracks(TimePoint now) const { return now - 1s < last_track_packet_time_; }
   // If so, the driver should read and call handle_timeout again without waiting for the tick.
-  bool has_waiting_video() const { return video_queue_.get_oldest_arrival_time() != kNever; }
+  bool has_waiting_video() const;
   size_t get_attachment_count() const { return attachments_.get_count(); }
   telemetry::RelayTelemetry& get_telemetry() { return telemetry_; }
 
@@ -83,14 +86,32 @@ class RelayCore final : private MediaHandler {
   void handle_path_suspect(TimePoint now, const telemetry::Hop& to,
                            std::span<const link::PendingRecord> records) override;
   void forward_runs(TimePoint now);
-  void forward_waiting_video(TimePoint now);
-  // Sheds the run if the video queue `has_overflowed`.
-  void forward_run(TimePoint now, PacketRun& run, bool has_overflowed = false);
+  void forward_run(TimePoint now, const PacketRun& run);
   void forward_probe(TimePoint now, const PacketRun& run);
+  TimePoint get_downlink_deadline(TimePoint now, const PacketRun& run) const;
   void send_copies(TimePoint now, const PacketRun& run, const ListSplit& split,
                    telemetry::StreamCounters* stream);
+  void send_branch(TimePoint now, const PacketRun& run, const Branch& branch,
+                   telemetry::StreamCounters* stream);
+  // Splits the lists of the runs that wait for the link to `neighbor` again.
+  void reroute_waiting_video(TimePoint now, RelayId neighbor);
   bool send_transit_record(TimePoint now, const PacketRun& run, RelayId neighbor,
                            const wire::MediaHeader& header, ByteView payload);
+
+  // shedding.cc
+  TimePoint get_shedding_deadline() const;
+  // Whether the thread is behind, or has just been.
+  bool is_overloaded(TimePoint now) const;
+  void schedule_run(TimePoint now, PacketRun&& run);
+  void shed_for_thread(TimePoint now, const PacketRun& run);
+  void shed_for_link(TimePoint now, const PacketRun& run);
+  void shed_run(TimePoint now, const PacketRun& run, telemetry::StreamCounters* stream,
+                telemetry::DropReason reason);
+  void forward_waiting_video(TimePoint now);
+  // Returns false if the link to the branch's next hop is clean.
+  bool try_schedule_branch(TimePoint now, const PacketRun& run, const Branch& branch);
+  // Returns whether the link is still congested.
+  bool feed_link(TimePoint now, RelayId neighbor, CongestedLink& link);
 
   // slot_transfer.cc
   void dispatch_batches(TimePoint now, std::span<const ReceivedBatch> batches,
@@ -117,7 +138,6 @@ class RelayCore final : private MediaHandler {
   Attachments attachments_;
   Neighbors neighbors_;
   HoldPolicy hold_policy_;
-  OverloadController overload_;
   std::shared_ptr<LoadLedger> ledger_;
   // The ledger's move count that the attachments know.
   uint64_t move_count_ = 0;
@@ -129,7 +149,18 @@ class RelayCore final : private MediaHandler {
   Duration input_delay_{};
   std::vector<CoreMessage> messages_;
   std::vector<PacketRun> runs_;
-  VideoQueue video_queue_;
+  RoundBudget round_budget_;
+  // The video that waits for the thread.
+  RunScheduler scheduler_{kMaxWaitingPacketCount};
+  std::map<RelayId, CongestedLink> congested_links_;
+  DropNoticeBuffer drop_notices_;
+  // The larger of the thread's and the relay's. It rises at once and falls gradually.
+  double utilization_ = 0;
+  // Until then, a peer's silence may be due to this thread's late reads.
+  TimePoint stall_end_;
+  // Packets times receivers, since the last round of offers.
+  uint64_t offered_work_ = 0;
+  uint64_t forwarded_work_ = 0;
   TimePoint sample_time_;
   TimePoint last_media_time_ = TimePoint::min();
   TimePoint earliest_drain_end_ = kNever;

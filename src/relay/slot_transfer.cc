@@ -10,20 +10,12 @@ void RelayCore::transfer_slots(TimePoint now, const SlotSet& slots, RelayCore& t
   telemetry_.transfer_calls(is_moved, target.telemetry_);
   group_->set_owner(slots, target.index_);
 
-  std::vector<PacketRun> waiting_runs;
-  video_queue_.begin_round();
-  while (std::optional<PacketRun> run = video_queue_.try_pop()) {
-    waiting_runs.push_back(std::move(*run));
+  // What waits for a link stays, because it may share its payloads with this core's sessions.
+  for (PacketRun& run : scheduler_.take_items(
+           [&](const PacketRun& waiting) { return is_moved(waiting.header.call); })) {
+    target.schedule_run(now, std::move(run));
   }
-  for (PacketRun& run : waiting_runs) {
-    (is_moved(run.header.call) ? target : *this).video_queue_.push(std::move(run));
-  }
-
-  if (!target.has_live_tracks(now)) {
-    target.hold_policy_ = hold_policy_;
-    // The load has been split, so what the controller has measured no longer applies.
-    overload_ = {};
-  }
+  if (!target.has_live_tracks(now)) target.hold_policy_ = hold_policy_;
   target.start_time_ = std::min(target.start_time_, start_time_);
   target.last_media_time_ = std::max(target.last_media_time_, last_media_time_);
   target.last_track_packet_time_ =

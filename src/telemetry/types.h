@@ -64,6 +64,7 @@ enum class DropReason : uint8_t {
   kQueueOverflow,  // The queue to a responsive neighbor dropped a record. sample_link counts these.
   kExpired,        // The record waited too long in the relay, for example during a pause.
   kOverload,       // Shed on purpose because the relay is behind.
+  kLinkCongestion,  // Shed on purpose because a relay link has too little capacity.
   // A client or a failed node can cause the rest, so they are never evidence against the relay.
   kDownlinkCongestion,  // The queue to a client dropped a record. sample_link counts these.
   kNoRoute,
@@ -77,7 +78,7 @@ enum class DropReason : uint8_t {
   kReplayed,
 };
 
-inline constexpr std::array<std::string_view, 18> kDropReasonNames = {"client_socket_overflow",
+inline constexpr std::array<std::string_view, 19> kDropReasonNames = {"client_socket_overflow",
                                                                       "peer_socket_overflow",
                                                                       "interface_receive_overflow",
                                                                       "interface_send_overflow",
@@ -85,6 +86,7 @@ inline constexpr std::array<std::string_view, 18> kDropReasonNames = {"client_so
                                                                       "queue_overflow",
                                                                       "expired",
                                                                       "overload",
+                                                                      "link_congestion",
                                                                       "downlink_congestion",
                                                                       "no_route",
                                                                       "no_attachment",

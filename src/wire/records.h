@@ -82,6 +82,12 @@ struct MediaHeader {
   uint8_t weight = 0;
 
   bool is_sheddable() const { return media_class == MediaClass::kVideo || weight >= kHeavyWeight; }
+  // Higher ranks are shed first. A hash of the sender orders the streams of one weight.
+  uint32_t get_rank() const {
+    constexpr int kHashBits = 6;
+    const uint64_t hash = (to_integer(call) + to_integer(sender)) * 0x9e3779b97f4a7c15ULL;
+    return static_cast<uint32_t>(weight << kHashBits | hash >> (64 - kHashBits));
+  }
 };
 
 struct MediaRecord {

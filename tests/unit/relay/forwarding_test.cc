@@ -139,6 +139,7 @@ TEST_F(OverlayTest, OverloadShedsVideoWithNoticesAndAPauseDiscardsEverything) {
   start_overlay(1, 2);
   TestClient& sender = add_client(1);
   TestClient& receiver = add_client(2);
+  size_t notice_count = 0;
   const auto count_deliveries = [&](const Backlog& backlog) {
     get_relay(1).core->set_backlog(network.now, backlog);
     receiver.deliveries.clear();
@@ -146,6 +147,7 @@ TEST_F(OverlayTest, OverloadShedsVideoWithNoticesAndAPauseDiscardsEverything) {
     for (int index = 0; index < 2; ++index) sender.send({&receiver}, wire::MediaClass::kAudio);
     for (int index = 0; index < 3; ++index) sender.send({&receiver}, wire::MediaClass::kVideo);
     network.run_for(50ms);
+    notice_count += receiver.dropped_sequences.size();
     return receiver.deliveries.size();
   };
   EXPECT_EQ(count_deliveries({.age = 600ms}), 0);
@@ -153,13 +155,12 @@ TEST_F(OverlayTest, OverloadShedsVideoWithNoticesAndAPauseDiscardsEverything) {
   for (int round = 0; round < 6; ++round) {
     EXPECT_EQ(count_deliveries({.age = 200ms}), 5) << "simultaneous keyframes are no overload";
   }
-  for (int round = 0; round < 20; ++round) count_deliveries({.age = 60ms});
-  EXPECT_EQ(count_deliveries({.age = 60ms}), 2);
-  EXPECT_THAT(receiver.dropped_sequences, ::testing::Contains(sender.next_sequence - 3));
+  const Backlog blocked_interface{.age = 60ms, .send_delay = 60ms};
+  for (int round = 0; round < 20; ++round) EXPECT_EQ(count_deliveries(blocked_interface), 2);
+  EXPECT_GT(get_relay(1).get_drop_count(DropReason::kOverload), 0);
   for (int round = 0; round < 18; ++round) count_deliveries({});
   EXPECT_EQ(count_deliveries({}), 5);
-  for (int round = 0; round < 2; ++round) count_deliveries({.buffer_fill = 0.9});
-  EXPECT_EQ(count_deliveries({.buffer_fill = 0.9}), 2);
+  EXPECT_GE(notice_count, get_relay(1).get_drop_count(DropReason::kOverload));
 }
 
 }  // namespace

@@ -1,0 +1,179 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <limits>
+#include <list>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "base/time.h"
+
+namespace listcast {
+
+// The queue of sheddable packets in front of a server that may be too slow, such as a thread or a
+// link (journal/rank-scheduler.md). Sans-I/O. It estimates no capacity and has no state per stream.
+//
+// All packets of a stream have the same rank. A burst is served in the order of arrival. Once a
+// packet has waited for kDeadline, lower ranks go first. A packet that then misses the deadline
+// lowers the cutoff to its rank, and ranks from the cutoff upwards are shed on arrival. The cutoff
+// rises while there is room. Ranks that it admits wait behind all others, and so cannot harm them.
+//
+// A `shed` argument is called with each Item&& that will not be served. It must not use the
+// scheduler.
+template <typename Item>
+class RankScheduler {
+ public:
+  using Rank = uint32_t;
+
+  // Outlasts simultaneous keyframes of all senders. Shedding those would only cause more of them.
+  static constexpr Duration kDeadline = 200ms;
+  // No packet waits longer, even if the server has stopped.
+  static constexpr Duration kMaxWait = 2 * kDeadline + kDeadline / 4;
+
+  // `capacity` limits the sum of the waiting items' sizes.
+  explicit RankScheduler(size_t capacity) : capacity_(capacity) {}
+
+  bool is_empty() const { return entries_.empty(); }
+  bool is_shedding() const { return cutoff_ != kNoCutoff; }
+  // Whether the server is behind by more than a burst, or sheds.
+  bool is_congested() const { return serves_by_rank_; }
+  // Whether a packet of `rank` may go straight to a server that has room for it.
+  bool can_bypass(Rank rank) const { return is_empty() && rank < cutoff_; }
+  Duration get_delay(TimePoint now) const {
+    return is_empty() ? 0ns : now - entries_.front().push_time;
+  }
+
+  void push(TimePoint now, Rank rank, size_t size, Item&& item, const auto& shed) {
+    if (rank >= cutoff_) {
+      lowest_shed_rank_ = std::min(lowest_shed_rank_, rank);
+      return shed(std::move(item));
+    }
+    if (is_empty()) service_time_ = now;
+    size_ += size;
+    ranks_.emplace(rank, entries_.insert(entries_.end(), {now, rank, size, std::move(item)}));
+    if (size_ > capacity_) lower_cutoff(now, ranks_.rbegin()->first, shed);
+  }
+
+  // Returns the item to serve next. The scheduler is not empty.
+  Item pop(TimePoint now) {
+    note_pause(now);
+    service_time_ = now;
+    Item item = remove_entry(serves_by_rank_ ? ranks_.begin() : find_oldest());
+    if (is_empty() && !is_shedding()) serves_by_rank_ = false;
+    return item;
+  }
+
+  // Call it before serving, and at get_next_deadline(). `has_room` is false if the server is known
+  // to be full although little waits.
+  void update_cutoff(TimePoint now, bool has_room, const auto& shed) {
+    note_pause(now);
+    while (now >= get_next_deadline()) {
+      if (now >= entries_.front().push_time + kMaxWait) {
+        serves_by_rank_ = true;
+        shed(remove_entry(find_oldest()));
+      } else if (!std::exchange(serves_by_rank_, true)) {
+        deadline_start_ = now;
+      } else {
+        lower_cutoff(now, entries_.front().rank, shed);
+      }
+    }
+    if (!is_shedding()) {
+      serves_by_rank_ = serves_by_rank_ && !is_empty();
+    } else if (now >= raise_time_ && has_room && get_delay(now) <= kMaxDelayWithRoom) {
+      raise_cutoff(now);
+    }
+  }
+
+  TimePoint get_next_deadline() const {
+    if (is_empty()) return kNever;
+    const TimePoint push_time = entries_.front().push_time;
+    return std::min(std::max(push_time, deadline_start_) + kDeadline, push_time + kMaxWait);
+  }
+
+  // Removes and returns the items that satisfy `is_taken`, lowest rank first.
+  std::vector<Item> take_items(const auto& is_taken) {
+    std::vector<Item> items;
+    for (auto next = ranks_.begin(); next != ranks_.end();) {
+      const auto position = next++;
+      if (is_taken(position->second->item)) items.push_back(remove_entry(position));
+    }
+    return items;
+  }
+
+ private:
+  struct Entry {
+    TimePoint push_time;
+    Rank rank;
+    size_t size;
+    Item item;
+  };
+  // Equal ranks are in the order of arrival.
+  using RankIndex = std::multimap<Rank, typename std::list<Entry>::iterator>;
+  using Position = typename RankIndex::iterator;
+
+  static constexpr Rank kNoCutoff = std::numeric_limits<Rank>::max();
+  static constexpr Duration kMaxDelayWithRoom = kDeadline / 4;
+  // Spans three video frames, so that every shed stream shows up in each interval.
+  static constexpr Duration kRaiseInterval = 100ms;
+  // Each attempt to admit a stream costs it a keyframe.
+  static constexpr Duration kRaiseDelayAfterMiss = 500ms;
+  static constexpr Rank kMaxRaiseStep = 1 << 16;
+
+  Position find_oldest() { return ranks_.lower_bound(entries_.front().rank); }
+
+  Item remove_entry(Position position) {
+    Item item = std::move(position->second->item);
+    size_ -= position->second->size;
+    entries_.erase(position->second);
+    ranks_.erase(position);
+    return item;
+  }
+
+  // A wait during which nothing was served says nothing about ranks.
+  void note_pause(TimePoint now) {
+    if (now > service_time_ + kDeadline / 2) deadline_start_ = now;
+  }
+
+  void lower_cutoff(TimePoint now, Rank rank, const auto& shed) {
+    cutoff_ = lowest_shed_rank_ = rank;
+    serves_by_rank_ = true;
+    raise_time_ = now + (is_probing_ ? kRaiseDelayAfterMiss : kRaiseInterval);
+    raise_step_ = 1;
+    for (auto position = ranks_.lower_bound(rank); position != ranks_.end();) {
+      shed(remove_entry(position++));
+    }
+  }
+
+  // Each step admits at least one stream. Consecutive steps double, so that any load returns in
+  // about a second.
+  void raise_cutoff(TimePoint now) {
+    if (now > raise_time_ + kRaiseInterval) raise_step_ = 1;
+    const Rank rank = std::exchange(lowest_shed_rank_, kNoCutoff);
+    cutoff_ = rank + std::min(raise_step_, kNoCutoff - rank);
+    raise_step_ = std::min(2 * raise_step_, kMaxRaiseStep);
+    is_probing_ = is_shedding();
+    raise_time_ = now + kRaiseInterval;
+  }
+
+  size_t capacity_;
+  size_t size_ = 0;
+  // Oldest first.
+  std::list<Entry> entries_;
+  RankIndex ranks_;
+  Rank cutoff_ = kNoCutoff;
+  bool serves_by_rank_ = false;
+  // Since the cutoff last changed.
+  Rank lowest_shed_rank_ = kNoCutoff;
+  // Whether the cutoff has risen since the shedding began.
+  bool is_probing_ = false;
+  Rank raise_step_ = 1;
+  TimePoint raise_time_;
+  // When an item was last served, or the queue last ceased to be empty.
+  TimePoint service_time_;
+  // Waiting before this time does not count against kDeadline.
+  TimePoint deadline_start_;
+};
+
+}  // namespace listcast
