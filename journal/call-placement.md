@@ -44,3 +44,19 @@ In the seed that misses, the keyframes and repairs of the moved calls overload a
 | 40 or 80 calls of 12 that hash to one of three relays, which share three cores (measured, one run each) | All audio and video arrive from 3 s on. The 960 clients settle at 360, 300 and 300, and the first relay's count never rises. |
 | 1,400 participants with four calls of 12 whose frames are simultaneous, then a relay failure (simulated, one seed, no CPU limit) | The worst gap is 184 ms, with no later loss. |
 | The same with 400 participants on eight cores beside compile jobs (measured, but both runs are invalid: the generator was late) | Added delay at p99 is 29 ms against 21 ms for 0.2.0, and the worst gap 314 ms against 246 ms. It needs a quiet machine. |
+
+## Placement kept by the members
+
+The first relay remembered each move for 12 hours, which is state per call that outlives the call. Calls that left their site never
+returned, and one shedding thread of a relay at 12% sent calls 92 ms away.
+
+| Question | Options | Choice |
+|---|---|---|
+| How does a joiner learn of a move? | Follow any peer's primary in its site: that makes failovers permanent, and cannot tell a moved member from one that lives in the other site. | Locators name the relay that the member was moved away from. |
+| Who returns a call? | The client, on its standby's status: all calls return at once. The accepting relay, from the offer: it cannot tell guests from its own site's members of the call. | The member tells the relay its site, and the relay offers only the guests. |
+| Who keeps the minute without a move? | The client alone would ignore requests, and the relay would offer the same calls again. | The member tells the relay, which keeps it with the attachment. |
+
+With the [rank scheduler](rank-scheduler.md), a capped relay serves audio so well that its clients no longer leave it. `slow-relay` then
+had video gaps of 8 s (simulated): one call was larger than the capped relay, so by that measure it fitted no neighbor. A relay now
+compares its work with its own usual cost, and offers calls at that cost. The gap is 410 to 480 ms in five seeds. It also needs to be behind
+on video, or every busy test machine would evacuate its relays. The evacuated relay looks idle, so it refuses calls for a minute.

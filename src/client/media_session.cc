@@ -357,6 +357,7 @@ void MediaSession::remove_peer(TimePoint now, Peer& peer) {
 void MediaSession::update_state(TimePoint now) {
   if (!member_) return;
   const ClientSettings& settings = dependencies_.settings;
+  attachments_.follow_peers(now, peers_);
   const ReplayRequest replay = attachments_.update_attachments(now);
   dependencies_.is_directory_changed |= locator_publisher_.update_locators(now, *member_);
   sender_.update_tracks(now);

@@ -26,6 +26,8 @@ struct Locators {
   std::array<RelayId, 3> relays{};
   // The directory omits it unless the member has the share_address grant.
   std::optional<SocketAddress> reflexive_address;
+  // If the call was moved to the primary, the relay that its hash selects in the member's site.
+  RelayId home_relay = kNoRelay;
 
   friend bool operator==(const Locators&, const Locators&) = default;
 };

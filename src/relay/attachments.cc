@@ -50,7 +50,7 @@ void Attachments::handle_established(TimePoint now, link::Session& session) {
   attachments_.push_back({telemetry::Hop::for_client(call, member), &session});
   downlinks_[{call, member}].session = &session;
   set_ticket_expiry(attachments_.back(), expiry);
-  set_move_target(now, attachments_.back(), media_handler_.find_move_target(call));
+  set_move_target(now, attachments_.back(), media_handler_.find_move_target(now, call));
 }
 
 void Attachments::handle_record(TimePoint now, link::Session& session, uint8_t type,
@@ -60,6 +60,7 @@ void Attachments::handle_record(TimePoint now, link::Session& session, uint8_t t
   if ((type == wire::kUplinkMediaRecord && handle_uplink_media(now, attachment, record)) ||
       (type == wire::kDownlinkControlRecord && handle_downlink_control(now, attachment, record)) ||
       (type == wire::kDeniedSendersRecord && handle_denied_senders(attachment, record)) ||
+      (type == wire::kAssignmentRecord && handle_assignment(now, attachment, record)) ||
       (type == wire::kTicketRenewalRecord && handle_ticket_renewal(attachment, record))) {
     return;
   }
@@ -90,6 +91,15 @@ bool Attachments::handle_denied_senders(const Attachment& attachment, ByteView r
   std::ranges::sort(denied->members);
   find_downlink(attachment.hop.call, attachment.hop.member)->denied_senders =
       std::move(denied->members);
+  return true;
+}
+
+bool Attachments::handle_assignment(TimePoint now, Attachment& attachment, ByteView record) {
+  const auto assignment = wire::parse_assignment(record);
+  if (!assignment) return false;
+  attachment.home_relay = assignment->home_relay;
+  attachment.pin_end =
+      now + std::min<Duration>(assignment->pin_duration_ms * 1ms, wire::kPinDuration);
   return true;
 }
 
@@ -216,11 +226,14 @@ void Attachments::handle_feedback(TimePoint now, link::Session& session,
   if (attachment.sent_status != status_) send_status(now, attachment);
 }
 
-void Attachments::move_calls(TimePoint now, const absl::flat_hash_map<CallId, RelayId>& moves) {
+void Attachments::move_calls(TimePoint now, const LoadLedger::Moves& moves) {
   for (Attachment& attachment : attachments_) {
     const auto move = moves.find(attachment.hop.call);
-    if (move != moves.end() && move->second != attachment.move_to) {
-      set_move_target(now, attachment, move->second);
+    if (move == moves.end()) continue;
+    const auto [target, home_relay] = move->second;
+    if (target != attachment.move_to &&
+        (home_relay == kNoRelay || home_relay == attachment.home_relay)) {
+      set_move_target(now, attachment, target);
     }
   }
 }
@@ -228,6 +241,7 @@ void Attachments::move_calls(TimePoint now, const absl::flat_hash_map<CallId, Re
 void Attachments::set_move_target(TimePoint now, Attachment& attachment, RelayId target) const {
   attachment.move_to = target;
   attachment.move_end = target != kNoRelay ? now + kMoveDuration : kNever;
+  if (target != kNoRelay) attachment.pin_end = now + wire::kPinDuration;
   send_status(now, attachment);
 }
 
@@ -244,16 +258,24 @@ void Attachments::send_status(TimePoint now, Attachment& attachment) const {
 // A member's copies are sent by this relay or by those of its receivers, so the larger of its two
 // rates counts a copy within a call about once.
 std::vector<LoadLedger::CallWork> Attachments::list_calls(TimePoint now) const {
-  std::map<CallId, double> work;
+  std::map<CallId, LoadLedger::CallWork> calls;
   for (const Attachment& attachment : attachments_) {
-    if (!attachment.may_be_active || !attachment.session->carries_media(now)) continue;
-    work[attachment.hop.call] +=
-        std::max(attachment.policer.get_copy_rate(), attachment.delivery_rate);
+    if (!attachment.may_be_active || attachment.move_to != kNoRelay ||
+        !attachment.session->carries_media(now))
+      continue;
+    LoadLedger::CallWork& call = calls[attachment.hop.call];
+    const double work = std::max(attachment.policer.get_copy_rate(), attachment.delivery_rate);
+    call.call = attachment.hop.call;
+    call.work += work;
+    call.is_pinned |= now < attachment.pin_end;
+    if (call.home_relay == kNoRelay) call.home_relay = attachment.home_relay;
+    if (attachment.home_relay == call.home_relay && call.home_relay != kNoRelay)
+      call.guest_work += work;
   }
-  std::vector<LoadLedger::CallWork> calls;
-  calls.reserve(work.size());
-  for (const auto& [call, call_work] : work) calls.push_back({call, call_work});
-  return calls;
+  std::vector<LoadLedger::CallWork> list;
+  list.reserve(calls.size());
+  for (const auto& [id, call] : calls) list.push_back(call);
+  return list;
 }
 
 void Attachments::sample_links(TimePoint now) {

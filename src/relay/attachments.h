@@ -52,8 +52,8 @@ class Attachments final : private link::EndpointHandler {
   void set_load_percent(uint8_t load_percent);
   bool is_busy() const { return is_busy_; }
   // Tells the members of each call in `moves` to move to its relay.
-  void move_calls(TimePoint now, const absl::flat_hash_map<CallId, RelayId>& moves);
-  // Returns the calls that have media here.
+  void move_calls(TimePoint now, const LoadLedger::Moves& moves);
+  // Returns the calls that have media here, without the members that were told to move.
   std::vector<LoadLedger::CallWork> list_calls(TimePoint now) const;
   void transfer_slots(TimePoint now, const std::bitset<256>& slots, Attachments& target);
   void close_all(TimePoint now);
@@ -85,6 +85,9 @@ class Attachments final : private link::EndpointHandler {
     // The status withdraws `move_to` at this time, so that a later failover can return here.
     TimePoint move_end = kNever;
     RelayId move_to = kNoRelay;
+    // From the member's wire::Assignment.
+    RelayId home_relay = kNoRelay;
+    TimePoint pin_end;
     RelayStatus sent_status;
     bool is_healthy = true;
     // Spares sample_links a cache miss per idle session.
@@ -108,6 +111,7 @@ class Attachments final : private link::EndpointHandler {
   bool handle_uplink_media(TimePoint now, Attachment& attachment, ByteView record);
   bool handle_downlink_control(TimePoint now, Attachment& attachment, ByteView record);
   bool handle_denied_senders(const Attachment& attachment, ByteView record);
+  static bool handle_assignment(TimePoint now, Attachment& attachment, ByteView record);
   bool handle_ticket_renewal(Attachment& attachment, ByteView record);
   void set_ticket_expiry(Attachment& attachment, WallTime expiry);
   void close_expired_attachments(TimePoint now);

@@ -1,36 +1,46 @@
 #include "relay/load_ledger.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
+
+#include "wire/records.h"
 
 namespace listcast::relay {
 namespace {
 
-// A relay offers calls within its site above this multiple of the site's mean.
+// A relay offers calls within its site above this load and this multiple of the site's mean.
+constexpr double kMinOfferLoad = 1.0 / 3;
 constexpr double kMaxImbalance = 1.12;
-// Above the first load it also offers them to other sites. It accepts calls up to the second.
-constexpr double kSpillLoad = 0.9;
+constexpr double kFullLoad = LoadMeter::kFullLoad;
 constexpr double kMaxAcceptedLoad = 0.85;
-// Beyond this the demand is mostly keyframes and repairs, which end with the overload.
-constexpr double kMaxDemandRatio = 2;
-constexpr Duration kSmoothingTime = 400ms;
+// Far enough below kFullLoad that guests who return do not have to leave again.
+constexpr double kMaxReturnLoad = 0.7;
 // Clients have moved and the smoothed utilization shows it after this time.
-constexpr Duration kSettleTime = 3 * kSmoothingTime;
-constexpr Duration kPinDuration = 60s;
-// Members who join within this time of a move follow it.
-constexpr Duration kMoveLifetime = 12h;
-constexpr size_t kMaxOffersPerRound = 8;
-constexpr size_t kMaxCallCount = 100'000;
+constexpr Duration kSettleTime = 3 * LoadMeter::kSmoothingTime;
+constexpr size_t kMaxOfferCount = 8;
+constexpr size_t kMaxEvacuationOfferCount = 64;
 
 }  // namespace
 
-void LoadLedger::set_utilization(TimePoint now, double utilization) {
+struct LoadLedger::Round {
+  TimePoint now;
+  // The largest first, so that few calls move.
+  std::span<const CallWork> calls;
+  std::span<const Candidate> candidates;
+  double load_per_work = 0;
+  bool is_evacuating = false;
+  std::vector<Offer> offers;
+
+  bool is_complete() const {
+    return offers.size() == (is_evacuating ? kMaxEvacuationOfferCount : kMaxOfferCount);
+  }
+};
+
+void LoadLedger::set_utilization(TimePoint now, double utilization, uint64_t work) {
   const std::lock_guard lock(mutex_);
-  const Duration elapsed = now - std::min(now, std::exchange(utilization_time_, now));
-  utilization_ += (utilization - utilization_) *
-                  (1 - std::exp(-to_seconds(elapsed) / to_seconds(kSmoothingTime)));
-  if (utilization_ <= kMinOfferLoad) balanced_time_ = now;
+  remove_expired_transfers(now);
+  meter_.add_sample(now, utilization, work);
+  if (meter_.get_load() <= kMinOfferLoad) balanced_time_ = now;
 }
 
 void LoadLedger::start_drain() {
@@ -43,20 +53,30 @@ double LoadLedger::get_load(TimePoint now) const {
   return std::clamp(compute_load(now), 0.0, 1.0);
 }
 
+double LoadLedger::get_advertised_load(TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return now < refusal_end_ ? 1 : std::clamp(compute_load(now), 0.0, 1.0);
+}
+
 void LoadLedger::set_neighbor_load(RelayId neighbor, double load) {
   const std::lock_guard lock(mutex_);
   neighbor_loads_[neighbor] = load;
 }
 
+bool LoadLedger::has_excess_load(TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return compute_load(now) > kMinOfferLoad || now < evacuation_end_;
+}
+
 double LoadLedger::compute_load(TimePoint now) const {
   if (is_draining_) return 1;
-  double load = utilization_;
+  double load = meter_.get_load();
   for (const Transfer& transfer : transfers_) {
     if (now >= transfer.time + kSettleTime) continue;
     // A reservation fades as the utilization begins to show the call.
     const double share = std::min(1.0, to_seconds(transfer.time + kSettleTime - now) /
-                                           to_seconds(kSettleTime - kSmoothingTime));
-    load += transfer.target == kNoRelay ? share * transfer.load : -transfer.load;
+                                           to_seconds(kSettleTime - LoadMeter::kSmoothingTime));
+    load += transfer.move.target == kNoRelay ? share * transfer.load : -transfer.load;
   }
   return load;
 }
@@ -67,7 +87,7 @@ double LoadLedger::compute_neighbor_load(RelayId neighbor) const {
   if (report == neighbor_loads_.end()) return 1;
   double load = report->second;
   for (const Transfer& transfer : transfers_) {
-    if (transfer.target == neighbor && !transfer.is_accepted) load += transfer.load;
+    if (transfer.move.target == neighbor && !transfer.is_accepted) load += transfer.target_load;
   }
   return load;
 }
@@ -81,135 +101,159 @@ double LoadLedger::compute_offer_threshold(TimePoint now,
     sum += compute_neighbor_load(candidate.relay);
     ++relay_count;
   }
-  return std::clamp(kMaxImbalance * sum / relay_count, kMinOfferLoad, kSpillLoad);
+  return std::clamp(kMaxImbalance * sum / relay_count, kMinOfferLoad, kFullLoad);
 }
 
-// The least loaded relay of this site, or else the nearest one with room.
-RelayId LoadLedger::select_target(double load, double call_load,
-                                  std::span<const Candidate> candidates) const {
+double LoadLedger::update_core_work(TimePoint now, const CoreReport& report,
+                                    std::span<const CallWork> calls) {
+  std::erase_if(cores_, [&](const CoreWork& entry) {
+    return entry.core == report.core || now >= entry.time + kSettleTime;
+  });
+  cores_.push_back({report.core, now, report.other_work});
+  for (const CallWork& call : calls) cores_.back().work += call.work;
+  double total_work = 0;
+  for (const CoreWork& entry : cores_) total_work += entry.work;
+  return total_work;
+}
+
+std::vector<LoadLedger::Offer> LoadLedger::select_offers(TimePoint now, const CoreReport& report,
+                                                         std::vector<CallWork> calls,
+                                                         std::span<const Candidate> candidates) {
+  const std::lock_guard lock(mutex_);
+  const double total_work = update_core_work(now, report, calls);
+  if (is_draining_ || total_work == 0) return {};
+  if (report.demand_ratio) {
+    meter_.set_demand_ratio(*report.demand_ratio);
+    if (const std::optional<double> usual_load = meter_.find_usual_load()) {
+      if (now >= evacuation_end_) usual_load_per_work_ = *usual_load / total_work;
+      evacuation_end_ = now + kSettleTime;
+    }
+  }
+  std::ranges::sort(calls, std::greater(),
+                    [](const CallWork& call) { return std::pair(call.work, call.call); });
+  Round round{now, calls, candidates, std::max(compute_load(now), 0.0) / total_work,
+              now < evacuation_end_};
+  return_guests(round);
+
+  if (compute_load(now) <= compute_offer_threshold(now, candidates)) balanced_time_ = now;
+  // The smoothed load outlasts a stall, and a brief imbalance is measurement noise.
+  const bool is_full =
+      meter_.get_load() > kFullLoad && meter_.get_recent_utilization() > kMaxAcceptedLoad;
+  if (is_full || round.is_evacuating || now >= balanced_time_ + kSettleTime) {
+    offer_within_site(round);
+  }
+  if (is_full) offer_to_other_sites(round);
+  return std::move(round.offers);
+}
+
+void LoadLedger::return_guests(Round& round) {
+  for (const CallWork& call : round.calls) {
+    if (!call.home_site || !can_offer(round, call)) continue;
+    offer_call(round, call.call, call.guest_work, call.home_relay, kMaxReturnLoad,
+               [&](const Candidate& candidate) { return candidate.site == call.home_site; });
+  }
+}
+
+void LoadLedger::offer_within_site(Round& round) {
+  for (const CallWork& call : round.calls) {
+    const double load = compute_load(round.now);
+    double max_load = kMaxAcceptedLoad;
+    if (!round.is_evacuating) {
+      if (load <= compute_offer_threshold(round.now, round.candidates)) return;
+      // A move must lower the larger of the two loads clearly.
+      max_load = std::min(max_load, load - call.work * round.load_per_work * 3 / 4);
+    }
+    if (!can_offer(round, call)) continue;
+    offer_call(round, call.call, call.work, kNoRelay, max_load,
+               [](const Candidate& candidate) { return candidate.is_in_site; });
+  }
+}
+
+// No call that offer_within_site has left fits into the site.
+void LoadLedger::offer_to_other_sites(Round& round) {
+  for (const CallWork& call : round.calls) {
+    if (compute_load(round.now) <= kFullLoad) return;
+    if (!can_offer(round, call)) continue;
+    offer_call(round, call.call, call.work, kNoRelay, kMaxAcceptedLoad,
+               [](const Candidate& candidate) { return !candidate.is_in_site; });
+  }
+}
+
+bool LoadLedger::can_offer(const Round& round, const CallWork& call) const {
+  return !round.is_complete() && (!call.is_pinned || round.is_evacuating) &&
+         std::ranges::find(transfers_, call.call, &Transfer::call) == transfers_.end();
+}
+
+void LoadLedger::offer_call(Round& round, CallId call, double work, RelayId home_relay,
+                            double max_load, const auto& is_allowed) {
+  const double load = work * round.load_per_work;
+  const double target_load = round.is_evacuating ? work * usual_load_per_work_ : load;
   RelayId target = kNoRelay;
   std::pair<Duration, double> best_rank;
-  for (const Candidate& candidate : candidates) {
-    const double target_load = compute_neighbor_load(candidate.relay) + call_load;
-    // A move must lower the larger of the two loads clearly.
-    if (target_load > std::min(kMaxAcceptedLoad, load - call_load * 3 / 4) ||
-        (!candidate.is_in_site && load <= kSpillLoad)) {
-      continue;
-    }
-    const std::pair rank{candidate.is_in_site ? Duration::min() : candidate.rtt, target_load};
-    if (target == kNoRelay || rank < best_rank) {
+  for (const Candidate& candidate : round.candidates) {
+    if (!is_allowed(candidate)) continue;
+    const bool is_one_site = candidate.is_in_site || home_relay != kNoRelay;
+    const std::pair rank{is_one_site ? 0ns : candidate.rtt, compute_neighbor_load(candidate.relay)};
+    if (rank.second + target_load <= max_load && (target == kNoRelay || rank < best_rank)) {
       target = candidate.relay;
       best_rank = rank;
     }
   }
-  return target;
-}
-
-std::vector<LoadLedger::Offer> LoadLedger::select_offers(TimePoint now, const void* core,
-                                                         double demand_ratio, double other_work,
-                                                         std::vector<CallWork> calls,
-                                                         std::span<const Candidate> candidates) {
-  const std::lock_guard lock(mutex_);
-  remove_expired_entries(now);
-  std::erase_if(cores_, [&](const CoreReport& report) {
-    return report.core == core || now >= report.time + kSmoothingTime;
-  });
-  cores_.push_back({core, now, other_work});
-  for (const CallWork& call : calls) {
-    const auto entry = calls_.find(call.call);
-    const bool is_leaving =
-        entry != calls_.end() && entry->second.target != kNoRelay && now < entry->second.pin_end;
-    if (!is_leaving) cores_.back().work += call.work;
-  }
-  if (demand_ratio > 1) utilization_ = std::min(demand_ratio, kMaxDemandRatio);
-  double total_work = 0;
-  for (const CoreReport& report : cores_) total_work += report.work;
-  if (is_draining_ || total_work == 0 || calls_.size() >= kMaxCallCount) return {};
-
-  if (compute_load(now) <= compute_offer_threshold(now, candidates)) balanced_time_ = now;
-  // A brief imbalance is measurement noise.
-  if (utilization_ <= kSpillLoad && now < balanced_time_ + kSettleTime) return {};
-
-  const double load_per_work = compute_load(now) / total_work;
-  // The largest calls first, so that few calls move.
-  std::ranges::sort(calls, std::greater(),
-                    [](const CallWork& call) { return std::pair(call.work, call.call); });
-  std::vector<Offer> offers;
-  for (const auto& [call, work] : calls) {
-    const double load = compute_load(now);
-    if (offers.size() == kMaxOffersPerRound || load <= compute_offer_threshold(now, candidates)) {
-      break;
-    }
-    if (const auto entry = calls_.find(call);
-        entry != calls_.end() && now < entry->second.pin_end) {
-      continue;
-    }
-    const double call_load = work * load_per_work;
-    const RelayId target = select_target(load, call_load, candidates);
-    if (target == kNoRelay) continue;
-    calls_[call].pin_end = now + kSettleTime;
-    transfers_.push_back({now, call, target, call_load});
-    offers.push_back({target, call, call_load});
-  }
-  return offers;
+  if (target == kNoRelay) return;
+  transfers_.push_back({round.now, call, {target, home_relay}, load, target_load});
+  round.offers.push_back({target, call, target_load});
 }
 
 bool LoadLedger::accept_offer(TimePoint now, CallId call, double call_load) {
   const std::lock_guard lock(mutex_);
-  remove_expired_entries(now);
-  if (std::max(utilization_, compute_load(now)) + call_load > kMaxAcceptedLoad ||
-      calls_.size() >= kMaxCallCount) {
+  remove_expired_transfers(now);
+  if (now < std::max(refusal_end_, evacuation_end_) ||
+      meter_.get_recent_utilization() > kFullLoad ||
+      std::max(meter_.get_load(), compute_load(now)) + call_load > kMaxAcceptedLoad) {
     return false;
   }
-  calls_[call] = {.pin_end = now + kPinDuration};
-  transfers_.push_back({now, call, kNoRelay, call_load});
+  transfers_.push_back({now, call, {}, call_load});
   return true;
 }
 
 void LoadLedger::handle_answer(TimePoint now, RelayId neighbor, CallId call, bool is_accepted) {
   const std::lock_guard lock(mutex_);
   const auto transfer = std::ranges::find_if(transfers_, [&](const Transfer& entry) {
-    return entry.call == call && entry.target == neighbor && !entry.is_accepted;
+    return entry.call == call && entry.move.target == neighbor && !entry.is_accepted;
   });
   if (transfer == transfers_.end()) return;
   if (!is_accepted) {
-    transfers_.erase(transfer);
+    // The entry stays, so that the call is not offered again at once.
+    transfer->load = transfer->target_load = 0;
     return;
   }
   transfer->time = now;
   transfer->is_accepted = true;
-  calls_[call] = {neighbor, now + kPinDuration};
+  if (now < evacuation_end_) refusal_end_ = now + wire::kPinDuration;
   ++move_count_;
 }
 
-RelayId LoadLedger::find_move_target(CallId call) const {
+RelayId LoadLedger::find_move_target(TimePoint now, CallId call) const {
   const std::lock_guard lock(mutex_);
-  const auto entry = calls_.find(call);
-  return entry != calls_.end() ? entry->second.target : kNoRelay;
+  const auto transfer = std::ranges::find_if(transfers_, [&](const Transfer& entry) {
+    return entry.call == call && entry.is_accepted && entry.move.home_relay == kNoRelay &&
+           now < entry.time + kSettleTime;
+  });
+  return transfer != transfers_.end() ? transfer->move.target : kNoRelay;
 }
 
-void LoadLedger::forget_move(CallId call) {
+LoadLedger::Moves LoadLedger::list_recent_moves() const {
   const std::lock_guard lock(mutex_);
-  if (const auto entry = calls_.find(call); entry != calls_.end()) entry->second.target = kNoRelay;
-}
-
-absl::flat_hash_map<CallId, RelayId> LoadLedger::list_recent_moves() const {
-  const std::lock_guard lock(mutex_);
-  absl::flat_hash_map<CallId, RelayId> moves;
+  Moves moves;
   for (const Transfer& transfer : transfers_) {
-    if (transfer.is_accepted) moves[transfer.call] = transfer.target;
+    if (transfer.is_accepted) moves[transfer.call] = transfer.move;
   }
   return moves;
 }
 
-void LoadLedger::remove_expired_entries(TimePoint now) {
+void LoadLedger::remove_expired_transfers(TimePoint now) {
   std::erase_if(transfers_,
                 [&](const Transfer& transfer) { return now >= transfer.time + kSettleTime; });
-  if (now < sweep_time_) return;
-  sweep_time_ = now + kPinDuration;
-  absl::erase_if(calls_, [&](const auto& entry) {
-    return now >= entry.second.pin_end + (entry.second.target != kNoRelay ? kMoveLifetime : 0s);
-  });
 }
 
 }  // namespace listcast::relay

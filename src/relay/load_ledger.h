@@ -7,25 +7,30 @@
 #include <span>
 #include <vector>
 
-#include "base/ids.h"
-#include "base/time.h"
+#include "relay/load_meter.h"
+#include "topology/topology.h"
 
 namespace listcast::relay {
 
-// A relay's load, its neighbors' loads, and the calls that it has moved or accepted. It decides
-// which calls to offer and to accept (journal/call-placement.md). All cores of a relay share one,
-// and every function is thread-safe. Forwarding never reads it.
+// A relay's load and its neighbors' loads. It decides which calls to offer and to accept
+// (journal/call-placement.md). Of a call it keeps only a reservation, for about a second; the
+// members remember the rest. All cores of a relay share one, and every function is thread-safe.
+// Forwarding never reads it.
 //
 // A load is a fraction of one relay's capacity.
 class LoadLedger {
  public:
-  // A relay offers no call up to this load.
-  static constexpr double kMinOfferLoad = 1.0 / 3;
-
   struct CallWork {
     CallId call{};
     // In copies per second.
     double work = 0;
+    // It has moved in the last minute.
+    bool is_pinned = false;
+    // Where its guests, the members that were moved here from another site, belong.
+    RelayId home_relay = kNoRelay;
+    std::optional<topology::SiteIndex> home_site;
+    // Their part of `work`.
+    double guest_work = 0;
   };
 
   // A neighbor with a working link.
@@ -33,6 +38,15 @@ class LoadLedger {
     RelayId relay = kNoRelay;
     bool is_in_site = false;
     Duration rtt{};
+    topology::SiteIndex site = 0;
+  };
+
+  struct CoreReport {
+    const void* core = nullptr;
+    // The offered over the forwarded work, if the core is behind by more than a burst.
+    std::optional<double> demand_ratio;
+    // Belongs to no call, and moves with none.
+    double other_work = 0;
   };
 
   struct Offer {
@@ -41,71 +55,90 @@ class LoadLedger {
     double call_load = 0;
   };
 
-  void set_utilization(TimePoint now, double utilization);
+  struct Move {
+    RelayId target = kNoRelay;
+    // Unless this is kNoRelay, only the guests from this relay move.
+    RelayId home_relay = kNoRelay;
+  };
+  using Moves = absl::flat_hash_map<CallId, Move>;
+
+  // As LoadMeter::add_sample.
+  void set_utilization(TimePoint now, double utilization, uint64_t work);
   // A draining relay reports itself as full.
   void start_drain();
   // The smoothed utilization, corrected for the moves that it does not show yet.
   double get_load(TimePoint now) const;
+  // For neighbors. A relay that has had to evacuate looks idle, and is not.
+  double get_advertised_load(TimePoint now) const;
   void set_neighbor_load(RelayId neighbor, double load);
+  // If not, select_offers can only return guests to their site.
+  bool has_excess_load(TimePoint now) const;
 
-  // Returns the offers to send now for `calls`, which are all active calls of `core`. A
-  // `demand_ratio` above 1 means that the core sheds, and replaces the utilization, which cannot
-  // show by how much. `other_work` belongs to no call, and moves with none.
-  std::vector<Offer> select_offers(TimePoint now, const void* core, double demand_ratio,
-                                   double other_work, std::vector<CallWork> calls,
+  // Returns the offers to send now for `calls`, which are all active calls of the core.
+  std::vector<Offer> select_offers(TimePoint now, const CoreReport& report,
+                                   std::vector<CallWork> calls,
                                    std::span<const Candidate> candidates);
   // Reserves capacity for a neighbor's call and returns true, or refuses it.
   bool accept_offer(TimePoint now, CallId call, double call_load);
   void handle_answer(TimePoint now, RelayId neighbor, CallId call, bool is_accepted);
 
-  // Returns the relay that accepted `call`, or kNoRelay.
-  RelayId find_move_target(CallId call) const;
-  void forget_move(CallId call);
-  // The calls that neighbors accepted in about the last second, and their targets.
-  absl::flat_hash_map<CallId, RelayId> list_recent_moves() const;
+  // Returns the relay that has just accepted all of `call`, or kNoRelay.
+  RelayId find_move_target(TimePoint now, CallId call) const;
+  // The calls that neighbors accepted in about the last second.
+  Moves list_recent_moves() const;
   // Changes whenever a neighbor accepts a call.
   uint64_t get_move_count() const { return move_count_; }
 
  private:
-  struct CallEntry {
-    // The neighbor that accepted the call, if any.
-    RelayId target = kNoRelay;
-    // The call is not offered before this time.
-    TimePoint pin_end;
-  };
-
-  // Load that is moving, and that no measurement shows yet. kNoRelay is this relay.
+  // Load that is moving, and that no measurement shows yet.
   struct Transfer {
     TimePoint time;
     CallId call{};
-    RelayId target = kNoRelay;
+    // A target of kNoRelay is this relay.
+    Move move;
+    // The call's load here and at the target.
     double load = 0;
+    double target_load = 0;
     bool is_accepted = false;
   };
 
-  struct CoreReport {
+  struct CoreWork {
     const void* core = nullptr;
     TimePoint time;
     double work = 0;
   };
 
+  // One call of select_offers.
+  struct Round;
+
   double compute_load(TimePoint now) const;
   double compute_neighbor_load(RelayId neighbor) const;
   double compute_offer_threshold(TimePoint now, std::span<const Candidate> candidates) const;
-  RelayId select_target(double load, double call_load, std::span<const Candidate> candidates) const;
-  void remove_expired_entries(TimePoint now);
+  // Returns the work of all cores.
+  double update_core_work(TimePoint now, const CoreReport& report, std::span<const CallWork> calls);
+  void return_guests(Round& round);
+  void offer_within_site(Round& round);
+  void offer_to_other_sites(Round& round);
+  bool can_offer(const Round& round, const CallWork& call) const;
+  // Offers `work` to the nearest and then least loaded candidate that satisfies `is_allowed` and
+  // stays within `max_load`, if there is one.
+  void offer_call(Round& round, CallId call, double work, RelayId home_relay, double max_load,
+                  const auto& is_allowed);
+  void remove_expired_transfers(TimePoint now);
 
   mutable std::mutex mutex_;
-  double utilization_ = 0;
-  TimePoint utilization_time_ = kNever;
+  LoadMeter meter_;
   bool is_draining_ = false;
   absl::flat_hash_map<RelayId, double> neighbor_loads_;
-  std::vector<CoreReport> cores_;
+  std::vector<CoreWork> cores_;
   std::vector<Transfer> transfers_;
-  absl::flat_hash_map<CallId, CallEntry> calls_;
   // When the load was last no reason to offer calls.
   TimePoint balanced_time_;
-  TimePoint sweep_time_;
+  // A relay that has become too slow for its calls offers all of them until this time.
+  TimePoint evacuation_end_;
+  // What its work cost before that.
+  double usual_load_per_work_ = 0;
+  TimePoint refusal_end_;
   std::atomic<uint64_t> move_count_ = 0;
 };
 

@@ -31,7 +31,7 @@ class MediaHandler {
                                      link::Session& /*session*/) {}
 
   // Returns the relay to which a member of `call` that has just attached should move, or kNoRelay.
-  virtual RelayId find_move_target(CallId /*call*/) { return kNoRelay; }
+  virtual RelayId find_move_target(TimePoint /*now*/, CallId /*call*/) { return kNoRelay; }
 };
 
 }  // namespace listcast::relay

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kOfferInterval = 100ms;
 constexpr Duration kLoadReportInterval = 500ms;
+// For calls that can return to their site, on a relay with no other reason to offer any.
+constexpr Duration kCallCheckInterval = 1s;
 
 }  // namespace
 
@@ -22,27 +24,41 @@ void RelayCore::offer_calls(TimePoint now) {
       to_seconds(elapsed);
   const double demand_ratio = static_cast<double>(std::exchange(offered_work_, 0) + 1) /
                               static_cast<double>(std::exchange(forwarded_work_, 0) + 1);
+  reported_work_ = 0;
   const double load = ledger_->get_load(now);
   attachments_.set_load_percent(std::lround(100 * load));
-  if (load <= LoadLedger::kMinOfferLoad && !scheduler_.is_congested()) return;
+  if (!scheduler_.is_congested() && !ledger_->has_excess_load(now) && now < call_check_time_)
+    return;
+  call_check_time_ = now + kCallCheckInterval;
 
-  std::vector<LoadLedger::Candidate> candidates;
-  for (const LinkState& link : neighbors_.get_routes().get_links()) {
-    if (!link.is_responsive || link.is_degraded() || link.is_obsolete) continue;
-    candidates.push_back({link.neighbor,
-                          topology_->find_site(link.neighbor) == topology_->find_site(self_),
-                          link.rtt});
+  const LoadLedger::CoreReport report{
+      this, scheduler_.is_congested() ? std::optional(demand_ratio) : std::nullopt, invalid_rate};
+  std::vector<LoadLedger::CallWork> calls = attachments_.list_calls(now);
+  for (LoadLedger::CallWork& call : calls) {
+    if (call.home_relay != kNoRelay) call.home_site = topology_->find_site(call.home_relay);
   }
   for (const auto& [target, call, call_load] :
-       ledger_->select_offers(now, this, scheduler_.is_congested() ? demand_ratio : 1, invalid_rate,
-                              attachments_.list_calls(now), candidates)) {
+       ledger_->select_offers(now, report, std::move(calls), list_candidates())) {
     send_placement(now, target,
                    {.kind = wire::PlacementKind::kOffer, .call = call, .call_load = call_load});
   }
 }
 
+// A link may be suspect because of this relay's own overload, which is no reason to leave the site.
+std::vector<LoadLedger::Candidate> RelayCore::list_candidates() const {
+  std::vector<LoadLedger::Candidate> candidates;
+  for (const LinkState& link : neighbors_.get_routes().get_links()) {
+    const std::optional<topology::SiteIndex> site = topology_->find_site(link.neighbor);
+    const bool is_in_site = site == topology_->find_site(self_);
+    if (site && link.is_responsive && !link.is_obsolete && (is_in_site || !link.is_degraded())) {
+      candidates.push_back({link.neighbor, is_in_site, link.rtt, *site});
+    }
+  }
+  return candidates;
+}
+
 void RelayCore::send_placement(TimePoint now, RelayId neighbor, wire::Placement placement) {
-  placement.relay_load = ledger_->get_load(now);
+  placement.relay_load = ledger_->get_advertised_load(now);
   neighbors_.send_record(now, neighbor, wire::kPlacementRecord,
                          link::Payload(wire::encode_placement(placement)),
                          {.reliability = link::Reliability::kRetransmit});
@@ -69,15 +85,11 @@ void RelayCore::prepare_peer_feedback(TimePoint now, RelayId neighbor, link::Ses
   if (now < report_time) return;
   report_time = now + kLoadReportInterval;
   session.send_record(now, wire::kPlacementRecord,
-                      wire::encode_placement({.relay_load = ledger_->get_load(now)}));
+                      wire::encode_placement({.relay_load = ledger_->get_advertised_load(now)}));
 }
 
-RelayId RelayCore::find_move_target(CallId call) {
-  const RelayId target = ledger_->find_move_target(call);
-  if (target == kNoRelay || neighbors_.find_route(target).is_confirmed) return target;
-  // The members have left the failed target, so later ones must not go there either.
-  ledger_->forget_move(call);
-  return kNoRelay;
+RelayId RelayCore::find_move_target(TimePoint now, CallId call) {
+  return ledger_->find_move_target(now, call);
 }
 
 }  // namespace listcast::relay

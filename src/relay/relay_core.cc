@@ -67,7 +67,8 @@ void RelayCore::set_load(TimePoint now, const Load& load) {
   hold_policy_.set_utilization(load.thread_utilization);
   const double utilization = std::max(load.thread_utilization, load.relay_utilization);
   utilization_ = std::max(utilization, std::midpoint(utilization, utilization_));
-  ledger_->set_utilization(now, load.relay_utilization);
+  ledger_->set_utilization(now, round_budget_.is_blocked() ? 1 : load.relay_utilization,
+                           offered_work_ - std::exchange(reported_work_, offered_work_));
   offer_calls(now);
 }
 

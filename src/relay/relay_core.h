@@ -121,8 +121,9 @@ class RelayCore final : private MediaHandler {
   // placement.cc
   bool handle_peer_record(TimePoint now, RelayId neighbor, uint8_t type, ByteView record) override;
   void prepare_peer_feedback(TimePoint now, RelayId neighbor, link::Session& session) override;
-  RelayId find_move_target(CallId call) override;
+  RelayId find_move_target(TimePoint now, CallId call) override;
   void offer_calls(TimePoint now);
+  std::vector<LoadLedger::Candidate> list_candidates() const;
   void send_placement(TimePoint now, RelayId neighbor, wire::Placement placement);
 
   InvalidDatagramCounts count_invalid_datagrams();
@@ -142,6 +143,7 @@ class RelayCore final : private MediaHandler {
   // The ledger's move count that the attachments know.
   uint64_t move_count_ = 0;
   TimePoint offer_time_;
+  TimePoint call_check_time_;
   // The invalid datagrams up to the last round of offers.
   uint64_t offer_invalid_count_ = 0;
   absl::flat_hash_map<RelayId, TimePoint> load_report_times_;
@@ -161,6 +163,8 @@ class RelayCore final : private MediaHandler {
   // Packets times receivers, since the last round of offers.
   uint64_t offered_work_ = 0;
   uint64_t forwarded_work_ = 0;
+  // The part of offered_work_ that the ledger has.
+  uint64_t reported_work_ = 0;
   TimePoint sample_time_;
   TimePoint last_media_time_ = TimePoint::min();
   TimePoint earliest_drain_end_ = kNever;

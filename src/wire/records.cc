@@ -177,6 +177,16 @@ std::optional<TicketRenewal> parse_ticket_renewal(ByteView record) {
   return TicketRenewal{{credential.begin(), credential.end()}, secret};
 }
 
+Bytes encode_assignment(const Assignment& assignment) {
+  return encode_values(assignment.home_relay, assignment.pin_duration_ms);
+}
+
+std::optional<Assignment> parse_assignment(ByteView record) {
+  ByteReader reader(record);
+  const Assignment assignment{reader.read<RelayId>(), reader.read<uint16_t>()};
+  return reader.is_valid() ? std::optional(assignment) : std::nullopt;
+}
+
 Bytes encode_placement(const Placement& placement) {
   const auto encode_load = [](double load) {
     return static_cast<uint16_t>(std::lround(std::clamp(load, 0.0, 1.0) * kLoadScale));

@@ -21,6 +21,7 @@ inline constexpr uint8_t kRouteAdvertisementRecord = 9;  // Relay to relay
 inline constexpr uint8_t kDeniedSendersRecord = 10;      // Client to relay
 inline constexpr uint8_t kTicketRenewalRecord = 15;      // Client to relay
 inline constexpr uint8_t kPlacementRecord = 16;          // Relay to relay
+inline constexpr uint8_t kAssignmentRecord = 17;         // Client to relay
 
 inline constexpr size_t kMaxReceiverCount = kMaxCallSize - 1;
 // The opaque payload: 2,048 bytes of application data and the SDK's end-to-end header.
@@ -166,6 +167,21 @@ struct TicketRenewal {
 
 Bytes encode_ticket_renewal(const TicketRenewal& renewal);
 std::optional<TicketRenewal> parse_ticket_renewal(ByteView record);
+
+// A moved call is not moved again for this long, unless its relay is failing.
+inline constexpr Duration kPinDuration = std::chrono::seconds(60);
+
+// What a member tells the relay to which its call was moved. The relay keeps it with the
+// attachment.
+struct Assignment {
+  // The call's relay in the member's own site. kNoRelay unless the move has left that site.
+  RelayId home_relay = kNoRelay;
+  // What remains of kPinDuration.
+  uint16_t pin_duration_ms = 0;
+};
+
+Bytes encode_assignment(const Assignment& assignment);
+std::optional<Assignment> parse_assignment(ByteView record);
 
 enum class PlacementKind : uint8_t { kLoadReport, kOffer, kAcceptance, kRefusal };
 

@@ -37,6 +37,7 @@ void parse_records(ByteView input) {
   wire::parse_attachment_status(input);
   wire::parse_downlink_control(input);
   wire::parse_placement(input);
+  wire::parse_assignment(input);
   wire::parse_denied_senders(input);
   wire::parse_ticket_renewal(input);
   wire::parse_route_advertisement(input);

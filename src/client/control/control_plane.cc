@@ -14,12 +14,14 @@ bool is_valid_state(const proto::PeerState& state) {
     }
     track_ids |= to_bit(track.id());
   }
-  return std::cmp_equal(state.relays_size(), membership::Locators{}.relays.size()) &&
+  return state.home_relay() <= kMaxRelayId &&
+         std::cmp_equal(state.relays_size(), membership::Locators{}.relays.size()) &&
          std::ranges::all_of(state.relays(), [](uint32_t id) { return id <= kMaxRelayId; });
 }
 
 membership::Locators decode_locators(const proto::PeerState& state) {
-  membership::Locators locators{.version = state.locator_version()};
+  membership::Locators locators{.version = state.locator_version(),
+                                .home_relay = static_cast<RelayId>(state.home_relay())};
   std::ranges::transform(state.relays(), locators.relays.begin(),
                          [](uint32_t id) { return static_cast<RelayId>(id); });
   SocketAddress address{.port = static_cast<uint16_t>(state.reflexive_port())};
@@ -52,6 +54,7 @@ const proto::Track* find_same_track(const proto::PeerState& state, const proto::
 
 void encode_locators(const membership::Locators& locators, proto::PeerState& state) {
   state.set_locator_version(locators.version);
+  state.set_home_relay(to_integer(locators.home_relay));
   for (const RelayId relay : locators.relays) state.add_relays(to_integer(relay));
   if (!locators.reflexive_address) return;
   state.set_reflexive_ip(std::string(as_text(locators.reflexive_address->ip)));
@@ -66,6 +69,7 @@ void merge_locators(const membership::Locators& update, membership::Locators& lo
   if (!is_newer) return;
   locators.version = update.version;
   locators.relays = update.relays;
+  locators.home_relay = update.home_relay;
 }
 
 bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes) {

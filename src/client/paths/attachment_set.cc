@@ -96,6 +96,7 @@ void AttachmentSet::handle_established(TimePoint now, link::Session& session) {
     rank_paths();
   }
   get_path(session).handle_established(now);
+  if (get_path(session).get_relay() == announced_relay_) announced_relay_ = kNoRelay;
   if (!denied_senders_.members.empty()) send_denied_senders(now, session);
   for (RelayPath& path : paths_) {
     if (path.get_site() == site) path.limit_handshake(now + kTiming.convergence_time / 3);
@@ -156,7 +157,7 @@ ReplayRequest AttachmentSet::update_attachments(TimePoint now) {
   if (!ticket_ || now < next_deadline_) return {};
   const bool was_paused = now - next_deadline_ > kTiming.answer_margin;
   for (RelayPath& path : paths_) path.advance_time(now, was_paused);
-  follow_move_request();
+  follow_move_request(now);
 
   const RelayPath& media_path = get_path(plan_.media_relay);
   const bool is_isolated = media_path.get_service() == Service::kIsolated;
@@ -215,8 +216,10 @@ topology::SiteIndex AttachmentSet::get_home_site() const {
 void AttachmentSet::rank_paths() {
   const std::vector<RelayPath> previous_paths = std::exchange(paths_, {});
   if (assigned_relay_ != kNoRelay) get_path(assigned_relay_);
-  for (const RelayId relay : rank_candidate_relays(*topology_, get_home_site(), options_.call_hash))
-    get_path(relay);
+  const std::vector<RelayId> candidates =
+      rank_candidate_relays(*topology_, get_home_site(), options_.call_hash);
+  home_relay_ = candidates.empty() ? kNoRelay : candidates.front();
+  for (const RelayId relay : candidates) get_path(relay);
   for (const RelayPath& path : previous_paths) {
     const RelayId relay = path.get_relay();
     if (path.find_session() || find_path(relay) || relay == plan_.relays[0]) get_path(relay) = path;
@@ -295,11 +298,12 @@ void AttachmentSet::compare_with_backup(TimePoint now) {
   if (verdict == Verdict::kSlow || was_measuring != is_measuring_backup_) schedule_update(now);
 }
 
-void AttachmentSet::follow_move_request() {
+void AttachmentSet::follow_move_request(TimePoint now) {
   RelayId assigned_relay = assigned_relay_;
   if (const RelayId target = get_path(plan_.relays[0]).take_move_request();
       topology_->find_relay(target)) {
     assigned_relay = target;
+    pin_end_time_ = now + wire::kPinDuration;
   } else if (const RelayPath* path = find_path(assigned_relay_);
              path != nullptr && path->get_relay() != plan_.relays[0] &&
              replay_start_time_ == kNever &&
@@ -307,6 +311,40 @@ void AttachmentSet::follow_move_request() {
     assigned_relay = kNoRelay;
   }
   if (std::exchange(assigned_relay_, assigned_relay) != assigned_relay) rank_paths();
+}
+
+// Only a change is followed, so a relay that this client has given up is not tried again.
+void AttachmentSet::follow_peers(TimePoint now, const PeerTable& peers) {
+  if (!ticket_ || !options_.home_site) return;
+  RelayId relay = kNoRelay;
+  for (const Peer& peer : peers.list_peers()) {
+    const membership::Locators& locators = peer.member.locators;
+    if (locators.home_relay != home_relay_) continue;
+    if (relay != kNoRelay && relay != locators.relays[0]) return;
+    relay = locators.relays[0];
+  }
+  if (std::exchange(peer_assigned_relay_, relay) == relay || relay == assigned_relay_ ||
+      now < pin_end_time_ || topology_->find_relay(relay) == nullptr) {
+    return;
+  }
+  assigned_relay_ = relay;
+  rank_paths();
+  schedule_update(now);
+}
+
+void AttachmentSet::announce_assignment(TimePoint now) {
+  const RelayPath& primary = get_primary();
+  const RelayId relay = primary.get_relay() == assigned_relay_ ? assigned_relay_ : kNoRelay;
+  // During a further move, the peers must not take the old relay for the call's.
+  locators_.home_relay = relay != kNoRelay ? home_relay_ : kNoRelay;
+  if (std::exchange(announced_relay_, relay) == relay || relay == kNoRelay ||
+      primary.find_session() == nullptr) {
+    return;
+  }
+  send_latest_value(
+      now, *primary.find_session(), wire::kAssignmentRecord,
+      wire::encode_assignment({primary.get_site() != get_home_site() ? home_relay_ : kNoRelay,
+                               static_cast<uint16_t>(std::max(pin_end_time_ - now, 0ns) / 1ms)}));
 }
 
 std::vector<PathSummary> AttachmentSet::summarize_paths(TimePoint now) {
@@ -354,6 +392,7 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
     return path.is_down() || path.get_service() == Service::kIsolated;
   };
   const PathPlan previous = std::exchange(plan_, plan);
+  announce_assignment(now);
   locators_.relays = plan.relays;
   ReplayRequest replay;
   if (plan.relays[0] != previous.relays[0]) {

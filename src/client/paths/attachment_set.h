@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "auth/ticket.h"
+#include "client/common/peer.h"
 #include "client/paths/relay_path.h"
 #include "client/paths/slow_relay_detector.h"
 #include "link/endpoint.h"
@@ -58,6 +59,8 @@ class AttachmentSet {
   // The next status of a relay supplies it again.
   void clear_reflexive_address() { locators_.reflexive_address.reset(); }
 
+  // Joins the members from this site on the relay to which their call was moved.
+  void follow_peers(TimePoint now, const PeerTable& peers);
   ReplayRequest update_attachments(TimePoint now);
   TimePoint get_next_deadline() const { return next_deadline_; }
 
@@ -87,7 +90,8 @@ class AttachmentSet {
   void probe_path(TimePoint now, RelayPath& path);
   void send_denied_senders(TimePoint now, link::Session& session) const;
   void compare_with_backup(TimePoint now);
-  void follow_move_request();
+  void follow_move_request(TimePoint now);
+  void announce_assignment(TimePoint now);
   std::vector<PathSummary> summarize_paths(TimePoint now);
   void update_sessions(TimePoint now);
   ReplayRequest apply_plan(TimePoint now, const PathPlan& plan);
@@ -108,6 +112,13 @@ class AttachmentSet {
   std::vector<RelayPath> paths_;
   // The relay to which the call was moved. It outranks all others while it works.
   RelayId assigned_relay_ = kNoRelay;
+  // The relay that the call's hash selects in the home site.
+  RelayId home_relay_ = kNoRelay;
+  // The assigned relay on which the peers from this site last agreed.
+  RelayId peer_assigned_relay_ = kNoRelay;
+  // The primary, once it knows of the assignment.
+  RelayId announced_relay_ = kNoRelay;
+  TimePoint pin_end_time_;
   PathPlan plan_;
   membership::Locators locators_;
   SlowRelayDetector slow_relay_detector_;

@@ -185,8 +185,9 @@ TEST_P(RelayHealthTest, MovedCallLosesNothingStaysAndIsFollowedByAJoiner) {
   const RelayId target = get_relay(GetParam() % 2 == 1 ? relays.backup : 6).id;
   relay::LoadLedger& ledger = *relay.group->get_ledger();
   ledger.set_neighbor_load(target, 0);
-  ledger.select_offers(now(), nullptr, /*demand_ratio=*/1.01, /*other_work=*/0,
-                       {{call, 2}, {CallId{1}, 1}, {CallId{2}, 1}}, {{{target, true}}});
+  for (const Duration age : {100ms, 0ms}) ledger.set_utilization(now() - age, 1, 0);
+  ledger.select_offers(now(), {.demand_ratio = 1.01}, {{call, 2}, {CallId{1}, 1}, {CallId{2}, 1}},
+                       {{{target, true}}});
   ledger.handle_answer(now(), target, call, /*is_accepted=*/true);
   relay.core->set_load(now(), {});
   measure_for(30s);

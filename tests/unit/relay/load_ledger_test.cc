@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <map>
 #include <numeric>
 
 #include "base/random.h"
@@ -21,7 +22,7 @@ class ClusterModel {
   void add_calls(size_t relay, double load) {
     while (load > 0) {
       const double size = 3 + random_.draw_below(1 + random_.draw_below(10));
-      calls_.push_back({std::min(load, size * (size - 1) / 1600), relay, relay});
+      calls_.push_back({std::min(load, size * (size - 1) / 1600), relay, relay, relay});
       load -= calls_.back().load;
     }
   }
@@ -47,39 +48,60 @@ class ClusterModel {
     return load;
   }
 
+  void end_most_calls() {
+    for (size_t index = 0; index < calls_.size(); ++index) {
+      if (index % 3 != 0) calls_[index].load = 0;
+    }
+  }
+
   int move_count = 0;
+  // By relay. Below 1 under a CPU quota.
+  std::vector<double> speeds = std::vector(12, 1.0);
 
  private:
   struct Call {
     double load;
     size_t relay;
     size_t target;
+    size_t home;
     TimePoint move_time = TimePoint::min();
   };
+
+  topology::SiteIndex get_site(size_t relay) const { return relay / relays_per_site_; }
 
   void run_relay(size_t relay) {
     LoadLedger& ledger = ledgers_[relay];
     const double noise = 0.85 + 0.003 * random_.draw_below(100);
-    ledger.set_utilization(now_, std::min(1.0, get_load(relay) * noise));
+    ledger.set_utilization(now_, std::min(1.0, get_load(relay) / speeds[relay] * noise),
+                           static_cast<uint64_t>(1e4 * get_load(relay)));
     std::vector<LoadLedger::Candidate> candidates;
     for (size_t other = 0; other < ledgers_.size(); ++other) {
       if (other == relay) continue;
       const int distance =
           std::abs(static_cast<int>(other / relays_per_site_ - relay / relays_per_site_));
-      candidates.push_back({RelayId(other + 1), distance == 0, distance * 20ms});
+      candidates.push_back({RelayId(other + 1), distance == 0, distance * 20ms, get_site(other)});
       if (now_.time_since_epoch() % 500ms == 0ms) {
-        ledger.set_neighbor_load(RelayId(other + 1), ledgers_[other].get_load(now_));
+        ledger.set_neighbor_load(RelayId(other + 1), ledgers_[other].get_advertised_load(now_));
       }
     }
     std::vector<LoadLedger::CallWork> calls;
     for (size_t index = 0; index < calls_.size(); ++index) {
-      if (calls_[index].relay == relay) calls.push_back({CallId(index), 1e5 * calls_[index].load});
+      const Call& call = calls_[index];
+      if (call.relay != relay || call.target != relay) continue;
+      calls.push_back({CallId(index), 1e5 * call.load, now_ - 60s < call.move_time});
+      if (get_site(call.home) == get_site(relay)) continue;
+      calls.back().home_relay = RelayId(call.home + 1);
+      calls.back().home_site = get_site(call.home);
+      calls.back().guest_work = calls.back().work;
     }
-    for (const auto& offer :
-         ledger.select_offers(now_, this, get_load(relay), 0, calls, candidates)) {
+    const double demand = get_load(relay) / speeds[relay];
+    if (demand <= 1) punctual_times_[relay] = now_;
+    const bool is_congested = now_ > punctual_times_[relay] + 200ms;
+    const LoadLedger::CoreReport report{this, is_congested ? std::optional(demand) : std::nullopt};
+    for (const auto& offer : ledger.select_offers(now_, report, calls, candidates)) {
       LoadLedger& target = ledgers_[to_integer(offer.target) - 1];
       const bool is_accepted = target.accept_offer(now_, offer.call, offer.call_load);
-      ledger.set_neighbor_load(offer.target, target.get_load(now_));
+      ledger.set_neighbor_load(offer.target, target.get_advertised_load(now_));
       ledger.handle_answer(now_, offer.target, offer.call, is_accepted);
       if (!is_accepted) continue;
       Call& call = calls_[to_integer(offer.call)];
@@ -93,6 +115,8 @@ class ClusterModel {
   size_t relays_per_site_;
   SeededRandom random_;
   std::vector<Call> calls_;
+  // When each relay last kept up.
+  std::map<size_t, TimePoint> punctual_times_;
   TimePoint now_{100s};
 };
 
@@ -130,7 +154,7 @@ TEST_P(LoadLedgerTest, TwiceTheCapacityFitsIntoTheSiteWithinThreeSeconds) {
   EXPECT_NEAR(model.get_load(0) + model.get_load(1) + model.get_load(2), 2, 1e-6);
 }
 
-TEST_P(LoadLedgerTest, FullSiteSpillsIntoTheNearestOne) {
+TEST_P(LoadLedgerTest, FullSiteSpillsIntoTheNearestOneAndGetsItsCallsBack) {
   ClusterModel model(3, 2, GetParam());
   model.run_for(1s);
   model.add_calls(0, 1.4);
@@ -140,6 +164,38 @@ TEST_P(LoadLedgerTest, FullSiteSpillsIntoTheNearestOne) {
   model.run_for(120s);
   EXPECT_GT(model.get_load(0) + model.get_load(1), 1.4);
   EXPECT_EQ(model.get_load(4) + model.get_load(5), 0);
+  EXPECT_GT(model.get_load(2) + model.get_load(3), 0.4);
+  model.end_most_calls();
+  model.run_for(10s);
+  EXPECT_EQ(model.get_load(2) + model.get_load(3), 0);
+}
+
+TEST_P(LoadLedgerTest, CappedRelayEvacuatesAtOnceAndGetsNoCallBack) {
+  for (const double speed : {0.1, 0.003}) {
+    ClusterModel model(2, 2, GetParam());
+    model.add_calls(0, 2.8 * speed);
+    model.add_calls(1, 0.28);
+    model.run_for(5s);
+    const int move_count = model.move_count;
+    model.speeds[0] = speed;
+    model.run_for(600ms);
+    EXPECT_GT(model.move_count, move_count);
+    for (int second = 0; second < 55; ++second) {
+      ASSERT_EQ(model.get_load(0), 0) << speed;
+      model.run_for(1s);
+    }
+  }
+}
+
+TEST_P(LoadLedgerTest, OneThreadThatShedsMovesNothingFromALightlyLoadedRelay) {
+  LoadLedger ledger;
+  ledger.set_neighbor_load(RelayId{2}, 0);
+  for (TimePoint now{100s}; now < TimePoint{110s}; now += 100ms) {
+    ledger.set_utilization(now, 0.12, 1000);
+    const std::vector<LoadLedger::CallWork> calls{{CallId{1}, 1}, {CallId{2}, 1}, {CallId{3}, 1}};
+    ASSERT_TRUE(
+        ledger.select_offers(now, {this, 1.02}, calls, {{{RelayId{2}, false, 92ms, 1}}}).empty());
+  }
 }
 
 TEST_P(LoadLedgerTest, NothingMovesWhenEveryRelayIsOverloaded) {

@@ -34,7 +34,7 @@ class PlacementTest : public OverlayTest {
   }
 };
 
-TEST_F(PlacementTest, WholeCallsMoveToASiblingAndLaterMembersFollowWhileItWorks) {
+TEST_F(PlacementTest, WholeCallsMoveToASiblingAndTheRelayForgetsThem) {
   run_with_loads({0.7, 0.1, 0, 0}, 2s);
   const std::vector<CallId> moved_calls = list_moved_calls(2);
   ASSERT_GE(moved_calls.size(), 2);
@@ -42,13 +42,22 @@ TEST_F(PlacementTest, WholeCallsMoveToASiblingAndLaterMembersFollowWhileItWorks)
   const std::vector<CallId> other_calls = list_moved_calls(0);
   ASSERT_EQ(moved_calls.size() + other_calls.size(), 8);
 
-  run_with_loads({0.3, 0.3, 0, 0}, 10s);
   EXPECT_EQ(add_client(1, 0, moved_calls[0]).primary_status.move_to, RelayId{2});
-  EXPECT_EQ(add_client(1, 0, CallId{99}).primary_status.move_to, kNoRelay);
-  EXPECT_EQ(clients.back().primary_status.load_percent, 30);
-  get_relay(2).set_stopped(true);
-  network.run_for(5s);
+
+  run_with_loads({0.3, 0.3, 0, 0}, 10s);
   EXPECT_EQ(add_client(1, 0, moved_calls[0]).primary_status.move_to, kNoRelay);
+  EXPECT_EQ(clients.back().primary_status.load_percent, 30);
+}
+
+TEST_F(PlacementTest, GuestsReturnToTheirSiteOnceItHasRoomAndTheirPinHasEnded) {
+  // Client 1 is in the same call, and in its own site.
+  clients[0].primary_session->send_record(network.now, wire::kAssignmentRecord,
+                                          wire::encode_assignment({RelayId{3}, 15'000}));
+  run_with_loads({0.2, 0, 0.2, 0.8}, 14s);
+  EXPECT_EQ(clients[0].primary_status.move_to, kNoRelay);
+  run_with_loads({0.2, 0, 0.2, 0.8}, 3s);
+  EXPECT_EQ(clients[0].primary_status.move_to, RelayId{3});
+  EXPECT_EQ(clients[1].primary_status.move_to, kNoRelay);
 }
 
 TEST_F(PlacementTest, DrainingSiblingGetsNoCallAndAnotherSiteOnlyFromAFullRelay) {

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/time.h"
+
+namespace listcast::relay {
+
+// Smooths a relay's utilization, and notices when the relay has become slower rather than busier.
+class LoadMeter {
+ public:
+  static constexpr Duration kSmoothingTime = 400ms;
+  // A relay above this is full.
+  static constexpr double kFullLoad = 0.9;
+
+  // `work` has arrived since the previous sample, in any constant unit.
+  void add_sample(TimePoint now, double utilization, uint64_t work);
+  // Takes the offered over the forwarded work of a thread that is behind. If the whole relay is
+  // full, that replaces the utilization, which cannot show by how much.
+  void set_demand_ratio(double demand_ratio);
+
+  double get_load() const { return load_; }
+  // Of about the last 100 ms.
+  double get_recent_utilization() const { return recent_utilization_; }
+  // If the relay is full with work that usually leaves it half idle, as under a CPU quota or a
+  // flood, returns that usual utilization.
+  std::optional<double> find_usual_load() const;
+
+ private:
+  struct Totals {
+    double busy_seconds = 0;
+    double work = 0;
+  };
+
+  void end_interval();
+
+  TimePoint sample_time_ = kNever;
+  double load_ = 0;
+  double recent_utilization_ = 0;
+  Duration interval_duration_{};
+  Totals interval_;
+  // Decaying sums over the intervals in which the relay was not full.
+  Totals usual_;
+  double usual_load_ = 0;
+  int slow_interval_count_ = 0;
+};
+
+}  // namespace listcast::relay
