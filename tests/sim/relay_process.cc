@@ -109,6 +109,9 @@ void RelayProcess::run_round(size_t thread_index) {
     }
   }
   thread.core->handle_timeout(now);
+  const uint64_t shed_count =
+      thread.core->get_telemetry().get_drop_count(telemetry::DropReason::kOverload);
+  shed_count_ += shed_count - std::exchange(thread.shed_count, shed_count);
 }
 
 TimePoint RelayProcess::Thread::get_next_deadline() const {

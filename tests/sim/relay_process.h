@@ -27,6 +27,8 @@ class RelayProcess final : public Process {
   Duration get_cpu_time() const { return cpu_time_; }
   // The datagrams that did not fit a receive buffer.
   uint64_t get_overflow_count() const { return overflow_count_; }
+  // The packets that its threads have shed in all its processes so far.
+  uint64_t get_shed_count() const { return shed_count_; }
 
   // Each thread does the work of `core_count` processors.
   void set_cpu_capacity(double core_count) { core_count_ = core_count; }
@@ -44,6 +46,7 @@ class RelayProcess final : public Process {
     std::deque<std::pair<TimePoint, Datagram>> receive_buffer;
     // By whether they were sent to the peer socket.
     std::array<uint64_t, 2> unreported_overflow_counts{};
+    uint64_t shed_count = 0;
     TimePoint busy_end_time;
     TimePoint load_period_start;
     Duration busy_duration{};  // Since load_period_start.
@@ -74,6 +77,7 @@ class RelayProcess final : public Process {
   double core_count_ = 1;
   double background_utilization_ = 0;
   uint64_t overflow_count_ = 0;
+  uint64_t shed_count_ = 0;
 };
 
 }  // namespace listcast::sim

@@ -54,7 +54,7 @@ std::optional<std::string> SimulatedCluster::find_unready_node() {
 std::vector<uint64_t> SimulatedCluster::read_relay_drop_counts() const {
   std::vector<uint64_t> counts;
   counts.reserve(relays_.size());
-  for (const SimulatedRelay& relay : relays_) counts.push_back(relay.process.get_overflow_count());
+  for (const SimulatedRelay& relay : relays_) counts.push_back(relay.count_drops());
   return counts;
 }
 
