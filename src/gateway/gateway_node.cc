@@ -237,6 +237,7 @@ class GatewayNode {
       sdk_service_.set_config(config->topology->get_config());
       context_.config = std::move(config);
       for (auto& [id, session] : sessions_) session.apply_config();
+      update_status();
     });
   }
 

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "cluster/find_node.h"
+#include "cluster/reload.h"
 #include "telemetry/api_format.h"
 #include "telemetry/loss_window.h"
 
@@ -148,9 +149,15 @@ json list_relay_links(const Fleet& fleet, const std::string& relay_name) {
 }
 
 json count_fleet_states(const Fleet& fleet) {
+  const std::string fingerprint = cluster::compute_fingerprint(fleet.get_access().config);
   std::map<std::string, size_t> relay_counts;
+  std::vector<std::string> stale_relays;
   for (const cluster::RelayNode& relay : fleet.get_access().config.relays) {
-    ++relay_counts[get_state_name(fleet.get_poller(relay.name).get_report())];
+    const RelayReport report = fleet.get_poller(relay.name).get_report();
+    ++relay_counts[get_state_name(report)];
+    if (report.is_current && report.cluster_fingerprint != fingerprint) {
+      stale_relays.push_back(relay.name);
+    }
   }
   std::map<std::string_view, size_t> link_counts;
   visit_links(fleet, [&](const Link& link) { ++link_counts[link.state]; });
@@ -161,6 +168,7 @@ json count_fleet_states(const Fleet& fleet) {
                                             : verdict_counts[verdict.at("kind")]);
   }
   return {{"relay_counts", relay_counts},
+          {"stale_relays", stale_relays},
           {"link_counts", link_counts},
           {"verdict_counts", verdict_counts},
           {"home_link_verdict_count", home_link_verdict_count}};

@@ -16,7 +16,8 @@ nlohmann::json list_site_links(const Fleet& fleet, const std::string& from_site,
 // Returns the links from and to one relay, the worst first.
 nlohmann::json list_relay_links(const Fleet& fleet, const std::string& relay_name);
 
-// Counts relays and links by state, and verdicts by kind.
+// Counts relays and links by state, and verdicts by kind. Lists the relays that run on another
+// cluster file.
 nlohmann::json count_fleet_states(const Fleet& fleet);
 
 void write_fleet_metrics(const Fleet& fleet, admin::MetricsWriter& writer);

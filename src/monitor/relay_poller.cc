@@ -109,6 +109,8 @@ void RelayPoller::poll_status(TimePoint now) {
 
   const std::lock_guard lock(mutex_);
   links_ = std::move(links);
+  status_time_ = now;
+  report_.cluster_fingerprint = status.value("cluster_fingerprint", "");
   report_.is_draining = status.at("draining");
   report_.attachment_count = status.at("attachment_count");
   report_.packets_per_second =
@@ -138,8 +140,9 @@ RelayReport RelayPoller::get_report() const {
   const std::lock_guard lock(mutex_);
   RelayReport report = report_;
   report.is_unreachable = outages_.find_current_outage() != nullptr;
-  report.is_current =
-      report.last_answer_at > 0 && io::read_clock() - verdict_time_ <= kVerdictLifetime;
+  const TimePoint now = io::read_clock();
+  report.is_current = status_time_ && now - *status_time_ <= detail_interval_ + kVerdictLifetime &&
+                      now - verdict_time_ <= kVerdictLifetime;
   return report;
 }
 

@@ -29,8 +29,9 @@ struct InboundLink {
 struct RelayReport {
   double last_answer_at = 0;  // 0 before any answer
   bool is_unreachable = false;
-  // The last answer is recent enough for its verdicts to be listed.
+  // Neither the relay's verdicts nor its status are overdue.
   bool is_current = false;
+  std::string cluster_fingerprint;
   bool is_draining = false;
   uint64_t attachment_count = 0;
   double packets_per_second = 0;
@@ -100,6 +101,7 @@ class RelayPoller {
   std::vector<InboundLink> links_;
   nlohmann::json verdicts_ = nlohmann::json::array();
   TimePoint verdict_time_;
+  std::optional<TimePoint> status_time_;
   nlohmann::json events_ = nlohmann::json::array();
 };
 

@@ -234,6 +234,10 @@ def test_failed_nodes_are_named(make_cluster, page):
     cluster.start_all()
     page.wait_for_text("#health", "Healthy")
 
+    cluster.run_command("cluster", "remove-gateway", "site-1-gateway-0")
+    cluster.run_command("reload", "site-2-relay-1")
+    page.wait_for_text("#health", "another cluster file than this monitor’s on site-2-relay-1")
+
 
 def test_status_and_metrics_blame_only_what_blocks_a_shard(make_cluster):
     def list_blockers():

@@ -44,16 +44,17 @@ VERDICTS = [
                  61_208, 1_231, "design-sync oncall", worst_stream=make_count(1_980, 52)),
     make_verdict({"type": "relay_link", "from": "tokyo-relay-22", "to": "singapore-relay-22"}, 310,
                  18_733, 79, "apac-weekly", worst_stream=make_count(600, 7)),
-    make_verdict({"type": "uplink", "relay": "paris-relay-2", "member": 3, "identity": "amelie"},
-                 75, 2_604, 151, "interview-2"),
+    make_verdict({"type": "uplink", "relay": "paris-relay-2", "call_id": "2", "member": 3,
+                  "identity": "amelie"}, 75, 2_604, 151, "interview-2"),
 ]
 
 
-def make_status(name, site):
+def make_status(name, site, cluster_fingerprint):
     generator = random.Random(name)
     weight = generator.uniform(0.7, 1.3) / (2 + SITES.index(site))
     neighbors = [(other, f"{other}-relay-{name.rsplit('-', 1)[1]}") for other in SITES]
     return {
+        "cluster_fingerprint": cluster_fingerprint,
         "draining": name == "oregon-relay-17",
         "attachment_count": round(7600 * weight),
         "counters": {"received_record_count": round((time.time() - START_TIME) * 8e5 * weight)},
@@ -80,7 +81,7 @@ async def answer_request(relay, reader, writer):
         body = {"time": time.time(), "total_count": len(verdicts), "verdicts": verdicts,
                 "events": verdicts}
         if request.startswith(b"GET /v1/status"):
-            body = make_status(relay["name"], relay["site"])
+            body = make_status(relay["name"], relay["site"], relay["cluster_fingerprint"])
         writer.write(b"HTTP/1.1 200 OK\r\n\r\n" + json.dumps(body).encode())
 
 
@@ -107,7 +108,9 @@ def test_overview_of_600_relays_fits_one_screen(make_cluster, tmp_path):
     for index, site in reversed(list(enumerate(SITES))):
         text = text.replace(f"site-{index}", site)
     cluster.cluster_file.write_text(text)
-    relays = [relay for relay in cluster.read_nodes("relay").values() if relay["site"] != DEAD_SITE]
+    fingerprint = cluster.run_json("cluster", "validate")["cluster_fingerprint"]
+    relays = [{**relay, "cluster_fingerprint": fingerprint}
+              for relay in cluster.read_nodes("relay").values() if relay["site"] != DEAD_SITE]
     real_nodes = ["monitor-0", *cluster.read_nodes("directory")]
 
     with serve_mock_relays(relays), start_dashboard_browser("chromium", tmp_path) as page:

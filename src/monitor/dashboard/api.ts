@@ -60,6 +60,7 @@ export interface Health {
   has_telemetry: boolean;
   is_history_failing: boolean;
   relay_counts: Record<string, number>;
+  stale_relays: string[];
   link_counts: Record<string, number>;
   verdict_counts: Record<string, number>;
   home_link_verdict_count: number;

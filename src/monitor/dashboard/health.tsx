@@ -35,6 +35,12 @@ function listProblems(health: Health): Problem[] {
   addProblem(relays.unreachable, "relay", "unreachable", "verdicts");
   addProblem(relays.unknown, "relay", "without recent data");
   addProblem(relays.draining, "relay", "draining");
+  const [staleRelay, ...otherStaleRelays] = health.stale_relays;
+  if (staleRelay) {
+    const others = otherStaleRelays.length > 0 ? ` and ${otherStaleRelays.length} more` : "";
+    const text = `another cluster file than this monitor’s on ${staleRelay}${others}`;
+    problems.push({ text, route: { view: "relay", name: staleRelay } });
+  }
   addProblem(links.down, "link", "down");
   addProblem(links.avoided, "link", "avoided");
   for (const [kind, count] of Object.entries(verdicts)) {

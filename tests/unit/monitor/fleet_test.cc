@@ -42,7 +42,8 @@ class FakeRelay {
                                                             {key, json::array({verdict})}});
                         });
     }
-    server_.add_route(admin::Method::kGet, "/v1/status", [=](const admin::HttpRequest&) {
+    server_.add_route(admin::Method::kGet, "/v1/status", [=, this](const admin::HttpRequest&) {
+      if (is_status_failing) throw admin::HttpError(503, "overloaded");
       const json link = {{"neighbor", neighbor},
                          {"responsive", true},
                          {"rtt_ms", 1},
@@ -62,6 +63,7 @@ class FakeRelay {
   }
   void refuse_requests() { server_.set_tokens({}); }
 
+  std::atomic<bool> is_status_failing = false;
   std::atomic<uint64_t> total_count = 1;
   std::atomic<uint64_t> requested_limit = 0;
 
@@ -115,6 +117,14 @@ TEST_F(FleetTest, AggregatesLinksByDirection) {
   ASSERT_EQ(links.size(), 1);
   EXPECT_EQ(links[0]["from"], "a");
   EXPECT_EQ(links[0]["loss_percent"], 5);
+}
+
+TEST_F(FleetTest, RelayWhoseStatusIsOverdueIsNotUp) {
+  ASSERT_TRUE(wait_until([&] { return count_fleet_states(fleet)["link_counts"]["up"] == 2; }));
+  second.is_status_failing = true;
+  ASSERT_TRUE(wait_until([&] { return count_fleet_states(fleet)["relay_counts"]["up"] == 1; }));
+  EXPECT_TRUE(list_site_links(fleet, "site-a", "site-b")["links"].empty());
+  EXPECT_TRUE(wait_until([&] { return count_fleet_states(fleet)["link_counts"]["unknown"] == 1; }));
 }
 
 TEST(LargeFleetTest, RaisesTheLimitOfARelayWithManyVerdicts) {

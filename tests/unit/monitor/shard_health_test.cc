@@ -1,0 +1,89 @@
+#include "monitor/shard_health.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/generate.h"
+#include "cluster/reload.h"
+
+namespace listcast::monitor {
+namespace {
+
+using nlohmann::json;
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+
+auto blocks_shards(const std::string& node, const std::string& action) {
+  return AllOf(Field(&ShardBlocker::node, node), Field(&ShardBlocker::action, HasSubstr(action)));
+}
+
+// Three replicas that reach each other, and of which none has an available shard.
+class ShardHealthTest : public testing::Test {
+ protected:
+  ShardHealthTest() {
+    for (const cluster::DirectoryNode& node : config.directories) {
+      json status = {{"name", node.name},
+                     {"ready", false},
+                     {"available_shards", json::array()},
+                     {"cluster_fingerprint", cluster::compute_fingerprint(config)}};
+      for (const cluster::DirectoryNode& peer : config.directories) {
+        status["peers"].push_back(
+            {{"name", peer.name}, {"reachable", true}, {"placement_mismatch", false}});
+      }
+      reports.push_back({"not-ready", "", status});
+    }
+  }
+
+  void update_peer(size_t reporter, size_t peer, const json& fields) {
+    reports[reporter].status["peers"][peer].update(fields);
+  }
+
+  SystemRandom random;
+  cluster::ClusterConfig config =
+      cluster::generate_cluster({.sites = {{.name = "a", .directory_count = 3}}},
+                                cluster::make_host_per_node_allocator(0xc0000201), random)
+          .config;
+  std::vector<NodeReport> reports;
+};
+
+TEST_F(ShardHealthTest, OneReplicaSufficesToShowThatAShardIsAvailable) {
+  reports[1].status["available_shards"] = {0, 5};
+  const ShardHealth health = assess_shards(config, reports);
+  EXPECT_EQ(health.available_count, 2);
+  EXPECT_EQ(health.blocked_count, 62);
+  EXPECT_TRUE(health.blockers.empty());
+}
+
+TEST_F(ShardHealthTest, NamesFailedAndStalledDisks) {
+  reports[0].status["storage_failed"] = true;
+  reports[1].status["disk_stalled"] = true;
+  EXPECT_THAT(assess_shards(config, reports).blockers,
+              ElementsAre(blocks_shards("a-directory-0", "systemctl restart"),
+                          blocks_shards("a-directory-1", "Repair the disk")));
+}
+
+TEST_F(ShardHealthTest, BlamesOnlyTheSideOfAPlacementMismatchThatHasAnotherFile) {
+  for (const size_t node : {0, 1}) {
+    update_peer(node, 2, {{"reachable", false}, {"placement_mismatch", true}});
+    update_peer(2, node, {{"reachable", false}, {"placement_mismatch", true}});
+  }
+  reports[2].status["cluster_fingerprint"] = "other";
+  EXPECT_THAT(assess_shards(config, reports).blockers,
+              ElementsAre(blocks_shards("a-directory-2", "systemctl reload")));
+}
+
+TEST_F(ShardHealthTest, DoesNotAskToStartANodeThatItsPeersReach) {
+  reports[2] = {"unreachable"};
+  EXPECT_TRUE(assess_shards(config, reports).blockers.empty());
+}
+
+TEST_F(ShardHealthTest, ShardsAreUnknownIfNoReplicaAcceptsTheToken) {
+  std::ranges::fill(reports, NodeReport{"unauthorized"});
+  const ShardHealth health = assess_shards(config, reports);
+  EXPECT_EQ(health.unknown_count, 64);
+  EXPECT_TRUE(health.blockers.empty());
+}
+
+}  // namespace
+}  // namespace listcast::monitor
