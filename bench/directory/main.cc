@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "backend/call_reader.h"
 #include "bench/directory/client_pool.h"
 #include "bench/directory/flood.h"
 #include "bench/directory/node_group.h"
@@ -24,8 +25,8 @@ struct Options {
   double burst_size = 100'000;
   double change_rate = 10'000;
   double change_seconds = 20;
-  std::vector<std::string> phases{"idle",   "burst",  "filters",  "rejoins",
-                                  "floods", "outage", "node-loss"};
+  std::vector<std::string> phases{"idle",    "list",   "burst",  "filters",
+                                  "rejoins", "floods", "outage", "node-loss"};
 };
 
 Workload make_light_workload(Duration duration) {
@@ -58,6 +59,7 @@ class Benchmark {
     run_phase("populate", {.duration = from_seconds(member_count / options_.join_rate) + 100ms,
                            .join_rate = options_.join_rate});
     if (has_phase("idle")) run_phase("idle", {.duration = 10s});
+    if (has_phase("list")) time_list();
     if (has_phase("burst")) {
       run_phase("burst", {.duration = 1s, .read_rate = options_.burst_size, .filter_rate = 200});
     }
@@ -167,6 +169,17 @@ class Benchmark {
 
   uint64_t count_overflows() const {
     return nodes_.sum_counter("client_overflow_count") + nodes_.sum_counter("peer_overflow_count");
+  }
+
+  void time_list() {
+    const cluster::GeneratedCluster& cluster = nodes_.get_cluster();
+    const TimePoint start_time = io::read_clock();
+    const backend::CallPage page = backend::list_calls(
+        {std::make_shared<cluster::ClusterConfig>(cluster.config), cluster.keys.admin.front()}, "",
+        backend::kMaxPageSize);
+    fmt::print("list of {} calls: {:.2f} s\n", page.calls.size(),
+               to_seconds(io::read_clock() - start_time));
+    if (page.calls.size() != std::min(options_.call_count, backend::kMaxPageSize)) ++error_count_;
   }
 
   void time_restart(const char* name) {

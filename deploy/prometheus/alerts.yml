@@ -76,6 +76,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Writes of directory node {{ $labels.instance }} take over 2 s
+      - alert: ListcastWebhookFailing
+        expr: listcast_directory_webhook_failing == 1 and listcast_directory_undelivered_records > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Directory node {{ $labels.instance }} cannot deliver webhook events
       - alert: ListcastDirectoryOverloaded
         expr: rate(listcast_directory_overloaded_request_total[2m]) > 1
         for: 5m

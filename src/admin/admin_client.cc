@@ -8,6 +8,18 @@
 
 namespace listcast::admin {
 
+void check_status(const HttpResponse& response) {
+  if (response.status / 100 == 2) return;
+  nlohmann::json value = nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+  if (value.contains("error") && value["error"].is_string()) {
+    throw HttpError(response.status, value["error"].get<std::string>(),
+                    value["code"].is_string() ? value["code"].get<std::string>() : "");
+  }
+  throw HttpError(
+      response.status,
+      fmt::format("the node answered with status {} and an unexpected body", response.status));
+}
+
 HttpResponse AdminClient::send_request(Method method, const std::string& path,
                                        const QueryParameters& query,
                                        const std::string& body) const {
@@ -21,16 +33,11 @@ nlohmann::json AdminClient::request_json(Method method, const std::string& path,
                                          const QueryParameters& query,
                                          const std::string& body) const {
   const HttpResponse response = send_request(method, path, query, body);
+  check_status(response);
   nlohmann::json value = nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
-  const bool is_success = response.status / 100 == 2;
-  if (is_success && !value.is_discarded()) return value;
-  if (value.contains("error") && value["error"].is_string()) {
-    throw HttpError(response.status, value["error"].get<std::string>(),
-                    value["code"].is_string() ? value["code"].get<std::string>() : "");
-  }
-  throw HttpError(is_success ? 502 : response.status,
-                  fmt::format("{} port {} answered {} with status {} and an unexpected body", host,
-                              port, path, response.status));
+  if (!value.is_discarded()) return value;
+  throw HttpError(502, fmt::format("{} port {} answered {} with status {} and an unexpected body",
+                                   host, port, path, response.status));
 }
 
 nlohmann::json AdminClient::get_json(const std::string& path, const QueryParameters& query) const {

@@ -9,6 +9,9 @@
 
 namespace listcast::admin {
 
+// Throws HttpError with the server's message unless the status is 2xx.
+void check_status(const HttpResponse& response);
+
 // A blocking client for a node's AdminServer. Thread-safe: each request has its own connection.
 struct AdminClient {
   std::string host;  // An IP address, without brackets.

@@ -13,11 +13,22 @@ namespace {
 constexpr std::string_view kBearerPrefix = "Bearer ";
 constexpr auto kTextContentType = "text/plain; version=0.0.4; charset=utf-8";
 
+}  // namespace
+
 HttpResponse report_health(const HttpRequest&) {
   return make_json_response({{"healthy", true}});
 }
 
-}  // namespace
+std::string_view get_bearer_token(const HttpRequest& request) {
+  const std::string_view field = request.get_header_field("authorization");
+  if (!absl::StartsWithIgnoreCase(std::string(field), std::string(kBearerPrefix))) return {};
+  return field.substr(kBearerPrefix.size());
+}
+
+bool matches_secret(std::string_view presented, const std::string& secret) {
+  return !secret.empty() && presented.size() == secret.size() &&
+         sodium_memcmp(presented.data(), secret.data(), secret.size()) == 0;
+}
 
 AdminServer::AdminServer(AdminServerOptions options)
     : derive_token_(std::move(options.derive_token)),
@@ -60,17 +71,12 @@ void AdminServer::set_tokens(std::vector<std::string> tokens) {
 }
 
 void AdminServer::check_token(const HttpRequest& request) {
-  const std::string_view field = request.get_header_field("authorization");
   const auto is_listed = [&](std::string_view presented) {
     const std::lock_guard lock(tokens_mutex_);
-    return std::ranges::any_of(tokens_, [&](const std::string& token) {
-      return !token.empty() && presented.size() == token.size() &&
-             sodium_memcmp(presented.data(), token.data(), token.size()) == 0;
-    });
+    return std::ranges::any_of(tokens_, std::bind_front(matches_secret, presented));
   };
-  const std::string_view token = field.substr(std::min(field.size(), kBearerPrefix.size()));
-  if (!absl::StartsWithIgnoreCase(std::string(field), std::string(kBearerPrefix)) ||
-      !(is_listed(token) || (derive_token_ && is_listed(derive_token_(token))))) {
+  const std::string_view token = get_bearer_token(request);
+  if (token.empty() || !(is_listed(token) || (derive_token_ && is_listed(derive_token_(token))))) {
     throw HttpError(401, "the Authorization header has no valid admin bearer token");
   }
 }

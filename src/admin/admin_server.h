@@ -28,6 +28,13 @@ struct AdminServerOptions {
   std::function<void(MetricsWriter&)> collect_metrics;
 };
 
+// Answers /healthz.
+HttpResponse report_health(const HttpRequest& request);
+// Returns an empty token if the request has none.
+std::string_view get_bearer_token(const HttpRequest& request);
+// Compares in constant time.
+bool matches_secret(std::string_view presented, const std::string& secret);
+
 // A node's HTTP server. It answers /healthz, /readyz and /metrics without authentication.
 //
 // Callbacks run concurrently on the server's own threads. An HttpError that they throw becomes that

@@ -3,14 +3,15 @@
 #include <CLI/App.hpp>
 #include <nlohmann/json.hpp>
 
+#include "backend/call_request.h"
 #include "cli/check_name.h"
 #include "cli/common_options.h"
-#include "cli/directory_requests.h"
 #include "cli/table.h"
 
 namespace listcast::cli {
 namespace {
 
+using directory::AdminRequest;
 using nlohmann::json;
 
 std::string format_relays(const cluster::ClusterConfig& config, const json& relay_ids) {
@@ -48,15 +49,16 @@ class CallCommand : public Command {
   }
 
   ExitCode run_command() final {
-    const cluster::ClusterConfig config = options_.load_config();
+    const auto config = std::make_shared<const cluster::ClusterConfig>(options_.load_config());
+    check_name("call", call_name_);
     const json roster =
-        send_call_request(config, options_.load_admin_token(), make_request(call_name_));
-    options_.print_result(roster, format_result(config, escape_text(call_name_), roster));
+        backend::send_call_request({config, options_.load_admin_token()}, make_request(call_name_));
+    options_.print_result(roster, format_result(*config, escape_text(call_name_), roster));
     return ExitCode::kSuccess;
   }
 
  private:
-  virtual CallRequest make_request(const std::string& call_name) const = 0;
+  virtual AdminRequest make_request(const std::string& call_name) const = 0;
   virtual std::string format_result(const cluster::ClusterConfig& config,
                                     const std::string& call_name, const json& roster) const = 0;
 
@@ -65,7 +67,9 @@ class CallCommand : public Command {
 };
 
 class ShowCommand final : public CallCommand {
-  CallRequest make_request(const std::string& call_name) const override { return {call_name}; }
+  AdminRequest make_request(const std::string& call_name) const override {
+    return {AdminRequest::Action::kShow, call_name};
+  }
 
   std::string format_result(const cluster::ClusterConfig& config, const std::string& call_name,
                             const json& roster) const override {
@@ -89,12 +93,9 @@ class KickCommand final : public CallCommand {
   }
 
  private:
-  CallRequest make_request(const std::string& call_name) const override {
+  AdminRequest make_request(const std::string& call_name) const override {
     check_name("identity", identity_);
-    return {call_name,
-            admin::Method::kPost,
-            "/v1/kick",
-            {{"call", call_name}, {"identity", identity_}}};
+    return {AdminRequest::Action::kKick, call_name, identity_};
   }
 
   std::string format_result(const cluster::ClusterConfig& /*config*/, const std::string& call_name,
@@ -106,8 +107,8 @@ class KickCommand final : public CallCommand {
 };
 
 class EndCommand final : public CallCommand {
-  CallRequest make_request(const std::string& call_name) const override {
-    return {call_name, admin::Method::kDelete};
+  AdminRequest make_request(const std::string& call_name) const override {
+    return {AdminRequest::Action::kEnd, call_name};
   }
 
   std::string format_result(const cluster::ClusterConfig& /*config*/, const std::string& call_name,

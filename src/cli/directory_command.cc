@@ -14,20 +14,26 @@ class DirectoryCommand final : public Command {
  public:
   void add_options(CLI::App& app) override {
     options_.add_options(app);
-    app.add_option("--marker-scope,--marker-directory", marker_scope_,
+    app.add_option("--marker-scope,--marker-directory", directory_options_.marker_scope,
                    "Separates clusters of one name on one machine; keep it across restarts")
         ->type_name("TEXT");
-    app.footer("SIGHUP reloads the cluster and keys files. SIGTERM and SIGINT stop the node.");
+    app.add_option("--backend-file", directory_options_.backend_file,
+                   "Serve the backend API and send webhooks as this file says")
+        ->envname("LISTCAST_BACKEND_FILE")
+        ->type_name("FILE");
+    app.footer(
+        "SIGHUP reloads the cluster, keys and backend files. SIGTERM and SIGINT stop the node.");
   }
 
   ExitCode run_command() override {
-    node::run_directory(options_.get_node_options(/*needs_data_directory=*/true), marker_scope_);
+    node::run_directory(options_.get_node_options(/*needs_data_directory=*/true),
+                        directory_options_);
     return ExitCode::kSuccess;
   }
 
  private:
   NodeProcessOptions options_;
-  std::string marker_scope_;
+  node::DirectoryOptions directory_options_;
 };
 
 class SafeToRestartCommand final : public Command {

@@ -3,16 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <atomic>
-#include <future>
 
 namespace listcast::cli {
-namespace {
-
-// Each request holds a descriptor, and the default limit is 1,024.
-constexpr size_t kMaxConcurrentRequests = 768;
-
-}  // namespace
 
 std::vector<NodeSummary> select_nodes(const cluster::ClusterConfig& config,
                                       const std::vector<std::string>& names) {
@@ -30,17 +22,6 @@ std::vector<NodeSummary> select_nodes(const cluster::ClusterConfig& config,
 
 admin::AdminClient make_admin_client(const SocketAddress& address, const std::string& token) {
   return {address.get_host(), address.port, token};
-}
-
-void visit_concurrently(size_t count, const std::function<void(size_t)>& visit) {
-  std::atomic<size_t> next_index = 0;
-  std::vector<std::future<void>> workers;
-  while (next_index < count && workers.size() < std::min(count, kMaxConcurrentRequests)) {
-    workers.push_back(std::async(std::launch::async, [&] {
-      for (size_t index = next_index++; index < count; index = next_index++) visit(index);
-    }));
-  }
-  for (std::future<void>& worker : workers) worker.get();
 }
 
 ExitCode get_exit_code(const admin::HttpError& error) {

@@ -21,10 +21,6 @@ std::vector<NodeSummary> select_nodes(const cluster::ClusterConfig& config,
 
 admin::AdminClient make_admin_client(const SocketAddress& address, const std::string& token);
 
-// Calls visit(0) to visit(count - 1) concurrently, so that unreachable nodes time out together.
-// Rethrows an exception of `visit` once all calls have ended.
-void visit_concurrently(size_t count, const std::function<void(size_t)>& visit);
-
 // Returns the exit code that describes a failed request.
 ExitCode get_exit_code(const admin::HttpError& error);
 

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/visit_concurrently.h"
 #include "cli/common_options.h"
 #include "cli/node_requests.h"
 #include "cli/table.h"
@@ -59,7 +60,7 @@ class ReloadCommand final : public Command {
     std::vector<std::optional<admin::HttpError>> errors(nodes.size());
     // Clients learn of a change from the directory, and need the other nodes to have it.
     for (const bool is_directory : {false, true}) {
-      visit_concurrently(nodes.size(), [&](size_t index) {
+      admin::visit_concurrently(nodes.size(), [&](size_t index) {
         if ((nodes[index].key_role == cluster::KeyRole::kDirectory) == is_directory)
           errors[index] = reload_node(nodes[index], keys);
       });

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/visit_concurrently.h"
 #include "cli/common_options.h"
 #include "cli/node_requests.h"
 #include "cli/table.h"
@@ -35,8 +36,8 @@ ExitCode summarize_reports(const std::vector<NodeReport>& reports) {
 std::vector<NodeReport> inspect_nodes(const std::vector<NodeSummary>& nodes,
                                       const LocalFiles& files) {
   std::vector<NodeReport> reports(nodes.size());
-  visit_concurrently(nodes.size(),
-                     [&](size_t index) { reports[index] = inspect_node(nodes[index], files); });
+  admin::visit_concurrently(
+      nodes.size(), [&](size_t index) { reports[index] = inspect_node(nodes[index], files); });
   return reports;
 }
 

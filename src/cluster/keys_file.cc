@@ -11,20 +11,8 @@
 namespace listcast::cluster {
 namespace {
 
-// RFC 7518 section 3.2 requires an HS256 key at least as long as the hash.
-constexpr size_t kMinTextSecretSize = 32;
 // Indexed by RotationStage.
 constexpr std::array<std::string_view, 3> kRotationStageNames = {"none", "added", "promoted"};
-
-std::string read_text_secret(const TableReader& table) {
-  std::string secret = table.read_string("secret");
-  const auto is_visible = [](char character) { return character > ' ' && character <= '~'; };
-  if (secret.size() < kMinTextSecretSize || !std::ranges::all_of(secret, is_visible)) {
-    table.reject_value("secret", fmt::format("at least {} printable ASCII characters and no space",
-                                             kMinTextSecretSize));
-  }
-  return secret;
-}
 
 template <typename KeyType>
 void append_key(const TableReader& table, std::vector<KeyType>& keys, const KeyType& key) {
@@ -46,7 +34,7 @@ void read_text_secrets(const TableReader& root, std::string_view name,
                        std::vector<std::string>& secrets) {
   root.visit_tables(name, [&](TableReader& table) {
     table.allow_keys({"secret"});
-    secrets.push_back(read_text_secret(table));
+    secrets.push_back(table.read_text_secret("secret"));
   });
 }
 
@@ -65,7 +53,7 @@ void read_cluster_keys(const TableReader& root, ClusterKeys& keys) {
   root.visit_tables("token", [&](TableReader& table) {
     table.allow_keys({"id", "secret"});
     validate_name(table.get_key_path("id"), table.read_string("id"));
-    append_key(table, keys.token, {table.read_string("id"), read_text_secret(table)});
+    append_key(table, keys.token, {table.read_string("id"), table.read_text_secret("secret")});
   });
   read_secret_keys(root, "ticket", keys.ticket);
   read_secret_keys(root, "relay_link", keys.relay_link);
@@ -129,13 +117,8 @@ std::string format_cluster_keys(const ClusterKeys& keys) {
 }
 
 ClusterKeys load_cluster_keys(const std::filesystem::path& path) {
-  using std::filesystem::perms;
   ClusterKeys keys = parse_cluster_keys(read_text_file(path), path.string());
-  const perms mode = std::filesystem::status(path).permissions();
-  if ((mode & perms::others_all) != perms::none) {
-    throw ConfigError(fmt::format("{0}: mode {1:04o} gives other users access; run `chmod 600 {0}`",
-                                  path.string(), static_cast<unsigned>(mode)));
-  }
+  check_secret_file_mode(path);
   return keys;
 }
 

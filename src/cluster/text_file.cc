@@ -43,6 +43,15 @@ std::string read_text_file(const std::filesystem::path& path) {
   return text;
 }
 
+void check_secret_file_mode(const std::filesystem::path& path) {
+  using std::filesystem::perms;
+  const perms mode = std::filesystem::status(path).permissions();
+  if ((mode & perms::others_all) != perms::none) {
+    throw ConfigError(fmt::format("{0}: mode {1:04o} gives other users access; run `chmod 600 {0}`",
+                                  path.string(), static_cast<unsigned>(mode)));
+  }
+}
+
 void write_text_file(const std::filesystem::path& path, std::string_view text,
                      std::filesystem::perms new_file_mode) {
   // Resolved, so that a symbolic link survives the rename.

@@ -15,6 +15,9 @@ inline constexpr size_t kMaxFileSize = size_t{8} << 20;
 // ConfigError.
 std::string read_text_file(const std::filesystem::path& path);
 
+// Throws ConfigError if users outside the file's owner and group have access to it.
+void check_secret_file_mode(const std::filesystem::path& path);
+
 // Replaces the file atomically and durably. An existing file keeps its mode and ownership; a new
 // one gets `new_file_mode`. Throws std::system_error.
 void write_text_file(const std::filesystem::path& path, std::string_view text,

@@ -133,6 +133,16 @@ double TableReader::read_number(std::string_view key, double fallback, double ma
   return value;
 }
 
+std::string TableReader::read_text_secret(std::string_view key) const {
+  // RFC 7518 section 3.2 requires an HS256 key at least as long as the hash.
+  constexpr size_t kMinSize = 32;
+  std::string secret = read_string(key);
+  const auto is_visible = [](char character) { return character > ' ' && character <= '~'; };
+  if (secret.size() < kMinSize || !std::ranges::all_of(secret, is_visible))
+    reject_value(key, fmt::format("at least {} printable ASCII characters and no space", kMinSize));
+  return secret;
+}
+
 Key TableReader::read_key(std::string_view key) const {
   const std::string digits = read_string(key);
   Key value{};

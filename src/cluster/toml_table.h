@@ -40,6 +40,7 @@ class TableReader {
   bool read_boolean(std::string_view key, bool fallback) const;
   // Accepts an integer too.
   double read_number(std::string_view key, double fallback, double maximum) const;
+  std::string read_text_secret(std::string_view key) const;
   Key read_key(std::string_view key) const;
   SocketAddress read_address(std::string_view key) const;
   // Returns no strings for an absent key.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "directory/call_events.h"
 #include "directory/fair_share.h"
 #include "directory/revocation.h"
 #include "membership/protocol.h"
@@ -21,6 +22,8 @@ constexpr int kRetainedDepartureCount = 4;
 // Revocations count as departures. With 12 more for the members, the value still fits one link
 // record.
 constexpr size_t kMaxDepartureCount = 180;
+// So do this many bytes of events. The event of a leave is smaller than the member that it removes.
+constexpr size_t kDepartureSize = 32;
 // One identity gets at most 36 departures, and twelve that compete get 11 each.
 constexpr size_t kDepartureReserveFactor = 4;
 
@@ -67,11 +70,12 @@ const proto::Departure* find_departure(const proto::CallValue& value, uint64_t i
 }
 
 CallRecord::CallRecord(const std::string& call_name, ValuePointer base, uint64_t version,
-                       uint64_t obsolete_version, WallTime now, Random& random)
+                       uint64_t obsolete_version, bool records_events, WallTime now, Random& random)
     : call_name_(call_name),
       base_(base ? std::move(base) : std::make_shared<proto::CallValue>()),
       version_(version),
       obsolete_version_(obsolete_version),
+      records_events_(records_events),
       now_(now),
       random_(random) {
   // Even a read of an unused name commits a versioned tombstone.
@@ -79,7 +83,24 @@ CallRecord::CallRecord(const std::string& call_name, ValuePointer base, uint64_t
 }
 
 OperationResult CallRecord::apply_operation(const Operation& operation) {
+  const bool had_members = get_value().members_size() > 0;
+  OperationResult result = dispatch_operation(operation);
+  if (had_members && get_value().members().empty())
+    add_event(CallEvent::Type::kCallEnded, nullptr, value_.start_ms());
+  return result;
+}
+
+OperationResult CallRecord::dispatch_operation(const Operation& operation) {
   switch (operation.kind) {
+    case Kind::kStoreEvents:
+      // What an earlier attempt stored has all the events that were not safe elsewhere.
+      if (!get_value().events().empty()) break;
+      begin_change();
+      *value_.mutable_events() = operation.events->events();
+      break;
+    case Kind::kEraseEvents:
+      erased_version_ = std::max(erased_version_, operation.event_version);
+      break;
     case Kind::kRead:
     case Kind::kRewrite:
       break;
@@ -101,7 +122,10 @@ OperationResult CallRecord::apply_operation(const Operation& operation) {
 }
 
 ValuePointer CallRecord::build_value() {
-  if (!is_changed_) return base_;
+  if (!is_changed_ && erased_version_ == 0) return base_;
+  if (!is_changed_) value_ = *base_;
+  erase_events(value_, erased_version_);
+  if (!is_changed_) return parse_value(value_.SerializeAsString());
   auto& departures = *value_.mutable_departures();
   const auto retained = departures.end() - std::min(departures.size(), kRetainedDepartureCount);
   departures.erase(std::remove_if(departures.begin(), retained,
@@ -153,12 +177,14 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
     return refuse_join(operation, RefusalReason::kNotMember);
   }
   begin_change();
-  if (roster.members.empty()) {
+  const bool starts_call = roster.members.empty();
+  if (starts_call) {
     // Former members may not see the new instance's roster.
     for (proto::Departure& departure : *value_.mutable_departures())
       departure.set_is_of_ended_call(true);
     value_.set_call_id(random_());
     value_.set_last_member_id(0);
+    value_.set_last_event_sequence(0);
     roster.removals.clear();
   }
   proto::TokenTimes token = operation.token;
@@ -180,6 +206,8 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
   secret.set_clock_id(operation.clock_id);
   secret.set_identity_hash(operation.identity_hash);
   *secret.mutable_token() = token;
+  secret.set_join_ms(add_event(CallEvent::Type::kMemberJoined, &member, 0));
+  if (starts_call) value_.set_start_ms(secret.join_ms());
   return {.status = Status::kSaved, .is_change = true};
 }
 
@@ -277,10 +305,13 @@ OperationResult CallRecord::apply_removal(const Operation& operation) {
 void CallRecord::remove_member(MemberId id, RemovalReason reason, uint64_t request_nonce) {
   begin_change();
   membership::Roster& roster = get_roster();
-  std::erase_if(roster.members, [&](const Member& member) { return member.id == id; });
-  if (roster.removals.size() < kMaxCallSize) roster.removals.push_back({id, reason});
   auto& secrets = *value_.mutable_members();
   const auto secret = std::ranges::find(secrets, to_integer(id), &proto::MemberSecret::member_id);
+  last_reason_ = reason;
+  if (secret != secrets.end())
+    add_event(CallEvent::Type::kMemberLeft, roster.find_member(id), secret->join_ms());
+  std::erase_if(roster.members, [&](const Member& member) { return member.id == id; });
+  if (roster.removals.size() < kMaxCallSize) roster.removals.push_back({id, reason});
   if (secret == secrets.end()) return;
   proto::Departure& departure = add_departure(secret->incarnation(), secret->identity_hash());
   departure.set_member_id(to_integer(id));
@@ -291,6 +322,22 @@ void CallRecord::remove_member(MemberId id, RemovalReason reason, uint64_t reque
     departure.mutable_removed_member()->set_address(secret->address());
   }
   secrets.erase(secret);
+}
+
+int64_t CallRecord::add_event(CallEvent::Type type, const Member* member, int64_t start_ms) {
+  // Also an event that is not recorded takes a sequence number, so that the receiver sees the gap.
+  proto::CallEvent event;
+  stamp_event(value_, now_, event);
+  event.set_type(to_integer(type));
+  event.set_version(version_);
+  event.set_start_ms(start_ms);
+  if (type != CallEvent::Type::kMemberJoined) event.set_reason(to_integer(last_reason_));
+  if (member != nullptr) {
+    event.set_member_id(to_integer(member->id));
+    event.set_identity(member->identity);
+  }
+  if (records_events_) *value_.add_events() = std::move(event);
+  return value_.last_event_ms();
 }
 
 proto::Departure& CallRecord::add_departure(uint64_t incarnation, uint32_t identity_hash) {
@@ -311,7 +358,8 @@ bool CallRecord::is_obsolete(const proto::Departure& departure) const {
 
 bool CallRecord::can_add_departure(uint32_t identity_hash) const {
   size_t own_count = 0;
-  size_t total_count = get_value().revocations_size();
+  size_t total_count =
+      get_value().revocations_size() + get_events_size(get_value()) / kDepartureSize;
   for (const proto::Departure& departure : get_value().departures()) {
     if (is_obsolete(departure)) continue;
     ++total_count;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "directory/call_events.h"
 #include "membership/placement.h"
 #include "topology/topology.h"
 
@@ -77,7 +78,7 @@ NodeContext::NodeContext(TimePoint time, ReplicaOptions replica_options, Random&
 }
 
 Shard* NodeContext::find_call_shard(std::string_view call_name) {
-  return find_shard(membership::get_shard_index(*options.cluster, call_name));
+  return find_shard(membership::get_shard_index(*options.cluster, get_call_name(call_name)));
 }
 
 }  // namespace listcast::directory

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "base/random.h"
 #include "directory/replica.h"
 #include "directory/shard.h"
@@ -47,8 +49,8 @@ struct NodeContext {
   std::vector<Shard> shards;
   // Indexed by shard index.
   std::vector<Shard*> shard_table;
-  // The number of registers whose value has members.
-  size_t call_count = 0;
+  // The names of the registers whose value has members.
+  absl::btree_set<std::string> live_calls;
   ReplicaCounters counters;
 };
 

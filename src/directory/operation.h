@@ -25,6 +25,10 @@ struct Operation {
     kKick,
     kEnd,
     kExpire,
+    // Fills an overflow register with the `events` of another value.
+    kStoreEvents,
+    // Erases the events up to `event_version`.
+    kEraseEvents,
   };
 
   Kind kind{};
@@ -53,6 +57,8 @@ struct Operation {
   uint64_t call_id = 0;
   std::vector<uint32_t> silent_members;
   Duration silence{};
+  ValuePointer events;
+  uint64_t event_version = 0;
 };
 
 struct OperationResult {

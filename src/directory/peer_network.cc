@@ -152,6 +152,18 @@ unsigned PeerNetwork::get_unavailable_slots(const Shard& shard) const {
   return slot_mask;
 }
 
+bool PeerNetwork::has_webhook(const Shard& shard) const {
+  return context_.options.has_webhook ||
+         std::ranges::any_of(shard.nodes, [&](NodeIndex node) { return peers_[node].has_webhook; });
+}
+
+unsigned PeerNetwork::get_webhook_slots(const Shard& shard) const {
+  unsigned slot_mask = 0;
+  for (size_t slot = 0; slot < shard.nodes.size(); ++slot)
+    slot_mask |= peers_[shard.nodes[slot]].has_webhook ? 1U << slot : 0;
+  return slot_mask & ~get_unavailable_slots(shard);
+}
+
 Duration PeerNetwork::get_retransmission_timeout(NodeIndex node) const {
   return std::min(peers_[node].rtt * 5 / 4 + kRetransmissionMargin, kMaxRetransmissionTimeout);
 }
@@ -305,6 +317,7 @@ void PeerNetwork::complete_challenge(NodeIndex destination, proto::Challenge& ch
   challenge.set_recovered_shards(std::move(bits));
   challenge.set_placement_hash(context_.placement.hash);
   challenge.set_is_disk_stalled(store_.is_disk_stalled());
+  challenge.set_has_webhook(context_.options.has_webhook);
   challenge.set_lineage_id(store_.get_positions().get_lineage_id());
   *challenge.mutable_seen_position() = store_.get_positions().get_seen_position(destination);
 }
@@ -340,6 +353,7 @@ void PeerNetwork::handle_challenge(NodeIndex sender, BootId boot_id, proto::Chal
   if (boot_id == peer.boot_id) {
     peer.recovered_shards = challenge.recovered_shards();
     peer.is_disk_stalled = challenge.is_disk_stalled();
+    peer.has_webhook = challenge.has_webhook();
   }
   if (challenge.is_answer()) return;
   challenge.set_is_answer(true);

@@ -63,6 +63,10 @@ class PeerNetwork final : private link::EndpointHandler {
   bool has_majority(const Shard& shard) const;
   // Returns a bit for each slot of a peer that is not voting.
   unsigned get_unavailable_slots(const Shard& shard) const;
+  // Whether a replica of the shard has one, as far as this node has heard.
+  bool has_webhook(const Shard& shard) const;
+  // Returns a bit for each slot of a voting peer with a webhook.
+  unsigned get_webhook_slots(const Shard& shard) const;
   Duration get_retransmission_timeout(NodeIndex node) const;
   // Returns the largest timeout of the shard's reachable replicas.
   Duration get_retransmission_timeout(const Shard& shard) const;
@@ -99,6 +103,7 @@ class PeerNetwork final : private link::EndpointHandler {
     TimePoint rtt_period_end;
     bool has_placement_mismatch = false;
     bool is_disk_stalled = false;
+    bool has_webhook = false;
     std::string recovered_shards;
   };
 

@@ -27,6 +27,8 @@ constexpr std::array<size_t, 3> kMaxCallOperationCounts = {320, 288, 256};
 constexpr Duration kProgressCheckInterval = 200ms;
 // A proposer waits for another one's rounds for at most this many retransmission timeouts.
 constexpr int kMaxDeferralFactor = 4;
+// Whatever the round trip, that leaves its requests time for a conflict and a prepare.
+constexpr Duration kMaxDeferral = kRefusalTimeout / 2;
 constexpr int kMaxPresenceRetransmissionCount = 1;
 
 }  // namespace
@@ -45,6 +47,8 @@ Proposer::Priority Proposer::get_priority(Kind kind) {
       return kLeavePriority;
     case Kind::kJoin:
     case Kind::kResolveJoin:
+    // Joins wait for the space that it frees.
+    case Kind::kStoreEvents:
       return kJoinPriority;
     default:
       return kRefreshPriority;
@@ -142,13 +146,20 @@ void Proposer::advance_call(Call& call) {
   schedule_call(call, next_time);
 }
 
+// Someone waits for a join, and it needs no third round trip: the joiner also gossips its roster,
+// and a repair at a 340 ms round trip ends within 1.8 s.
+bool Proposer::is_ready_to_report(const Call& call, const Request& request) {
+  return request.operation.kind == Kind::kJoin ||
+         learner_.ensure_propagation(*call.shard, call.name,
+                                     request.result.commit->value->version());
+}
+
 void Proposer::complete_requests(Call& call) {
   // Without a majority, the client is better off at another replica.
   const bool has_majority = network_.has_majority(*call.shard);
   operation_count_ -= std::erase_if(call.requests, [&](Request& request) {
     const bool is_committed = request.stage == Request::Stage::kCommitted;
-    if (!is_committed || !learner_.ensure_propagation(*call.shard, call.name,
-                                                      request.result.commit->value->version())) {
+    if (!is_committed || !is_ready_to_report(call, request)) {
       if (has_majority && context_.now < request.get_expiry_time()) return false;
       request.result = {request.was_carried || is_committed ? Status::kUnknown : Status::kRefused,
                         has_majority && call.is_waiting_for_slot ? RefusalReason::kOverloaded
@@ -216,8 +227,12 @@ bool Proposer::defers_to_other_proposer(Call& call, const Register* entry) {
   const Duration timeout = network_.get_retransmission_timeout(*call.shard);
   call.deferral_start = std::min(call.deferral_start, context_.now);
   const TimePoint end_time =
-      std::min(entry->vote_time + timeout, call.deferral_start + kMaxDeferralFactor * timeout);
-  if (end_time <= context_.now) return false;
+      std::min(entry->vote_time + timeout, call.deferral_start + std::min(kMaxDeferralFactor * timeout, kMaxDeferral));
+  if (end_time <= context_.now) {
+    // The other proposer's next accept, with the ballot that it prepares, may be under way.
+    store_.observe_counter(entry->promised.get_next().get_next().counter);
+    return false;
+  }
   schedule_call(call, end_time);
   return true;
 }
@@ -297,7 +312,7 @@ void Proposer::begin_accept(Call& call, Round& round) {
   }
   CallRecord record(call.name, round.accepted.counter > round.purge_floor ? round.value : nullptr,
                     round.ballot.counter, store_.get_past_counter(membership::kDepartureRetention),
-                    context_.get_wall_time(), context_.random);
+                    network_.has_webhook(*call.shard), context_.get_wall_time(), context_.random);
   for (Request& request : call.requests) {
     if (request.stage == Request::Stage::kCommitted) continue;
     Operation& operation = request.operation;

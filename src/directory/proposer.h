@@ -20,8 +20,8 @@ class Proposer {
       : context_(context), store_(store), network_(network), learner_(learner) {}
 
   // Calls `handle_result`, if set, once and within 5 s; a refusal may come before returning. The
-  // callback must not call the proposer. A result is saved only once Learner::ensure_propagation
-  // holds.
+  // callback must not call the proposer. Other than a join, it is saved only once
+  // Learner::ensure_propagation holds.
   void submit_operation(Shard& shard, const std::string& call_name, Operation operation,
                         ResultCallback handle_result);
   bool has_operations(const std::string& call_name) const { return calls_.contains(call_name); }
@@ -90,6 +90,7 @@ class Proposer {
   static bool has_queue_space(const Call& call, const Operation& operation);
   void schedule_call(Call& call, TimePoint time);
   void advance_call(Call& call);
+  bool is_ready_to_report(const Call& call, const Request& request);
   void complete_requests(Call& call);
   void try_start_round(Call& call);
   bool can_answer_from_commit(const Call& call, const Register* entry);

@@ -30,7 +30,7 @@ class Purger {
 
   void check_shard(Shard& shard);
   void announce_purge_floor(const Shard& shard, uint64_t purge_floor);
-  // Whether the register has members or revokes a token.
+  // Whether the register has members or events, or revokes a token.
   bool is_live(const Register& entry) const;
   uint64_t select_purge_floor(const Shard& shard) const;
   // Starts to rewrite some of the calls that `purge_floor` would lose. Returns whether none is

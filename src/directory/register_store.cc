@@ -20,10 +20,12 @@ std::string make_shard_key(uint32_t index) {
   return fmt::format("shard/{}", index);
 }
 
-void replace_value(NodeContext& context, Register& entry, ValuePointer value) {
-  context.call_count -= entry.has_members();
+void replace_value(NodeContext& context, const std::string& call_name, Register& entry,
+                   ValuePointer value) {
+  const bool had_members = entry.has_members();
   entry.value = std::move(value);
-  context.call_count += entry.has_members();
+  if (had_members && !entry.has_members()) context.live_calls.erase(call_name);
+  if (!had_members && entry.has_members()) context.live_calls.insert(call_name);
 }
 
 }  // namespace
@@ -95,7 +97,7 @@ void RegisterStore::load_state(const StoredState& state) {
     Register& entry = get_or_create_register(*shard, call_name);
     entry.promised = entry.accepted = Ballot::decode(stored.accepted());
     entry.is_delivery_overdue = stored.is_delivery_overdue();
-    replace_value(context_, entry, std::move(value));
+    replace_value(context_, call_name, entry, std::move(value));
     counter_ = std::max(counter_, entry.accepted.counter);
   }
   if (!is_current) positions_.start_lineage();
@@ -148,7 +150,7 @@ void RegisterStore::adopt_value(Shard& shard, const std::string& call_name, Ball
   observe_counter(ballot.counter);
   entry.promised = std::max(entry.promised, ballot);
   entry.accepted = ballot;
-  replace_value(context_, entry, std::move(value));
+  replace_value(context_, call_name, entry, std::move(value));
   mark_dirty(shard, call_name);
 }
 
@@ -170,7 +172,7 @@ void RegisterStore::raise_purge_floor(Shard& shard, uint64_t purge_floor) {
     if (entry.commit && entry.commit->ballot.counter <= purge_floor) entry.commit = nullptr;
     if (entry.value && entry.accepted.counter <= purge_floor) {
       entry.accepted = {};
-      replace_value(context_, entry, nullptr);
+      replace_value(context_, call_name, entry, nullptr);
       mark_dirty(shard, call_name);
       ++context_.counters.purged_record_count;
     }

@@ -7,8 +7,10 @@
 
 #include "directory/acceptor.h"
 #include "directory/anti_entropy.h"
+#include "directory/call_events.h"
 #include "directory/change_notifier.h"
 #include "directory/client_service.h"
+#include "directory/event_outbox.h"
 #include "directory/purger.h"
 #include "directory/recovery.h"
 #include "membership/roster_codec.h"
@@ -61,6 +63,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         learner_(context_, store_, network_, *this),
         proposer_(context_, store_, network_, learner_),
         purger_(context_, store_, network_, acceptor_, proposer_),
+        outbox_(context_, network_, proposer_),
         expiry_(context_, proposer_, presence_, environment.client_sink),
         watches_(context_, network_, proposer_, presence_, expiry_),
         notifier_(context_, store_, network_, proposer_, watches_, environment.client_sink),
@@ -82,6 +85,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     watches_.handle_timeout();
     expiry_.handle_timeout();
     notifier_.handle_timeout();
+    outbox_.handle_timeout();
     do {
       network_.deliver_local_messages();
       proposer_.handle_timeout();
@@ -97,7 +101,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
                      anti_entropy_.get_next_deadline(), learner_.get_next_deadline(),
                      watches_.get_next_deadline(), proposer_.get_next_deadline(),
                      network_.get_next_deadline(), expiry_.get_next_deadline(),
-                     notifier_.get_next_deadline(), clients_.get_next_deadline()});
+                     notifier_.get_next_deadline(), outbox_.get_next_deadline(),
+                     clients_.get_next_deadline()});
   }
 
   void reload_config(ReplicaOptions options) {
@@ -138,7 +143,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
                          .is_safe_to_restart = true,
                          .write_delay = store_.get_write_delay(),
                          .is_disk_stalled = store_.is_disk_stalled(),
-                         .call_count = context_.call_count,
+                         .call_count = context_.live_calls.size(),
+                         .undelivered_record_count = outbox_.get_register_count(),
                          .client_session_count = clients_.get_session_count(),
                          .queued_request_count = proposer_.get_operation_count(),
                          .peers = network_.list_peers(),
@@ -237,6 +243,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   void handle_value(Shard& shard, const std::string& call_name) {
     watches_.handle_accept(call_name);
     notifier_.handle_value(shard, call_name);
+    outbox_.handle_change(call_name);
   }
 
   void handle_boot_change(NodeIndex node) override { recovery_.handle_boot_change(node); }
@@ -254,6 +261,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
 
   void handle_commit_change(const std::string& call_name) override {
     proposer_.handle_commit_change(call_name);
+    outbox_.handle_change(call_name);
   }
 
   NodeContext context_;
@@ -266,6 +274,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   Learner learner_;
   Proposer proposer_;
   Purger purger_;
+  EventOutbox outbox_;
   MemberExpiry expiry_;
   WatchService watches_;
   ChangeNotifier notifier_;
@@ -322,7 +331,7 @@ std::vector<CallSummary> Replica::list_calls(const std::string& after_name, size
   for (const Shard& shard : implementation_->context_.shards) {
     for (auto entry = shard.registers.upper_bound(after_name); entry != shard.registers.end();
          ++entry) {
-      if (entry->second.value == nullptr) continue;
+      if (entry->second.value == nullptr || get_call_name(entry->first) != entry->first) continue;
       const auto inserted = selected.emplace(entry->first, entry->second.value.get()).first;
       if (selected.size() <= limit) continue;
       const bool is_beyond_limit = inserted == std::prev(selected.end());
@@ -337,6 +346,33 @@ std::vector<CallSummary> Replica::list_calls(const std::string& after_name, size
                      static_cast<size_t>(value->members_size())});
   }
   return calls;
+}
+
+std::vector<std::string> Replica::list_live_calls(const std::string& after_name,
+                                                  size_t limit) const {
+  const auto& live_calls = implementation_->context_.live_calls;
+  std::vector<std::string> names;
+  for (auto name = live_calls.upper_bound(after_name);
+       name != live_calls.end() && names.size() < limit; ++name) {
+    names.push_back(*name);
+  }
+  return names;
+}
+
+std::vector<uint32_t> Replica::list_recovered_shards() const {
+  std::vector<uint32_t> indexes;
+  for (const Shard& shard : implementation_->context_.shards) {
+    if (shard.is_recovered) indexes.push_back(shard.index);
+  }
+  return indexes;
+}
+
+EventBatch Replica::take_events(TimePoint now, size_t target_count) {
+  return implementation_->advance_time(now).outbox_.take_events(target_count);
+}
+
+void Replica::finish_events(TimePoint now, const EventBatch& batch, bool is_delivered) {
+  implementation_->advance_time(now).outbox_.finish_events(batch, is_delivered);
 }
 
 std::vector<membership::Roster> Replica::find_rosters(const std::vector<CallId>& call_ids) const {

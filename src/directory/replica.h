@@ -23,6 +23,8 @@ struct ReplicaOptions {
   // An ended call's tombstone is erased after one to three of these. Each purge rewrites the live
   // calls of its shard. Below 20 s, a delayed join could outlive the record of its leave.
   Duration purge_interval = 5min;
+  // Whether the driver calls take_events. Events are recorded if any node of the shard does.
+  bool has_webhook = false;
 };
 
 // All four outlive the replica.
@@ -66,6 +68,33 @@ struct CallSummary {
   CallId call_id{};
   membership::RosterVersion version = 0;
   size_t member_count = 0;
+};
+
+// A saved change of a call's membership. Every replica reports it with the same fields.
+struct CallEvent {
+  enum class Type : uint8_t { kMemberJoined, kMemberLeft, kCallEnded };
+
+  Type type{};
+  std::string call_name;
+  CallId call_id{};
+  // Counts the events of `call_id` from 1.
+  uint32_t sequence = 0;
+  // A Unix time that never decreases within a call.
+  int64_t time_ms = 0;
+  // When the member had joined, or the call had started. Absent if no release recorded that yet.
+  std::optional<int64_t> start_ms;
+  MemberId member_id{};
+  std::string identity;
+  // For kCallEnded, that of the last member.
+  membership::RemovalReason reason{};
+
+  friend bool operator==(const CallEvent&, const CallEvent&) = default;
+};
+
+struct EventBatch {
+  std::vector<CallEvent> events;
+  // The registers that they come from, each with the version of its last one.
+  std::vector<std::pair<std::string, uint64_t>> sources;
 };
 
 // Cumulative since the start of the process.
@@ -115,6 +144,8 @@ struct ReplicaStatus {
   size_t call_count = 0;
   // Calls and tombstones.
   size_t record_count = 0;
+  // Those of them with events that the webhook may lack.
+  size_t undelivered_record_count = 0;
   size_t client_session_count = 0;
   size_t queued_request_count = 0;
   std::vector<PeerStatus> peers;
@@ -153,9 +184,18 @@ class Replica {
   // It reads local state only, so it may lag behind the majority. An ended call is listed with no
   // members until it is purged, so that its version overrides a lagging node's in a merged list.
   std::vector<CallSummary> list_calls(const std::string& after_name, size_t limit) const;
+  // The same for the names of the calls that have members. Ended calls cost it nothing.
+  std::vector<std::string> list_live_calls(const std::string& after_name, size_t limit) const;
+  // In ascending order.
+  std::vector<uint32_t> list_recovered_shards() const;
   // Returns the rosters of those of `call_ids` that this node knows, also from local state.
   std::vector<membership::Roster> find_rosters(const std::vector<CallId>& call_ids) const;
   ReplicaStatus get_status() const;
+
+  // Returns the events that this node should deliver now, and adds no further call's once it has
+  // `target_count`. Call it a few times per second, and finish_events for each batch with events.
+  EventBatch take_events(TimePoint now, size_t target_count);
+  void finish_events(TimePoint now, const EventBatch& batch, bool is_delivered);
 
  private:
   class Implementation;

@@ -116,6 +116,24 @@ class AsyncClient::Implementation {
     handle_body(std::move(response.body()));
   }
 
+  awaitable<void> post_body(Url url, HeaderFields header_fields, std::string body,
+                            milliseconds timeout, std::function<void()> handle_success) {
+    const std::shared_ptr<Stream> stream = co_await open_stream(url, timeout);
+    beast::http::request<beast::http::string_body> request(beast::http::verb::post, url.path, 11,
+                                                           std::move(body));
+    header_fields["Host"] = url.authority;
+    for (const auto& [name, value] : header_fields) request.set(name, value);
+    request.prepare_payload();
+    request.keep_alive(false);
+    co_await beast::http::async_write(*stream, request, use_awaitable);
+    beast::flat_buffer buffer;
+    beast::http::response_parser<beast::http::string_body> parser;
+    co_await beast::http::async_read_header(*stream, buffer, parser, use_awaitable);
+    const unsigned status = parser.get().result_int();
+    if (status / 100 != 2) throw std::runtime_error(fmt::format("status {}", status));
+    handle_success();
+  }
+
   awaitable<void> open_websocket(Url url, milliseconds timeout, WebSocketHandler handle_open,
                                  ErrorHandler handle_error) {
     std::shared_ptr<Stream> stream = co_await open_stream(url, timeout);
@@ -168,6 +186,15 @@ void AsyncClient::fetch_body(Url url, size_t max_size, milliseconds timeout,
                              ErrorHandler handle_error) {
   implementation_->start_task(
       implementation_->fetch_body(std::move(url), max_size, timeout, std::move(handle_body)),
+      std::move(handle_error));
+}
+
+void AsyncClient::post_body(Url url, HeaderFields header_fields, std::string body,
+                            milliseconds timeout, std::function<void()> handle_success,
+                            ErrorHandler handle_error) {
+  implementation_->start_task(
+      implementation_->post_body(std::move(url), std::move(header_fields), std::move(body), timeout,
+                                 std::move(handle_success)),
       std::move(handle_error));
 }
 

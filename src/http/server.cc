@@ -130,9 +130,9 @@ class Server::Implementation {
     pool_->join();
   }
 
-  void reload_certificate() {
+  void reload_certificate(const std::optional<TlsOptions>& files) {
     if (!options_.tls) return;
-    asio::post(context_, [this, tls_context = create_tls_context(*options_.tls)] {
+    asio::post(context_, [this, tls_context = create_tls_context(files.value_or(*options_.tls))] {
       tls_context_ = tls_context;
     });
   }
@@ -284,8 +284,8 @@ void Server::stop() {
   implementation_->stop();
 }
 
-void Server::reload_certificate() {
-  implementation_->reload_certificate();
+void Server::reload_certificate(const std::optional<TlsOptions>& files) {
+  implementation_->reload_certificate(files);
 }
 
 uint16_t Server::get_port() const {

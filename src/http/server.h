@@ -67,8 +67,8 @@ class Server {
   void stop();
 
   // Loads the TLS files again for new connections, or throws std::runtime_error and keeps the
-  // previous certificate.
-  void reload_certificate();
+  // previous certificate. `files` replaces those of the options for this call.
+  void reload_certificate(const std::optional<TlsOptions>& files = {});
 
   uint16_t get_port() const;
 

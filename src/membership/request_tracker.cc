@@ -5,7 +5,7 @@
 namespace listcast::membership {
 namespace {
 
-// A join at a 340 ms round trip takes 1.7 s: handshake, request and three majority round trips.
+// A join at a 340 ms round trip takes 1.4 s: handshake, request and two majority round trips.
 constexpr Duration kOutcomeTimeout = 3s;
 // A join whose attempts were all refused starts no new one after this time, so that its outcome is
 // known by kOutcomeTimeout.

@@ -7,7 +7,11 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "backend/bulk_read.pb.h"
+#include "backend/call_reader.h"
+#include "backend/json_format.h"
 #include "io/clock.h"
+#include "membership/roster_codec.h"
 #include "telemetry/published_verdict.h"
 
 namespace listcast::node {
@@ -16,14 +20,15 @@ namespace {
 using admin::HttpError;
 using admin::HttpRequest;
 using admin::HttpResponse;
+using backend::format_roster;
 using directory::AdminRequest;
 using directory::AdminResult;
 using directory::ReplicaCounters;
 using nlohmann::json;
 
-constexpr uint64_t kDefaultPageSize = 1000;
 constexpr uint64_t kMaxPageSize = 10'000;
 constexpr size_t kMaxInstanceIdCount = 256;
+constexpr int kMaxReadCount = 1024;
 // A request that changes a call occupies a thread for three round trips between sites.
 constexpr size_t kThreadCount = 32;
 
@@ -51,31 +56,6 @@ constexpr std::array<CounterField, 13> kCounterFields = {{
     {"purged_record", "Records erased.", &ReplicaCounters::purged_record_count},
     {"rollback", "Recoveries that a peer forced.", &ReplicaCounters::rollback_count},
 }};
-
-json format_roster(const membership::Roster& roster) {
-  json members = json::array();
-  for (const membership::Member& member : roster.members) {
-    json relays = json::array();
-    for (const RelayId relay : member.locators.relays) {
-      if (relay != kNoRelay) relays.push_back(to_integer(relay));
-    }
-    const bool is_include = member.filter.mode == membership::SourceFilter::Mode::kInclude;
-    members.push_back({{"id", to_integer(member.id)},
-                       {"identity", member.identity},
-                       {"relays", relays},
-                       {"grants",
-                        {{"publish", member.grants.can_publish},
-                         {"subscribe", member.grants.can_subscribe},
-                         {"share_address", member.grants.can_share_address}}},
-                       {"filter",
-                        {{"mode", is_include ? "include" : "exclude"},
-                         {"identities", member.filter.identities}}}});
-  }
-  return {{"name", roster.call_name},
-          {"call_id", telemetry::format_call_id(roster.call_id)},
-          {"version", roster.version},
-          {"members", members}};
-}
 
 std::optional<std::string> check_readiness(const DirectoryNodeStatus& status) {
   const directory::ReplicaStatus& replica = status.replica;
@@ -129,6 +109,8 @@ json format_status(const DirectoryNodeStatus& status) {
           {"storage_failed", !status.storage_error.empty()},
           {"call_count", replica.call_count},
           {"record_count", replica.record_count},
+          {"undelivered_record_count", replica.undelivered_record_count},
+          {"webhook_error", status.webhook.error.empty() ? json() : json(status.webhook.error)},
           {"client_session_count", replica.client_session_count},
           {"queued_request_count", replica.queued_request_count},
           {"peers", peers},
@@ -147,6 +129,14 @@ void write_metrics(const DirectoryNodeStatus& status, admin::MetricsWriter& writ
   add_gauge("safe_to_restart", "1 if no shard needs this node.", replica.is_safe_to_restart);
   add_gauge("calls", "Calls stored on this node.", replica.call_count);
   add_gauge("records", "Calls and tombstones.", replica.record_count);
+  add_gauge("undelivered_records", "Records with events that the webhook may lack.",
+            replica.undelivered_record_count);
+  add_gauge("webhook_failing", "1 if the latest webhook request failed.",
+            !status.webhook.error.empty());
+  writer.add_counter("listcast_directory_delivered_event_total",
+                     "Events that the webhook accepted.", status.webhook.delivered_event_count);
+  writer.add_counter("listcast_directory_webhook_failure_total", "Failed webhook requests.",
+                     status.webhook.failed_request_count);
   add_gauge("client_sessions", "Connected clients.", replica.client_session_count);
   add_gauge("queued_requests", "Requests in progress.", replica.queued_request_count);
   add_gauge("disk_stalled", "1 if a write takes over 2 s.", replica.is_disk_stalled);
@@ -179,12 +169,11 @@ void visit_replica(const DirectoryAccess& access,
 }
 
 HttpResponse list_calls(const DirectoryAccess& access, const HttpRequest& request) {
-  const size_t limit = request.get_integer_parameter("limit", kMaxPageSize, kDefaultPageSize);
-  if (limit == 0) throw HttpError(400, "parameter 'limit' must be at least 1");
-  const std::string after_name = request.query.contains("after") ? request.query.at("after") : "";
+  const backend::PageRange range = backend::read_page_range(request, kMaxPageSize);
+  const size_t limit = range.limit;
   std::vector<directory::CallSummary> summaries;
-  visit_replica(access,
-                [&](auto& replica) { summaries = replica.list_calls(after_name, limit + 1); });
+  visit_replica(
+      access, [&](auto& replica) { summaries = replica.list_calls(range.after_name, limit + 1); });
   const json next_after = summaries.size() > limit ? json(summaries[limit - 1].name) : json();
   summaries.resize(std::min(summaries.size(), limit));
   json calls = json::array();
@@ -195,6 +184,62 @@ HttpResponse list_calls(const DirectoryAccess& access, const HttpRequest& reques
                      {"member_count", call.member_count}});
   }
   return admin::make_json_response({{"calls", calls}, {"next_after", next_after}});
+}
+
+HttpResponse make_binary_response(const google::protobuf::MessageLite& message) {
+  return {.body = message.SerializeAsString(), .content_type = "application/x-protobuf"};
+}
+
+HttpResponse list_live_calls(const DirectoryAccess& access, const HttpRequest& request) {
+  const backend::PageRange range = backend::read_page_range(request, backend::kMaxPageSize + 1);
+  backend::proto::CallNames response;
+  visit_replica(access, [&](const directory::Replica& replica) {
+    for (std::string& name : replica.list_live_calls(range.after_name, range.limit))
+      response.add_names(std::move(name));
+    for (const uint32_t shard : replica.list_recovered_shards())
+      response.add_recovered_shards(shard);
+  });
+  return make_binary_response(response);
+}
+
+// Starts all requests at once, and waits for their results.
+std::vector<AdminResult> run_admin_requests(const DirectoryAccess& access,
+                                            const std::vector<AdminRequest>& requests) {
+  std::vector<std::future<AdminResult>> futures;
+  visit_replica(access, [&](directory::Replica& replica) {
+    const TimePoint now = io::read_clock();
+    for (const AdminRequest& request : requests) {
+      const auto promise = std::make_shared<std::promise<AdminResult>>();
+      futures.push_back(promise->get_future());
+      replica.submit_admin_request(
+          now, request, [promise](const AdminResult& result) { promise->set_value(result); });
+    }
+  });
+  std::vector<AdminResult> results;
+  for (std::future<AdminResult>& future : futures) {
+    try {
+      results.push_back(future.get());
+    } catch (const std::future_error&) {
+      // The replica was replaced after a storage failure.
+      results.push_back({AdminResult::Status::kUnknown});
+    }
+  }
+  return results;
+}
+
+HttpResponse read_calls(const DirectoryAccess& access, const HttpRequest& request) {
+  backend::proto::CallNames names;
+  if (!names.ParseFromString(request.body) || names.names_size() > kMaxReadCount) {
+    throw HttpError(400, fmt::format("the body must be a CallNames message with at most {} names",
+                                     kMaxReadCount));
+  }
+  std::vector<AdminRequest> reads;
+  for (const std::string& name : names.names())
+    reads.push_back({AdminRequest::Action::kShow, name});
+  backend::proto::Rosters response;
+  for (const AdminResult& result : run_admin_requests(access, reads))
+    response.add_rosters(result.roster.version != 0 ? encode_roster(result.roster) : "");
+  return make_binary_response(response);
 }
 
 HttpResponse list_call_instances(const DirectoryAccess& access, const HttpRequest& request) {
@@ -215,19 +260,7 @@ HttpResponse list_call_instances(const DirectoryAccess& access, const HttpReques
 }
 
 HttpResponse run_admin_request(const DirectoryAccess& access, const AdminRequest& request) {
-  auto promise = std::make_shared<std::promise<AdminResult>>();
-  std::future<AdminResult> future = promise->get_future();
-  visit_replica(access, [&](directory::Replica& replica) {
-    replica.submit_admin_request(
-        io::read_clock(), request,
-        [owner = std::move(promise)](const AdminResult& result) { owner->set_value(result); });
-  });
-  AdminResult result{AdminResult::Status::kUnknown};
-  try {
-    result = future.get();
-  } catch (const std::future_error&) {
-    // The replica was replaced after a storage failure, so the outcome stays unknown.
-  }
+  const AdminResult result = run_admin_requests(access, {request}).front();
   switch (result.status) {
     case AdminResult::Status::kSaved:
       return admin::make_json_response(format_roster(result.roster));
@@ -268,6 +301,8 @@ std::unique_ptr<admin::AdminServer> start_directory_api(const SocketAddress& add
     return admin::make_json_response(format_status(access.get_status()));
   });
   server->add_route(Method::kGet, "/v1/calls", std::bind_front(list_calls, access));
+  server->add_route(Method::kGet, "/v1/live-calls", std::bind_front(list_live_calls, access));
+  server->add_route(Method::kPost, "/v1/call-reads", std::bind_front(read_calls, access));
   server->add_route(Method::kGet, "/v1/call-instances",
                     std::bind_front(list_call_instances, access));
   server->add_route(Method::kGet, "/v1/calls/(.+)", [access](const HttpRequest& request) {

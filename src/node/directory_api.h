@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "admin/admin_server.h"
+#include "backend/webhook_sender.h"
 #include "directory/replica.h"
 
 namespace listcast::node {
@@ -21,6 +22,7 @@ struct DirectoryNodeStatus {
   uint64_t client_overflow_count = 0;
   uint64_t peer_overflow_count = 0;
   directory::ReplicaStatus replica;
+  backend::WebhookStatus webhook;
 };
 
 // How the HTTP threads reach the running node. Both functions are thread-safe.

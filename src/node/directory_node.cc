@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "backend/backend_server.h"
 #include "base/token_bucket.h"
 #include "cluster/cluster_file.h"
 #include "cluster/find_node.h"
@@ -65,17 +66,23 @@ auto get_listen_addresses(const cluster::DirectoryNode& node) {
 // The replica, sockets, storage thread, HTTP API and signals of one directory process.
 class DirectoryNode {
  public:
-  DirectoryNode(const NodeOptions& options, const std::string& marker_scope)
+  DirectoryNode(const NodeOptions& options, const DirectoryOptions& directory_options)
       : options_(options),
+        backend_file_(directory_options.backend_file),
         config_(load_config(options)),
         // The name does not depend on the data directory, so that switching back to an earlier
         // data directory counts as an old disk.
-        marker_name_(fmt::format("{} {} {}", config_.cluster->name, options.name, marker_scope)),
+        marker_name_(fmt::format("{} {} {}", config_.cluster->name, options.name,
+                                 directory_options.marker_scope)),
         client_socket_(
             bind_node_socket(get_own_node(config_).client_address, kClientSocketOptions)),
         peer_socket_(bind_node_socket(get_own_node(config_).peer_address, kPeerSocketOptions)) {
     describe_config();
+    const backend::BackendConfig backend = load_backend_config();
+    config_.has_webhook = backend.webhook.has_value();
+    webhook_ = create_webhook_sender(backend);
     start_replica();
+    apply_api_config(backend, config_);
     loop_.add_reader(signals_.get_descriptor(), [this] { handle_signal(); });
     loop_.add_reader(peer_socket_.get_descriptor(), [this] {
       read_socket(peer_socket_,
@@ -106,7 +113,10 @@ class DirectoryNode {
   ~DirectoryNode() {
     replica_.reset();
     storage_.reset();
-    const std::future<void> stopped = std::async(std::launch::async, [this] { api_->stop(); });
+    const std::future<void> stopped = std::async(std::launch::async, [this] {
+      backend_server_.reset();
+      api_->stop();
+    });
     while (stopped.wait_for(0s) != std::future_status::ready) {
       loop_.run_once(io::read_clock() + kShutdownPollInterval);
     }
@@ -120,6 +130,7 @@ class DirectoryNode {
       if (replica_) {
         replica_->set_wall_time(now, io::read_wall_clock());
         replica_->handle_timeout(now);
+        if (webhook_) webhook_->exchange_batches(now, *replica_, status_.webhook);
         log_availability(now);
       } else if (now >= retry_time_) {
         retry_storage();
@@ -133,6 +144,30 @@ class DirectoryNode {
   }
 
  private:
+  backend::BackendConfig load_backend_config() const {
+    return backend_file_.empty() ? backend::BackendConfig{}
+                                 : backend::load_backend_config(backend_file_);
+  }
+
+  std::unique_ptr<backend::WebhookSender> create_webhook_sender(
+      const backend::BackendConfig& backend) {
+    return backend.webhook ? std::make_unique<backend::WebhookSender>(*backend.webhook, loop_)
+                           : nullptr;
+  }
+
+  void apply_api_config(const backend::BackendConfig& backend,
+                        const directory::ReplicaOptions& config) {
+    if (!backend.api) {
+      if (backend_server_) throw cluster::ConfigError("removing [api] needs a restart");
+      return;
+    }
+    const backend::DirectoryAdmin directory{config.cluster, config.keys.admin.front(),
+                                            options_.name};
+    if (backend_server_) return backend_server_->reload_config(*backend.api, directory);
+    backend_server_ = std::make_unique<backend::BackendServer>(*backend.api, directory);
+    spdlog::info("the backend API listens on {}", backend.api->address.to_string());
+  }
+
   void start_replica() {
     directory::StoredState state;
     auto database =
@@ -234,6 +269,13 @@ class DirectoryNode {
         throw cluster::ConfigError(fmt::format(
             "the cluster file adds {} directory nodes; add one at a time", added_count));
       }
+      const backend::BackendConfig backend = load_backend_config();
+      config.has_webhook = backend.webhook.has_value();
+      std::unique_ptr<backend::WebhookSender> webhook = create_webhook_sender(backend);
+      apply_api_config(backend, config);
+      if (webhook_ && replica_) webhook_->cancel_requests(io::read_clock(), *replica_);
+      webhook_ = std::move(webhook);
+      if (!webhook_) status_.webhook.error.clear();
       if (added_count == 1) {
         // The next replica adopts the new placement when it loads the disk.
         stop_replica(0s);
@@ -293,6 +335,7 @@ class DirectoryNode {
   }
 
   const NodeOptions options_;
+  const std::filesystem::path backend_file_;
   io::SignalReader signals_{SIGHUP, SIGINT, SIGTERM};
   io::EventLoop loop_;
   directory::ReplicaOptions config_;
@@ -313,14 +356,17 @@ class DirectoryNode {
   std::unique_ptr<directory::DiskStorage> storage_;
   std::unique_ptr<directory::Replica> replica_;
   std::unique_ptr<admin::AdminServer> api_;
+  // Each is null unless the backend file has its table.
+  std::unique_ptr<backend::WebhookSender> webhook_;
+  std::unique_ptr<backend::BackendServer> backend_server_;
 };
 
 }  // namespace
 
-void run_directory(const NodeOptions& options, const std::string& marker_scope) {
+void run_directory(const NodeOptions& options, const DirectoryOptions& directory_options) {
   // A file size limit then fails the write, as a full disk does.
   std::signal(SIGXFSZ, SIG_IGN);
-  DirectoryNode(options, marker_scope).run();
+  DirectoryNode(options, directory_options).run();
 }
 
 }  // namespace listcast::node

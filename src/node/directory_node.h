@@ -6,9 +6,15 @@
 
 namespace listcast::node {
 
-// Runs one directory node until SIGINT or SIGTERM. SIGHUP reloads the cluster and keys files.
-// `marker_scope` separates the restart markers of clusters that share a name and a machine. Throws
-// if the node cannot start.
-void run_directory(const NodeOptions& options, const std::string& marker_scope = "");
+struct DirectoryOptions {
+  // Separates the restart markers of clusters that share a name and a machine.
+  std::string marker_scope;
+  // Empty for a node without a backend API and a webhook.
+  std::filesystem::path backend_file;
+};
+
+// Runs one directory node until SIGINT or SIGTERM. SIGHUP reloads its files. Throws if the node
+// cannot start.
+void run_directory(const NodeOptions& options, const DirectoryOptions& directory_options = {});
 
 }  // namespace listcast::node

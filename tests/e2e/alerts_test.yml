@@ -33,6 +33,10 @@ tests:
       - {series: 'listcast_monitor_blocked_shards{instance="m0", node="good", cause="c", action="a"}', values: 0x59 64}
       - {series: 'listcast_directory_disk_stalled{instance="bad"}', values: 0x57 1 1 1}
       - {series: 'listcast_directory_disk_stalled{instance="good"}', values: 0x58 1 0}
+      - {series: 'listcast_directory_webhook_failing{instance="bad"}', values: 1x60}
+      - {series: 'listcast_directory_webhook_failing{instance="good"}', values: 1x60}
+      - {series: 'listcast_directory_undelivered_records{instance="bad"}', values: 3x60}
+      - {series: 'listcast_directory_undelivered_records{instance="good"}', values: 0x60}
       - {series: 'listcast_directory_overloaded_request_total{instance="bad"}', values: 0+100x60}
       - {series: 'listcast_directory_overloaded_request_total{instance="good"}', values: 0x55 90000x4}
       - {series: 'listcast_directory_storage_failure_total{instance="bad"}', values: 0x55 1x4}
@@ -54,6 +58,7 @@ tests:
           - {labels: '{alertname="ListcastShardsUnavailable", instance="bad"}', value: 1}
           - {labels: '{alertname="ListcastReplicaBlocksShards", node="bad", cause="c", action="a"}', value: 1}
           - {labels: '{alertname="ListcastDirectoryDiskStalled", instance="bad"}', value: 1}
+          - {labels: '{alertname="ListcastWebhookFailing", instance="bad"}', value: 1}
           - {labels: '{alertname="ListcastDirectoryOverloaded", instance="bad"}', value: 1}
           - {labels: '{alertname="ListcastDirectoryStorageFailing", instance="bad"}', value: 1}
           - {labels: '{alertname="ListcastHistoryFailing", instance="bad"}', value: 1}

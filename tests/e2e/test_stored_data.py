@@ -13,7 +13,8 @@ from typing import Any, Iterator
 
 import pytest
 
-from harness.local_cluster import Cluster, run_listcast
+from harness.local_cluster import Cluster, run_listcast, wait_until
+from test_backend import Receiver, create_certificate
 
 TEST_DIRECTORY = Path(__file__).parent
 
@@ -57,6 +58,26 @@ def test_directory_keeps_every_call(cluster: Cluster, expected: Any) -> None:
 def test_monitor_keeps_every_event(cluster: Cluster, expected: Any) -> None:
     last_time = max(event["last_seen_at"] for event in expected["history"]["events"])
     assert cluster.fetch_json("monitor-0", f"/v1/history?until={last_time}") == expected["history"]
+
+
+def test_stored_members_leave_with_events(cluster: Cluster) -> None:
+    create_certificate(cluster.directory, ["127.0.0.1"])
+    receiver = Receiver(cluster.directory)
+    backend_file = cluster.directory / "backend.toml"
+    backend_file.touch(0o600)
+    backend_file.write_text("version = 1\n" + receiver.format_table())
+    for name in cluster.read_nodes("directory"):
+        cluster.stop_node(name)
+        cluster.start_node(name, "--backend-file", backend_file)
+        cluster.wait_until_ready(name)
+    members = cluster.run_json("call", "show", "réunion-1")["members"]
+    cluster.run_command("call", "end", "réunion-1")
+    *leaves, end = wait_until(lambda: receiver.list_events("réunion-1"))
+    receiver.shutdown()
+    assert [(event["identity"], event["duration_ms"]) for event in leaves] == [
+        (member["identity"], None) for member in members
+    ]
+    assert end["type"] == "call.ended"
 
 
 def test_hosts_file_generates_the_same_nodes(tmp_path: Path) -> None:

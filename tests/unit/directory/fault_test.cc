@@ -329,6 +329,37 @@ TEST_P(ProposerDeathTest, MembersApplyTheLeaveWithinTwoSecondsOfItsAcknowledgeme
   EXPECT_TRUE(wait_until([&] { return alice.list_identities().size() == 1; }, 1s));
 }
 
+TEST_P(ProposerDeathTest, MembersApplyAJoinWithinTwoSecondsOfItsAcknowledgement) {
+  network.delay = 170ms;
+  start_cluster(5);
+  TestClient& alice = join("alice");
+  const size_t proposer = get_node(0);
+  TestClient& bob = start_join(make_token("bob"));
+  // From then on, only bob hears the proposer. The handshake precedes the join.
+  const TimePoint end_time = network.now + 2 * network.delay + GetParam() * 1ms;
+  should_drop = [&](const Datagram& datagram) {
+    return datagram.source.ip == nodes[proposer].peer_port->address.ip &&
+           (datagram.destination == alice.port->address ||
+            (network.now >= end_time && datagram.destination != bob.port->address));
+  };
+  EXPECT_EQ(wait_for_result(bob, bob.join_id, true).outcome, Outcome::kSaved);
+  kill_node(proposer);
+  bob.port->is_stopped = true;
+  // The acknowledgement left the proposer one delay ago.
+  EXPECT_TRUE(wait_until([&] { return alice.list_identities().size() == 2; }, 2s - network.delay));
+}
+
+TEST_F(FaultTest, JoinTakesTwoMajorityRoundTripsBetweenContinents) {
+  network.delay = 170ms;
+  start_cluster(5);
+  for (const char* identity : {"alice", "bob"}) {
+    TestClient& client = start_join(make_token(identity));
+    // The client's handshake and request are the other two.
+    EXPECT_TRUE(wait_until([&] { return client.core->is_member(); }, 8 * network.delay + 10ms));
+    run_for(2s);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(EveryPhase, ProposerDeathTest, ::testing::Range(100, 1400, 170));
 
 TEST_F(FaultTest, PartitionedMemberCatchesUpWithinTwoSeconds) {

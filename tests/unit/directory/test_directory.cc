@@ -92,7 +92,8 @@ void DirectoryTest::add_node(const std::string& site) {
 }
 
 ReplicaOptions DirectoryTest::make_options(size_t index) const {
-  return {config, keys, config->directories[index].name, purge_interval};
+  return {config, keys, config->directories[index].name, purge_interval,
+          webhook_nodes.contains(index)};
 }
 
 void DirectoryTest::start_node(size_t index) {

@@ -105,6 +105,8 @@ class DirectoryTest : public ::testing::Test {
   std::shared_ptr<const cluster::ClusterConfig> config;
   cluster::ClusterKeys keys;
   Duration purge_interval = 5min;
+  // The nodes that are started with a webhook.
+  std::set<size_t> webhook_nodes;
   std::deque<TestNode> nodes;
   std::deque<TestClient> clients;
   std::set<uint32_t> isolated_hosts;

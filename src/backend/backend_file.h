@@ -1,0 +1,45 @@
+// The file that connects a directory node to the application's backend (docs/backend.md).
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/socket_address.h"
+#include "http/tls_options.h"
+#include "http/url.h"
+
+namespace listcast::backend {
+
+// A bearer token, and which of "read", "kick" and "end" it may do.
+struct Credential {
+  std::string name;
+  std::string secret;
+  std::set<std::string> scopes;
+};
+
+struct ApiConfig {
+  SocketAddress address;
+  http::TlsOptions tls;
+  std::vector<Credential> credentials;
+};
+
+struct WebhookConfig {
+  http::Url url;
+  // Empty for the system's certificates.
+  std::filesystem::path ca_file;
+  // Decoded. Each one signs every request.
+  std::vector<std::string> keys;
+};
+
+struct BackendConfig {
+  std::optional<ApiConfig> api;
+  std::optional<WebhookConfig> webhook;
+};
+
+// Throws cluster::ConfigError.
+BackendConfig load_backend_config(const std::filesystem::path& path);
+
+}  // namespace listcast::backend

@@ -1,0 +1,164 @@
+#include "backend/call_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "admin/visit_concurrently.h"
+#include "backend/bulk_read.pb.h"
+#include "membership/placement.h"
+#include "membership/protocol.h"
+#include "membership/roster_codec.h"
+
+namespace listcast::backend {
+namespace {
+
+using http::HttpError;
+using http::Method;
+using Rosters = std::vector<std::optional<membership::Roster>>;
+
+constexpr size_t kDefaultPageSize = 1000;
+// The longest names then fit a request body.
+constexpr size_t kBatchSize = 480;
+// Three quarters of a node's HTTP threads.
+constexpr size_t kMaxConcurrentBatchesPerNode = 24;
+constexpr std::chrono::milliseconds kListTimeout = 2s;
+
+template <typename Message>
+Message parse_response(const http::HttpResponse& response) {
+  admin::check_status(response);
+  Message message;
+  if (!message.ParseFromString(response.body)) throw HttpError(502, "the response is malformed");
+  return message;
+}
+
+// The state of one bulk read. A node that has failed is not asked again.
+class CallReader {
+ public:
+  explicit CallReader(const DirectoryAdmin& directory)
+      : directory_(directory), errors_(directory.cluster->directories.size()) {}
+
+  // Calls `visit` for all nodes that have not failed, concurrently.
+  void visit_nodes(const std::function<void(size_t)>& visit) {
+    admin::visit_concurrently(errors_.size(), [&](size_t node) {
+      try {
+        if (!errors_[node]) visit(node);
+      } catch (const HttpError& error) {
+        errors_[node] = error;
+      }
+    });
+  }
+
+  Rosters read_rosters(std::span<const std::string> names) {
+    Rosters rosters(names.size());
+    for (size_t rank = 0; rank < directory_.cluster->directory.replica_count; ++rank) {
+      std::vector<std::vector<size_t>> node_indexes(errors_.size());
+      for (size_t index = 0; index < names.size(); ++index) {
+        if (rosters[index]) continue;
+        // The call's own proposer knows its commit, and conflicts with no client's request.
+        std::vector<size_t> nodes = membership::get_call_nodes(*directory_.cluster, names[index]);
+        std::erase_if(nodes, [&](size_t node) { return errors_[node].has_value(); });
+        if (!nodes.empty()) node_indexes[nodes[rank % nodes.size()]].push_back(index);
+      }
+      visit_nodes([&](size_t node) { read_from_node(node, names, node_indexes[node], rosters); });
+    }
+    return rosters;
+  }
+
+  // `problem` is the consequence of the nodes' failures. A refused token keeps its status.
+  HttpError make_error(const std::string& problem) const {
+    const auto failure = std::ranges::find_if(errors_, &std::optional<HttpError>::has_value);
+    const HttpError cause = (failure == errors_.end() ? std::nullopt : *failure)
+                                .value_or(HttpError(503, "replicas are recovering or overloaded"));
+    return {cause.get_status() == 401 ? 401 : 503, fmt::format("{} ({})", problem, cause.what())};
+  }
+
+ private:
+  void read_from_node(size_t node, std::span<const std::string> names,
+                      std::span<const size_t> indexes, Rosters& rosters) const {
+    const admin::AdminClient client = directory_.make_client(node, kCallRequestTimeout);
+    const auto read_batch = [&](size_t batch_index) {
+      std::span<const size_t> batch = indexes.subspan(batch_index * kBatchSize);
+      batch = batch.first(std::min(batch.size(), kBatchSize));
+      proto::CallNames request;
+      for (const size_t index : batch) request.add_names(names[index]);
+      const auto response = parse_response<proto::Rosters>(
+          client.send_request(Method::kPost, "/v1/call-reads", {}, request.SerializeAsString()));
+      for (int index = 0; index < std::min(request.names_size(), response.rosters_size());
+           ++index) {
+        const std::string& roster = response.rosters(index);
+        if (!roster.empty()) rosters[batch[index]] = membership::decode_roster(roster);
+      }
+    };
+    admin::visit_concurrently((indexes.size() + kBatchSize - 1) / kBatchSize, read_batch,
+                              kMaxConcurrentBatchesPerNode);
+  }
+
+  const DirectoryAdmin& directory_;
+  // Indexed like the cluster's directory nodes.
+  std::vector<std::optional<HttpError>> errors_;
+};
+
+// A saved call is on a majority of its shard's replicas, so any majority lists it.
+size_t count_incomplete_shards(const cluster::ClusterConfig& cluster,
+                               const std::vector<proto::CallNames>& listings) {
+  size_t incomplete_count = 0;
+  for (uint32_t shard = 0; shard < cluster.directory.shard_count; ++shard) {
+    const std::vector<size_t> nodes = membership::get_shard_nodes(cluster, shard);
+    const size_t answer_count = std::ranges::count_if(nodes, [&](size_t node) {
+      return std::ranges::binary_search(listings[node].recovered_shards(), shard);
+    });
+    if (answer_count < membership::get_quorum_size(nodes.size())) ++incomplete_count;
+  }
+  return incomplete_count;
+}
+
+}  // namespace
+
+PageRange read_page_range(const http::HttpRequest& request, size_t max_limit) {
+  const size_t limit = request.get_integer_parameter("limit", max_limit, kDefaultPageSize);
+  if (limit == 0) throw HttpError(400, "parameter 'limit' must be at least 1");
+  return {request.query.contains("after") ? request.query.at("after") : "", limit};
+}
+
+CallPage list_calls(const DirectoryAdmin& directory, const std::string& after_name, size_t limit) {
+  CallReader reader(directory);
+  std::vector<proto::CallNames> listings(directory.cluster->directories.size());
+  reader.visit_nodes([&](size_t node) {
+    listings[node] = parse_response<proto::CallNames>(
+        directory.make_client(node, kListTimeout)
+            .send_request(Method::kGet, "/v1/live-calls",
+                          {{"after", after_name}, {"limit", std::to_string(limit + 1)}}));
+  });
+  std::set<std::string_view> sorted_names;
+  for (const proto::CallNames& listing : listings)
+    sorted_names.insert(listing.names().begin(), listing.names().end());
+  std::vector<std::string> names(sorted_names.begin(), sorted_names.end());
+
+  CallPage page;
+  if (names.size() > limit) {
+    names.resize(limit);
+    page.next_after = names.back();
+  }
+  size_t unread_count = 0;
+  for (std::optional<membership::Roster>& roster : reader.read_rosters(names)) {
+    unread_count += roster ? 0 : 1;
+    if (roster && !roster->members.empty()) page.calls.push_back(std::move(*roster));
+  }
+  if (const size_t count = count_incomplete_shards(*directory.cluster, listings); count > 0) {
+    page.error = reader.make_error(fmt::format("no majority of {} of {} shards answered", count,
+                                               directory.cluster->directory.shard_count));
+  } else if (unread_count > 0) {
+    page.error = reader.make_error(fmt::format("no replica could read {} calls", unread_count));
+  }
+  return page;
+}
+
+Rosters read_calls(const DirectoryAdmin& directory, std::span<const std::string> names) {
+  CallReader reader(directory);
+  reader.visit_nodes([&](size_t node) { directory.check_health(node); });
+  return reader.read_rosters(names);
+}
+
+}  // namespace listcast::backend

@@ -1,0 +1,39 @@
+// Reads many calls of any shards. Each read is linearizable, and costs one majority round trip
+// that it shares with the others. Ended calls cost nothing.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "backend/call_request.h"
+
+namespace listcast::backend {
+
+inline constexpr size_t kMaxPageSize = 50'000;
+
+struct PageRange {
+  std::string after_name;
+  size_t limit = 0;
+};
+
+// Reads the parameters `after` and `limit`. Throws http::HttpError 400.
+PageRange read_page_range(const http::HttpRequest& request, size_t max_limit);
+
+struct CallPage {
+  // The calls that have members, in order of name.
+  std::vector<membership::Roster> calls;
+  // Where the next page starts. Absent on the last one.
+  std::optional<std::string> next_after;
+  // Set if calls may be missing, because a shard had no majority.
+  std::optional<http::HttpError> error;
+};
+
+// Lists up to `limit` (at most kMaxPageSize) of the calls with names above `after_name`.
+CallPage list_calls(const DirectoryAdmin& directory, const std::string& after_name, size_t limit);
+
+// Returns the roster of each name, or nothing if no replica could read it. A roster without members
+// means that there is no such call.
+std::vector<std::optional<membership::Roster>> read_calls(const DirectoryAdmin& directory,
+                                                          std::span<const std::string> names);
+
+}  // namespace listcast::backend

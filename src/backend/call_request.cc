@@ -1,0 +1,81 @@
+#include "backend/call_request.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "membership/placement.h"
+
+namespace listcast::backend {
+namespace {
+
+using Action = directory::AdminRequest::Action;
+using http::HttpError;
+using http::Method;
+
+// Covers each of the two round trips of a health check, at 340 ms.
+constexpr std::chrono::milliseconds kHealthCheckTimeout = 1s;
+
+void check_name(std::string_view parameter, const std::string& name) {
+  if (auth::is_valid_name(name)) return;
+  throw HttpError(400, fmt::format("{} must be 1 to {} bytes of UTF-8 without control characters",
+                                   parameter, auth::kMaxNameSize));
+}
+
+nlohmann::json send_to_node(const admin::AdminClient& client,
+                            const directory::AdminRequest& request) {
+  if (request.action == Action::kKick) {
+    return client.request_json(Method::kPost, "/v1/kick",
+                               {{"call", request.call_name}, {"identity", request.identity}});
+  }
+  return client.request_json(request.action == Action::kEnd ? Method::kDelete : Method::kGet,
+                             "/v1/calls/" + http::encode_url_component(request.call_name));
+}
+
+}  // namespace
+
+admin::AdminClient DirectoryAdmin::make_client(size_t node_index,
+                                               std::chrono::milliseconds timeout) const {
+  const SocketAddress& address = cluster->directories[node_index].admin_address.advertised;
+  return {address.get_host(), address.port, token, timeout};
+}
+
+void DirectoryAdmin::check_health(size_t node_index) const {
+  make_client(node_index, kHealthCheckTimeout).send_request(Method::kGet, "/healthz");
+}
+
+nlohmann::json send_call_request(const DirectoryAdmin& directory,
+                                 const directory::AdminRequest& request) {
+  check_name("the call name", request.call_name);
+  if (request.action == Action::kKick) check_name("the identity", request.identity);
+  const std::vector<cluster::DirectoryNode>& nodes = directory.cluster->directories;
+  std::vector<size_t> indexes = membership::get_call_nodes(*directory.cluster, request.call_name);
+  std::ranges::stable_partition(
+      indexes, [&](size_t index) { return nodes[index].name == directory.nearest_node; });
+
+  std::vector<std::string> failures;
+  for (const size_t index : indexes) {
+    bool is_change_sent = false;
+    try {
+      // A paused replica would accept a change and apply it much later, so check it first.
+      directory.check_health(index);
+      is_change_sent = request.action != Action::kShow;
+      return send_to_node(directory.make_client(index, kCallRequestTimeout), request);
+    } catch (const HttpError& error) {
+      const int status = error.get_status();
+      // 421 comes from a node that has yet to load, or has already loaded, a new placement.
+      const bool is_refused = status == 503 || status == 421;
+      if (!is_refused && status != 0 && status != 504) throw;
+      // Repeating a change that may have been applied could remove a member who has rejoined.
+      if (is_change_sent && !is_refused) {
+        throw HttpError(504, fmt::format("the outcome is unknown; show the call to check it: {}",
+                                         error.what()));
+      }
+      failures.push_back(fmt::format("{}: {}", nodes[index].name, error.what()));
+    }
+  }
+  throw HttpError(503, fmt::format("no directory replica could serve call {:?}\n  {}",
+                                   request.call_name, fmt::join(failures, "\n  ")));
+}
+
+}  // namespace listcast::backend

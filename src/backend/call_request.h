@@ -1,0 +1,31 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "admin/admin_client.h"
+#include "cluster/cluster_config.h"
+#include "directory/replica.h"
+
+namespace listcast::backend {
+
+// Longer than a replica takes to give up on a majority, so that its verdict arrives.
+inline constexpr std::chrono::milliseconds kCallRequestTimeout = 6s;
+
+// Reaches the directory nodes' admin API.
+struct DirectoryAdmin {
+  admin::AdminClient make_client(size_t node_index, std::chrono::milliseconds timeout) const;
+  // Throws http::HttpError unless the node answers within a second.
+  void check_health(size_t node_index) const;
+
+  std::shared_ptr<const cluster::ClusterConfig> cluster;
+  std::string token;
+  // The node that is asked first if it holds the call, or empty.
+  std::string nearest_node;
+};
+
+// Sends `request` to a replica of the call that is able to serve it, and returns the roster. Throws
+// http::HttpError: 400, 404, 503 if it was not applied, or 504 if its outcome is unknown.
+nlohmann::json send_call_request(const DirectoryAdmin& directory,
+                                 const directory::AdminRequest& request);
+
+}  // namespace listcast::backend

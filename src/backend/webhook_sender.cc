@@ -1,0 +1,108 @@
+#include "backend/webhook_sender.h"
+
+#include <absl/strings/escaping.h>
+#include <sodium.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "backend/json_format.h"
+#include "crypto/keys.h"
+#include "io/clock.h"
+
+namespace listcast::backend {
+namespace {
+
+constexpr size_t kMaxRequestCount = 8;
+constexpr size_t kBatchSize = 100;
+// Each request costs a TLS handshake, so a small batch is followed by a pause.
+constexpr Duration kBatchInterval = 100ms;
+constexpr std::chrono::milliseconds kRequestTimeout = 10s;
+constexpr Duration kMinRetryDelay = 500ms;
+constexpr Duration kMaxRetryDelay = 15s;
+
+std::string compute_signature(const std::string& key, const std::string& content) {
+  crypto_auth_hmacsha256_state state;
+  std::array<uint8_t, crypto_auth_hmacsha256_BYTES> digest;
+  crypto_auth_hmacsha256_init(&state, as_bytes(key).data(), key.size());
+  crypto_auth_hmacsha256_update(&state, as_bytes(content).data(), content.size());
+  crypto_auth_hmacsha256_final(&state, digest.data());
+  return "v1," + absl::Base64Escape(std::string(as_text(digest)));
+}
+
+}  // namespace
+
+http::HeaderFields sign_webhook(const std::vector<std::string>& keys, const std::string& body,
+                                WallTime now) {
+  const Key hash = crypto::derive_key({}, "listcast webhook id 1", as_bytes(body));
+  const std::string id = fmt::format("msg_{:02x}", fmt::join(std::span(hash).first(16), ""));
+  const std::string timestamp = std::to_string(now.time_since_epoch() / 1s);
+  std::vector<std::string> signatures;
+  signatures.reserve(keys.size());
+  for (const std::string& key : keys)
+    signatures.push_back(compute_signature(key, fmt::format("{}.{}.{}", id, timestamp, body)));
+  return {{"Content-Type", "application/json"},
+          {"webhook-id", id},
+          {"webhook-timestamp", timestamp},
+          {"webhook-signature", fmt::to_string(fmt::join(signatures, " "))}};
+}
+
+WebhookSender::WebhookSender(WebhookConfig config, io::EventLoop& loop)
+    : config_(std::move(config)), loop_(loop) {
+  try {
+    client_ = std::make_unique<http::AsyncClient>(config_.ca_file);
+  } catch (const std::invalid_argument& error) {
+    throw std::runtime_error(fmt::format("webhook.ca_file: {}", error.what()));
+  }
+}
+
+void WebhookSender::exchange_batches(TimePoint now, directory::Replica& replica,
+                                     WebhookStatus& status) {
+  std::erase_if(requests_, [&](Request& request) {
+    if (request.result.wait_for(0s) != std::future_status::ready) return false;
+    const std::string error = request.result.get();
+    const directory::EventBatch& batch = request.batch;
+    replica.finish_events(now, batch, error.empty());
+    if (error.empty()) {
+      if (!status.error.empty()) spdlog::info("the webhook accepts events again");
+      status.delivered_event_count += batch.events.size();
+      if (std::exchange(retry_delay_, {}) > 0s) request_time_ = now;
+    } else {
+      if (status.error.empty()) spdlog::warn("the webhook fails, so events are kept: {}", error);
+      ++status.failed_request_count;
+      retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
+      request_time_ = now + retry_delay_;
+    }
+    status.error = error;
+    return true;
+  });
+  // A receiver that fails gets one request at a time.
+  while (now >= request_time_ && requests_.size() < (retry_delay_ > 0s ? 1 : kMaxRequestCount)) {
+    directory::EventBatch batch = replica.take_events(now, kBatchSize);
+    if (batch.events.empty()) break;
+    if (batch.events.size() < kBatchSize) request_time_ = now + kBatchInterval;
+    start_request(std::move(batch));
+  }
+}
+
+void WebhookSender::cancel_requests(TimePoint now, directory::Replica& replica) {
+  for (const Request& request : requests_) replica.finish_events(now, request.batch, false);
+}
+
+void WebhookSender::start_request(directory::EventBatch batch) {
+  nlohmann::json events = nlohmann::json::array();
+  for (const directory::CallEvent& event : batch.events) events.push_back(format_event(event));
+  std::string body = http::serialize_json({{"events", std::move(events)}});
+  http::HeaderFields fields = sign_webhook(config_.keys, body, io::read_wall_clock());
+  const auto promise = std::make_shared<std::promise<std::string>>();
+  requests_.push_back({std::move(batch), promise->get_future()});
+  const auto finish_request = [&loop = loop_, promise](const std::string& error) {
+    promise->set_value(error);
+    loop.post([] {});
+  };
+  client_->post_body(
+      config_.url, std::move(fields), std::move(body), kRequestTimeout,
+      [finish_request] { finish_request(""); }, finish_request);
+}
+
+}  // namespace listcast::backend

@@ -1,0 +1,58 @@
+#include "directory/call_events.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "membership/roster_codec.h"
+
+namespace listcast::directory {
+namespace {
+
+// A call name has no control characters.
+constexpr char kOverflowSeparator = '\n';
+
+}  // namespace
+
+void stamp_event(proto::CallValue& value, WallTime now, proto::CallEvent& event) {
+  // The previous event's proposer may have had a clock that is ahead.
+  value.set_last_event_ms(std::max<int64_t>(value.last_event_ms(), now.time_since_epoch() / 1ms));
+  value.set_last_event_sequence(value.last_event_sequence() + 1);
+  event.set_call_id(value.call_id());
+  event.set_sequence(value.last_event_sequence());
+  event.set_time_ms(value.last_event_ms());
+}
+
+size_t get_events_size(const proto::CallValue& value) {
+  size_t size = 0;
+  for (const proto::CallEvent& event : value.events()) size += event.ByteSizeLong();
+  return size;
+}
+
+void erase_events(proto::CallValue& value, uint64_t last_version) {
+  auto& events = *value.mutable_events();
+  events.erase(events.begin(),
+               std::ranges::upper_bound(events, last_version, {}, &proto::CallEvent::version));
+}
+
+CallEvent decode_event(std::string_view register_name, const proto::CallEvent& event) {
+  return {.type = static_cast<CallEvent::Type>(event.type()),
+          .call_name = std::string(get_call_name(register_name)),
+          .call_id = CallId{event.call_id()},
+          .sequence = event.sequence(),
+          .time_ms = event.time_ms(),
+          .start_ms = event.start_ms() != 0 ? std::optional(event.start_ms()) : std::nullopt,
+          .member_id = MemberId{event.member_id()},
+          .identity = event.identity(),
+          .reason = membership::decode_removal_reason(event.reason())};
+}
+
+std::string make_overflow_name(std::string_view call_name, uint64_t last_version) {
+  return fmt::format("{}{}{}", call_name, kOverflowSeparator, last_version);
+}
+
+std::string_view get_call_name(std::string_view register_name) {
+  return register_name.substr(0, register_name.find(kOverflowSeparator));
+}
+
+}  // namespace listcast::directory

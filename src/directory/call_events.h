@@ -1,0 +1,22 @@
+// The events in a call's value. They are saved in the same round as the change that they report.
+#pragma once
+
+#include "directory/call_value.h"
+#include "directory/replica.h"
+
+namespace listcast::directory {
+
+// Gives `event` its call id, sequence number and time.
+void stamp_event(proto::CallValue& value, WallTime now, proto::CallEvent& event);
+
+size_t get_events_size(const proto::CallValue& value);
+void erase_events(proto::CallValue& value, uint64_t last_version);
+CallEvent decode_event(std::string_view register_name, const proto::CallEvent& event);
+
+// An overflow register holds the events that no longer fit their call's, in the same shard. No
+// client or backend can name one.
+std::string make_overflow_name(std::string_view call_name, uint64_t last_version);
+// Returns the call of an overflow register, and any other name unchanged.
+std::string_view get_call_name(std::string_view register_name);
+
+}  // namespace listcast::directory

@@ -1,0 +1,265 @@
+// The events for the webhook: each saved change is reported at least once, and always alike.
+#include "tests/unit/directory/test_directory.h"
+
+namespace listcast::directory {
+namespace {
+
+using Type = CallEvent::Type;
+
+// Polls the nodes as their drivers do, and keeps what a receiver would.
+class EventsTest : public DirectoryTest {
+ protected:
+  EventsTest() {
+    webhook_nodes = {0, 1, 2, 3, 4};
+    MemoryNetwork::Port& port = network.bind(0xffff);
+    port.get_next_deadline = [this] { return poll_time_; };
+    port.handle_timeout = [this] { poll_nodes(); };
+  }
+
+  void poll_nodes() {
+    poll_time_ = network.now + 100ms;
+    for (const size_t index : webhook_nodes) {
+      if (index >= nodes.size() || !nodes[index].replica) continue;
+      const EventBatch batch = nodes[index].replica->take_events(network.now, 100);
+      if (batch.events.empty()) continue;
+      const bool is_delivered = !failing_nodes.contains(index);
+      for (const CallEvent& event : is_delivered ? batch.events : std::vector<CallEvent>{}) {
+        ++delivery_count;
+        EXPECT_EQ(events.try_emplace({event.call_id, event.sequence}, event).first->second, event);
+      }
+      nodes[index].replica->finish_events(network.now, batch, is_delivered);
+    }
+  }
+
+  std::vector<std::string> describe_events(CallId call_id) const {
+    std::vector<std::string> lines;
+    for (const auto& [key, event] : events) {
+      if (key.first != call_id) continue;
+      EXPECT_EQ(event.sequence, lines.size() + 1);
+      lines.push_back(event.type == Type::kMemberJoined ? event.identity + " joined"
+                      : event.type == Type::kMemberLeft
+                          ? event.identity + " " + to_string(event.reason)
+                          : "end");
+    }
+    return lines;
+  }
+
+  size_t count_undelivered_records() const {
+    size_t count = 0;
+    for (const TestNode& node : nodes)
+      count += node.replica ? node.replica->get_status().undelivered_record_count : 0;
+    return count;
+  }
+
+  // Expects that every call is complete and has ended, and that each duration fits its times.
+  void check_ended_calls() const {
+    std::map<std::pair<CallId, MemberId>, int64_t> join_times;
+    const CallEvent* previous = nullptr;
+    for (const auto& [key, event] : events) {
+      const bool is_first = previous == nullptr || previous->type == Type::kCallEnded;
+      ASSERT_EQ(event.sequence, is_first ? 1 : previous->sequence + 1);
+      ASSERT_TRUE(is_first || event.time_ms >= previous->time_ms);
+      const std::pair member(event.call_id, event.member_id);
+      if (event.type == Type::kMemberJoined) {
+        ASSERT_TRUE(join_times.emplace(member, event.time_ms).second);
+      } else if (event.type == Type::kMemberLeft) {
+        ASSERT_EQ(event.start_ms, join_times.at(member));
+        join_times.erase(member);
+      } else {
+        ASSERT_EQ(event.start_ms, events.at({event.call_id, 1}).time_ms);
+      }
+      previous = &event;
+    }
+    EXPECT_THAT(join_times, IsEmpty());
+    EXPECT_TRUE(previous != nullptr && previous->type == Type::kCallEnded);
+  }
+
+  std::map<std::pair<CallId, uint32_t>, CallEvent> events;
+  size_t delivery_count = 0;
+  std::set<size_t> failing_nodes;
+
+ private:
+  TimePoint poll_time_;
+};
+
+TEST_F(EventsTest, EachChangeIsDeliveredOnceWithoutFaults) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  const CallId call_id = alice.core->get_roster().call_id;
+  run_for(7s);
+  join("alice");
+  leave(join("bob"));
+  join("carol");
+  run_admin_request(1, {AdminRequest::Action::kKick, "call", "carol"});
+  TestClient& dave = join("dave");
+  const membership::RosterVersion version = dave.core->get_roster().version;
+  run_for(1s);
+  EXPECT_EQ(count_undelivered_records(), 0);
+  EXPECT_EQ(wait_for_result(dave, dave.core->read_membership(network.now)).version, version);
+  run_admin_request(2, {AdminRequest::Action::kEnd, "call"});
+  const CallId next_call_id = join("erin").core->get_roster().call_id;
+  run_for(2min);
+
+  EXPECT_THAT(describe_events(call_id),
+              ElementsAre("alice joined", "alice replaced", "alice joined", "bob joined",
+                          "bob left", "carol joined", "carol kicked", "dave joined",
+                          "alice call_ended", "dave call_ended", "end"));
+  EXPECT_THAT(describe_events(next_call_id), ElementsAre("erin joined"));
+  EXPECT_EQ(delivery_count, events.size());
+  const CallEvent& replacement = events.at({call_id, 2});
+  EXPECT_NEAR(replacement.time_ms - replacement.start_ms.value_or(0), 7100, 100);
+}
+
+TEST_F(EventsTest, NothingIsStoredWithoutAWebhook) {
+  webhook_nodes.clear();
+  start_cluster();
+  leave(join("alice"));
+  EXPECT_EQ(count_undelivered_records(), 0);
+}
+
+TEST_F(EventsTest, ProposerWithoutAWebhookRecordsForAPeerThatHasOne) {
+  start_cluster();
+  webhook_nodes = {get_node(2)};
+  reload_nodes();
+  run_for(1s);
+  leave(join("alice"));
+  run_for(1s);
+  EXPECT_EQ(events.size(), 3);
+}
+
+TEST_F(EventsTest, OtherReplicaDeliversIfThePreferredOneCannot) {
+  start_cluster();
+  failing_nodes = {get_node(0)};
+  TestClient& alice = join("alice");
+  EXPECT_TRUE(wait_until([&] { return events.size() == 1; }, 33s));
+  leave(alice);
+  kill_node(get_node(0));
+  EXPECT_TRUE(wait_until([&] { return events.size() == 3; }, 5s));
+}
+
+TEST_F(EventsTest, JoinThatWasOnlyAcceptedByAMinorityIsNotReported) {
+  start_cluster(5);
+  TestClient& alice = join("alice");
+  run_for(1s);
+  TestClient& bob = start_join(make_token("bob"));
+  // The prepare is answered, and the accept reaches only the proposer's own disk.
+  run_for(45ms);
+  isolate_host(nodes[get_node(0)].peer_port);
+  run_for(10ms);
+  bob.port->is_stopped = true;
+  run_for(10s);
+  const CallId call_id = alice.core->get_roster().call_id;
+  ASSERT_EQ(get_status(get_node(0)).undelivered_record_count, 1);
+  leave(alice);
+  heal_network();
+  run_for(1min);
+  EXPECT_THAT(describe_events(call_id), ElementsAre("alice joined", "alice left", "end"));
+  EXPECT_EQ(count_undelivered_records(), 0);
+}
+
+TEST_F(EventsTest, HourWithoutTheReceiverBlocksNoJoinAndLosesNoEvent) {
+  start_cluster();
+  failing_nodes = webhook_nodes;
+  const std::string call_name(auth::kMaxNameSize, 'c');
+  TestClient& host = join("host", call_name);
+  // Their events exceed the largest value.
+  constexpr size_t kVisitCount = 120;
+  for (size_t index = 0; index < kVisitCount; ++index) {
+    leave(join(std::string(auth::kMaxNameSize, 'a' + index % 20), call_name));
+    clients.back().port->is_stopped = true;
+    if (index == kVisitCount - 1) leave(host);
+    if (index % 40 == 0) leave(join("alice", std::to_string(index)));
+    run_for(100ms * (index % 20));
+  }
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    run_for(20min);
+    erase_disk(index);
+    start_node(index);
+  }
+  run_for(5s);
+  for (size_t index = 0; index < nodes.size(); ++index) cut_power(index);
+  for (size_t index = 0; index < nodes.size(); ++index) start_node(index);
+  failing_nodes.clear();
+  run_for(20s);
+  EXPECT_EQ(events.size(), 2 * kVisitCount + 3 + 3 * 3);
+  check_ended_calls();
+  EXPECT_EQ(count_undelivered_records(), 0);
+  EXPECT_LE(nodes[0].replica->list_calls("", 100).size(), 4);
+}
+
+TEST_F(EventsTest, FullCallOfTheLargestMembersChangesAndEndsWhileItsEventsWait) {
+  network.delay = 1ms;
+  start_cluster();
+  failing_nodes = webhook_nodes;
+  const std::string call_name(auth::kMaxNameSize, 'c');
+  membership::SourceFilter filter;
+  filter.identities.assign(filter.kMaxIdentityCount,
+                           std::string(filter.kMaxTotalSize / filter.kMaxIdentityCount, 'f'));
+  for (int index = 0; index < 64; ++index) {
+    join(std::to_string(index), call_name);
+    run_admin_request(0, {AdminRequest::Action::kKick, call_name, std::to_string(index)});
+  }
+  // Replacements continue until the call refuses them for lack of space.
+  for (size_t index = 0; index < 10 * kMaxCallSize; ++index) {
+    const std::string identity(auth::kMaxNameSize, 'a' + index % kMaxCallSize);
+    start_join(make_token(identity, call_name)).core->set_source_filter(network.now, filter);
+    run_for(30ms);
+  }
+  run_for(3s);
+  EXPECT_GT(sum_counter(&ReplicaCounters::overloaded_request_count), 0);
+  EXPECT_EQ(read_identities(0, call_name).size(), kMaxCallSize);
+  EXPECT_EQ(run_admin_request(0, {AdminRequest::Action::kEnd, call_name}).status,
+            AdminResult::Status::kSaved);
+  failing_nodes.clear();
+  run_for(5s);
+  check_ended_calls();
+}
+
+class RandomEventsTest : public EventsTest, public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomEventsTest, ::testing::Range(0, 12));
+
+TEST_P(RandomEventsTest, EventsMatchTheMembersWhateverFails) {
+  for (int draw = 0; draw < GetParam(); ++draw) random();
+  purge_interval = 20s;
+  network.delay = random.draw_duration(1ms, 100ms);
+  start_cluster(GetParam() % 2 == 0 ? 3 : 5);
+  should_drop = [&](const auto&) { return random.draw_below(50) == 0; };
+  for (int step = 0; step < 120; ++step) {
+    const std::string call_name = std::to_string(random.draw_below(2));
+    start_join(make_token(std::to_string(random.draw_below(6)), call_name));
+    run_for(random.draw_duration(0s, 10 * network.delay));
+    if (random() % 2 == 0) clients[random.draw_below(clients.size())].core->leave(network.now);
+    if (step % 40 == 10) failing_nodes = webhook_nodes;
+    if (step % 40 == 39) failing_nodes.clear();
+    const size_t node = random.draw_below(nodes.size());
+    if (step % 4 != 0 || !get_status(node).is_safe_to_restart) continue;
+    random() % 2 == 0 ? erase_disk(node) : kill_node(node);
+    run_for(random.draw_duration(0s, 2s));
+    start_node(node);
+    run_for(1s);
+  }
+  should_drop = nullptr;
+  run_for(10s);
+  for (const char* call_name : {"0", "1"})
+    run_admin_request(0, {AdminRequest::Action::kEnd, call_name});
+  run_for(2min);
+
+  check_ended_calls();
+  EXPECT_EQ(count_undelivered_records(), 0);
+  std::set<std::pair<CallId, MemberId>> reported_members;
+  for (const auto& [key, event] : events) reported_members.emplace(event.call_id, event.member_id);
+  size_t saved_count = 0;
+  for (const TestClient& client : clients) {
+    const std::optional<RequestResult> result = client.find_result(client.join_id);
+    saved_count += result && result->outcome == Outcome::kSaved ? 1 : 0;
+    const membership::Roster& roster = client.core->get_roster();
+    for (const membership::Member& member : roster.members)
+      EXPECT_TRUE(reported_members.contains({roster.call_id, member.id}));
+  }
+  EXPECT_EQ(std::ranges::count_if(
+                events, [](const auto& entry) { return entry.second.type == Type::kMemberJoined; }),
+            saved_count);
+}
+
+}  // namespace
+}  // namespace listcast::directory
