@@ -50,8 +50,8 @@ nlohmann::json send_call_request(const DirectoryAdmin& directory,
   if (request.action == Action::kKick) check_name("the identity", request.identity);
   const std::vector<cluster::DirectoryNode>& nodes = directory.cluster->directories;
   std::vector<size_t> indexes = membership::get_call_nodes(*directory.cluster, request.call_name);
-  std::ranges::stable_partition(
-      indexes, [&](size_t index) { return nodes[index].name == directory.nearest_node; });
+  std::stable_partition(indexes.begin(), indexes.end(),
+                        [&](size_t index) { return nodes[index].name == directory.nearest_node; });
 
   std::vector<std::string> failures;
   for (const size_t index : indexes) {

@@ -92,10 +92,11 @@ Cluster::Cluster(World& shared_world, const Plan& plan, DiskDefect defect)
                       client.knows_site ? "" : ", not told its site");
     const auto create_token = [this, participant, call = client.call,
                                key = generated.keys.token.front()] {
+      // A kick revokes by the directory's clock, which the faults step ahead by hours.
       return auth::create_token(key, {.call = format_call_name(call),
                                       .identity = lab::format_identity(participant),
                                       .expiry = kWallClockOrigin + world.get_time() + 48h,
-                                      .issue_time = kWallClockOrigin + world.get_time()});
+                                      .issue_time = kWallClockOrigin + world.get_time() + 24h});
     };
     clients.emplace_back(
         world, network, plan, participant,
