@@ -28,7 +28,7 @@ constexpr double kMaxInitialJoinsPerSecond = 4000;
 constexpr double kJoinWindowS = 0.8;
 // For reading the final directory state. Other machines keep their nodes running for as long.
 constexpr Duration kFinalReadTimeout = 15s;
-constexpr Duration kFinalReadTimePerCall = 2ms;
+constexpr Duration kFinalReadTimePerCall = 500us;
 
 // A host stall makes the emulators late on purpose.
 double get_validity_end_s(const Scenario& scenario) {
