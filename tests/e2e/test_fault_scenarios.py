@@ -1,7 +1,8 @@
-"""Runs a sample of scenarios/faults on real processes, with as many calls as the machine carries.
+"""Runs a sample of the fault scenarios on real processes, with as many calls as the machine carries.
 
-The checks of time and of delivered shares need an idle machine, so a run that the lab itself
-reports as late is judged by its violation counts alone. The `scenario.faults.*` tests apply every
+The checks of time, of delivered shares and of call histories need an idle machine, so a run that
+the lab itself reports as late is judged by its other violation counts alone.
+ The `scenario.faults.*` tests apply every
 check on simulated time.
 """
 
@@ -16,9 +17,10 @@ from lab_runs import SCENARIO_DIRECTORY, read_events, run_lab
 MIN_CALL_COUNT = 6
 
 
-@pytest.mark.parametrize("name", ["directory-old-disk", "directory-power-loss", "site-loss"])
+@pytest.mark.parametrize("name", ["faults/directory-old-disk", "faults/directory-power-loss",
+                                  "faults/site-loss", "attribution/call-history"])
 def test_fault_scenario_keeps_its_promises(tmp_path: Path, name: str) -> None:
-    scenario = json.loads((SCENARIO_DIRECTORY / "faults" / f"{name}.json").read_text())
+    scenario = json.loads((SCENARIO_DIRECTORY / f"{name}.json").read_text())
     for group in scenario["calls"]:
         group["count"] = min(group["count"], max(MIN_CALL_COUNT, len(os.sched_getaffinity(0))))
     scenario_file = tmp_path / "scenario.json"
@@ -28,6 +30,7 @@ def test_fault_scenario_keeps_its_promises(tmp_path: Path, name: str) -> None:
 
     report = json.loads(result.stdout.splitlines()[-1])
     statuses = {check["status"] for check in report["checks"]
-                if report["valid"] or check["metric"].endswith("_count")}
+                if report["valid"] or check["metric"].endswith("_count")
+                and not check["metric"].endswith("_row_count")}
     assert statuses == {"pass"}, result.stdout
     assert read_events(tmp_path, "run_error") == []
