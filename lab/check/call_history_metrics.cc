@@ -108,6 +108,19 @@ bool is_outage_real(const RunModel& model, const HistoryRow& row, const DropInde
   });
 }
 
+// A client's datagrams go to several relays, each of which has a row for its share of the drops.
+uint64_t sum_concurrent_loss(const RunModel& model, const HistoryRow& row) {
+  if (row.hop.kind == HopKind::kRelayLink) return row.lost_count;
+  uint64_t lost_count = 0;
+  for (const HistoryRow& other : model.get_history().get_events<HistoryRow>()) {
+    if (other.kind == "loss" && other.call == row.call && other.hop == row.hop &&
+        other.from_ns <= row.time_ns && other.time_ns >= row.from_ns) {
+      lost_count += other.lost_count;
+    }
+  }
+  return lost_count;
+}
+
 bool is_loss_real(const RunModel& model, const HistoryRow& row, const DropIndex& drops) {
   const Hop& hop = row.hop;
   // A stream's loss is known only two probes later.
@@ -122,7 +135,8 @@ bool is_loss_real(const RunModel& model, const HistoryRow& row, const DropIndex&
          drops.has_drop(hop, get_vicinity(std::min(row.time_ns, model.get_end_ns() - kSecond))) &&
          (row.time_ns >= model.get_end_ns() - kToleranceNs ||
           row.lost_count <= drops.count_drops(hop, {period.from - kSecond, period.to + kSecond})) &&
-         (inner_count < kMinComparableDropCount || 2 * row.lost_count >= inner_count);
+         (inner_count < kMinComparableDropCount ||
+          2 * sum_concurrent_loss(model, row) >= inner_count);
 }
 
 // A relay is slow if a fault acted on it, on its host or on its links.

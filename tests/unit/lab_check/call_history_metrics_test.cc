@@ -65,5 +65,16 @@ TEST_F(CallHistoryMetricsTest, LossMustMatchTheEmulatorInTimeAndAmount) {
   EXPECT_EQ(measure_metric(kFalseHistoryRowCount), 3);
 }
 
+TEST_F(CallHistoryMetricsTest, RowsOfSeveralRelaysShareAHomeLinksLoss) {
+  const history::Hop uplink{history::HopKind::kUplink, 0};
+  for (int64_t second = 5; second < 10; ++second) {
+    events.add_event(history::HopSample{(second + 1) * kSecond, second * kSecond, uplink, 900, 50});
+  }
+  add_row("loss", uplink, 5, 10, 40);
+  EXPECT_EQ(measure_metric(kFalseHistoryRowCount), 1);
+  add_row("loss", uplink, 5, 10, 200);
+  EXPECT_EQ(measure_metric(kFalseHistoryRowCount), 0);
+}
+
 }  // namespace
 }  // namespace listcast::lab::check
