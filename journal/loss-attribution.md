@@ -115,7 +115,7 @@ it as late, and no relay counter moved.
 |---|---|---|---|
 | No loss counted for 240 s after a neighbor's restart | The new session also had epoch 1, so the meter kept the old session's 1,000 losses as its baseline. | A unique epoch in the link layer would fix this instance only. **Chosen:** any counter that decreases is a restart, and a discarded gap that has not settled after five samples leaves the baseline. | The second rule closes a hole that nobody had reported: a data session that closes with unsettled gaps leaves them in the link's sum for good. |
 | A home link that is dead for 0.5 to 1 s got no verdict, however often | One silent sample discarded the gaps, and `unreachable` needs two. | Discard only once the silence counts as an outage. | Each silence is now one or the other. |
-| `congestion` and `unreachable` on healthy home links of an overloaded relay | The relay's own delay expires queued records and lowers the rate that clients ask for. Shedding without 100 ms of delay did not count as a stall. | Charging these drops to the relay was rejected: one slow moment beside a really congested downlink would blame the relay, and that verdict would sustain itself. **Chosen:** they are nobody's evidence for 12 s, unless the downlink's verdict is older than the overload. | 9 calls of 4, every relay capped at half its CPU use (measured, one run each, busy machine): 41 `congestion` and 1 `unreachable` before, none after. The simulator shows only the `unreachable` ones (16 to 0), because its records do not age in the socket. |
+| `congestion` and `unreachable` on healthy home links of an overloaded relay | The relay's own delay expires queued records and lowers the rate that clients ask for. Shedding without 100 ms of delay did not count as a stall. | I first made them nobody's evidence for 12 s, for fear of blaming a relay for a congested downlink. That broke P6: a relay at half its CPU use lost 1.7% of a flow in these queues alone, and was only `slow`. **Chosen:** they are the relay's for 1.5 s after a slow round and nobody's for 12 s, unless the downlink's verdict is older than the overload. They do not prolong the overload themselves. | 9 calls of 4, every relay capped at half its CPU use (measured, one run each, busy machine): 41 `congestion` and 1 `unreachable` before, none after. The simulator shows only the `unreachable` ones (16 to 0), because its records do not age in the socket. |
 | A relay took the drops and the load of an unrelated interface | It summed all interfaces but loopback. | The interface of the listen address is wrong for wildcards and multihoming. `IP_PKTINFO` costs time per datagram. **Chosen:** route lookups for 32 of its peers per sample, plus the devices below (bond, bridge, VLAN). Its counter and its send buffer follow only the datagrams that its sessions miss. | The buffer shrinks about 1 s later than before. Loss on a link while another process overflows the same queue remains ambiguous, and goes to the relay. My first lookup found nothing: `nl_wait_for_ack` returns after the response, and the unread acknowledgement broke every later request. |
 | A stalled relay's `loss` row had no calls | Calls were listed by their next probe, and they had failed over. | A drop marks its stream, and the sampling round collects the marks. | A cluster with one relay per site does not show the fault, because the calls return. |
 

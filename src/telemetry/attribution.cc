@@ -15,6 +15,8 @@ constexpr double kStreamLossRatio = 0.005;
 constexpr uint64_t kMaxBatchLength = 64;
 // A drop shows as link loss only after the socket's backlog has drained and the loss has settled.
 constexpr int64_t kDropVisibilitySeconds = 6;
+// The records that an overloaded relay has delayed expire, and are sampled, within this time.
+constexpr Duration kBacklogDuration = 3 * kSampleInterval;
 // Clients leave an overloaded relay within this time, and their sessions then look like dead links.
 constexpr Duration kFailoverDuration = 5s;
 // A client that has lowered its rate because of the relay raises it again within this time.
@@ -263,7 +265,11 @@ void Attribution::sample_client(TimePoint now, const Hop& hop,
                              is_congested ? increment.queue_drop_count : 0};
   client->congestion.raw.add(now, congestion.sent, congestion.lost);
   client->congestion.periods.add_sample(now, congestion, {});
-  counters.drop_counts[to_integer(DropReason::kDownlinkCongestion)] += increment.queue_drop_count;
+  const bool is_own_loss = is_responsive && !is_congested && was_overloaded(now, kBacklogDuration);
+  counters.drop_counts[to_integer(is_own_loss ? DropReason::kQueueOverflow
+                                              : DropReason::kDownlinkCongestion)] +=
+      increment.queue_drop_count;
+  if (is_own_loss && increment.queue_drop_count > 0) dropped_calls_.add_call(now, hop.call);
   counters.uplink_total += increment.inbound;
   counters.downlink_total += increment.outbound;
   record_overflow_loss(now, hop, client->meter, increment.allowed_loss, counters);

@@ -60,10 +60,10 @@ enum class DropReason : uint8_t {
   kPeerSocketOverflow,
   kInterfaceReceiveOverflow,  // sample_link counts these two, as far as sessions miss datagrams.
   kInterfaceSendOverflow,
-  kSendFailure,    // The kernel refused a datagram.
-  kQueueOverflow,  // The queue to a responsive neighbor dropped a record. sample_link counts these.
-  kExpired,        // The record waited too long in the relay, for example during a pause.
-  kOverload,       // Shed on purpose because the relay is behind.
+  kSendFailure,     // The kernel refused a datagram.
+  kQueueOverflow,   // Of the queue to a responsive neighbor, or an overloaded relay's to a client
+  kExpired,         // The record waited too long in the relay, for example during a pause.
+  kOverload,        // Shed on purpose because the relay is behind.
   kLinkCongestion,  // Shed on purpose because a relay link has too little capacity.
   // A client or a failed node can cause the rest, so they are never evidence against the relay.
   kDownlinkCongestion,  // The queue to a client dropped a record. sample_link counts these.

@@ -1,8 +1,8 @@
 """Runs a sample of the fault scenarios on real processes, with as many calls as fit the machine.
 
 The checks of time, of delivered shares and of call histories need an idle machine, so a run that
-the lab itself reports as late is judged by its other violation counts alone. The `scenario.faults.*`
-tests apply the checks of time and of delivered shares on simulated time.
+the lab itself reports as late is judged by its other violation counts alone. The
+`scenario.faults.*` tests apply the checks of time and of delivered shares on simulated time.
 """
 
 import json

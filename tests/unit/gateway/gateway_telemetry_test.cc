@@ -87,7 +87,7 @@ TEST_F(GatewayTelemetryTest, ShedVideoIsTheGatewaysLoss) {
 TEST_F(GatewayTelemetryTest, GatewayThatLimitsVideoIsSlowAtAnyDelay) {
   gateway.max_delay = 20ms;
   gateway.limits_video = true;
-  run_rounds(2, [&] { browser.congestion_drop_count += 20; });
+  run_rounds(2);
   EXPECT_THAT(list_verdicts(), ElementsAre(Pair(VerdictKind::kSlow, HopType::kRelay)));
 }
 

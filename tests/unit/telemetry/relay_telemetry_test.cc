@@ -184,11 +184,17 @@ TEST_F(CongestionTest, OverloadOfTheRelayIsNoCongestionOfADownlink) {
   run_congested_rounds(30, [&] { telemetry.note_delay(150ms); });
   run_congested_rounds(10);
   EXPECT_THAT(list_verdict_keys(), testing::Not(testing::Contains(congestion)));
-  EXPECT_EQ(telemetry.take_snapshot(now)
-                .counters.drop_counts[to_integer(DropReason::kDownlinkCongestion)],
-            69 * 20);
+  EXPECT_EQ(telemetry.get_drop_count(DropReason::kQueueOverflow), 62 * 20);
+  EXPECT_EQ(telemetry.get_drop_count(DropReason::kDownlinkCongestion), 7 * 20);
   run_congested_rounds(20);
   EXPECT_THAT(list_verdict_keys(), testing::Contains(congestion));
+}
+
+TEST_F(CongestionTest, SlowRelayIsBlamedForTheRecordsThatExpireInItsQueues) {
+  run_congested_rounds(4, [&] { telemetry.note_delay(150ms); });
+  EXPECT_THAT(list_verdict_keys(), testing::UnorderedElementsAre(
+                                       VerdictKey{VerdictKind::kLoss, {HopType::kRelay, kRelay}},
+                                       VerdictKey{VerdictKind::kSlow, {HopType::kRelay, kRelay}}));
 }
 
 TEST_F(CongestionTest, EarlierCongestionOutlastsAnOverload) {
@@ -196,6 +202,7 @@ TEST_F(CongestionTest, EarlierCongestionOutlastsAnOverload) {
   run_congested_rounds(40, [&] { telemetry.note_delay(150ms); });
   EXPECT_THAT(telemetry.list_verdicts(now),
               testing::Contains(testing::Field(&Verdict::key, congestion)));
+  EXPECT_EQ(telemetry.get_drop_count(DropReason::kQueueOverflow), 0);
 }
 
 // kClient sends a stream through the link to kNeighbor.
