@@ -27,8 +27,8 @@ void SdkService::add_routes(http::Server& server) {
       [this](const http::HttpRequest&) { return mirror_.serve_list(); },
       http::Execution::kEventLoop);
   server.add_websocket_route({.pattern = tunnel::kTunnelPath},
-                             [this](const http::HttpRequest&, const auto& websocket) {
-                               return tunnels_.accept_websocket(websocket);
+                             [this](const http::HttpRequest& request, const auto& websocket) {
+                               return tunnels_.accept_websocket(request, websocket);
                              });
 }
 

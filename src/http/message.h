@@ -37,6 +37,8 @@ struct HttpRequest {
   QueryParameters query;
   HeaderFields header_fields;  // Names are in lower case.
   std::string body;
+  // The IP address that the connection comes from.
+  std::string peer_host;
 
   // Returns an empty value if the field is absent. `name` is in lower case.
   std::string_view get_header_field(const std::string& name) const;

@@ -185,6 +185,7 @@ class Server::Implementation {
     try {
       header = parse_request_header(std::string_view(connection->input).substr(0, header_size));
       connection->input.erase(0, header_size);
+      header.request.peer_host = connection->stream.get_peer_host();
       RouteEntry& entry = router.match_request(header);
       if (const auto* handler = std::get_if<WebSocketHandler>(&entry.handler)) {
         upgrade_connection(connection, header, *handler);

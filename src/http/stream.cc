@@ -84,6 +84,11 @@ Executor Stream::get_executor() {
   return layers_->tcp.get_executor();
 }
 
+std::string Stream::get_peer_host() {
+  ErrorCode ignored_error;
+  return layers_->tcp.socket().remote_endpoint(ignored_error).address().to_string();
+}
+
 void Stream::set_timeout(std::chrono::milliseconds timeout) {
   layers_->tcp.expires_after(timeout);
 }

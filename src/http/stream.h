@@ -44,6 +44,8 @@ class Stream {
   ~Stream();
 
   executor_type get_executor();
+  // Returns the peer's IP address, or an unspecified one after the connection has ended.
+  std::string get_peer_host();
   // Later operations fail, and close the socket, unless they all complete within `timeout`.
   void set_timeout(std::chrono::milliseconds timeout);
   void clear_timeout();

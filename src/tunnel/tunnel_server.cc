@@ -21,18 +21,41 @@ struct InputLimit {
   bool is_exceeded = false;
 };
 
+SocketAddress get_origin(const std::string& host) {
+  SocketAddress origin = SocketAddress::parse_host(host, 0).value_or(SocketAddress());
+  if (!origin.is_ipv4()) std::fill(origin.ip.begin() + origin.ip.size() / 2, origin.ip.end(), 0);
+  return origin;
+}
+
+// `groups` is not empty.
+const std::vector<uint64_t>& find_largest_group(const auto& groups) {
+  return std::ranges::max_element(groups, {},
+                                  [](const auto& entry) {
+                                    // Among equals, the one with the oldest tunnel.
+                                    return std::pair(entry.second.size(), ~entry.second.front());
+                                  })
+      ->second;
+}
+
+std::string describe_limit(size_t max_verified_count) {
+  return fmt::format("the gateway has its limit of {} tunnels", max_verified_count);
+}
+
 }  // namespace
 
-TunnelServer::Tunnel::Tunnel(TimePoint now, std::shared_ptr<http::WebSocket> websocket)
-    : socket(io::get_wildcard_address(),
+TunnelServer::Tunnel::Tunnel(TimePoint now, const SocketAddress& source,
+                             std::shared_ptr<http::WebSocket> websocket)
+    : origin(source),
+      socket(io::get_wildcard_address(),
              {.buffer_size = kSocketBufferSize, .receives_batches = true}),
       channel(std::move(websocket)),
       expiry_time(now + kVerificationTimeout) {}
 
 http::WebSocketCallbacks TunnelServer::accept_websocket(
-    const std::shared_ptr<http::WebSocket>& socket) {
+    const http::HttpRequest& request, const std::shared_ptr<http::WebSocket>& socket) {
   const uint64_t id = ++last_id_;
-  loop_.post([=, this] { open_tunnel(id, socket); });
+  loop_.post(
+      [=, this, origin = get_origin(request.peer_host)] { open_tunnel(id, origin, socket); });
   const auto handle_message = [this, id,
                                limit = std::make_shared<InputLimit>()](std::string_view message) {
     if (limit->is_exceeded) return;
@@ -83,24 +106,23 @@ ServerStatistics TunnelServer::get_statistics() const {
   return statistics;
 }
 
-void TunnelServer::open_tunnel(uint64_t id, const std::shared_ptr<http::WebSocket>& websocket) {
+void TunnelServer::open_tunnel(uint64_t id, const SocketAddress& origin,
+                               const std::shared_ptr<http::WebSocket>& websocket) {
   const auto refuse_websocket = [&](const std::string& reason, std::string_view text) {
     ++statistics_.closure_counts[reason];
     Channel(websocket).send_notice(text);
   };
   const size_t verified_count = count_verified_tunnels();
   if (is_draining_) return refuse_websocket("draining", kDrainNotice);
-  if (verified_count >= max_verified_count_) {
-    return refuse_websocket(
-        "full", fmt::format("the gateway has its limit of {} tunnels", max_verified_count_));
-  }
+  if (verified_count >= max_verified_count_ && !find_replaceable_tunnel(origin))
+    return refuse_websocket("full", describe_limit(max_verified_count_));
   if (tunnels_.size() - verified_count >= kMaxUnverifiedCount) {
-    const auto oldest =
-        std::ranges::find_if(tunnels_, [](const auto& entry) { return !entry.second.is_verified; });
-    refuse_tunnel(oldest->first, "unverified", "too many newer tunnels wait for a relay");
+    refuse_tunnel(find_largest_group(group_tunnels(/*is_verified=*/false)).front(), "unverified",
+                  "too many newer tunnels wait for a relay");
   }
   try {
-    const Tunnel& tunnel = tunnels_.try_emplace(id, io::read_clock(), websocket).first->second;
+    const Tunnel& tunnel =
+        tunnels_.try_emplace(id, io::read_clock(), origin, websocket).first->second;
     loop_.add_reader(tunnel.socket.get_descriptor(), [this, id] { read_socket(id); });
   } catch (const std::system_error& error) {
     refuse_websocket("full", error.what());
@@ -141,13 +163,37 @@ void TunnelServer::read_socket(uint64_t id) {
         count_datagrams(batch.bytes, batch.datagram_size);
     if (!channel) continue;
     if (channel == link::Channel::kMedia && link::is_session_datagram(batch.bytes)) {
-      if (!tunnel.is_verified && count_verified_tunnels() >= max_verified_count_)
-        return refuse_tunnel(id, "full", "the gateway has reached its limit of tunnels");
-      tunnel.is_verified = true;
+      if (!tunnel.is_verified && !verify_tunnel(id, tunnel.origin)) return;
       tunnel.expiry_time = now + kVerificationLifetime;
     }
     tunnel.channel.send_batch(now, batch.source, batch.bytes, batch.datagram_size);
   }
+}
+
+bool TunnelServer::verify_tunnel(uint64_t id, const SocketAddress& origin) {
+  if (count_verified_tunnels() >= max_verified_count_) {
+    const uint64_t closed_id = find_replaceable_tunnel(origin).value_or(id);
+    refuse_tunnel(closed_id, "full", describe_limit(max_verified_count_));
+    if (closed_id == id) return false;
+  }
+  tunnels_.at(id).is_verified = true;
+  return true;
+}
+
+TunnelServer::TunnelsByOrigin TunnelServer::group_tunnels(bool is_verified) const {
+  TunnelsByOrigin groups;
+  for (const auto& [id, tunnel] : tunnels_) {
+    if (tunnel.is_verified == is_verified) groups[tunnel.origin].push_back(id);
+  }
+  return groups;
+}
+
+std::optional<uint64_t> TunnelServer::find_replaceable_tunnel(const SocketAddress& origin) const {
+  const TunnelsByOrigin groups = group_tunnels(/*is_verified=*/true);
+  if (groups.empty()) return std::nullopt;
+  const size_t own_count = groups.contains(origin) ? groups.at(origin).size() : 0;
+  const std::vector<uint64_t>& largest = find_largest_group(groups);
+  return largest.size() > own_count + 1 ? std::optional(largest.back()) : std::nullopt;
 }
 
 size_t TunnelServer::count_verified_tunnels() const {

@@ -27,9 +27,11 @@ struct ServerStatistics {
 //
 // A tunnel is verified while relays send it session datagrams, which they do only for the holder of
 // a ticket. The gateway therefore needs no key and no directory, and never sees a token.
+//
+// At either limit on their number, the client address with the most tunnels loses one, so that one
+// client cannot keep the others out.
 class TunnelServer {
  public:
-  // Of the unverified tunnels. A further one closes the oldest.
   static constexpr size_t kMaxUnverifiedCount = 256;
   // How long a tunnel lasts without verification, and how many bytes its client may send meanwhile.
   static constexpr Duration kVerificationTimeout = 15s;
@@ -44,7 +46,8 @@ class TunnelServer {
       : loop_(loop), nodes_(config), max_verified_count_(max_verified_count) {}
 
   // Thread-safe. The other methods run on the thread of `loop`.
-  http::WebSocketCallbacks accept_websocket(const std::shared_ptr<http::WebSocket>& socket);
+  http::WebSocketCallbacks accept_websocket(const http::HttpRequest& request,
+                                            const std::shared_ptr<http::WebSocket>& socket);
 
   void set_config(const cluster::ClusterConfig& config) { nodes_ = NodeSet(config); }
   // Asks all clients to use another gateway, and refuses new ones.
@@ -54,9 +57,13 @@ class TunnelServer {
   ServerStatistics get_statistics() const;
 
  private:
-  struct Tunnel {
-    Tunnel(TimePoint now, std::shared_ptr<http::WebSocket> websocket);
+  using TunnelsByOrigin = absl::flat_hash_map<SocketAddress, std::vector<uint64_t>>;
 
+  struct Tunnel {
+    Tunnel(TimePoint now, const SocketAddress& source, std::shared_ptr<http::WebSocket> websocket);
+
+    // The client's IPv4 address or IPv6 /64 prefix.
+    SocketAddress origin;
     io::UdpSocket socket;
     Channel channel;
     TimePoint expiry_time;
@@ -64,10 +71,17 @@ class TunnelServer {
     size_t received_size = 0;
   };
 
-  void open_tunnel(uint64_t id, const std::shared_ptr<http::WebSocket>& websocket);
+  void open_tunnel(uint64_t id, const SocketAddress& origin,
+                   const std::shared_ptr<http::WebSocket>& websocket);
   void forward_message(uint64_t id, std::string& bytes);
   void read_socket(uint64_t id);
+  // Returns false if the tunnel is closed instead.
+  bool verify_tunnel(uint64_t id, const SocketAddress& origin);
   size_t count_verified_tunnels() const;
+  // Returns the tunnels of each origin, the oldest first.
+  TunnelsByOrigin group_tunnels(bool is_verified) const;
+  // Returns the verified tunnel that one more of `origin` may replace, if any.
+  std::optional<uint64_t> find_replaceable_tunnel(const SocketAddress& origin) const;
   // `reason` is a metric's label, and `text` is for the client.
   void refuse_tunnel(uint64_t id, const std::string& reason, std::string_view text);
   void erase_tunnel(uint64_t id);

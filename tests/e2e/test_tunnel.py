@@ -40,6 +40,38 @@ MAX_SWITCH_SECONDS = 2
 VERIFIED_TUNNELS = 'tunnels{state="verified"}'
 
 
+class Firewall:
+    def __init__(self, namespace: NetworkNamespace) -> None:
+        self._run_command = namespace.run_command
+        self._run_command("nft add table inet firewall")
+        for hook in ("input", "output"):
+            rule = f"{{ type filter hook {hook} priority 0 ; }}"
+            self._run_command(f"nft add chain inet firewall {hook} {rule}")
+
+    def block_udp(self, hooks: tuple[str, ...] = ("input", "output")) -> None:
+        for hook in hooks:
+            self._run_command(f"nft add rule inet firewall {hook} meta l4proto udp drop")
+
+    def allow_udp(self) -> None:
+        self._run_command("nft flush table inet firewall")
+
+
+@contextlib.contextmanager
+def start_call(cluster: Cluster, home: NetworkNamespace) -> Iterator[MediaLoad]:
+    """Starts a call of two, whose first member is in `home`."""
+    with home.enter():
+        home_context = create_context(cluster)
+    with home_context, MediaLoad(
+        create_context(cluster),
+        cluster.read_keys()["token"][0],
+        cluster.sites,
+        call_count=1,
+        first_member_context=home_context,
+        enter_first_network=home.enter,
+    ) as load:
+        yield load
+
+
 class Network:
     """A cluster in the namespace of the test, and one `home` behind a firewall."""
 
@@ -50,10 +82,7 @@ class Network:
         self.servers.connect(self.home)
         for index, namespace in enumerate((self.servers, self.home), 1):
             namespace.run_command(f"ip address add 10.0.0.{index}/24 dev eth0")
-        self.home.run_command("nft add table inet firewall")
-        for hook in ("input", "output"):
-            rule = f"{{ type filter hook {hook} priority 0 ; }}"
-            self.home.run_command(f"nft add chain inet firewall {hook} {rule}")
+        self.firewall = Firewall(self.home)
 
     def start_cluster(self, *gateway_arguments: object) -> Cluster:
         self.cluster = self._make_cluster(
@@ -61,29 +90,6 @@ class Network:
         )
         start_with_tls(self.cluster, *gateway_arguments)
         return self.cluster
-
-    def block_udp(self, hooks: tuple[str, ...] = ("input", "output")) -> None:
-        for hook in hooks:
-            self.home.run_command(f"nft add rule inet firewall {hook} meta l4proto udp drop")
-
-    def allow_udp(self) -> None:
-        self.home.run_command("nft flush table inet firewall")
-
-    @contextlib.contextmanager
-    def start_call(self) -> Iterator[MediaLoad]:
-        """Starts a call of two, whose first member is at home."""
-        with self.home.enter():
-            home_context = create_context(self.cluster)
-        key = self.cluster.read_keys()["token"][0]
-        with home_context, MediaLoad(
-            create_context(self.cluster),
-            key,
-            self.cluster.sites,
-            call_count=1,
-            first_member_context=home_context,
-            enter_first_network=self.home.enter,
-        ) as load:
-            yield load
 
     def count_tunnels(self) -> dict[str, float]:
         names = self.cluster.read_nodes("gateway").keys() & self.cluster.processes.keys()
@@ -106,18 +112,18 @@ def is_tunneled(member: Member) -> bool:
 
 
 def list_delays(
-    sender: Member, receiver: Member, kind: listcast.TrackKind, first: int
+    sender: Member, receiver: Member, kind: listcast.TrackKind, indexes: range
 ) -> list[float]:
-    """Returns the sorted delays of the packets that have arrived, from the index `first` on."""
+    """Returns the sorted delays of those packets with `indexes` that have arrived."""
     arrivals = list(receiver.arrivals[sender.client.identity, kind])
     send_times = sender.send_times[kind]
-    return sorted(arrival - send_times[index] for index, arrival in arrivals if index >= first)
+    return sorted(arrival - send_times[index] for index, arrival in arrivals if index in indexes)
 
 
 def test_client_holds_a_call_with_udp_blocked(network: Network) -> None:
     cluster = network.start_cluster()
-    network.block_udp()
-    with network.start_call() as load:
+    network.firewall.block_udp()
+    with start_call(network.cluster, network.home) as load:
         home, other = load.members
         assert home.join_duration < MAX_SWITCH_SECONDS
         assert (is_tunneled(home), is_tunneled(other)) == (True, False)
@@ -145,16 +151,16 @@ def test_client_enters_a_tunnel_during_a_call_and_returns_to_udp(
     network: Network, hooks: tuple[str, ...]
 ) -> None:
     network.start_cluster()
-    with network.start_call() as load:
+    with start_call(network.cluster, network.home) as load:
         home = load.members[0]
         assert not is_tunneled(home)
-        network.block_udp(hooks)
+        network.firewall.block_udp(hooks)
         wait_until(lambda: is_tunneled(home))
         load.wait_for_delivery(1)
         load.check_delivery(max_gap=MAX_SWITCH_SECONDS)
 
         load.start_window()
-        network.allow_udp()
+        network.firewall.allow_udp()
         wait_until(lambda: not any(network.count_tunnels().values()))
         assert not is_tunneled(home)
         load.check_delivery()
@@ -165,8 +171,8 @@ def test_client_enters_a_tunnel_during_a_call_and_returns_to_udp(
 )
 def test_call_survives_its_gateway_without_a_directory(network: Network, fault: int) -> None:
     cluster = network.start_cluster()
-    network.block_udp()
-    with network.start_call() as load:
+    network.firewall.block_udp()
+    with start_call(network.cluster, network.home) as load:
         for name in cluster.read_nodes("directory"):
             cluster.stop_node(name, signal.SIGKILL)
         cluster.processes["site-0-gateway-0"].send_signal(fault)
@@ -179,7 +185,7 @@ def test_call_survives_its_gateway_without_a_directory(network: Network, fault: 
 
 def test_outage_of_all_relays_moves_nobody_into_a_tunnel(network: Network) -> None:
     cluster = network.start_cluster()
-    with network.start_call() as load:
+    with start_call(network.cluster, network.home) as load:
         for name in cluster.read_nodes("relay"):
             cluster.stop_node(name, signal.SIGKILL)
         load.wait_for_delivery(3)
@@ -189,8 +195,8 @@ def test_outage_of_all_relays_moves_nobody_into_a_tunnel(network: Network) -> No
 @pytest.mark.parametrize("direction", ["uplink", "downlink"])
 def test_audio_stays_timely_beside_video_on_a_slow_link(network: Network, direction: str) -> None:
     network.start_cluster()
-    network.block_udp()
-    with network.start_call() as load:
+    network.firewall.block_udp()
+    with start_call(network.cluster, network.home) as load:
         sender, receiver = load.members if direction == "uplink" else load.members[::-1]
         # 2.4 Mbit/s of video meets 1 Mbit/s behind a queue of 4 s.
         shaped = network.home if direction == "uplink" else network.servers
@@ -198,15 +204,18 @@ def test_audio_stays_timely_beside_video_on_a_slow_link(network: Network, direct
         first_indexes = dict(sender.sent_counts)
         load.frame_sizes = itertools.repeat(5)
         wait_until(lambda: sender.sent_counts[AUDIO] > first_indexes[AUDIO] + 420)
-        audio_delays = list_delays(sender, receiver, AUDIO, first_indexes[AUDIO])
-        assert len(audio_delays) >= 380
-        assert audio_delays[len(audio_delays) * 95 // 100] < 0.4
-        assert max(list_delays(sender, receiver, VIDEO, first_indexes[VIDEO]), default=0) < 2
+        delays = {
+            kind: list_delays(sender, receiver, kind, range(first_index, sys.maxsize))
+            for kind, first_index in first_indexes.items()
+        }
+        assert len(delays[AUDIO]) >= 380
+        assert delays[AUDIO][len(delays[AUDIO]) * 95 // 100] < 0.4
+        assert max(delays[VIDEO], default=0) < 2
 
 
 def test_c_cpp_python_and_the_join_command_share_a_call(network: Network, tmp_path: Path) -> None:
     cluster = network.start_cluster()
-    network.block_udp()
+    network.firewall.block_udp()
     commands = {
         "c": [BUILD_DIRECTORY / "bin" / "chat_c"],
         "cpp": [BUILD_DIRECTORY / "bin" / "chat_cpp"],
@@ -251,7 +260,7 @@ def test_client_with_a_cluster_file_tunnels_until_the_gateways_are_full(
     network: Network, caplog: pytest.LogCaptureFixture
 ) -> None:
     cluster = network.start_cluster("--max-tunnels", 1)
-    network.block_udp()
+    network.firewall.block_udp()
     key = cluster.read_keys()["token"][0]
     with network.home.enter():
         context = listcast.Context(cluster.cluster_file, ca_file=get_certificate_file(cluster))
@@ -263,6 +272,25 @@ def test_client_with_a_cluster_file_tunnels_until_the_gateways_are_full(
         with pytest.raises(listcast.ListcastError):
             clients[2].join().wait()
     assert "the gateway has its limit of 1 tunnels" in caplog.text
+
+
+def test_one_address_cannot_fill_a_gateway(network: Network) -> None:
+    cluster = network.start_cluster("--max-tunnels", 2)
+    cluster.stop_node("site-1-gateway-0", signal.SIGKILL)
+    network.firewall.block_udp()
+    key = cluster.read_keys()["token"][0]
+    with network.home.enter(), create_context(cluster) as context:
+        for name in ("a", "b"):
+            listcast.Client(context, create_token(key, "call", name)).join().wait()
+        with network.servers.enter():
+            wait_until(lambda: sum(network.count_tunnels().values()) == 2)
+        network.home.run_command("ip address add 10.0.0.3/24 dev eth0")
+        network.home.run_command("ip route add 10.0.0.1 dev eth0 src 10.0.0.3")
+        client = listcast.Client(context, create_token(key, "call", "c"))
+        client.join().wait()
+        wait_until(lambda: client.get_statistics().mode == listcast.TransportMode.RELAY)
+        with network.servers.enter():
+            assert sum(network.count_tunnels().values()) == 2
 
 
 def encode_message(address: str, datagram: bytes) -> bytes:
