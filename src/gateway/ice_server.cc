@@ -9,8 +9,6 @@ namespace listcast::gateway {
 namespace {
 
 constexpr size_t kMaxRouteCount = 16;
-// A browser may nominate several routes, so a nomination counts only without recent media.
-constexpr Duration kMediaTimeout = 1s;
 
 std::string draw_credential(Random& random) {
   return fmt::format("{:016x}{:016x}", random(), random());
@@ -38,14 +36,13 @@ void IceServer::Session::send_batch(ByteView batch, size_t datagram_size) {
       .send_datagram_batch(selected_route_->address, batch, datagram_size);
 }
 
-void IceServer::Session::handle_check(TimePoint now, const Route& route, bool is_nomination) {
+void IceServer::Session::handle_check(TimePoint now, const Route& route) {
   receive_time_ = now;
   std::erase(routes_, route);
   if (routes_.size() == kMaxRouteCount) remove_route(routes_.front());
   routes_.push_back(route);
   server_.sessions_by_route_[route] = this;
-  if (!selected_route_ || (is_nomination && now - media_time_ > kMediaTimeout))
-    selected_route_ = route;
+  if (!selected_route_) selected_route_ = route;
 }
 
 void IceServer::Session::remove_route(Route route) {
@@ -90,9 +87,13 @@ bool IceServer::handle_datagram(TimePoint arrival_time, const Route& route, Byte
     return false;
   }
   Session& session = *entry->second;
+  // Firefox nominates every route that it checks, also one that works only towards the gateway. Its
+  // handshake shows which one it uses.
+  if (!session.has_authentic_datagram_) session.selected_route_ = route;
   if (session.handle_datagram_(arrival_time, datagram)) {
     session.selected_route_ = route;
-    session.receive_time_ = session.media_time_ = arrival_time;
+    session.receive_time_ = io::read_clock();
+    session.has_authentic_datagram_ = true;
   }
   return true;
 }
@@ -109,7 +110,7 @@ bool IceServer::handle_stun(TimePoint arrival_time, const Route& route, ByteView
       !request->has_valid_integrity(session.password_)) {
     return false;
   }
-  session.handle_check(arrival_time, route, request->is_nomination());
+  session.handle_check(arrival_time, route);
   get_sink(route).send_datagram(route.address,
                                 request->encode_response(route.address, session.password_));
   return true;

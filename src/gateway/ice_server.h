@@ -36,7 +36,7 @@ class IceServer {
 
     const std::string& get_username_fragment() const { return username_fragment_; }
     const std::string& get_password() const { return password_; }
-    // Of the last authentic datagram, or else of the session's start.
+    // When the last authentic datagram was read, so that the gateway's own backlog is no silence.
     TimePoint get_receive_time() const { return receive_time_; }
     SocketAddress get_address() const { return selected_route_.value_or(Route{}).address; }
     // Uses the route on which the browser sends.
@@ -45,7 +45,7 @@ class IceServer {
    private:
     friend class IceServer;
 
-    void handle_check(TimePoint now, const Route& route, bool is_nomination);
+    void handle_check(TimePoint now, const Route& route);
     void remove_route(Route route);
 
     IceServer& server_;
@@ -55,7 +55,7 @@ class IceServer {
     std::vector<Route> routes_;  // In the order of their last checks
     std::optional<Route> selected_route_;
     TimePoint receive_time_;
-    TimePoint media_time_;
+    bool has_authentic_datagram_ = false;
   };
 
   IceServer(io::EventLoop& loop, const SocketAddress& listen_address,

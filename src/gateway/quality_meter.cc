@@ -92,6 +92,8 @@ nlohmann::json QualityMeter::describe_sender(const Expectation& expectation) {
     if (sender.silence_counts[track_id]++ >= kMinStallCount) stalled_ids.push_back(track_id);
   }
   sender.disconnection_count = is_disconnected ? sender.disconnection_count + 1 : 0;
+  const bool awaits_first_packet = !track_ids.empty() && sender.overlay.total.packet_count == 0;
+  if (awaits_first_packet || is_disconnected) entry["quality"] = "unknown";
   if (!stalled_ids.empty())
     entry["quality"] = stalled_ids.size() < track_ids.size() ? "poor" : "lost";
   if (sender.disconnection_count >= kMinStallCount) entry["quality"] = "lost";

@@ -46,10 +46,6 @@ std::string_view BindingRequest::get_username_fragment() const {
   return username.substr(0, username.find(':'));
 }
 
-bool BindingRequest::is_nomination() const {
-  return stun_msg_attr(message_.get(), STUN_ATTR_USE_CAND) != nullptr;
-}
-
 bool BindingRequest::has_valid_integrity(std::string_view password) const {
   return stun_msg_chk_mi(message_.get(), as_bytes(password).data(), password.size()) == 0;
 }

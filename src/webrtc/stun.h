@@ -23,7 +23,6 @@ class BindingRequest {
 
   // The receiver's part of the username.
   std::string_view get_username_fragment() const;
-  bool is_nomination() const;
   bool has_valid_integrity(std::string_view password) const;
   Bytes encode_response(const SocketAddress& source, std::string_view password) const;
 

@@ -23,6 +23,8 @@ def start_browser(*extra_flags, uses_bidi=False):
     options.set_capability("webSocketUrl", uses_bidi)
     for flag in (*FLAGS, *extra_flags):
         options.add_argument(flag)
+    # Hidden tabs then behave as they do for users.
+    options.add_experimental_option("excludeSwitches", ["disable-background-timer-throttling"])
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")  # Chromium refuses to start as root without it.
     return webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options)

@@ -57,3 +57,14 @@ def namespace() -> Iterator[NetworkNamespace]:
         pytest.skip("network namespaces need CAP_SYS_ADMIN")
     with contextlib.closing(private_namespace), private_namespace.enter():
         yield private_namespace
+
+
+@pytest.fixture
+def meeting(make_cluster: Callable[..., Cluster], tmp_path: Path) -> Iterator[Any]:
+    """A call for browsers, on a running cluster with one gateway per site."""
+    from meeting_page import Meeting  # It loads Selenium and the SDK, which most tests do not need.
+
+    cluster = make_cluster(gateways_per_site=1)
+    cluster.start_all()
+    with Meeting(cluster, tmp_path.name) as started_meeting:
+        yield started_meeting

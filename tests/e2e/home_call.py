@@ -64,6 +64,14 @@ class HomeCall(contextlib.ExitStack):
         self._link_count = 0
 
     def join_call(self, identity: str, browser: str = "chromium") -> HomePage:
+        page = self.open_page(identity, browser)
+        self.connect_page(page, identity)
+        return page
+
+    def connect_page(self, page: HomePage, identity: str) -> None:
+        page.run_script(CONNECT_SCRIPT, self.cluster.create_token(self.directory.name, identity))
+
+    def open_page(self, identity: str, browser: str = "chromium") -> HomePage:
         self._link_count += 1
         link = self.enter_context(contextlib.closing(HomeLink(self._servers, self._link_count)))
         url = self.cluster.get_gateway_url(GATEWAY)
@@ -75,8 +83,6 @@ class HomeCall(contextlib.ExitStack):
                 self.callback(link.namespace.enter()(page.close))
         home_page = HomePage(page, link)
         home_page.open_url(url)
-        token = self.cluster.create_token(self.directory.name, identity)
-        home_page.run_script(CONNECT_SCRIPT, token)
         return home_page
 
     def start_ffmpeg(self, identity: str, video_codec: Optional[str] = None) -> None:

@@ -12,9 +12,11 @@ import pytest
 
 from harness.local_cluster import Cluster
 from harness.network_namespace import NetworkNamespace
-from meeting_page import MeetingPage
-from test_browser import PUBLISH_CAMERA_SCRIPT, Meeting, block_media_udp, select_layer
-from test_browser import meeting, namespace  # noqa: F401
+from home_call import GATEWAY, HomeCall
+from meeting_page import Meeting, MeetingPage
+from test_browser import PUBLISH_CAMERA_SCRIPT, block_media_udp, select_layer
+from test_browser_failover import BROWSERS, drop_packets, drop_udp, start_pair
+from test_browser_failover import call  # noqa: F401
 
 RECORD_PLAYOUT_SCRIPT = """
     const times = (globalThis.playoutTimes = { video: [], audio: [] });
@@ -41,11 +43,11 @@ LONGEST_GAPS_SCRIPT = """
     }));"""
 
 
-def start_recorded_call(call: Meeting) -> list[MeetingPage]:
+def start_recorded_call(meeting: Meeting) -> list[MeetingPage]:
     pages = []
     for identity, site in (("bob", "site-1"), ("ann", "site-0")):
-        pages.append(page := call.start_chromium())
-        call.open_lobby(page, identity, site)
+        pages.append(page := meeting.start_chromium())
+        meeting.open_lobby(page, identity, site)
         page.run_script(RECORD_PLAYOUT_SCRIPT)
         time.sleep(1)
         page.click_button("#join")
@@ -68,7 +70,7 @@ def find_busiest_relay(cluster: Cluster) -> str:
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
 @pytest.mark.parametrize("node", ["gateway", "relay"])
-def test_failure_gap(meeting: Meeting, node: str, signal_number: signal.Signals):  # noqa: F811
+def test_failure_gap(meeting: Meeting, node: str, signal_number: signal.Signals):
     pages = start_recorded_call(meeting)
     node_name = "site-0-gateway-0" if node == "gateway" else find_busiest_relay(meeting.cluster)
     for name in meeting.cluster.read_nodes("directory"):
@@ -82,7 +84,71 @@ def test_failure_gap(meeting: Meeting, node: str, signal_number: signal.Signals)
     print(f"longest gaps in ms at bob and ann after {signal_number.name} of {node}: {gaps}")
 
 
-def test_twelve_browsers(meeting: Meeting):  # noqa: F811
+@pytest.mark.parametrize("browser", BROWSERS)
+@pytest.mark.parametrize("fault", ["address", "udp", "udp-uplink", "udp-downlink", "gateway"])
+def test_home_link_gap(call: HomeCall, browser: str, fault: str):  # noqa: F811
+    pages = ann, _ = start_pair(call, browser)
+    for page in pages:
+        page.run_script("document.querySelector('#meeting').hidden = false")
+        page.run_script(RECORD_PLAYOUT_SCRIPT)
+    time.sleep(2)
+    for page in pages:
+        page.run_script(LONGEST_GAPS_SCRIPT)
+    time.sleep(0.5)
+    if fault == "address":
+        ann.link.change_address()
+    if fault in ("udp", "udp-uplink"):
+        drop_udp(ann, "output")
+    if fault in ("udp", "udp-downlink"):
+        drop_udp(ann, "input")
+    if fault == "gateway":
+        call.cluster.processes[GATEWAY].send_signal(signal.SIGSTOP)
+    time.sleep(6)
+    gaps = [page.run_script(LONGEST_GAPS_SCRIPT) for page in pages]
+    print(f"\nlongest gaps in ms at ann ({browser}) and bob after the fault {fault}: {gaps}")
+
+
+@pytest.mark.parametrize("browser", BROWSERS)
+def test_failovers_at_random_loss(call: HomeCall, browser: str):  # noqa: F811
+    ann, _ = start_pair(call, browser)
+    ann.run_script("window.count = 0; room.on('reconnecting', () => ++count)")
+    ann.link.uplink.loss_ratio = ann.link.downlink.loss_ratio = 0.1
+    time.sleep(120)
+    print(f"\nreconnections of {browser} in 120 s at 10% loss: {ann.run_script('return count')}")
+
+
+@pytest.mark.parametrize("browser", BROWSERS)
+def test_time_to_report_missing_media(call: HomeCall, browser: str):  # noqa: F811
+    ann = call.open_page("ann", browser)
+    for gateway in call.cluster.read_nodes("gateway").values():
+        drop_packets(ann, "output", f"th dport {gateway['media_address'].split(':')[1]}")
+    start_time = time.monotonic()
+    call.connect_page(ann, "ann")
+    ann.wait_for_text("#notice", "Audio and video cannot")
+    print(f"\ns from connect to the notice in {browser}: {time.monotonic() - start_time:.1f}")
+
+
+def test_failure_gap_in_hidden_tab(meeting: Meeting):
+    bob = meeting.join_call(meeting.start_chromium(allows_devices=False), "bob", "site-1")
+    ann = meeting.start_chromium()
+    meeting.join_call(ann, "ann")
+    bob.wait_for_media("ann")
+    bob.run_script(RECORD_PLAYOUT_SCRIPT)
+    tab = ann.browser.current_window_handle
+    ann.run_script("window.times = []; setInterval(() => times.push(Date.now()), 100)")
+    ann.browser.switch_to.new_window("tab")
+    time.sleep(15)
+    bob.run_script(LONGEST_GAPS_SCRIPT)
+    time.sleep(0.5)
+    meeting.cluster.processes["site-0-gateway-0"].send_signal(signal.SIGSTOP)
+    time.sleep(5)
+    gaps = bob.run_script(LONGEST_GAPS_SCRIPT)
+    ann.browser.switch_to.window(tab)
+    interval = ann.run_script("return Math.max(...times.slice(1).map((t, i) => t - times[i]))")
+    print(f"\nlongest gaps in ms from a hidden tab whose timers take {interval} ms: {gaps}")
+
+
+def test_twelve_browsers(meeting: Meeting):
     meeting.video_constraints = {"width": 160, "height": 90, "frameRate": 10}
     pages = {f"member-{index}": meeting.start_chromium() for index in range(12)}
     for index, (identity, page) in enumerate(pages.items()):
@@ -112,7 +178,7 @@ def test_twelve_browsers(meeting: Meeting):  # noqa: F811
         print(f"\n{name}/s of {len(rates)} streams: minimum {rates[0]:.1f}, median {median:.1f}")
 
 
-def test_first_picture_over_tcp(namespace: NetworkNamespace, meeting: Meeting):  # noqa: F811
+def test_first_picture_over_tcp(namespace: NetworkNamespace, meeting: Meeting):
     block_media_udp(namespace, meeting.cluster)
     pages = start_recorded_call(meeting)
     time.sleep(3)
@@ -120,7 +186,7 @@ def test_first_picture_over_tcp(namespace: NetworkNamespace, meeting: Meeting): 
 
 
 @pytest.mark.parametrize("codec", ["VP8", "H264"])
-def test_layer_switches(meeting: Meeting, codec: str):  # noqa: F811
+def test_layer_switches(meeting: Meeting, codec: str):
     meeting.video_constraints = {"width": 1280, "height": 720}
     ann = meeting.join_call(meeting.start_chromium(), "ann")
     time.sleep(1)

@@ -6,9 +6,11 @@ import urllib.parse
 from pathlib import Path
 from typing import Any, Iterator, Optional
 
+import listcast
+
 import chromium
 from bidi import BidiTab, launch_firefox
-from harness.local_cluster import wait_until
+from harness.local_cluster import Cluster, wait_until
 
 CHROMIUM_FLAGS = (
     "--window-size=500,400",  # Compositing in software costs CPU time per pixel.
@@ -33,7 +35,8 @@ ROOM_STATE_SCRIPT = """
     const report = await connection?.media.peerConnection.getStats();
     const streams = [...(report?.values() ?? [])].filter(({ type }) => /^inbound|pair/.test(type));
     const sources = tracks.map(({ source, receiver }) => [source, Boolean(receiver)]);
-    return [room.state, room.gateway, connection?.negotiation, sources, streams];"""
+    return [room.state, room.gateway, room.session?.lastError?.message,
+        connection?.negotiation, sources, streams];"""
 INBOUND_STATISTICS_SCRIPT = """
     const [identity, source] = values;
     const tracks = [...(room.remoteParticipants.get(identity)?.tracks.values() ?? [])];
@@ -43,6 +46,13 @@ INBOUND_STATISTICS_SCRIPT = """
     const pair = report.get(report.get(inbound.transportId)?.selectedCandidatePairId);
     const protocol = report.get(pair?.remoteCandidateId)?.protocol;
     return { ...inbound, protocol, mimeType: report.get(inbound.codecId)?.mimeType };"""
+OVERRIDE_CONSTRAINTS_SCRIPT = """
+    const devices = navigator.mediaDevices;
+    for (const name of ["getUserMedia", "getDisplayMedia"]) {
+        const captureStream = devices[name].bind(devices);
+        devices[name] = ({ audio, video }) =>
+            captureStream({ audio, video: video && { ...video, ...values[0] } });
+    }"""
 
 
 class MeetingPage:
@@ -54,10 +64,14 @@ class MeetingPage:
 
     def run_script(self, body: str, *values: Any) -> Any:
         """Runs the `body` of an asynchronous function that sees `room` and `values`."""
-        expression = f"""import("./page/main.js").then(async ({{ room }}) => {{
+        expression = f"""import("./page/main.js").then(async (page) => {{
+            const room = window.testRoom ?? page.room;
             const values = {json.dumps(values)}; {body}
         }}).then((result) => JSON.stringify(result ?? null))"""
         return json.loads(self.evaluate_promise(expression))
+
+    def wait_for_script(self, body: str, *values: Any) -> Any:
+        return wait_until(lambda: self.run_script(body, *values))
 
     def click_button(self, selector: str) -> None:
         script = "const e = document.querySelector(values[0]); e?.click(); return e !== null"
@@ -101,9 +115,14 @@ class MeetingPage:
 
 
 class ChromiumPage(MeetingPage):
-    def __init__(self, allows_devices: bool = True, trusted_url: Optional[str] = None) -> None:
+    def __init__(
+        self,
+        allows_devices: bool = True,
+        trusted_url: Optional[str] = None,
+        extra_flags: tuple[str, ...] = (),
+    ) -> None:
         permission = "--use-fake-ui-for-media-stream" + ("" if allows_devices else "=deny")
-        flags = [*CHROMIUM_FLAGS, permission]
+        flags = [*CHROMIUM_FLAGS, permission, *extra_flags]
         if trusted_url:
             subnet = str(urllib.parse.urlsplit(trusted_url).hostname).rpartition(".")[0]
             flags.append(f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {subnet}.*")
@@ -130,3 +149,37 @@ def start_firefox(profile_directory: Path, trusted_host: str = "") -> Iterator[F
     preferences = {**FIREFOX_PREFERENCES, "dom.securecontext.allowlist": trusted_host}
     with launch_firefox(profile_directory, preferences) as url:
         yield FirefoxPage(url)
+
+
+class Meeting(contextlib.ExitStack):
+    def __init__(self, cluster: Cluster, name: str) -> None:
+        super().__init__()
+        self.cluster = cluster
+        self.name = name
+        # Small pictures leave enough CPU time for several browsers on 2 cores.
+        self.video_constraints = {"width": 320, "height": 180}
+
+    def start_chromium(self, allows_devices: bool = True) -> ChromiumPage:
+        return self.enter_context(contextlib.closing(ChromiumPage(allows_devices)))
+
+    def create_token(self, identity: str, *flags: str) -> str:
+        return self.cluster.create_token(self.name, identity, *flags)
+
+    def open_lobby(self, page: MeetingPage, identity: str, site: str = "site-0") -> None:
+        url = self.cluster.get_gateway_url(f"{site}-gateway-0")
+        page.open_url(f"{url}/#token={self.create_token(identity)}")
+        page.run_script(OVERRIDE_CONSTRAINTS_SCRIPT, self.video_constraints)
+
+    def join_call(self, page: MeetingPage, identity: str, site: str = "site-0") -> MeetingPage:
+        self.open_lobby(page, identity, site)
+        page.click_button("#join")
+        page.wait_for_text("#grid", f"{identity} (you)")
+        return page
+
+    def join_sdk_members(self, count: int) -> list[listcast.Client]:
+        context = self.enter_context(listcast.Context(self.cluster.cluster_file))
+        tokens = [self.create_token(f"m{index}") for index in range(count)]
+        clients = [listcast.Client(context, token) for token in tokens]
+        for client in clients:
+            client.join().wait()
+        return clients

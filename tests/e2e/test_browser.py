@@ -1,27 +1,16 @@
 """Unmodified browsers hold calls on the meeting page, through real gateways."""
 
-import contextlib
 import signal
 import time
 from pathlib import Path
-from typing import Iterator
-
-import listcast
-import pytest
 
 from harness import media
 from harness.bridged_call import BridgedCall
 from harness.local_cluster import Cluster, wait_until
 from harness.network_namespace import NetworkNamespace
-from meeting_page import ChromiumPage, MeetingPage, start_firefox
+from meeting_page import Meeting, MeetingPage, start_firefox
 
 MARKUP = "<img src=x onerror=alert(1)>"
-OVERRIDE_CONSTRAINTS_SCRIPT = """
-    const devices = navigator.mediaDevices;
-    for (const name of ["getUserMedia", "getDisplayMedia"]) {
-        const captureStream = devices[name].bind(devices);
-        devices[name] = ({ audio, video }) => captureStream({ audio, video: video && values[0] });
-    }"""
 # On a busy machine, Chromium would otherwise reduce the resolution.
 MAINTAIN_RESOLUTION_SCRIPT = """
     const { addTransceiver } = RTCPeerConnection.prototype;
@@ -35,37 +24,6 @@ MAINTAIN_RESOLUTION_SCRIPT = """
 PUBLISH_CAMERA_SCRIPT = """
     const [track] = (await navigator.mediaDevices.getUserMedia({ video: true })).getTracks();
     room.localParticipant.publishTrack(track, { videoCodec: values[0] });"""
-
-
-class Meeting(contextlib.ExitStack):
-    def __init__(self, cluster: Cluster, name: str) -> None:
-        super().__init__()
-        self.cluster = cluster
-        self.name = name
-        # Small pictures leave enough CPU time for several browsers on 2 cores.
-        self.video_constraints = {"width": 320, "height": 180}
-
-    def start_chromium(self, allows_devices: bool = True) -> ChromiumPage:
-        return self.enter_context(contextlib.closing(ChromiumPage(allows_devices)))
-
-    def open_lobby(self, page: MeetingPage, identity: str, site: str = "site-0") -> None:
-        url = self.cluster.get_gateway_url(f"{site}-gateway-0")
-        page.open_url(f"{url}/#token={self.cluster.create_token(self.name, identity)}")
-        page.run_script(OVERRIDE_CONSTRAINTS_SCRIPT, self.video_constraints)
-
-    def join_call(self, page: MeetingPage, identity: str, site: str = "site-0") -> MeetingPage:
-        self.open_lobby(page, identity, site)
-        page.click_button("#join")
-        page.wait_for_text("#grid", f"{identity} (you)")
-        return page
-
-
-@pytest.fixture
-def meeting(make_cluster, tmp_path: Path) -> Iterator[Meeting]:
-    cluster = make_cluster(gateways_per_site=1)
-    cluster.start_all()
-    with Meeting(cluster, tmp_path.name) as started_meeting:
-        yield started_meeting
 
 
 def test_chromium_firefox_and_ffmpeg_see_and_hear_each_other(
@@ -189,11 +147,7 @@ def test_receiver_switches_simulcast_layers_of_both_codecs(meeting: Meeting) -> 
 
 def test_page_explains_denied_camera_full_call_and_unreachable_service(meeting: Meeting) -> None:
     cluster = meeting.cluster
-    context = meeting.enter_context(listcast.Context(cluster.cluster_file))
-    tokens = [cluster.create_token(meeting.name, f"m{index}") for index in range(12)]
-    clients = [listcast.Client(context, token) for token in tokens]
-    for client in clients:
-        client.join().wait()
+    meeting.join_sdk_members(12)
     page = meeting.start_chromium(allows_devices=False)
     meeting.open_lobby(page, "ann")
     page.wait_for_text("#notice", "The camera is unavailable: access was denied")

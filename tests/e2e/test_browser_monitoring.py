@@ -10,7 +10,7 @@ import pytest
 from chromium import read_text, start_browser, submit_text
 from harness.local_cluster import Cluster, wait_until
 from harness.network_namespace import NetworkNamespace
-from test_browser import Meeting
+from meeting_page import Meeting
 
 CALL = "standup"
 ANN_GATEWAY, BOB_GATEWAY = "site-0-gateway-0", "site-1-gateway-0"

@@ -41,6 +41,8 @@ class HomeLink:
 
     def __init__(self, servers: NetworkNamespace, index: int) -> None:
         self.namespace = NetworkNamespace()
+        self._servers = servers
+        self._index = index
         self.uplink = Direction()
         self.downlink = Direction()
         self._random = random.Random(index)
@@ -56,6 +58,13 @@ class HomeLink:
         self._loop.add_reader(server, self._forward_packet, server, home, self.downlink)
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
+
+    def change_address(self) -> None:
+        """Replaces the address with one in another network, once. Nothing tells the servers."""
+        address = f"10.2.0.{self._index}"
+        self._servers.run_command(f"ip route add {address} dev home{self._index}")
+        self.namespace.run_command(f"ip address add {address}/24 dev home")
+        self.namespace.run_command(f"ip address delete 10.1.0.{self._index}/24 dev home")
 
     def close(self) -> None:
         self._loop.call_soon_threadsafe(self._loop.stop)

@@ -34,14 +34,19 @@ export class GatewayConnection {
   private sentState = "";
   private sentSequence = 0;
 
-  /** Throws a DOMException if the page may not connect to `url`. */
+  /** Throws a DOMException if the page may not connect to `url`, or has too many connections. */
   constructor(
     public url: string,
     private firstMessage: BrowserMessage,
     private readonly host: GatewayConnectionHost,
   ) {
     this.socket = openSignalingSocket(url);
-    this.media = new MediaConnection(host);
+    try {
+      this.media = new MediaConnection(host);
+    } catch (error) {
+      this.socket.close();
+      throw error;
+    }
     this.liveness = new Liveness(host.getTimeMs());
     this.socket.onopen = () => {
       this.sendMessage(this.firstMessage);

@@ -16,7 +16,10 @@ const MEDIA_WARNING_TIMEOUT_MS = 4000;
 const RECONNECTION_TIMEOUT_MS = 60_000;
 const HEARTBEAT_INTERVAL_MS = 1000;
 const STANDBY_RENEWAL_INTERVAL_MS = 20_000;
-const RETRY_INTERVAL_MS = 1000;
+// The interval doubles once every gateway has failed twice more.
+const MIN_RETRY_INTERVAL_MS = 250;
+const MAX_RETRY_INTERVAL_MS = 1000;
+const MAX_STANDBY_RETRY_INTERVAL_MS = 8000;
 // The others are about the membership or the application's request, so every gateway would agree.
 const RETRYABLE_CODES = [
   "unreachable",
@@ -175,6 +178,7 @@ export class GatewaySession {
     } else if (action === "replace_standby") {
       if (standby) this.demoteUrl(standby.url);
       this.closeStandby();
+      this.failureCount = this.retryTimeMs = 0;
       // The cause is probably at this end, and the gateway that has worked is the nearest.
       if (active.liveness.isEstablished) this.openStandby(active.url, this.record);
     } else if (this.isDraining && standby?.liveness.hasMedia(nowMs)) {
@@ -192,7 +196,7 @@ export class GatewaySession {
       this.mediaTimeMs = nowMs;
       this.hasHadMedia = true;
       this.hasWarned = false;
-      this.failureCount = 0;
+      if (this.standby?.liveness.isEstablished) this.failureCount = 0;
       return this.host.handleHealth(true);
     }
     const outageMs = nowMs - this.mediaTimeMs;
@@ -217,12 +221,10 @@ export class GatewaySession {
     if (url === undefined) return;
     if (!active) {
       const request = this.createJoinRequest();
-      this.active = this.createConnection(url, request);
-      if (this.active) this.active.activate(request);
-      else
-        this.handleActiveFailure(
-          new ListcastError("unreachable", `the page may not connect to ${url}`),
-        );
+      const connection = this.createConnection(url, request);
+      if (connection instanceof ListcastError) return this.handleActiveFailure(connection);
+      this.active = connection;
+      connection.activate(request);
     } else if (record && !this.standby && (active.isJoined || isSuspect)) {
       this.openStandby(url, record);
     }
@@ -230,17 +232,20 @@ export class GatewaySession {
 
   private openStandby(url: string, record: string): void {
     this.standbyRenewalTimeMs = this.ticker.nowMs + STANDBY_RENEWAL_INTERVAL_MS;
-    this.standby = this.createConnection(url, { type: "standby", record });
-    if (!this.standby) this.scheduleRetry();
+    const connection = this.createConnection(url, { type: "standby", record });
+    if (connection instanceof ListcastError) this.scheduleRetry();
+    else this.standby = connection;
   }
 
-  private createConnection(url: string, request: BrowserMessage): GatewayConnection | undefined {
+  private createConnection(
+    url: string,
+    request: BrowserMessage,
+  ): GatewayConnection | ListcastError {
     try {
       return new GatewayConnection(url, request, this.connectionHost);
     } catch (error) {
-      if (!(error instanceof DOMException)) throw error;
       this.demoteUrl(url);
-      return undefined;
+      return new ListcastError("unreachable", `gateway ${url}: ${String(error)}`);
     }
   }
 
@@ -250,10 +255,10 @@ export class GatewaySession {
 
   private scheduleRetry(): void {
     const isUrgent = !this.active || this.policy.suspicionTimeMs !== undefined;
-    const delayMs =
-      isUrgent && this.failureCount < 2 * this.urls.length + 2
-        ? RETRY_INTERVAL_MS / 4
-        : RETRY_INTERVAL_MS;
+    const delayMs = Math.min(
+      MIN_RETRY_INTERVAL_MS * 2 ** Math.floor(this.failureCount / this.urls.length / 2),
+      isUrgent ? MAX_RETRY_INTERVAL_MS : MAX_STANDBY_RETRY_INTERVAL_MS,
+    );
     this.retryTimeMs = this.ticker.nowMs + delayMs * (0.5 + Math.random());
   }
 
@@ -302,7 +307,11 @@ export class GatewaySession {
 
   private handleFailure(connection: GatewayConnection, error: ListcastError): void {
     this.demoteUrl(connection.url);
-    if (connection === this.active) return this.handleActiveFailure(error);
+    if (connection === this.active) {
+      // The standby's failures must not delay the replacement of a connection that has worked.
+      if (connection.isJoined && connection.liveness.isEstablished) this.failureCount = 0;
+      return this.handleActiveFailure(error);
+    }
     this.standby = undefined;
     ++this.failureCount;
     this.scheduleRetry();

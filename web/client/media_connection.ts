@@ -56,7 +56,7 @@ export class MediaConnection {
   isSending = false;
   private readonly appliedBitrates = new WeakMap<RTCRtpSender, number | undefined>();
   private senderUpdate = Promise.resolve();
-  // By the id of the candidate pair.
+  // By the id of the statistics object.
   private byteCounts = new Map<string, { received: number; sent: number }>();
 
   constructor(private readonly host: MediaConnectionHost) {
@@ -127,13 +127,14 @@ export class MediaConnection {
     this.byteCounts = new Map();
     // It rejects if the connection closes meanwhile.
     const report = await this.peerConnection.getStats().catch(() => undefined);
-    report?.forEach((pair: RTCIceCandidatePairStats) => {
-      if (pair.type !== "candidate-pair") return;
-      const counts = { received: pair.bytesReceived ?? 0, sent: pair.bytesSent ?? 0 };
-      activity.hasReceived ||= counts.received > (previousCounts.get(pair.id)?.received ?? 0);
-      activity.hasSent ||= counts.sent > (previousCounts.get(pair.id)?.sent ?? 0);
-      activity.uplinkEstimate = pair.availableOutgoingBitrate ?? activity.uplinkEstimate;
-      this.byteCounts.set(pair.id, counts);
+    report?.forEach((entry: RTCIceCandidatePairStats) => {
+      // Firefox counts a datagram that the kernel has refused only for its stream.
+      if (entry.type !== "candidate-pair" && entry.type !== "outbound-rtp") return;
+      const counts = { received: entry.bytesReceived ?? 0, sent: entry.bytesSent ?? 0 };
+      activity.hasReceived ||= counts.received > (previousCounts.get(entry.id)?.received ?? 0);
+      activity.hasSent ||= counts.sent > (previousCounts.get(entry.id)?.sent ?? 0);
+      activity.uplinkEstimate = entry.availableOutgoingBitrate ?? activity.uplinkEstimate;
+      this.byteCounts.set(entry.id, counts);
     });
     return activity;
   }

@@ -1,7 +1,7 @@
 // The messages of the signaling protocol (docs/gateway.md).
 
 export type TrackKind = "audio" | "video";
-/** `lost`: nothing arrives from the participant. `unknown`: this browser is reconnecting. */
+/** `lost`: nothing arrives from the participant. `unknown`: it is not measured yet. */
 export type ConnectionQuality = "excellent" | "good" | "poor" | "lost" | "unknown";
 
 export interface Gateway {

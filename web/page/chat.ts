@@ -24,7 +24,9 @@ async function sendInput(room: Room): Promise<void> {
   const status = createElement("small", "Sending…");
   addMessage(input.value, room.localParticipant.identity, status);
   input.value = "";
+  const timer = setTimeout(() => (status.textContent = "Not yet received by everyone"), 2000);
   const { undelivered } = await receipt;
+  clearTimeout(timer);
   status.textContent =
     undelivered.length > 0 ? `Not delivered to ${undelivered.map(getDisplayName).join(", ")}` : "";
   if (undelivered.length > 0 && room.state === "disconnected") {

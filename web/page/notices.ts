@@ -35,6 +35,7 @@ export function showNotice(topic: Topic, text: string, button?: HTMLElement): vo
   notices.get(topic)?.remove();
   if (!text) return;
   const notice = createElement("p", createElement("span", text));
+  notice.className = topic;
   // A state lasts until it ends.
   if (topic !== "connection") {
     const dismissButton = createElement("button", "Dismiss");

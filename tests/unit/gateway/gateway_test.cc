@@ -85,7 +85,8 @@ TEST(QualityMeterTest, ReportsSilentTracksAndDisconnectedMembers) {
     }
     return qualities;
   };
-  EXPECT_THAT(list_qualities(), ::testing::Each("excellent[]"));
+  EXPECT_THAT(list_qualities(), ::testing::ElementsAre("excellent[]", "excellent[]", "unknown[]",
+                                                       "unknown[]", "excellent[]"));
   list_qualities();
   EXPECT_THAT(list_qualities(),
               ::testing::ElementsAre("excellent[]", "poor[1]", "lost[0]", "lost[]", "excellent[]"));

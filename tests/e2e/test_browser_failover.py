@@ -1,0 +1,186 @@
+"""A browser's call follows its media through failures of its link, its network and its gateway.
+
+measure_browser.py has the timing.
+"""
+
+import signal
+import time
+from pathlib import Path
+from typing import Any, Iterator
+
+import pytest
+
+from harness.local_cluster import wait_until
+from harness.network_namespace import NetworkNamespace
+from home_call import GATEWAY, HomeCall, HomePage, start_home_call
+
+BROWSERS = ["chromium", "firefox"]
+PUBLISH_SCRIPT = """
+    await room.localParticipant.setMicrophoneEnabled(true);
+    await room.localParticipant.setCameraEnabled(true, { width: 320, height: 180 });"""
+# Returns the policy's actions for one letter per tick: a datagram for the active connection (A),
+# the standby (S), both (B) or neither (.). In lower case, the WebSocket is silent.
+POLICY_SCRIPT = """
+    const { FailoverPolicy, Liveness } = await import("./client/liveness.js");
+    const [policy, active, standby] = [new FailoverPolicy(), new Liveness(0), new Liveness(0)];
+    active.isEstablished = standby.isEstablished = true;
+    for (const [index, letter] of [...values[0]].entries()) {
+        const nowMs = 100 * (index + 1);
+        active.addSample(nowMs, /[ab]/i.test(letter), true);
+        standby.addSample(nowMs, /[sb]/i.test(letter), false);
+        if (/[A-Z]/.test(letter)) active.messageTimeMs = nowMs;
+        const action = policy.selectAction(nowMs, active, standby);
+        if (action !== "none") return [index, action];
+    }"""
+
+
+@pytest.fixture
+def call(namespace: NetworkNamespace, make_cluster: Any, tmp_path: Path) -> Iterator[HomeCall]:
+    with start_home_call(namespace, make_cluster, tmp_path, gateway_count=2) as started_call:
+        yield started_call
+
+
+def start_pair(call: HomeCall, browser: str) -> tuple[HomePage, HomePage]:
+    """Returns two browsers that exchange media, of which the first is `browser`."""
+    ann, bob = call.join_call("ann", browser), call.join_call("bob")
+    for page in (ann, bob):
+        page.run_script(PUBLISH_SCRIPT)
+    wait_for_call(ann, bob)
+    return ann, bob
+
+
+def wait_for_call(ann: HomePage, bob: HomePage) -> None:
+    """Waits for media in both directions, and for the standby of `ann`."""
+    ann.wait_for_media("bob")
+    bob.wait_for_media("ann")
+    ann.wait_for_script("return room.session.standby?.liveness.isEstablished")
+    ann.wait_for_script("return room.state === 'connected'")
+
+
+def drop_packets(page: HomePage, hook: str, match: str) -> None:
+    for command in (
+        "add table ip test",
+        f"add chain ip test {hook} {{ type filter hook {hook} priority 0 ; }}",
+        f"add rule ip test {hook} {match} drop",
+    ):
+        page.link.namespace.run_command(f"nft {command}")
+
+
+def drop_udp(page: HomePage, hook: str) -> None:
+    drop_packets(page, hook, "meta l4proto udp")
+
+
+def wait_for_move(page: HomePage) -> None:
+    """Waits until the connection that was active at `mark_connection` is no longer."""
+    page.wait_for_script("return room.session.active && room.session.active !== markedConnection")
+
+
+def mark_connection(page: HomePage) -> None:
+    page.run_script("window.markedConnection = room.session.active")
+
+
+def test_policy_moves_only_if_the_standby_answers(call: HomeCall) -> None:
+    page = call.join_call("ann")
+    for ticks, expected_result in (
+        ("Bssss", [4, "use_standby"]),
+        ("BSSSSSSSS", [8, "use_standby"]),
+        ("BSSSSSSB" + "b" * 100, None),
+        ("B....", [4, "replace_standby"]),
+        ("B...sb", None),
+        ("B" + "A" * 100, None),
+    ):
+        assert page.run_script(POLICY_SCRIPT, ticks) == expected_result, ticks
+
+
+@pytest.mark.parametrize("browser, hook", [("chromium", "output"), ("firefox", "input")])
+def test_call_follows_a_new_address_and_then_udp_that_is_blocked_one_way(
+    call: HomeCall, browser: str, hook: str
+) -> None:
+    ann, bob = start_pair(call, browser)
+    member_id = ann.run_script("return room.localParticipant.memberId")
+    for change_network in (ann.link.change_address, lambda: drop_udp(ann, hook)):
+        mark_connection(ann)
+        change_network()
+        wait_for_move(ann)
+        wait_for_call(ann, bob)
+    assert ann.run_script("return room.localParticipant.memberId") == member_id
+
+
+@pytest.mark.parametrize("browser", BROWSERS)
+def test_loss_and_a_stalled_websocket_cause_no_failover(call: HomeCall, browser: str) -> None:
+    ann, bob = start_pair(call, browser)
+    mark_connection(ann)
+    ann.link.uplink.loss_ratio = ann.link.downlink.loss_ratio = 0.1
+    drop_packets(ann, "input", "iifname home meta l4proto tcp")
+    ann.run_script("window.receipt = room.localParticipant.sendText('during the stall')")
+    time.sleep(4)
+    ann.link.namespace.run_command("nft flush ruleset")
+    assert ann.run_script("return receipt") == {"undelivered": []}
+    assert ann.run_script("return room.session.active === markedConnection")
+
+
+def test_failover_needs_no_timer_of_the_page(call: HomeCall) -> None:
+    """A hidden tab's timers run once per second or minute."""
+    ann = call.open_page("ann")
+    ann.run_script("window.setInterval = window.setTimeout = () => 0")
+    call.connect_page(ann, "ann")
+    ann.wait_for_script("return room.session.standby?.liveness.isEstablished")
+    call.cluster.processes[GATEWAY].send_signal(signal.SIGSTOP)
+    ann.wait_for_script("return room.gateway !== values[0] && room.state === 'connected'", GATEWAY)
+
+
+@pytest.mark.parametrize("browser", BROWSERS)
+def test_connection_without_media_says_so_and_recovers(call: HomeCall, browser: str) -> None:
+    ann = call.open_page("ann", browser)
+    for gateway in call.cluster.read_nodes("gateway").values():
+        host, port = gateway["media_address"].split(":")
+        drop_packets(ann, "output", f"ip daddr {host} th dport {port}")
+    call.connect_page(ann, "ann")
+    ann.wait_for_text("#notice", "Audio and video cannot reach the service")
+    assert ann.run_script("return [room.state, room.localParticipant.quality.quality]") == [
+        "reconnecting",
+        "lost",
+    ]
+    ann.link.namespace.run_command("nft flush ruleset")
+    ann.wait_for_script("return room.state === 'connected'")
+    assert ann.read_text("#notice") == ""
+
+
+@pytest.mark.parametrize("browser", BROWSERS)
+def test_requests_and_chat_outlast_a_dead_link_and_gateway(call: HomeCall, browser: str) -> None:
+    ann, bob = start_pair(call, browser)
+    ann.run_script("room.remoteParticipants.get('bob').setSubscribed(false)")
+    ann.link.uplink.loss_ratio = ann.link.downlink.loss_ratio = 1
+    bob.wait_for_text("#grid", "No signal")
+    ann.wait_for_text("#notice", "Reconnecting")
+    texts = [f"{index} " + "x" * 900 for index in range(20)]
+    for page in (ann, bob):
+        page.run_script(
+            """window.texts = [];
+            room.on("textReceived", (text) => texts.push(text));
+            window.receipts = values[0].map((text) => room.localParticipant.sendText(text));""",
+            texts,
+        )
+    ann.run_script(
+        """room.remoteParticipants.get("bob").setSubscribed(true);
+        room.localParticipant.setMuted("microphone", true);
+        room.localParticipant.setMetadata("back");"""
+    )
+    call.cluster.stop_node(ann.run_script("return room.gateway"), signal.SIGKILL)
+    ann.link.uplink.loss_ratio = ann.link.downlink.loss_ratio = 0
+    for page in (ann, bob):
+        page.wait_for_script("return texts.length >= values[0]", len(texts))
+        assert page.run_script("return Promise.all(receipts)") == [{"undelivered": []}] * len(texts)
+        assert page.run_script("return texts") == texts
+    ann.wait_for_media("bob")
+    bob.wait_for_text("#grid", "ann (muted)")
+    bob.wait_for_script("return room.remoteParticipants.get('ann').metadata === 'back'")
+    wait_until(lambda: "No signal" not in bob.read_text("#grid"))
+
+    ann.link.uplink.loss_ratio = ann.link.downlink.loss_ratio = 1
+    ann.wait_for_script("return room.state === 'reconnecting'")
+    ann.run_script("room.disconnect().then((isSaved) => (window.isLeaveSaved = isSaved))")
+    time.sleep(4)
+    ann.link.uplink.loss_ratio = ann.link.downlink.loss_ratio = 0
+    ann.wait_for_script("return window.isLeaveSaved")
+    bob.wait_for_script("return room.remoteParticipants.size === 0")
