@@ -1,6 +1,7 @@
 find_package(SQLiteCpp REQUIRED)
 listcast_add_library(monitor
-  listcast_admin listcast_cluster listcast_io listcast_membership listcast_telemetry spdlog::spdlog SQLiteCpp)
+  listcast_admin listcast_backend listcast_cluster listcast_io listcast_membership listcast_telemetry
+  spdlog::spdlog SQLiteCpp)
 
 find_program(TSC_EXECUTABLE tsc HINTS /usr/bin REQUIRED)
 find_path(NODE_MODULE_DIRECTORY react-dom/umd PATHS /usr/share/nodejs REQUIRED NO_CMAKE_FIND_ROOT_PATH)

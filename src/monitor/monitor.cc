@@ -5,10 +5,10 @@
 #include <spdlog/spdlog.h>
 
 #include "auth/token.h"
+#include "backend/call_reader.h"
 #include "cluster/find_node.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
-#include "monitor/call_list.h"
 #include "monitor/call_lookup.h"
 #include "monitor/call_trace.h"
 #include "monitor/dashboard.h"
@@ -58,6 +58,20 @@ const cluster::RelayNode& get_relay(const Fleet& fleet, const std::string& name)
   const cluster::RelayNode* relay = cluster::find_node(fleet.get_access().config.relays, name);
   if (relay == nullptr) throw admin::HttpError(404, "the cluster has no relay '" + name + "'");
   return *relay;
+}
+
+json list_calls(const ClusterAccess& access, const HttpRequest& request) {
+  const backend::PageRange range = backend::read_page_range(request, kMaxResultCount);
+  const backend::CallPage page =
+      backend::list_calls({std::make_shared<cluster::ClusterConfig>(access.config), access.token},
+                          range.after_name, range.limit);
+  json response = {{"calls", json::array()}};
+  for (const membership::Roster& call : page.calls) {
+    response["calls"].push_back({{"name", call.call_name}, {"member_count", call.members.size()}});
+  }
+  if (page.next_after) response["next_after"] = *page.next_after;
+  if (page.error) response["incomplete_reason"] = page.error->what();
+  return response;
 }
 
 }  // namespace
@@ -141,11 +155,7 @@ void Monitor::add_routes() {
                            request.get_parameter("to_site"));
   });
   add_route("/v1/calls", [this](const HttpRequest& request) {
-    const uint64_t limit = request.get_integer_parameter("limit", kMaxResultCount, 100);
-    if (limit == 0) throw admin::HttpError(400, "query parameter 'limit' must be at least 1");
-    return json(list_calls(get_fleet()->get_access(),
-                           request.query.contains("after") ? request.query.at("after") : "",
-                           limit));
+    return list_calls(get_fleet()->get_access(), request);
   });
   add_route("/v1/traces", [this](const HttpRequest& request) {
     return trace_call(get_fleet()->get_access(), get_call_parameter(request));

@@ -111,8 +111,8 @@ export interface RelayStatus {
 
 export interface Calls {
   calls: { name: string; member_count: number }[];
-  next_after: string;
-  incomplete_shard_count: number;
+  next_after?: string;
+  incomplete_reason?: string;
 }
 
 export interface TraceHop extends LossCount {

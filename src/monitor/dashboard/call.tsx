@@ -89,12 +89,10 @@ export function CallList() {
   return (
     <Panel title="Calls with members" id="calls" subtitle="by name; search by name for one that has ended">
       <QueryResult query={query}>
-        {({ calls, next_after: nextCursor, incomplete_shard_count: incompleteCount }) => (
+        {({ calls, next_after: nextCursor, incomplete_reason: incompleteReason }) => (
           <>
-            {incompleteCount > 0 && (
-              <Notice>The list is incomplete: no majority of {formatQuantity(incompleteCount, "shard")} answers.</Notice>
-            )}
-            <Table headers={["Call", "Members"]} emptyText={nextCursor || incompleteCount ? "" : "No call has members."}
+            {incompleteReason && <Notice>The list is incomplete: {incompleteReason}.</Notice>}
+            <Table headers={["Call", "Members"]} emptyText={nextCursor || incompleteReason ? "" : "No call has members."}
                    rows={calls.map(({ name, member_count: count }) => ({ key: name, cells: [<CallLink name={name} />, count] }))} />
             <CursorPager summary={formatQuantity(calls.length, "call")} nextCursor={nextCursor} />
           </>
