@@ -21,7 +21,7 @@ groups:
         annotations:
           summary: Relay {{ $labels.relay }} drops packets
       - alert: ListcastLinkLossy
-        expr: max by (relay, neighbor) (listcast_relay_verdicts{kind="loss", hop="relay_link"}) > 0
+        expr: max by (relay, neighbor) (listcast_relay_verdicts{kind=~"loss|congestion", hop="relay_link"}) > 0
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -90,6 +90,9 @@ void write_verdicts(const telemetry::Snapshot& snapshot, const telemetry::ApiFor
     const telemetry::PathHop& hop = verdict.key.hop;
     Labels verdict_labels = make_labels(verdict.key.kind, hop.type);
     if (!hop.peer.is_client()) verdict_labels["neighbor"] = format.get_relay_name(hop.peer.relay);
+    // The sending relay judges a link's congestion.
+    if (hop.type == telemetry::HopType::kRelayLink)
+      verdict_labels["relay"] = format.get_relay_name(hop.relay);
     ++counts[verdict_labels];
   }
   for (const auto& [verdict_labels, count] : counts) {

@@ -20,7 +20,7 @@ bool can_extend_notice(const wire::MediaHeader& notice, const PacketRun& run,
 }  // namespace
 
 void DropNoticeBuffer::add_run(TimePoint now, const PacketRun& run) {
-  if (notices_.size() >= kMaxNoticeCount) return;
+  if (!run.is_bulk() || notices_.size() >= kMaxNoticeCount) return;
   deadline_ = std::min(deadline_, now + kCollectionTime);
   StreamNotices& stream = streams_[{run.get_stream_id(), run.header.receivers.begin()->member}];
   for (const Packet& packet : run.packets) {

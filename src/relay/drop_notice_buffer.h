@@ -12,6 +12,7 @@ namespace listcast::relay {
 // shed stream costs less than half of an audio stream, however many packets it has.
 class DropNoticeBuffer {
  public:
+  // Ignores all but video.
   void add_run(TimePoint now, const PacketRun& run);
   // kNever if the buffer is empty.
   TimePoint get_deadline() const { return deadline_; }

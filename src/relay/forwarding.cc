@@ -136,11 +136,16 @@ void RelayCore::forward_run(TimePoint now, const PacketRun& run) {
   }
 
   send_copies(now, run, split, stream);
+  count_undeliverable(now, run, split, stream);
+}
+
+void RelayCore::count_undeliverable(TimePoint now, const PacketRun& run, const ListSplit& split,
+                                    telemetry::StreamCounters* stream) {
   for (const wire::Receiver& receiver : split.get_undeliverable()) {
     const bool is_local = receiver.primary == self_;
     telemetry_.count_dropped(stream, is_local ? DropReason::kNoAttachment : DropReason::kNoRoute,
                              run.packets.size());
-    if (!is_local) network.handle_failover(receiver.primary, kNoRelay);
+    if (!is_local) telemetry_.record_failover(now, run.header.call, receiver.primary, kNoRelay);
   }
 }
 
@@ -241,8 +246,10 @@ void RelayCore::reroute_waiting_video(TimePoint now, RelayId neighbor) {
   for (const PacketRun& run :
        link->second.get_scheduler().take_items([](const PacketRun&) { return true; })) {
     Network network{*this, now, run.header.call};
-    send_copies(now, run, ListSplit(run.header.receivers, self_, network),
-                telemetry_.find_stream(run.get_stream_id()));
+    const ListSplit split(run.header.receivers, self_, network);
+    telemetry::StreamCounters* stream = telemetry_.find_stream(run.get_stream_id());
+    send_copies(now, run, split, stream);
+    count_undeliverable(now, run, split, stream);
   }
 }
 

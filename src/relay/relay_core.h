@@ -91,6 +91,8 @@ class RelayCore final : private MediaHandler {
   TimePoint get_downlink_deadline(TimePoint now, const PacketRun& run) const;
   void send_copies(TimePoint now, const PacketRun& run, const ListSplit& split,
                    telemetry::StreamCounters* stream);
+  void count_undeliverable(TimePoint now, const PacketRun& run, const ListSplit& split,
+                           telemetry::StreamCounters* stream);
   void send_branch(TimePoint now, const PacketRun& run, const Branch& branch,
                    telemetry::StreamCounters* stream);
   // Splits the lists of the runs that wait for the link to `neighbor` again.
@@ -104,9 +106,7 @@ class RelayCore final : private MediaHandler {
   bool is_overloaded(TimePoint now) const;
   void schedule_run(TimePoint now, PacketRun&& run);
   void shed_for_thread(TimePoint now, const PacketRun& run);
-  void shed_for_link(TimePoint now, const PacketRun& run);
-  void shed_run(TimePoint now, const PacketRun& run, telemetry::StreamCounters* stream,
-                telemetry::DropReason reason);
+  void shed_for_link(TimePoint now, RelayId neighbor, const PacketRun& run);
   void forward_waiting_video(TimePoint now);
   // Returns false if the link to the branch's next hop is clean.
   bool try_schedule_branch(TimePoint now, const PacketRun& run, const Branch& branch);

@@ -5,8 +5,6 @@
 namespace listcast::relay {
 namespace {
 
-using telemetry::DropReason;
-
 // The cutoff rises only below this, because each change of it costs keyframes.
 constexpr double kReadmissionUtilization = 0.88;
 
@@ -41,19 +39,16 @@ void RelayCore::schedule_run(TimePoint now, PacketRun&& run) {
 }
 
 void RelayCore::shed_for_thread(TimePoint now, const PacketRun& run) {
-  shed_run(now, run, telemetry_.count_received(run.get_stream_id(), run.from, run.packets.size()),
-           DropReason::kOverload);
-}
-
-void RelayCore::shed_for_link(TimePoint now, const PacketRun& run) {
-  shed_run(now, run, telemetry_.find_stream(run.get_stream_id()), DropReason::kLinkCongestion);
-}
-
-void RelayCore::shed_run(TimePoint now, const PacketRun& run, telemetry::StreamCounters* stream,
-                         DropReason reason) {
+  const size_t count = run.packets.size();
+  telemetry_.count_dropped(telemetry_.count_received(run.get_stream_id(), run.from, count),
+                           telemetry::DropReason::kOverload, count);
   last_track_packet_time_ = now;
-  telemetry_.count_dropped(stream, reason, run.packets.size());
-  if (run.is_bulk()) drop_notices_.add_run(now, run);
+  drop_notices_.add_run(now, run);
+}
+
+void RelayCore::shed_for_link(TimePoint now, RelayId neighbor, const PacketRun& run) {
+  telemetry_.count_link_congestion(run.get_stream_id(), neighbor, run.packets.size());
+  drop_notices_.add_run(now, run);
 }
 
 void RelayCore::forward_waiting_video(TimePoint now) {
@@ -79,14 +74,14 @@ bool RelayCore::try_schedule_branch(TimePoint now, const PacketRun& run, const B
   branch_run.header.receivers = branch.receivers;
   congested_links_[branch.next_hop].get_scheduler().push(
       now, run.header.get_rank(), run.packets.size(), std::move(branch_run),
-      [&](PacketRun&& shed_run) { shed_for_link(now, shed_run); });
+      [&](PacketRun&& shed_run) { shed_for_link(now, branch.next_hop, shed_run); });
   return true;
 }
 
 bool RelayCore::feed_link(TimePoint now, RelayId neighbor, CongestedLink& link) {
   RunScheduler& scheduler = link.get_scheduler();
   scheduler.update_cutoff(now, /*has_room=*/true,
-                          [&](PacketRun&& run) { shed_for_link(now, run); });
+                          [&](PacketRun&& run) { shed_for_link(now, neighbor, run); });
   const link::Session* session = neighbors_.find_media_session(neighbor);
   if (session != nullptr) link.update_queue_limit(now, *session);
   while (session != nullptr ? link.can_feed(*session) : !scheduler.is_empty()) {

@@ -218,9 +218,33 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay,
       is_significant(evidence.count, kHopLossRatio)) {
     neighbor.inbound_calls.copy_calls(detail->calls);
   }
+  judge_link_congestion(now, relay, increment.outbound.sent, is_working);
   judge_link_outage(now, hop, increment.unsettled_inbound, neighbor);
   neighbor.inbound_calls.remove_idle_calls(now);
   neighbor.outbound_calls.remove_idle_calls(now);
+}
+
+void Attribution::add_link_congestion(RelayId neighbor, const LinkCongestion& congestion) {
+  const auto entry = neighbors_.find(neighbor);
+  if (entry == neighbors_.end()) return;
+  LinkCongestion& total = entry->second.new_congestion;
+  total.shed_count += congestion.shed_count;
+  for (const CallId call : congestion.calls) insert_call(call, total.calls);
+}
+
+// Video also waits in vain for a neighbor that has failed.
+void Attribution::judge_link_congestion(TimePoint now, RelayId relay, uint64_t sent_count,
+                                        bool is_working) {
+  Neighbor& neighbor = neighbors_[relay];
+  const LinkCongestion congestion = std::exchange(neighbor.new_congestion, {});
+  const LossCount count{sent_count + congestion.shed_count, is_working ? congestion.shed_count : 0};
+  neighbor.congestion.raw.add(now, count.sent, count.lost);
+  neighbor.congestion.periods.add_sample(now, count, {});
+  VerdictDetail* detail = evaluate_hop(
+      now, {VerdictKind::kCongestion, {HopType::kRelayLink, relay, Hop::for_relay(relay_)}},
+      get_window_evidence(now, neighbor.congestion), neighbor.congestion.periods.get_latest());
+  if (detail == nullptr) return;
+  for (const CallId call : congestion.calls) insert_call(call, detail->calls);
 }
 
 void Attribution::judge_link_outage(TimePoint now, const PathHop& hop, const LossCount& input,

@@ -16,9 +16,15 @@ namespace listcast::telemetry {
 
 // Judges the hops whose own counters this relay holds: itself, its inbound relay links and its
 // clients' home links. Only the receiving end judges a relay link, because only it can tell link
-// loss from its own socket overflow.
+// loss from its own socket overflow. Only the sending end knows of its congestion.
 class Attribution {
  public:
+  // The video that a thread has shed to fit one relay link.
+  struct LinkCongestion {
+    uint64_t shed_count = 0;
+    CallSet calls;
+  };
+
   explicit Attribution(RelayId relay);
 
   // Takes what one of the relay's threads has counted since its previous call.
@@ -26,6 +32,7 @@ class Attribution {
   // Adds the session's queue drops and home-link totals to `counters`.
   void sample_link(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
                    bool is_responsive, const SocketAddress& peer_address, RelayCounters& counters);
+  void add_link_congestion(RelayId neighbor, const LinkCongestion& congestion);
   void remove_link(const Hop& hop);
   // Takes how long a packet waited in the relay.
   void note_delay(TimePoint now, Duration delay);
@@ -84,6 +91,9 @@ class Attribution {
   struct Neighbor {
     LinkMeter meter;
     LinkAvoidance avoidance;
+    LinkLoss congestion;
+    // Since the last sample.
+    LinkCongestion new_congestion;
     WorstStream worst_stream;
     LossCount inbound_total;
     bool is_responsive = false;
@@ -108,6 +118,7 @@ class Attribution {
                        bool is_responsive, const SocketAddress& address, RelayCounters& counters);
   void sample_client(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
                      bool is_responsive, const SocketAddress& address, RelayCounters& counters);
+  void judge_link_congestion(TimePoint now, RelayId relay, uint64_t sent_count, bool is_working);
   void judge_link_outage(TimePoint now, const PathHop& hop, const LossCount& input,
                          Neighbor& neighbor);
   void judge_relay_loss(TimePoint now);

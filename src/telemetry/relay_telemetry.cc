@@ -217,6 +217,22 @@ void RelayTelemetry::transfer_calls(const std::function<bool(CallId)>& is_moved,
   }
 }
 
+void RelayTelemetry::count_link_congestion(const StreamId& id, RelayId neighbor, size_t count) {
+  count_dropped(DropReason::kLinkCongestion, count);
+  if (StreamCounters* stream = find_stream(id)) stream->dropped_count += count;
+  Attribution::LinkCongestion& congestion = link_congestion_[neighbor];
+  congestion.shed_count += count;
+  insert_call(id.call, congestion.calls);
+}
+
+void RelayTelemetry::report_link_congestion() {
+  if (link_congestion_.empty()) return;
+  const std::lock_guard lock(shared_->mutex);
+  for (const auto& [neighbor, congestion] : std::exchange(link_congestion_, {})) {
+    attribution_.add_link_congestion(neighbor, congestion);
+  }
+}
+
 void RelayTelemetry::record_failover(TimePoint now, CallId call, RelayId primary, RelayId backup) {
   if (backup != kNoRelay) ++counters_.failover_record_count;
   if (!options_.is_enabled) return;
@@ -234,6 +250,7 @@ void RelayTelemetry::record_failover(TimePoint now, CallId call, RelayId primary
 void RelayTelemetry::handle_timeout(TimePoint now) {
   report_counts(now);
   report_dropped_calls(now);
+  report_link_congestion();
   if (options_.is_primary) {
     const std::lock_guard lock(shared_->mutex);
     attribution_.finish_round(now);

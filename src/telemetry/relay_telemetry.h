@@ -106,6 +106,9 @@ class RelayTelemetry {
     has_streamless_drops_ |= count > 0 && is_relay_fault(reason) && !is_kernel_drop(reason);
   }
 
+  // Counts `count` records of stream `id` that were shed to fit the link to `neighbor`.
+  void count_link_congestion(const StreamId& id, RelayId neighbor, size_t count);
+
   // Counts drops in the kernel. The other threads' next samples take them into account.
   void count_kernel_drops(TimePoint now, DropReason reason, uint64_t count);
 
@@ -161,6 +164,7 @@ class RelayTelemetry {
 
   void report_counts(TimePoint now);
   void report_dropped_calls(TimePoint now);
+  void report_link_congestion();
   ProbeBlock measure_stream(const ReceivedProbe& probe, const Hop& from,
                             const BranchCounters& upstream);
   PathHops list_path_hops(TimePoint now, const StreamId& stream, const StreamPath& path,
@@ -169,6 +173,8 @@ class RelayTelemetry {
   TelemetryOptions options_;
   RelayCounters counters_;
   std::vector<uint64_t> sent_record_counts_;  // Indexed by RelayId
+  // Since report_link_congestion.
+  std::map<RelayId, Attribution::LinkCongestion> link_congestion_;
   StreamTable streams_;
   absl::flat_hash_map<std::pair<StreamId, RelayId>, std::unique_ptr<StreamPath>> paths_;
   TimePoint next_sweep_time_;

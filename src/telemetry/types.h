@@ -60,13 +60,14 @@ enum class DropReason : uint8_t {
   kPeerSocketOverflow,
   kInterfaceReceiveOverflow,  // sample_link counts these two, as far as sessions miss datagrams.
   kInterfaceSendOverflow,
-  kSendFailure,     // The kernel refused a datagram.
-  kQueueOverflow,   // Of the queue to a responsive neighbor, or an overloaded relay's to a client
-  kExpired,         // The record waited too long in the relay, for example during a pause.
-  kOverload,        // Shed on purpose because the relay is behind.
-  kLinkCongestion,  // Shed on purpose because a relay link has too little capacity.
-  // A client or a failed node can cause the rest, so they are never evidence against the relay.
+  kSendFailure,    // The kernel refused a datagram.
+  kQueueOverflow,  // Of the queue to a responsive neighbor, or an overloaded relay's to a client
+  kExpired,        // The record waited too long in the relay, for example during a pause.
+  kOverload,       // Shed on purpose because the relay is behind.
+  // A client, a link or a failed node can cause the rest, so they are never evidence against the
+  // relay.
   kDownlinkCongestion,  // The queue to a client dropped a record. sample_link counts these.
+  kLinkCongestion,      // Shed on purpose because a relay link has too little capacity.
   kNoRoute,
   kNoAttachment,
   kHopLimit,
@@ -86,8 +87,8 @@ inline constexpr std::array<std::string_view, 19> kDropReasonNames = {"client_so
                                                                       "queue_overflow",
                                                                       "expired",
                                                                       "overload",
-                                                                      "link_congestion",
                                                                       "downlink_congestion",
+                                                                      "link_congestion",
                                                                       "no_route",
                                                                       "no_attachment",
                                                                       "hop_limit",
@@ -144,7 +145,8 @@ struct PathHop {
 enum class VerdictKind : uint8_t {
   // The hop's own counters show drops, whether or not they were repaired.
   kLoss,
-  // The relay drops video that does not fit the rate that the client asked for. Not blame.
+  // The relay drops video that does not fit a relay link, or the rate that a client asked for. Not
+  // blame.
   kCongestion,
   // The link or relay does not answer. Not blame.
   kUnreachable,

@@ -39,6 +39,22 @@ TEST(AttributionTest, NamesOnlyTheLossyHop) {
   }
 }
 
+TEST(AttributionTest, VideoThatIsShedForALinkIsItsCongestionAndNoBlame) {
+  Path path(1, {kVideoRate, kVideoRate});
+  path.run_for(kWarmUp);
+  RelayTelemetry& ingress = path.get_relay(Path::kIngress);
+  for (int round = 0; round < 30; ++round) {
+    ingress.count_link_congestion(Path::get_stream_id(1), Path::kEgress, 10);
+    path.run_for(100ms);
+  }
+  const std::vector<Verdict> verdicts = ingress.list_verdicts(path.get_time());
+  ASSERT_EQ(verdicts.size(), 1);
+  EXPECT_EQ(verdicts[0].key, (VerdictKey{VerdictKind::kCongestion, Path::get_link_hop()}));
+  EXPECT_THAT(verdicts[0].detail.calls, ElementsAre(Path::get_stream_id(1).call));
+  EXPECT_EQ(ingress.get_drop_count(DropReason::kLinkCongestion), 300);
+  EXPECT_TRUE(path.get_blamed_hops().empty());
+}
+
 TEST(AttributionTest, FindsTwoPercentVideoLossWithinFourSeconds) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     Path path(seed, {kVideoRate});
