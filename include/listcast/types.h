@@ -20,6 +20,8 @@ inline constexpr std::size_t kMaxTrackLabelBytes = 256;
 inline constexpr std::size_t kMaxTotalTrackLabelBytes = 1280;
 // The target bit rate of an uplink without a known limit.
 inline constexpr std::uint64_t kUnlimitedBitRate = UINT64_MAX;
+// What a client sends at most while it sends direct copies. It fits an uplink of 5 Mbps.
+inline constexpr std::uint64_t kDefaultMaxDirectBitRate = 4'700'000;
 
 enum class ErrorCode : std::uint8_t {
   kOk,

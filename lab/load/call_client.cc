@@ -251,8 +251,9 @@ void CallClient::send_due_media() {
   }
 }
 
-void CallClient::handle_datagram(const SocketAddress& source, MutableBytes datagram) {
-  core_.handle_datagram(context_.now, source, datagram);
+void CallClient::handle_datagram(Datagram& datagram) {
+  core_.handle_datagram(context_.now, datagram.source, datagram.get_bytes(),
+                        context_.now - datagram.due_time);
   client::dispatch_events(core_, *this);
 }
 

@@ -36,7 +36,7 @@ class CallClient final : private Listener {
   // Discards the frames that were due while the participant was paused.
   void skip_missed_media();
 
-  void handle_datagram(const SocketAddress& source, MutableBytes datagram);
+  void handle_datagram(Datagram& datagram);
   void handle_timeout();
   TimePoint get_next_deadline() const;
 

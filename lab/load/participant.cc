@@ -76,9 +76,9 @@ void Participant::handle_datagram(Datagram& datagram) {
   for (size_t i = 0; i + 1 < clients_.size(); ++i) {
     // A core may decrypt in place.
     Datagram copy = datagram;
-    clients_[i]->handle_datagram(copy.source, copy.get_bytes());
+    clients_[i]->handle_datagram(copy);
   }
-  clients_.back()->handle_datagram(datagram.source, datagram.get_bytes());
+  clients_.back()->handle_datagram(datagram);
   context_.current_source = kNoEndpoint;
 }
 

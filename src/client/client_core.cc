@@ -20,8 +20,8 @@ ClientCore::ClientCore(ClientOptions options, DatagramSink& sink, Random& random
 ClientCore::~ClientCore() = default;
 
 void ClientCore::handle_datagram(TimePoint now, const SocketAddress& source,
-                                 std::span<std::uint8_t> datagram) {
-  implementation_->handle_datagram(now, source, datagram);
+                                 std::span<std::uint8_t> datagram, Duration read_delay) {
+  implementation_->handle_datagram(now, source, datagram, read_delay);
 }
 
 void ClientCore::handle_timeout(TimePoint now) {

@@ -37,6 +37,8 @@ struct ClientOptions {
   uint64_t clock_id = 0;
   // Whether the driver calls ClientCore::take_peer_data.
   bool exchanges_peer_data = false;
+  // The most that the client sends over any 2 s while it has to send direct copies.
+  double max_direct_bits_per_second = kDefaultMaxDirectBitRate;
 };
 
 // The sans-I/O state machine of one participant (one call name and identity) on one UDP socket.
@@ -54,9 +56,9 @@ class ClientCore {
   ClientCore& operator=(const ClientCore&) = delete;
 
   // `datagram` may be decrypted in place, and must stay valid until poll_event has returned
-  // nothing.
-  void handle_datagram(TimePoint now, const SocketAddress& source,
-                       std::span<std::uint8_t> datagram);
+  // nothing. It has waited for `read_delay` in the socket, which is no delay of its path.
+  void handle_datagram(TimePoint now, const SocketAddress& source, std::span<std::uint8_t> datagram,
+                       Duration read_delay = {});
   void handle_timeout(TimePoint now);
   // TimePoint::max() when nothing is scheduled. A value in the past means "now".
   TimePoint get_next_deadline() const;

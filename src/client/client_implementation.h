@@ -13,7 +13,8 @@ class ClientCore::Implementation {
  public:
   Implementation(ClientOptions options, DatagramSink& sink, Random& random);
 
-  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
+                       Duration read_delay);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
   std::optional<Event> poll_event();

@@ -13,6 +13,7 @@ constexpr Duration kActiveUpdateInterval = 500ms;
 constexpr link::EndpointOptions kEndpointOptions{.max_session_count = 128,
                                                  .max_handshakes_per_second = 100,
                                                  .reports_packet_results = true,
+                                                 .shares_budget = true,
                                                  .max_queue_delay = kMaxVideoQueueDelay};
 
 }  // namespace
@@ -27,7 +28,7 @@ MediaSession::MediaSession(const Dependencies& dependencies, const topology::Top
       attachments_(topology, options, endpoint_, dependencies.random),
       direct_sessions_(key_pair_, peers_, endpoint_, dependencies.sink),
       router_(peers_, attachments_, signer_),
-      rate_controller_(endpoint_, peers_, attachments_),
+      rate_controller_(endpoint_, peers_, attachments_, dependencies.max_direct_bits_per_second),
       sender_(dependencies.settings.tracks, peers_, router_, rate_controller_, dependencies.events,
               dependencies.statistics, topology.get_config().relay.telemetry),
       uplink_planner_(peers_, sender_, router_, rate_controller_),
@@ -72,7 +73,7 @@ void MediaSession::apply_roster(TimePoint now) {
     merge_locators(other.locators, locators);
     peer->member = other;
     peer->member.locators = locators;
-    peer->is_subscribed = membership::is_subscribed(other, *member);
+    peer->is_permitted = membership::is_subscribed(other, *member);
     peer->channel.set_roster_version(now, roster.version);
   }
   apply_settings(now);
@@ -154,9 +155,9 @@ void MediaSession::close_sessions(TimePoint now) {
 }
 
 void MediaSession::handle_datagram(TimePoint now, const SocketAddress& source,
-                                   MutableBytes datagram) {
+                                   MutableBytes datagram, Duration read_delay) {
   if (!member_) return;
-  endpoint_.handle_datagram(now, source, datagram);
+  endpoint_.handle_datagram(now, source, datagram, read_delay);
 }
 
 void MediaSession::handle_timeout(TimePoint now) {
@@ -206,6 +207,7 @@ std::optional<Key> MediaSession::find_handshake_key(TimePoint /*now*/, ByteView 
 void MediaSession::handle_established(TimePoint now, link::Session& session) {
   rate_controller_.handle_established(now, session);
   request_update(now);
+  attachments_.compare_silent_paths(now, session, now - session.get_statistics().smoothed_rtt);
   if (session.get_tag() != kRelaySessionTag) {
     if (Peer* peer = direct_sessions_.handle_established(now, session)) {
       peer->channel.restart_retransmission(now);
@@ -260,8 +262,6 @@ void MediaSession::handle_record(TimePoint now, link::Session& session, uint8_t 
 void MediaSession::handle_health_change(TimePoint now, link::Session& session) {
   if (session.get_tag() == kRelaySessionTag) {
     attachments_.handle_health_change(now, session);
-    // Its video would take the pacer's turns from the paths that work.
-    if (!session.is_responsive()) session.expire_bulk_records(now);
   } else if (!session.is_responsive()) {
     locator_publisher_.expedite_keepalive(now);
   }
@@ -291,7 +291,9 @@ void MediaSession::handle_closed(TimePoint now, link::Session& session) {
 
 void MediaSession::handle_feedback(TimePoint now, link::Session& session,
                                    const link::FeedbackSample& sample) {
-  if (session.get_tag() == kRelaySessionTag && sample.rtt) {
+  if (!sample.rtt) return;
+  attachments_.compare_silent_paths(now, session, sample.outbound_send_time);
+  if (session.get_tag() == kRelaySessionTag) {
     attachments_.handle_answer(now, session, sample);
     if (sample.is_peer_backlogged) rate_controller_.handle_relay_backlog(now);
   }
@@ -360,6 +362,11 @@ void MediaSession::update_state(TimePoint now) {
   attachments_.follow_peers(now, peers_);
   const ReplayRequest replay = attachments_.update_attachments(now);
   dependencies_.is_directory_changed |= locator_publisher_.update_locators(now, *member_);
+  for (Peer& peer : peers_.list_peers()) {
+    // A later member may still be attaching. What it was sent meanwhile would be lost.
+    peer.is_subscribed =
+        peer.is_permitted && (peer.member.id < member_->id || !peer.remote_state.relays().empty());
+  }
   sender_.update_tracks(now);
   proto::PeerState state = describe_local_state();
   direct_sessions_.update_sessions(

@@ -40,6 +40,7 @@ class MediaSession final : private link::EndpointHandler {
     EventQueue& events;
     ClientStatistics& statistics;
     std::optional<Resumption> resumption;
+    double max_direct_bits_per_second = 0;
   };
 
   MediaSession(const Dependencies& dependencies, const topology::Topology& topology,
@@ -76,7 +77,8 @@ class MediaSession final : private link::EndpointHandler {
   // Sends what is queued and tells the relays and peers. Only the destructor may follow.
   void close_sessions(TimePoint now);
 
-  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
+                       Duration read_delay);
   void handle_timeout(TimePoint now);
   // The part of handle_timeout that sends.
   void flush_sessions(TimePoint now);

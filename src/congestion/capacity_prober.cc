@@ -18,8 +18,6 @@ constexpr Duration kMinQueueGrowth = 5ms;
 constexpr Duration kConclusiveQueueGrowth = kMeasurementInterval / 4;
 constexpr int kMinPolicedLossCount = 5;
 constexpr Duration kMinSearchInterval = 2s;
-// For sources that need no higher rate.
-constexpr Duration kMaxSearchInterval = 10s;
 constexpr Duration kMaxBucketDuration = 1s;
 
 // The pacer may be remote, so the probe is found as the interval with the most bytes.
@@ -96,15 +94,11 @@ Duration compute_bucket_duration(Samples samples, double capacity) {
 
 }  // namespace
 
-bool CapacityProber::is_search_due(TimePoint now, bool is_rate_needed) const {
-  return !search_ &&
-         now - search_end_time_ >= (is_rate_needed ? search_interval_ : kMaxSearchInterval);
-}
-
 void CapacityProber::start_search(const Observation& observation, double bits_per_second,
-                                  double max_bits_per_second, bool expects_increase) {
-  search_ = {bits_per_second, max_bits_per_second, observation.queue_delay,
-             observation.excess_jitter, expects_increase};
+                                  double max_bits_per_second, bool empties_bucket,
+                                  bool expects_increase) {
+  search_ = {bits_per_second,           max_bits_per_second, observation.queue_delay,
+             observation.excess_jitter, expects_increase,    empties_bucket};
   const Duration bucket_duration = bucket_duration_ * 5 / 4;
   // Emptying a deep bucket must not take longer than waiting for another search.
   const double gain =
@@ -115,6 +109,11 @@ void CapacityProber::start_search(const Observation& observation, double bits_pe
 
 void CapacityProber::request_probe(TimePoint now, Search& search, double bits_per_second,
                                    Duration bucket_duration) {
+  if (bits_per_second >= search.max_bits_per_second) {
+    bits_per_second =
+        std::max(search.max_bits_per_second, kSignificantRatio * search.initial_bits_per_second);
+    bucket_duration = search.empties_bucket ? kMaxBucketDuration : 0ns;
+  }
   const double excess_ratio = bits_per_second / search.initial_bits_per_second - 1;
   const Duration drain_time = from_seconds(to_seconds(bucket_duration) / excess_ratio);
   request_ = search.probe = {bits_per_second, kMeasurementInterval + drain_time};
@@ -191,8 +190,13 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
                               to_seconds(search.probe.duration + kMaxBucketDuration);
     search.can_repeat_probe = true;
     // A probe that has begun to queue is near the capacity.
-    const double gain =
-        get_send_duration(queued) >= kMeasurementInterval / 4 ? kFirstGain : kLaterGain;
+    double gain = get_send_duration(queued) >= kMeasurementInterval / 4 ? kFirstGain : kLaterGain;
+    // The link has changed, probably back to what it was.
+    if (queued.empty() &&
+        search.probe.bits_per_second > kLaterGain * search.initial_bits_per_second &&
+        search.probe.bits_per_second * gain * gain < observation.carried_bits_per_second) {
+      gain *= gain;
+    }
     request_probe(observation.time, search, search.probe.bits_per_second * gain,
                   bucket_duration_ / 4);
     return std::nullopt;
@@ -217,7 +221,7 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
     search_interval_ = 0s;
   } else if (is_saturated) {
     search_interval_ =
-        std::clamp(10 * bucket_duration_, kMinSearchInterval, kMaxSearchInterval / 2);
+        std::clamp(10 * bucket_duration_, kMinSearchInterval, 5 * kMaxBucketDuration);
   }
   return measured_rate;
 }

@@ -20,11 +20,13 @@ struct ProbeRequest {
 class CapacityProber {
  public:
   bool is_searching() const { return search_.has_value(); }
-  // `is_rate_needed`: whether the sources would use a higher rate.
-  bool is_search_due(TimePoint now, bool is_rate_needed) const;
-  // The search ends without a limit if a probe of `max_bits_per_second` passes.
+  bool is_search_due(TimePoint now) const {
+    return !search_ && now - search_end_time_ >= search_interval_;
+  }
+  // No probe exceeds `max_bits_per_second`. The search ends without a limit if that rate passes,
+  // and if `empties_bucket`, for long enough to empty the deepest bucket.
   void start_search(const Observation& observation, double bits_per_second,
-                    double max_bits_per_second, bool expects_increase);
+                    double max_bits_per_second, bool empties_bucket, bool expects_increase);
   void cancel_search(TimePoint now);
   // Returns a lower bound of the capacity, which may be 0 or infinite, when the search ends.
   std::optional<double> update_search(const Observation& observation, double random_loss_ratio);
@@ -41,6 +43,7 @@ class CapacityProber {
     Duration excess_jitter{};
     // Such a search meets the unreported traffic of a starting fallback, so another one follows.
     bool expects_increase = false;
+    bool empties_bucket = false;
     std::vector<Sample> samples;
     ProbeRequest probe;
     TimePoint probe_request_time;

@@ -26,7 +26,7 @@ constexpr double kMaxCleanLossRatio = 0.005;
 constexpr double kMinUnlimitedBitsPerSecond = 15e6;
 constexpr double kMinUnlimitedDemandRatio = 3;
 // The rate has recovered from draining a queue after this time.
-constexpr Duration kMaxDipDuration = 1500ms;
+constexpr Duration kRateRecoveryDuration = 1500ms;
 // After an overflow a sender leaves this share unused until its mean load is within the capacity.
 constexpr double kCompensationShare = 0.25;
 // Spans several keyframe intervals.
@@ -52,7 +52,8 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
       .has_single_path = merger_.has_single_path(),
       .allowed_bits_per_second = limit_.bits_per_second,
       .sent_bits_per_second = compute_send_rate(history_),
-      .delivered_bits_per_second = compute_delivery_rate(history_)};
+      .delivered_bits_per_second = compute_delivery_rate(history_),
+      .carried_bits_per_second = carried_bits_per_second_};
 
   const Samples recent = get_recent_samples(history_, 3 * kMeasurementInterval / 2);
   carried_bits_per_second_ *=
@@ -67,7 +68,7 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
   const bool is_queue_own = measure_capacity(queue.excess_jitter);
   // Lost feedback may hide a part of what the unpaced flow has sent.
   if (side_ == Side::kSender && was_unlimited && get_rate()) {
-    compensation_duration_ = kMaxDipDuration;
+    compensation_duration_ = kRateRecoveryDuration;
   }
   const bool is_loss_overflow =
       is_queue_standing && loss_classifier_.get_random_loss_ratio() < kMaxCleanLossRatio;
@@ -84,10 +85,17 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
   probe_capacity(observation);
 
   if (now >= peak_period_end_time_) {
-    peak_period_end_time_ = now + kMaxDipDuration;
+    peak_period_end_time_ = now + kRateRecoveryDuration;
     peak_rates_ = {0, peak_rates_[0]};
   }
   if (get_rate()) peak_rates_[0] = std::max(peak_rates_[0], limit_.bits_per_second);
+}
+
+void CongestionController::set_demand(Demand demand) {
+  // The direct copies have ended.
+  if (demand.ceiling == kUnlimited && demand_.ceiling != kUnlimited) peak_demand_ = 0;
+  demand_ = demand;
+  peak_demand_ = demand.bits_per_second > 0 ? std::max(peak_demand_, demand.bits_per_second) : 0;
 }
 
 bool CongestionController::measure_capacity(Duration excess_jitter) {
@@ -96,17 +104,28 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
   const double delivered_share = 1 - get_random_loss_ratio();
   if (queue_delay_ < kStandingQueueDelay) {
     // A keyframe's queue starts the pacer before a larger one delays the audio.
-    if (!get_rate() && merger_.has_single_path() && queued.size() >= kMinBurstSampleCount &&
-        compute_delivery_rate(queued) >= kInitialBitsPerSecond &&
-        is_own_queue(queued, kStandingQueueDelay)) {
+    const Samples burst = find_last_queued_samples(history_, kStandingQueueDelay / 6);
+    // A shallow queue overflows before it holds enough datagrams.
+    const Samples rest(queued.end(), Samples(history_).end());
+    const bool has_overflowed = rest.size() >= kMinBurstSampleCount / 4 &&
+                                compute_loss_ratio(rest.first(kMinBurstSampleCount / 4)) > 0.5;
+    const Samples measured =
+        has_overflowed && queued.size() < kMinBurstSampleCount ? burst : queued;
+    if (!get_rate() && merger_.has_single_path() &&
+        (has_overflowed || queued.size() >= kMinBurstSampleCount) &&
+        compute_delivery_rate(measured) >= kInitialBitsPerSecond &&
+        is_own_queue(measured, kStandingQueueDelay / (has_overflowed ? 2 : 1))) {
       // Jitter can inflate so short a delivery rate, but not this lower bound. A search follows.
-      set_capacity(std::max(
-          compute_carried_rate(find_last_queued_samples(history_, kStandingQueueDelay / 6), 0ns),
-          std::min(carried_bits_per_second_, compute_delivery_rate(queued))));
+      set_capacity(std::max(compute_carried_rate(burst, 0ns),
+                            std::min(carried_bits_per_second_, compute_delivery_rate(measured))));
     }
     return false;
   }
-  if (is_own_queue(queued, kMeasurementInterval)) {
+  // An unpaced flow's own queue grows until it overflows. A constant delay is a longer route.
+  const bool may_be_own =
+      get_rate() || compute_loss_ratio(queued) > 0 ||
+      queued.back().get_queue_delay() > queued.front().get_queue_delay() + kStandingQueueDelay / 6;
+  if (may_be_own && is_own_queue(queued, kMeasurementInterval)) {
     // The errors of several paths' base delays can compress the departures.
     const double capacity = compute_delivery_rate(queued) / delivered_share;
     set_capacity(merger_.has_single_path() ? capacity : std::min(capacity, limit_.capacity));
@@ -180,12 +199,15 @@ void CongestionController::update_overflow(const Observation& observation, bool 
     }
   }
   if (queue_delay_ < kStandingQueueDelay) compensation_duration_ -= observation.interval;
-  compensation_duration_ = std::clamp(compensation_duration_, 0ns, kMaxDipDuration / 2);
+  compensation_duration_ = std::clamp(compensation_duration_, 0ns, kRateRecoveryDuration / 2);
 }
 
 void CongestionController::probe_capacity(const Observation& observation) {
   const double rate = limit_.bits_per_second;
-  if (rate == kUnlimited) return prober_.cancel_search(observation.time);
+  if (rate == kUnlimited) {
+    limit_expiry_time_ = observation.time + kCarriedRateDecayTime;
+    return prober_.cancel_search(observation.time);
+  }
   if (const auto capacity =
           prober_.update_search(observation, loss_classifier_.get_random_loss_ratio())) {
     limit_.is_assumed = false;
@@ -193,8 +215,8 @@ void CongestionController::probe_capacity(const Observation& observation) {
     if (is_competing()) {
       limit_.capacity = std::max(limit_.capacity, *capacity);
     } else if (*capacity > (limit_.capacity != kUnlimited ? limit_.capacity : rate)) {
+      carried_bits_per_second_ = std::min(*capacity, get_search_limit());
       limit_ = {*capacity, *capacity};
-      carried_bits_per_second_ = std::min(*capacity, get_unlimited_threshold());
       delay_controller_->handle_rate_reset();
     }
     loss_classifier_.reset();
@@ -210,23 +232,30 @@ void CongestionController::probe_capacity(const Observation& observation) {
   // Audio is not paced, so the link can deliver more than a rate that an outage has left behind.
   const bool is_rate_refuted = observation.delivered_bits_per_second > kRefutingRateRatio * rate;
   // An encoder that follows the rate hides its demand.
-  const bool is_rate_needed = demand_.is_restricted || 3 * demand_.bits_per_second > 2 * rate;
+  const bool is_rate_needed =
+      demand_.is_restricted || limit_.is_assumed || 3 * demand_.bits_per_second > 2 * rate;
+  if (is_rate_needed || queue_delay_ >= kStandingQueueDelay || demand_.ceiling != kUnlimited)
+    limit_expiry_time_ = observation.time + kCarriedRateDecayTime;
+  // No probe tests a limit that only delays keyframes. The next keyframe shows whether it holds.
+  if (observation.time >= limit_expiry_time_) return remove_limit();
   const bool is_queue_short =
       std::max(queue_delay_, history_.back().get_queue_delay() - observation.excess_jitter) <
       kStandingQueueDelay;
   if ((is_at_bound || (is_rate_refuted && limit_.capacity == kUnlimited)) &&
       compensation_duration_ == 0ns && demand_.bits_per_second > 0 &&
+      (rate < kPacingRatio * demand_.ceiling || limit_.is_assumed) &&
       !loss_classifier_.is_testing() &&
-      (is_queue_short || (is_competing() && rate >= limit_.capacity)) &&
-      prober_.is_search_due(observation.time, is_rate_needed)) {
-    prober_.start_search(observation, rate, get_unlimited_threshold(), limit_.is_assumed);
+      (is_queue_short || (is_competing() && rate >= limit_.capacity)) && is_rate_needed &&
+      prober_.is_search_due(observation.time)) {
+    prober_.start_search(observation, rate, get_search_limit(),
+                         demand_.ceiling == kUnlimited && !limit_.is_assumed, limit_.is_assumed);
   }
 }
 
 void CongestionController::limit_to_carried_rate() {
   const double rate = std::max(carried_bits_per_second_, kInitialBitsPerSecond);
   // Keyframes need the other half.
-  if (!get_rate() && 2 * demand_.bits_per_second > rate) {
+  if (!get_rate() && 2 * demand_.bits_per_second > rate && rate < demand_.ceiling) {
     set_capacity(rate);
     limit_.is_assumed = true;
   }
@@ -238,11 +267,22 @@ std::optional<double> CongestionController::get_rate() const {
   return limit_.bits_per_second * (is_compensating ? 1 - kCompensationShare : 1);
 }
 
+std::optional<double> CongestionController::get_measured_capacity() const {
+  if (limit_.capacity == kUnlimited || limit_.is_assumed) return std::nullopt;
+  return limit_.capacity;
+}
+
 std::optional<double> CongestionController::get_sustained_rate() const {
   const Limit& limit = loss_classifier_.is_testing() ? limit_before_loss_test_ : limit_;
   if (limit.bits_per_second == kUnlimited) return std::nullopt;
   const double rate = std::max({limit.bits_per_second, peak_rates_[0], peak_rates_[1]});
   return std::min(rate, limit.capacity) * (1 - get_random_loss_ratio());
+}
+
+// A link that carries this needs no limit until a keyframe shows one.
+double CongestionController::get_search_limit() const {
+  if (demand_.bits_per_second > demand_.ceiling) return demand_.ceiling;
+  return 2 * std::max(peak_demand_, limit_.is_assumed ? 0 : limit_.bits_per_second);
 }
 
 double CongestionController::get_unlimited_threshold() const {

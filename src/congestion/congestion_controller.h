@@ -18,8 +18,11 @@ inline constexpr double kFillRatio = 0.9;
 
 // What the sources would send on an unlimited link, and whether the current rate restricts them.
 struct Demand {
+  // 0 without video, for which alone a higher rate is worth a probe.
   double bits_per_second = 0;
   bool is_restricted = false;
+  // The sources get no more than this, whatever the link carries.
+  double ceiling = std::numeric_limits<double>::infinity();
 };
 
 // Controls one direction of one link: per-packet feedback in, a rate and probe requests out
@@ -43,7 +46,8 @@ class CongestionController {
 
   // The recent delays may be the remote process's, and so measure no capacity.
   void handle_remote_backlog(TimePoint now) { remote_backlog_time_ = now; }
-  void set_demand(Demand demand) { demand_ = demand; }
+  void set_demand(Demand demand);
+  void set_capacity(double capacity);
   void remove_limit() { limit_ = limit_before_loss_test_ = {}; }
   // Limits an unlimited link to what it has recently carried, if the demand comes near that.
   void limit_to_carried_rate();
@@ -53,6 +57,8 @@ class CongestionController {
   // For choices that are expensive to change: the rate without its short dips and without the share
   // that repairs of random loss take.
   std::optional<double> get_sustained_rate() const;
+  // Absent unless a queue or loss has shown it.
+  std::optional<double> get_measured_capacity() const;
   double get_random_loss_ratio() const { return loss_classifier_.get_random_loss_ratio(); }
   std::optional<ProbeRequest> poll_probe_request() { return prober_.poll_request(); }
   Duration get_queue_delay() const { return queue_delay_; }
@@ -71,11 +77,11 @@ class CongestionController {
 
   // Reads the capacity from the last queue. Returns whether that stands and holds only this flow.
   bool measure_capacity(Duration excess_jitter);
-  void set_capacity(double capacity);
   void follow_loss(const Observation& observation);
   void follow_delay(const Observation& observation, bool is_queue_shared, bool has_overflowed);
   void update_overflow(const Observation& observation, bool is_loss_own);
   void probe_capacity(const Observation& observation);
+  double get_search_limit() const;
   double get_unlimited_threshold() const;
 
   Side side_;
@@ -86,6 +92,8 @@ class CongestionController {
   LossClassifier loss_classifier_;
 
   Demand demand_;
+  // An encoder that follows the rate hides its demand.
+  double peak_demand_ = 0;
   Limit limit_;
   Limit limit_before_loss_test_;
   // The highest rates of the current period and of the previous one.
@@ -94,6 +102,7 @@ class CongestionController {
   std::vector<Sample> history_;
   TimePoint update_time_;
   TimePoint loss_start_time_;
+  TimePoint limit_expiry_time_ = kNever;
   TimePoint remote_backlog_time_ = TimePoint::min();
   Duration queue_delay_{};
   Duration compensation_duration_{};

@@ -21,6 +21,8 @@ struct Observation {
   double allowed_bits_per_second = 0;
   double sent_bits_per_second = 0;
   double delivered_bits_per_second = 0;
+  // The most that the link has carried in the last half minute or so.
+  double carried_bits_per_second = 0;
 };
 
 // A published control law that moves a rate by the delay. CongestionController bounds the result,

@@ -307,7 +307,7 @@ void BrowserSession::read_client_socket() {
       connection_.get_downlink().set_shedding(context_.load.should_drop_video(batch.read_delay));
       context_.max_read_delay = std::max(context_.max_read_delay, batch.read_delay);
       split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
-        client_->member.handle_datagram(now, batch.source, datagram);
+        client_->member.handle_datagram(now, batch.source, datagram, batch.read_delay);
       });
     }
     connection_.get_downlink().set_shedding(false);

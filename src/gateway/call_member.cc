@@ -18,10 +18,10 @@ constexpr double kMinLimitChangeRatio = 0.03;
 
 }  // namespace
 
-void CallMember::handle_datagram(TimePoint now, const SocketAddress& source,
-                                 MutableBytes datagram) {
+void CallMember::handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
+                                 Duration read_delay) {
   now_ = now;
-  core_.handle_datagram(now, source, datagram);
+  core_.handle_datagram(now, source, datagram, read_delay);
   client::dispatch_events(core_, *this);
 }
 

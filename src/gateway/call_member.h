@@ -40,7 +40,8 @@ class CallMember final : private Listener {
         token_(std::move(token)) {}
 
   // `datagram` is for the core.
-  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
+                       Duration read_delay);
   void send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
   // Throws SignalingError.
   void apply_state(TimePoint now, const StateRequest& state);

@@ -50,6 +50,12 @@ void Endpoint::set_pacing_rate(TimePoint now, double bits_per_second, Duration b
   if (!paced_sessions_.empty()) paced_sessions_[0]->schedule_flush(now);
 }
 
+void Endpoint::set_mean_rate_limit(TimePoint now, double bits_per_second,
+                                   double reserved_bits_per_second) {
+  pacer_.set_mean_limit(now, bits_per_second, reserved_bits_per_second);
+  if (!paced_sessions_.empty()) paced_sessions_[0]->schedule_flush(now);
+}
+
 void Endpoint::end_pacing_turn(TimePoint now, Session& session, bool is_waiting) {
   std::erase(paced_sessions_, &session);
   if (is_waiting) paced_sessions_.push_back(&session);
@@ -98,7 +104,7 @@ void Endpoint::close(TimePoint now, Session& session) {
 
 void Endpoint::handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
                                Duration read_delay) {
-  detect_pause(now);
+  measure_local_delay(now, read_delay);
   arrival_time_ = now - read_delay;
   if (datagram.empty() || get_channel(datagram) != options_.channel) {
     ++statistics_.malformed_count;
@@ -136,7 +142,7 @@ void Endpoint::handle_batches(TimePoint now, std::span<const ReceivedBatch> batc
 }
 
 void Endpoint::handle_timeout(TimePoint now) {
-  detect_pause(now);
+  measure_local_delay(now, 0ns);
   if (timers_.get_earliest_deadline() <= now) {
     prefetch_due_sessions(now);
     timers_.get_earliest_item().prefetch_for_flush();
@@ -163,6 +169,11 @@ void Endpoint::dispatch_data(TimePoint now, const SocketAddress& source, Mutable
   } else {
     session->handle_mtu_probe(now, datagram);
   }
+}
+
+void Endpoint::send_handshake(TimePoint now, const SocketAddress& destination, ByteView datagram) {
+  pacer_.charge_bytes(now, datagram.size() + get_header_overhead(destination));
+  sink_.send_datagram(destination, datagram);
 }
 
 void Endpoint::send_reset(const SocketAddress& destination, uint32_t session_id) {
@@ -192,7 +203,7 @@ void Endpoint::accept_handshake(TimePoint now, const SocketAddress& source, Byte
     for (const Session* session : pending->second) {
       if (session->acceptance_->ephemeral_key != request->ephemeral_key) continue;
       if (session->peer_address_ == source)
-        return sink_.send_datagram(source, session->acceptance_->response);
+        return send_handshake(now, source, session->acceptance_->response);
       ++address_count;
     }
     if (address_count == kMaxAddressesPerRequest ||
@@ -222,7 +233,7 @@ void Endpoint::accept_handshake(TimePoint now, const SocketAddress& source, Byte
     return;
   }
   ++statistics_.accepted_handshake_count;
-  sink_.send_datagram(source, response);
+  send_handshake(now, source, response);
   Session& session = add_session(id, source, /*is_initiator=*/false);
   session.credential_.assign(request->credential.begin(), request->credential.end());
   session.acceptance_ = std::make_unique<Session::Acceptance>(
@@ -273,9 +284,13 @@ void Endpoint::destroy_session(TimePoint now, Session& session) {
   closed_sessions_.push_back(std::move(sessions_.extract(session.id_).mapped()));
 }
 
-void Endpoint::detect_pause(TimePoint now) {
-  // A timer that runs this late means that the process was paused.
-  if (now - kActiveSilenceTimeout / 2 > timers_.get_earliest_deadline()) resume_time_ = now;
+void Endpoint::measure_local_delay(TimePoint now, Duration read_delay) {
+  const Duration timer_delay = now - std::min(now, timers_.get_earliest_deadline());
+  if (timer_delay > kActiveSilenceTimeout / 2) resume_time_ = now;
+  // A backlog is forgotten as fast as it drains on a host that is 75% busy.
+  local_delay_ = std::min(
+      std::max(local_delay_ - (now - std::exchange(local_delay_time_, now)) / 4, read_delay),
+      kMaxRtt);
 }
 
 }  // namespace listcast::link

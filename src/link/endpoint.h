@@ -93,10 +93,14 @@ struct EndpointOptions {
   double max_handshakes_per_second = 2000;
   // Turns on handle_acknowledgements and handle_arrivals. Peers then report arrival times.
   bool reports_packet_results = false;
-  // A peer that fails may not have forwarded what it acknowledged last. get_unacknowledged_records
+  // A peer that fails may not have forwarded what it acknowledged last. select_replay_records
   // includes the records that were acknowledged within this time of the latest acknowledgement.
   Duration acknowledged_retention{};
-  // A record without priority expires after waiting this long for the pacer.
+  // Each session paces itself once its path shows a limit. Otherwise the handler sets the rates.
+  bool estimates_capacity = false;
+  // All sessions leave through one link, and have one budget for extra traffic.
+  bool shares_budget = false;
+  // A record without priority expires after waiting this long for the window or the pacer.
   Duration max_queue_delay = 400ms;
 };
 
@@ -158,6 +162,9 @@ class Endpoint {
   void set_pacing_rate(TimePoint now, double bits_per_second,
                        Duration burst_duration = kDefaultBurstDuration);
 
+  // Also holds back their records without priority to keep every 2 s below `bits_per_second`, of
+  // which priority records will take `reserved_bits_per_second`. 0 turns this off.
+  void set_mean_rate_limit(TimePoint now, double bits_per_second, double reserved_bits_per_second);
   // For an overload: until `end`, records without priority are not repaired in either direction.
   void suspend_bulk_repair(TimePoint end) { bulk_repair_suspension_end_ = end; }
 
@@ -168,6 +175,8 @@ class Endpoint {
   TimePoint get_arrival_time() const { return arrival_time_; }
   // During handle_record: whether a later record came first, as happens after a repair.
   bool is_record_late() const { return is_record_late_; }
+  // Answers may wait this long in the socket, so every timeout includes it.
+  Duration get_local_delay() const { return local_delay_; }
   size_t get_session_count() const { return sessions_.size(); }
   const EndpointStatistics& get_statistics() const { return statistics_; }
 
@@ -181,10 +190,12 @@ class Endpoint {
   absl::string_view get_pending_key(ByteView credential, const Key& ephemeral_key) const;
   void remove_pending_session(const Session& session);
   void dispatch_data(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void send_handshake(TimePoint now, const SocketAddress& destination, ByteView datagram);
   void send_reset(const SocketAddress& destination, uint32_t session_id);
   void dispatch_reset(TimePoint now, const SocketAddress& source, ByteView datagram);
   Session* find_session(uint32_t id);
-  void detect_pause(TimePoint now);
+  // `read_delay` is that of the datagram that is being handled, if any.
+  void measure_local_delay(TimePoint now, Duration read_delay);
   HandshakeParameters get_handshake_parameters() const;
   bool has_pacing_turn(const Session& session) const {
     return paced_sessions_.empty() || paced_sessions_[0] == &session;
@@ -215,8 +226,12 @@ class Endpoint {
   std::vector<PacketResult> packet_results_;
   TokenBucket handshake_limiter_;
   TokenBucket reset_limiter_;
+  ExtraTrafficBudget shared_budget_;
   // When this process last resumed from a pause. Silence before then says nothing about peers.
   TimePoint resume_time_ = TimePoint::min();
+  // How late this process has recently read datagrams or run timers, and when that was updated.
+  Duration local_delay_{};
+  TimePoint local_delay_time_;
   TimePoint arrival_time_;
   // Whether the batch that is being handled continues after the current datagram.
   bool has_next_datagram_ = false;

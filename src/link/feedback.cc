@@ -82,15 +82,21 @@ FeedbackSample PathEstimator::read_frame(TimePoint arrival_time, TimePoint peer_
 
   FeedbackSample sample{.is_peer_backlogged = (frame.flags & kBacklogFlag) != 0};
   if ((frame.flags & kEchoFlag) != 0) {
-    const Duration outbound_delay = subtract_wire_times(
+    sample.outbound_delay = subtract_wire_times(
         frame.echoed_arrival_time - clock_offset_.value_or(0), frame.echoed_send_time);
-    sample.rtt = std::clamp<Duration>(arrival_time - peer_time + outbound_delay, 0ns, kMaxRtt);
+    sample.rtt =
+        std::clamp<Duration>(arrival_time - peer_time + sample.outbound_delay, 0ns, kMaxRtt);
     // Rounded up, so that a frame never seems older than the probe that it carried.
     sample.outbound_send_time =
         arrival_time + 1us -
         subtract_wire_times(to_wire_time(arrival_time), frame.echoed_send_time);
     add_rtt_sample(arrival_time, *sample.rtt, statistics.smoothed_rtt);
   }
+  if (std::max(sample.rtt.value_or(0ns), statistics.smoothed_rtt) - kMaxFeedbackInterval >
+      get_min_rtt()) {
+    random_loss_.exclude_next_loss();
+  }
+  random_loss_.add_counters(outbound);
   return sample;
 }
 

@@ -47,6 +47,8 @@ class PathEstimator {
   Duration get_rtt_variation() const { return rtt_variation_; }
   double get_inbound_loss_ratio() const { return inbound_loss_.get_ratio(); }
   double get_outbound_loss_ratio() const { return outbound_loss_.get_ratio(); }
+  // The same without the loss behind a queue.
+  double get_random_loss_ratio() const { return random_loss_.get_ratio(); }
   // Whether one of the last thousand datagrams or so was lost.
   bool is_inbound_lossy() const { return inbound_loss_.is_lossy(); }
   bool is_outbound_lossy() const { return outbound_loss_.is_lossy(); }
@@ -56,6 +58,7 @@ class PathEstimator {
   void exclude_outage() {
     inbound_loss_.exclude_next_loss();
     outbound_loss_.exclude_next_loss();
+    random_loss_.exclude_next_loss();
   }
 
  private:
@@ -82,6 +85,7 @@ class PathEstimator {
   bool has_new_echo_ = false;
   LossAverage inbound_loss_;
   LossAverage outbound_loss_;
+  LossAverage random_loss_;
   TimePoint rtt_sample_time_ = TimePoint::min();
   Duration rtt_variation_{};
   // Of the current and the previous window.

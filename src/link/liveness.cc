@@ -6,13 +6,6 @@
 namespace listcast::link {
 namespace {
 
-// While the peer sends media, the timeout is this multiple of its longest recent pause.
-constexpr int kPauseMultiple = 3;
-// The answer to a later repetition would arrive after the probe's timeout. Because this is a time,
-// a late answer causes no further requests.
-constexpr Duration kProbeRepetitionDuration = 2 * kMaxFeedbackInterval;
-// Frequent feedback outlasts activity by this long, so the peer sees the active flag cleared.
-constexpr Duration kLingerDuration = 500ms;
 // Leaves time for several retries.
 constexpr Duration kIdleSilenceTimeout = 5 * kRetryInterval;
 
@@ -53,7 +46,10 @@ void Liveness::handle_feedback(TimePoint now, uint8_t flags) {
 }
 
 void Liveness::check_silence(TimePoint now, const TimingProfile& profile) {
-  if (now >= get_suspicion_time(profile)) misses_datagrams_ = has_pending_feedback_ = true;
+  if (now >= get_suspicion_time(profile)) {
+    misses_datagrams_ = has_pending_feedback_ = true;
+    may_be_loss_burst_ = profile.is_lossy;
+  }
   if (now >= get_echo_suspicion_time(profile)) misses_echo_ = true;
   if (is_responsive_) failure_time_ = now;
   if (now >= get_echo_deadline(profile)) is_responsive_ = false;
@@ -64,15 +60,18 @@ void Liveness::check_silence(TimePoint now, const TimingProfile& profile) {
 }
 
 bool Liveness::sends_frequently(TimePoint time) const {
-  return time < std::max(active_until_, peer_active_time_) + kLingerDuration ||
-         (is_probing_urgently(time) && time < last_probe_time_ + kProbeRepetitionDuration);
+  // Feedback outlasts the activity, so that the peer sees the active flag cleared. The answer to a
+  // third repetition of a probe would arrive after its timeout.
+  return time < std::max(active_until_, peer_active_time_) + 2 * kActiveSilenceTimeout ||
+         (is_probing_urgently(time) && time < last_probe_time_ + 2 * kMaxFeedbackInterval);
 }
 
 TimePoint Liveness::get_feedback_time(Duration rtt) const {
   if (has_pending_feedback_) return last_feedback_time_;
   if (sends_frequently(last_feedback_time_)) {
-    // More datagrams tell a burst of loss from a failure before the silence timeout.
-    if (is_responsive_ && misses_datagrams_) return last_feedback_time_ + kRepetitionInterval;
+    // More datagrams tell a burst of loss from a failure. They would prolong any other silence.
+    if (is_responsive_ && misses_datagrams_ && may_be_loss_burst_)
+      return last_feedback_time_ + kRepetitionInterval;
     const Duration backoff = is_silent_ ? (last_feedback_time_ - last_receive_time_) / 2 : 0ns;
     return last_feedback_time_ + std::clamp(backoff, kMaxFeedbackInterval, kRetryInterval);
   }
@@ -91,20 +90,20 @@ TimePoint Liveness::get_suspicion_time(const TimingProfile& profile) const {
   if (misses_datagrams_ || !is_responsive_) return kNever;
   // A peer whose media stops, or that only receives, pauses for a feedback interval. Two such
   // intervals pass whenever one of its datagrams is lost.
-  constexpr Duration kMinTimeout = kMaxFeedbackInterval * 4 / 3;
-  constexpr Duration kMaxTimeout = kMinTimeout + kMaxFeedbackInterval;
-  const TimePoint start = std::max(last_receive_time_, profile.resume_time);
-  if (is_peer_active_) return start + std::clamp(2 * longest_pause_, kMinTimeout, kMaxTimeout);
-  const bool expects_feedback =
-      echoed_send_time_ >= active_since_ && start + kMaxTimeout < active_until_;
-  return expects_feedback ? start + kMaxTimeout : kNever;
+  const Duration min_timeout = kMaxFeedbackInterval * (is_peer_active_ ? 4 : 7) / 3;
+  const TimePoint time = std::max(last_receive_time_, profile.resume_time) + profile.local_delay +
+                         std::clamp(2 * longest_pause_, min_timeout,
+                                    profile.is_lossy ? kMaxFeedbackInterval * 7 / 3 : kMaxRtt);
+  const bool expects_feedback = echoed_send_time_ >= active_since_ && time < active_until_;
+  return is_peer_active_ || expects_feedback ? time : kNever;
 }
 
 // The first datagrams after an idle time, or an urgent probe, are answered at once.
 TimePoint Liveness::get_echo_suspicion_time(const TimingProfile& profile) const {
   if (misses_echo_ || !is_responsive_) return kNever;
   const auto get_time = [&](TimePoint send_time) {
-    return std::max(send_time + profile.rtt, profile.resume_time) + kMaxFeedbackInterval;
+    return std::max(send_time + profile.rtt, profile.resume_time) + profile.local_delay +
+           kMaxFeedbackInterval;
   };
   if (echoed_send_time_ < active_since_ && get_time(active_since_) < active_until_) {
     return get_time(active_since_);
@@ -116,16 +115,12 @@ TimePoint Liveness::get_echo_suspicion_time(const TimingProfile& profile) const 
 }
 
 TimePoint Liveness::get_silence_time(const TimingProfile& profile) const {
-  const auto& [rtt, resume_time, timeouts, is_lossy] = profile;
+  const auto& [path_rtt, resume_time, local_delay, timeouts, is_lossy] = profile;
   if (is_silent_) return kNever;
-  // On a lossy home link, a burst can take several feedback datagrams. Suspicion covers the wait.
-  const TimePoint start = std::max(last_receive_time_, resume_time) +
-                          (is_lossy && !timeouts.echo ? kActiveSilenceTimeout : 0ns);
-  if (is_peer_active_) {
-    return start +
-           std::clamp(kPauseMultiple * longest_pause_, timeouts.min_silence, kActiveSilenceTimeout);
-  }
-  const TimePoint answer_deadline = get_answer_deadline(rtt, start + kActiveSilenceTimeout);
+  const Duration rtt = path_rtt + local_delay;
+  const TimePoint start = std::max(last_receive_time_, resume_time) + local_delay;
+  if (is_peer_active_) return start + get_silence_timeout(timeouts.min_silence);
+  const TimePoint answer_deadline = get_answer_deadline(rtt, start + get_silence_timeout());
   if (answer_deadline != kNever) return answer_deadline;
   const Duration timeout = kIdleSilenceTimeout + 2 * rtt;
   return std::min(is_initiator_ ? kNever : start + idle_interval_ + timeout,
@@ -133,8 +128,9 @@ TimePoint Liveness::get_silence_time(const TimingProfile& profile) const {
 }
 
 TimePoint Liveness::get_echo_deadline(const TimingProfile& profile) const {
-  const auto& [rtt, resume_time, timeouts, is_lossy] = profile;
+  const auto& [path_rtt, resume_time, local_delay, timeouts, is_lossy] = profile;
   if (!is_responsive_) return kNever;
+  const Duration rtt = path_rtt + local_delay;
   // A peer that has not seen the active flag does not detect silence, but may be heard.
   const TimePoint first_echo_deadline =
       std::max(active_since_ + rtt, resume_time) + kActiveSilenceTimeout;
@@ -142,7 +138,8 @@ TimePoint Liveness::get_echo_deadline(const TimingProfile& profile) const {
     return first_echo_deadline;
   }
   if (!timeouts.echo) return kNever;
-  return get_answer_deadline(rtt, std::max(last_echo_time_, resume_time) + *timeouts.echo);
+  return get_answer_deadline(rtt,
+                             std::max(last_echo_time_, resume_time) + local_delay + *timeouts.echo);
 }
 
 // An idle peer needs a round trip to answer our active flag or probe.

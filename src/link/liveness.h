@@ -23,8 +23,10 @@ struct TimingProfile {
   Duration rtt{};
   // When this process last resumed from a pause. Earlier silence says nothing about the peer.
   TimePoint resume_time;
+  // How late this process reads. An answer may have arrived that long ago.
+  Duration local_delay{};
   const FailureTimeouts& timeouts;
-  // Whether either direction has recently lost datagrams, outages aside.
+  // Whether either direction loses enough datagrams for a burst to look like silence.
   bool is_lossy = false;
 };
 
@@ -76,6 +78,7 @@ class Liveness {
   }
   Duration get_idle_interval() const { return idle_interval_; }
 
+  void forget_pauses() { longest_pause_ = 0ns; }
   void request_feedback() { has_pending_feedback_ = true; }
   // A record that needs an acknowledgement is queued. Without frequent feedback, it asks for one.
   void request_acknowledgement() { needs_acknowledgement_ = true; }
@@ -85,9 +88,10 @@ class Liveness {
   // Returns true if the datagram ends a silence, which the peer then learns at once.
   bool handle_datagram(TimePoint now) {
     const Duration pause = now - std::exchange(last_receive_time_, now);
-    if (is_peer_active_ && pause < kActiveSilenceTimeout &&
+    if ((is_peer_active_ || (now < active_until_ && now - pause > active_since_)) &&
+        pause < kActiveDuration &&
         (pause > longest_pause_ || now > longest_pause_time_ + kMeasurementWindow)) {
-      longest_pause_ = pause;
+      longest_pause_ = std::min(pause, kActiveSilenceTimeout * 2 / 3);
       longest_pause_time_ = now;
     }
     if (!is_silent_ && !misses_datagrams_) return false;
@@ -111,6 +115,10 @@ class Liveness {
   }
   bool is_active(TimePoint now) const {
     return carries_media(now) || now < last_probe_time_ + kActiveDuration;
+  }
+  // The longest time without a datagram that is still normal for an active peer.
+  Duration get_silence_timeout(Duration min_timeout = kActiveSilenceTimeout) const {
+    return std::max(3 * longest_pause_, min_timeout);
   }
   TimePoint get_last_receive_time() const { return last_receive_time_; }
 
@@ -139,7 +147,8 @@ class Liveness {
   TimePoint get_answer_deadline(Duration rtt, TimePoint earliest_time) const;
 
   Duration idle_interval_;
-  // The longest recent time between two datagrams of an active peer, failures aside.
+  // The longest recent time between two datagrams of an active session. A false alarm raises it,
+  // and with it the timeouts, up to twice kActiveSilenceTimeout.
   Duration longest_pause_{};
   TimePoint longest_pause_time_;
   TimePoint active_since_ = TimePoint::min();
@@ -166,6 +175,8 @@ class Liveness {
   bool has_pending_feedback_ = false;
   bool needs_acknowledgement_ = false;
   bool has_unacknowledged_ = false;
+  // Whether the suspicion began on a lossy path.
+  bool may_be_loss_burst_ = false;
   // The inbound and the outbound half of a suspicion.
   bool misses_datagrams_ = false;
   bool misses_echo_ = false;

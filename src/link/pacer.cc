@@ -26,6 +26,11 @@ void Pacer::start_capacity_probe(TimePoint now, double bits_per_second, TimePoin
   update_bucket(now);
 }
 
+void Pacer::set_mean_limit(TimePoint now, double bits_per_second, double reserved_bits_per_second) {
+  if (!mean_) mean_ = std::make_unique<MeanRateLimiter>();
+  mean_->set_limit(now, bits_per_second, reserved_bits_per_second);
+}
+
 void Pacer::update_bucket(TimePoint now) {
   if (now >= probe_end_) probe_end_ = kNever;
   const bool is_probing = probe_end_ != kNever;
@@ -45,10 +50,13 @@ void Pacer::update_bucket(TimePoint now) {
 
 double Pacer::get_allowance(TimePoint now) {
   if (now >= probe_end_) update_bucket(now);
-  return bucket_ ? bucket_->get_tokens(now) : std::numeric_limits<double>::infinity();
+  const double allowance =
+      bucket_ ? bucket_->get_tokens(now) : std::numeric_limits<double>::infinity();
+  return limits_mean() ? std::min(allowance, mean_->get_allowance(now)) : allowance;
 }
 
 void Pacer::charge_bytes(TimePoint now, size_t wire_size) {
+  if (mean_) mean_->count_bytes(now, wire_size);
   if (!bucket_) return;
   bucket_->consume(
       now, std::min(static_cast<double>(wire_size), bucket_->get_tokens(now) + max_deficit_));
@@ -56,7 +64,10 @@ void Pacer::charge_bytes(TimePoint now, size_t wire_size) {
 
 TimePoint Pacer::get_release_time() const {
   // The extra time lets a fast pacer release several records per wakeup.
-  return std::min(probe_end_, bucket_->get_available_time(0) + kTimerGranularity);
+  const TimePoint time =
+      bucket_ ? std::min(probe_end_, bucket_->get_available_time(0) + kTimerGranularity)
+              : TimePoint::min();
+  return limits_mean() ? std::max(time, mean_->get_release_time()) : time;
 }
 
 }  // namespace listcast::link

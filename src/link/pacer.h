@@ -1,8 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "base/token_bucket.h"
+#include "link/mean_rate_limiter.h"
 
 namespace listcast::link {
 
@@ -17,7 +19,9 @@ class Pacer {
   // Replaces the rate until `end`.
   void start_capacity_probe(TimePoint now, double bits_per_second, TimePoint end);
 
-  bool is_limiting() const { return bucket_.has_value(); }
+  // See MeanRateLimiter::set_limit. Bytes count from the first call on, and probes obey it too.
+  void set_mean_limit(TimePoint now, double bits_per_second, double reserved_bits_per_second);
+  bool is_limiting() const { return bucket_ || limits_mean(); }
   // Returns how many bytes may be sent. One more record may be sent unless this is negative.
   double get_allowance(TimePoint now);
   void charge_bytes(TimePoint now, size_t wire_size);
@@ -25,9 +29,11 @@ class Pacer {
   TimePoint get_release_time() const;
 
  private:
+  bool limits_mean() const { return mean_ && mean_->is_limiting(); }
   void update_bucket(TimePoint now);
 
   std::optional<TokenBucket> bucket_;
+  std::unique_ptr<MeanRateLimiter> mean_;
   double bits_per_second_ = 0;
   Duration burst_duration_{};
   double probe_bits_per_second_ = 0;

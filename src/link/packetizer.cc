@@ -62,10 +62,9 @@ void Packetizer::add_fragment(Fragment& fragment, RepairBuffer& repair_buffer) {
     if (open_part != nullptr) {
       repair_buffer.extend_fragment(*std::exchange(open_part, nullptr), size);
     } else if (fragment.reliability != Reliability::kUnreliable) {
-      Fragment& part = repair_buffer.add_fragment(size, fragment.loss_count);
+      Fragment& part = repair_buffer.add_fragment(now_, size, fragment.loss_count);
       open_part = &part;
       std::construct_at(&part.record, payload);
-      part.time = now_;
       part.expiry_time = expiry_time;
       part.counter = state_->next_counter;
       part.record_id = record_id;

@@ -5,9 +5,6 @@
 namespace listcast::link {
 namespace {
 
-// The budget may fall this far below zero, so that a session with little traffic can repair it. For
-// priority records it may fall twice as far, so they are repaired when nothing else is.
-constexpr double kMaxBudgetDeficit = 6000;
 // If more datagrams than this are overdue together, the path has stalled. If it has lost them, a
 // later datagram shows that.
 constexpr uint32_t kMaxTailDatagramCount = 4;
@@ -32,8 +29,8 @@ Fragment RepairBuffer::pop_oldest_part() {
   return part;
 }
 
-void RepairBuffer::handle_acknowledgement(TimePoint now, const Acknowledgement& acknowledgement,
-                                          Duration retention, std::vector<Fragment>& lost) {
+size_t RepairBuffer::handle_acknowledgement(TimePoint now, const Acknowledgement& acknowledgement,
+                                            Duration retention, std::vector<Fragment>& lost) {
   const auto get_distance = [&](size_t index) {
     return static_cast<int32_t>(acknowledgement.end - unacknowledged_[index].counter);
   };
@@ -41,7 +38,8 @@ void RepairBuffer::handle_acknowledgement(TimePoint now, const Acknowledgement& 
   for (; count < unacknowledged_.size() && get_distance(count) > 0; ++count) {
     unacknowledged_[count].record.prefetch_bytes(0);
   }
-  if (count == 0) return;
+  if (count == 0) return 0;
+  size_t received_size = 0;
   while (!retained_.empty() && retained_[0].time < now - retention) retained_.pop_front();
   while (!unacknowledged_.empty() && get_distance(0) > 0) {
     const uint64_t counter = acknowledgement.end - get_distance(0);
@@ -51,10 +49,13 @@ void RepairBuffer::handle_acknowledgement(TimePoint now, const Acknowledgement& 
     if (!fragment.record) continue;
     if (!is_received) {
       lost.push_back(std::move(fragment));
-    } else if (retention > 0ns) {
-      (retained_.append_item() = std::move(fragment)).time = now;
+      continue;
     }
+    if (fragment.loss_count == 0) received_size += fragment.size;
+    if (retention > 0ns) (retained_.append_item() = std::move(fragment)).time = now;
   }
+  update_oldest_send_time();
+  return received_size;
 }
 
 void RepairBuffer::handle_missing_tail(uint64_t counter, TimePoint send_time,
@@ -68,6 +69,7 @@ void RepairBuffer::handle_missing_tail(uint64_t counter, TimePoint send_time,
   for (; count > 0; --count) {
     if (Fragment fragment = pop_oldest(); fragment.record) lost.push_back(std::move(fragment));
   }
+  update_oldest_send_time();
 }
 
 void RepairBuffer::enforce_limits(TimePoint now, size_t max_size, std::vector<Fragment>& lost) {
@@ -79,23 +81,7 @@ void RepairBuffer::enforce_limits(TimePoint now, size_t max_size, std::vector<Fr
       lost.push_back(std::move(fragment));
     }
   }
-  budget_ /= 1 + to_seconds(now - std::exchange(decay_time_, now)) / to_seconds(kMaxResultAge);
-}
-
-bool RepairBuffer::try_charge_repair(TimePoint now, const Fragment& fragment) {
-  if (now >= fragment.expiry_time ||
-      budget_ < -kMaxBudgetDeficit * (fragment.is_priority ? 2 : 1)) {
-    return false;
-  }
-  budget_ -= fragment.size;
-  return true;
-}
-
-bool RepairBuffer::try_charge_copy(const Fragment& fragment) {
-  // The reserve can repair everything that is in flight.
-  if (budget_ < static_cast<double>(size_)) return false;
-  budget_ -= fragment.size;
-  return true;
+  update_oldest_send_time();
 }
 
 uint64_t RepairBuffer::get_first_unresolved(uint64_t next_counter) const {

@@ -8,45 +8,43 @@
 
 namespace listcast::link {
 
-// The sent fragments of one epoch that may need repair, bounded by age and bytes, and the budget
-// that bounds the repair.
+// The sent fragments of one epoch that may need repair, bounded by age and bytes.
 class RepairBuffer {
  public:
   static constexpr size_t kMaxPrefetchCount = 64;
 
   // Returns a new entry, whose other members the caller assigns. Counters never decrease.
-  Fragment& add_fragment(size_t size, uint8_t loss_count) {
+  Fragment& add_fragment(TimePoint now, size_t size, uint8_t loss_count) {
+    oldest_send_time_ = std::min(oldest_send_time_, now);
     Fragment& fragment = unacknowledged_.append_item();
+    fragment.time = now;
     fragment.size = size;
     fragment.loss_count = loss_count;
     fragment.continued_size = 0;
-    size_ += sizeof(Fragment);
-    count_bytes(size, loss_count);
+    size_ += sizeof(Fragment) + size;
     return fragment;
   }
   // The next `size` bytes of the newest entry's record are in the next datagram.
   void extend_fragment(Fragment& fragment, size_t size) {
     fragment.size += size;
     fragment.continued_size = size;
-    count_bytes(size, fragment.loss_count);
+    size_ += size;
   }
 
   // Removes the fragments that `acknowledgement` resolves, and appends the lost ones to `lost`.
-  // Received ones are retained for `retention`.
-  void handle_acknowledgement(TimePoint now, const Acknowledgement& acknowledgement,
-                              Duration retention, std::vector<Fragment>& lost);
+  // Received ones are retained for `retention`. Returns the received bytes of first transmissions.
+  size_t handle_acknowledgement(TimePoint now, const Acknowledgement& acknowledgement,
+                                Duration retention, std::vector<Fragment>& lost);
   // Datagram `counter` is overdue, as is any other that was sent by `send_time`.
   void handle_missing_tail(uint64_t counter, TimePoint send_time, std::vector<Fragment>& lost);
   // Removes fragments that are too old or exceed `max_size`, and appends those of kLatestValue
   // records to `lost`.
   void enforce_limits(TimePoint now, size_t max_size, std::vector<Fragment>& lost);
 
-  // Returns whether the budget allows sending `fragment` again, and then charges it.
-  bool try_charge_repair(TimePoint now, const Fragment& fragment);
-  // The same for a redundant copy, which leaves a reserve for repairs.
-  bool try_charge_copy(const Fragment& fragment);
-
   bool has_unacknowledged() const { return !unacknowledged_.empty(); }
+  size_t get_size() const { return size_; }
+  // Of the unacknowledged fragments, or kNever.
+  TimePoint get_oldest_send_time() const { return oldest_send_time_; }
   // Returns the oldest counter whose result is needed, or `next_counter`.
   uint64_t get_first_unresolved(uint64_t next_counter) const;
 
@@ -74,13 +72,8 @@ class RepairBuffer {
   }
 
  private:
-  // Repairs per byte of first transmissions. It covers 20% of loss, and bounds the extra load on a
-  // path that drops because it is full.
-  static constexpr double kRepairShare = 0.25;
-
-  void count_bytes(size_t size, uint8_t loss_count) {
-    size_ += size;
-    if (loss_count == 0) budget_ += kRepairShare * static_cast<double>(size);
+  void update_oldest_send_time() {
+    oldest_send_time_ = unacknowledged_.empty() ? kNever : unacknowledged_[0].time;
   }
   // Removes the oldest entry, or only its part in its first datagram.
   Fragment pop_oldest();
@@ -88,9 +81,8 @@ class RepairBuffer {
 
   RingBuffer<Fragment> unacknowledged_;
   size_t size_ = 0;
-  // In bytes. It decays toward zero, so it follows the recent rate.
-  double budget_ = 0;
-  TimePoint decay_time_;
+  // A copy, which spares each flush a cache miss.
+  TimePoint oldest_send_time_ = kNever;
   // Their time is that of their acknowledgement.
   RingBuffer<Fragment> retained_;
 };

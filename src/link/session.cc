@@ -92,8 +92,10 @@ void Session::report_health_change(TimePoint now) {
 }
 
 TimingProfile Session::get_timing_profile() const {
-  return {statistics_.smoothed_rtt, endpoint_->resume_time_, endpoint_->options_.failure_timeouts,
-          epoch_->estimator.is_inbound_lossy() || epoch_->estimator.is_outbound_lossy()};
+  return {statistics_.smoothed_rtt, endpoint_->resume_time_, endpoint_->local_delay_,
+          endpoint_->options_.failure_timeouts,
+          std::max(epoch_->estimator.get_inbound_loss_ratio(),
+                   epoch_->estimator.get_outbound_loss_ratio()) > 0.001};
 }
 
 // A peer that neither repairs nor sends media has no use for a quick report.

@@ -4,6 +4,8 @@
 
 #include "base/socket_address.h"
 #include "link/arrival_tracker.h"
+#include "link/capacity_estimator.h"
+#include "link/extra_traffic_budget.h"
 #include "link/feedback.h"
 #include "link/handshake.h"
 #include "link/liveness.h"
@@ -50,15 +52,13 @@ class Session {
   size_t get_queue_size() const { return queue_.get_size(); }
   Duration get_queue_delay(TimePoint now) const { return queue_.get_delay(now); }
 
-  // Returns the kRetransmit records that have not expired and that the peer may lack, oldest first.
-  // The session keeps sending and repairing them.
-  std::vector<PendingRecord> get_unacknowledged_records(TimePoint now) const;
+  // Returns the kRetransmit records that have not expired and that the peer may lack, oldest first,
+  // for a replay on another path. It charges them to the budget for extra traffic, and omits what
+  // exceeds that: first records without priority, oldest first. The session keeps repairing them.
+  std::vector<PendingRecord> select_replay_records(TimePoint now);
 
   // Expires the queued and unacknowledged records without priority.
   void expire_bulk_records(TimePoint now);
-
-  // For a policer: until `end`, this end does not repair records without priority.
-  void suspend_bulk_repair(TimePoint end) { bulk_repair_suspension_end_ = end; }
 
   // Holds back records without priority to keep the session, IP and UDP headers included, below
   // `bits_per_second`, in bursts of up to `burst_duration`. Everything that the session sends
@@ -69,13 +69,15 @@ class Session {
   // Requests feedback, or retries the handshake, at the next handle_timeout. The session counts as
   // active for a second. Use it to learn quickly whether an idle peer is alive.
   void probe_peer(TimePoint now) { begin_probe(now, /*is_urgent=*/true); }
+  // The last silence was no false alarm, so it must not lengthen the timeouts.
+  void forget_pauses() { liveness_.forget_pauses(); }
   // Sends one feedback frame at the next handle_timeout, without asking for an answer.
   void send_feedback(TimePoint now);
   // Replaces EndpointOptions::idle_interval for this session. The initiator's value is at most the
   // responder's.
   void set_idle_interval(TimePoint now, Duration interval);
   // Sends another copy of an unanswered handshake request, outside the retry schedule.
-  void repeat_handshake_request();
+  void repeat_handshake_request(TimePoint now);
   // For an initiator whose peer's failure and recovery are not urgent. Probes use the timeouts of
   // an idle session, and retries back off to the idle interval, so a peer that restarts meets its
   // initiators over that interval.
@@ -136,12 +138,15 @@ class Session {
     SendState send;
     // The first counter of the latest flush.
     uint64_t flush_counter = 0;
+    ExtraTrafficBudget budget;
     PathEstimator estimator;
 
     ArrivalTracker arrivals;
     Reassembler reassembler;
     DatagramCipher receive_cipher;
     LossCounter loss_counter;
+    // Null unless EndpointOptions::estimates_capacity.
+    std::unique_ptr<CapacityEstimator> capacity;
     uint64_t next_feedback_counter = 0;
     uint32_t mtu_probe_count = 0;
     bool is_peer_overloaded = false;
@@ -200,6 +205,7 @@ class Session {
   bool handle_record_frame(TimePoint now, uint64_t frame_type, ByteView body);
   bool handle_feedback(TimePoint now, InboundDatagram& datagram, ByteView body);
   bool handle_acknowledgement(TimePoint now, const InboundDatagram& datagram, ByteView body);
+  void estimate_capacity(TimePoint now, TimePoint peer_time, const FeedbackSample& sample);
   void handle_control(TimePoint now, const ControlFrame& frame);
   void challenge_path(TimePoint now, const SocketAddress& address);
 
@@ -216,6 +222,8 @@ class Session {
   // session_send.cc
   // Returns the session's own pacer, or else the endpoint's.
   Pacer& get_pacer() const;
+  ExtraTrafficBudget& get_budget() const;
+  bool is_window_open(TimePoint now) const;
   TimePoint get_flush_time() const;
   void schedule_flush(TimePoint now) { advance_timer(std::max(now, get_flush_time())); }
   void flush(TimePoint now, std::vector<Fragment>& expired);
@@ -246,6 +254,8 @@ class Session {
   bool discovers_mtu_ = true;
   // Whether the session is in Endpoint::paced_sessions_.
   bool awaits_pacing_turn_ = false;
+  // Whether records without priority wait for an acknowledgement.
+  bool is_window_closed_ = false;
   // The lower of both ends' limits.
   uint32_t max_record_size_ = 0;
   // What the handler knows.
@@ -259,7 +269,6 @@ class Session {
   Liveness liveness_;
   PathMtu path_mtu_;
   std::unique_ptr<Epoch> epoch_;
-  TimePoint bulk_repair_suspension_end_ = TimePoint::min();
   // Copies from the epoch's receiving half, which a flush without feedback then does not touch.
   TimePoint loss_report_time_ = kNever;
   bool has_unconfirmed_loss_ = false;

@@ -45,11 +45,11 @@ void Session::send_handshake_request(TimePoint now) {
   ++attempt_->send_count;
   attempt_->send_time = now;
   attempt_->retry_time = now + endpoint_->random_.draw_duration(interval * 3 / 4, interval * 5 / 4);
-  endpoint_->sink_.send_datagram(peer_address_, attempt_->handshake.get_request());
+  repeat_handshake_request(now);
 }
 
-void Session::repeat_handshake_request() {
-  if (attempt_) endpoint_->sink_.send_datagram(peer_address_, attempt_->handshake.get_request());
+void Session::repeat_handshake_request(TimePoint now) {
+  if (attempt_) endpoint_->send_handshake(now, peer_address_, attempt_->handshake.get_request());
 }
 
 void Session::handle_handshake_response(TimePoint now, ByteView datagram) {
@@ -94,6 +94,11 @@ void Session::begin_epoch(const HandshakeResult& result) {
                          options.reports_packet_results},
             .reassembler = {options.max_record_size, options.max_queue_size, max_gap_count},
             .receive_cipher = DatagramCipher(result.receive_key)});
+  if (options.estimates_capacity) {
+    epoch_->capacity = std::make_unique<CapacityEstimator>();
+    pacer_.reset();
+  }
+  is_window_closed_ = false;
   max_record_size_ = std::min(options.max_record_size, result.peer_parameters.max_record_size);
   queue_.remove_repairs();
   update_loss_report();

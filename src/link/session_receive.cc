@@ -130,11 +130,23 @@ bool Session::handle_feedback(TimePoint now, InboundDatagram& datagram, ByteView
   }
   datagram.due_send_time = datagram.arrival_time - sample.rtt.value_or(statistics_.smoothed_rtt);
   if (sample.rtt) liveness_.handle_echo(sample.outbound_send_time);
+  if (epoch_->capacity) estimate_capacity(now, datagram.peer_time, sample);
   liveness_.handle_feedback(now, frame->flags);
 
   report_health_change(now);
   if (is_established()) endpoint_->handler_.handle_feedback(now, *this, sample);
   return true;
+}
+
+void Session::estimate_capacity(TimePoint now, TimePoint peer_time, const FeedbackSample& sample) {
+  CapacityEstimator& capacity = *epoch_->capacity;
+  if (reported_health_ != HealthState::kResponsive) return capacity.discard_interval();
+  if (sample.rtt &&
+      capacity.add_sample(
+          {peer_time, sample.outbound_delay, statistics_.smoothed_rtt, statistics_.outbound}) &&
+      (pacer_ || capacity.get_bits_per_second() > 0)) {
+    set_pacing_rate(now, capacity.get_bits_per_second());
+  }
 }
 
 bool Session::handle_acknowledgement(TimePoint now, const InboundDatagram& datagram,
@@ -145,13 +157,15 @@ bool Session::handle_acknowledgement(TimePoint now, const InboundDatagram& datag
     return false;
   }
   RepairBuffer& buffer = epoch_->repair_buffer;
-  buffer.handle_acknowledgement(now, acknowledgement, endpoint_->options_.acknowledged_retention,
-                                endpoint_->lost_fragments_);
+  get_budget().add_acknowledged_bytes(buffer.handle_acknowledgement(
+      now, acknowledgement, endpoint_->options_.acknowledged_retention,
+      endpoint_->lost_fragments_));
   if (acknowledgement.is_tail_missing) {
     buffer.handle_missing_tail(acknowledgement.end, datagram.due_send_time,
                                endpoint_->lost_fragments_);
   }
   liveness_.set_has_unacknowledged(buffer.has_unacknowledged());
+  is_window_closed_ = is_window_closed_ && !is_window_open(now);
   std::vector<Fragment> expired;
   if (!endpoint_->lost_fragments_.empty()) {
     repair_lost_fragments(now, expired);

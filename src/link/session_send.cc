@@ -1,6 +1,8 @@
 // A session's send path: queueing, pacing and repair.
 #include <absl/container/flat_hash_set.h>
 
+#include <ranges>
+
 #include "link/endpoint.h"
 #include "link/session.h"
 
@@ -19,6 +21,7 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
     ++statistics_.dropped_record_count;
     return false;
   }
+  if (options.is_extra && !get_budget().try_charge(size, options.is_priority)) return false;
   if (is_latest_value) {
     queue_.remove_latest_value(type);
     epoch_->repair_buffer.remove_latest_value(type);
@@ -30,8 +33,10 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
                      options);
   if (options.is_media) {
     last_media_time_ = now;
-    // After a failure, searches on dead standbys would fill a slow uplink.
-    if (discovers_mtu_ && now - kMaxFeedbackInterval <= get_last_receive_time()) {
+    // Audio gains nothing from larger datagrams. After a failure, searches on dead standbys would
+    // fill a slow uplink.
+    if (discovers_mtu_ && (!options.is_priority || size > PathMtu::kBaseMtu) &&
+        now - kMaxFeedbackInterval <= get_last_receive_time()) {
       path_mtu_.handle_media(now);
     }
     if (liveness_.mark_active(now)) send_feedback(now);
@@ -76,11 +81,26 @@ Pacer& Session::get_pacer() const {
   return pacer_ && pacer_->is_limiting() ? *pacer_ : endpoint_->pacer_;
 }
 
+ExtraTrafficBudget& Session::get_budget() const {
+  return endpoint_->options_.shares_budget ? endpoint_->shared_budget_ : epoch_->budget;
+}
+
+// The window is a time, so it needs no estimate of the rate and a clean path never closes it. The
+// smoothed round trip includes a standing queue, which belongs to another flow or to rate control.
+bool Session::is_window_open(TimePoint now) const {
+  // A full link needs the room for a failover.
+  if (liveness_.is_suspect() && get_pacer().is_limiting()) return false;
+  return liveness_.is_responsive() &&
+         now - statistics_.smoothed_rtt - liveness_.get_silence_timeout() <
+             epoch_->repair_buffer.get_oldest_send_time();
+}
+
 TimePoint Session::get_flush_time() const {
   // Padding is always due.
   TimePoint bulk_time = padding_end_ == kNever ? queue_.get_bulk_deadline() : TimePoint::min();
-  if (const Pacer& pacer = get_pacer(); bulk_time != kNever && pacer.is_limiting()) {
-    if (awaits_pacing_turn_ && !endpoint_->has_pacing_turn(*this)) {
+  if (const Pacer& pacer = get_pacer();
+      bulk_time != kNever && (is_window_closed_ || pacer.is_limiting())) {
+    if (is_window_closed_ || (awaits_pacing_turn_ && !endpoint_->has_pacing_turn(*this))) {
       bulk_time = kNever;
     } else if (awaits_pacing_turn_ || &pacer != &endpoint_->pacer_) {
       bulk_time = std::max(bulk_time, pacer.get_release_time());
@@ -92,24 +112,29 @@ TimePoint Session::get_flush_time() const {
 
 void Session::flush(TimePoint now, std::vector<Fragment>& expired) {
   Pacer& pacer = get_pacer();
+  is_window_closed_ = !is_window_open(now);
   const bool is_due = now >= get_flush_time();
   const double allowance = pacer.get_allowance(now);
   const bool is_shared = &pacer == &endpoint_->pacer_ && pacer.is_limiting();
-  const bool may_send_bulk = allowance >= 0 && (!is_shared || endpoint_->has_pacing_turn(*this));
+  const bool may_send_bulk =
+      !is_window_closed_ && allowance >= 0 && (!is_shared || endpoint_->has_pacing_turn(*this));
   if (now >= padding_end_ || !pacer.is_limiting()) padding_end_ = kNever;
   const auto has_due_bulk = [&] {
-    return now >= queue_.get_bulk_deadline() || padding_end_ != kNever;
+    return !is_window_closed_ && (now >= queue_.get_bulk_deadline() || padding_end_ != kNever);
   };
   const bool has_records =
       now >= queue_.get_priority_deadline() || (is_due && may_send_bulk && has_due_bulk());
   // A loss report is repeated with all records until the peer has acted on it.
   const bool has_feedback = liveness_.is_feedback_due(now, statistics_.smoothed_rtt, has_records) ||
                             now >= loss_report_time_ || (has_records && has_unconfirmed_loss_);
+  if (is_window_closed_ && awaits_pacing_turn_)
+    endpoint_->end_pacing_turn(now, *this, /*is_waiting=*/false);
   if (!is_due && !has_feedback) return;
   if (has_feedback) {
     endpoint_->handler_.prepare_feedback(now, *this);
     epoch_->repair_buffer.enforce_limits(now, 2 * endpoint_->options_.max_queue_size,
                                          endpoint_->lost_fragments_);
+    get_budget().advance_time(now);
     repair_lost_fragments(now, expired);
   }
 
@@ -176,7 +201,7 @@ bool Session::sends_redundancy(TimePoint now) const {
   const PathEstimator& estimator = epoch_->estimator;
   // Below this mean delay from retransmissions, it is not worth its bytes and processor time.
   constexpr Duration kMinMeanRepairDelay = 500us;
-  return estimator.get_outbound_loss_ratio() * statistics_.smoothed_rtt >= kMinMeanRepairDelay &&
+  return estimator.get_random_loss_ratio() * statistics_.smoothed_rtt >= kMinMeanRepairDelay &&
          !estimator.is_outbound_loss_severe() && repairs_bulk(now) &&
          statistics_.smoothed_rtt - estimator.get_min_rtt() < kMaxFeedbackInterval;
 }
@@ -191,7 +216,12 @@ void Session::add_redundancy(TimePoint now, uint64_t first_counter, Packetizer& 
     const bool is_last_attempt =
         fragment.loss_count >
         (fragment.time + 2 * statistics_.smoothed_rtt < fragment.expiry_time ? 1 : 0);
-    if (!is_audio && !(is_last_attempt && buffer.try_charge_copy(fragment))) return;
+    // The reserve can repair everything that is in flight.
+    if (!is_audio &&
+        !(is_last_attempt &&
+          get_budget().try_charge_above(fragment.size, static_cast<double>(buffer.get_size())))) {
+      return;
+    }
     statistics_.repair_bytes += fragment.size;
     Fragment copy = fragment;
     copy.reliability = Reliability::kUnreliable;
@@ -201,8 +231,7 @@ void Session::add_redundancy(TimePoint now, uint64_t first_counter, Packetizer& 
 }
 
 bool Session::repairs_bulk(TimePoint now) const {
-  return !epoch_->is_peer_overloaded &&
-         now >= std::max(bulk_repair_suspension_end_, endpoint_->bulk_repair_suspension_end_);
+  return !epoch_->is_peer_overloaded && now >= endpoint_->bulk_repair_suspension_end_;
 }
 
 void Session::repair_lost_fragments(TimePoint now, std::vector<Fragment>& expired) {
@@ -217,8 +246,8 @@ void Session::repair_lost_fragments(TimePoint now, std::vector<Fragment>& expire
       fragment.size = fragment.record.get_bytes().size();
       // It travels with the retries of a failed session, and adds none.
       if (!is_responsive()) deadline = kNever;
-    } else if ((!fragment.is_priority && !repairs_bulk(now)) ||
-               !epoch_->repair_buffer.try_charge_repair(now, fragment)) {
+    } else if ((!fragment.is_priority && !repairs_bulk(now)) || now >= fragment.expiry_time ||
+               !get_budget().try_charge(fragment.size, fragment.is_priority)) {
       expired.push_back(std::move(fragment));
       continue;
     }
@@ -240,8 +269,9 @@ void Session::report_expired(TimePoint now, std::span<const Fragment> expired) {
   }
 }
 
-std::vector<PendingRecord> Session::get_unacknowledged_records(TimePoint now) const {
+std::vector<PendingRecord> Session::select_replay_records(TimePoint now) {
   std::vector<PendingRecord> records;
+  if (!epoch_) return records;
   absl::flat_hash_set<const uint8_t*> visited;
   const auto add_record = [&](const Fragment& fragment) {
     if (fragment.record && fragment.reliability == Reliability::kRetransmit &&
@@ -253,8 +283,17 @@ std::vector<PendingRecord> Session::get_unacknowledged_records(TimePoint now) co
                           .expiry_time = fragment.expiry_time}});
     }
   };
-  if (epoch_) epoch_->repair_buffer.visit_fragments(add_record);
+  epoch_->repair_buffer.visit_fragments(add_record);
   queue_.visit_fragments(add_record);
+  for (const bool is_priority : {true, false}) {
+    for (PendingRecord& record : std::views::reverse(records)) {
+      if (record.options.is_priority == is_priority &&
+          !get_budget().try_charge(record.payload.get_bytes().size(), is_priority)) {
+        record.payload = {};
+      }
+    }
+  }
+  std::erase_if(records, [](const PendingRecord& record) { return !record.payload; });
   return records;
 }
 

@@ -35,7 +35,7 @@ inline constexpr size_t kSlotOffset = 7;
 
 enum class Reliability : uint8_t {
   kUnreliable,
-  // Lost parts are sent again until SendOptions::expiry_time, within the session's repair budget.
+  // Lost parts are sent again until SendOptions::expiry_time, within the budget for extra traffic.
   kRetransmit,
   // Sent until it is acknowledged or the next record of its type replaces it. The peer never gets
   // an older value after a newer one. A reconnection forgets it.
@@ -56,6 +56,9 @@ struct SendOptions {
   // The record is neither sent nor repaired after this time. Whatever its value, a record waits
   // for EndpointOptions::max_queue_delay and is repaired for 1 s at most. kLatestValue ignores it.
   TimePoint expiry_time = kNever;
+  // The record is a duplicate or a replay. It is refused if the budget for extra traffic is used
+  // up.
+  bool is_extra = false;
 };
 
 // What happened to one datagram. The peer's clock has an unknown offset from ours, which is
@@ -127,6 +130,8 @@ struct SessionStatistics {
 struct FeedbackSample {
   // Missing if the peer has received no new datagram since its previous feedback.
   std::optional<Duration> rtt;
+  // The outbound part of `rtt`, with the offset between the clocks.
+  Duration outbound_delay{};
   // When this end sent the datagram that `rtt` measures.
   TimePoint outbound_send_time;
   // The peer has been behind its socket, so delays may include its own queue.

@@ -27,7 +27,8 @@ constexpr link::EndpointOptions kEndpointOptions{
     .max_queue_size = 8 * 1024 * 1024,
     .max_session_count = 2 * kMaxRelayId,
     // A neighbor's hold time, and one repair on a receiver's home link.
-    .acknowledged_retention = 60ms};
+    .acknowledged_retention = 60ms,
+    .estimates_capacity = true};
 
 // Exceeds the extra delay of a detour. Receivers wait for it only once it has begun to deliver.
 constexpr Duration kHoldDownDuration = 500ms;

@@ -133,7 +133,7 @@ void Neighbors::update_link_health(TimePoint now, RelayId neighbor) {
   if (link == nullptr) return;
 
   bool is_suspect = peer.is_control_suspect;
-  absl::InlinedVector<const link::Session*, 4> sessions;
+  absl::InlinedVector<link::Session*, 4> sessions;
   if (peer.session != nullptr) sessions.push_back(peer.session);
   for (const DataSession& data : data_sessions_) {
     if (data.neighbor != neighbor || !data.was_established) continue;
@@ -144,9 +144,9 @@ void Neighbors::update_link_health(TimePoint now, RelayId neighbor) {
   if (link->is_suspect != is_suspect) routes_.modify_link(neighbor).is_suspect = is_suspect;
   if (!std::exchange(peer.is_healthy, link->is_responsive && !is_suspect) || peer.is_healthy)
     return;
-  for (const link::Session* session : sessions) {
+  for (link::Session* session : sessions) {
     media_handler_.handle_path_suspect(now, telemetry::Hop::for_relay(neighbor),
-                                       session->get_unacknowledged_records(now));
+                                       session->select_replay_records(now));
   }
 }
 

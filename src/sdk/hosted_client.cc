@@ -173,7 +173,7 @@ void HostedClient::handle_batch(Lock& lock, const ReceivedBatch& batch) {
     // Another thread may have passed a later time to the core during the last callback.
     const TimePoint now = io::read_clock();
     if (network_.get_poller().handle_datagram(now, datagram)) return;
-    core_.handle_datagram(now, batch.source, datagram);
+    core_.handle_datagram(now, batch.source, datagram, batch.read_delay);
     dispatch_events(lock);
   });
 }

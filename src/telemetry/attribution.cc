@@ -193,11 +193,8 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay,
   // A session that is down refuses records; that is the neighbor's failure, not this relay's.
   const bool is_working = is_responsive && neighbor.is_responsive;
   counters
-      .drop_counts[to_integer(is_working ? DropReason::kQueueOverflow : DropReason::kNoRoute)] +=
+      .drop_counts[to_integer(is_working ? DropReason::kLinkCongestion : DropReason::kNoRoute)] +=
       increment.queue_drop_count;
-  if (is_working && increment.queue_drop_count > 0) {
-    dropped_calls_.add_calls(now, neighbor.outbound_calls);
-  }
   neighbor.inbound_total += increment.inbound;
   neighbor.is_responsive = is_responsive;
   neighbor.avoidance.update_state(now, neighbor.meter.get_outbound().raw);

@@ -14,6 +14,8 @@ struct OutgoingPacket {
   link::Payload payload;
   uint64_t sequence = 0;
   PacketFlags flags;
+  // It has been sent before, so each copy counts against the budget for extra traffic.
+  bool is_resent = false;
 };
 
 inline OutgoingPacket make_repair_packet(const Peer& peer, const RepairMessage& message) {

@@ -44,7 +44,9 @@ struct Peer {
   const size_t slot;
   // As in the roster, except that the locators are the newest from any source.
   membership::Member member;
-  // Whether the roster lets it receive this client's media.
+  // Whether the roster lets it receive this client's media, and whether it is also known to have
+  // a path.
+  bool is_permitted = false;
   bool is_subscribed = false;
   // Whether this client's source filter admits its media.
   bool is_accepted = false;

@@ -19,9 +19,8 @@ void send_latest_value(TimePoint now, link::Session& session, uint8_t type, Byte
 
 SlowRelayDetector::Measurement measure_path(const RelayPath& path) {
   const link::SessionStatistics& statistics = path.find_session()->get_statistics();
-  const uint64_t count = statistics.inbound.expected_count + statistics.outbound.expected_count;
-  return {path.get_response_time(), path.is_backlogged(), count,
-          count - statistics.inbound.received_count - statistics.outbound.received_count};
+  return {
+      path.get_response_time(), path.is_backlogged(), {statistics.inbound, statistics.outbound}};
 }
 
 }  // namespace
@@ -112,19 +111,27 @@ void AttachmentSet::handle_health_change(TimePoint now, link::Session& session) 
 void AttachmentSet::handle_answer(TimePoint now, link::Session& session,
                                   const link::FeedbackSample& sample) {
   RelayPath& answering = get_path(session);
-  if (answering.get_reachability(now) != Reachability::kResponsive) schedule_update(now);
+  if (answering.get_reachability() != Reachability::kResponsive) schedule_update(now);
   answering.handle_answer(now, sample);
-  for (RelayPath& path : paths_) {
-    if (&path == &answering) continue;
-    path.handle_other_answer(now);
-    if (path.get_reachability(now) == Reachability::kSuspect) schedule_update(now);
-  }
+  if (get_primary_session() == &session &&
+      std::exchange(has_media_, session.carries_media(now)) != has_media_)
+    schedule_update(now);
   if (answering.get_service() == Service::kSlow &&
       (answering.is_backlogged() ||
        answering.get_response_time() > get_primary().get_response_time() + kTiming.answer_margin)) {
     answering.mark_slow(now);
   }
   compare_with_backup(now);
+}
+
+void AttachmentSet::compare_silent_paths(TimePoint now, const link::Session& session,
+                                         TimePoint send_time) {
+  for (RelayPath& path : paths_) {
+    if (path.find_session() == &session || path.get_reachability() < Reachability::kProbing)
+      continue;
+    path.handle_other_answer(now, send_time, session.get_health(now).min_rtt);
+    if (!path.is_down()) schedule_update(now);
+  }
 }
 
 void AttachmentSet::handle_status(TimePoint now, link::Session& session,
@@ -144,7 +151,7 @@ void AttachmentSet::probe_idle_primary(TimePoint now) {
 
 void AttachmentSet::handle_outgoing_packet(TimePoint now) {
   if (std::exchange(last_send_time_, now) > now - kTiming.convergence_time) return;
-  if (get_primary().get_reachability(now) != Reachability::kResponsive) return;
+  if (get_primary().get_reachability() != Reachability::kResponsive) return;
   duplication_end_time_ = now + kTiming.convergence_time;
   schedule_update(now);
 }
@@ -155,14 +162,15 @@ void AttachmentSet::probe_all_relays(TimePoint now) {
 
 ReplayRequest AttachmentSet::update_attachments(TimePoint now) {
   if (!ticket_ || now < next_deadline_) return {};
-  const bool was_paused = now - next_deadline_ > kTiming.answer_margin;
-  for (RelayPath& path : paths_) path.advance_time(now, was_paused);
+  const Duration local_delay = std::max(now - next_deadline_, endpoint_.get_local_delay());
+  for (RelayPath& path : paths_)
+    path.advance_time(now, std::min(local_delay, kTiming.convergence_time));
   follow_move_request(now);
 
   const RelayPath& media_path = get_path(plan_.media_relay);
   const bool is_isolated = media_path.get_service() == Service::kIsolated;
   if (replay_start_time_ == kNever &&
-      (is_isolated || media_path.get_reachability(now) >= Reachability::kSuspect)) {
+      (is_isolated || media_path.get_reachability() >= Reachability::kSuspect)) {
     // An isolated relay has been acknowledging packets that it could not forward.
     replay_start_time_ =
         media_path.get_unconfirmed_time() - (is_isolated ? kTiming.max_round_trip : 0ns);
@@ -186,20 +194,16 @@ const RelayPath* AttachmentSet::find_path(RelayId relay) const {
 bool AttachmentSet::expects_relay_loss(TimePoint now) const {
   const RelayPath& primary = get_primary();
   if (primary.is_down()) return true;
-  const auto is_distant = [&](const RelayPath* path) {
-    const link::Session* session = path != nullptr ? path->find_session() : nullptr;
-    return session != nullptr && session->get_health(now).min_rtt > kTiming.max_round_trip / 2;
-  };
-  if (!is_distant(find_path(plan_.media_relay)) && !is_distant(find_path(plan_.duplicate_relay)))
-    return false;
-  if (is_primary_unconfirmed_) return true;
-  // Two relays have just failed. A distant relay's last answer may have left before that.
-  return std::ranges::any_of(
-             paths_,
-             [&](const RelayPath& path) { return path.is_down() && path.is_suspected(now); }) &&
-         std::ranges::count_if(paths_, [&](const RelayPath& path) {
-           return path.get_reachability(now) >= Reachability::kSuspect;
-         }) > 1;
+  if (primary.get_reachability() < Reachability::kSilent && !is_primary_unconfirmed_) return false;
+  for (const RelayPath& path : paths_) {
+    const Reachability reachability = path.get_reachability();
+    if (reachability == Reachability::kResponsive) return false;
+    if (reachability == Reachability::kProbing &&
+        path.find_session()->get_health(now).min_rtt < kTiming.max_round_trip / 2) {
+      return false;
+    }
+  }
+  return true;
 }
 
 bool AttachmentSet::has_lost_standbys() const {
@@ -253,13 +257,7 @@ void AttachmentSet::close_path(TimePoint now, RelayPath& path) {
 }
 
 void AttachmentSet::probe_path(TimePoint now, RelayPath& path) {
-  Duration queue_delay{};
-  if (const link::Session* session = get_primary_session()) {
-    queue_delay =
-        std::clamp<Duration>(get_primary().get_latest_rtt() - session->get_health(now).min_rtt, 0ns,
-                             kTiming.max_round_trip);
-  }
-  path.probe_liveness(now, queue_delay);
+  path.probe_liveness(now);
   schedule_update(now);
 }
 
@@ -276,7 +274,8 @@ void AttachmentSet::compare_with_backup(TimePoint now) {
     return path != nullptr && !path->is_down() && path->get_service() == Service::kNormal;
   };
   SlowRelayDetector::Sample sample;
-  if (is_comparable(&primary) && is_comparable(backup) && !backup->is_busy(now) &&
+  if (is_comparable(&primary) && is_comparable(backup) &&
+      backup->get_reachability() <= Reachability::kProbing && !backup->is_busy(now) &&
       primary.find_session()->carries_media(now)) {
     const link::SessionHealth health = primary.find_session()->get_health(now);
     sample = {measure_path(primary), measure_path(*backup),
@@ -389,7 +388,8 @@ void AttachmentSet::update_sessions(TimePoint now) {
 ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
   const auto has_failed = [&](RelayId relay) {
     const RelayPath& path = get_path(relay);
-    return path.is_down() || path.get_service() == Service::kIsolated;
+    return path.is_down() || path.get_reachability() == Reachability::kSilent ||
+           path.get_service() == Service::kIsolated;
   };
   const PathPlan previous = std::exchange(plan_, plan);
   announce_assignment(now);
@@ -402,12 +402,16 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
     is_primary_unconfirmed_ |= has_failed(previous.relays[0]);
     failover_count_ += is_primary_unconfirmed_ ? 1 : 0;
   }
-  is_primary_unconfirmed_ &= get_primary().get_reachability(now) != Reachability::kResponsive;
+  is_primary_unconfirmed_ &= get_primary().get_reachability() != Reachability::kResponsive;
   has_video_moved_ |= plan.media_relay != previous.media_relay;
+  // A relay that recovers would otherwise get video that has been replayed since.
+  for (const RelayPath& path : paths_) {
+    if (path.is_down()) path.find_session()->expire_bulk_records(now);
+  }
   // Other members' duplicated audio can trigger a move just before the old relay is suspected.
   if (const RelayPath* old_path = find_path(previous.media_relay);
       plan.media_relay != previous.media_relay && replay_start_time_ == kNever && old_path &&
-      old_path->get_reachability(now) == Reachability::kResponsive &&
+      old_path->get_reachability() == Reachability::kResponsive &&
       !old_path->has_recent_answer(now)) {
     replay_start_time_ = old_path->get_unconfirmed_time();
   }
@@ -416,7 +420,7 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
       replay.audio_start_time = replay_start_time_;
     }
   }
-  if (get_path(plan.media_relay).get_reachability(now) == Reachability::kResponsive &&
+  if (get_path(plan.media_relay).get_reachability() == Reachability::kResponsive &&
       !has_failed(plan.media_relay)) {
     if (std::exchange(has_video_moved_, false)) replay.video_start_time = replay_start_time_;
     replay_start_time_ = kNever;
@@ -425,16 +429,23 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
     link::Session* session = path.find_session();
     if (session == nullptr) continue;
     const RelayId relay = path.get_relay();
-    if (relay == plan.candidate_relay && path.get_reachability(now) == Reachability::kResponsive)
+    if (relay == plan.candidate_relay && path.get_reachability() == Reachability::kResponsive)
       probe_path(now, path);
-    Duration interval =
-        relay == plan.relays[0] ? kTiming.keepalive_interval : kTiming.standby_check_interval;
-    if (path.get_service() == Service::kSlow) interval = kTiming.convergence_time / 5;
-    if (relay == plan.relays[1] && is_measuring_backup_ && has_relay())
-      interval = kTiming.answer_margin / 2;
-    session->set_idle_interval(now, interval);
+    session->set_idle_interval(now, select_idle_interval(now, path));
   }
   return replay;
+}
+
+Duration AttachmentSet::select_idle_interval(TimePoint now, const RelayPath& path) const {
+  const RelayId relay = path.get_relay();
+  if (relay == plan_.relays[1] && is_measuring_backup_ && has_relay())
+    return kTiming.answer_margin / 2;
+  if (path.get_service() == Service::kSlow) return kTiming.convergence_time / 5;
+  if (relay == plan_.relays[0]) return kTiming.keepalive_interval;
+  // A recovery is noticed within seconds.
+  return has_media_ || path.is_down() || now < last_send_time_ + kTiming.convergence_time
+             ? kTiming.standby_check_interval
+             : kTiming.pinhole_interval;
 }
 
 }  // namespace listcast::client

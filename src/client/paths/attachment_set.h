@@ -48,6 +48,8 @@ class AttachmentSet {
   void handle_health_change(TimePoint now, link::Session& session);
   // The relay of `session` has acknowledged a datagram. `sample` has a round-trip time.
   void handle_answer(TimePoint now, link::Session& session, const link::FeedbackSample& sample);
+  // The peer of `session`, a relay or a member, has answered a datagram of `send_time`.
+  void compare_silent_paths(TimePoint now, const link::Session& session, TimePoint send_time);
   void handle_status(TimePoint now, link::Session& session, const wire::AttachmentStatus& status);
   // Checks the primary if it is idle, because traffic has arrived through another relay.
   void probe_idle_primary(TimePoint now);
@@ -73,7 +75,7 @@ class AttachmentSet {
   const RelayPath* find_path(RelayId relay) const;
   const RelayPath& get_primary() const { return *find_path(plan_.relays[0]); }
   bool has_relay() const { return !get_primary().is_down(); }
-  // Whether no relay is reachable, or only one whose answer takes too long to wait for before
+  // Whether all relays are silent, apart from those whose answers take too long to wait for before
   // preparing the direct fallback.
   bool expects_relay_loss(TimePoint now) const;
   // Whether the client has standbys, and all of them have failed, drain or are isolated.
@@ -88,6 +90,7 @@ class AttachmentSet {
   void connect_path(TimePoint now, RelayPath& path);
   void close_path(TimePoint now, RelayPath& path);
   void probe_path(TimePoint now, RelayPath& path);
+  Duration select_idle_interval(TimePoint now, const RelayPath& path) const;
   void send_denied_senders(TimePoint now, link::Session& session) const;
   void compare_with_backup(TimePoint now);
   void follow_move_request(TimePoint now);
@@ -124,6 +127,8 @@ class AttachmentSet {
   SlowRelayDetector slow_relay_detector_;
   bool is_primary_unconfirmed_ = false;
   bool is_measuring_backup_ = false;
+  // Whether the primary carried media when the idle intervals were set.
+  bool has_media_ = false;
   // Set from the first doubt in the media relay until a responsive one has taken over.
   TimePoint replay_start_time_ = kNever;
   // Video is replayed only to a relay that has answered. If all have failed, a replay to each in

@@ -118,7 +118,7 @@ void DirectSessions::update_session(TimePoint now, Peer& peer, const SocketAddre
   auto* opening = std::get_if<Opening>(&state);
   if (opening == nullptr) return;
   if (now >= opening->repetition_time) {
-    session->repeat_handshake_request();
+    session->repeat_handshake_request(now);
     *opening = {now + kTiming.answer_margin / kRepetitionCount,
                 opening->remaining_repetition_count - 1};
   }

@@ -62,7 +62,8 @@ const PathSummary* find_improvement(const PathSummary& primary, const Paths& sta
   for (const PathSummary* path : standbys) {
     if (path->service != Service::kNormal || is_overdue(*path)) continue;
     const bool is_preferred =
-        path < &primary && !path->is_avoided && (!path->is_held_down || primary.is_held_down);
+        path < &primary && !path->is_avoided &&
+        (!path->is_held_down || (primary.is_held_down && !path->has_just_recovered));
     if (primary.is_degraded() || is_preferred) return path;
   }
   return nullptr;
@@ -109,8 +110,11 @@ PathPlan select_paths(std::span<const PathSummary> paths, const PathPolicy& poli
   if (previous.reachability == kDown || previous.reachability == kDetached) {
     if (replacement == nullptr) return plan;
     primary = replacement;
-  } else if (policy.is_primary_unconfirmed && is_overdue(previous) && replacement &&
-             !is_overdue(*replacement)) {
+  } else if (replacement && !is_overdue(*replacement) &&
+             (previous.reachability == kSilent
+                  ? replacement->reachability == kProbing
+                  : policy.is_primary_unconfirmed && is_overdue(previous))) {
+    // Waiting for a distant standby's answer would add its round trip to the gap.
     primary = replacement;
   } else if (previous.service == Service::kIsolated) {
     primary = &replace_isolated_primary(previous, candidates);
@@ -134,7 +138,10 @@ PathPlan select_paths(std::span<const PathSummary> paths, const PathPolicy& poli
     // Video is never sent twice, so a wrong verdict cannot overload the uplink.
     plan.media_relay = standby->relay;
     plan.duplicate_relay = primary->relay;
-  } else if (primary->reachability >= kProbing || policy.duplicates_audio) {
+  } else if (policy.duplicates_audio ||
+             (primary->reachability >= kProbing && !is_overdue(*standby) &&
+              (standby->is_distant || primary->is_distant))) {
+    // A near standby answers soon enough to wait for it, so a false suspicion costs only probes.
     plan.duplicate_relay = standby->relay;
   }
   return plan;

@@ -5,25 +5,13 @@
 #include <span>
 #include <vector>
 
+#include "client/paths/reachability.h"
 #include "topology/topology.h"
 
 namespace listcast::client {
 
 // The primary, a backup in its site, and one in another site.
 using PublishedRelays = std::array<RelayId, 3>;
-
-enum class Reachability : uint8_t {
-  kDetached,
-  kConnecting,
-  kResponsive,
-  // The answer to a liveness probe is not overdue yet.
-  kProbing,
-  // Datagrams are overdue. The cause may be the client's own link.
-  kSuspect,
-  // Datagrams are overdue although another relay answers.
-  kStalled,
-  kDown,
-};
 
 // How well a reachable relay forwards, best first.
 enum class Service : uint8_t { kNormal, kUnreported, kSlow, kDraining, kIsolated };
@@ -35,6 +23,8 @@ struct PathSummary {
   Service service = Service::kNormal;
   // It has recovered too recently to take over from a relay that has not failed as recently.
   bool is_held_down = false;
+  // Some of its links may not be up yet, so it does not take over even from one that has.
+  bool has_just_recovered = false;
   // It has been busy lately, or the call was moved away from it, so it takes over from no working
   // relay.
   bool is_avoided = false;
@@ -43,6 +33,8 @@ struct PathSummary {
   // Its isolation may only mean that its links are not up yet.
   bool is_starting = false;
   bool is_closing = false;
+  // Its round trip exceeds the answer margin.
+  bool is_distant = false;
 
   bool is_degraded() const { return service > Service::kUnreported; }
 };

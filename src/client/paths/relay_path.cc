@@ -10,7 +10,7 @@ constexpr uint8_t kMaxFailureCount = 5;
 // A relay that has worked for the longest hold-down time starts with a clean record.
 constexpr Duration kFailureMemory = kTiming.hold_down_time * (1 << kMaxFailureCount);
 
-// Clients that returned to a relay which was busy or slow with them might make it so again.
+// Clients that returned to a relay which was busy with them might make it so again.
 constexpr Duration kBusyMemory = 60s;
 
 }  // namespace
@@ -21,8 +21,7 @@ void RelayPath::set_site(std::optional<topology::SiteIndex> site) {
 }
 
 void RelayPath::attach_session(TimePoint now, link::Session& session) {
-  // The timeout covers the longest round trip and one retransmission of the handshake.
-  attachment_ = {&session, Connecting{now + kTiming.convergence_time}, std::nullopt, kNoRelay,
+  attachment_ = {&session, Reachability::kConnecting, PendingAnswer(now), std::nullopt, kNoRelay,
                  kNever};
   answer_time_ = now;
 }
@@ -48,16 +47,22 @@ void RelayPath::handle_answer(TimePoint now, const link::FeedbackSample& sample)
   latest_rtt_ = sample.rtt.value_or(latest_rtt_);
   response_time_ =
       std::max(latest_rtt_, now - sample.outbound_send_time - link::kMaxFeedbackInterval);
-  if (find_session()->is_responsive() && !find_session()->is_suspect()) mark_responsive(now);
+  // An answer to an earlier datagram does not answer a probe.
+  const PendingAnswer* pending = find_pending_answer();
+  if (get_reachability() == Reachability::kProbing &&
+      sample.outbound_send_time < pending->start_time) {
+    answer_time_ = now;
+  } else if (find_session()->is_responsive() && !find_session()->is_suspect()) {
+    mark_responsive(now);
+  }
 }
 
 void RelayPath::handle_health_change(TimePoint now) {
   if (!attachment_) return;
-  const link::SessionHealth health = attachment_->session->get_health(now);
-  if (health.state == link::HealthState::kDown) return mark_down(now);
-  if (health.state == link::HealthState::kResponsive) return mark_responsive(now);
-  // The link decides when a suspicion becomes a failure.
-  if (get_reachability(now) < Reachability::kSuspect) attachment_->state = Suspect{kNever, kNever};
+  if (attachment_->session->get_health(now).state == link::HealthState::kResponsive)
+    return mark_responsive(now);
+  if (!attachment_->pending) attachment_->pending.emplace(now);
+  update_reachability(now);
 }
 
 void RelayPath::handle_status(TimePoint now, const wire::AttachmentStatus& status) {
@@ -75,94 +80,85 @@ void RelayPath::handle_status(TimePoint now, const wire::AttachmentStatus& statu
   }
 }
 
-void RelayPath::handle_other_answer(TimePoint now) {
-  if (auto* suspect = find_state<Suspect>()) {
-    // After a stall of the client's own link, the relays' datagrams arrive within moments of each
-    // other.
-    suspect->stall_time = std::min(suspect->stall_time, now + kTiming.answer_margin / 5);
-  } else if (auto* down = find_state<Down>()) {
-    down->is_relay_fault |= find_session()->get_last_receive_time() < down->start_time;
-  }
+void RelayPath::handle_other_answer(TimePoint now, TimePoint send_time, Duration round_trip_time) {
+  PendingAnswer* pending = find_pending_answer();
+  if (pending == nullptr || get_reachability() == Reachability::kConnecting) return;
+  pending->handle_other_answer(now, send_time,
+                               find_session()->get_health(now).min_rtt - round_trip_time);
 }
 
 void RelayPath::limit_handshake(TimePoint deadline) {
-  if (auto* connecting = find_state<Connecting>())
-    connecting->deadline = std::min(connecting->deadline, deadline);
+  if (get_reachability() != Reachability::kConnecting) return;
+  TimePoint& timeout_time = find_pending_answer()->timeout_time;
+  timeout_time = std::min(timeout_time, deadline);
 }
 
-void RelayPath::probe_liveness(TimePoint now, Duration queue_delay) {
-  if (!attachment_ || find_state<Probing>()) return;
-  link::Session& session = *attachment_->session;
-  session.probe_peer(now);
-  if (!find_state<Responsive>()) return;
-  const link::SessionHealth health = session.get_health(now);
-  attachment_->state = Probing{now + health.smoothed_rtt + queue_delay + kTiming.answer_margin};
+void RelayPath::probe_liveness(TimePoint now) {
+  if (!attachment_) return;
+  attachment_->session->probe_peer(now);
+  if (!attachment_->pending) attachment_->pending.emplace(now);
+  update_reachability(now);
 }
 
 void RelayPath::mark_slow(TimePoint now) {
   if (!std::exchange(is_slow_, true)) count_failure(now);
-  recovery_time_ = slow_time_ = now;
+  recovery_time_ = now;
 }
 
 RelayId RelayPath::take_move_request() {
   return attachment_ ? std::exchange(attachment_->requested_move, kNoRelay) : kNoRelay;
 }
 
-void RelayPath::advance_time(TimePoint now, bool was_paused) {
-  if (!attachment_) return;
-  const auto has_expired = [&](auto* state) {
-    if (state == nullptr || now < state->deadline) return false;
-    state->deadline = now + kTiming.answer_margin;
-    return !was_paused;
-  };
-  if (has_expired(find_state<Probing>())) {
-    attachment_->state = Suspect{now + kTiming.answer_margin, kNever};
-  } else if (has_expired(find_state<Connecting>()) || has_expired(find_state<Suspect>())) {
-    mark_down(now);
+void RelayPath::advance_time(TimePoint now, Duration local_delay) {
+  PendingAnswer* pending = find_pending_answer();
+  if (pending == nullptr) return;
+  if (local_delay > kTiming.answer_margin && !is_down()) {
+    pending->timeout_time = std::max(pending->timeout_time, now + local_delay);
   }
+  update_reachability(now);
+}
+
+void RelayPath::update_reachability(TimePoint now) {
+  if (!attachment_ || !attachment_->pending || is_down()) return;
+  const link::Session& session = *attachment_->session;
+  attachment_->reachability =
+      classify_path(now, *attachment_->pending, session.get_health(now).state,
+                    session.get_statistics().epoch > 0);
+  if (is_down()) down_time_ = now;
 }
 
 TimePoint RelayPath::summarize_path(TimePoint now, Duration hold_down_time, PathSummary& summary) {
   const TimePoint hold_down_end = recovery_time_ + hold_down_time * ((1 << failure_count_) / 2);
-  const TimePoint avoidance_end = std::max(std::min(busy_end_time_, now), slow_time_) + kBusyMemory;
+  const TimePoint avoidance_end = std::min(busy_end_time_, now) + kBusyMemory;
   is_slow_ &= now < hold_down_end;
   summary = {.relay = relay_,
              .site = site_,
-             .reachability = get_reachability(now),
+             .reachability = get_reachability(),
              .service = get_service(),
-             .is_held_down = now < hold_down_end,
+             .is_held_down = now<hold_down_end, .has_just_recovered = failure_count_> 0 &&
+                             now < recovery_time_ + wire::kRelayStartDuration,
              .is_avoided = now < avoidance_end,
              .is_busy = is_busy(now) || is_backlogged_,
              .has_recent_answer = has_recent_answer(now),
              .is_starting = now < start_end_time_,
-             .is_closing = get_close_time() != kNever};
+             .is_closing = get_close_time() != kNever,
+             .is_distant = find_session() != nullptr &&
+                           find_session()->get_health(now).min_rtt > kTiming.answer_margin};
   TimePoint deadline = get_close_time();
   const auto add_deadline = [&](TimePoint time) {
     if (time > now) deadline = std::min(deadline, time);
   };
   add_deadline(hold_down_end);
+  if (summary.has_just_recovered) add_deadline(recovery_time_ + wire::kRelayStartDuration);
   add_deadline(start_end_time_);
   add_deadline(avoidance_end);
-  if (const auto* connecting = find_state<Connecting>()) add_deadline(connecting->deadline);
-  if (const auto* probing = find_state<Probing>()) add_deadline(probing->deadline);
-  if (const auto* down = find_state<Down>())
-    add_deadline(down->start_time + kTiming.convergence_time);
-  if (const auto* suspect = find_state<Suspect>()) {
-    add_deadline(suspect->deadline);
-    add_deadline(suspect->stall_time);
+  if (is_down()) {
+    add_deadline(down_time_ + kTiming.convergence_time);
+  } else if (const PendingAnswer* pending = find_pending_answer()) {
+    add_deadline(pending->failure_time);
+    add_deadline(pending->timeout_time);
   }
   return deadline;
-}
-
-Reachability RelayPath::get_reachability(TimePoint now) const {
-  if (!attachment_) return Reachability::kDetached;
-  const State& state = attachment_->state;
-  if (std::holds_alternative<Responsive>(state)) return Reachability::kResponsive;
-  if (std::holds_alternative<Connecting>(state)) return Reachability::kConnecting;
-  if (std::holds_alternative<Probing>(state)) return Reachability::kProbing;
-  const auto* suspect = std::get_if<Suspect>(&state);
-  if (suspect == nullptr) return Reachability::kDown;
-  return now >= suspect->stall_time ? Reachability::kStalled : Reachability::kSuspect;
 }
 
 Service RelayPath::get_service() const {
@@ -183,10 +179,9 @@ bool RelayPath::has_recent_answer(TimePoint now) const {
 
 bool RelayPath::is_suspected(TimePoint now) const {
   if (!attachment_) return false;
-  const auto* down = std::get_if<Down>(&attachment_->state);
-  return (down != nullptr && now < down->start_time + kTiming.convergence_time) ||
-         std::holds_alternative<Suspect>(attachment_->state) || now < start_end_time_ ||
-         get_service() == Service::kIsolated;
+  return (is_down() ? now < down_time_ + kTiming.convergence_time
+                    : get_reachability() >= Reachability::kSuspect) ||
+         now < start_end_time_ || get_service() == Service::kIsolated;
 }
 
 TimePoint RelayPath::get_unconfirmed_time() const {
@@ -195,24 +190,20 @@ TimePoint RelayPath::get_unconfirmed_time() const {
 
 void RelayPath::mark_responsive(TimePoint now) {
   if (!attachment_) return;
-  const auto* down = find_state<Down>();
-  if (down != nullptr) {
-    outage_duration_ = now - down->start_time;
-    if (down->is_relay_fault || outage_duration_ > kTiming.convergence_time) count_failure(now);
-  }
-  const bool ends_stall =
-      down ? down->is_relay_fault : get_reachability(now) == Reachability::kStalled;
-  if (ends_stall && !is_busy(now) &&
+  const PendingAnswer* pending = find_pending_answer();
+  // A silence that no other path has refuted is no fault of this relay.
+  const bool was_relay_fault =
+      get_reachability() >= Reachability::kStalled && pending->failure_time <= now;
+  if (was_relay_fault) attachment_->session->forget_pauses();
+  if (is_down()) outage_duration_ = now - down_time_;
+  if (is_down() && was_relay_fault) count_failure(now);
+  if (was_relay_fault && !is_busy(now) &&
       std::exchange(stall_end_time_, now) > now - kTiming.convergence_time) {
     mark_slow(now);
   }
-  attachment_->state = Responsive{};
+  attachment_->reachability = Reachability::kResponsive;
+  attachment_->pending.reset();
   answer_time_ = now;
-}
-
-void RelayPath::mark_down(TimePoint now) {
-  if (!attachment_ || is_down()) return;
-  attachment_->state = Down{now, get_reachability(now) == Reachability::kStalled};
 }
 
 void RelayPath::count_failure(TimePoint now) {

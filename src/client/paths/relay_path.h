@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <variant>
 
 #include "client/paths/path_selection.h"
 #include "link/session.h"
@@ -33,29 +32,31 @@ class RelayPath {
   void handle_answer(TimePoint now, const link::FeedbackSample& sample);
   void handle_health_change(TimePoint now);
   void handle_status(TimePoint now, const wire::AttachmentStatus& status);
-  // Another relay has answered, so the client's own link is not why this one is silent.
-  void handle_other_answer(TimePoint now);
+  // Another relay or a member has answered a datagram of `send_time`, over a path of
+  // `round_trip_time`.
+  void handle_other_answer(TimePoint now, TimePoint send_time, Duration round_trip_time);
   void limit_handshake(TimePoint deadline);
-  // `queue_delay` is what the client's own link currently adds to a round trip.
-  void probe_liveness(TimePoint now, Duration queue_delay);
+  void probe_liveness(TimePoint now);
   // The relay counts as slow until its hold-down time has passed without another call.
   void mark_slow(TimePoint now);
   // Returns the target of a move that the relay has requested, once, or kNoRelay.
   RelayId take_move_request();
 
-  // Applies expired deadlines. After a pause of this process, answers may still wait in the socket.
-  void advance_time(TimePoint now, bool was_paused);
+  // Updates the reachability. Answers may have waited in the socket for `local_delay`.
+  void advance_time(TimePoint now, Duration local_delay);
   // `hold_down_time` applies to a first failure. Returns when the summary may next change by
   // itself.
   TimePoint summarize_path(TimePoint now, Duration hold_down_time, PathSummary& summary);
 
-  Reachability get_reachability(TimePoint now) const;
+  Reachability get_reachability() const {
+    return attachment_ ? attachment_->reachability : Reachability::kDetached;
+  }
   Service get_service() const;
   // Null until the relay has sent a status in the current epoch.
   const wire::AttachmentStatus* find_status() const {
     return attachment_ && attachment_->status ? &*attachment_->status : nullptr;
   }
-  bool is_down() const { return attachment_ && std::holds_alternative<Down>(attachment_->state); }
+  bool is_down() const { return get_reachability() == Reachability::kDown; }
   // It lasts beyond the report, while the calls that the relay has moved are still leaving.
   bool is_busy(TimePoint now) const { return attachment_ && now < busy_end_time_; }
   // Whether it has been busy in the last minute.
@@ -74,38 +75,21 @@ class RelayPath {
   TimePoint get_unconfirmed_time() const;
 
  private:
-  struct Connecting {
-    TimePoint deadline;
-  };
-  struct Responsive {};
-  struct Probing {
-    TimePoint deadline;
-  };
-  struct Suspect {
-    TimePoint deadline;
-    // From then on, the silence is known to be the relay's.
-    TimePoint stall_time;
-  };
-  struct Down {
-    TimePoint start_time;
-    bool is_relay_fault;
-  };
-  using State = std::variant<Connecting, Responsive, Probing, Suspect, Down>;
-
   struct Attachment {
     link::Session* session;  // Never null
-    State state;
+    Reachability reachability;
+    // Absent exactly if the relay is responsive.
+    std::optional<PendingAnswer> pending;
     std::optional<wire::AttachmentStatus> status;
     RelayId requested_move;
     TimePoint close_time;
   };
 
-  template <typename Alternative>
-  Alternative* find_state() {
-    return attachment_ ? std::get_if<Alternative>(&attachment_->state) : nullptr;
+  PendingAnswer* find_pending_answer() {
+    return attachment_ && attachment_->pending ? &*attachment_->pending : nullptr;
   }
+  void update_reachability(TimePoint now);
   void mark_responsive(TimePoint now);
-  void mark_down(TimePoint now);
   void count_failure(TimePoint now);
 
   RelayId relay_;
@@ -120,7 +104,7 @@ class RelayPath {
   Duration outage_duration_{};
   TimePoint answer_time_;
   TimePoint recovery_time_;
-  TimePoint slow_time_ = TimePoint::min();
+  TimePoint down_time_;
   TimePoint stall_end_time_ = TimePoint::min();
   TimePoint start_end_time_;
   TimePoint busy_start_time_;

@@ -8,7 +8,7 @@ namespace {
 // `encoding` is the wire record type whose header format `type` uses.
 void send_media_record(TimePoint now, link::Session* session, uint8_t type, uint8_t encoding,
                        const wire::MediaHeader& header, const link::Payload& payload,
-                       TimePoint deadline = {}) {
+                       bool is_extra = false, TimePoint deadline = {}) {
   if (session == nullptr) return;
   wire::MediaHeaderBuffer buffer;
   session->send_record(
@@ -19,7 +19,8 @@ void send_media_record(TimePoint now, link::Session* session, uint8_t type, uint
        .reliability =
            header.is_probe ? link::Reliability::kUnreliable : link::Reliability::kRetransmit,
        .expiry_time =
-           header.media_class == wire::MediaClass::kVideo ? kNever : now + kMaxRepairDuration});
+           header.media_class == wire::MediaClass::kVideo ? kNever : now + kMaxRepairDuration,
+       .is_extra = is_extra});
 }
 
 }  // namespace
@@ -43,11 +44,11 @@ PeerMask Router::update_routes(TimePoint now) {
     mode_ = direct_peers_ != 0 ? TransportMode::kMixed : TransportMode::kRelay;
   }
 
-  const RelayId meeting_relay = find_meeting_relay();
-  duplicates_video_ = meeting_relay != kNoRelay;
+  const RelayId common_relay = find_common_relay();
+  duplicates_video_ = common_relay != kNoRelay;
   main_ingress_.relay = attachments_.get_plan().media_relay;
   duplicate_ingress_.relay =
-      duplicates_video_ ? meeting_relay : attachments_.get_plan().duplicate_relay;
+      duplicates_video_ ? common_relay : attachments_.get_plan().duplicate_relay;
   PeerMask changed_peers = 0;
   for (Peer& peer : peers_.list_peers()) {
     const auto& relays = peer.member.locators.relays;
@@ -102,7 +103,7 @@ link::Session* Router::find_session(const Ingress& ingress) const {
   return path != nullptr ? path->find_session() : nullptr;
 }
 
-RelayId Router::find_meeting_relay() const {
+RelayId Router::find_common_relay() const {
   const RelayPath& primary = attachments_.get_primary();
   if (primary.get_service() != Service::kIsolated) return kNoRelay;
   // Every relay is isolated, and the members reach their common one at different times.
@@ -160,7 +161,8 @@ void Router::send_packet(TimePoint now, const OutgoingPacket& packet) const {
     send_media_record(now, session, type, wire::kUplinkMediaRecord, header,
                       type == kForwardingRequestRecord
                           ? signer_.sign_payload(header, packet.payload.get_bytes())
-                          : packet.payload);
+                          : packet.payload,
+                      packet.is_resent);
   };
   if (relayed != 0) {
     send_with_list(find_session(main_ingress_), wire::kUplinkMediaRecord, relayed, main_ingress_);
@@ -176,7 +178,7 @@ void Router::send_packet(TimePoint now, const OutgoingPacket& packet) const {
   }
   for_each_slot(direct, [&](size_t slot) {
     send_media_record(now, peers_.get_peer(slot).find_direct_session(), kDirectMediaRecord,
-                      wire::kDownlinkMediaRecord, header, packet.payload);
+                      wire::kDownlinkMediaRecord, header, packet.payload, packet.is_resent);
   });
 }
 
@@ -198,7 +200,8 @@ void Router::send_control(TimePoint now, const membership::Member& receiver,
     const bool can_wait =
         !is_for_all_locators && session != nullptr && session->has_recent_media(now);
     send_media_record(now, session, wire::kUplinkMediaRecord, wire::kUplinkMediaRecord, header,
-                      payload, can_wait ? now + kTiming.answer_margin / 2 : TimePoint{});
+                      payload, /*is_extra=*/false,
+                      can_wait ? now + kTiming.answer_margin / 2 : TimePoint{});
   };
   // A list cannot name a member twice, so each locator needs a record of its own.
   if (is_for_all_locators) {

@@ -50,7 +50,7 @@ class Router {
   wire::Receiver make_list_entry(TimePoint now, const membership::Member& member) const;
   wire::Receiver make_disjoint_entry(TimePoint now, const membership::Member& member) const;
   bool is_suspected(TimePoint now, RelayId relay) const;
-  RelayId find_meeting_relay() const;
+  RelayId find_common_relay() const;
   link::Session* find_session(const Ingress& ingress) const;
   Branches split_receivers(const OutgoingPacket& packet) const;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "client/common/timing_profile.h"
 
@@ -12,8 +13,22 @@ namespace {
 constexpr double kMaxLossRatio = 0.1;
 // The accepted probability that the backup loses nothing by chance, although its path is as lossy.
 constexpr double kFalseVerdictProbability = 1e-4;
-// Three exchanges, so that the backup's delay is current and no single answer decides.
-constexpr uint64_t kMinDatagramCount = 6;
+
+struct LossCount {
+  double datagram_count = 0;
+  double missing_count = 0;
+};
+
+// Negative after a new epoch.
+LossCount count_loss(const SlowRelayDetector::Measurement& start,
+                     const SlowRelayDetector::Measurement& end, size_t direction) {
+  const auto get_increase = [&](uint64_t link::DirectionCounters::*counter) {
+    return static_cast<double>(end.counters[direction].*counter) -
+           static_cast<double>(start.counters[direction].*counter);
+  };
+  const double count = get_increase(&link::DirectionCounters::expected_count);
+  return {count, count - get_increase(&link::DirectionCounters::received_count)};
+}
 
 }  // namespace
 
@@ -43,9 +58,19 @@ SlowRelayDetector::Verdict SlowRelayDetector::compare_delay_and_loss(TimePoint n
     start_time_ = kNever;
     return Verdict::kNormal;
   }
-  const bool has_new_epoch = sample.primary.datagram_count < start_sample_.primary.datagram_count ||
-                             sample.backup.datagram_count < start_sample_.backup.datagram_count;
-  const bool is_backup_lossless = sample.backup.missing_count == start_sample_.backup.missing_count;
+  bool has_new_epoch = false;
+  bool is_backup_lossless = true;
+  double backup_count = std::numeric_limits<double>::max();
+  double loss_ratio = 0;
+  for (const size_t direction : {0, 1}) {
+    const LossCount primary = count_loss(start_sample_.primary, sample.primary, direction);
+    const LossCount backup = count_loss(start_sample_.backup, sample.backup, direction);
+    has_new_epoch |= std::min(primary.datagram_count, backup.datagram_count) < 0;
+    is_backup_lossless &= backup.missing_count == 0;
+    backup_count = std::min(backup_count, backup.datagram_count);
+    loss_ratio =
+        std::max(loss_ratio, primary.missing_count / std::max(primary.datagram_count, 1.0));
+  }
   is_always_delayed_ &= is_delayed;
   if (start_time_ == kNever || has_new_epoch ||
       !(is_always_delayed_ || (is_lossy && is_backup_lossless))) {
@@ -56,16 +81,13 @@ SlowRelayDetector::Verdict SlowRelayDetector::compare_delay_and_loss(TimePoint n
   // The queue behind a keyframe drains sooner.
   constexpr Duration kTransientDuration = kTiming.convergence_time / 5;
   if (now - start_time_ < kTransientDuration) return Verdict::kNormal;
-  const uint64_t backup_count = sample.backup.datagram_count - start_sample_.backup.datagram_count;
-  if (now - start_time_ < 2 * kTransientDuration || backup_count < kMinDatagramCount)
-    return Verdict::kUndecided;
+  // After three exchanges the backup's delay is current, and no single answer decides.
+  if (now - start_time_ < 2 * kTransientDuration || backup_count < 3) return Verdict::kUndecided;
   if (is_always_delayed_) return Verdict::kSlow;
-  const double loss_ratio =
-      (static_cast<double>(sample.primary.missing_count) - start_sample_.primary.missing_count) /
-      (sample.primary.datagram_count - start_sample_.primary.datagram_count + 1);
-  // The ratio covers both directions, of which only one may be lossy.
-  if (loss_ratio < kMaxLossRatio / 2) start_time_ = kNever;
-  return start_time_ != kNever && std::pow(1 - loss_ratio, backup_count) < kFalseVerdictProbability
+  if (loss_ratio < kMaxLossRatio) start_time_ = kNever;
+  // The burst that one keyframe loses in a shallow queue has been diluted by then.
+  return now - start_time_ > 4 * kTransientDuration &&
+                 std::pow(1 - loss_ratio, backup_count) < kFalseVerdictProbability
              ? Verdict::kSlow
              : Verdict::kUndecided;
 }

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
-#include "base/time.h"
+#include "link/types.h"
 
 namespace listcast::client {
 
@@ -13,9 +14,8 @@ class SlowRelayDetector {
   struct Measurement {
     Duration response_time{};
     bool is_backlogged = false;
-    // Cumulative, over both directions.
-    uint64_t datagram_count = 0;
-    uint64_t missing_count = 0;
+    // Inbound and outbound.
+    std::array<link::DirectionCounters, 2> counters;
   };
 
   struct Sample {

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "client/rate/layer_fitting.h"
 namespace listcast::client {
 namespace {
 
@@ -54,7 +55,6 @@ void RateController::handle_established(TimePoint now, link::Session& session) {
 
 void RateController::handle_acknowledgements(TimePoint now, const link::Session& session,
                                              PacketResults results) {
-  acknowledgement_time_ = now;
   add_results(now, session, results, uplink_);
   if (!uplink_.is_update_due(now)) return;
   uplink_.update_rate(now, get_round_trip_time(now));
@@ -84,7 +84,7 @@ void RateController::handle_arrivals(TimePoint now, const link::Session& session
 }
 
 std::optional<double> RateController::get_encoder_capacity() const {
-  const std::optional<double> rate = uplink_.get_rate();
+  const std::optional<double> rate = apply_ceiling(uplink_.get_rate());
   if (!rate) return std::nullopt;
   const Duration excess_backlog =
       std::clamp(get_backlog() - congestion::kMeasurementInterval, 0ns, kMaxVideoBacklog);
@@ -92,12 +92,18 @@ std::optional<double> RateController::get_encoder_capacity() const {
          (1 - to_seconds(excess_backlog) / to_seconds(kBacklogDrainTime));
 }
 
+std::optional<double> RateController::apply_ceiling(std::optional<double> rate) const {
+  if (!has_ceiling()) return rate;
+  const double ceiling = max_direct_bits_per_second_ / congestion::kPacingRatio;
+  return std::min(rate.value_or(ceiling), ceiling);
+}
+
 Duration RateController::get_backlog() const {
-  const std::optional<double> rate = uplink_.get_rate();
-  if (!rate) return 0ns;
   size_t size = 0;
   for (const link::Session* session : list_media_sessions()) size += session->get_queue_size();
-  return from_seconds(8.0 * size / (*rate * congestion::kPacingRatio));
+  // Behind a closed window, an unlimited link collects video at the rate of the sources.
+  const double rate = apply_ceiling(uplink_.get_rate()).value_or(uplink_demand_);
+  return rate > 0 ? from_seconds(8.0 * size / (rate * congestion::kPacingRatio)) : 0ns;
 }
 
 bool RateController::is_overloaded() const {
@@ -113,21 +119,35 @@ void RateController::discard_backlog(TimePoint now) {
   for (link::Session* session : list_media_sessions()) session->expire_bulk_records(now);
 }
 
-bool RateController::require_uplink_proof(TimePoint now, Demand demand) {
-  if (uplink_.get_rate()) return false;
-  uplink_.set_demand(demand);
-  uplink_.limit_to_carried_rate();
+void RateController::set_direct_load(TimePoint now, double demand, double audio_rate) {
+  if (!direct_load_) direct_load_.emplace();
+  direct_load_->time = now;
+  direct_load_->peak_demand = std::max(direct_load_->peak_demand, demand);
+  direct_load_->audio_bits_per_second = audio_rate;
+  // The other members may return to their relays later than this one.
+  direct_load_->has_ceiling |= !attachments_.has_relay();
+  if (!direct_load_->has_had_limit && !uplink_.get_rate() && demand > 0) {
+    uplink_.set_demand({.bits_per_second = demand,
+                        .ceiling = apply_ceiling(std::nullopt).value_or(Demand{}.ceiling)});
+    uplink_.limit_to_carried_rate();
+  }
+  direct_load_->has_had_limit |= uplink_.get_rate().has_value();
   update_uplink_pacer(now);
-  return uplink_.get_rate().has_value();
+}
+
+void RateController::expire_direct_load(TimePoint now) {
+  if (!direct_load_ || now <= direct_load_->time + link::MeanRateLimiter::kWindow) return;
+  // The ceiling has hidden any limit above it.
+  if (!uplink_.get_rate() && fills_ceiling()) uplink_.set_capacity(max_direct_bits_per_second_);
+  direct_load_.reset();
 }
 
 void RateController::set_demand(TimePoint now, Demand uplink, Demand downlink) {
+  if (std::exchange(uplink_demand_, uplink.bits_per_second) == 0) video_start_time_ = now;
+  uplink.ceiling = apply_ceiling(std::nullopt).value_or(uplink.ceiling);
   update_uplink_pacer(now);
   uplink_.set_demand(uplink);
-  // Without media nothing probes a link, so a limit would outlast its cause. A starting fallback
-  // has no demand only until its first direct session.
-  if (uplink.bits_per_second == 0 && attachments_.has_relay()) uplink_.remove_limit();
-  if (downlink.bits_per_second == 0) downlink_.remove_limit();
+  downlink_demand_ = downlink.bits_per_second;
   downlink_.set_demand(downlink);
   allocated_capacities_ = get_capacities();
 }
@@ -174,14 +194,26 @@ Duration RateController::get_round_trip_time(TimePoint now) const {
 }
 
 void RateController::update_uplink_pacer(TimePoint now) {
-  // Without feedback the rate halves, as in RFC 5348. That leaves room for a failover's traffic.
-  const RelayPath* path = attachments_.find_path(attachments_.get_plan().media_relay);
-  const bool lacks_feedback =
-      attachments_.has_relay()
-          ? path != nullptr && path->get_reachability(now) != Reachability::kResponsive
-          : now - acknowledgement_time_ > congestion::kMeasurementInterval;
+  // Without video nothing probes a link, so a limit would outlast its cause. A starting fallback
+  // has no demand only until its first direct session.
+  if (uplink_demand_ == 0 && attachments_.has_relay()) uplink_.remove_limit();
+  double mean_limit =
+      has_ceiling() ? max_direct_bits_per_second_ : std::numeric_limits<double>::infinity();
+  // Video starts unpaced, so its first seconds make up for that once the link has shown its limit.
+  if (const auto capacity = uplink_.get_measured_capacity();
+      capacity && (has_ceiling() || now < video_start_time_ + 2 * link::MeanRateLimiter::kWindow)) {
+    // Half of the pacer's margin for the error of the estimate is left to bursts.
+    mean_limit = std::min(mean_limit, *capacity * (1 + congestion::kPacingRatio) / 2);
+  }
+  // Feedback and repairs add to the audio.
+  endpoint_.set_mean_rate_limit(
+      now, std::isinf(mean_limit) ? 0 : mean_limit,
+      (direct_load_ ? direct_load_->audio_bits_per_second : kAssumedAudioBitsPerSecond) /
+          congestion::kFillRatio);
+  // Sources that have filled the ceiling gain nothing from bursts above it.
   const double rate =
-      uplink_.get_rate().value_or(0) * congestion::kPacingRatio / (lacks_feedback ? 2 : 1);
+      (fills_ceiling() ? apply_ceiling(uplink_.get_rate()) : uplink_.get_rate()).value_or(0) *
+      congestion::kPacingRatio;
   if (std::exchange(uplink_pacing_rate_, rate) != rate) {
     endpoint_.set_pacing_rate(now, rate, kBurstDuration);
   }
@@ -195,6 +227,7 @@ void RateController::update_uplink_pacer(TimePoint now) {
 }
 
 void RateController::update_downlink_pacers(TimePoint now) {
+  if (downlink_demand_ == 0) downlink_.remove_limit();
   const auto kbps = static_cast<uint32_t>(downlink_.get_rate().value_or(0) / 1000);
   if (differs_significantly(kbps, downlink_pacing_kbps_)) {
     downlink_pacing_kbps_ = kbps;

@@ -21,8 +21,12 @@ class RateController {
  public:
   using PacketResults = std::span<const link::PacketResult>;
 
-  RateController(link::Endpoint& endpoint, const PeerTable& peers, const AttachmentSet& attachments)
-      : endpoint_(endpoint), peers_(peers), attachments_(attachments) {}
+  RateController(link::Endpoint& endpoint, const PeerTable& peers, const AttachmentSet& attachments,
+                 double max_direct_bits_per_second)
+      : endpoint_(endpoint),
+        peers_(peers),
+        attachments_(attachments),
+        max_direct_bits_per_second_(max_direct_bits_per_second) {}
 
   void handle_established(TimePoint now, link::Session& session);
   void handle_acknowledgements(TimePoint now, const link::Session& session, PacketResults results);
@@ -36,7 +40,9 @@ class RateController {
   void handle_relay_backlog(TimePoint now) { uplink_.handle_remote_backlog(now); }
 
   // The rates to divide among layers, or nothing for a link without a known limit.
-  std::optional<double> get_uplink_capacity() const { return uplink_.get_sustained_rate(); }
+  std::optional<double> get_uplink_capacity() const {
+    return apply_ceiling(uplink_.get_sustained_rate());
+  }
   std::optional<double> get_downlink_capacity() const { return downlink_.get_sustained_rate(); }
   // The rate for the encoders. It is lower while a queue or the pacer's backlog has to drain.
   std::optional<double> get_encoder_capacity() const;
@@ -47,9 +53,12 @@ class RateController {
   bool is_overloaded() const;
   void discard_backlog(TimePoint now);
 
-  // Direct copies multiply the load at once, so the uplink has to prove that it carries `demand`.
-  // Returns whether that has limited it.
-  bool require_uplink_proof(TimePoint now, Demand demand);
+  // Direct copies multiply the load at once, so the uplink starts from what it has delivered. In a
+  // fallback it also stays below a ceiling, because a policer gives no signal before it is
+  // exceeded. `audio_rate` is the part of `demand` that cannot wait.
+  void set_direct_load(TimePoint now, double demand, double audio_rate);
+  // Direct copies may still be queued, and count toward the mean.
+  void expire_direct_load(TimePoint now);
   // Call after each allocation.
   void set_demand(TimePoint now, Demand uplink, Demand downlink);
   // Whether a rate has changed enough since then to repeat the allocation.
@@ -58,6 +67,19 @@ class RateController {
  private:
   using Sessions = absl::InlinedVector<link::Session*, kMaxPeerCount + 1>;
 
+  struct DirectLoad {
+    double audio_bits_per_second = 0;
+    double peak_demand = 0;
+    TimePoint time;
+    bool has_ceiling = false;
+    bool has_had_limit = false;
+  };
+
+  bool has_ceiling() const { return direct_load_ && direct_load_->has_ceiling; }
+  bool fills_ceiling() const {
+    return has_ceiling() && direct_load_->peak_demand > max_direct_bits_per_second_;
+  }
+  std::optional<double> apply_ceiling(std::optional<double> rate) const;
   std::array<double, 3> get_capacities() const;
   link::Session* find_relay_session(RelayId relay) const;
   // The relay's session comes first.
@@ -70,10 +92,14 @@ class RateController {
   link::Endpoint& endpoint_;
   const PeerTable& peers_;
   const AttachmentSet& attachments_;
+  const double max_direct_bits_per_second_;
+  std::optional<DirectLoad> direct_load_;
   congestion::CongestionController uplink_{congestion::Side::kSender};
   congestion::CongestionController downlink_{congestion::Side::kReceiver};
   std::array<double, 3> allocated_capacities_{};
-  TimePoint acknowledgement_time_;
+  TimePoint video_start_time_;
+  double uplink_demand_ = 0;
+  double downlink_demand_ = 0;
   // 0 without a limit.
   double uplink_pacing_rate_ = 0;
   RelayId downlink_relay_ = kNoRelay;

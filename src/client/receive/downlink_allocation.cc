@@ -99,7 +99,8 @@ Demand allocate_downlink(const PeerTable& peers, MemberId member,
       }
     }
   }
-  return demand;
+  const auto has_video = [](const auto& entry) { return !entry.second.empty(); };
+  return std::ranges::any_of(choices_by_priority, has_video) ? demand : Demand{};
 }
 
 }  // namespace listcast::client

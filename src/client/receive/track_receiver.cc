@@ -137,9 +137,10 @@ TimePoint TrackReceiver::get_keyframe_deadline() const {
 
 void TrackReceiver::deliver_packet(const PacketHeader& header, ByteView payload,
                                    const link::Payload& storage) {
-  if (header.starts_independent_frame) {
-    needs_keyframe_ = false;
-    keyframe_repeat_time_ = TimePoint::min();
+  // A keyframe that is damaged in turn does not allow an earlier request.
+  if (header.starts_independent_frame) needs_keyframe_ = false;
+  if (!needs_keyframe_ && header.flags.is_end_of_frame && !header.flags.is_keyframe) {
+    keyframe_repeat_time_ = std::min(keyframe_repeat_time_, arrival_time_ + kMaxRepairDuration / 2);
   }
   events_.push_packet(
       {to_integer(sender_), {}, track_id_, kind_, header.sequence, header.flags, payload}, storage);

@@ -212,7 +212,7 @@ void MediaSender::update_interest(TimePoint now, uint8_t track_id) {
     if (peer.is_subscribed && peer.channel.has_peer_state() && !is_declined)
       interested |= to_bit(peer.slot);
   }
-  // A new member is listed before it has a path, so it may lack what it was sent until now.
+  // A member that joined just before this one was listed before it had a path.
   const PeerMask added = interested & ~std::exchange(track.interested, interested);
   const auto send_packet = [&](const auto& packet) { router_.send_packet(now, packet); };
   if (added == 0 || track.next_sequence == 0) return;

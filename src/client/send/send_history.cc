@@ -75,6 +75,7 @@ void SendHistory::resend_entry(TimePoint now, Entry& entry, PeerMask receivers, 
   if (packet.receivers == 0) return;
   entry.resent_receivers |= packet.receivers;
   entry.resend_time = now;
+  packet.is_resent = true;
   send_packet(packet);
 }
 

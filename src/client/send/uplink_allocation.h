@@ -47,6 +47,9 @@ struct UplinkAllocation {
   double demand = 0;
   // Whether some receiver gets less than it accepts.
   bool is_restricted = false;
+
+  // As in congestion::Demand.
+  double get_video_demand() const { return demand > audio_bits_per_second ? demand : 0; }
 };
 
 // In order of priority: audio to everyone, video for the list, forwarded video, and video for

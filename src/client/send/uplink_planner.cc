@@ -39,9 +39,14 @@ Demand UplinkPlanner::update_plan(TimePoint now, MemberId member, const Tracks& 
         1000.0 * std::min(peer->remote_state.forwarded_kbps(), peer->forwarding_offer_kbps);
   }
   UplinkAllocation allocation = allocate_uplink(request);
-  if (!request.direct_receivers.empty() &&
-      rate_controller_.require_uplink_proof(now, {allocation.demand})) {
-    request.capacity = rate_controller_.get_uplink_capacity();
+  if (!request.direct_receivers.empty() || router_.get_mode() == TransportMode::kDirect) {
+    rate_controller_.set_direct_load(now, allocation.get_video_demand(),
+                                     allocation.audio_bits_per_second);
+  } else {
+    rate_controller_.expire_direct_load(now);
+  }
+  if (const auto capacity = rate_controller_.get_uplink_capacity(); capacity != request.capacity) {
+    request.capacity = capacity;
     allocation = allocate_uplink(request);
   }
   select_forwarder(request, ordered_peers, allocation);
@@ -49,7 +54,7 @@ Demand UplinkPlanner::update_plan(TimePoint now, MemberId member, const Tracks& 
   apply_allocation(now, tracks, allocation);
   list_withheld_tracks(request, allocation);
   update_target_bit_rate(request, allocation);
-  return {allocation.demand, allocation.is_restricted};
+  return {allocation.get_video_demand(), allocation.is_restricted};
 }
 
 UplinkRequest UplinkPlanner::build_request(TimePoint now, const Tracks& tracks,

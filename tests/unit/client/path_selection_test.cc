@@ -24,12 +24,22 @@ class PathSelectionTest : public ::testing::Test {
   PathPolicy policy_{{kPrimary, kBackup, kRemote}};
 };
 
-TEST_F(PathSelectionTest, SuspicionDuplicatesAndOnlyAStallMovesVideo) {
+TEST_F(PathSelectionTest, OnlyAStallMovesVideoAndOnlyADistantStandbyGetsDuplicatesBefore) {
   EXPECT_EQ(make_plan(), (PathPlan{policy_.published_relays, kPrimary}));
   get_path(kPrimary).reachability = kSuspect;
+  EXPECT_EQ(make_plan(), (PathPlan{policy_.published_relays, kPrimary}));
+  get_path(kBackup).is_distant = true;
   EXPECT_EQ(make_plan(), (PathPlan{policy_.published_relays, kPrimary, kBackup}));
   get_path(kPrimary).reachability = kStalled;
   EXPECT_EQ(make_plan(), (PathPlan{policy_.published_relays, kBackup, kPrimary}));
+}
+
+TEST_F(PathSelectionTest, NothingMovesOrIsDuplicatedWhileAllPathsAreSilent) {
+  for (const RelayId relay : policy_.published_relays) {
+    get_path(relay).reachability = kSilent;
+    get_path(relay).is_distant = true;
+  }
+  EXPECT_EQ(make_plan(), (PathPlan{policy_.published_relays, kPrimary}));
 }
 
 TEST_F(PathSelectionTest, FailoverSkipsAnOverdueBackup) {

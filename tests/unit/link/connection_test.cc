@@ -339,7 +339,7 @@ TEST_F(LinkTest, EveryDatagramCarriesTheSlot) {
     return true;
   };
   client.session = &client.endpoint->connect(network.now, server.port.address, {}, kKey, 201);
-  run_stream(client, 200ms);
+  run_stream(client, 200ms, 100, /*is_video=*/true);
   server.restart();
   run_stream(client, 200ms);
   EXPECT_EQ(types.size(), 5);

@@ -107,10 +107,11 @@ class LinkTest : public ::testing::Test {
     ASSERT_NE(server.session, nullptr);
   }
 
-  // Sends one media record every 20 ms.
-  void run_stream(Peer& sender, Duration duration, size_t record_size = 100) {
+  // Sends one media record every 20 ms. Only video starts the search for the path MTU.
+  void run_stream(Peer& sender, Duration duration, size_t record_size = 100,
+                  bool is_video = false) {
     for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
-      sender.send(Bytes(record_size));
+      sender.send(Bytes(record_size), {.is_priority = !is_video, .is_media = true});
       network.run_for(20ms);
     }
   }

@@ -11,7 +11,7 @@ class RepairTest : public LinkTest {
  protected:
   explicit RepairTest(const EndpointOptions& options = {}) : LinkTest(options) {
     connect();
-    run_stream(client, 200ms);
+    run_stream(client, 200ms, 100, /*is_video=*/true);
     server.records.clear();
   }
 
@@ -186,12 +186,11 @@ TEST_F(RetentionTest, ListsWhatAFailedPeerMayNotHaveForwarded) {
     client.send(Bytes(2000, value), kVideo);
     network.run_for(200ms);
   }
-  const std::vector<PendingRecord> records =
-      client.session->get_unacknowledged_records(network.now);
+  const std::vector<PendingRecord> records = client.session->select_replay_records(network.now);
   ASSERT_EQ(records.size(), 2);
   EXPECT_TRUE(std::ranges::equal(records[0].payload.get_bytes(), Bytes(2000, 1)));
   EXPECT_TRUE(std::ranges::equal(records[1].payload.get_bytes(), Bytes(2000, 2)));
-  EXPECT_TRUE(client.session->get_unacknowledged_records(network.now + 1s).empty());
+  EXPECT_TRUE(client.session->select_replay_records(network.now + 1s).empty());
 }
 
 }  // namespace

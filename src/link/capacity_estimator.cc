@@ -1,0 +1,101 @@
+#include "link/capacity_estimator.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "link/timing.h"
+
+namespace listcast::link {
+namespace {
+
+// Above the scheduling delays of two busy hosts, and below the queue of a shallow shaper.
+constexpr Duration kStandingQueueDelay = 20ms;
+// Fewer datagrams in an interval show no rate, and cause no queue.
+constexpr uint64_t kMinDatagramCount = 16;
+// Less loss than this is left to repair.
+constexpr double kToleratedLossRatio = 0.02;
+// The limit ends this long after the last congestion. It has then risen about 20-fold.
+constexpr Duration kRecoveryDuration = 1500ms;
+
+}  // namespace
+
+bool CapacityEstimator::add_sample(const Sample& sample) {
+  min_delay_ = std::min(min_delay_, sample.one_way_delay);
+  const Duration duration = interval_start_ ? sample.time - interval_start_->time : Duration::max();
+  const bool has_enough_datagrams =
+      interval_start_ && sample.counters.expected_count >=
+                             interval_start_->counters.expected_count + kMinDatagramCount;
+  if (duration < (has_enough_datagrams ? kActiveSilenceTimeout / 2 : kRetryInterval)) return false;
+  const std::optional<Sample> start = std::exchange(interval_start_, sample);
+  const Duration min_delay = std::exchange(min_delay_, Duration::max());
+  if (!start || sample.counters.expected_count == start->counters.expected_count) return false;
+
+  // The base rises faster than two clocks drift apart.
+  base_delay_ = std::min(base_delay_.value_or(min_delay) + duration / 1000, min_delay);
+  const auto get_increase = [&](uint64_t DirectionCounters::*counter) {
+    return static_cast<double>(sample.counters.*counter - start->counters.*counter);
+  };
+  const double datagram_count = get_increase(&DirectionCounters::expected_count);
+  const Interval interval{
+      sample.time, 8 * get_increase(&DirectionCounters::received_bytes) / to_seconds(duration),
+      datagram_count,
+      std::max(0.0, 1 - get_increase(&DirectionCounters::received_count) / datagram_count),
+      min_delay - *base_delay_};
+  if (has_enough_datagrams && duration < 2 * kActiveSilenceTimeout && is_congested(interval)) {
+    lower_limit(interval, sample.rtt);
+  } else {
+    raise_limit(interval, duration);
+  }
+  return true;
+}
+
+bool CapacityEstimator::is_congested(const Interval& interval) const {
+  const double tolerated_count = interval.datagram_count * (base_loss_ratio_ + kToleratedLossRatio);
+  return interval.queue_delay > kStandingQueueDelay ||
+         interval.datagram_count * interval.loss_ratio >
+             tolerated_count + 3 * std::sqrt(tolerated_count + 1);
+}
+
+void CapacityEstimator::lower_limit(const Interval& interval, Duration rtt) {
+  const bool is_first_interval = !episode_;
+  if (is_first_interval ||
+      interval.queue_delay < episode_->peak_queue_delay - kStandingQueueDelay / 2 ||
+      interval.loss_ratio < episode_->initial_loss_ratio / 2 - kToleratedLossRatio) {
+    episode_ = {interval.end_time, interval.queue_delay, interval.loss_ratio,
+                interval.delivered_bits_per_second};
+  }
+  // One interval may be a burst of random loss, or a host that was late.
+  if (is_first_interval && bits_per_second_ == 0) return;
+  episode_->peak_queue_delay = std::max(episode_->peak_queue_delay, interval.queue_delay);
+  if (interval.end_time > episode_->start_time + rtt + 3 * kActiveSilenceTimeout) {
+    base_delay_ = base_delay_.value_or(0ns) + interval.queue_delay;
+    base_loss_ratio_ = interval.loss_ratio;
+    bits_per_second_ = 0;
+    return episode_.reset();
+  }
+  episode_->delivered_bits_per_second +=
+      (interval.delivered_bits_per_second - episode_->delivered_bits_per_second) /
+      (interval.loss_ratio > kToleratedLossRatio ? 1 : 4);
+  // The queue drains within a second, and a policer's bucket refills.
+  const double unused_share =
+      std::clamp(to_seconds(interval.queue_delay), 4 * kToleratedLossRatio, 0.25);
+  bits_per_second_ = episode_->delivered_bits_per_second / (1 - std::min(base_loss_ratio_, 0.5)) *
+                     (1 - unused_share);
+  congestion_time_ = interval.end_time;
+}
+
+// The logarithm of the limit grows with the fourth power of the time, so that it stays near the
+// capacity at first.
+void CapacityEstimator::raise_limit(const Interval& interval, Duration duration) {
+  episode_.reset();
+  base_loss_ratio_ += std::min(interval.loss_ratio - base_loss_ratio_, base_loss_ratio_) / 16;
+  const double recovery_share =
+      to_seconds(interval.end_time - congestion_time_) / to_seconds(kRecoveryDuration);
+  bits_per_second_ =
+      recovery_share < 1
+          ? bits_per_second_ * std::exp(8 * std::pow(recovery_share, 3) * to_seconds(duration))
+          : 0;
+}
+
+}  // namespace listcast::link
