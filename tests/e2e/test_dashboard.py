@@ -219,7 +219,7 @@ def test_failed_nodes_are_named(make_cluster, page):
         page.wait_for_text("#health", text)
     page.wait_for_text("#relays a[href$=site-1-relay-0]", "×")
     wait_until(lambda: page.list_texts("#matrix a.cell:not(.up)") == ["?"])
-    assert "64 / 64" in page.read_text(".tiles")
+    page.wait_for_text(".tiles", "64 / 64")
 
     cluster.processes[DIRECTORIES[2]].send_signal(signal.SIGSTOP)
     page.wait_for_text("#health", "Joins are refused")

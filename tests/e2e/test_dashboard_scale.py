@@ -143,3 +143,4 @@ def test_overview_of_600_relays_fits_one_screen(make_cluster, tmp_path):
         page.check_layout("600-relays")
         page.open_view("verdicts")
         wait_until(lambda: len(page.list_texts(".rows tbody tr")) == 30 + len(VERDICTS))
+        cluster.stop_node("monitor-0")
