@@ -132,3 +132,5 @@ drops appeared as home-link loss.
 | Which calls did a silent gateway interrupt? | A neighbor confirms a relay's outage, but browsers resume elsewhere before a relay's verdict. | Those whose browser appeared at another gateway at that time. |
 
 The gateway's counters took a reordered packet for a lost one as soon as feedback had left, 50 ms later. They now wait 500 ms, as a link does.
+The first Firefox call then had a verdict on a clean downlink, with 2 of 19 packets lost: Firefox reports the packets that overtake the answer
+as missing. A stream now counts from its first arrival.

@@ -30,6 +30,7 @@ void Downlink::send_packet(TimePoint now, SharedPacket packet, Priority priority
 }
 
 void Downlink::discard_packets(uint32_t ssrc) {
+  loss_.remove_stream(ssrc);
   for (auto& queue : queues_) {
     std::erase_if(queue, [&](const SharedPacket& packet) {
       if (packet->ssrc == ssrc) queued_bytes_ -= packet->datagram.size();
@@ -56,7 +57,7 @@ std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
     delay = now.time_since_epoch() - sent.feedback.send_time;
     recent_loss_ratio_ += (is_lost - recent_loss_ratio_) / kLossAveragingCount;
     // The report on a duplicated packet shows the loss after its repair.
-    if (!sent.is_duplicated) loss_.add_result(now, next_sequence_ - age, is_lost);
+    if (!sent.is_duplicated) loss_.add_result(now, next_sequence_ - age, is_lost, sent.ssrc);
     if (SharedPacket packet = sent.packet.lock()) {
       packet->status = is_lost ? OutgoingPacket::Status::kLost : OutgoingPacket::Status::kArrived;
       if (is_lost) lost_packets.push_back(std::move(packet));
@@ -169,7 +170,8 @@ void Downlink::transmit_packet(TimePoint now, const SharedPacket& packet) {
     ++sent_count_;
     ByteWriter(MutableBytes(packet->datagram).subspan(kTransportSequenceOffset))
         .write(htobe16(next_sequence_++));
-    sent_packets_.push_back({{now.time_since_epoch(), {}, size}, packet, packet->is_duplicated});
+    sent_packets_.push_back(
+        {{now.time_since_epoch(), {}, size}, packet, packet->is_duplicated, packet->ssrc});
     if (sent_packets_.size() > kMaxUnreportedCount) sent_packets_.pop_front();
   }
   if (pacer_) pacer_->consume(now, size);

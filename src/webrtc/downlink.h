@@ -86,6 +86,7 @@ class Downlink {
     congestion::PacketFeedback feedback;
     std::weak_ptr<OutgoingPacket> packet;
     bool is_duplicated = false;
+    uint32_t ssrc = 0;
   };
 
   void transmit_packet(TimePoint now, const SharedPacket& packet);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "base/time.h"
 #include "webrtc/counters.h"
@@ -11,8 +12,11 @@ namespace listcast::webrtc {
 // once it can no longer be a reordered one.
 class LossCounter {
  public:
-  // Takes the first result of each packet, in the order of `sequence`.
-  void add_result(TimePoint now, uint16_t sequence, bool is_missing);
+  // Takes the first result of each packet, in the order of `sequence`. A browser also misses the
+  // packets of a stream that it has not negotiated, so `ssrc` counts from its first arrival.
+  void add_result(TimePoint now, uint16_t sequence, bool is_missing, uint32_t ssrc = 0);
+  // Forgets the stream's missing packets: the browser stopped receiving before it said so.
+  void remove_stream(uint32_t ssrc);
   // Takes a packet that may have been missing at first.
   void add_late_arrival(uint16_t sequence);
   const LossCount& get_count() const { return count_; }
@@ -21,8 +25,10 @@ class LossCounter {
   struct MissingPacket {
     TimePoint time;
     uint16_t sequence = 0;
+    uint32_t ssrc = 0;
   };
 
+  std::set<uint32_t> received_ssrcs_;
   std::deque<MissingPacket> missing_packets_;
   LossCount count_;
 };

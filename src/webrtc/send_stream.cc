@@ -24,6 +24,7 @@ SendStream::SendStream(const MediaSection& section, uint32_t ssrc, Downlink& dow
 
 SendStream::~SendStream() {
   downlink_.discard_packets(ssrc_);
+  downlink_.discard_packets(ssrc_ + 1);
 }
 
 bool SendStream::send_packet(TimePoint now, const PacketView& packet, const rtp::Codec& codec) {

@@ -49,5 +49,23 @@ TEST(LossCounterTest, ReorderedPacketsOfADownlinkAreNotLost) {
   EXPECT_EQ(downlink.get_loss().lost_count, kExpectedLostCount);
 }
 
+TEST(LossCounterTest, PacketsBeforeAndAfterAStreamsNegotiationAreNotLost) {
+  LossCounter counter;
+  TimePoint now{1s};
+  uint16_t sequence = 0;
+  const auto add_results = [&](uint32_t ssrc, bool is_missing, int count) {
+    while (count-- > 0) counter.add_result(now += 20ms, sequence++, is_missing, ssrc);
+  };
+  add_results(1, false, 10);
+  add_results(2, true, 100);
+  add_results(2, false, 10);
+  add_results(2, true, 3);
+  add_results(2, false, 50);
+  add_results(2, true, 10);
+  counter.remove_stream(2);
+  add_results(1, false, 50);
+  EXPECT_EQ(counter.get_count().lost_count, 3);
+}
+
 }  // namespace
 }  // namespace listcast::webrtc
