@@ -1,6 +1,7 @@
 #include "gateway/load_controller.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace listcast::gateway {
@@ -11,7 +12,8 @@ constexpr Duration kTargetDelay = 20ms;
 constexpr Duration kMaxVideoDelay = 3 * kTargetDelay;
 // Below it, a delay is the host's, and less video would not shorten it.
 constexpr double kMinBusyRatio = 0.75;
-constexpr double kDecreaseRatio = 0.8;
+constexpr double kMinDecreaseRatio = 0.3;
+constexpr double kMaxDecreaseRatio = 0.8;
 // Per update, for a thread without and with only idle time.
 constexpr double kMinIncreaseRatio = 0.01;
 constexpr double kMaxIncreaseRatio = 0.25;
@@ -39,10 +41,14 @@ void LoadController::update_limit(TimePoint now) {
 
   // The backlog of a stall lasts one interval.
   if (std::min(delay, previous_delay) > kTargetDelay && busy_ratio > kMinBusyRatio) {
+    if (now < decrease_time_) return;
+    // Dropping video has not sufficed if the delay exceeds kMaxVideoDelay.
+    const double ratio = std::clamp(std::sqrt(to_seconds(kMaxVideoDelay) / to_seconds(delay)),
+                                    kMinDecreaseRatio, kMaxDecreaseRatio);
     const double mean_member_ratio = (1 + kMaxMemberRatio) / 2;
-    limit_ = std::max(limit_.value_or(max_demand / mean_member_ratio) * kDecreaseRatio, kMinLimit);
-    // The senders take the next interval to follow.
-    previous_delay_ = {};
+    limit_ = std::max(limit_.value_or(max_demand / mean_member_ratio) * ratio, kMinLimit);
+    // The senders take an interval to follow, and the effect then waits behind the backlog.
+    decrease_time_ = now + kUpdateInterval + delay;
   } else if (limit_ && (delay < kTargetDelay || busy_ratio <= kMinBusyRatio)) {
     const double idle_ratio = std::max(1 - busy_ratio, 0.0);
     *limit_ *= 1 + std::max(kMinIncreaseRatio, kMaxIncreaseRatio * idle_ratio * idle_ratio);

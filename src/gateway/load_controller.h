@@ -34,6 +34,7 @@ class LoadController {
  private:
   std::optional<double> limit_;
   std::optional<TimePoint> update_time_;
+  TimePoint decrease_time_;
   Duration previous_delay_{};
 
   // Since update_time_.

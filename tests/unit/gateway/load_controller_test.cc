@@ -71,6 +71,12 @@ TEST_P(LoadControllerTest, OverloadKeepsDelayLowAndMostOfTheThroughput) {
   }
 }
 
+TEST_P(LoadControllerTest, SuddenSixfoldLoadIsShedWithinSeconds) {
+  run_for(1s, 0.5);
+  run_for(5s, 6);
+  EXPECT_EQ(run_for(10s, 6).late_ratio, 0);
+}
+
 TEST_P(LoadControllerTest, StallOfTheHostLimitsNothing) {
   run_for(1s, 0.5);
   for (int stall = 0; stall < 20; ++stall) {
