@@ -12,9 +12,9 @@ namespace listcast::webrtc {
 // retransmissions have the next SSRC.
 class SendStream {
  public:
-  // Larger video payloads are split, because tunnels have small MTUs. With an RTP header, it is the
-  // size of browsers' own packets.
-  static constexpr size_t kMaxVideoPayloadSize = 1188;
+  // Larger video payloads are split. With the usual headers and IPv4, it fits the 1,280 bytes of a
+  // tunnel, and browsers' own payloads are smaller.
+  static constexpr size_t kMaxVideoPayloadSize = 1200;
   // Audio cannot be split. With the largest headers and IPv6, it fits an MTU of 1,500 bytes.
   static constexpr size_t kMaxAudioPayloadSize = 1396;
 
