@@ -94,11 +94,26 @@ RelayPoller* Fleet::find_suspect(const json& event) const {
   return entry == pollers_.end() ? nullptr : entry->second.get();
 }
 
+// A relay that is slow at either end of a link delays its acknowledgements, so video waits for it.
+std::optional<Cause> Fleet::explain_congestion(const json& event) const {
+  const json& hop = event.at("hop");
+  if (event.at("kind") != "congestion" || hop.at("type") != "relay_link") return std::nullopt;
+  Cause cause = Cause::kOther;
+  for (const char* end : {"from", "to"}) {
+    const auto poller = pollers_.find(hop.at(end));
+    if (poller == pollers_.end()) continue;
+    const Cause end_cause = poller->second->explain_link_event(event);
+    if (end_cause == Cause::kRelay) return end_cause;
+    if (end_cause == Cause::kUndecided) cause = end_cause;
+  }
+  return cause;
+}
+
 std::optional<Cause> Fleet::explain_browser_event(json& event) const {
   json& hop = event.at("hop");
   const std::optional<std::string> gateway = browsers_.find_gateway(hop, event.at("started_at"));
   if (!gateway) return std::nullopt;
-  const Cause cause = pollers_.at(*gateway)->explain_gateway_link(event);
+  const Cause cause = pollers_.at(*gateway)->explain_link_event(event);
   if (cause == Cause::kOther) hop = make_gateway_link(hop, *gateway);
   if (cause == Cause::kRelay) hop = {{"type", "gateway"}, {"gateway", *gateway}};
   return cause;
@@ -126,6 +141,7 @@ json Fleet::list_verdicts() const {
           merge_verdict(verdict, gateway_link_verdicts[make_event_key(verdict)]);
         continue;
       }
+      if (explain_congestion(verdict).value_or(Cause::kOther) != Cause::kOther) continue;
       // A dead relay is one verdict, not one per neighbor.
       RelayPoller* suspect = find_suspect(verdict);
       if (suspect == nullptr || (suspect->explain_event(verdict) == Cause::kOther &&
@@ -153,7 +169,8 @@ json Fleet::take_events() {
   const auto select_event = [&](json& event) {
     add_moved_calls(event);
     std::optional<Cause> cause = explain_browser_event(event);
-    // A gateway has its own verdict, but only relays see degraded flows.
+    if (!cause) cause = explain_congestion(event);
+    // A node that is the cause has its own verdict, but only relays see degraded flows.
     bool is_stored = cause == Cause::kOther || (cause == Cause::kRelay && event.contains("flow"));
     if (!cause) {
       RelayPoller* suspect = find_suspect(event);

@@ -35,6 +35,8 @@ class Fleet {
   void update_verdict_limits();
   // Returns the relay that a failover or a silent link may be due to. Null for other events.
   RelayPoller* find_suspect(const nlohmann::json& event) const;
+  // Returns the cause of a relay link's congestion, and nothing for other events.
+  std::optional<Cause> explain_congestion(const nlohmann::json& event) const;
   // For a relay's `event` about the attachment of a browser's member, names the gateway link and
   // returns kOther, or returns that the gateway is or may be the cause. Otherwise returns nothing.
   std::optional<Cause> explain_browser_event(nlohmann::json& event) const;

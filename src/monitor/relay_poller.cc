@@ -15,7 +15,7 @@ using telemetry::kMaxEventAge;
 constexpr Duration kVerdictLifetime = 4s;
 // Events are read less often than verdicts, so each read may be larger, up to the relay's maximum.
 constexpr size_t kEventLimitFactor = 8;
-// The verdicts that a gateway's overload causes on its links end within this time after it.
+// The verdicts that a node's overload causes on its links end within this time after it.
 constexpr double kOverloadEffectSeconds = 12;
 // Bounds memory while the history cannot keep up.
 constexpr size_t kMaxPendingEventCount = 20'000;
@@ -195,7 +195,7 @@ Cause RelayPoller::explain_event(json& event) {
   return cause;
 }
 
-Cause RelayPoller::explain_gateway_link(const json& event) {
+Cause RelayPoller::explain_link_event(const json& event) {
   const double started_at = event.at("started_at");
   const double last_seen_at = event.at("last_seen_at");
   const bool is_silence = event.at("kind") == "unreachable";

@@ -74,8 +74,9 @@ class RelayPoller {
   // Returns the cause of another relay's `event` about this one: a failover or a silent link. May
   // move its start, see OutageLog::explain_silence.
   Cause explain_event(nlohmann::json& event);
-  // Returns the cause of a relay's `event` about its link to this gateway.
-  Cause explain_gateway_link(const nlohmann::json& event);
+  // Returns the cause of an `event` about a link of this node, which its overload or failure would
+  // also bring about.
+  Cause explain_link_event(const nlohmann::json& event);
 
  private:
   // Returns the response, with the times in its array `key` converted to this clock.

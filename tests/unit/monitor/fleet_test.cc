@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "admin/admin_server.h"
 #include "io/clock.h"
 #include "monitor/fleet_summary.h"
@@ -125,6 +127,24 @@ TEST_F(FleetTest, RelayWhoseStatusIsOverdueIsNotUp) {
   ASSERT_TRUE(wait_until([&] { return count_fleet_states(fleet)["relay_counts"]["up"] == 1; }));
   EXPECT_TRUE(list_site_links(fleet, "site-a", "site-b")["links"].empty());
   EXPECT_TRUE(wait_until([&] { return count_fleet_states(fleet)["link_counts"]["unknown"] == 1; }));
+}
+
+TEST(CongestedFleetTest, LinkToASlowRelayHasNoCongestionVerdict) {
+  const FakeRelay slow_relay("slow", "a", "slow");
+  const FakeRelay first("a", "slow", "congestion");
+  const FakeRelay second("b", "a", "congestion");
+  Fleet fleet({{.relays = {slow_relay.get_node(), first.get_node(), second.get_node()}}, "token"},
+              20ms);
+  std::set<std::string> senders;
+  const auto add_senders = [&](const json& events) {
+    for (const json& event : events) {
+      if (event["kind"] == "congestion") senders.insert(event["hop"].value("from", ""));
+    }
+    return !senders.empty();
+  };
+  ASSERT_TRUE(wait_until([&] { return add_senders(fleet.take_events()); }));
+  add_senders(fleet.list_verdicts());
+  EXPECT_THAT(senders, testing::ElementsAre("a"));
 }
 
 TEST(LargeFleetTest, RaisesTheLimitOfARelayWithManyVerdicts) {
