@@ -31,6 +31,7 @@ void Downlink::send_packet(TimePoint now, SharedPacket packet, Priority priority
 
 void Downlink::discard_packets(uint32_t ssrc) {
   loss_.remove_stream(ssrc);
+  std::erase_if(duplicates_, [&](const auto& entry) { return entry.second->ssrc == ssrc; });
   for (auto& queue : queues_) {
     std::erase_if(queue, [&](const SharedPacket& packet) {
       if (packet->ssrc == ssrc) queued_bytes_ -= packet->datagram.size();
@@ -56,8 +57,7 @@ std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
     controller_.add_packet(now, 0, sent.feedback);
     delay = now.time_since_epoch() - sent.feedback.send_time;
     recent_loss_ratio_ += (is_lost - recent_loss_ratio_) / kLossAveragingCount;
-    // The report on a duplicated packet shows the loss after its repair.
-    if (!sent.is_duplicated) loss_.add_result(now, next_sequence_ - age, is_lost, sent.ssrc);
+    loss_.add_result(now, next_sequence_ - age, is_lost, sent.ssrc);
     if (SharedPacket packet = sent.packet.lock()) {
       packet->status = is_lost ? OutgoingPacket::Status::kLost : OutgoingPacket::Status::kArrived;
       if (is_lost) lost_packets.push_back(std::move(packet));
@@ -104,7 +104,7 @@ void Downlink::update_pacing_rate(TimePoint now) {
 void Downlink::handle_timeout(TimePoint now) {
   if (now >= probe_end_time_) update_pacing_rate(now);
   for (; !duplicates_.empty() && now >= duplicates_.front().first; duplicates_.pop_front()) {
-    callbacks_.send_datagram(duplicates_.front().second);
+    transmit_packet(now, duplicates_.front().second);
   }
   const auto can_send = [&] { return !pacer_ || pacer_->get_tokens(now) >= 0; };
   for (auto& queue : queues_) {
@@ -114,7 +114,7 @@ void Downlink::handle_timeout(TimePoint now) {
     }
   }
   while (probe_end_time_ != kNever && can_send()) {
-    if (const SharedPacket padding = callbacks_.create_padding()) {
+    if (const SharedPacket padding = create_padding_()) {
       transmit_packet(now, padding);
     } else {
       probe_end_time_ = now;
@@ -159,27 +159,23 @@ bool Downlink::try_add_redundancy(TimePoint now, size_t size, Priority priority)
          redundancy_budget_->try_consume(now, size);
 }
 
-void Downlink::request_duplicate(TimePoint now, OutgoingPacket& packet, Priority priority) {
-  packet.is_duplicated =
-      try_add_redundancy(now, packet.datagram.size() + kPacketOverhead, priority);
+bool Downlink::try_add_duplicate(TimePoint now, const OutgoingPacket& packet, Priority priority) {
+  return try_add_redundancy(now, packet.datagram.size() + kPacketOverhead, priority);
 }
 
 void Downlink::transmit_packet(TimePoint now, const SharedPacket& packet) {
-  const uint32_t size = (packet->datagram.size() + kPacketOverhead) * (1 + packet->is_duplicated);
+  const uint32_t size = packet->datagram.size() + kPacketOverhead;
   if (packet->has_transport_sequence) {
     ++sent_count_;
     ByteWriter(MutableBytes(packet->datagram).subspan(kTransportSequenceOffset))
         .write(htobe16(next_sequence_++));
-    sent_packets_.push_back(
-        {{now.time_since_epoch(), {}, size}, packet, packet->is_duplicated, packet->ssrc});
+    sent_packets_.push_back({{now.time_since_epoch(), {}, size}, packet, packet->ssrc});
     if (sent_packets_.size() > kMaxUnreportedCount) sent_packets_.pop_front();
   }
   if (pacer_) pacer_->consume(now, size);
   packet->send_time = now;
-  const ByteView datagram = callbacks_.send_packet(packet->datagram);
-  if (packet->is_duplicated && !datagram.empty()) {
-    duplicates_.emplace_back(now + kDuplicateDelay, Bytes(datagram.begin(), datagram.end()));
-  }
+  sink_(packet->datagram);
+  if (packet->duplicate) duplicates_.emplace_back(now + kDuplicateDelay, packet->duplicate);
 }
 
 }  // namespace listcast::webrtc

@@ -19,8 +19,9 @@ struct OutgoingPacket {
   uint16_t sequence = 0;
   // If so, it is the first extension element of a packet without contributing sources.
   bool has_transport_sequence = false;
-  // If so, the same datagram follows shortly, and the browser's SRTP discards the second arrival.
-  bool is_duplicated = false;
+  // A packet with the same media, which follows shortly. It has its own sequence numbers, so that
+  // the feedback still shows every loss.
+  std::shared_ptr<OutgoingPacket> duplicate;
   // kNever while it is queued.
   TimePoint send_time = kNever;
   Status status = Status::kUnknown;
@@ -31,13 +32,9 @@ using SharedPacket = std::shared_ptr<OutgoingPacket>;
 // Paces all RTP packets to one browser, at the rate that its transport-wide feedback allows.
 class Downlink {
  public:
-  struct Callbacks {
-    // Like the methods of SecureTransport.
-    std::function<ByteView(ByteView packet)> send_packet;
-    std::function<void(ByteView datagram)> send_datagram;
-    // Returns null if no stream can carry padding.
-    std::function<SharedPacket()> create_padding;
-  };
+  using Sink = std::function<void(ByteView packet)>;
+  // Returns null if no stream can carry padding.
+  using PaddingSource = std::function<SharedPacket()>;
 
   // This browser's share of the two drop counts in Counters. Its streams count them.
   struct DropCounts {
@@ -49,7 +46,8 @@ class Downlink {
   enum class Priority : uint8_t { kAudio, kRetransmission, kVideo };
   enum class LossLevel : uint8_t { kNone, kLow, kHigh };
 
-  explicit Downlink(Callbacks callbacks) : callbacks_(std::move(callbacks)) {}
+  Downlink(Sink sink, PaddingSource create_padding)
+      : sink_(std::move(sink)), create_padding_(std::move(create_padding)) {}
 
   void send_packet(TimePoint now, SharedPacket packet, Priority priority);
   void discard_packets(uint32_t ssrc);
@@ -78,14 +76,12 @@ class Downlink {
   // Redundancy protects against a loss that has not happened yet. On a link with a limit, it has a
   // budget, from which audio draws first.
   bool try_add_redundancy(TimePoint now, size_t size, Priority priority);
-  // Sets `packet.is_duplicated` if the budget allows.
-  void request_duplicate(TimePoint now, OutgoingPacket& packet, Priority priority);
+  bool try_add_duplicate(TimePoint now, const OutgoingPacket& packet, Priority priority);
 
  private:
   struct SentPacket {
     congestion::PacketFeedback feedback;
     std::weak_ptr<OutgoingPacket> packet;
-    bool is_duplicated = false;
     uint32_t ssrc = 0;
   };
 
@@ -93,7 +89,8 @@ class Downlink {
   void update_rate(TimePoint now, Duration feedback_delay);
   void update_pacing_rate(TimePoint now);
 
-  Callbacks callbacks_;
+  Sink sink_;
+  PaddingSource create_padding_;
   congestion::CongestionController controller_{congestion::Side::kSender};
   double demand_ = 0;
   std::optional<double> load_limit_;
@@ -102,8 +99,8 @@ class Downlink {
   // Retransmissions, then video.
   std::array<std::deque<SharedPacket>, 2> queues_;
   size_t queued_bytes_ = 0;
-  // The second copies, by send time.
-  std::deque<std::pair<TimePoint, Bytes>> duplicates_;
+  // By send time.
+  std::deque<std::pair<TimePoint, SharedPacket>> duplicates_;
   // Both count bytes, and are absent without a limit.
   std::optional<TokenBucket> pacer_;
   std::optional<TokenBucket> redundancy_budget_;

@@ -27,9 +27,8 @@ PeerConnection::PeerConnection(const DtlsContext& context, LocalTransport transp
       handler_(handler),
       counters_(counters),
       transport_(context, std::move(sink), counters),
-      downlink_({std::bind_front(&SecureTransport::send_packet, &transport_),
-                 std::bind_front(&SecureTransport::send_datagram, &transport_),
-                 std::bind_front(&PeerConnection::create_padding, this)}) {}
+      downlink_([this](ByteView packet) { transport_.send_packet(packet); },
+                [this] { return create_padding(); }) {}
 
 std::string PeerConnection::apply_offer(const Offer& offer,
                                         const std::set<std::string>& published_mids,

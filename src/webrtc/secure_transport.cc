@@ -25,29 +25,22 @@ ByteView SecureTransport::handle_datagram(ByteView datagram,
   return ByteView(inbound_packet_).first(size);
 }
 
-ByteView SecureTransport::send_packet(ByteView packet) {
-  if (!srtp_) return {};
+void SecureTransport::send_packet(ByteView packet) {
+  if (!srtp_) return;
   outbound_packet_.assign(packet.begin(), packet.end());
   outbound_packet_.resize(packet.size() + kMaxSrtpTrailerSize);
   const size_t size = srtp_->protect_packet(outbound_packet_.data(), packet.size());
   if (size == 0) {
     ++counters_.invalid_rtp_count;
-    return {};
+    return;
   }
-  outbound_packet_.resize(size);
-  send_datagram(outbound_packet_);
-  return outbound_packet_;
-}
-
-void SecureTransport::send_datagram(ByteView datagram) {
-  const size_t size = datagram.size();
   ++counters_.sent_packet_count;
   if (size > datagram_size_ ||
       batch_.size() + size > std::min(kMaxBatchSize, kMaxBatchDatagramCount * datagram_size_)) {
     flush_batch();
   }
   if (batch_.empty()) datagram_size_ = size;
-  batch_.insert(batch_.end(), datagram.begin(), datagram.end());
+  batch_.insert(batch_.end(), outbound_packet_.data(), outbound_packet_.data() + size);
   if (size < datagram_size_) flush_batch();
 }
 

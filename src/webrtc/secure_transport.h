@@ -22,11 +22,8 @@ class SecureTransport {
   ByteView handle_datagram(ByteView datagram, std::string_view expected_fingerprint);
   void handle_timeout() { dtls_.handle_timeout(); }
 
-  // The packet leaves with the next flush_batch at the latest. Returns its datagram, if it has one,
-  // which is valid until the next call.
-  ByteView send_packet(ByteView packet);
-  // For a result of send_packet. Encrypting a packet twice would reuse a nonce.
-  void send_datagram(ByteView datagram);
+  // The packet leaves with the next flush_batch at the latest.
+  void send_packet(ByteView packet);
   void flush_batch();
   void remove_outbound_stream(uint32_t ssrc);
   void remove_inbound_streams(const std::function<bool(uint32_t ssrc)>& has_ended);

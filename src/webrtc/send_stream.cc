@@ -121,8 +121,12 @@ void SendStream::send_audio(TimePoint now, rtp::Packet packet, const PayloadForm
     }
   }
   const SharedPacket outgoing = encode_packet(packet);
-  if (!format.red_payload_type && loss_level != Downlink::LossLevel::kNone) {
-    downlink_.request_duplicate(now, *outgoing, kPriority);
+  if (!format.red_payload_type && loss_level != Downlink::LossLevel::kNone &&
+      downlink_.try_add_duplicate(now, *outgoing, kPriority)) {
+    // A jitter buffer discards the second packet of a timestamp.
+    ++packet.sequence;
+    ++*sequence_offset_;
+    outgoing->duplicate = encode_packet(packet);
   }
   downlink_.send_packet(now, outgoing, kPriority);
 }
@@ -152,12 +156,12 @@ void SendStream::repair_packet(TimePoint now, uint16_t sequence) {
 
 bool SendStream::retransmit_packet(TimePoint now, HistoryEntry& entry) {
   using enum OutgoingPacket::Status;
-  const SharedPacket& last_copy = entry.last_retransmission;
-  if (last_copy && last_copy->status == kArrived) return true;
-  // The browser cannot know yet whether the last copy has arrived.
-  if (last_copy && last_copy->status == kUnknown &&
-      last_copy->send_time > now - downlink_.get_round_trip_time()) {
-    return true;
+  for (const OutgoingPacket* copy = entry.last_retransmission.get(); copy != nullptr;
+       copy = copy->duplicate.get()) {
+    // The browser cannot know yet whether a recent copy has arrived.
+    const bool is_in_flight =
+        copy->status == kUnknown && copy->send_time > now - downlink_.get_round_trip_time();
+    if (is_in_flight || copy->status == kArrived) return true;
   }
   const std::optional<rtp::Packet> original = rtp::parse_packet(entry.packet->datagram, ssrc_);
   if (!original || !entry.rtx_payload_type ||
@@ -168,19 +172,24 @@ bool SendStream::retransmit_packet(TimePoint now, HistoryEntry& entry) {
   ByteWriter writer(payload);
   writer.write(htobe16(original->sequence));
   writer.write_bytes(original->payload);
-  const SharedPacket copy = encode_packet({original->has_marker,
-                                           *entry.rtx_payload_type,
-                                           ++rtx_sequence_,
-                                           original->timestamp,
-                                           ssrc_ + 1,
-                                           {},
-                                           {},
-                                           payload});
-  copy->ssrc = ssrc_;
-  copy->sequence = original->sequence;
+  const auto encode_copy = [&, payload_type = *entry.rtx_payload_type] {
+    SharedPacket copy = encode_packet({original->has_marker,
+                                       payload_type,
+                                       ++rtx_sequence_,
+                                       original->timestamp,
+                                       ssrc_ + 1,
+                                       {},
+                                       {},
+                                       payload});
+    copy->ssrc = ssrc_;
+    copy->sequence = original->sequence;
+    return copy;
+  };
+  const SharedPacket copy = encode_copy();
   // A second round trip would freeze the picture.
-  if (downlink_.get_loss_level() == Downlink::LossLevel::kHigh) {
-    downlink_.request_duplicate(now, *copy, Downlink::Priority::kRetransmission);
+  if (downlink_.get_loss_level() == Downlink::LossLevel::kHigh &&
+      downlink_.try_add_duplicate(now, *copy, Downlink::Priority::kRetransmission)) {
+    copy->duplicate = encode_copy();
   }
   entry.last_retransmission = copy;
   ++entry.retransmission_count;

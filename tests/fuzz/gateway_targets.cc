@@ -56,8 +56,7 @@ void forward_datagrams(ByteView input) {
       webrtc::parse_offer(testing::kWebRtcOffer).sections[1];
   TimePoint now{1h};
   webrtc::Counters counters;
-  webrtc::Downlink downlink(
-      {[](ByteView packet) { return packet; }, [](ByteView) {}, [] { return nullptr; }});
+  webrtc::Downlink downlink([](ByteView) {}, [] { return nullptr; });
   webrtc::SendStream sender(kSection, 2, downlink, counters);
   webrtc::ReceiveStream receiver(kSection.formats[0], 1, [&](ByteView payload, PacketFlags flags) {
     sender.send_packet(now, {.flags = flags, .payload = payload}, *kSection.formats[0].codec);

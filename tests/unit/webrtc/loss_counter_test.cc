@@ -29,8 +29,7 @@ TEST(LossCounterTest, ReorderedPacketsOfAnUplinkAreNotLost) {
 }
 
 TEST(LossCounterTest, ReorderedPacketsOfADownlinkAreNotLost) {
-  Downlink downlink({.send_packet = [](ByteView packet) { return packet; },
-                     .create_padding = [] { return SharedPacket(); }});
+  Downlink downlink([](ByteView) {}, [] { return nullptr; });
   TimePoint now{1s};
   for (int group = 0; group < kGroupCount; ++group, now += kGroupInterval) {
     rtp::TransportFeedback feedback{static_cast<uint16_t>(1 + 10 * group)};

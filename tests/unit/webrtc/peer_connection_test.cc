@@ -235,7 +235,11 @@ TEST_P(DownlinkAudioTest, RedundancyFollowsLoss) {
   EXPECT_EQ(audio_bytes_, 2000 * (80 + 24));
   EXPECT_EQ(counters.sent_packet_count, 2000);
   EXPECT_LT(measure_missing_audio(1), 0.002);
+  const LossCount start = connection.get_downlink().get_loss();
   EXPECT_LT(measure_missing_audio(10), 0.02);
+  const LossCount end = connection.get_downlink().get_loss();
+  EXPECT_NEAR(1.0 * (end.lost_count - start.lost_count) / (end.packet_count - start.packet_count),
+              0.1, 0.02);
   for (int index = 0; index < 4; ++index) measure_missing_audio(0);
   counters = {};
   audio_bytes_ = 0;

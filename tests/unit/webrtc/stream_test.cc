@@ -46,7 +46,7 @@ class StreamTest : public ::testing::Test {
     }
   }
 
-  ByteView transmit_packet(ByteView datagram) {
+  void transmit_packet(ByteView datagram) {
     link_.send_packet(now_, {.bytes = datagram}, [&](const auto&, std::optional<TimePoint> time) {
       if (!time) return;
       events_.emplace(*time, [this, bytes = Bytes(datagram.begin(), datagram.end())] {
@@ -56,7 +56,6 @@ class StreamTest : public ::testing::Test {
         EXPECT_TRUE(receiver_.handle_packet(now_, packet));
       });
     });
-    return datagram;
   }
 
   void handle_feedback(ByteView datagram) {
@@ -78,9 +77,8 @@ class StreamTest : public ::testing::Test {
   emulation::Link link_{{.delay = kDelay}, 1};
   MediaSection section_ = parse_offer(testing::kWebRtcOffer).sections[1];
   Counters counters_;
-  Downlink downlink_{{std::bind_front(&StreamTest::transmit_packet, this),
-                      std::bind_front(&StreamTest::transmit_packet, this),
-                      [this] { return sender_.create_padding(); }}};
+  Downlink downlink_{std::bind_front(&StreamTest::transmit_packet, this),
+                     [this] { return sender_.create_padding(); }};
   SendStream sender_{section_, 10, downlink_, counters_};
   ReceiveStream receiver_{section_.formats[0], 0,
                           std::bind_front(&StreamTest::deliver_packet, this)};
