@@ -73,7 +73,7 @@ class LogRelay final : public Relay {
     for (const ReceivedBatch& batch : batches) {
       if (const Session* session = find_session(batch.bytes)) {
         session->receive_cipher.prefetch_key();
-        prefetch_memory(&session->slot, offsetof(Slot, first_needed_indexes));
+        prefetch_object(session->slot);
       }
     }
     for (const ReceivedBatch& batch : batches) {

@@ -25,8 +25,9 @@ struct Arguments {
   int tick_count = 3;
   double loss_percent = 0;
   std::vector<int> cpus;
-  std::vector<std::string> variant_names{"queues",        "send-only", "receive-send", "log",
-                                         "log-receivers", "log-acked", "encrypt-once"};
+  std::vector<std::string> variant_names{"queues",       "send-only",     "receive-send",
+                                         "log",          "log-receivers", "log-acked",
+                                         "log-combined", "encrypt-once"};
 };
 
 // `trace` is what the two rooflines replay.
@@ -37,6 +38,8 @@ std::map<std::string, Variant> create_variants(const Trace& trace) {
           {"log", create_log_variant({})},
           {"log-receivers", create_log_variant({.has_receiver_deadlines = true})},
           {"log-acked", create_log_variant({.frees_acknowledged = true})},
+          {"log-combined",
+           create_log_variant({.has_receiver_deadlines = true, .frees_acknowledged = true})},
           {"encrypt-once", create_log_variant({.encrypts_once = true})}};
 }
 
