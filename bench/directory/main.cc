@@ -179,6 +179,7 @@ class Benchmark {
         backend::kMaxPageSize);
     fmt::print("list of {} calls: {:.2f} s\n", page.calls.size(),
                to_seconds(io::read_clock() - start_time));
+    std::fflush(stdout);
     if (page.calls.size() != std::min(options_.call_count, backend::kMaxPageSize)) ++error_count_;
   }
 

@@ -196,6 +196,33 @@ class AddDirectoryCommand final : public EditCommand {
   PortOptions ports_;
 };
 
+class RemoveDirectoryCommand final : public EditCommand {
+  void add_edit_options(CLI::App& app) override {
+    app.add_option("node", name_, "Directory node name")->type_name("NAME")->required();
+  }
+
+  Edit edit_config(ClusterConfig& config) override {
+    get_node(config.directories, "directory node", name_);
+    cluster::remove_directory(config, name_);
+    return {"removed", {name_}};
+  }
+
+  std::string name_;
+};
+
+class SetReplicaCountCommand final : public EditCommand {
+  void add_edit_options(CLI::App& app) override {
+    app.add_option("count", count_, "Replicas per shard: 3 or 5")->type_name("COUNT")->required();
+  }
+
+  Edit edit_config(ClusterConfig& config) override {
+    cluster::set_replica_count(config, count_);
+    return {"changed", {"directory.replica_count"}};
+  }
+
+  uint32_t count_ = 0;
+};
+
 class AddGatewayCommand final : public EditCommand {
   void add_edit_options(CLI::App& app) override {
     app.add_option("site", site_, "Site name")->type_name("NAME")->required();
@@ -261,6 +288,10 @@ const Registration<RemoveSiteCommand> kRemoveSite("cluster remove-site",
                                                   "Remove a site and its relays; drain them first");
 const Registration<AddDirectoryCommand> kAddDirectory("cluster add-directory",
                                                       "Add one directory node to a site");
+const Registration<RemoveDirectoryCommand> kRemoveDirectory("cluster remove-directory",
+                                                            "Remove one directory node");
+const Registration<SetReplicaCountCommand> kSetReplicaCount(
+    "cluster set-replica-count", "Change the number of directory replicas per shard");
 const Registration<AddGatewayCommand> kAddGateway("cluster add-gateway", "Add a gateway to a site");
 const Registration<RemoveGatewayCommand> kRemoveGateway("cluster remove-gateway",
                                                         "Remove a gateway; drain it first");

@@ -85,6 +85,13 @@ struct DirectoryConfig {
   uint32_t shard_count = 64;
   // Replicas per shard: 1, 3 or 5.
   uint32_t replica_count = 3;
+  // Counts the removals of directory nodes and the changes of replica_count, so that no placement
+  // equals an earlier one.
+  uint32_t generation = 0;
+  // The latest of those: either the count before it, or the node.
+  uint32_t previous_replica_count = 0;
+  std::string removed_node;
+  std::string removed_node_site;
 };
 
 // The public halves of one DirectoryKey.

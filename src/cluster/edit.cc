@@ -99,6 +99,37 @@ void move_directory(DirectoryNode& node, const AddressAllocator& allocate_addres
   assign_addresses(node, NodeKind::kDirectory, 0, allocate_address);
 }
 
+void remove_directory(ClusterConfig& config, const std::string& name) {
+  DirectoryConfig& directory = config.directory;
+  const auto node = std::ranges::find(config.directories, name, &DirectoryNode::name);
+  if (node == config.directories.end())
+    throw ConfigError(fmt::format("the cluster file has no directory node {:?}", name));
+  if (directory.replica_count == 1)
+    throw ConfigError("directory.replica_count is 1, so the node has the only copy of its calls");
+  if (config.directories.size() <= directory.replica_count) {
+    throw ConfigError(
+        fmt::format("directory.replica_count is {}, which needs all directory nodes; add one first",
+                    directory.replica_count));
+  }
+  directory = {directory.shard_count,
+               directory.replica_count,
+               directory.generation + 1,
+               0,
+               name,
+               node->site};
+  config.directories.erase(node);
+}
+
+void set_replica_count(ClusterConfig& config, uint32_t replica_count) {
+  DirectoryConfig& directory = config.directory;
+  if (replica_count != 3 && replica_count != 5)
+    throw ConfigError(fmt::format("the replica count can change to 3 or 5, not {}", replica_count));
+  if (replica_count == directory.replica_count)
+    throw ConfigError(fmt::format("directory.replica_count is already {}", replica_count));
+  directory = {directory.shard_count, replica_count, directory.generation + 1,
+               directory.replica_count};
+}
+
 void remove_relay(ClusterConfig& config, std::string_view name) {
   std::erase_if(config.relays, [&](const RelayNode& relay) { return relay.name == name; });
 }

@@ -24,6 +24,10 @@ void move_directory(DirectoryNode& node, const AddressAllocator& allocate_addres
 
 void remove_relay(ClusterConfig& config, std::string_view name);
 // Removes the site, its relays and its gateways. Refuses a site that has a directory node.
+// Both start a new directory generation. They throw ConfigError if a shard could lose saved
+// changes.
+void remove_directory(ClusterConfig& config, const std::string& name);
+void set_replica_count(ClusterConfig& config, uint32_t replica_count);
 void remove_site(ClusterConfig& config, std::string_view name);
 
 }  // namespace listcast::cluster

@@ -17,6 +17,23 @@ void check_unchanged(const std::string& key_path, const Value& previous, const V
                  fmt::format("cannot change from {} to {} in a running cluster", previous, next));
 }
 
+void check_directory_nodes(const ClusterConfig& previous, const ClusterConfig& next) {
+  check_unchanged("directory.generation", previous.directory.generation, next.directory.generation);
+  check_unchanged("directory.replica_count", previous.directory.replica_count,
+                  next.directory.replica_count);
+  // An added node copies its shards from their other replicas.
+  if (next.directories.size() < previous.directories.size() || next.directory.replica_count == 1) {
+    check_unchanged("directories", previous.directories.size(), next.directories.size());
+  }
+  for (size_t index = 0; index < previous.directories.size(); ++index) {
+    const std::string path = fmt::format("directories[{}]", index);
+    const DirectoryNode& node = next.directories[index];
+    check_unchanged(path + ".name", previous.directories[index].name, node.name);
+    check_unchanged(path + ".id", previous.directories[index].id, node.id);
+    check_unchanged(path + ".site", previous.directories[index].site, node.site);
+  }
+}
+
 std::string hash_text(std::string_view text) {
   Key digest{};
   crypto_generichash(digest.data(), digest.size(), as_bytes(text).data(), text.size(), nullptr, 0);
@@ -35,19 +52,9 @@ void check_reload(const ClusterConfig& previous, const ClusterConfig& next) {
   }
   check_unchanged("directory.shard_count", previous.directory.shard_count,
                   next.directory.shard_count);
-  check_unchanged("directory.replica_count", previous.directory.replica_count,
-                  next.directory.replica_count);
-  // An added node copies its shards from their other replicas.
-  if (next.directories.size() < previous.directories.size() || next.directory.replica_count == 1) {
-    check_unchanged("directories", previous.directories.size(), next.directories.size());
-  }
-  for (size_t index = 0; index < previous.directories.size(); ++index) {
-    const std::string path = fmt::format("directories[{}]", index);
-    const DirectoryNode& node = next.directories[index];
-    check_unchanged(path + ".name", previous.directories[index].name, node.name);
-    check_unchanged(path + ".id", previous.directories[index].id, node.id);
-    check_unchanged(path + ".site", previous.directories[index].site, node.site);
-  }
+  // The directory nodes check a later generation against their disks.
+  if (next.directory.generation <= previous.directory.generation)
+    check_directory_nodes(previous, next);
   for (size_t index = 0; index < next.relays.size(); ++index) {
     const RelayNode& relay = next.relays[index];
     if (const RelayNode* previous_relay = find_node(previous.relays, relay.name)) {

@@ -23,9 +23,24 @@ void read_relay_settings(const TableReader& table, RelayConfig& relay) {
 }
 
 void read_directory_settings(const TableReader& table, DirectoryConfig& directory) {
-  table.allow_keys({"shard_count", "replica_count"});
+  table.allow_keys({"shard_count", "replica_count", "generation", "previous_replica_count",
+                    "removed_node", "removed_node_site"});
   directory.shard_count = table.read_integer<uint32_t>("shard_count", directory.shard_count);
   directory.replica_count = table.read_integer<uint32_t>("replica_count", directory.replica_count);
+  directory.generation = table.read_integer<uint32_t>("generation", 0);
+  directory.previous_replica_count = table.read_integer<uint32_t>("previous_replica_count", 0);
+  directory.removed_node = table.read_string("removed_node", "");
+  directory.removed_node_site = table.read_string("removed_node_site", "");
+}
+
+std::string format_directory_change(const DirectoryConfig& directory) {
+  if (directory.generation == 0) return "";
+  return fmt::format("generation = {}\n", directory.generation) +
+         (directory.removed_node.empty()
+              ? fmt::format("previous_replica_count = {}\n", directory.previous_replica_count)
+              : fmt::format("removed_node = {}\nremoved_node_site = {}\n",
+                            quote_string(directory.removed_node),
+                            quote_string(directory.removed_node_site)));
 }
 
 }  // namespace
@@ -47,10 +62,10 @@ std::string format_settings(const ClusterConfig& config) {
   return fmt::format(
       "\n[relay]\n{}max_hold_time_ms = {}\ndrain_timeout_s = {}\ntelemetry = "
       "{}\n"
-      "\n[directory]\nshard_count = {}\nreplica_count = {}\n",
+      "\n[directory]\nshard_count = {}\nreplica_count = {}\n{}",
       thread_settings, to_milliseconds(config.relay.max_hold_time),
       to_seconds(config.relay.drain_timeout), config.relay.telemetry, config.directory.shard_count,
-      config.directory.replica_count);
+      config.directory.replica_count, format_directory_change(config.directory));
 }
 
 }  // namespace listcast::cluster

@@ -3,26 +3,9 @@
 #include <absl/container/btree_set.h>
 
 #include "base/random.h"
-#include "directory/replica.h"
-#include "directory/shard.h"
+#include "directory/placement.h"
 
 namespace listcast::directory {
-
-// Which nodes hold which shards. It changes only when a node is added, which replaces at most one
-// replica of each shard: the shard then recovers as from the loss of that replica's disk.
-struct Placement {
-  // Throws std::runtime_error if `options` lacks the node or has too many replicas per shard.
-  static Placement compute(const ReplicaOptions& options);
-
-  // Indexed by NodeIndex.
-  std::vector<std::string> node_names;
-  NodeIndex own_node = 0;
-  std::vector<std::vector<NodeIndex>> shard_nodes;
-  // Equal on all nodes that agree on the placement and on the replication protocol's version.
-  uint64_t hash = 0;
-  // The hash before the last node of the cluster file was added, or 0.
-  uint64_t previous_hash = 0;
-};
 
 // The state that all parts of a Replica share.
 struct NodeContext {

@@ -354,6 +354,10 @@ void PeerNetwork::handle_challenge(NodeIndex sender, BootId boot_id, proto::Chal
     peer.recovered_shards = challenge.recovered_shards();
     peer.is_disk_stalled = challenge.is_disk_stalled();
     peer.has_webhook = challenge.has_webhook();
+    for (Shard& shard : context_.shards) {
+      if (!shard.recovering_names.empty() && is_voting(sender, shard))
+        store_.observe_recovery(shard, context_.placement.node_names[sender]);
+    }
   }
   if (challenge.is_answer()) return;
   challenge.set_is_answer(true);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <stdexcept>
 
 namespace listcast::directory {
@@ -47,7 +48,8 @@ RegisterStore::RegisterStore(NodeContext& context, const StoredState& state, Sto
 
 void RegisterStore::load_state(const StoredState& state) {
   bool is_current = state.is_current;
-  bool has_previous_placement = false;
+  const Placement& placement = context_.placement;
+  uint64_t placement_hash = placement.hash;
   const auto parse_entry = [&](const std::string& key, auto& message) {
     const auto entry = state.entries.find(key);
     const bool is_valid = entry != state.entries.end() && message.ParseFromString(entry->second);
@@ -60,25 +62,29 @@ void RegisterStore::load_state(const StoredState& state) {
       throw std::runtime_error(fmt::format("the data directory belongs to node '{}', not to '{}'",
                                            node.name(), context_.options.node_name));
     }
-    has_previous_placement = node.placement_hash() == context_.placement.previous_hash;
-    if (node.placement_hash() != context_.placement.hash && !has_previous_placement) {
-      throw std::runtime_error(
-          "the data directory was written under another shard placement: the directory nodes, "
-          "their sites, shard_count or replica_count in the cluster file have changed by more than "
-          "one added node");
-    }
+    placement_hash = node.placement_hash();
     counter_ = node.counter_ceiling();
     positions_.load_positions(node);
   }
-  for (Shard& shard : context_.shards) {
-    if (proto::StoredShard stored; parse_entry(make_shard_key(shard.index), stored)) {
-      shard.purge_floor = stored.purge_floor();
-      shard.is_recovered = stored.is_recovered();
-      counter_ = std::max(counter_, shard.purge_floor);
-    }
-  }
-  for (uint32_t index = 0; has_previous_placement && index < context_.shard_table.size(); ++index) {
-    if (context_.find_shard(index) == nullptr) moved_keys_.push_back(make_shard_key(index));
+  const bool has_previous_placement = placement_hash != placement.hash;
+  for (uint32_t index = 0; index < context_.shard_table.size(); ++index) {
+    const std::string key = make_shard_key(index);
+    Shard* shard = context_.find_shard(index);
+    const bool is_stored = state.entries.contains(key);
+    if (shard == nullptr && is_stored && has_previous_placement) moved_keys_.push_back(key);
+    proto::StoredShard stored;
+    // A shard that this node gains has no entry, which says nothing about the others.
+    if (is_stored || (shard != nullptr && !has_previous_placement)) parse_entry(key, stored);
+    std::vector<std::string> recovering_names =
+        placement.plan_change(placement_hash, index,
+                              {stored.recovering_names().begin(), stored.recovering_names().end()});
+    if (shard == nullptr) continue;
+    shard->purge_floor = stored.purge_floor();
+    shard->is_recovered = stored.is_recovered() &&
+                          !(has_previous_placement &&
+                            std::ranges::count(recovering_names, context_.options.node_name) > 0);
+    shard->recovering_names = std::move(recovering_names);
+    counter_ = std::max(counter_, shard->purge_floor);
   }
   for (const auto& [key, bytes] : state.entries) {
     if (!key.starts_with(kCallKeyPrefix)) continue;
@@ -189,8 +195,13 @@ void RegisterStore::mark_recovered(Shard& shard, std::function<void()> handle_re
       [this, &shard, boot_id = context_.boot_id, callback = std::move(handle_recovered)] {
         if (boot_id != context_.boot_id) return;
         shard.is_recovered = true;
+        observe_recovery(shard, context_.options.node_name);
         callback();
       });
+}
+
+void RegisterStore::observe_recovery(Shard& shard, const std::string& node_name) {
+  if (std::erase(shard.recovering_names, node_name) > 0) dirty_shards_.insert(shard.index);
 }
 
 bool RegisterStore::detect_rollback(const proto::SeenPosition& seen) {
@@ -251,6 +262,8 @@ void RegisterStore::start_batch() {
     proto::StoredShard stored;
     stored.set_purge_floor(context_.find_shard(index)->purge_floor);
     stored.set_is_recovered(is_stored_as_recovered_[index]);
+    for (const std::string& name : context_.find_shard(index)->recovering_names)
+      stored.add_recovering_names(name);
     writes.push_back({make_shard_key(index), stored.SerializeAsString()});
   }
   for (const auto& [index, call_name] : std::exchange(dirty_registers_, {})) {

@@ -40,6 +40,8 @@ class RegisterStore {
   void raise_purge_floor(Shard& shard, uint64_t purge_floor);
   // Sets shard.is_recovered, then calls `handle_recovered`, once all adopted state is durable.
   void mark_recovered(Shard& shard, std::function<void()> handle_recovered);
+  // That replica votes on the shard.
+  void observe_recovery(Shard& shard, const std::string& node_name);
 
   DurablePositions& get_positions() { return positions_; }
   // Handles what a peer has seen of this node. Returns true if the node was rolled back: it then
@@ -78,7 +80,7 @@ class RegisterStore {
   // The value of is_recovered to store, by shard index.
   std::vector<bool> is_stored_as_recovered_;
 
-  // The keys of shards that an added node has taken. The first batch erases them.
+  // The keys of shards that other nodes have taken. The first batch erases them.
   std::vector<std::string> moved_keys_;
   bool is_node_dirty_ = true;
   std::set<uint32_t> dirty_shards_;

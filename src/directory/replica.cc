@@ -105,14 +105,23 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
                      clients_.get_next_deadline()});
   }
 
+  bool needs_restart(const ReplicaOptions& options) {
+    const Placement placement = Placement::compute(options);
+    for (uint32_t index = 0; index < placement.shard_nodes.size(); ++index) {
+      const Shard* shard = context_.find_shard(index);
+      placement.plan_change(
+          context_.placement.hash, index,
+          shard != nullptr ? shard->recovering_names : std::vector<std::string>{});
+    }
+    return placement.hash != context_.placement.hash ||
+           placement.node_names != context_.placement.node_names ||
+           placement.own_node != context_.placement.own_node;
+  }
+
   void reload_config(ReplicaOptions options) {
     options = check_keys(std::move(options));
-    const Placement placement = Placement::compute(options);
-    if (placement.hash != context_.placement.hash ||
-        placement.node_names != context_.placement.node_names ||
-        placement.own_node != context_.placement.own_node) {
+    if (needs_restart(options))
       throw std::runtime_error("the new cluster file places the directory's shards differently");
-    }
     context_.options = std::move(options);
     network_.connect_peers();
     learner_.reload_key();
@@ -314,6 +323,10 @@ TimePoint Replica::get_next_deadline() const {
 
 void Replica::set_wall_time(TimePoint now, WallTime wall_time) {
   implementation_->context_.wall_epoch = wall_time - now.time_since_epoch();
+}
+
+bool Replica::needs_restart(const ReplicaOptions& options) const {
+  return implementation_->needs_restart(options);
 }
 
 void Replica::reload_config(TimePoint now, ReplicaOptions options) {

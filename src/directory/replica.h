@@ -157,7 +157,7 @@ struct ReplicaStatus {
 class Replica {
  public:
   // Throws std::runtime_error if the node is not in the cluster, a key list is empty, or `state`
-  // belongs to a shard placement other than this one or the one without the cluster's last node.
+  // belongs to a shard placement from which Placement allows no step to this one.
   Replica(TimePoint now, WallTime wall_time, ReplicaOptions options, const StoredState& state,
           const ReplicaEnvironment& environment);
   ~Replica();
@@ -173,6 +173,9 @@ class Replica {
 
   // The wall clock advances with `now` between calls. Call it to follow a clock step.
   void set_wall_time(TimePoint now, WallTime wall_time);
+  // Whether `options` has another placement, which only a new Replica on the same disk can adopt.
+  // Throws std::runtime_error if that would refuse it.
+  bool needs_restart(const ReplicaOptions& options) const;
   // Applies new keys and node addresses. Throws std::runtime_error, and changes nothing, for
   // options that the constructor would reject.
   void reload_config(TimePoint now, ReplicaOptions options);

@@ -82,6 +82,8 @@ struct Shard {
   size_t own_slot = 0;
   // Only a recovered replica votes.
   bool is_recovered = false;
+  // Durable: the replicas that the last change of placement left unrecovered, until they vote.
+  std::vector<std::string> recovering_names;
   // Every register has promised every ballot up to this counter.
   uint64_t promised_counter = 0;
   // Values accepted at this counter or below are void.

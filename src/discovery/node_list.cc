@@ -53,6 +53,7 @@ proto::Nodes encode_nodes(const cluster::ClusterConfig& config) {
   nodes.set_cluster_name(config.name);
   nodes.set_shard_count(config.directory.shard_count);
   nodes.set_replica_count(config.directory.replica_count);
+  nodes.set_directory_generation(config.directory.generation);
   for (const cluster::DirectoryPublicKey& key : config.directory_keys) {
     proto::DirectoryKey& message = *nodes.add_directory_keys();
     message.set_id(key.id);
@@ -113,8 +114,9 @@ Node decode_node(const proto::Nodes& nodes, const auto& message, const std::stri
 cluster::ClusterConfig decode_nodes(const std::string& bytes) {
   proto::Nodes nodes;
   check_format(nodes.ParseFromString(bytes), "nodes");
-  cluster::ClusterConfig config{.name = nodes.cluster_name(),
-                                .directory = {nodes.shard_count(), nodes.replica_count()}};
+  cluster::ClusterConfig config{
+      .name = nodes.cluster_name(),
+      .directory = {nodes.shard_count(), nodes.replica_count(), nodes.directory_generation()}};
   for (const proto::DirectoryKey& key : nodes.directory_keys()) {
     check_format(key.id() <= UINT8_MAX, "key ids");
     config.directory_keys.push_back(

@@ -80,13 +80,11 @@ void ReplicaConnections::close_connections(TimePoint now) {
 void ReplicaConnections::set_cluster(TimePoint now,
                                      std::shared_ptr<const cluster::ClusterConfig> cluster) {
   if (cluster->directory_keys.empty()) return;
-  const bool has_new_node = cluster->directories.size() != cluster_->directories.size();
   cluster_ = std::move(cluster);
-  if (has_new_node && !connections_.empty() &&
-      !std::ranges::equal(
-          get_call_nodes(*cluster_, call_name_), connections_, {},
-          [&](size_t index) { return cluster_->directories[index].name; },
-          &Connection::node_name)) {
+  if (!connections_.empty() && !std::ranges::equal(
+                                   get_call_nodes(*cluster_, call_name_), connections_, {},
+                                   [&](size_t index) { return cluster_->directories[index].name; },
+                                   &Connection::node_name)) {
     for (size_t rank = 0; rank < connections_.size(); ++rank) {
       listener_.handle_session_loss(now, rank);
     }

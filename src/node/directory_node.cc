@@ -263,12 +263,7 @@ class DirectoryNode {
           get_listen_addresses(get_own_node(config_))) {
         throw cluster::ConfigError("a change of this node's listen addresses needs a restart");
       }
-      const size_t added_count =
-          config.cluster->directories.size() - config_.cluster->directories.size();
-      if (added_count > 1) {
-        throw cluster::ConfigError(fmt::format(
-            "the cluster file adds {} directory nodes; add one at a time", added_count));
-      }
+      const bool needs_restart = replica_ && replica_->needs_restart(config);
       const backend::BackendConfig backend = load_backend_config();
       config.has_webhook = backend.webhook.has_value();
       std::unique_ptr<backend::WebhookSender> webhook = create_webhook_sender(backend);
@@ -276,7 +271,7 @@ class DirectoryNode {
       if (webhook_ && replica_) webhook_->cancel_requests(io::read_clock(), *replica_);
       webhook_ = std::move(webhook);
       if (!webhook_) status_.webhook.error.clear();
-      if (added_count == 1) {
+      if (needs_restart) {
         // The next replica adopts the new placement when it loads the disk.
         stop_replica(0s);
       } else if (replica_) {

@@ -103,6 +103,30 @@ def test_add_directory_nodes(own_cluster):
         load.check_delivery()
 
 
+def test_change_replica_count_and_remove_directory_nodes(make_cluster):
+    cluster = make_cluster(replica_count=5, settings="[directory]\nreplica_count = 3")
+    cluster.start_all()
+    with start_load(cluster) as load:
+        roster = cluster.run_json("call", "show", "load-0")
+        for step, (command, argument) in enumerate([
+            ("set-replica-count", 5),
+            ("set-replica-count", 3),
+            ("remove-directory", "site-0-directory-0"),
+            ("remove-directory", "site-1-directory-1"),
+        ]):
+            cluster.run_command("cluster", command, argument)
+            if command == "remove-directory":
+                cluster.stop_node(argument, signal.SIGKILL)
+            distribute_files(cluster, load)
+            check_new_call(cluster, f"after-{step}")
+        members = cluster.run_json("call", "show", "load-0")["members"]
+        assert [member["id"] for member in members] == [m["id"] for m in roster["members"]]
+        load.members[0].client.read_membership().wait()
+        load.check_delivery()
+    refusal = cluster.run_command("cluster", "remove-directory", "site-2-directory-0", exit_code=2)
+    assert "add one first" in refusal.stderr
+
+
 def test_rotate_every_key(own_cluster):
     cluster = own_cluster
     old_keys = cluster.read_keys()

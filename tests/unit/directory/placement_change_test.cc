@@ -1,4 +1,6 @@
-// Adding nodes to a directory that holds calls.
+// Changing the nodes and the replica count of a directory that holds calls.
+#include "cluster/config_error.h"
+#include "cluster/edit.h"
 #include "membership/placement.h"
 #include "tests/unit/directory/test_directory.h"
 
@@ -11,6 +13,43 @@ class PlacementChangeTest : public DirectoryTest, public ::testing::WithParamInt
   void restart_node(size_t index) {
     kill_node(index);
     start_node(index);
+  }
+
+  void edit_config(const std::function<void(cluster::ClusterConfig&)>& edit) {
+    auto next_config = std::make_shared<cluster::ClusterConfig>(*config);
+    edit(*next_config);
+    config = next_config;
+  }
+
+  void remove_node(size_t index) {
+    edit_config([&](auto& next) { cluster::remove_directory(next, nodes[index].name); });
+  }
+
+  void set_replica_count(uint32_t count) {
+    edit_config([&](auto& next) { cluster::set_replica_count(next, count); });
+  }
+
+  // The nodes from `first_index` on adopt the cluster file one by one, while clients join.
+  void distribute_config(size_t first_index) {
+    for (size_t index = first_index; index < nodes.size(); ++index) {
+      for (int count = 0; count < 3; ++count)
+        start_join(make_token("alice", format_call_name(clients.size())));
+      run_for(random.draw_duration(0s, 1s));
+      restart_node(index);
+    }
+    for (size_t index = first_index; index < nodes.size(); ++index)
+      ASSERT_TRUE(wait_until([&] { return is_available(index); }, 2s));
+    for (TestClient& client : clients) client.core->set_cluster(network.now, config);
+    run_for(4s);
+  }
+
+  void check_members() {
+    for (size_t index = 0; index < clients.size(); ++index) {
+      const std::string call_name = format_call_name(index);
+      EXPECT_FALSE(clients[index].removal);
+      EXPECT_EQ(read_identities(get_node(0, call_name), call_name).size(),
+                clients[index].core->is_member() ? 1 : 0);
+    }
   }
 
   static std::string format_call_name(size_t index) { return "call" + std::to_string(index); }
@@ -64,6 +103,95 @@ TEST_P(PlacementChangeTest, JoinsSavedWhileTheNodesDisagreeSurvive) {
         node.disk.entries, [](const auto& entry) { return entry.first.starts_with("call/"); });
   }
   EXPECT_LE(stored_count, GetParam() * clients.size());
+}
+
+TEST_P(PlacementChangeTest, JoinsSurviveRemovalsAndChangesOfTheReplicaCount) {
+  start_cluster(8, GetParam(), 16);
+  uint32_t replica_count = GetParam();
+  for (size_t removed = 0; removed < 3; ++removed) {
+    // The first node keeps running on the previous file. The others are dead.
+    if (removed > 0) kill_node(removed);
+    remove_node(removed);
+    distribute_config(removed + 1);
+    kill_node(removed);
+    set_replica_count(replica_count = 8 - replica_count);
+    distribute_config(removed + 1);
+  }
+  check_members();
+  const auto is_member = [](const TestClient& client) { return client.core->is_member(); };
+  EXPECT_GT(std::ranges::count_if(clients, is_member), clients.size() / 3);
+  const size_t first_member = std::ranges::find_if(clients, is_member) - clients.begin();
+  join("bob", format_call_name(first_member));
+  EXPECT_THAT(clients[first_member].list_identities(), ElementsAre("alice", "bob"));
+}
+
+TEST_F(PlacementChangeTest, ChangeThatOneOfThreeRemainingReplicasHoldsSurvives) {
+  start_cluster(5, 5, 1);
+  const auto previous_config = config;
+  set_replica_count(3);
+  const std::vector<size_t> kept = membership::get_shard_nodes(*config, 0);
+  const auto next_config = std::exchange(config, previous_config);
+  kill_node(kept[0]);
+  kill_node(kept[1]);
+  join("alice").port->is_stopped = true;
+  kill_node(kept[2]);
+  config = next_config;
+  start_node(kept[0]);
+  start_node(kept[1]);
+  EXPECT_FALSE(wait_until([&] { return is_available(kept[0]); }, 5s));
+  start_node(kept[2]);
+  EXPECT_THAT(read_identities(kept[0]), ElementsAre("alice"));
+}
+
+TEST_P(PlacementChangeTest, NextChangeWaitsUntilTheLastOneIsRecovered) {
+  start_cluster(GetParam() + 1, GetParam(), 16);
+  add_node("site0");
+  const size_t added = nodes.size() - 1;
+  kill_node(added);
+  for (size_t index = 0; index < added; ++index) restart_node(index);
+  run_for(2s);
+  restart_node(2);
+  const auto current_config = config;
+  remove_node(1);
+  const ReplicaOptions options = make_options(2);
+  EXPECT_THAT(
+      [&] { nodes[2].replica->needs_restart(options); },
+      ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr(nodes[added].name)));
+  EXPECT_THROW(restart_node(2), std::runtime_error);
+
+  // The node that has not recovered can itself be removed.
+  config = current_config;
+  start_node(2);
+  remove_node(added);
+  EXPECT_TRUE(nodes[2].replica->needs_restart(make_options(2)));
+  config = current_config;
+  start_node(added);
+  run_for(2s);
+  EXPECT_TRUE(nodes[2].replica->needs_restart(options));
+}
+
+TEST_P(PlacementChangeTest, NodeThatMissedAChangeAndItsReversalRefusesItsDisk) {
+  start_cluster(GetParam(), GetParam(), 16);
+  kill_node(0);
+  add_node("site0");
+  remove_node(GetParam());
+  EXPECT_THROW(start_node(0), std::runtime_error);
+}
+
+TEST_P(PlacementChangeTest, NodeRefusesAChangeToOneReplica) {
+  start_cluster(GetParam(), GetParam(), 16);
+  EXPECT_THROW(set_replica_count(1), cluster::ConfigError);
+  EXPECT_THROW(remove_node(0), cluster::ConfigError);
+  edit_config([](auto& next) { next.directory = {16, 1, 1, GetParam()}; });
+  EXPECT_THROW(restart_node(0), std::runtime_error);
+}
+
+TEST_P(PlacementChangeTest, SingleReplicasGrow) {
+  start_cluster(5, 1, 16);
+  for (size_t index = 0; index < 10; ++index) join("alice", format_call_name(index));
+  set_replica_count(GetParam());
+  distribute_config(0);
+  check_members();
 }
 
 TEST_P(PlacementChangeTest, ClientsWithThePreviousClusterFileKeepWorking) {

@@ -44,16 +44,16 @@ void DirectoryTest::start_cluster(uint32_t node_count, uint32_t replica_count,
            !(should_drop && should_drop(datagram));
   };
 
-  while (nodes.size() < config->directories.size()) create_node();
+  for (const cluster::DirectoryNode& node : config->directories) create_node(node);
   for (size_t index = 0; index < nodes.size(); ++index) {
     ASSERT_TRUE(wait_until([&] { return is_available(index); }, 10s));
   }
   run_for(500ms);
 }
 
-void DirectoryTest::create_node() {
-  const cluster::DirectoryNode& description = config->directories[nodes.size()];
+void DirectoryTest::create_node(const cluster::DirectoryNode& description) {
   TestNode& node = nodes.emplace_back();
+  node.name = description.name;
   node.now = &network.now;
   node.client_port = &network.bind(description.client_address.advertised);
   node.peer_port = &network.bind(description.peer_address.advertised);
@@ -88,12 +88,11 @@ void DirectoryTest::add_node(const std::string& site) {
   cluster::add_directory(*next_config, site,
                          cluster::make_host_per_node_allocator(0x0a020001 + (nodes.size() << 8)));
   config = next_config;
-  create_node();
+  create_node(config->directories.back());
 }
 
 ReplicaOptions DirectoryTest::make_options(size_t index) const {
-  return {config, keys, config->directories[index].name, purge_interval,
-          webhook_nodes.contains(index)};
+  return {config, keys, nodes[index].name, purge_interval, webhook_nodes.contains(index)};
 }
 
 void DirectoryTest::start_node(size_t index) {
@@ -128,7 +127,9 @@ void DirectoryTest::reload_nodes() {
 }
 
 size_t DirectoryTest::get_node(size_t rank, const std::string& call_name) const {
-  return membership::get_call_nodes(*config, call_name).at(rank);
+  const std::string& name =
+      config->directories[membership::get_call_nodes(*config, call_name).at(rank)].name;
+  return std::ranges::find(nodes, name, &TestNode::name) - nodes.begin();
 }
 
 bool DirectoryTest::is_available(size_t index) const {

@@ -33,6 +33,7 @@ struct TestNode final : Storage {
     batches.push_back({*now + write_delay, sequence, std::move(writes)});
   }
 
+  std::string name;
   const TimePoint* now = nullptr;
   Duration write_delay = 2ms;
   StoredState disk;
@@ -60,8 +61,7 @@ class DirectoryTest : public ::testing::Test {
  protected:
   // Starts `node_count` nodes, each in its own site, and waits until all are available.
   void start_cluster(uint32_t node_count = 3, uint32_t replica_count = 0, uint32_t shard_count = 4);
-  // Creates and starts the first node of `config` that `nodes` lacks.
-  void create_node();
+  void create_node(const cluster::DirectoryNode& description);
   // Starts a new node. The others adopt the new cluster file when they restart.
   void add_node(const std::string& site);
   void start_node(size_t index);
