@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kReportInterval = 100ms;
 // Paces the browser's states and offers too, which follow these reports, whatever the others do.
 constexpr Duration kMinChangeInterval = 50ms;
+// A join takes several reports in a row.
+constexpr int kMaxChangeBurst = 4;
 constexpr Duration kQualityInterval = 1s;
 // A record has several kilobytes, and changes with every member's tracks.
 constexpr Duration kMinRecordInterval = 1s;
@@ -82,7 +84,10 @@ void CallMember::handle_timeout(TimePoint now) {
     return core_.get_state() == MembershipState::kJoined && !handler_.is_backlogged();
   };
   if (has_changes_ && now >= change_report_time_) {
-    if (is_joined_) change_report_time_ = now + kMinChangeInterval;
+    if (is_joined_)
+      change_report_time_ =
+          std::max(change_report_time_, now - kMaxChangeBurst * kMinChangeInterval) +
+          kMinChangeInterval;
     if (can_report()) report_changes();
   }
   if (now < report_time_) return;
@@ -176,10 +181,14 @@ void CallMember::report_quality() {
       if (is_continuous && !source.is_muted) others.back().track_ids.insert(source.track_id);
     }
   }
-  handler_.send_message({{"type", "quality"},
-                         {"members", quality_meter_.describe_members(
-                                         others, member_id_, connection_.get_uplink_loss(),
-                                         connection_.get_downlink().get_loss())}});
+  const nlohmann::json members = quality_meter_.describe_members(
+      others, member_id_, connection_.get_uplink_loss(), connection_.get_downlink().get_loss());
+  handler_.send_message({{"type", "quality"}, {"members", members}});
+  const TransportMode mode = core_.get_statistics().mode;
+  const bool has_relay = mode == TransportMode::kRelay || mode == TransportMode::kMixed;
+  if (!has_relay && quality_meter_.are_all_tracks_stalled()) {
+    handler_.send_error({"isolated", "the gateway reaches no relay and no sender"}, "", false);
+  }
   connection_.announce_uplink_loss(quality_meter_.get_uplink_loss());
 }
 

@@ -75,6 +75,17 @@ nlohmann::json QualityMeter::describe_members(const std::vector<Expectation>& ot
   return members;
 }
 
+bool QualityMeter::are_all_tracks_stalled() const {
+  bool has_track = false;
+  for (const auto& [member_id, sender] : senders_) {
+    for (const auto& [track_id, silence_count] : sender.silence_counts) {
+      if (silence_count <= kMinStallCount) return false;
+      has_track = true;
+    }
+  }
+  return has_track;
+}
+
 nlohmann::json QualityMeter::describe_sender(const Expectation& expectation) {
   const auto& [id, identity, is_disconnected, track_ids] = expectation;
   Sender& sender = senders_[id];

@@ -30,6 +30,8 @@ class QualityMeter {
   // with running totals.
   nlohmann::json describe_members(const std::vector<Expectation>& others, uint32_t own_member_id,
                                   webrtc::LossCount uplink, webrtc::LossCount downlink);
+  // Whether the last description has expected tracks, and none that arrives.
+  bool are_all_tracks_stalled() const;
   double get_uplink_loss() const { return uplink_loss_; }
 
  private:

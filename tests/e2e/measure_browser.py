@@ -121,7 +121,8 @@ def test_failovers_at_random_loss(call: HomeCall, browser: str):  # noqa: F811
 def test_time_to_report_missing_media(call: HomeCall, browser: str):  # noqa: F811
     ann = call.open_page("ann", browser)
     for gateway in call.cluster.read_nodes("gateway").values():
-        drop_packets(ann, "output", f"th dport {gateway['media_address'].split(':')[1]}")
+        port = gateway["media_address"].split(":")[1]
+        drop_packets(ann.link.namespace, "output", f"th dport {port}")
     start_time = time.monotonic()
     call.connect_page(ann, "ann")
     ann.wait_for_text("#notice", "Audio and video cannot")

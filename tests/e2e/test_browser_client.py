@@ -1,6 +1,7 @@
 """What an application can do with the TypeScript client, and what other members cannot do to it."""
 
 import itertools
+import random
 import signal
 import time
 from pathlib import Path
@@ -36,6 +37,21 @@ ENCRYPTED_ROOM_SCRIPT = """
     await testRoom.connect(location.origin, values[0]);
     await testRoom.localParticipant.setCameraEnabled(true);
     await testRoom.localParticipant.setMicrophoneEnabled(true);"""
+START_CHAT_SCRIPT = """
+    const [urls, tokens] = values;
+    window.rooms = tokens.map(() => new room.constructor());
+    Object.assign(window, { texts: rooms.map(() => ({})), receipts: [], sentCount: 0 });
+    for (const [index, member] of rooms.entries()) {
+        member.on("textReceived", (text, sender) => (texts[index][sender] ??= []).push(text));
+        await member.connect(urls[index % urls.length], tokens[index]);
+    }
+    window.timer = setInterval(() => {
+        if (!sentCount && rooms.some((member) => member.remoteParticipants.size < 3)) return;
+        for (const { localParticipant } of rooms) {
+            localParticipant.sendText(String(sentCount)).then((receipt) => receipts.push(receipt));
+        }
+        ++sentCount;
+    }, 100);"""
 OUTBOUND_STATISTICS_SCRIPT = """
     const report = await room.localParticipant.trackPublications.get("camera").getRTCStatsReport();
     return [...(report?.values() ?? [])].filter(({ type }) => type === "outbound-rtp");"""
@@ -156,3 +172,33 @@ def test_encrypted_media_outlasts_a_failover_and_excludes_others(
     wait_until(lambda: eve.read_statistic("ann", "camera", "packetsReceived") > 50)
     # VP8 has no checksum, so a decoder can accept an occasional frame of random bytes.
     assert eve.read_statistic("ann", "camera", "framesDecoded") < 10
+
+
+def test_chat_arrives_once_and_in_order_while_gateways_fail(meeting: Meeting) -> None:
+    cluster = meeting.cluster
+    gateways = list(cluster.read_nodes("gateway"))
+    identities = ["ann", "bob", "cat", "dan"]
+    meeting.open_lobby(page := meeting.start_chromium(allows_devices=False), "host")
+    page.run_script(
+        START_CHAT_SCRIPT,
+        [cluster.get_gateway_url(name) for name in gateways],
+        [meeting.create_token(identity) for identity in identities],
+    )
+    generator = random.Random(1)
+    for _ in range(8):
+        page.wait_for_script("return rooms.every(({ state }) => state === 'connected')")
+        name = generator.choice(page.run_script("return rooms.map(({ gateway }) => gateway)"))
+        time.sleep(generator.uniform(0, 1.5))
+        cluster.processes[name].send_signal(signal.SIGSTOP)
+        time.sleep(generator.choice([0, 1]))
+        if generator.random() < 0.3:
+            cluster.processes[name].send_signal(signal.SIGCONT)
+        else:
+            cluster.stop_node(name, signal.SIGKILL)
+            cluster.start_node(name)
+    sent_count = page.run_script("clearInterval(timer); return sentCount")
+    page.wait_for_script("return receipts.length === sentCount * rooms.length")
+    assert page.run_script("return receipts.flatMap(({ undelivered }) => undelivered)") == []
+    expected_texts = [str(index) for index in range(sent_count)]
+    for receiver, texts in zip(identities, page.run_script("return texts")):
+        assert texts == {sender: expected_texts for sender in identities if sender != receiver}

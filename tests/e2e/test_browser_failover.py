@@ -3,6 +3,7 @@
 measure_browser.py has the timing.
 """
 
+import re
 import signal
 import time
 from pathlib import Path
@@ -57,17 +58,17 @@ def wait_for_call(ann: HomePage, bob: HomePage) -> None:
     ann.wait_for_script("return room.state === 'connected'")
 
 
-def drop_packets(page: HomePage, hook: str, match: str) -> None:
+def drop_packets(namespace: NetworkNamespace, hook: str, match: str) -> None:
     for command in (
         "add table ip test",
         f"add chain ip test {hook} {{ type filter hook {hook} priority 0 ; }}",
         f"add rule ip test {hook} {match} drop",
     ):
-        page.link.namespace.run_command(f"nft {command}")
+        namespace.run_command(f"nft {command}")
 
 
 def drop_udp(page: HomePage, hook: str) -> None:
-    drop_packets(page, hook, "meta l4proto udp")
+    drop_packets(page.link.namespace, hook, "meta l4proto udp")
 
 
 def wait_for_move(page: HomePage) -> None:
@@ -111,12 +112,26 @@ def test_loss_and_a_stalled_websocket_cause_no_failover(call: HomeCall, browser:
     ann, bob = start_pair(call, browser)
     mark_connection(ann)
     ann.link.uplink.loss_ratio = ann.link.downlink.loss_ratio = 0.1
-    drop_packets(ann, "input", "iifname home meta l4proto tcp")
+    drop_packets(ann.link.namespace, "input", "iifname home meta l4proto tcp")
     ann.run_script("window.receipt = room.localParticipant.sendText('during the stall')")
     time.sleep(4)
     ann.link.namespace.run_command("nft flush ruleset")
     assert ann.run_script("return receipt") == {"undelivered": []}
     assert ann.run_script("return room.session.active === markedConnection")
+
+
+def test_browser_leaves_a_gateway_that_reaches_nobody_else(
+    call: HomeCall, namespace: NetworkNamespace
+) -> None:
+    call.start_ffmpeg("cat", "vp8")
+    ann = call.join_call("ann")
+    ann.wait_for_media("cat")
+    sockets = namespace.run_command("ss --udp --listening --numeric --processes")
+    [port] = re.findall(rf"0\.0\.0\.0:(\d+) .*pid={call.cluster.processes[GATEWAY].pid},", sockets)
+    for field in ("sport", "dport"):
+        drop_packets(namespace, "input", f"udp {field} {port}")
+    ann.wait_for_script("return room.gateway !== values[0]", GATEWAY)
+    ann.wait_for_media("cat")
 
 
 def test_failover_needs_no_timer_of_the_page(call: HomeCall) -> None:
@@ -134,7 +149,7 @@ def test_connection_without_media_says_so_and_recovers(call: HomeCall, browser: 
     ann = call.open_page("ann", browser)
     for gateway in call.cluster.read_nodes("gateway").values():
         host, port = gateway["media_address"].split(":")
-        drop_packets(ann, "output", f"ip daddr {host} th dport {port}")
+        drop_packets(ann.link.namespace, "output", f"ip daddr {host} th dport {port}")
     call.connect_page(ann, "ann")
     ann.wait_for_text("#notice", "Audio and video cannot reach the service")
     assert ann.run_script("return [room.state, room.localParticipant.quality.quality]") == [

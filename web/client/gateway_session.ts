@@ -56,7 +56,7 @@ export class GatewaySession {
   private hasJoined = false;
   private hasHadMedia = false;
   private hasWarned = false;
-  private isDraining = false;
+  private isAskedToMove = false;
   private isClosed = false;
   private failureCount = 0;
   private lastError?: ListcastError;
@@ -181,8 +181,8 @@ export class GatewaySession {
       this.failureCount = this.retryTimeMs = 0;
       // The cause is probably at this end, and the gateway that has worked is the nearest.
       if (active.liveness.isEstablished) this.openStandby(active.url, this.record);
-    } else if (this.isDraining && standby?.liveness.hasMedia(nowMs)) {
-      active.reportFailure("draining", "it is about to stop");
+    } else if (this.isAskedToMove && standby?.liveness.hasMedia(nowMs)) {
+      active.reportFailure("draining", "it has asked the browser to move");
     } else if (standby?.url === active.url && this.policy.suspicionTimeMs === undefined) {
       this.closeStandby();
     }
@@ -264,8 +264,8 @@ export class GatewaySession {
 
   private handleMessage(connection: GatewayConnection, message: GatewayMessage): void {
     if (connection !== this.active) return;
-    if (message.type === "error" && message.code === "draining") {
-      this.isDraining = true;
+    if (message.type === "error" && ["draining", "isolated"].includes(message.code)) {
+      this.isAskedToMove = true;
       return;
     }
     if (message.type === "joined") {
@@ -320,7 +320,7 @@ export class GatewaySession {
   private handleActiveFailure(error: ListcastError): void {
     const { standby } = this;
     this.active = undefined;
-    this.isDraining = false;
+    this.isAskedToMove = false;
     this.policy = new FailoverPolicy();
     this.lastError = error;
     if (error.code === "invalid_record") this.record = undefined;

@@ -121,7 +121,11 @@ export class MediaConnection {
    * Returns whether anything but ICE checks has arrived, and has left, since the previous call, and
    * the browser's estimate of its uplink in bits per second.
    */
-  async readActivity(): Promise<{ hasReceived: boolean; hasSent: boolean; uplinkEstimate: number }> {
+  async readActivity(): Promise<{
+    hasReceived: boolean;
+    hasSent: boolean;
+    uplinkEstimate: number;
+  }> {
     const activity = { hasReceived: false, hasSent: false, uplinkEstimate: Infinity };
     const previousCounts = this.byteCounts;
     this.byteCounts = new Map();
