@@ -15,12 +15,6 @@ constexpr double kStreamLossRatio = 0.005;
 constexpr uint64_t kMaxBatchLength = 64;
 // A drop shows as link loss only after the socket's backlog has drained and the loss has settled.
 constexpr int64_t kDropVisibilitySeconds = 6;
-// The records that an overloaded relay has delayed expire, and are sampled, within this time.
-constexpr Duration kBacklogDuration = 3 * kSampleInterval;
-// Clients leave an overloaded relay within this time, and their sessions then look like dead links.
-constexpr Duration kFailoverDuration = 5s;
-// A client that has lowered its rate because of the relay raises it again within this time.
-constexpr Duration kRateRecoveryDuration = kWindowSeconds * 1s;
 // A verdict survives one late sampling round.
 constexpr Duration kVerdictTimeout = 1200ms;
 
@@ -30,10 +24,6 @@ constexpr size_t kMaxEndedVerdictCount = 1024;
 
 DropReason get_overflow_reason(const Hop& hop) {
   return hop.is_client() ? DropReason::kClientSocketOverflow : DropReason::kPeerSocketOverflow;
-}
-
-Evidence get_window_evidence(TimePoint now, const LinkLoss& loss) {
-  return {loss.raw.get_sum(now), loss.residual.get_sum(now)};
 }
 
 // Returns the packets that reached the relay and those that it dropped. The kernel's counters
@@ -263,68 +253,6 @@ void Attribution::judge_link_outage(TimePoint now, const PathHop& hop, const Los
   if (!outage->follows_own_stall) detail->calls.merge(neighbor.interrupted_calls);
 }
 
-void Attribution::sample_client(TimePoint now, const Hop& hop,
-                                const link::SessionStatistics& statistics, bool is_responsive,
-                                const SocketAddress& address, RelayCounters& counters) {
-  std::unique_ptr<Client>& client = clients_[hop];
-  if (client == nullptr) {
-    client = std::make_unique<Client>();
-    // An idle attachment is not sampled, but it has worked.
-    client->outage_detector.add_sample(now, {.is_responsive = true});
-  }
-  client->address = address;
-  if (now < reordering_end_time_) client->meter.discard_pending_loss();
-  const LinkIncrement increment =
-      client->meter.add_sample(now, statistics, get_allowance(now, hop));
-  // An overloaded relay's own delay expires queued records, and makes a client ask for a lower
-  // rate. A downlink that was congested before the overload still is.
-  const bool is_congested =
-      is_responsive &&
-      (!was_overloaded(now, kRateRecoveryDuration) ||
-       verdicts_.find_active({VerdictKind::kCongestion, {HopType::kDownlink, relay_, hop}}));
-  const LossCount congestion{increment.outbound.sent + increment.queue_drop_count,
-                             is_congested ? increment.queue_drop_count : 0};
-  client->congestion.raw.add(now, congestion.sent, congestion.lost);
-  client->congestion.periods.add_sample(now, congestion, {});
-  const bool is_own_loss = is_responsive && !is_congested && was_overloaded(now, kBacklogDuration);
-  counters.drop_counts[to_integer(is_own_loss ? DropReason::kQueueOverflow
-                                              : DropReason::kDownlinkCongestion)] +=
-      increment.queue_drop_count;
-  if (is_own_loss && increment.queue_drop_count > 0) dropped_calls_.add_call(now, hop.call);
-  counters.uplink_total += increment.inbound;
-  counters.downlink_total += increment.outbound;
-  record_overflow_loss(now, hop, client->meter, increment.allowed_loss, counters);
-
-  const auto name_client = [&](VerdictDetail* detail) {
-    if (detail == nullptr) return;
-    detail->client_address = address;
-    detail->calls.insert(hop.call);
-  };
-  const auto evaluate_home_link = [&](VerdictKind kind, HopType type, const LinkLoss& loss) {
-    if (loss.raw.get_loss_age(now) >= kWindowSeconds * 1s) return;
-    name_client(evaluate_hop(now, {kind, {type, relay_, hop}}, get_window_evidence(now, loss),
-                             loss.periods.get_latest()));
-  };
-  evaluate_home_link(VerdictKind::kLoss, HopType::kUplink, client->meter.get_inbound());
-  evaluate_home_link(VerdictKind::kLoss, HopType::kDownlink, client->meter.get_outbound());
-  evaluate_home_link(VerdictKind::kCongestion, HopType::kDownlink, client->congestion);
-
-  if (client->outage_detector.add_sample(now, {is_responsive, increment.unsettled_inbound,
-                                               was_overloaded(now, kFailoverDuration)})) {
-    client->is_call_interrupted = calls_.has_call(hop.call);
-  }
-  const auto outage = client->outage_detector.get_outage(now);
-  if (!outage) return;
-  // Total silence is no evidence of loss, once it has lasted long enough to count as an outage.
-  if (outage->replaces_loss(now) || increment.inbound.sent == 0) {
-    client->meter.discard_pending_loss();
-  }
-  if (outage->follows_own_stall || !client->is_call_interrupted) return;
-  const HopType type = outage->is_outbound_only() ? HopType::kDownlink : HopType::kUplink;
-  name_client(verdicts_.extend_episode(now, {VerdictKind::kUnreachable, {type, relay_, hop}},
-                                       {outage->start_time, now}));
-}
-
 void Attribution::record_overflow_loss(TimePoint now, const Hop& hop, const LinkMeter& meter,
                                        const LossAllowance& loss, RelayCounters& counters) {
   if (loss.inbound_count + loss.outbound_count > 0) {
@@ -447,27 +375,6 @@ const LinkMeter& Attribution::get_meter(const Hop& hop) const {
   }
   const auto entry = neighbors_.find(hop.relay);
   return entry == neighbors_.end() ? kEmptyMeter : entry->second.meter;
-}
-
-HopMeasurement Attribution::measure_downlink(TimePoint now, const Hop& client) const {
-  HopMeasurement measurement{{HopType::kDownlink, relay_, client}};
-  const auto entry = clients_.find(client);
-  if (entry == clients_.end()) return measurement;
-  const LinkMeter& meter = entry->second->meter;
-  const LossCount congestion = entry->second->congestion.raw.get_sum(now);
-  measurement.count = {congestion.sent,
-                       congestion.lost + meter.get_outbound().raw.get_sum(now).lost};
-  measurement.residual = meter.get_outbound().residual.get_sum(now);
-  measurement.residual += {congestion.lost, congestion.lost};
-  measurement.delay = meter.get_rtt() / 2;
-  return measurement;
-}
-
-Duration Attribution::get_downlink_loss_age(TimePoint now, const Hop& client) const {
-  const Duration age = get_meter(client).get_outbound().residual.get_loss_age(now);
-  const auto entry = clients_.find(client);
-  return entry == clients_.end() ? age
-                                 : std::min(age, entry->second->congestion.raw.get_loss_age(now));
 }
 
 bool Attribution::is_link_avoided(RelayId neighbor) const {

@@ -114,6 +114,10 @@ class Attribution {
     SocketAddress address;
   };
 
+  static Evidence get_window_evidence(TimePoint now, const LinkLoss& loss) {
+    return {loss.raw.get_sum(now), loss.residual.get_sum(now)};
+  }
+
   void sample_neighbor(TimePoint now, RelayId relay, const link::SessionStatistics& statistics,
                        bool is_responsive, const SocketAddress& address, RelayCounters& counters);
   void sample_client(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
