@@ -144,6 +144,19 @@ def test_failover_needs_no_timer_of_the_page(call: HomeCall) -> None:
     ann.wait_for_script("return room.gateway !== values[0] && room.state === 'connected'", GATEWAY)
 
 
+def test_failover_abandons_statistics_that_never_arrive(call: HomeCall) -> None:
+    ann = call.join_call("ann")
+    ann.wait_for_script("return room.session.standby?.liveness.isEstablished")
+    ann.run_script(
+        """const { active } = room.session;
+        await new Promise((resolve) => {
+            active.media.peerConnection.getStats = () => new Promise(() => resolve());
+        });
+        active.reportFailure("unreachable", "closed by the test");"""
+    )
+    ann.wait_for_script("return room.session.standby?.liveness.isEstablished")
+
+
 @pytest.mark.parametrize("browser", BROWSERS)
 def test_connection_without_media_says_so_and_recovers(call: HomeCall, browser: str) -> None:
     ann = call.open_page("ann", browser)

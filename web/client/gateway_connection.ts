@@ -26,6 +26,7 @@ export class GatewayConnection {
   readonly liveness: Liveness;
   /** Whether the gateway has made this connection the member. */
   isJoined = false;
+  private abandonSample?: () => void;
   private readonly prober = new UplinkProber();
   private isActive = false;
   private negotiation: "initial" | "pending" | "stable" | "closed" = "initial";
@@ -92,6 +93,14 @@ export class GatewayConnection {
   }
 
   async sampleTraffic(): Promise<void> {
+    // Firefox never settles a getStats() that is pending when its connection closes.
+    await new Promise<void>((resolve, reject) => {
+      this.abandonSample = resolve;
+      this.readSample().then(resolve, reject);
+    });
+  }
+
+  private async readSample(): Promise<void> {
     const { hasReceived, hasSent, uplinkEstimate } = await this.media.readActivity();
     this.liveness.addSample(this.host.getTimeMs(), hasReceived, hasSent);
     if (this.isActive && this.negotiation === "stable")
@@ -103,6 +112,7 @@ export class GatewayConnection {
     this.negotiation = "closed";
     this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
     this.media.peerConnection.close();
+    this.abandonSample?.();
     return this.socket;
   }
 
