@@ -262,6 +262,7 @@ void RelayCore::handle_path_suspect(TimePoint now, const Hop& to,
     auto media = wire::parse_media_record(record.type, record.payload.get_bytes());
     if (!media || media->header.is_probe) continue;
     wire::MediaHeader& header = media->header;
+    header.is_resent = true;
     if (to.is_client()) {
       header.call = to.call;
       header.hop_limit = kInitialHopLimit;

@@ -31,9 +31,9 @@ bool PacketRun::try_append(const telemetry::Hop& source, const wire::MediaRecord
   const wire::MediaHeader& other = record.header;
   if (other.sender != header.sender || other.call != header.call || other.track != header.track ||
       other.media_class != header.media_class || other.is_probe || header.is_probe ||
-      other.hop_limit != header.hop_limit || record.is_drop_notice() != is_drop_notice ||
-      source.relay != from.relay || packets.size() == kMaxPacketCount ||
-      !std::ranges::equal(other.receivers, header.receivers)) {
+      other.hop_limit != header.hop_limit || other.is_resent != header.is_resent ||
+      record.is_drop_notice() != is_drop_notice || source.relay != from.relay ||
+      packets.size() == kMaxPacketCount || !std::ranges::equal(other.receivers, header.receivers)) {
     return false;
   }
   assign_packet(other, record.payload, packets.emplace_back());

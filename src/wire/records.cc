@@ -11,6 +11,7 @@ constexpr uint8_t kProbeFlag = 0x04;
 constexpr uint8_t kKeyframeFlag = 0x08;
 constexpr uint8_t kEndOfFrameFlag = 0x10;
 constexpr uint8_t kDroppedCountFlag = 0x20;
+constexpr uint8_t kResentFlag = 0x40;
 constexpr uint8_t kDrainingFlag = 0x01;
 constexpr uint8_t kIsolatedFlag = 0x02;
 constexpr uint8_t kStartingFlag = 0x04;
@@ -58,10 +59,10 @@ Bytes encode_values(const Values&... values) {
 ByteView encode_media_header(uint8_t record_type, const MediaHeader& header,
                              MediaHeaderBuffer& buffer) {
   ByteWriter writer(buffer);
-  writer.write<uint8_t>(to_integer(header.media_class) | (header.is_probe ? kProbeFlag : 0) |
-                        (header.is_keyframe ? kKeyframeFlag : 0) |
-                        (header.is_end_of_frame ? kEndOfFrameFlag : 0) |
-                        (header.dropped_count != 1 ? kDroppedCountFlag : 0));
+  writer.write<uint8_t>(
+      to_integer(header.media_class) | (header.is_probe ? kProbeFlag : 0) |
+      (header.is_keyframe ? kKeyframeFlag : 0) | (header.is_end_of_frame ? kEndOfFrameFlag : 0) |
+      (header.dropped_count != 1 ? kDroppedCountFlag : 0) | (header.is_resent ? kResentFlag : 0));
   writer.write(header.track);
   writer.write_varint(header.sequence);
   if (header.dropped_count != 1) writer.write(header.dropped_count);
@@ -90,6 +91,7 @@ std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView reco
   header.is_probe = (flags & kProbeFlag) != 0;
   header.is_keyframe = (flags & kKeyframeFlag) != 0;
   header.is_end_of_frame = (flags & kEndOfFrameFlag) != 0;
+  header.is_resent = (flags & kResentFlag) != 0;
   header.track = reader.read<TrackId>();
   header.sequence = reader.read_varint();
   if ((flags & kDroppedCountFlag) != 0) header.dropped_count = reader.read<uint8_t>();

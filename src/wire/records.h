@@ -81,6 +81,8 @@ struct MediaHeader {
   // Transit: the bit width of the copies per second that the sender requests in this class, at most
   // kMaxWeight. An overloaded relay sheds the largest weights first.
   uint8_t weight = 0;
+  // The sender or a relay has sent the packet before, perhaps with success.
+  bool is_resent = false;
 
   bool is_sheddable() const { return media_class == MediaClass::kVideo || weight >= kHeavyWeight; }
   // Higher ranks are shed first. A hash of the sender orders the streams of one weight.

@@ -152,7 +152,8 @@ void Router::send_packet(TimePoint now, const OutgoingPacket& packet) const {
                            .track = packet.track,
                            .sequence = packet.sequence,
                            .is_keyframe = packet.flags.is_keyframe,
-                           .is_end_of_frame = packet.flags.is_end_of_frame};
+                           .is_end_of_frame = packet.flags.is_end_of_frame,
+                           .is_resent = packet.is_resent};
   const auto send_with_list = [&](link::Session* session, uint8_t type, PeerMask receivers,
                                   const Ingress& ingress) {
     header.receivers.clear();

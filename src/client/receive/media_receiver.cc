@@ -105,8 +105,14 @@ void MediaReceiver::handle_record(TimePoint now, Peer& sender, const wire::Media
   const TrackKind kind =
       header.media_class == wire::MediaClass::kVideo ? TrackKind::kVideo : TrackKind::kAudio;
   update_track(sender, to_integer(header.track), [&](TrackReceiver& track) {
-    if (skips_earlier_packets_ && !track.has_started())
+    if (skips_earlier_packets_ && !track.has_started()) {
+      // The previous core may have delivered it without acknowledging it.
+      if (header.is_resent && now < introduction_times_[sender.slot] + kMaxRepairDuration) {
+        ++statistics_.late_or_duplicate_packet_count;
+        return;
+      }
       track.add_gap({0, header.sequence}, GapReason::kSkipped);
+    }
     if (!packet) {
       track.add_gap({header.sequence, header.sequence + header.dropped_count}, GapReason::kLost);
     } else if (!track.handle_packet(now, kind, *packet)) {

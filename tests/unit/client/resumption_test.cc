@@ -57,6 +57,26 @@ TEST_P(ResumptionTest, MemberContinuesOnAnotherHostWithoutDirectory) {
   EXPECT_EQ(resumed.track_events.size(), 4);
 }
 
+// The relays replay what the silent core has not acknowledged, about when the next one attaches.
+TEST_P(ResumptionTest, ReplaysRepeatNothingThatThePreviousCoreHasDelivered) {
+  site_delay_ = 1ms;
+  add_participants(2, 2);
+  start_call();
+  Participant& peer = participants_[1];
+  Participant* previous = &participants_[0];
+  for (Duration delay = 0ms; delay <= 100ms; delay += 10ms) {
+    previous->port.is_stopped = true;
+    const std::string state = previous->core.export_state();
+    run_for(delay);
+    Participant& resumed = resume_member(state, (1 + delay / 10ms) % 3);
+    run_for(1703ms);
+    EXPECT_GE(resumed.get_flow(peer, kAudio).deliveries.at(0).sequence,
+              previous->get_flow(peer, kAudio).next_sequence)
+        << "after " << to_milliseconds(delay) << " ms";
+    previous = &resumed;
+  }
+}
+
 TEST_P(ResumptionTest, SecondAttemptWithTheSameStateSupersedesTheFirst) {
   add_participants(2, 2);
   start_call({});
