@@ -57,6 +57,7 @@ def start_recorded_call(meeting: Meeting) -> list[MeetingPage]:
     join_time = pages[1].run_script("return joinTime")
     delays = [page.run_script("return playoutTimes.video[0]") - join_time for page in pages]
     print(f"\nms from ann's join to the first picture at bob and ann: {delays}")
+    assert max(delays) < 1500
     return pages
 
 
@@ -171,12 +172,14 @@ def test_twelve_browsers(meeting: Meeting):
         starts = sum(executor.map(read_counters, pages), [])
         time.sleep(10)
         ends = sum(executor.map(read_counters, pages), [])
-    for index, name in ((1, "frames"), (2, "audio packets")):
+    # Opus sends 2.5 packets per second during silence.
+    for index, name, min_rate in ((1, "frames", 5), (2, "audio packets", 2)):
         rates = sorted(
             (end[index] - start[index]) / (end[0] - start[0]) for start, end in zip(starts, ends)
         )
         median = rates[len(rates) // 2]
         print(f"\n{name}/s of {len(rates)} streams: minimum {rates[0]:.1f}, median {median:.1f}")
+        assert rates[0] >= min_rate
 
 
 def test_first_picture_over_tcp(namespace: NetworkNamespace, meeting: Meeting):

@@ -129,6 +129,19 @@ TEST_F(PeerConnectionTest, NegotiatesTheMandatorySrtpProfile) {
   EXPECT_THAT(run_for(1ms), ElementsAre(1));
 }
 
+TEST_F(PeerConnectionTest, MalformedPacketsAreCountedAndNotForwarded) {
+  start_publishing({&vp8, 96});
+  Bytes excess_padding = rtp::encode_packet({true, 96, 100, 0, 1, {}, {}, kKeyframe});
+  excess_padding[0] |= 0x20;
+  excess_padding.back() = 200;
+  Bytes excess_rtcp_length = rtp::RtcpWriter(1, "name").get_datagram();
+  excess_rtcp_length[3] = 200;
+  ASSERT_TRUE(send_packet(excess_padding));
+  ASSERT_TRUE(send_packet(excess_rtcp_length));
+  EXPECT_EQ(counters.invalid_rtp_count, 2);
+  EXPECT_THAT(track_payloads, IsEmpty());
+}
+
 TEST_F(PeerConnectionTest, RefusesOtherSrtpProfiles) {
   EXPECT_THROW(connect(make_offer({&vp8, 96}), "SRTP_AES128_CM_SHA1_32"), DtlsError);
 }
