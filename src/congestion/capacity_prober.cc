@@ -109,7 +109,8 @@ void CapacityProber::start_search(const Observation& observation, double bits_pe
 
 void CapacityProber::request_probe(TimePoint now, Search& search, double bits_per_second,
                                    Duration bucket_duration) {
-  if (bits_per_second >= search.max_bits_per_second) {
+  // A probe just below the last one would only add padding.
+  if (bits_per_second * kFirstGain >= search.max_bits_per_second) {
     bits_per_second =
         std::max(search.max_bits_per_second, kSignificantRatio * search.initial_bits_per_second);
     bucket_duration = search.empties_bucket ? kMaxBucketDuration : 0ns;

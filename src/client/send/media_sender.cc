@@ -139,21 +139,24 @@ void MediaSender::handle_first_path(TimePoint now) {
     set_listed(track, std::exchange(track.listed, 0));
     request_keyframe(now, id);
   }
-  replay_history(now, TrackKind::kAudio, TimePoint::min());
-  replay_history(now, TrackKind::kVideo, TimePoint::min());
+  for (const TrackKind kind : {TrackKind::kAudio, TrackKind::kVideo}) {
+    replay_history(now, kind, TimePoint::min(), ~0, /*is_first_transmission=*/true);
+  }
 }
 
-void MediaSender::replay_history(TimePoint now, TrackKind kind, TimePoint since,
-                                 PeerMask receivers) {
+void MediaSender::replay_history(TimePoint now, TrackKind kind, TimePoint since, PeerMask receivers,
+                                 bool is_first_transmission) {
   for (const Peer& peer : peers_.list_peers()) {
     if (peer.route == Route::kDirect) receivers &= ~to_bit(peer.slot);
   }
 
   for (size_t id = 0; id < tracks_.size(); ++id) {
     if (is_video_track(id) != (kind == TrackKind::kVideo)) continue;
-    tracks_[id].history.replay_packets(
-        now, since, tracks_[id].listed & receivers,
-        [&](const auto& packet) { router_.send_packet(now, packet); });
+    tracks_[id].history.replay_packets(now, since, tracks_[id].listed & receivers,
+                                       [&](OutgoingPacket packet) {
+                                         packet.is_resent = !is_first_transmission;
+                                         router_.send_packet(now, packet);
+                                       });
   }
 }
 

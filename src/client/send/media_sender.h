@@ -75,7 +75,8 @@ class MediaSender {
   // Sends what the application submitted before the first path existed.
   void handle_first_path(TimePoint now);
   // Resends the packets of `kind` that were first sent at `since` or later.
-  void replay_history(TimePoint now, TrackKind kind, TimePoint since, PeerMask receivers = ~0);
+  void replay_history(TimePoint now, TrackKind kind, TimePoint since, PeerMask receivers,
+                      bool is_first_transmission = false);
   // Video that was sent as one copy for the relay would cost one per receiver on direct sessions.
   void discard_video(size_t slot);
   void handle_repair_request(TimePoint now, const Peer& peer, const RepairMessage& request);
