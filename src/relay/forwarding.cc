@@ -50,10 +50,9 @@ struct RelayCore::Network {
   LocalDelivery check_attachment(MemberId member) const {
     const Attachments::Downlink* downlink = core.attachments_.find_downlink(call, member);
     if (downlink == nullptr) return LocalDelivery::kImpossible;
-    if (!downlink->session->is_responsive()) return LocalDelivery::kDoubtful;
-    // The missing datagrams may be in this core's own backlog, to which duplicates would add.
-    return downlink->session->is_suspect() && !core.is_overloaded(now) ? LocalDelivery::kSuspect
-                                                                       : LocalDelivery::kConfirmed;
+    // A short silence is most likely the home link's, which the backup's path shares.
+    return downlink->session->is_responsive() ? LocalDelivery::kConfirmed
+                                              : LocalDelivery::kDoubtful;
   }
 
   void handle_failover(RelayId primary, RelayId backup) const {

@@ -12,7 +12,7 @@ struct Branch {
 };
 
 // How well this relay can deliver to one of its own clients.
-enum class LocalDelivery : uint8_t { kImpossible, kDoubtful, kConfirmed, kSuspect };
+enum class LocalDelivery : uint8_t { kImpossible, kDoubtful, kConfirmed };
 
 // What happens to an entry whose route is suspect while the route to its backup is not.
 enum class SuspectPolicy : uint8_t {
@@ -35,7 +35,7 @@ class ListSplit {
       if (relay != self) return network.find_route(relay);
       const LocalDelivery delivery = network.check_attachment(member);
       return {delivery == LocalDelivery::kImpossible ? kNoRelay : self,
-              delivery >= LocalDelivery::kConfirmed, delivery == LocalDelivery::kSuspect};
+              delivery == LocalDelivery::kConfirmed};
     };
     for (wire::Receiver receiver : receivers) {
       Route route = resolve(receiver.member, receiver.primary);
@@ -43,10 +43,11 @@ class ListSplit {
         const Route backup_route = resolve(receiver.member, receiver.backup);
         if (backup_route.is_better_than(route)) {
           network.handle_failover(receiver.primary, receiver.backup);
-          // A primary behind a detour may be alive, and the backup may have restarted and lost
-          // its idle attachment. The two then swap, so the backup can hand the entry back.
-          const bool may_be_alive =
-              route.next_hop != kNoRelay && route.next_hop != self && backup_route.next_hop != self;
+          // A primary behind a detour, or a silent client, may be alive, and the backup may have
+          // restarted and lost its idle attachment. The two then swap, so the backup can hand the
+          // entry back.
+          const bool may_be_alive = route.next_hop != kNoRelay && backup_route.next_hop != self &&
+                                    (route.next_hop != self || previous_hop != receiver.backup);
           receiver = {receiver.member, receiver.backup, may_be_alive ? receiver.primary : kNoRelay};
           route = backup_route;
         }

@@ -90,7 +90,7 @@ TEST_F(RepairTest, OneWayCutOfTheRelayLinkLosesNoPacket) {
   EXPECT_EQ(count_missing_packets(), 0);
 }
 
-TEST_F(RepairTest, FalseSuspicionLosesNoPacketEvenIfTheBackupLacksTheAttachment) {
+TEST_F(RepairTest, FalseFailureLosesNoPacketEvenIfTheBackupLacksTheAttachment) {
   receiver = &add_client(3);
   receiver->entry.backup = RelayId{4};
   sender->next_sequence = 0;
@@ -99,7 +99,7 @@ TEST_F(RepairTest, FalseSuspicionLosesNoPacketEvenIfTheBackupLacksTheAttachment)
     network.filter = [&](const MemoryNetwork::Datagram& datagram) {
       return datagram.source != receiver->port.address;
     };
-    send_media(80ms);
+    send_media(180ms);
     network.filter = nullptr;
   }
   EXPECT_EQ(count_missing_packets(), 0);
