@@ -205,6 +205,7 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay,
       is_significant(evidence.count, kHopLossRatio)) {
     neighbor.inbound_calls.copy_calls(detail->calls);
   }
+  neighbor.new_congestion.shed_count += increment.queue_drop_count;
   judge_link_congestion(now, relay, increment.outbound.sent, is_working);
   judge_link_outage(now, hop, increment.unsettled_inbound, neighbor);
   neighbor.inbound_calls.remove_idle_calls(now);
