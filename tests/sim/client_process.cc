@@ -13,6 +13,8 @@ using history::RequestKind;
 
 constexpr SimTime kMediaStart = -2s;
 constexpr Duration kRelayTraceInterval = 100ms;
+constexpr Duration kAttachmentTime = 2s;
+constexpr Duration kMinMoveInterval = 60s;
 constexpr Duration kNatMappingTimeout = 30s;
 constexpr std::string_view kRequestNames[] = {"join",        "leave",       "source leave",
                                               "source join", "repeat join", "read"};
@@ -107,6 +109,8 @@ void ClientProcess::handle_datagram(Datagram& datagram) {
 
 void ClientProcess::join_call() {
   if (std::exchange(has_left_, false)) {
+    unjoined_time_ = get_world().get_time();
+    last_move_time_.reset();
     incarnation_ = participant_ * kIncarnationsPerParticipant + incarnation_count_++;
     get_world().get_history().add_event(
         history::Incarnation{incarnation_, participant_, plan_.clients[participant_].call});
@@ -263,7 +267,9 @@ void ClientProcess::send_due_media() {
   World& world = get_world();
   const TimePoint now = read_clock();
   if (world.get_time() > plan_.media_end) return;
+  if (core_->get_state() != MembershipState::kJoined) unjoined_time_ = world.get_time();
   if (const RelaySelection relays = get_relays(); relays != traced_relays_) {
+    if (relays.primary != traced_relays_.primary) check_relay_change();
     traced_relays_ = relays;
     world.print_trace("{} uses relays {} {} {}", get_name(), relays.primary.value_or(0),
                       relays.backup.value_or(0), relays.remote.value_or(0));
@@ -280,6 +286,20 @@ void ClientProcess::send_due_media() {
   }
   post_input(std::min(source_->get_next_time(), now + kRelayTraceInterval) - now,
              [this] { send_due_media(); });
+}
+
+// Only load moves a member while all relays are healthy. A joiner first finds its call's relay.
+void ClientProcess::check_relay_change() {
+  World& world = get_world();
+  const SimTime now = world.get_time();
+  if (plan_.profile != Profile::kDirectoryFaults ||
+      now < std::max(0ns, unjoined_time_ + kAttachmentTime))
+    return;
+  if (last_move_time_ && now < *last_move_time_ + kMinMoveInterval) {
+    world.add_failure(fmt::format("Q4: {} moved to another relay at {:.2f} s and again at {:.2f} s",
+                                  get_name(), to_seconds(*last_move_time_), to_seconds(now)));
+  }
+  last_move_time_ = now;
 }
 
 void ClientProcess::send_packet(const lab::MediaPacket& packet) {

@@ -64,6 +64,7 @@ class ClientProcess final : public Process, private Listener {
   void record_request(RequestId request, history::RequestKind kind, uint32_t source = 0);
   void draw_mute_state();
   void send_due_media();
+  void check_relay_change();
   void send_packet(const lab::MediaPacket& packet);
   int64_t get_time_ns() const { return get_world().get_time().count(); }
 
@@ -86,6 +87,9 @@ class ClientProcess final : public Process, private Listener {
   std::array<uint8_t, 2> track_ids_{};  // By MediaPacket::is_video.
   bool is_muted_ = false;
   RelaySelection traced_relays_;
+  // The latest time at which it was not a member.
+  SimTime unjoined_time_{};
+  std::optional<SimTime> last_move_time_;
 };
 
 }  // namespace listcast::sim

@@ -25,10 +25,11 @@ listcast_add_scenario_test(attribution/small-losses)
 listcast_add_scenario_test(attribution/one-overloaded)
 listcast_add_scenario_test(attribution/overload --call-count 12)
 listcast_add_scenario_test(attribution/relay-faults --call-count 12)
+listcast_add_scenario_test(stability/relay-link-50)
+listcast_add_scenario_test(stability/relay-link-95)
+listcast_add_scenario_test(independent/overload-3276)
 
 file(GLOB home_link_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/home-links/*.json)
-# It shows a known fault of docs/home-links.md: probes exceed a policed uplink.
-list(FILTER home_link_files EXCLUDE REGEX fallback-policer)
 foreach(home_link_file IN LISTS home_link_files)
   cmake_path(GET home_link_file STEM stem)
   listcast_add_scenario_test(home-links/${stem})
