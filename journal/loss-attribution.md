@@ -134,3 +134,18 @@ drops appeared as home-link loss.
 The gateway's counters took a reordered packet for a lost one as soon as feedback had left, 50 ms later. They now wait 500 ms, as a link does.
 The first Firefox call then had a verdict on a clean downlink, with 2 of 19 packets lost: Firefox reports the packets that overtake the answer
 as missing. A stream now counts from its first arrival.
+
+## With windows on every hop
+
+Simulated, seeds 1 to 5: all of `scenarios/attribution` and `scenarios/faults`, and `hot-relay` at twice the capacity, had no false blame and met
+P6. `all-lossy` ran 40 calls, `cost` 20, and `relay-series-peak` and four `directory-` files 12; the others ran at their own load.
+
+- A slow relay's late acknowledgements close its neighbors' windows, so two healthy links of `one-overloaded` got a `congestion` verdict.
+  Only the monitor knows both ends, so it leaves these out.
+- `relay-faults` showed false blame on three seeds of five. The relay had really shed packets, which their senders replayed through the backup.
+  The simulator now knows what a capped relay sheds. The lab on real processes still does not.
+- The worst time of `many-faults` fell from 17.6 to 6.6 s only because the random draws changed. The 17.6 s was a link that dropped one datagram in
+  15 s, and about one bursty audio link in 30 still will. A verdict before a drop would break P7, so only the checker's clock can change: it could start with
+  the first 10 s that lose over 1%.
+- Real processes on a machine with a load of over 100 give thousands of `slow` and `failover` rows that no injected fault explains. The relays
+  really stalled, and the lab marks these runs invalid.
