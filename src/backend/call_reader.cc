@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
+#include <map>
 
 #include "admin/visit_concurrently.h"
 #include "backend/bulk_read.pb.h"
@@ -20,7 +20,7 @@ using Rosters = std::vector<std::optional<membership::Roster>>;
 
 constexpr size_t kDefaultPageSize = 1000;
 // The longest names then fit a request body.
-constexpr size_t kBatchSize = 480;
+constexpr size_t kBatchSize = 440;
 // Three quarters of a node's HTTP threads.
 constexpr size_t kMaxConcurrentBatchesPerNode = 24;
 constexpr std::chrono::milliseconds kListTimeout = 2s;
@@ -50,18 +50,19 @@ class CallReader {
     });
   }
 
-  Rosters read_rosters(std::span<const std::string> names) {
+  Rosters read_rosters(const proto::CallNames& calls) {
+    const auto& names = calls.names();
     Rosters rosters(names.size());
     for (size_t rank = 0; rank < directory_.cluster->directory.replica_count; ++rank) {
       std::vector<std::vector<size_t>> node_indexes(errors_.size());
-      for (size_t index = 0; index < names.size(); ++index) {
+      for (int index = 0; index < names.size(); ++index) {
         if (rosters[index]) continue;
         // The call's own proposer knows its commit, and conflicts with no client's request.
         std::vector<size_t> nodes = membership::get_call_nodes(*directory_.cluster, names[index]);
         std::erase_if(nodes, [&](size_t node) { return errors_[node].has_value(); });
         if (!nodes.empty()) node_indexes[nodes[rank % nodes.size()]].push_back(index);
       }
-      visit_nodes([&](size_t node) { read_from_node(node, names, node_indexes[node], rosters); });
+      visit_nodes([&](size_t node) { read_from_node(node, calls, node_indexes[node], rosters); });
     }
     return rosters;
   }
@@ -75,14 +76,17 @@ class CallReader {
   }
 
  private:
-  void read_from_node(size_t node, std::span<const std::string> names,
-                      std::span<const size_t> indexes, Rosters& rosters) const {
+  void read_from_node(size_t node, const proto::CallNames& calls, std::span<const size_t> indexes,
+                      Rosters& rosters) const {
     const admin::AdminClient client = directory_.make_client(node, kCallRequestTimeout);
     const auto read_batch = [&](size_t batch_index) {
       std::span<const size_t> batch = indexes.subspan(batch_index * kBatchSize);
       batch = batch.first(std::min(batch.size(), kBatchSize));
       proto::CallNames request;
-      for (const size_t index : batch) request.add_names(names[index]);
+      for (const size_t index : batch) {
+        request.add_names(calls.names(index));
+        request.add_versions(calls.versions(index));
+      }
       const auto response = parse_response<proto::Rosters>(
           client.send_request(Method::kPost, "/v1/call-reads", {}, request.SerializeAsString()));
       for (int index = 0; index < std::min(request.names_size(), response.rosters_size());
@@ -114,6 +118,37 @@ size_t count_incomplete_shards(const cluster::ClusterConfig& cluster,
   return incomplete_count;
 }
 
+// Returns the first `limit` names, each with the version that a majority lists, or 0. Any change
+// that was saved before the listings is on one of that majority, so such a version is current.
+proto::CallNames merge_listings(const cluster::ClusterConfig& cluster,
+                                const std::vector<proto::CallNames>& listings, size_t limit,
+                                std::optional<std::string>& next_after) {
+  std::map<std::string_view, std::vector<uint64_t>> listed_versions;
+  for (const proto::CallNames& listing : listings) {
+    for (int index = 0; index < std::min(listing.names_size(), listing.versions_size()); ++index) {
+      const std::string& name = listing.names(index);
+      std::vector<uint64_t>& versions = listed_versions[name];
+      if (std::ranges::binary_search(listing.recovered_shards(),
+                                     membership::get_shard_index(cluster, name))) {
+        versions.push_back(listing.versions(index));
+      }
+    }
+  }
+  const size_t quorum_size = membership::get_quorum_size(cluster.directory.replica_count);
+  proto::CallNames calls;
+  for (const auto& [name, versions] : listed_versions) {
+    if (std::cmp_equal(calls.names_size(), limit)) {
+      next_after = *calls.names().rbegin();
+      break;
+    }
+    const uint64_t latest = versions.empty() ? 0 : std::ranges::max(versions);
+    calls.add_names(std::string(name));
+    calls.add_versions(std::cmp_less(std::ranges::count(versions, latest), quorum_size) ? 0
+                                                                                        : latest);
+  }
+  return calls;
+}
+
 }  // namespace
 
 PageRange read_page_range(const http::HttpRequest& request, size_t max_limit) {
@@ -131,18 +166,11 @@ CallPage list_calls(const DirectoryAdmin& directory, const std::string& after_na
             .send_request(Method::kGet, "/v1/live-calls",
                           {{"after", after_name}, {"limit", std::to_string(limit + 1)}}));
   });
-  std::set<std::string_view> sorted_names;
-  for (const proto::CallNames& listing : listings)
-    sorted_names.insert(listing.names().begin(), listing.names().end());
-  std::vector<std::string> names(sorted_names.begin(), sorted_names.end());
-
   CallPage page;
-  if (names.size() > limit) {
-    names.resize(limit);
-    page.next_after = names.back();
-  }
+  const proto::CallNames calls =
+      merge_listings(*directory.cluster, listings, limit, page.next_after);
   size_t unread_count = 0;
-  for (std::optional<membership::Roster>& roster : reader.read_rosters(names)) {
+  for (std::optional<membership::Roster>& roster : reader.read_rosters(calls)) {
     unread_count += roster ? 0 : 1;
     if (roster && !roster->members.empty()) page.calls.push_back(std::move(*roster));
   }
@@ -158,7 +186,12 @@ CallPage list_calls(const DirectoryAdmin& directory, const std::string& after_na
 Rosters read_calls(const DirectoryAdmin& directory, std::span<const std::string> names) {
   CallReader reader(directory);
   reader.visit_nodes([&](size_t node) { directory.check_health(node); });
-  return reader.read_rosters(names);
+  proto::CallNames calls;
+  for (const std::string& name : names) {
+    calls.add_names(name);
+    calls.add_versions(0);
+  }
+  return reader.read_rosters(calls);
 }
 
 }  // namespace listcast::backend

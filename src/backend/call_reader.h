@@ -1,5 +1,5 @@
-// Reads many calls of any shards. Each read is linearizable, and costs one majority round trip
-// that it shares with the others. Ended calls cost nothing.
+// Reads many calls of any shards. Each read is linearizable. A list needs a Paxos round only for
+// the calls on whose version no majority agrees, and ended calls cost it nothing.
 #pragma once
 
 #include <optional>

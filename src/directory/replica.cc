@@ -36,6 +36,11 @@ membership::Roster decode_value(const proto::CallValue& value) {
   return membership::decode_roster(value.roster()).value_or(membership::Roster{});
 }
 
+CallSummary summarize_call(std::string_view name, const proto::CallValue& value) {
+  return {std::string(name), CallId{value.call_id()}, value.version(),
+          static_cast<size_t>(value.members_size())};
+}
+
 AdminResult make_admin_result(Operation::Kind kind, const OperationResult& result) {
   using Status = AdminResult::Status;
   if (result.status == OperationResult::Status::kUnknown) return {Status::kUnknown};
@@ -354,22 +359,29 @@ std::vector<CallSummary> Replica::list_calls(const std::string& after_name, size
   }
   std::vector<CallSummary> calls;
   calls.reserve(selected.size());
-  for (const auto& [name, value] : selected) {
-    calls.push_back({std::string(name), CallId{value->call_id()}, value->version(),
-                     static_cast<size_t>(value->members_size())});
+  for (const auto& [name, value] : selected) calls.push_back(summarize_call(name, *value));
+  return calls;
+}
+
+std::vector<CallSummary> Replica::list_live_calls(const std::string& after_name,
+                                                  size_t limit) const {
+  NodeContext& context = implementation_->context_;
+  std::vector<CallSummary> calls;
+  for (auto name = context.live_calls.upper_bound(after_name);
+       name != context.live_calls.end() && calls.size() < limit; ++name) {
+    calls.push_back(
+        summarize_call(*name, *context.find_call_shard(*name)->find_register(*name)->value));
   }
   return calls;
 }
 
-std::vector<std::string> Replica::list_live_calls(const std::string& after_name,
-                                                  size_t limit) const {
-  const auto& live_calls = implementation_->context_.live_calls;
-  std::vector<std::string> names;
-  for (auto name = live_calls.upper_bound(after_name);
-       name != live_calls.end() && names.size() < limit; ++name) {
-    names.push_back(*name);
-  }
-  return names;
+std::optional<std::string> Replica::find_committed_roster(const std::string& call_name,
+                                                          membership::RosterVersion version) const {
+  Shard* shard = implementation_->context_.find_call_shard(call_name);
+  const Register* entry = shard != nullptr ? shard->find_register(call_name) : nullptr;
+  if (entry == nullptr || !entry->commit || entry->get_committed_version() != version)
+    return std::nullopt;
+  return entry->commit->value->roster();
 }
 
 std::vector<uint32_t> Replica::list_recovered_shards() const {

@@ -22,6 +22,7 @@ constexpr int kBackoffDivisor = 4;
 constexpr Duration kMajorityRetryPeriod = 1200ms;
 // The replicas notify a removed member for kSilenceTimeout. Before that ends, it has to ask itself.
 constexpr Duration kMaxBackoffDuration = kSilenceTimeout - kMaxPollGap;
+constexpr Duration kMaxPollInterval = kPollInterval * 5 / 4;
 // How long a handshake keeps retrying in the background once a majority is healthy without it.
 constexpr Duration kSurplusGracePeriod = 1s;
 // How long until a client returns to a preferred replica that failed. The spread keeps a replica
@@ -186,6 +187,16 @@ void ReplicaConnections::expedite_retries(TimePoint now) {
   }
 }
 
+// An outage has ended. The sessions from before it go first: their polls are far cheaper than
+// handshakes, and make those unnecessary.
+void ReplicaConnections::defer_handshakes(TimePoint now) {
+  if (get_retry_interval(now) < kPollInterval) return;
+  for (Connection& connection : connections_) {
+    if (connection.state == State::kFailed && !connection.session->is_established())
+      connection.deadline = std::max(connection.deadline, draw_poll_time(now + kPollInterval / 2));
+  }
+}
+
 void ReplicaConnections::handle_reconnect_request(TimePoint now, const SocketAddress& source) {
   for (size_t rank = 0; rank < connections_.size(); ++rank) {
     Connection& connection = connections_[rank];
@@ -275,6 +286,7 @@ void ReplicaConnections::handle_established(TimePoint now, link::Session& sessio
   connection.state = State::kHealthy;
   connection.is_authorized = connection.has_watch = connection.has_refused_key = false;
   connection.unanswered_poll_count = 0;
+  if (now > majority_time_ + kMaxPollInterval) defer_handshakes(now);
   // The poll shares the datagram that completes the handshake.
   connection.deadline = review_time_ = backoff_start_ = now;
   listener_.handle_session_loss(now, rank);
@@ -302,6 +314,7 @@ void ReplicaConnections::handle_record(TimePoint now, link::Session& session, ui
     }
   }
   if (confirms_watch && !response.lacks_majority()) {
+    if (now > majority_time_ + kMaxPollInterval) defer_handshakes(now);
     majority_time_ = now;
     skip_unavailable_replicas(now, response.unavailable_replicas());
   }
@@ -425,7 +438,7 @@ bool ReplicaConnections::has_backed_off(TimePoint now, const Connection& connect
 }
 
 TimePoint ReplicaConnections::draw_poll_time(TimePoint now) {
-  return now + random_.draw_duration(kPollInterval * 3 / 4, kPollInterval * 5 / 4);
+  return now + random_.draw_duration(kPollInterval * 3 / 4, kMaxPollInterval);
 }
 
 void ReplicaConnections::send_poll(TimePoint now, size_t rank) {

@@ -102,6 +102,7 @@ class ReplicaConnections final : private link::EndpointHandler {
   void close_connection(TimePoint now, size_t rank);
   void renew_watch(TimePoint now, Connection& connection);
   void skip_unavailable_replicas(TimePoint now, uint32_t replica_mask);
+  void defer_handshakes(TimePoint now);
   void expedite_retries(TimePoint now);
   // Returns the failed replica with the earliest deadline.
   std::optional<size_t> find_next_retry() const;

@@ -194,8 +194,10 @@ HttpResponse list_live_calls(const DirectoryAccess& access, const HttpRequest& r
   const backend::PageRange range = backend::read_page_range(request, backend::kMaxPageSize + 1);
   backend::proto::CallNames response;
   visit_replica(access, [&](const directory::Replica& replica) {
-    for (std::string& name : replica.list_live_calls(range.after_name, range.limit))
-      response.add_names(std::move(name));
+    for (directory::CallSummary& call : replica.list_live_calls(range.after_name, range.limit)) {
+      response.add_names(std::move(call.name));
+      response.add_versions(call.version);
+    }
     for (const uint32_t shard : replica.list_recovered_shards())
       response.add_recovered_shards(shard);
   });
@@ -229,16 +231,28 @@ std::vector<AdminResult> run_admin_requests(const DirectoryAccess& access,
 
 HttpResponse read_calls(const DirectoryAccess& access, const HttpRequest& request) {
   backend::proto::CallNames names;
-  if (!names.ParseFromString(request.body) || names.names_size() > kMaxReadCount) {
-    throw HttpError(400, fmt::format("the body must be a CallNames message with at most {} names",
-                                     kMaxReadCount));
+  if (!names.ParseFromString(request.body) || names.names_size() > kMaxReadCount ||
+      names.versions_size() != names.names_size()) {
+    throw HttpError(
+        400, fmt::format(
+                 "the body must be a CallNames message with at most {} names, each with a version",
+                 kMaxReadCount));
   }
-  std::vector<AdminRequest> reads;
-  for (const std::string& name : names.names())
-    reads.push_back({AdminRequest::Action::kShow, name});
   backend::proto::Rosters response;
+  std::vector<AdminRequest> reads;
+  std::vector<int> read_indexes;
+  visit_replica(access, [&](const directory::Replica& replica) {
+    for (int index = 0; index < names.names_size(); ++index) {
+      const auto roster = replica.find_committed_roster(names.names(index), names.versions(index));
+      response.add_rosters(roster.value_or(""));
+      if (roster) continue;
+      reads.push_back({AdminRequest::Action::kShow, names.names(index)});
+      read_indexes.push_back(index);
+    }
+  });
+  auto index = read_indexes.begin();
   for (const AdminResult& result : run_admin_requests(access, reads))
-    response.add_rosters(result.roster.version != 0 ? encode_roster(result.roster) : "");
+    response.set_rosters(*index++, result.roster.version != 0 ? encode_roster(result.roster) : "");
   return make_binary_response(response);
 }
 

@@ -180,18 +180,20 @@ def test_one_node_serves_every_shard_while_another_is_paused(
     assert status == 503 and "no majority" in body["error"]
 
 
-def test_list_omits_a_call_that_only_a_lagging_replica_holds(
+def test_list_is_current_beside_a_lagging_replica(
     deployment: Deployment, context: listcast.Context
 ) -> None:
-    clients = [deployment.join_call(context, str(index), "ann") for index in range(10)]
-    deployment.cluster.stop_node(NODES[1], signal.SIGKILL)
-    for client in clients[1:]:
+    cluster = deployment.cluster
+    clients = [deployment.join_call(context, f"{index:02}", "ann") for index in range(20)]
+    # It keeps its commits, and misses the later ones.
+    cluster.processes[NODES[1]].send_signal(signal.SIGSTOP)
+    for client in clients[10:]:
         client.leave().wait()
-    deployment.cluster.start_node(NODES[1])
-    wait_until(lambda: "serves clients" in
-               deployment.cluster.get_log_file(NODES[1]).read_text().rsplit("loaded")[-1])
-    assert [call["name"] for call in deployment.send_request("GET", "/v1/calls")[1]["calls"]] == [
-        "0"
+    clients += [deployment.join_call(context, f"{index:02}", "bob") for index in range(10)]
+    cluster.processes[NODES[1]].send_signal(signal.SIGCONT)
+    calls = deployment.send_request("GET", "/v1/calls")[1]["calls"]
+    assert [(call["name"], len(call["members"])) for call in calls] == [
+        (f"{index:02}", 2) for index in range(10)
     ]
 
 

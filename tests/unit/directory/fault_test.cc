@@ -1,4 +1,5 @@
 // The directory's promises while replicas crash, lose their disks and are partitioned.
+#include "link/format.h"
 #include "tests/unit/directory/test_directory.h"
 
 namespace listcast::directory {
@@ -477,6 +478,24 @@ TEST_F(FaultTest, OutageOfTheDirectoryCausesNoRetryStorm) {
   heal_network();
   run_for(20s);
   EXPECT_LE(count_client_datagrams(15s), 1.2 * normal_count);
+}
+
+TEST_F(FaultTest, EndOfAnOutageCostsFewHandshakes) {
+  start_cluster(5);
+  for (int index = 0; index < 100; ++index) join("alice", "call" + std::to_string(index));
+  run_for(2min);
+  for (const TestNode& node : nodes) isolate_host(node.client_port);
+  run_for(1min);
+  heal_network();
+  size_t handshake_count = 0;
+  should_drop = [&](const Datagram& datagram) {
+    handshake_count +=
+        link::get_datagram_type(datagram.bytes[0]) == link::DatagramType::kHandshakeResponse;
+    return false;
+  };
+  run_for(1min);
+  // Each client has begun two during the outage, and needs neither.
+  EXPECT_LE(handshake_count, clients.size() * 8 / 10);
 }
 
 TEST_F(FaultTest, LossAndReturnOfAMajorityCauseNoRetryStorm) {

@@ -161,6 +161,20 @@ TEST_F(MembershipTest, ReadsAndRepeatedJoinsWriteNothing) {
   EXPECT_EQ(nodes[0].disk.entries, disk.entries);
 }
 
+TEST_F(MembershipTest, BulkReadGetsOnlyLiveCallsAndOnlyTheCommitThatItNames) {
+  start_cluster();
+  leave(join("alice", "ended"));
+  const membership::RosterVersion version = join("alice").core->get_roster().version;
+  isolate_host(nodes[get_node(2)].peer_port);
+  const membership::RosterVersion next_version = join("bob").core->get_roster().version;
+  const Replica& lagging = *nodes[get_node(2)].replica;
+  EXPECT_THAT(lagging.list_live_calls("", 10),
+              ElementsAre(::testing::Field(&CallSummary::version, version)));
+  EXPECT_FALSE(lagging.find_committed_roster("call", next_version));
+  EXPECT_FALSE(lagging.find_committed_roster("call", 0));
+  EXPECT_TRUE(nodes[get_node(0)].replica->find_committed_roster("call", next_version));
+}
+
 TEST_F(MembershipTest, BackendShowsKicksAndEnds) {
   start_cluster();
   TestClient& alice = join("alice");
