@@ -37,3 +37,19 @@ stays 8,000 while the node is behind its socket, which is the state that it was 
 
 Peers tell a removed member of its removal, but an ended call has no peers. A member now keeps its media session for 2.5 s after the
 end, with no peers and no events, and so sends the usual proof three times. Sending it once before closing would lose it with one datagram.
+
+## After the outage
+
+With 200,000 clients, ten nodes used 5.3 cores after a 30 s pause, against 1.0 when idle (measured on a machine at twice its capacity). A client
+whose three replicas are silent begins handshakes with the other two, and most of those completed before the old sessions had answered.
+
+| Option | Handshakes of 100 clients (simulated) |
+|---|---|
+| As it was | 148 |
+| Open no further session while all are silent | Not built: the client's NAT would not admit those replicas' notifications. |
+| Poll the old sessions as soon as one answers | Not built: after a restart those polls are handshakes too, all in 3 s. |
+| **Defer the handshakes once one replica answers** | 67; I had guessed 40. |
+
+*A miss that the test first hid by luck:* if the call was purged meanwhile, the answer needs a Paxos round. With two dead replicas at 340 ms that
+is up to 2.6 s. A replica cannot answer alone, because it may only have missed the call's rewrite. Keeping such tombstones for a day would
+double the purge's work, and halving the retry period would double a long outage's traffic. It is listed as a limit.

@@ -422,6 +422,11 @@ TEST_F(FaultTest, MemberLearnsOfARemovalThatPrecededTheEndOfALongPartition) {
   kill_node(get_node(0));
   kill_node(get_node(1));
   for (const Duration outage : {100s, 170s, 185s, 203s, 251s, 400s, 1000s}) {
+    // From here on the call may be purged, and the answer needs a round.
+    if (outage == 400s) {
+      start_node(get_node(0));
+      start_node(get_node(1));
+    }
     TestClient& alice = join("alice");
     isolate_host(alice.port);
     run_admin_request(get_node(2), {AdminRequest::Action::kEnd, "call"});
