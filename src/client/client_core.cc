@@ -228,6 +228,11 @@ RelaySelection ClientCore::get_relays() const {
   return get_statistics().relays;
 }
 
+bool ClientCore::expects_relay_loss(TimePoint now) const {
+  const MediaSession* media_session = implementation_->find_media_session();
+  return media_session != nullptr && media_session->expects_relay_loss(now);
+}
+
 ClientStatistics ClientCore::get_statistics() const {
   ClientStatistics statistics = implementation_->statistics;
   if (const MediaSession* media_session = implementation_->find_media_session()) {

@@ -143,6 +143,8 @@ class ClientCore {
   std::optional<auth::Grants> find_grants(std::uint32_t member_id) const;
   const SourceFilter& get_source_filter() const;
   RelaySelection get_relays() const;
+  // Whether all relays are silent. That is known well before they count as failed.
+  bool expects_relay_loss(TimePoint now) const;
   ClientStatistics get_statistics() const;
 
  private:

@@ -86,6 +86,7 @@ class MediaSession final : private link::EndpointHandler {
 
   // Sets the fields that describe the current state and are not counted in place.
   void fill_statistics(ClientStatistics& statistics) const;
+  bool expects_relay_loss(TimePoint now) const { return attachments_.expects_relay_loss(now); }
   uint64_t get_failover_count() const { return attachments_.get_failover_count(); }
 
  private:

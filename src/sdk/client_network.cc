@@ -85,11 +85,12 @@ void ClientNetwork::push_event(TunnelEvent event) {
   events_.push_back(std::move(event));
 }
 
-void ClientNetwork::observe_core(TimePoint now, MembershipState state,
-                                 const ClientStatistics& statistics) {
+void ClientNetwork::observe_core(TimePoint now, const client::ClientCore& core) {
+  const ClientStatistics statistics = core.get_statistics();
   const bool has_relay =
-      statistics.mode == TransportMode::kRelay || statistics.mode == TransportMode::kMixed;
-  selector_.set_is_cut_off(now, state != MembershipState::kIdle && !has_relay);
+      (statistics.mode == TransportMode::kRelay || statistics.mode == TransportMode::kMixed) &&
+      !core.expects_relay_loss(now);
+  selector_.set_is_cut_off(now, core.get_state() != MembershipState::kIdle && !has_relay);
   if (!site_.empty() || !has_relay) return;
   if (const auto* relay =
           view_->topology.find_relay(RelayId{statistics.relays.primary.value_or(0)}))

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "client/client_core.h"
 #include "discovery/list_poller.h"
 #include "io/udp_socket.h"
 #include "sdk/cluster_source.h"
@@ -46,7 +47,7 @@ class ClientNetwork final : public DatagramSink, private tunnel::TransportSelect
   void push_event(TunnelEvent event);
 
   // Call it after the core has run.
-  void observe_core(TimePoint now, MembershipState state, const ClientStatistics& statistics);
+  void observe_core(TimePoint now, const client::ClientCore& core);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 

@@ -74,7 +74,7 @@ void HostedClient::receive_datagrams(Lock& lock) {
   if (has_failed()) return;
   try {
     network_.read_socket([&](const ReceivedBatch& batch) { handle_batch(lock, batch); });
-    observe_core();
+    network_.observe_core(io::read_clock(), core_);
   } catch (const std::exception& error) {
     handle_failure(lock, error);
   }
@@ -88,7 +88,7 @@ void HostedClient::run_timers(Lock& lock) {
     network_.read_tunnels([&](const ReceivedBatch& batch) { handle_batch(lock, batch); });
     core_.handle_timeout(io::read_clock());
     dispatch_events(lock);
-    observe_core();
+    network_.observe_core(io::read_clock(), core_);
     network_.handle_timeout(io::read_clock());
   } catch (const std::exception& error) {
     handle_failure(lock, error);
@@ -176,10 +176,6 @@ void HostedClient::handle_batch(Lock& lock, const ReceivedBatch& batch) {
     core_.handle_datagram(now, batch.source, datagram, batch.read_delay);
     dispatch_events(lock);
   });
-}
-
-void HostedClient::observe_core() {
-  network_.observe_core(io::read_clock(), core_.get_state(), core_.get_statistics());
 }
 
 void HostedClient::dispatch_events(Lock& lock) {

@@ -69,7 +69,6 @@ class HostedClient : public std::enable_shared_from_this<HostedClient> {
   friend class link::TimerHeap<HostedClient>;
 
   void handle_batch(Lock& lock, const ReceivedBatch& batch);
-  void observe_core();
   void dispatch_events(Lock& lock);
   void handle_failure(Lock& lock, const std::exception& error);
   template <typename Callback>

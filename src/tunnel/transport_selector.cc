@@ -59,9 +59,11 @@ void TransportSelector::set_is_cut_off(TimePoint now, bool is_cut_off) {
   is_cut_off_ = is_cut_off;
   recheck_delay_ = kMinRecheckDelay;
   ping_round_count_ = 0;
-  if (is_tunneled() && tunnels_.at(current_id_).notice) return;
-  end_search(now);
-  check_time_ = is_cut_off ? now + kPingDelays[0] : kNever;
+  if (is_cut_off) {
+    check_time_ = std::min(check_time_, now + kPingDelays[0]);
+  } else if (!is_tunneled() || !tunnels_.at(current_id_).notice) {
+    end_search(now);
+  }
 }
 
 void TransportSelector::send_batch(TimePoint now, const SocketAddress& destination, ByteView batch,

@@ -179,6 +179,15 @@ TEST_F(TransportSelectorTest, ReturnsLaterEachTimeThatUdpFailsAgain) {
   }
 }
 
+TEST_F(TransportSelectorTest, ReplacesAClosedTunnelWithoutWaitingForPings) {
+  wait_for_transport(true);
+  run_for(2s);
+  selector.handle_close(now, connections.front().id, "the connection is closed");
+  // The client notices the silence of its relays while the next connection is being opened.
+  run_for(200ms);
+  EXPECT_LE(200ms + wait_for_transport(true), kConnectDuration + 2 * kDelay + 10ms);
+}
+
 TEST_F(TransportSelectorTest, LeavesADrainingGatewayOnlyForAnother) {
   wait_for_transport(true);
   run_for(2s);
