@@ -149,3 +149,5 @@ P6. `all-lossy` ran 40 calls, `cost` 20, and `relay-series-peak` and four `direc
   the first 10 s that lose over 1%.
 - Real processes on a machine with a load of over 100 give thousands of `slow` and `failover` rows that no injected fault explains. The relays
   really stalled, and the lab marks these runs invalid.
+- Video that was shed for a link counted as the stream's loss inside the sending relay, so traces and `degraded` rows named a healthy relay. The
+  restored end-to-end test for `degraded` rows found it. These packets now count as sent on the branch, and a probe flag lets the next relay show them on the link.

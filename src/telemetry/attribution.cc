@@ -378,6 +378,11 @@ const LinkMeter& Attribution::get_meter(const Hop& hop) const {
   return entry == neighbors_.end() ? kEmptyMeter : entry->second.meter;
 }
 
+bool Attribution::is_link_congested(TimePoint now, RelayId neighbor) const {
+  const auto entry = neighbors_.find(neighbor);
+  return entry != neighbors_.end() && entry->second.congestion.raw.get_sum(now).lost > 0;
+}
+
 bool Attribution::is_link_avoided(RelayId neighbor) const {
   const auto entry = neighbors_.find(neighbor);
   return entry != neighbors_.end() && entry->second.avoidance.is_avoided();

@@ -68,6 +68,8 @@ class Attribution {
   // Whether the socket that receives from `hop` overflowed recently.
   bool is_overflowing(TimePoint now, const Hop& hop) const;
   uint64_t count_recent_send_failures(TimePoint now) const;
+  // Whether video for `neighbor` was shed within the loss window.
+  bool is_link_congested(TimePoint now, RelayId neighbor) const;
   bool is_link_avoided(RelayId neighbor) const;
 
   void copy_calls(CallSet& calls) const { calls_.copy_calls(calls); }

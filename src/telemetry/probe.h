@@ -41,6 +41,8 @@ struct BranchCounters {
   bool is_counted = false;
   // The kernel recently refused datagrams, which the next relay would mistake for link loss.
   bool has_send_failures = false;
+  // `sent_count` includes packets that were recently shed to fit the link.
+  bool is_congested = false;
 
   friend bool operator==(const BranchCounters&, const BranchCounters&) = default;
 };

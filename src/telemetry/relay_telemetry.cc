@@ -96,9 +96,10 @@ ProbeBlock RelayTelemetry::measure_stream(const ReceivedProbe& probe, const Hop&
   } else {
     // Stream counts also include packets that were reordered or dropped in the upstream queue, so
     // they count against the link only as far as its own counters show drops.
-    block.link_residual.lost =
+    const uint64_t lost_count =
         std::min(block.link_residual.lost, meter.get_inbound().residual.get_sum(now).lost);
-    const uint64_t raw_lost_count = block.link_residual.lost + path.link_repairs.get_sum(now).lost;
+    if (!upstream.is_congested) block.link_residual.lost = lost_count;
+    const uint64_t raw_lost_count = lost_count + path.link_repairs.get_sum(now).lost;
     attribution_.note_link_stream(
         now, from.relay,
         {probe.stream,
@@ -112,8 +113,9 @@ ProbeBlock RelayTelemetry::measure_stream(const ReceivedProbe& probe, const Hop&
 ByteView RelayTelemetry::extend_probe(const ReceivedProbe& probe, RelayId to) {
   const std::lock_guard lock(shared_->mutex);
   attribution_.note_outbound_call(probe.time, to, probe.stream.call);
-  BranchCounters branch{.has_send_failures =
-                            attribution_.count_recent_send_failures(probe.time) > 0};
+  BranchCounters branch{
+      .has_send_failures = attribution_.count_recent_send_failures(probe.time) > 0,
+      .is_congested = attribution_.is_link_congested(probe.time, to)};
   if (probe.counters != nullptr) {
     branch.sent_count = probe.counters->get_link_counter(to, Direction::kOutbound);
     branch.generation = probe.counters->generation;
@@ -219,7 +221,10 @@ void RelayTelemetry::transfer_calls(const std::function<bool(CallId)>& is_moved,
 
 void RelayTelemetry::count_link_congestion(const StreamId& id, RelayId neighbor, size_t count) {
   count_dropped(DropReason::kLinkCongestion, count);
-  if (StreamCounters* stream = find_stream(id)) stream->dropped_count += count;
+  // The neighbor then misses them on the link, which is the hop that is short of capacity.
+  if (StreamCounters* stream = find_stream(id)) {
+    stream->get_link_counter(neighbor, Direction::kOutbound) += count;
+  }
   Attribution::LinkCongestion& congestion = link_congestion_[neighbor];
   congestion.shed_count += count;
   insert_call(id.call, congestion.calls);

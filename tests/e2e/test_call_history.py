@@ -143,7 +143,8 @@ def test_loss_that_repair_cannot_hide_degrades_its_flows(
             assert {(event["flow"]["sender_identity"], event["flow"]["receiver_identity"])
                     for event in events} == {("m0", "m1")}
             assert all(event["loss_percent"] >= 1 for event in events)
-            assert LINK in [event["hop"] for event in list_events(cluster, "load-0", "loss")]
+            wait_until(lambda: LINK in [
+                row["hop"] for row in list_events(cluster, "load-0", "loss")])
 
 
 def test_dead_link_is_named_instead_of_its_relays(deployment: tuple[Cluster, UdpProxy]) -> None:

@@ -104,7 +104,7 @@ TEST(ProbeTest, RoundTripsAndRefusesEveryOtherSize) {
                       {random(), random()},
                       random() % 256 * 100ms});
     const BranchCounters branch{uint32_t(random()), uint16_t(random()), random() % 2 == 0,
-                                random() % 2 == 0};
+                                random() % 2 == 0, random() % 2 == 0};
     ProbeBuffer buffer;
     const ByteView bytes = encode_probe(branch, blocks, buffer);
     const ProbePayload probe = parse_probe(bytes).value_or(ProbePayload{});

@@ -110,6 +110,32 @@ TEST_F(RelayTelemetryTest, DoesNotBlameALinkForItsSendersFailedSends) {
   EXPECT_THAT(list_verdict_keys(), IsEmpty());
 }
 
+TEST_F(RelayTelemetryTest, VideoThatIsShedForALinkDegradesItsFlowOnThatLink) {
+  RelayTelemetry egress({.relay = kNeighbor});
+  const StreamId stream{kClient.call, kClient.member};
+  const Hop neighbor = Hop::for_relay(kNeighbor);
+  const Hop ingress = Hop::for_relay(kRelay);
+  run_rounds(10, [&] {
+    telemetry.count_sent(telemetry.count_received(stream, kClient, 100), neighbor, 60);
+    telemetry.count_link_congestion(stream, kNeighbor, 40);
+    egress.count_received(stream, ingress, 60);
+    sample_traffic(neighbor, 0, 0);
+    egress.sample_link(now, ingress, statistics, true, {});
+    const auto sent_probe = telemetry.receive_probe(now, stream, kClient, {});
+    ASSERT_TRUE(sent_probe);
+    const auto probe = egress.receive_probe(
+        now, stream, ingress,
+        telemetry.extend_probe(sent_probe.value_or(ReceivedProbe{}), kNeighbor));
+    if (probe) egress.consume_probe(*probe, MemberId{2});
+    egress.handle_timeout(now);
+  });
+  const Snapshot snapshot = egress.take_snapshot(now);
+  EXPECT_EQ(snapshot.degradations.at(0).detail.worst_hop,
+            (PathHop{HopType::kRelayLink, kNeighbor, ingress}));
+  EXPECT_THAT(snapshot.verdicts, IsEmpty());
+  EXPECT_EQ(egress.list_traces(now, stream.call).at(0).hops.at(1).count.lost, 0);
+}
+
 TEST_F(RelayTelemetryTest, ReportsASilentNeighborAsUnreachableAndNotAsLossy) {
   const Hop neighbor = Hop::for_relay(kNeighbor);
   run_rounds(4, [&] { sample_traffic(neighbor, 0, 0); });
