@@ -17,6 +17,8 @@ constexpr double kMaxAcceptedLoad = 0.85;
 constexpr double kMaxReturnLoad = 0.7;
 // Clients have moved and the smoothed utilization shows it after this time.
 constexpr Duration kSettleTime = 3 * LoadMeter::kSmoothingTime;
+// The backlog of a stall, and the keyframes that replace what was shed, take up to 2 s.
+constexpr Duration kRecoveryDuration = 2s + kSettleTime;
 constexpr size_t kMaxOfferCount = 8;
 constexpr size_t kMaxEvacuationOfferCount = 64;
 
@@ -41,6 +43,17 @@ void LoadLedger::set_utilization(TimePoint now, double utilization, uint64_t wor
   remove_expired_transfers(now);
   meter_.add_sample(now, utilization, work);
   if (meter_.get_load() <= kMinOfferLoad) balanced_time_ = now;
+}
+
+void LoadLedger::note_stall(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  recovery_end_ = now + kRecoveryDuration;
+  evacuation_end_ = {};
+}
+
+bool LoadLedger::is_recovering(TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return now < recovery_end_;
 }
 
 void LoadLedger::start_drain() {
@@ -121,7 +134,7 @@ std::vector<LoadLedger::Offer> LoadLedger::select_offers(TimePoint now, const Co
                                                          std::span<const Candidate> candidates) {
   const std::lock_guard lock(mutex_);
   const double total_work = update_core_work(now, report, calls);
-  if (is_draining_ || total_work == 0) return {};
+  if (is_draining_ || now < recovery_end_ || total_work == 0) return {};
   if (report.demand_ratio) {
     meter_.set_demand_ratio(*report.demand_ratio);
     if (const std::optional<double> usual_load = meter_.find_usual_load()) {
@@ -207,7 +220,7 @@ void LoadLedger::offer_call(Round& round, CallId call, double work, RelayId home
 bool LoadLedger::accept_offer(TimePoint now, CallId call, double call_load) {
   const std::lock_guard lock(mutex_);
   remove_expired_transfers(now);
-  if (now < std::max(refusal_end_, evacuation_end_) ||
+  if (now < std::max({refusal_end_, evacuation_end_, recovery_end_}) ||
       meter_.get_recent_utilization() > kFullLoad ||
       std::max(meter_.get_load(), compute_load(now)) + call_load > kMaxAcceptedLoad) {
     return false;

@@ -20,6 +20,10 @@ namespace listcast::relay {
 // A load is a fraction of one relay's capacity.
 class LoadLedger {
  public:
+  // Twice the period of a CPU quota. Clients leave a relay that is silent for this long, and
+  // return.
+  static constexpr Duration kStallDelay = 200ms;
+
   struct CallWork {
     CallId call{};
     // In copies per second.
@@ -64,6 +68,10 @@ class LoadLedger {
 
   // As LoadMeter::add_sample.
   void set_utilization(TimePoint now, double utilization, uint64_t work);
+  // Input has waited for kStallDelay or longer. The load then shows a backlog, not work that
+  // remains, so the relay neither offers nor accepts calls until it has recovered.
+  void note_stall(TimePoint now);
+  bool is_recovering(TimePoint now) const;
   // A draining relay reports itself as full.
   void start_drain();
   // The smoothed utilization, corrected for the moves that it does not show yet.
@@ -139,6 +147,8 @@ class LoadLedger {
   // What its work cost before that.
   double usual_load_per_work_ = 0;
   TimePoint refusal_end_;
+  // After a stall.
+  TimePoint recovery_end_;
   std::atomic<uint64_t> move_count_ = 0;
 };
 

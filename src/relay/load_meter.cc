@@ -8,7 +8,7 @@ namespace listcast::relay {
 namespace {
 
 constexpr Duration kInterval = 100ms;
-constexpr Duration kUsualAveragingTime = 20s;
+constexpr Duration kUsualAveragingTime = 1s;
 // Beyond this the demand is mostly keyframes and repairs, which end with the overload.
 constexpr double kMaxDemandRatio = 2;
 

@@ -26,7 +26,8 @@ void RelayCore::offer_calls(TimePoint now) {
                               static_cast<double>(std::exchange(forwarded_work_, 0) + 1);
   reported_work_ = 0;
   const double load = ledger_->get_load(now);
-  attachments_.set_load_percent(std::lround(100 * load));
+  // Clients would wait for a busy relay to move its calls, and avoid it for a minute.
+  if (!ledger_->is_recovering(now)) attachments_.set_load_percent(std::lround(100 * load));
   if (!scheduler_.is_congested() && !ledger_->has_excess_load(now) && now < call_check_time_)
     return;
   call_check_time_ = now + kCallCheckInterval;

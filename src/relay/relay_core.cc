@@ -56,6 +56,7 @@ void RelayCore::set_backlog(TimePoint now, const Backlog& backlog) {
   if (backlog.age > kStallAge) {
     stall_end_ = std::max(stall_end_, now + std::min(backlog.age, kBacklogReportDuration));
   }
+  if (backlog.age - backlog.send_delay >= LoadLedger::kStallDelay) ledger_->note_stall(now);
   // Repairs of what an overflowing socket loses would keep it overflowing.
   if (backlog.buffer_fill > Backlog::kCriticalBufferFill) {
     attachments_.get_endpoint().suspend_bulk_repair(now + kBacklogReportDuration);

@@ -354,7 +354,7 @@ std::vector<PathSummary> AttachmentSet::summarize_paths(TimePoint now) {
     // A detour through another site adds delay, so it ends sooner. After a long outage, a site is
     // at first busy with handshakes.
     const bool is_in_other_site = primary != nullptr && primary->get_site() != path.get_site();
-    const bool ends_detour = is_in_other_site && path.get_service() != Service::kSlow &&
+    const bool ends_detour = is_in_other_site && !path.is_persistently_slow() &&
                              path.get_outage_duration() < 2 * kTiming.hold_down_time;
     const Duration hold_down_time = ends_detour ? kTiming.convergence_time : kTiming.hold_down_time;
     PathSummary& summary = summaries.emplace_back();

@@ -47,6 +47,7 @@ void RelayPath::handle_answer(TimePoint now, const link::FeedbackSample& sample)
   latest_rtt_ = sample.rtt.value_or(latest_rtt_);
   response_time_ =
       std::max(latest_rtt_, now - sample.outbound_send_time - link::kMaxFeedbackInterval);
+  if (response_time_ > kTiming.max_round_trip) pause_end_time_ = now;
   // An answer to an earlier datagram does not answer a probe.
   const PendingAnswer* pending = find_pending_answer();
   if (get_reachability() == Reachability::kProbing &&
@@ -167,6 +168,10 @@ Service RelayPath::get_service() const {
   if (!is_listed_ || (status != nullptr && status->is_draining)) return Service::kDraining;
   if (is_slow_) return Service::kSlow;
   return status != nullptr ? Service::kNormal : Service::kUnreported;
+}
+
+bool RelayPath::is_persistently_slow() const {
+  return is_slow_ && recovery_time_ - 3 * kTiming.convergence_time > pause_end_time_;
 }
 
 bool RelayPath::was_busy(TimePoint now) const {

@@ -59,6 +59,8 @@ class RelayPath {
   bool is_down() const { return get_reachability() == Reachability::kDown; }
   // It lasts beyond the report, while the calls that the relay has moved are still leaving.
   bool is_busy(TimePoint now) const { return attachment_ && now < busy_end_time_; }
+  // Whether it is slow, and was so for longer than the backlog of its latest pause can explain.
+  bool is_persistently_slow() const;
   // Whether it has been busy in the last minute.
   bool was_busy(TimePoint now) const;
   TimePoint get_busy_start_time() const { return busy_start_time_; }
@@ -106,6 +108,8 @@ class RelayPath {
   TimePoint recovery_time_;
   TimePoint down_time_;
   TimePoint stall_end_time_ = TimePoint::min();
+  // Of the latest answer that took longer than any round trip.
+  TimePoint pause_end_time_ = TimePoint::min();
   TimePoint start_end_time_;
   TimePoint busy_start_time_;
   TimePoint busy_end_time_ = TimePoint::min();

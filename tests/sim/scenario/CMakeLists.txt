@@ -22,6 +22,8 @@ listcast_add_scenario_test(relays/full-site --call-count 32 --relay-speed 0.2)
 listcast_add_scenario_test(relays/all-overloaded --call-count 9 --relay-speed 0.06)
 listcast_add_scenario_test(attribution/hidden-loss)
 listcast_add_scenario_test(attribution/small-losses)
+# Each simulated relay is sized for its load before the stall, which this churn can double.
+listcast_add_scenario_test(stability/host-stall --call-count 10 --no-churn)
 listcast_add_scenario_test(attribution/one-overloaded)
 listcast_add_scenario_test(attribution/overload --call-count 12)
 listcast_add_scenario_test(attribution/relay-faults --call-count 12)

@@ -54,6 +54,17 @@ class ClusterModel {
     }
   }
 
+  // The relay gets almost no CPU time for `duration`, and then works off its backlog for a second.
+  void stall_relay(size_t relay, Duration duration) {
+    speeds[relay] = 0.01;
+    for (const TimePoint end = now_ + duration; now_ < end; run_for(100ms)) {
+      ledgers_[relay].note_stall(now_);
+    }
+    speeds[relay] = get_load(relay) / 2;
+    run_for(1s);
+    speeds[relay] = 1;
+  }
+
   int move_count = 0;
   // By relay. Below 1 under a CPU quota.
   std::vector<double> speeds = std::vector(12, 1.0);
@@ -185,6 +196,42 @@ TEST_P(LoadLedgerTest, CappedRelayEvacuatesAtOnceAndGetsNoCallBack) {
       model.run_for(1s);
     }
   }
+}
+
+TEST_P(LoadLedgerTest, StallMovesNothingButALaterOverloadDoes) {
+  for (const double load : {0.1, 0.7}) {
+    ClusterModel model(2, 1, GetParam());
+    model.add_calls(0, load);
+    model.run_for(5s);
+    model.stall_relay(0, 2s);
+    model.run_for(3s);
+    EXPECT_EQ(model.move_count, 0) << load;
+    model.speeds[0] = load / 2;
+    model.run_for(600ms);
+    EXPECT_GT(model.move_count, 0) << load;
+  }
+}
+
+TEST(LoadLedgerStallTest, RelayAcceptsNoCallUntilItHasRecovered) {
+  LoadLedger ledger;
+  ledger.note_stall(TimePoint{100s});
+  EXPECT_FALSE(ledger.accept_offer(TimePoint{102s}, CallId{1}, 0.1));
+  EXPECT_TRUE(ledger.accept_offer(TimePoint{104s}, CallId{1}, 0.1));
+}
+
+TEST_P(LoadLedgerTest, BurstOnARelayThatFitsIntoItsCapDoesNotEvacuateIt) {
+  ClusterModel model(1, 2, GetParam());
+  model.add_calls(0, 0.3);
+  model.add_calls(1, 0.6);
+  model.run_for(20s);
+  model.speeds[0] = model.get_load(0) / 0.7;
+  model.run_for(3s);
+  const double load = model.get_load(0);
+  const double speed = std::exchange(model.speeds[0], load / 1.02);
+  model.run_for(600ms);
+  model.speeds[0] = speed;
+  model.run_for(1s);
+  EXPECT_GT(model.get_load(0), load / 2);
 }
 
 TEST_P(LoadLedgerTest, OneThreadThatShedsMovesNothingFromALightlyLoadedRelay) {
