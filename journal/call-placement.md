@@ -60,3 +60,27 @@ With the [rank scheduler](rank-scheduler.md), a capped relay serves audio so wel
 had video gaps of 8 s (simulated): one call was larger than the capped relay, so by that measure it fitted no neighbor. A relay now
 compares its work with its own usual cost, and offers calls at that cost. The gap is 410 to 480 ms in five seeds. It also needs to be behind
 on video, or every busy test machine would evacuate its relays. The evacuated relay looks idle, so it refuses calls for a minute.
+
+## A stall is not load
+
+After a whole machine stalled for 2 s, 144 of 450 participants were in other sites 10 s later, and stayed (measured). Traces showed four causes.
+
+| Cause | Change |
+|---|---|
+| A starved relay is full with little work, which is the sign of a CPU cap, and its backlog then shows twice its capacity. Its neighbor had drained its own backlog 300 ms sooner, and accepted. | Input that waited for 200 ms is a stall: no offer and no acceptance for 3.2 s. A quota's period is 100 ms, so a capped relay still evacuates. With 2 s, one seed offered calls at 2.04 s, for the keyframes of readmitted streams. |
+| The usual cost was an average over 20 s. A relay that had become slower, but still had room, evacuated at its next burst. | The average is over 1 s. |
+| The backlog made the relay busy, if only for 400 ms, and clients that had failed over avoided it for a minute. | A recovering relay does not become busy, and only 4 s of being busy keep a client in another site. |
+| The backlog made clients judge the relay slow, which holds it down for 5 to 10 s after the last symptom. | Symptoms that end within 3 s of a pause count as an outage, so a detour ends in 1 to 2 s. |
+
+Not built: returning the calls early. A capped relay without calls looks healthy, so they would move every few seconds.
+
+**The simulated `host-stall.json` fails without a stall.** It gives each relay a CPU for 1.33 times its own earlier load, for good. With 10 calls,
+the churn of 90 doubles a relay's work, and then its site really is full. With a pause of 1 ms, 8 of 10 seeds displaced members. CI therefore
+runs it with `--no-churn`.
+
+| Displaced members 10 s after the stall | Before | After |
+|---|---|---|
+| Simulated, `--no-churn`, 10 calls: seeds of 10 with any | 7 | 1, which fails alike with a pause of 1 ms: keyframes make its smallest relay slow |
+| The same with 20 calls | not run | 0 |
+
+Starvation that leaves input waiting for under 200 ms cannot be told from a cap in the second that P5 allows, and can still move calls.

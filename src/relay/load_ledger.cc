@@ -221,7 +221,7 @@ bool LoadLedger::accept_offer(TimePoint now, CallId call, double call_load) {
   const std::lock_guard lock(mutex_);
   remove_expired_transfers(now);
   if (now < std::max({refusal_end_, evacuation_end_, recovery_end_}) ||
-      meter_.get_recent_utilization() > kFullLoad ||
+      now < meter_.get_slow_time() + kSettleTime || meter_.get_recent_utilization() > kFullLoad ||
       std::max(meter_.get_load(), compute_load(now)) + call_load > kMaxAcceptedLoad) {
     return false;
   }

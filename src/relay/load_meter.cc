@@ -38,6 +38,7 @@ void LoadMeter::end_interval() {
                     : 1;
   const bool is_full = recent_utilization_ > kFullLoad;
   slow_interval_count_ = is_full && usual_load_ < 0.5 ? slow_interval_count_ + 1 : 0;
+  if (slow_interval_count_ > 0) slow_time_ = sample_time_;
   if (is_full) return;
   const double decay = compute_decay(duration, kUsualAveragingTime);
   usual_ = {usual_.busy_seconds * decay + interval.busy_seconds,

@@ -26,6 +26,8 @@ class LoadMeter {
   // If the relay is full with work that usually leaves it half idle, as under a CPU quota or a
   // flood, returns that usual utilization.
   std::optional<double> find_usual_load() const;
+  // When that was last so for even one interval.
+  TimePoint get_slow_time() const { return slow_time_; }
 
  private:
   struct Totals {
@@ -44,6 +46,7 @@ class LoadMeter {
   Totals usual_;
   double usual_load_ = 0;
   int slow_interval_count_ = 0;
+  TimePoint slow_time_ = TimePoint::min();
 };
 
 }  // namespace listcast::relay

@@ -71,7 +71,7 @@ void RelayPath::handle_status(TimePoint now, const wire::AttachmentStatus& statu
   const auto previous =
       std::exchange(attachment_->status, status).value_or(wire::AttachmentStatus{});
   if (status.move_to != previous.move_to) attachment_->requested_move = status.move_to;
-  if (!is_busy(now)) busy_start_time_ = now;
+  if (status.is_busy && !is_busy(now)) busy_start_time_ = now;
   busy_end_time_ =
       status.is_busy ? kNever : std::min(busy_end_time_, now + kTiming.convergence_time);
   start_end_time_ = status.is_starting ? now + wire::kRelayStartDuration : now;
@@ -175,7 +175,8 @@ bool RelayPath::is_persistently_slow() const {
 }
 
 bool RelayPath::was_busy(TimePoint now) const {
-  return now - kBusyMemory < busy_end_time_;
+  return now - kBusyMemory < busy_end_time_ &&
+         busy_end_time_ > busy_start_time_ + kTiming.hold_down_time;
 }
 
 bool RelayPath::has_recent_answer(TimePoint now) const {

@@ -61,7 +61,7 @@ class RelayPath {
   bool is_busy(TimePoint now) const { return attachment_ && now < busy_end_time_; }
   // Whether it is slow, and was so for longer than the backlog of its latest pause can explain.
   bool is_persistently_slow() const;
-  // Whether it has been busy in the last minute.
+  // Whether it has been busy in the last minute, for longer than a stall and its backlog last.
   bool was_busy(TimePoint now) const;
   TimePoint get_busy_start_time() const { return busy_start_time_; }
   // Whether the relay is probably failing for other members too, who may not know it yet.

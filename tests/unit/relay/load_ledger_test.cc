@@ -219,6 +219,16 @@ TEST(LoadLedgerStallTest, RelayAcceptsNoCallUntilItHasRecovered) {
   EXPECT_TRUE(ledger.accept_offer(TimePoint{104s}, CallId{1}, 0.1));
 }
 
+TEST(LoadLedgerStallTest, IntermittentlyStarvedRelayAcceptsNoCall) {
+  LoadLedger ledger;
+  TimePoint now{100s};
+  for (int index = 0; index < 30; ++index) {
+    ledger.set_utilization(now += 100ms, index == 25 ? 1 : 0.1, 1000);
+  }
+  EXPECT_FALSE(ledger.accept_offer(now, CallId{1}, 0.1));
+  EXPECT_TRUE(ledger.accept_offer(now + 1s, CallId{1}, 0.1));
+}
+
 TEST_P(LoadLedgerTest, BurstOnARelayThatFitsIntoItsCapDoesNotEvacuateIt) {
   ClusterModel model(1, 2, GetParam());
   model.add_calls(0, 0.3);
