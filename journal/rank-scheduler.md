@@ -39,3 +39,28 @@ Measured with `listcast-bench trial --duration 5`, three alternated runs on one 
 | | Audio p99, ms | 77, 112, 44 | 47, 40, 47 |
 | | p99 of all packets, ms | 237, 237, 145 | 105, 42, 90 |
 | 35 calls | Cores used | 0.53, 0.48, 0.50 | 0.48, 0.55, 0.48 |
+
+## Relay links
+
+The session's window and pacer decide what a link takes, and its queue is the signal. Feeding the session "while its queue is young" was
+not built: an empty queue is young, and would take the whole backlog. It gets twice the bytes that it sent in the last 10 ms.
+All figures are simulated.
+
+- **Serving a burst in arrival order cut too deep, again and again.** With constant streams at 0.95 of the rate, the pacer's limit ended, a
+  queue built up, and 11 of 20 streams stopped for 0.9 s in every 3 s. Links now always serve by rank, and 3 or 4 streams take the shortage.
+- **Weights rose for 8 s after a track began**, so all streams crossed the cutoff together once. The average now covers only the track's age.
+- **The shed packets made the healthy sender "lossy".** They are now a `congestion` verdict on the link.
+- **Routing around a queue is unstable.** `shared-links.json`, its remote calls during the 15 s of the fault, seed 1:
+
+| A link is slow, and bypassed | Changes of slowness | Offered over the rate | Audio | Keyframe requests |
+|---|---|---|---|---|
+| From 60 ms of queue | 164 | 4.1 | 99.61% | 541 |
+| If that lasts 800 ms | 90 | 2.0 | 99.63% | 631 |
+| If the neighbor is backlogged, or the round trip is steady without loss | 0 | 1.03 | 99.96% | 222 |
+
+In seed 5 the congestion's loss still made links avoided, with 2.9 times the rate on the detour. A link that sheds more than it loses is no longer avoided, and
+one with a long queue is not suspect. Six seeds then offer 1.01 to 1.06 times the rate, and deliver 99.89 to 99.96% of the audio. The price is that a
+congested link does not use a detour that has room.
+
+That rule shed a small call's video behind a delay that rose steadily, which looks like a queue. Counting a round trip that did not fall within 300 ms
+as slow did not help, and offered 1.1 to 1.6 times the rate. A link under 2 Mbit/s cannot congest its detour, so it is bypassed from 60 ms as before.

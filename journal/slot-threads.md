@@ -61,3 +61,8 @@ became 24 (measured), and the smaller batches kept the host saturated. It is now
   gave its slots to the others, which looked idle. A saturated thread's load now only rises.
 - The split load is 75% again, from 85%. With it, seven threads at 90% took the room of an eighth before a saturated one had
   reported. A thread that is not saturated now waits for both threads to settle.
+
+## Idle data sessions
+
+With slots that move during calls, 6 of 2,107 simulator seeds lost a packet or two without a fault. One end began to use a data session
+while the other closed it as idle. A session now takes no new media for the last second before its timeout, and no seed fails.

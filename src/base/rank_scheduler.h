@@ -32,13 +32,15 @@ class RankScheduler {
   // No packet waits longer, even if the server has stopped.
   static constexpr Duration kMaxWait = 2 * kDeadline + kDeadline / 4;
 
-  // `capacity` limits the sum of the waiting items' sizes.
-  explicit RankScheduler(size_t capacity) : capacity_(capacity) {}
+  // `capacity` limits the sum of the waiting items' sizes. Without `tolerates_bursts`, lower ranks
+  // always go first. The first cutoff is then exact, and otherwise about half of what fits.
+  RankScheduler(size_t capacity, bool tolerates_bursts)
+      : capacity_(capacity), tolerates_bursts_(tolerates_bursts) {}
 
   bool is_empty() const { return entries_.empty(); }
   bool is_shedding() const { return cutoff_ != kNoCutoff; }
   // Whether the server is behind by more than a burst, or sheds.
-  bool is_congested() const { return serves_by_rank_; }
+  bool is_congested() const { return is_congested_; }
   // Whether a packet of `rank` may go straight to a server that has room for it.
   bool can_bypass(Rank rank) const { return is_empty() && rank < cutoff_; }
   Duration get_delay(TimePoint now) const {
@@ -60,8 +62,8 @@ class RankScheduler {
   Item pop(TimePoint now) {
     note_pause(now);
     service_time_ = now;
-    Item item = remove_entry(serves_by_rank_ ? ranks_.begin() : find_oldest());
-    if (is_empty() && !is_shedding()) serves_by_rank_ = false;
+    Item item = remove_entry(is_congested_ || !tolerates_bursts_ ? ranks_.begin() : find_oldest());
+    if (is_empty() && !is_shedding()) is_congested_ = false;
     return item;
   }
 
@@ -71,16 +73,16 @@ class RankScheduler {
     note_pause(now);
     while (now >= get_next_deadline()) {
       if (now >= entries_.front().push_time + kMaxWait) {
-        serves_by_rank_ = true;
+        is_congested_ = true;
         shed(remove_entry(find_oldest()));
-      } else if (!std::exchange(serves_by_rank_, true)) {
+      } else if (!std::exchange(is_congested_, true)) {
         deadline_start_ = now;
       } else {
         lower_cutoff(now, entries_.front().rank, shed);
       }
     }
     if (!is_shedding()) {
-      serves_by_rank_ = serves_by_rank_ && !is_empty();
+      is_congested_ = is_congested_ && !is_empty();
     } else if (now >= raise_time_ && has_room && get_delay(now) <= kMaxDelayWithRoom) {
       raise_cutoff(now);
     }
@@ -138,7 +140,7 @@ class RankScheduler {
 
   void lower_cutoff(TimePoint now, Rank rank, const auto& shed) {
     cutoff_ = lowest_shed_rank_ = rank;
-    serves_by_rank_ = true;
+    is_congested_ = true;
     raise_time_ = now + (is_probing_ ? kRaiseDelayAfterMiss : kRaiseInterval);
     raise_step_ = 1;
     for (auto position = ranks_.lower_bound(rank); position != ranks_.end();) {
@@ -158,12 +160,13 @@ class RankScheduler {
   }
 
   size_t capacity_;
+  bool tolerates_bursts_;
   size_t size_ = 0;
   // Oldest first.
   std::list<Entry> entries_;
   RankIndex ranks_;
   Rank cutoff_ = kNoCutoff;
-  bool serves_by_rank_ = false;
+  bool is_congested_ = false;
   // Since the cutoff last changed.
   Rank lowest_shed_rank_ = kNoCutoff;
   // Whether the cutoff has risen since the shedding began.

@@ -33,7 +33,8 @@ class CongestedLink {
  private:
   static constexpr uint64_t kMinSessionQueueLimit = 4096;
 
-  RunScheduler scheduler_{kMaxWaitingPacketCount};
+  // A session holds video back only once its link has shown congestion.
+  RunScheduler scheduler_{kMaxWaitingPacketCount, /*tolerates_bursts=*/false};
   uint64_t session_queue_limit_ = kMinSessionQueueLimit;
   uint64_t sampled_sent_bytes_ = UINT64_MAX;
   TimePoint sample_time_;

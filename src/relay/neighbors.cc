@@ -36,6 +36,9 @@ constexpr Duration kHoldDownDuration = 500ms;
 // The packet interval of one audio stream. All avoided links share it.
 constexpr Duration kLossProbeInterval = 20ms;
 
+// 2 Mbit/s
+constexpr uint64_t kLightLinkSampleSize = 250'000 * telemetry::kSampleInterval / 1s;
+
 Duration get_idle_interval(const RouteTable& routes) {
   return std::clamp<Duration>(1000ms * routes.get_links().size() / kKeepalivesPerSecond,
                               kMinIdleInterval, kMaxIdleInterval);
@@ -267,8 +270,11 @@ void Neighbors::sample_links(TimePoint now) {
   // By then every neighbor of a dead relay has noticed, even over an idle link, and said so.
   const Duration settle_time = 2 * get_idle_interval(routes_) + 2s;
   for (const LinkState& link : routes_.get_links()) {
-    const Peer& peer = peers_[to_integer(link.neighbor)];
+    Peer& peer = peers_[to_integer(link.neighbor)];
     const link::SessionStatistics statistics = sum_link_statistics(peer);
+    peer.can_congest_detour =
+        statistics.sent_bytes >
+        std::exchange(peer.sampled_sent_bytes, statistics.sent_bytes) + kLightLinkSampleSize;
     telemetry_.sample_link(now, telemetry::Hop::for_relay(link.neighbor), statistics,
                            link.is_responsive, get_peer_address(link.neighbor));
     if (link.is_held_down && now >= peer.failure_time + kHoldDownDuration) {

@@ -74,6 +74,7 @@ class Neighbors final : private link::EndpointHandler {
     // When it was opened or last carried media.
     TimePoint use_time;
     bool was_established = false;
+    bool is_retired = false;
     link::SessionStatistics reported_statistics;
   };
 
@@ -95,6 +96,12 @@ class Neighbors final : private link::EndpointHandler {
     uint32_t advertisement_version = 0;
     TimePoint failure_time = TimePoint::min();
     TimePoint probe_time;
+    // The round trip has stayed near this value, without loss, since this time.
+    Duration steady_rtt{};
+    TimePoint steady_rtt_time;
+    uint64_t sampled_sent_bytes = 0;
+    // Whether this relay sent more than about one video stream in the last sample interval.
+    bool can_congest_detour = false;
     std::array<TimePoint, 2> echo_times;  // The older one first.
     TimePoint media_receive_time = TimePoint::min();
     TimePoint suspicion_end;
@@ -129,7 +136,9 @@ class Neighbors final : private link::EndpointHandler {
   void count_repaired(TimePoint now, RelayId neighbor, ByteView record);
   void send_loss_probe(TimePoint now);
   void remove_obsolete_links(TimePoint now);
-  void update_slowness(TimePoint now, const link::Session& session);
+  void update_slowness(TimePoint now, const link::Session& session,
+                       const link::FeedbackSample& sample);
+  bool has_suspect_silence(TimePoint now, const link::Session& session) const;
   void update_isolation(TimePoint now);
   void open_link(TimePoint now, RelayId neighbor);
   void close_link(TimePoint now, RelayId neighbor);

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kReportInterval = 100ms;
 // A data session without media closes before it would need a keepalive.
 constexpr Duration kIdleTimeout = 5s;
+// It takes no new media from this time on, because the other end may already be closing it.
+constexpr Duration kRetirementTimeout = kIdleTimeout - 1s;
 // A session stays active for a second after a media record.
 constexpr Duration kActivityRecordInterval = 400ms;
 
@@ -32,10 +34,6 @@ void combine_counters(link::SessionStatistics& left, const link::SessionStatisti
 
 void add_counters(link::SessionStatistics& total, const link::SessionStatistics& increase) {
   combine_counters(total, increase, [](uint64_t& left, uint64_t right) { left += right; });
-}
-
-bool is_healthy(const link::Session& session) {
-  return session.is_responsive() && !session.is_suspect();
 }
 
 }  // namespace
@@ -110,10 +108,15 @@ void Neighbors::report_data_session(TimePoint now, DataSession& data) {
 
 void Neighbors::maintain_data_sessions(TimePoint now) {
   data_report_time_ = now + kReportInterval;
+  std::vector<RelayId> neighbors;
   for (DataSession& data : data_sessions_) {
     if (data.session->carries_media(now)) data.use_time = now;
     report_data_session(now, data);
+    const bool is_retired = now >= data.use_time + kRetirementTimeout;
+    if (std::exchange(data.is_retired, is_retired) != is_retired)
+      neighbors.push_back(data.neighbor);
   }
+  for (const RelayId neighbor : neighbors) update_link_health(now, neighbor);
   close_data_sessions(now,
                       [&](const DataSession& data) { return now >= data.use_time + kIdleTimeout; });
 }
@@ -138,8 +141,9 @@ void Neighbors::update_link_health(TimePoint now, RelayId neighbor) {
   for (const DataSession& data : data_sessions_) {
     if (data.neighbor != neighbor || !data.was_established) continue;
     sessions.push_back(data.session);
+    if (data.is_retired) continue;
     if (peer.media_session == nullptr) peer.media_session = data.session;
-    is_suspect |= !is_healthy(*data.session);
+    is_suspect |= !data.session->is_responsive() || has_suspect_silence(now, *data.session);
   }
   if (link->is_suspect != is_suspect) routes_.modify_link(neighbor).is_suspect = is_suspect;
   if (!std::exchange(peer.is_healthy, link->is_responsive && !is_suspect) || peer.is_healthy)

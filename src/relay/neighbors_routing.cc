@@ -22,26 +22,52 @@ constexpr Duration kMaxEchoAge = 185ms;
 constexpr size_t kMaxSuspectCount = 8;
 // A link is slow from this much queue delay in its round trip, until that has halved.
 constexpr Duration kSlowQueueDelay = 60ms;
+constexpr Duration kMaxSteadyRttChange = 10ms;
+constexpr double kMaxSteadyLossRatio = 0.01;
+constexpr Duration kMinSteadyDuration = 700ms;
 
 }  // namespace
+
+// Behind a link's own long queue, missing datagrams are late or dropped, and copies would add to
+// the cause. A link that has really failed is soon unresponsive.
+bool Neighbors::has_suspect_silence(TimePoint now, const link::Session& session) const {
+  if (!session.is_suspect()) return false;
+  const LinkState* link = routes_.find_link(get_neighbor(session));
+  const link::SessionHealth health = session.get_health(now);
+  return health.smoothed_rtt - health.min_rtt <= kSlowQueueDelay ||
+         !peers_[session.get_tag()].can_congest_detour || (link != nullptr && link->is_slow);
+}
 
 void Neighbors::handle_health_change(TimePoint now, link::Session& session) {
   const RelayId neighbor = get_neighbor(session);
   const bool is_control_session = session.get_slot() == kControlSlot;
-  if (is_control_session) peers_[to_integer(neighbor)].is_control_suspect = session.is_suspect();
+  if (is_control_session)
+    peers_[to_integer(neighbor)].is_control_suspect = has_suspect_silence(now, session);
   update_link_health(now, neighbor);
   if (!is_control_session && !session.is_responsive()) {
     close_data_sessions(now, [&](const DataSession& data) { return data.session == &session; });
   }
 }
 
-// An idle neighbor answers late in order to save wakeups, so only a link in use becomes slow.
-void Neighbors::update_slowness(TimePoint now, const link::Session& session) {
+// A slow neighbor or a longer path is bypassed. A link's own queue is not: pacing drains it, and
+// its traffic would congest the detour and return. Such a queue varies, or is full and drops. An
+// idle neighbor answers late in order to save wakeups, so only a link in use becomes slow.
+void Neighbors::update_slowness(TimePoint now, const link::Session& session,
+                                const link::FeedbackSample& sample) {
   const link::SessionHealth health = session.get_health(now);
   const Duration queue_delay = health.smoothed_rtt - health.min_rtt;
   const bool was_slow = routes_.find_link(get_neighbor(session))->is_slow;
+  Peer& peer = peers_[session.get_tag()];
+  const Duration rtt = sample.rtt.value_or(peer.steady_rtt);
+  if (abs(rtt - peer.steady_rtt) > kMaxSteadyRttChange ||
+      std::max(health.inbound_loss_ratio, health.outbound_loss_ratio) > kMaxSteadyLossRatio) {
+    peer.steady_rtt = rtt;
+    peer.steady_rtt_time = now;
+  }
   const bool is_slow = was_slow ? queue_delay > kSlowQueueDelay / 2
-                                : queue_delay > kSlowQueueDelay && session.carries_media(now);
+                                : queue_delay > kSlowQueueDelay && session.carries_media(now) &&
+                                      (sample.is_peer_backlogged || !peer.can_congest_detour ||
+                                       now >= peer.steady_rtt_time + kMinSteadyDuration);
   if (is_slow == was_slow) return;
   routes_.modify_link(get_neighbor(session)).is_slow = is_slow;
   handle_link_change(now);
@@ -75,7 +101,7 @@ void Neighbors::handle_feedback(TimePoint now, link::Session& session,
                                 const link::FeedbackSample& sample) {
   if (session.get_slot() != kControlSlot) return;
   const RelayId neighbor = get_neighbor(session);
-  update_slowness(now, session);
+  update_slowness(now, session, sample);
   auto& echo_times = peers_[to_integer(neighbor)].echo_times;
   if (sample.rtt) echo_times = {echo_times[1], now};
   if (routes_.find_link(neighbor)->is_unverified && sample.rtt &&

@@ -153,7 +153,7 @@ class RelayCore final : private MediaHandler {
   std::vector<PacketRun> runs_;
   RoundBudget round_budget_;
   // The video that waits for the thread.
-  RunScheduler scheduler_{kMaxWaitingPacketCount};
+  RunScheduler scheduler_{kMaxWaitingPacketCount, /*tolerates_bursts=*/true};
   std::map<RelayId, CongestedLink> congested_links_;
   DropNoticeBuffer drop_notices_;
   // The larger of the thread's and the relay's. It rises at once and falls gradually.

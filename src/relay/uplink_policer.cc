@@ -23,8 +23,13 @@ constexpr double kNoticeBurstSize = 100;
 constexpr uint32_t kAveragingSeconds = 4;
 constexpr uint32_t kDecayDivisor = kAveragingSeconds * 1s / UplinkPolicer::kDecayInterval;
 
-uint8_t compute_weight(uint32_t copy_count) {
-  return std::min<int>(std::bit_width(copy_count / kAveragingSeconds), wire::kMaxWeight);
+// A new track's weight settles in this time. Weights that rose for seconds would cross a cutoff.
+constexpr float kMinAveragingSeconds = 1;
+
+uint8_t compute_weight(uint32_t copy_count, float averaged_seconds) {
+  const float rate =
+      static_cast<float>(copy_count) / std::max(averaged_seconds, kMinAveragingSeconds);
+  return std::min<int>(std::bit_width(static_cast<uint32_t>(rate)), wire::kMaxWeight);
 }
 
 }  // namespace
@@ -39,7 +44,8 @@ bool UplinkPolicer::admit_record(TimePoint now, wire::MediaRecord& record) {
   wire::MediaHeader& header = record.header;
   ClassState& state = classes_[to_integer(header.media_class)];
   state.copy_count += header.receivers.size();
-  header.weight = state.weight = std::max(state.weight, compute_weight(state.copy_count));
+  header.weight = state.weight =
+      std::max(state.weight, compute_weight(state.copy_count, state.averaged_seconds));
   if (record.is_drop_notice()) return notice_limiter_.try_consume(now);
   const size_t size = record.payload.size();
   if (header.media_class == wire::MediaClass::kVideo) {
@@ -60,8 +66,11 @@ bool UplinkPolicer::admit_padding(TimePoint now, size_t size) {
 // A weight falls only well below its lower bound, so that a steady sender keeps its rank.
 void UplinkPolicer::decay_weights() {
   for (ClassState& state : classes_) {
-    state.weight = std::min(state.weight, compute_weight(state.copy_count + state.copy_count / 4));
+    state.weight = std::min(state.weight, compute_weight(state.copy_count + state.copy_count / 4,
+                                                         state.averaged_seconds));
     state.copy_count -= (state.copy_count + kDecayDivisor - 1) / kDecayDivisor;
+    state.averaged_seconds = state.copy_count == 0 ? 0 : state.averaged_seconds;
+    state.averaged_seconds += (kAveragingSeconds - state.averaged_seconds) / kDecayDivisor;
   }
 }
 

@@ -29,6 +29,8 @@ class UplinkPolicer {
     TokenBucket limiter;
     // Decays exponentially.
     uint32_t copy_count = 0;
+    // The time that `copy_count` covers by the next decay.
+    float averaged_seconds = 0;
     uint8_t weight = 0;
   };
 

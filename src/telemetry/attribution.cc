@@ -187,7 +187,12 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay,
       increment.queue_drop_count;
   neighbor.inbound_total += increment.inbound;
   neighbor.is_responsive = is_responsive;
-  neighbor.avoidance.update_state(now, neighbor.meter.get_outbound().raw);
+  // The traffic of a link that sheds more than it loses would congest the detour, and return.
+  const LossWindow& outbound = neighbor.meter.get_outbound().raw;
+  if (neighbor.avoidance.is_avoided() ||
+      neighbor.congestion.raw.get_sum(now).lost <= outbound.get_sum(now).lost) {
+    neighbor.avoidance.update_state(now, outbound);
+  }
   record_overflow_loss(now, Hop::for_relay(relay), neighbor.meter, increment.allowed_loss,
                        counters);
   if (is_responsive) {

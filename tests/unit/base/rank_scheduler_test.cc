@@ -58,7 +58,7 @@ class RankSchedulerTest : public testing::Test {
     return result;
   }
 
-  RankScheduler<Packet> scheduler{16384};
+  RankScheduler<Packet> scheduler{16384, /*tolerates_bursts=*/true};
   std::array<bool, kStreamCount> is_shed{};
   TimePoint now{100s};
   uint32_t next_packet_index = 0;
@@ -95,6 +95,15 @@ TEST_F(RankSchedulerTest, ProbingForRoomNeitherDelaysNorShedsTheRanksThatFit) {
   EXPECT_FALSE(scheduler.is_shedding());
 }
 
+TEST_F(RankSchedulerTest, WithoutBurstsTheFirstCutoffShedsOnlyWhatDoesNotFit) {
+  scheduler = {16384, /*tolerates_bursts=*/false};
+  for (int round = 0; round < 200; ++round) {
+    apply_load(1.25, 10ms);
+    ASSERT_LE(std::ranges::count(is_shed, true), 45);
+  }
+  EXPECT_GE(std::ranges::count(is_shed, true), 40);
+}
+
 TEST_F(RankSchedulerTest, ShedsNothingUnderACpuQuotaThatSuffices) {
   apply_load(2, 3s);
   for (int period = 0; period < 100; ++period) {
@@ -125,7 +134,7 @@ TEST_F(RankSchedulerTest, ServesEveryStreamTwoSecondsAfterAPause) {
 }
 
 TEST_F(RankSchedulerTest, AFullQueueShedsItsHighestRank) {
-  RankScheduler<int> small_scheduler(4);
+  RankScheduler<int> small_scheduler(4, /*tolerates_bursts=*/true);
   std::vector<int> shed_items;
   for (const int rank : {3, 1, 7, 7, 2, 9, 6}) {
     small_scheduler.push(now, rank, 1, int{rank}, [&](int item) { shed_items.push_back(item); });
