@@ -105,11 +105,9 @@ HttpResponse BackendServer::run_list_request(const HttpRequest& request) {
   const absl::Cleanup release_permit = [this] { list_permits_.release(); };
   const CallPage page = list_calls(get_directory(), range.after_name, range.limit);
   if (page.error) throw translate_error(*page.error);
-  // One JSON value of all rosters would take ten times the memory of their text.
   std::vector<std::string> calls;
   calls.reserve(page.calls.size());
-  for (const membership::Roster& roster : page.calls)
-    calls.push_back(http::serialize_json(format_roster(roster)));
+  for (const membership::Roster& roster : page.calls) calls.push_back(serialize_roster(roster));
   const nlohmann::json next_after = page.next_after ? nlohmann::json(*page.next_after) : nullptr;
   return {.body = fmt::format(R"({{"calls":[{}],"next_after":{}}})", fmt::join(calls, ","),
                               http::serialize_json(next_after))};

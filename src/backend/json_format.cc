@@ -4,35 +4,37 @@
 
 #include <nlohmann/json.hpp>
 
+#include "http/message.h"
 #include "telemetry/published_verdict.h"
 
 namespace listcast::backend {
 
 using nlohmann::json;
 
-json format_roster(const membership::Roster& roster) {
-  json members = json::array();
+std::string serialize_roster(const membership::Roster& roster) {
+  std::vector<std::string> members;
   for (const membership::Member& member : roster.members) {
-    json relays = json::array();
+    std::vector<uint16_t> relays;
     for (const RelayId relay : member.locators.relays) {
       if (relay != kNoRelay) relays.push_back(to_integer(relay));
     }
     const bool is_include = member.filter.mode == membership::SourceFilter::Mode::kInclude;
-    members.push_back({{"id", to_integer(member.id)},
-                       {"identity", member.identity},
-                       {"relays", relays},
-                       {"grants",
-                        {{"publish", member.grants.can_publish},
-                         {"subscribe", member.grants.can_subscribe},
-                         {"share_address", member.grants.can_share_address}}},
-                       {"filter",
-                        {{"mode", is_include ? "include" : "exclude"},
-                         {"identities", member.filter.identities}}}});
+    members.push_back(fmt::format(
+        R"({{"id":{},"identity":{},"relays":[{}],)"
+        R"("grants":{{"publish":{},"subscribe":{},"share_address":{}}},)"
+        R"("filter":{{"mode":"{}","identities":{}}}}})",
+        to_integer(member.id), http::serialize_json(member.identity), fmt::join(relays, ","),
+        member.grants.can_publish, member.grants.can_subscribe, member.grants.can_share_address,
+        is_include ? "include" : "exclude", http::serialize_json(member.filter.identities)));
   }
-  return {{"name", roster.call_name},
-          {"call_id", telemetry::format_call_id(roster.call_id)},
-          {"version", roster.version},
-          {"members", members}};
+  return fmt::format(R"({{"name":{},"call_id":"{}","version":{},"members":[{}]}})",
+                     http::serialize_json(roster.call_name),
+                     telemetry::format_call_id(roster.call_id), roster.version,
+                     fmt::join(members, ","));
+}
+
+json format_roster(const membership::Roster& roster) {
+  return json::parse(serialize_roster(roster));
 }
 
 json format_event(const directory::CallEvent& event) {
