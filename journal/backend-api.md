@@ -24,6 +24,8 @@ Merging the replicas' local lists needs their tombstones, to overrule a lagging 
    the proposer's window shrank to 128 rounds, reads were refused after 2 s, and a third of the calls stayed unread.
 2. Now nodes list versions too. If a majority agrees and one replica has that commit, the intersection argument of a READ round already holds.
    Only calls that are changing need a round.
+3. Through the API, with 300 ms of TCP round trip between nodes, that took 15.1 and 15.0 s on the starved machine. Writing the text directly instead of
+   building JSON values gave 7.0, 7.3 and 6.5 s.
 
 Rosters cross the network once, as protobuf. Nodes forward over their admin API, because peer sessions exist only between nodes that share a shard.
 

@@ -53,3 +53,14 @@ whose three replicas are silent begins handshakes with the other two, and most o
 *A miss that the test first hid by luck:* if the call was purged meanwhile, the answer needs a Paxos round. With two dead replicas at 340 ms that
 is up to 2.6 s. A replica cannot answer alone, because it may only have missed the call's rewrite. Keeping such tombstones for a day would
 double the purge's work, and halving the retry period would double a long outage's traffic. It is listed as a limit.
+
+Side by side on a machine at four times its capacity, 15,000 clients on ten nodes, paused for 30 s (measured, one run each):
+
+| | 0.3.0 | Now |
+|---|---|---|
+| Peak datagrams/s during; after | 110,141; 76,879 | 15,871; 13,753 |
+| Socket overflows; refused joins | 13,164; 172 | 0; 0 |
+| Join p99 after the pause | 16.9 s | 3.4 s |
+
+With 200,000 clients the peaks were 169,786, 175,653 and 189,240. The slowest request afterwards took 12 s, over 90 s and 60 s, at load averages of about 70, 100
+and 105 on 32 cores; only the last run deferred its handshakes. Whether the nodes or the load generator were the bound is unknown, and needs an idle machine.
