@@ -144,10 +144,14 @@ P6. `all-lossy` ran 40 calls, `cost` 20, and `relay-series-peak` and four `direc
   Only the monitor knows both ends, so it leaves these out.
 - `relay-faults` showed false blame on three seeds of five. The relay had really shed packets, which their senders replayed through the backup.
   The simulator now knows what a capped relay sheds. The lab on real processes still does not.
-- The worst time of `many-faults` fell from 17.6 to 6.6 s only because the random draws changed. The 17.6 s was a link that dropped one datagram in
+- The worst time of `many-faults` fell from 17.6 to 6.6 s, and to 10.6 s a few commits later, only because the random draws changed. The 17.6 s was a link that dropped one datagram in
   15 s, and about one bursty audio link in 30 still will. A verdict before a drop would break P7, so only the checker's clock can change: it could start with
   the first 10 s that lose over 1%.
 - Real processes on a machine with a load of over 100 give thousands of `slow` and `failover` rows that no injected fault explains. The relays
   really stalled, and the lab marks these runs invalid.
 - Video that was shed for a link counted as the stream's loss inside the sending relay, so traces and `degraded` rows named a healthy relay. The
   restored end-to-end test for `degraded` rows found it. These packets now count as sent on the branch, and a probe flag lets the next relay show them on the link.
+- `call-history` with 12 calls on real processes, seeds 1 to 5, all invalid by 2.3 to 3.1 ms of lateness: no missing row. Seed 2 had 8 unexplained
+  rows, the first a 100 ms stall of a relay at 2.4 s; the others had none.
+- In `many-faults`, three or four relay links with only random or bursty loss get a `congestion` verdict too. It is true: their senders shed 31 to 67% of the
+  packets (seed 1), for example 47% at 5% random loss. That is a fault of the link's rate control, and is open.
