@@ -59,6 +59,17 @@ Behind 500 kbit/s, Firefox keeps its top layer at about 2 frames per second inst
 - The first probes cost a third of the throughput of a 600 kbit/s uplink. The cause was not the probe: an answer without `a=extmap-allow-mixed` made Chromium recreate its send
   stream at *every* negotiation, so each join had cost a keyframe from every camera.
 
+## Goals
+
+The means of the final comparison meet every goal: freezes (1 on Wi-Fi, 20 at 10% loss), concealment (0.2, 0.5 and 2%), at most half of Janus's freezes in the four
+lossy cases, and full rate within 8 s. One of the four Wi-Fi runs had 3 freezes per minute; in it the sender made only 23 frames per second. The baseline of 0.3.0, 2 runs each in the same
+order of cases, had 0, 3, 3.8 and 55.5 freezes, and 1.1, 2.5, 1.6 and 10.4% concealed.
+
+- The final runs gave the emulator and both servers a higher CPU priority than the browsers. An earlier set without that had timer errors of 19 to 100 ms at p99, in which
+  both servers fell as low as 140 kbit/s. There Listcast froze about as often as Janus with 1% loss and Wi-Fi, once for 5.2 s. Whether the downlink's controller takes such stalls for a queue is open.
+- With Wi-Fi at both ends, the video rate is 17% below Janus's. The cause is not isolated: the sender's estimator, or the receiver's limit that REMB passes on.
+- Audio waits 28 to 75 ms longer in the jitter buffer, probably because it grows to use the repairs.
+
 ## Large packets
 
 Splitting at 1,188 bytes, the payload of a 1,200-byte packet, doubled the packets of senders with 1,200-byte payloads and overloaded the gateway's benchmark. The limit is 1,200.
