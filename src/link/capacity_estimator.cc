@@ -42,6 +42,10 @@ bool CapacityEstimator::add_sample(const Sample& sample) {
       datagram_count,
       std::max(0.0, 1 - get_increase(&DirectionCounters::received_count) / datagram_count),
       min_delay - *base_delay_};
+  if (start->time >= period_.effective_time) {
+    period_.datagram_count += datagram_count;
+    period_.lost_count += datagram_count * interval.loss_ratio;
+  }
   if (has_enough_datagrams && duration < 2 * kActiveSilenceTimeout && is_congested(interval)) {
     lower_limit(interval, sample.rtt);
   } else {
@@ -80,8 +84,19 @@ void CapacityEstimator::lower_limit(const Interval& interval, Duration rtt) {
   // The queue drains within a second, and a policer's bucket refills.
   const double unused_share =
       std::clamp(to_seconds(interval.queue_delay), 4 * kToleratedLossRatio, 0.25);
-  bits_per_second_ = episode_->delivered_bits_per_second / (1 - std::min(base_loss_ratio_, 0.5)) *
-                     (1 - unused_share);
+  const double limit = episode_->delivered_bits_per_second / (1 - std::min(base_loss_ratio_, 0.5)) *
+                       (1 - unused_share);
+  if (bits_per_second_ == 0) period_ = {interval.end_time + rtt, limit};
+  bits_per_second_ = limit;
+  // A policer stops dropping at the first limit. Random loss would lower it without end. If the
+  // capacity has fallen again, the period's mean loss is low, and the next intervals show the
+  // excess.
+  if (interval.queue_delay <= kStandingQueueDelay && period_.datagram_count > 0 &&
+      limit < (1 - 2 * unused_share) * period_.initial_bits_per_second) {
+    base_loss_ratio_ = period_.lost_count / period_.datagram_count;
+    bits_per_second_ = 0;
+    episode_.reset();
+  }
   congestion_time_ = interval.end_time;
 }
 

@@ -45,6 +45,15 @@ class CapacityEstimator {
     double delivered_bits_per_second = 0;
   };
 
+  // The time since the hop got its limit. It can span many episodes.
+  struct LimitedPeriod {
+    // From then on, the peer receives what was sent under the limit.
+    TimePoint effective_time;
+    double initial_bits_per_second = 0;
+    double datagram_count = 0;
+    double lost_count = 0;
+  };
+
   bool is_congested(const Interval& interval) const;
   void lower_limit(const Interval& interval, Duration rtt);
   void raise_limit(const Interval& interval, Duration duration);
@@ -55,6 +64,7 @@ class CapacityEstimator {
   std::optional<Duration> base_delay_;
   double base_loss_ratio_ = 0;
   std::optional<Episode> episode_;
+  LimitedPeriod period_;
   TimePoint congestion_time_;
   double bits_per_second_ = 0;
 };
