@@ -98,9 +98,10 @@ typedef struct ListcastContextOptions {
 typedef struct ListcastClientOptions {
   size_t struct_size;
   const char* token;
-  const char* site;            // Optional
-  const char* local_address;   // Optional
-  uint32_t audio_duplication;  // LISTCAST_DUPLICATE_*
+  const char* site;              // Optional
+  const char* local_address;     // Optional
+  uint32_t audio_duplication;    // LISTCAST_DUPLICATE_*
+  uint64_t max_direct_bit_rate;  // 0 for the default
 } ListcastClientOptions;
 
 typedef struct ListcastTrackConfig {

@@ -56,6 +56,7 @@ class ClientOptions(SizedStructure):
         ("site", c_char_p),
         ("local_address", c_char_p),
         ("audio_duplication", c_uint32),
+        ("max_direct_bit_rate", c_uint64),
     ]
 
 

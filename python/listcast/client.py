@@ -73,6 +73,7 @@ class Client:
         site: str = "",
         local_address: str = "",
         audio_duplication: AudioDuplication = AudioDuplication.ON_SUSPICION,
+        max_direct_bit_rate: int = 0,
         on_event: Optional[Callable[[Event], None]] = None,
     ) -> None:
         self._queue = EventQueue()
@@ -82,6 +83,7 @@ class Client:
             site=encode_text("site", site),
             local_address=encode_text("local_address", local_address),
             audio_duplication=check_range("audio_duplication", audio_duplication),
+            max_direct_bit_rate=check_range("max_direct_bit_rate", max_direct_bit_rate, 2**64 - 1),
         )
         callbacks = _native.Callbacks(user_data=key, **_events.CALLBACKS)
         pointer = ctypes.c_void_p()

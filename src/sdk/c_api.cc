@@ -207,7 +207,9 @@ ListcastStatus listcast_create_client(ListcastContext* context,
          .site = read_optional_text(copy.site),
          .local_address = read_optional_text(copy.local_address),
          .audio_duplication = require_enumerator(copy.audio_duplication, AudioDuplication::kAlways,
-                                                 "audio_duplication")},
+                                                 "audio_duplication"),
+         .max_direct_bit_rate =
+             copy.max_direct_bit_rate != 0 ? copy.max_direct_bit_rate : kDefaultMaxDirectBitRate},
         callbacks ? read_struct(callbacks, "callbacks") : ListcastCallbacks{});
   });
 }

@@ -151,6 +151,8 @@ HostedClient& Driver::create_client(const ClientOptions& options, Listener& list
   client::ClientOptions core_options{.topology = {view, &view->topology}, .token = options.token};
   core_options.clock_id = io::read_clock_id();
   core_options.audio_duplication = options.audio_duplication;
+  if (options.max_direct_bit_rate == 0) throw std::invalid_argument("max_direct_bit_rate is 0");
+  core_options.max_direct_bits_per_second = static_cast<double>(options.max_direct_bit_rate);
   if (!options.site.empty()) core_options.site = options.site;
   const auto hosted =
       std::make_shared<HostedClient>(std::move(core_options), view, *local_address, listener,

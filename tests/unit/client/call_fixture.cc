@@ -63,6 +63,7 @@ Participant& CallFixture::add_participant(size_t site, auth::Grants grants, bool
   const size_t index = participants_.size();
   ClientOptions options{topology_, create_token("member " + std::to_string(index), grants)};
   options.audio_duplication = audio_duplication_;
+  options.max_direct_bits_per_second = max_direct_bits_per_second_;
   options.exchanges_peer_data = exchanges_peer_data_;
   if (has_site_hint) options.site = cluster_.config.sites[site].name;
   Participant& participant = participants_.emplace_back(

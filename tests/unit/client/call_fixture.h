@@ -76,6 +76,7 @@ class CallFixture : public ::testing::TestWithParam<int>, private directory::Sto
   // One-way delay between any two sites.
   Duration site_delay_ = 40ms;
   AudioDuplication audio_duplication_ = AudioDuplication::kOnSuspicion;
+  double max_direct_bits_per_second_ = kDefaultMaxDirectBitRate;
   bool exchanges_peer_data_ = false;
   cluster::GeneratedCluster cluster_;
   std::shared_ptr<const topology::Topology> topology_;

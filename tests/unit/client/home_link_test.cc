@@ -126,11 +126,14 @@ TEST_P(HomeLinkTest, OverloadedUplinkDropsWholeFramesAndReportsTarget) {
                      window_start_);
     // The target is lower while a backlog has to drain.
     uint64_t highest_target = 0;
+    uint64_t target_sum = 0;
     for (int step = 0; step < 100; ++step) {
       run_for(20ms);
+      target_sum += participants_[index].target_bit_rate;
       highest_target = std::max(highest_target, participants_[index].target_bit_rate);
     }
     EXPECT_NEAR(highest_target, 750e3, 150e3);
+    EXPECT_GT(target_sum / 100, 500e3);
     EXPECT_GT(participants_[index].core.get_statistics().withheld_packet_count, 0);
   }
   EXPECT_GT(summarize_worst(kVideo).delivery_ratio, 0.25);
@@ -371,6 +374,18 @@ TEST_P(HomeLinkTest, TwelveMembersFallBackOnFiveMegabitsAndReturn) {
   expect_load_within_uplinks(return_time - 2s);
   EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
   EXPECT_EQ(participants_[0].transport, TransportStatus{TransportMode::kRelay});
+}
+
+TEST_P(HomeLinkTest, FallbackStaysWithinAConfiguredCeilingOnAFastLink) {
+  max_direct_bits_per_second_ = 2.5e6;
+  add_participants_with_uplink(6, 20e6);
+  start_call();
+  const TimePoint failure_time = now();
+  run_fallback(6s);
+  for (const Participant& participant : participants_) {
+    EXPECT_LE(participant.uplink.find_peak_load(failure_time) * 20e6, max_direct_bits_per_second_);
+    EXPECT_EQ(count_complete_flows(&participant, nullptr, kVideo), 1);
+  }
 }
 
 TEST_P(HomeLinkTest, TwelveMembersKeepAudioOnTwoMegabits) {
