@@ -84,6 +84,23 @@ class RelayHealthTest : public CallFixture {
   // Returns nothing to drop the datagram.
   std::function<std::optional<Duration>(const Datagram&)> get_added_delay_;
 
+  void expect_reattachment(const std::function<bool(uint16_t)>& changes_address) {
+    cluster::ClusterConfig config = cluster_.config;
+    for (cluster::RelayNode& node : config.relays) {
+      if (!changes_address(to_integer(node.id))) continue;
+      node.client_address.advertised.port += 7;
+      get_relay(to_integer(node.id)).client_port->address = node.client_address.advertised;
+    }
+    const auto topology = std::make_shared<topology::Topology>(config);
+    for (Participant& participant : participants_) participant.core.set_topology(now(), topology);
+    run_for(6s);
+    for (Participant& participant : participants_) participant.start_media({});
+    run_for(1s);
+    measure_for(1s);
+    EXPECT_EQ(participants_[0].transport.mode, TransportMode::kRelay);
+    EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+  }
+
  private:
   std::multimap<TimePoint, Datagram> delayed_datagrams_;
 };
@@ -127,7 +144,7 @@ TEST_P(RelayHealthTest, SiteLossCosts600MillisecondsAndNoDatagramStorm) {
   run_for(1s);
   RecordProperty("datagram_percent",
                  static_cast<int>(100 * (datagram_count - initial_count) / usual_count));
-  EXPECT_LT(datagram_count - initial_count, 5 * usual_count / 2);
+  EXPECT_LT(datagram_count - initial_count, 2 * usual_count);
   window_end_ = now();
   expect_audio_gap_below(600ms);
 }
@@ -266,27 +283,19 @@ TEST_P(RelayHealthTest, FirstSpeakerIsHeardAfterAnUnnoticedPartition) {
   }
 }
 
+TEST_P(RelayHealthTest, ReattachesInThreeSitesWhenAllRelaysChangeTheirAddresses) {
+  for (size_t site = 0; site < 3; ++site) add_participant(site, {}, /*has_site_hint=*/false);
+  join_all();
+  expect_reattachment([](uint16_t /*relay*/) { return true; });
+}
+
 TEST_P(RelayHealthTest, ReattachesWhenSurplusRelaysChangeTheirAddresses) {
   for (int index = 0; index < 2; ++index) add_participant(0, {}, /*has_site_hint=*/false);
   join_all();
-  cluster::ClusterConfig config = cluster_.config;
-  for (cluster::RelayNode& node : config.relays) {
-    const RelaySelection relays = participants_[0].core.get_relays();
-    const uint16_t id = to_integer(node.id);
-    // The first seed changes every address.
-    if (GetParam() > 1 && (id == relays.primary || id == relays.backup || id == relays.remote))
-      continue;
-    node.client_address.advertised.port += 7;
-    get_relay(to_integer(node.id)).client_port->address = node.client_address.advertised;
-  }
-  const auto topology = std::make_shared<topology::Topology>(config);
-  for (Participant& participant : participants_) participant.core.set_topology(now(), topology);
-  run_for(6s);
-  for (Participant& participant : participants_) participant.start_media({});
-  run_for(1s);
-  measure_for(1s);
-  EXPECT_EQ(participants_[0].transport.mode, TransportMode::kRelay);
-  EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+  const RelaySelection relays = participants_[0].core.get_relays();
+  expect_reattachment([&](uint16_t id) {
+    return id != relays.primary && id != relays.backup && id != relays.remote;
+  });
 }
 
 }  // namespace
