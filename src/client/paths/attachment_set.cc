@@ -169,11 +169,13 @@ ReplayRequest AttachmentSet::update_attachments(TimePoint now) {
 
   const RelayPath& media_path = get_path(plan_.media_relay);
   const bool is_isolated = media_path.get_service() == Service::kIsolated;
-  if (replay_start_time_ == kNever &&
-      (is_isolated || media_path.get_reachability() >= Reachability::kSuspect)) {
+  const bool is_overdue = media_path.get_reachability() >= Reachability::kSuspect;
+  const bool was_overdue = std::exchange(is_media_path_overdue_, is_overdue);
+  if (replay_start_time_ == kNever ? is_isolated || is_overdue : is_overdue && !was_overdue) {
     // An isolated relay has been acknowledging packets that it could not forward.
     replay_start_time_ =
-        media_path.get_unconfirmed_time() - (is_isolated ? kTiming.max_round_trip : 0ns);
+        std::min(replay_start_time_,
+                 media_path.get_unconfirmed_time() - (is_isolated ? kTiming.max_round_trip : 0ns));
     // All standbys are probed at once, so a failed site costs one timeout, not one per relay.
     probe_all_relays(now);
   }

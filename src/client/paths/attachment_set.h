@@ -134,6 +134,7 @@ class AttachmentSet {
   // Video is replayed only to a relay that has answered. If all have failed, a replay to each in
   // turn would fill the uplink.
   bool has_video_moved_ = false;
+  bool is_media_path_overdue_ = false;
   TimePoint duplication_end_time_;
   TimePoint last_send_time_ = TimePoint::min();
   TimePoint next_deadline_ = kNever;

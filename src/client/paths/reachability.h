@@ -34,8 +34,9 @@ struct PendingAnswer {
   void handle_other_answer(TimePoint now, TimePoint send_time, Duration extra_round_trip) {
     if (send_time >= start_time) {
       // After a stall of the client's own link, the answers arrive within moments of each other.
-      failure_time =
-          std::min(failure_time, now + std::max(extra_round_trip, 0ns) + kTiming.answer_margin / 5);
+      // Leaving a much more distant relay by mistake costs less than waiting for it.
+      const Duration wait = std::clamp(extra_round_trip, 0ns, 2 * kTiming.answer_margin);
+      failure_time = std::min(failure_time, now + wait + kTiming.answer_margin / 5);
     } else if (failure_time == kNever) {
       // The request may still wait in the queue that delayed this answer.
       timeout_time = now + kTiming.convergence_time;
