@@ -171,7 +171,9 @@ ReplayRequest AttachmentSet::update_attachments(TimePoint now) {
   const bool is_isolated = media_path.get_service() == Service::kIsolated;
   const bool is_overdue = media_path.get_reachability() >= Reachability::kSuspect;
   const bool was_overdue = std::exchange(is_media_path_overdue_, is_overdue);
-  if (replay_start_time_ == kNever ? is_isolated || is_overdue : is_overdue && !was_overdue) {
+  // Isolation can last, and the relay can still fail meanwhile.
+  if (replay_start_time_ == kNever ? is_isolated || is_overdue
+                                   : is_isolated && is_overdue && !was_overdue) {
     // An isolated relay has been acknowledging packets that it could not forward.
     replay_start_time_ =
         std::min(replay_start_time_,

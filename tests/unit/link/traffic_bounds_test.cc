@@ -92,8 +92,14 @@ class CapacityEstimatorTest : public TrafficBoundsTest {
       const double waiting_bits = queue_bits_ + bits - delivered_bits;
       queue_bits_ = std::min(waiting_bits, capacity_ * to_seconds(max_queue_delay_));
       expected_bits_ += delivered_bits + waiting_bits - queue_bits_;
-      const int lost_count = std::binomial_distribution(
-          static_cast<int>(delivered_bits / 8 / kDatagramSize), random_loss_ratio_)(random_);
+      const int count = static_cast<int>(delivered_bits / 8 / kDatagramSize);
+      int lost_count = 0;
+      for (int index = 0; index < count; ++index) {
+        is_in_burst_ =
+            draw_uniform(0, 1) < (is_in_burst_ ? 1 - (1 - random_loss_ratio_) / mean_burst_length_
+                                               : random_loss_ratio_ / mean_burst_length_);
+        lost_count += is_in_burst_ ? 1 : 0;
+      }
       received_bits_ += delivered_bits - 8.0 * kDatagramSize * lost_count;
       estimator_.add_sample(
           {now_,
@@ -127,6 +133,8 @@ class CapacityEstimatorTest : public TrafficBoundsTest {
   Duration delay_ = 20ms;
   Duration max_queue_delay_ = 200ms;
   double random_loss_ratio_ = 0;
+  double mean_burst_length_ = 1;
+  bool is_in_burst_ = false;
   double queue_bits_ = 0;
   double expected_bits_ = 0;
   double received_bits_ = 0;
@@ -149,6 +157,14 @@ TEST_P(CapacityEstimatorTest, IgnoresALongerRouteAndRandomLoss) {
   random_loss_ratio_ = draw_uniform(0.01, 0.12);
   run_for(2s);
   EXPECT_GT(run_for(10s) / demand_, 0.95) << random_loss_ratio_ << " of " << demand_;
+}
+
+TEST_P(CapacityEstimatorTest, IgnoresBurstyLoss) {
+  random_loss_ratio_ = draw_uniform(0.01, 0.06);
+  mean_burst_length_ = draw_uniform(2, 20);
+  run_for(2s);
+  EXPECT_GT(run_for(20s) / demand_, 0.9)
+      << random_loss_ratio_ << " of " << demand_ << " in bursts of " << mean_burst_length_;
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TrafficBoundsTest, ::testing::Range(1, 11));
