@@ -84,3 +84,7 @@ runs it with `--no-churn`.
 | The same with 20 calls | not run | 0 |
 
 Starvation that leaves input waiting for under 200 ms cannot be told from a cap in the second that P5 allows, and can still move calls.
+
+At first only the excess over 90% left the site. A site's only relay then stopped video for 3.6 and 1.4 s (`overload-3105` and `-3219`,
+simulated), because the demand is capped at twice the capacity and each further round waits for the previous one. Offering every call gives 1.2 and 0.7 s.
+The first still misses 1 s: the offer and the members' attachment each take round trips of 280 ms.

@@ -155,7 +155,7 @@ std::vector<LoadLedger::Offer> LoadLedger::select_offers(TimePoint now, const Co
   if (is_full || round.is_evacuating || now >= balanced_time_ + kSettleTime) {
     offer_within_site(round);
   }
-  if (is_full) offer_to_other_sites(round);
+  if (is_full || round.is_evacuating) offer_to_other_sites(round);
   return std::move(round.offers);
 }
 
@@ -185,7 +185,7 @@ void LoadLedger::offer_within_site(Round& round) {
 // No call that offer_within_site has left fits into the site.
 void LoadLedger::offer_to_other_sites(Round& round) {
   for (const CallWork& call : round.calls) {
-    if (compute_load(round.now) <= kFullLoad) return;
+    if (!round.is_evacuating && compute_load(round.now) <= kFullLoad) return;
     if (!can_offer(round, call)) continue;
     offer_call(round, call.call, call.work, kNoRelay, kMaxAcceptedLoad,
                [](const Candidate& candidate) { return !candidate.is_in_site; });
