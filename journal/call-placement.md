@@ -85,6 +85,10 @@ runs it with `--no-churn`.
 
 Starvation that leaves input waiting for under 200 ms cannot be told from a cap in the second that P5 allows, and can still move calls.
 
+On real processes with 20 calls, beside a load average of 50 to 110 on 32 cores, the relays offered no call in two traced runs. Still 16 and 39 members
+were displaced, by their own verdicts of a slow relay. In three later runs, with less competing load, none was displaced 10 s after the stall; in two of them
+about 50 were at the end, when the load generator was late again. It needs a quiet machine.
+
 At first only the excess over 90% left the site. A site's only relay then stopped video for 3.6 and 1.4 s (`overload-3105` and `-3219`,
 simulated), because the demand is capped at twice the capacity and each further round waits for the previous one. Offering every call gives 1.2 and 0.7 s.
 The first still misses 1 s: the offer and the members' attachment each take round trips of 280 ms.

@@ -198,6 +198,15 @@ TEST_P(LoadLedgerTest, CappedRelayEvacuatesAtOnceAndGetsNoCallBack) {
   }
 }
 
+TEST_P(LoadLedgerTest, CappedRelayThatIsAloneInItsSiteEvacuatesAllCalls) {
+  ClusterModel model(2, 1, GetParam());
+  model.add_calls(0, 0.28);
+  model.run_for(5s);
+  model.speeds[0] = 0.1;
+  model.run_for(800ms);
+  EXPECT_EQ(model.get_load(0), 0);
+}
+
 TEST_P(LoadLedgerTest, StallMovesNothingButALaterOverloadDoes) {
   for (const double load : {0.1, 0.7}) {
     ClusterModel model(2, 1, GetParam());
