@@ -62,6 +62,12 @@ bool CapacityEstimator::is_congested(const Interval& interval) const {
 }
 
 void CapacityEstimator::lower_limit(const Interval& interval, Duration rtt) {
+  // One burst of random loss can fill several intervals of a thin link.
+  lost_count_ += interval.datagram_count * interval.loss_ratio;
+  if (bits_per_second_ == 0 && interval.queue_delay <= kStandingQueueDelay &&
+      lost_count_ < 4 * kMinDatagramCount) {
+    return;
+  }
   const bool is_first_interval = !episode_;
   if (is_first_interval ||
       interval.queue_delay < episode_->peak_queue_delay - kStandingQueueDelay / 2 ||
@@ -94,7 +100,7 @@ void CapacityEstimator::lower_limit(const Interval& interval, Duration rtt) {
   if (interval.queue_delay <= kStandingQueueDelay && period_.datagram_count > 0 &&
       limit < (1 - 2 * unused_share) * period_.initial_bits_per_second) {
     base_loss_ratio_ = period_.lost_count / period_.datagram_count;
-    bits_per_second_ = 0;
+    bits_per_second_ = lost_count_ = 0;
     episode_.reset();
   }
   congestion_time_ = interval.end_time;
@@ -104,6 +110,7 @@ void CapacityEstimator::lower_limit(const Interval& interval, Duration rtt) {
 // capacity at first.
 void CapacityEstimator::raise_limit(const Interval& interval, Duration duration) {
   episode_.reset();
+  lost_count_ = 0;
   base_loss_ratio_ += std::min(interval.loss_ratio - base_loss_ratio_, base_loss_ratio_) / 16;
   const double recovery_share =
       to_seconds(interval.end_time - congestion_time_) / to_seconds(kRecoveryDuration);

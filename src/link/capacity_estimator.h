@@ -64,6 +64,8 @@ class CapacityEstimator {
   std::optional<Duration> base_delay_;
   double base_loss_ratio_ = 0;
   std::optional<Episode> episode_;
+  // In consecutive congested intervals.
+  double lost_count_ = 0;
   LimitedPeriod period_;
   TimePoint congestion_time_;
   double bits_per_second_ = 0;

@@ -30,6 +30,7 @@ listcast_add_scenario_test(attribution/relay-faults --call-count 12)
 listcast_add_scenario_test(stability/relay-link-50)
 listcast_add_scenario_test(stability/relay-link-95)
 listcast_add_scenario_test(independent/overload-3219)
+listcast_add_scenario_test(stability/relay-link-lossy)
 listcast_add_scenario_test(independent/overload-3276)
 
 file(GLOB home_link_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/home-links/*.json)

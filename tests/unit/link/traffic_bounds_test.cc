@@ -128,7 +128,7 @@ class CapacityEstimatorTest : public TrafficBoundsTest {
   }
 
   CapacityEstimator estimator_;
-  double demand_ = 10e6 * std::pow(50, draw_uniform(0, 1));
+  double demand_ = 3e6 * std::pow(150, draw_uniform(0, 1));
   double capacity_ = 2 * demand_;
   Duration delay_ = 20ms;
   Duration max_queue_delay_ = 200ms;
