@@ -20,7 +20,10 @@ COUNT_SUBSCRIPTIONS_SCRIPT = """
         [...tracks.values()].filter(({ mediaStreamTrack }) => mediaStreamTrack).length);"""
 # Inverts all but the bytes that the gateway reads. The worker counts the frames that it decrypts.
 ENCRYPTED_ROOM_SCRIPT = """
-    const source = `onrtctransform = ({ transformer: { readable, writable } }) =>
+    const source = `const transformers = [];  // Chromium garbage-collects an idle transformer.
+    onrtctransform = ({ transformer }) => {
+        transformers.push(transformer);
+        const { readable, writable } = transformer;
         readable.pipeThrough(new TransformStream({
             transform(frame, controller) {
                 const bytes = new Uint8Array(frame.data);
@@ -28,7 +31,8 @@ ENCRYPTED_ROOM_SCRIPT = """
                 frame.data = bytes.map((byte, index) => (index < offset ? byte : ~byte)).buffer;
                 controller.enqueue(frame);
             },
-        })).pipeTo(writable);`;
+        })).pipeTo(writable);
+    };`;
     const worker = new Worker(URL.createObjectURL(new Blob([source], { type: "text/javascript" })));
     const addTransform = (endpoint) => (endpoint.transform = new RTCRtpScriptTransform(worker));
     const options = { configureSender: addTransform, configureReceiver: addTransform };

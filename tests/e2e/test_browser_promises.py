@@ -18,7 +18,10 @@ INDEX_SIZE = 4
 # jitter buffer can reorder it or remove a duplicate.
 CONNECT_SCRIPT = """
     const source = `let sentCount = 0;
-    onrtctransform = ({ transformer: { readable, writable, options } }) =>
+    const transformers = [];  // Chromium garbage-collects an idle transformer.
+    onrtctransform = ({ transformer }) => {
+        transformers.push(transformer);
+        const { readable, writable, options } = transformer;
         readable.pipeThrough(new TransformStream({
             transform(frame, controller) {
                 const size = frame.data.byteLength;
@@ -33,7 +36,8 @@ CONNECT_SCRIPT = """
                 }
                 controller.enqueue(frame);
             },
-        })).pipeTo(writable);`;
+        })).pipeTo(writable);
+    };`;
     const worker = new Worker(URL.createObjectURL(new Blob([source], { type: "text/javascript" })));
     window.arrivals = [];
     worker.onmessage = ({ data }) => arrivals.push(data);
