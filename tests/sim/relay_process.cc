@@ -15,6 +15,7 @@ constexpr Duration kCpuTimePerDatagram = 2500ns;
 constexpr size_t kReceiveBufferDatagramCount = 16384;
 constexpr size_t kMaxRoundDatagramCount = 1024;
 constexpr Duration kLoadPeriod = 100ms;
+constexpr Duration kMaxSlotMoveInterval = 2s;
 
 }  // namespace
 
@@ -37,9 +38,10 @@ void RelayProcess::create_core() {
     thread.core = std::make_unique<relay::RelayCore>(read_clock(), options, config_, client_socket_,
                                                      peer_socket_, get_world().get_random());
   }
-  for (size_t count = 0; count < 4 * (thread_count_ - 1); ++count) move_random_slots();
+  if (thread_count_ > 1) move_random_slots();
 }
 
+// Far more often than the real balancer, so that moves coincide with faults.
 void RelayProcess::move_random_slots() {
   World& world = get_world();
   const size_t source = world.draw_integer(0, thread_count_ - 1);
@@ -54,6 +56,7 @@ void RelayProcess::move_random_slots() {
                       target);
     threads_[source].core->transfer_slots(read_clock(), slots, *threads_[target].core);
   }
+  post_input(world.draw_duration(0s, kMaxSlotMoveInterval), [this] { move_random_slots(); });
 }
 
 void RelayProcess::handle_datagram(Datagram& datagram) {
