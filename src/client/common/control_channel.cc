@@ -21,7 +21,7 @@ void ControlChannel::set_state(TimePoint now, std::string state, bool reports_fa
   if (state_version_ > 0 && state == state_) return;
   state_ = std::move(state);
   ++state_version_;
-  if (reports_failover) failover_state_version_ = state_version_;
+  if (reports_failover) report_failover();
   restart_retransmission(now);
 }
 

@@ -27,6 +27,8 @@ class ControlChannel {
   // Starts a new version if `state` differs from the current one. `reports_failover`: the peer may
   // be unable to reach this member without it, and may have lost its own primary.
   void set_state(TimePoint now, std::string state, bool reports_failover);
+  // Treats the current state as one that reports a failover.
+  void report_failover() { failover_state_version_ = state_version_; }
   // Starts a new version with the same state.
   void resend_state(TimePoint now);
   void set_roster_version(TimePoint now, uint64_t version);

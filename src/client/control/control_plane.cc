@@ -135,8 +135,10 @@ void ControlPlane::resend_state(TimePoint now) {
 void ControlPlane::restore_peer(TimePoint now, MemberId member, const std::string& bytes) {
   Peer* peer = peers_.find_peer(member);
   proto::PeerState state;
-  if (peer != nullptr && state.ParseFromString(bytes) && is_valid_state(state))
-    apply_state(now, *peer, std::move(state));
+  if (peer == nullptr || !state.ParseFromString(bytes) || !is_valid_state(state)) return;
+  apply_state(now, *peer, std::move(state));
+  // A peer from the same failed host has resumed too, and may have left its primary relay.
+  peer->channel.report_failover();
 }
 
 void ControlPlane::handle_departure(TimePoint now, const Peer& peer) {

@@ -57,6 +57,31 @@ TEST_P(ResumptionTest, MemberContinuesOnAnotherHostWithoutDirectory) {
   EXPECT_EQ(resumed.track_events.size(), 4);
 }
 
+// Each has only the other's previous locators, whose primary relay no longer reaches it.
+TEST_P(ResumptionTest, MembersOfOneFailedHostReachEachOtherWithoutDirectory) {
+  site_delay_ = 1ms;
+  add_participants(2, 1);
+  start_call({});
+  directory_port_->is_stopped = true;
+  std::array members{&participants_[0], &participants_[1]};
+  // Covers each ordered pair of sites.
+  for (const size_t site : {1, 2, 0, 2, 1, 0}) {
+    for (Participant* member : members) member->port.is_stopped = true;
+    for (Participant*& member : members) {
+      run_for((GetParam() - 1) * 200ms);
+      member = &resume_member(member->core.export_state(), site);
+    }
+    const TimePoint resumption_time = now();
+    run_for(3s);
+    for (const size_t index : {0, 1}) {
+      const Flow& flow = members[index]->get_flow(*members[1 - index], kAudio);
+      ASSERT_FALSE(flow.deliveries.empty()) << "at site " << site;
+      EXPECT_LT(to_milliseconds(flow.deliveries.front().receive_time - resumption_time), 300)
+          << "at site " << site;
+    }
+  }
+}
+
 // The relays replay what the silent core has not acknowledged, about when the next one attaches.
 TEST_P(ResumptionTest, ReplaysRepeatNothingThatThePreviousCoreHasDelivered) {
   site_delay_ = 1ms;
