@@ -55,6 +55,21 @@ participant and second, as medians of four rounds. The speedup is the median of 
 
 Every trial delivered every packet intact. A participant received about 728 datagrams per second and sent 200.
 
+The same command on an 8-vCPU virtual machine that ran nothing else:
+
+| Variant | CPU | User | Kernel | Speedup |
+|---|---|---|---|---|
+| `queues` | 2.97 | 0.86 | 2.11 | 1 |
+| `log` | 2.71 | 0.63 | 2.09 | 1.09 (1.05 to 1.13) |
+| `log-receivers` | 2.71 | 0.65 | 2.06 | 1.10 (1.08 to 1.11) |
+| `log-acked` | 2.68 | 0.61 | 2.07 | 1.10 (1.08 to 1.14) |
+| `log-combined` | 2.69 | 0.64 | 2.06 | 1.09 (1.07 to 1.13) |
+| `encrypt-once` | 2.56 | 0.49 | 2.07 | 1.14 (1.13 to 1.18) |
+| `receive-send` | 2.39 | 0.31 | 2.08 | 1.23 (1.17 to 1.27) |
+| `send-only` | 2.14 | 0.23 | 1.90 | 1.39 (1.32 to 1.41) |
+
+It changes no conclusion: the log variants are equal within their ranges, and the roofline stays below 1.40.
+
 Speedups under other conditions, on the same busy machine:
 
 | Options | `log` | Receiver deadlines | `encrypt-once` | `receive-send` |

@@ -1,0 +1,61 @@
+# Bounding every hop's traffic
+
+## Problem
+
+Every mechanism of 0.3.0 answered delay by sending more: duplicates, replays, repairs, probes and keyframe requests, each with a limit
+of its own or none. [stability-instruments.md](stability-instruments.md) has the failures. Figures here are simulated unless marked.
+
+## Decisions
+
+| Piece | Chosen | Rejected, and why |
+|---|---|---|
+| Window | A time: video waits while the oldest unacknowledged datagram is older than the smoothed round trip plus the silence timeout | A window in bytes needs a rate estimate on every clean path. A window on the minimum round trip closes behind another flow's standing queue, which the call cannot drain. |
+| Budget | A quarter of the acknowledged bytes, decaying over 3 s, with a 6 kB overdraft (12 kB for audio); one per client | A share of the sent bytes grows with the load that causes the loss. |
+| Redundant audio and padding | Outside the budget. Redundancy needs loss without a queue; probes need withheld video and stop at twice the demand. | The design had both inside. A probe must exceed the delivered rate by more than a quarter. |
+| Relay link rate | `CapacityEstimator`, from the totals that feedback already has | The home link controller needs an arrival time for every datagram. |
+| Fallback | A ceiling of 4.7 Mbps over any 2 s (`MeanRateLimiter`), as an option | A token bucket does not bound a window exactly, and forgets a burst from before the limit was known. A ceiling for members that have a relay was dropped. |
+
+## Results
+
+| Case | 0.3.0 | Now |
+|---|---|---|
+| Relay link at 95%: offered; audio; decodable | 2.96; 97.9%; 11% | 1.03; 99.97%; 98 to 100% |
+| At 50% | 5.8; 84%; 1.4% | 1.03; 99.97%; 44 to 51% |
+| `link-stall`: audio-only uplink load (limit 0.0075, steady 0.0046) | 0.163 | 0.0078 to 0.0091, **a miss** |
+| `shared-links`: audio; its p99 (limit 150 ms) | 98.6%; 493 ms | 99.96% or more; 90 to 232 ms, **2 of 5 seeds miss** |
+| `fallback-policer`; with a 150 kB bucket | 1.07; 1.38 | Both at most 1 on five seeds |
+| Site loss on 163 machines, measured: delivery before it | 87 to 92% (on 180) | 100% in three runs |
+
+A host stall of 2 s, measured on 8-vCPU virtual machines, with 0.2.0 on the same machine each time. Delivery is from 3 to 8 s after it;
+0.3.0 had 63 to 88%.
+
+| Calls | 0.2.0 | Now |
+|---|---|---|
+| 75 (about 5.5 cores busy) | 99.94 to 100% | 98.1, 98.3, 98.7, 98.7, 99.2, 99.5, 99.87, 100%; one run had 94.5% later |
+| 90 (the emulator was late before the stall) | 92.6, 96.6, 98.3, 99.4, 100% | 78.7, 92.5, 94.4, 99.0, 99.6% |
+
+The collapse is gone, and the goal of 99.9% is missed in most runs. The clients cost about 20% more CPU than those of 0.2.0, so the same
+machine has less room to catch up. Which limit withholds the remaining video has not been traced.
+
+## Failures and wrong guesses
+
+- **The first path's backlog was charged as a replay.** A joiner's first packets waited up to 624 ms for an end-to-end repair. They are first
+  transmissions, and now wait 9 ms.
+- **Random loss shed video on relay links**: 47% at 5% loss, and 67% at 2% in bursts. Each limit thinned the link until the same loss was
+  no longer significant, which ended the episode, and the next one lowered the limit again. Keeping the episode until the loss had halved did not
+  help, because single intervals are too noisy. Now a limit that falls by twice its margin is removed, and the mean loss of its period becomes
+  the base. A first limit also needs 64 lost datagrams, since one burst fills two intervals of a thin link. In a fluid model of 3 to 450 Mbps,
+  1,198 of 1,200 cases pass; one policer is offered 1.18 times its rate, and one link with bursts of 18 carries 89%.
+- **C5 below the ceiling is not solved.** With the promise checked exactly, 38 of 82 fallback seeds failed on 0.3.0, and 14 to 20% fail now, on
+  links of 1 and 2 Mbps with token buckets or fair queues. Letting a fallback only lower its capacity brought that to 7%. It was reverted,
+  because one false measurement then withheld video for the whole outage: all five videos at a 340 ms round trip with jitter.
+- **`link-stall`:** the primary session sends 30 to 34 kB instead of 23 kB in 2 s, of which only 1.2 kB are hop repairs. End-to-end repairs and their
+  requests are the likely rest.
+- **Bounds per client in the `disturbance` seeds** (twice the earlier traffic during a disturbance, 1.25 times from 2 s after it, and no loss then) fail
+  45 of 201 seeds, against 48 of 133 before, so they are not in the simulator. In the traced seeds, an outage of over 1 s starts a fallback, whose
+  copies multiply an audio-only client's traffic by 3 to 7, and the return adds replays. A bottleneck leaves video withheld for 2 to 3 s after its end.
+- **Keyframes of 30 times a frame on a 3 Mbps uplink with a 1 s queue** now cost 2 to 4% of the packets instead of up to 1%, while audio's p99 falls
+  from 223 to 281 ms to 77 to 229 ms.
+- **Not built:** drop notices do not lower the sender's target bit rate.
+- **The number of constants did not fall.** The goal for `src/client`, `src/link` and `src/congestion` was 124. A count of named `constexpr`
+  values gives 197 before and after: the estimator and the budget added as many as the path judge removed.
