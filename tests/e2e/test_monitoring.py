@@ -139,9 +139,10 @@ def test_data_requires_the_admin_token(cluster, browser):
 
 
 def test_clean_path_is_traced_and_not_blamed(cluster):
+    # Until the relays of a new cluster have their links, the members meet on one relay.
     flows = wait_until(lambda: [flow for flow in trace_flows(cluster, "m0", "m1")
-                                if flow["hops"][2]["sent"] > 0])
-    assert flows[0]["hops"][2]["hop"] == LOSSY_HOP
+                                if flow["hops"][2]["hop"] == LOSSY_HOP
+                                and flow["hops"][2]["sent"] > 0])
     assert [hop["hop"]["type"] for hop in flows[0]["hops"]] == [
         "uplink", "relay", "relay_link", "relay", "downlink"]
     assert f"uplink m0 -> {SOURCE}" in cluster.run_command("trace", CALL, "m0", "m1").stdout

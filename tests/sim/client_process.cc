@@ -292,7 +292,7 @@ void ClientProcess::send_due_media() {
 void ClientProcess::check_relay_change() {
   World& world = get_world();
   const SimTime now = world.get_time();
-  if (plan_.profile != Profile::kDirectoryFaults ||
+  if (plan_.profile != Profile::kDirectoryFaults || plan_.is_scripted ||
       now < std::max(0ns, unjoined_time_ + kAttachmentTime))
     return;
   if (last_move_time_ && now < *last_move_time_ + kMinMoveInterval) {

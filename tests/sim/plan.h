@@ -60,6 +60,8 @@ struct Plan {
   SimTime single_fault_end{};
   // With Profile::kDisturbance: whether it is a bottleneck, which has room for all audio.
   bool has_bottleneck = false;
+  // Whether a test schedules the faults, which the profile then does not describe.
+  bool is_scripted = false;
   // Whether some fault lost, corrupted or delayed datagrams at random.
   bool has_network_noise = false;
 

@@ -14,6 +14,7 @@ void run_script(Profile profile, uint64_t seed_count, const std::function<void(P
   for (uint64_t seed = 1; seed <= seed_count; ++seed) {
     const auto prepare_plan = [&](Plan& plan) {
       plan.profile = profile;
+      plan.is_scripted = true;
       plan.time_scale = 1;
       plan.call_count = 1;
       plan.mean_request_interval = 1000h;

@@ -209,6 +209,28 @@ TEST_P(HomeLinkTest, StallLongerThanTheSilenceTimeoutCostsNoVideoAfterItsEnd) {
   }
 }
 
+TEST_P(HomeLinkTest, AudioOnlyMembersDoNotPadAfterTheirLinksStall) {
+  add_participants_with_uplink(4, 20e6);
+  start_call({});
+  const TimePoint start_time = now();
+  run_for(4s);
+  const double usual_load = participants_[0].uplink.find_peak_load(start_time);
+  // The links first deliver slowly, which looks like a low capacity.
+  for (Participant& participant : participants_) {
+    participant.uplink.bits_per_second = participant.downlink.bits_per_second = 50e3;
+  }
+  run_for(400ms);
+  for (Participant& participant : participants_) {
+    participant.uplink.bits_per_second = participant.downlink.bits_per_second = 20e6;
+  }
+  run_for(2s);
+  measure_for(10s);
+  EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+  for (const Participant& participant : participants_) {
+    EXPECT_LT(participant.uplink.find_peak_load(start_time), 2 * usual_load);
+  }
+}
+
 TEST_P(HomeLinkTest, QueueThatBuildsAndDrainsWithoutLossCostsNoVideo) {
   add_participants_with_uplink(2 + GetParam() % 3, 100e6);
   start_call();
