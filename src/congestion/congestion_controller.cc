@@ -241,7 +241,11 @@ void CongestionController::probe_capacity(const Observation& observation) {
   const bool is_queue_short =
       std::max(queue_delay_, history_.back().get_queue_delay() - observation.excess_jitter) <
       kStandingQueueDelay;
-  if ((is_at_bound || (is_rate_refuted && limit_.capacity == kUnlimited)) &&
+  // A stall of the host can leave a fraction of the earlier rate on an empty link. The delay
+  // controller would need 10 s to return.
+  const bool has_cause_ended = demand_.is_restricted && !is_competing() && 2 * rate < carried_bits_per_second_ &&
+                               queue_delay_ < kStandingQueueDelay / 6;
+  if ((is_at_bound || has_cause_ended || (is_rate_refuted && limit_.capacity == kUnlimited)) &&
       compensation_duration_ == 0ns && demand_.bits_per_second > 0 &&
       (rate < kPacingRatio * demand_.ceiling || limit_.is_assumed) &&
       !loss_classifier_.is_testing() &&

@@ -6,7 +6,6 @@
 #include "link/endpoint.h"
 #include "link/session.h"
 
-#include "/tmp/trace.h" // TRACE
 namespace listcast::link {
 
 bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Payload& payload,
@@ -294,7 +293,6 @@ std::vector<PendingRecord> Session::select_replay_records(TimePoint now) {
       }
     }
   }
-  TRACE("P", this, "REPLAY {} dropped {} rtt {}", records.size(), std::ranges::count_if(records, [](auto& r){return !r.payload;}), statistics_.smoothed_rtt/1ms); // TRACE
   std::erase_if(records, [](const PendingRecord& record) { return !record.payload; });
   return records;
 }

@@ -6,7 +6,6 @@
 #include "client/common/timing_profile.h"
 #include "client/paths/relay_ranking.h"
 
-#include "/tmp/trace.h" // TRACE
 namespace listcast::client {
 namespace {
 
@@ -397,7 +396,6 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
            path.get_service() == Service::kIsolated;
   };
   const PathPlan previous = std::exchange(plan_, plan);
-  { std::string t; for (auto& p : paths_) if (p.find_session()) t += fmt::format(" [{} r{} s{} rtt{}]", (int)p.get_relay(), (int)p.get_reachability(), (int)p.get_service(), p.find_session()->get_health(now).min_rtt/1ms); TRACE("P", this, "plan {},{} m{} d{} replay {} {}", (int)plan.relays[0], (int)plan.relays[1], (int)plan.media_relay, (int)plan.duplicate_relay, replay_start_time_!=kNever, t); } // TRACE
   announce_assignment(now);
   locators_.relays = plan.relays;
   ReplayRequest replay;
