@@ -227,7 +227,8 @@ bool Proposer::defers_to_other_proposer(Call& call, const Register* entry) {
   const Duration timeout = network_.get_retransmission_timeout(*call.shard);
   call.deferral_start = std::min(call.deferral_start, context_.now);
   const TimePoint end_time =
-      std::min(entry->vote_time + timeout, call.deferral_start + std::min(kMaxDeferralFactor * timeout, kMaxDeferral));
+      std::min(entry->vote_time + timeout,
+               call.deferral_start + std::min(kMaxDeferralFactor * timeout, kMaxDeferral));
   if (end_time <= context_.now) {
     // The other proposer's next accept, with the ballot that it prepares, may be under way.
     store_.observe_counter(entry->promised.get_next().get_next().counter);

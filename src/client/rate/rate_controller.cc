@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "client/rate/layer_fitting.h"
-#include "/tmp/trace.h" // TRACE
 namespace listcast::client {
 namespace {
 
@@ -151,7 +150,6 @@ void RateController::set_demand(TimePoint now, Demand uplink, Demand downlink) {
   downlink_demand_ = downlink.bits_per_second;
   downlink_.set_demand(downlink);
   allocated_capacities_ = get_capacities();
-  if (uplink.is_restricted || downlink.is_restricted) fmt::print(stderr, "T {:.1f} {} up {} {:.0f} down {} {:.0f} direct {}\n", to_seconds(now.time_since_epoch()), (void*)this, uplink.is_restricted, allocated_capacities_[0]/1e3, downlink.is_restricted, allocated_capacities_[2]/1e3, direct_load_.has_value()); // TRACE
 }
 
 bool RateController::needs_allocation() const {
