@@ -16,7 +16,6 @@ constexpr Duration kDuplicateDelay = 10ms;
 // What congestion::kFillRatio leaves of the rate.
 constexpr double kRedundancyRatio = 1 - congestion::kFillRatio;
 constexpr Duration kRedundancyBurstDuration = 500ms;
-constexpr double kLossAveragingCount = 1000;
 constexpr double kLowLossRatio = 0.0002;
 constexpr double kHighLossRatio = 0.015;
 
@@ -56,7 +55,6 @@ std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
     sent.feedback.arrival_time = arrival_time;
     controller_.add_packet(now, 0, sent.feedback);
     delay = now.time_since_epoch() - sent.feedback.send_time;
-    recent_loss_ratio_ += (is_lost - recent_loss_ratio_) / kLossAveragingCount;
     loss_.add_result(now, next_sequence_ - age, is_lost, sent.ssrc);
     if (SharedPacket packet = sent.packet.lock()) {
       packet->status = is_lost ? OutgoingPacket::Status::kLost : OutgoingPacket::Status::kArrived;
@@ -147,8 +145,9 @@ bool Downlink::is_overloaded() const {
 }
 
 Downlink::LossLevel Downlink::get_loss_level() const {
-  if (recent_loss_ratio_ < kLowLossRatio) return LossLevel::kNone;
-  return recent_loss_ratio_ < kHighLossRatio ? LossLevel::kLow : LossLevel::kHigh;
+  const double loss_ratio = loss_.get_recent_ratio();
+  if (loss_ratio < kLowLossRatio) return LossLevel::kNone;
+  return loss_ratio < kHighLossRatio ? LossLevel::kLow : LossLevel::kHigh;
 }
 
 bool Downlink::try_add_redundancy(TimePoint now, size_t size, Priority priority) {

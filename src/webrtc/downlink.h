@@ -114,7 +114,6 @@ class Downlink {
   LossCounter loss_;
   uint64_t sent_count_ = 0;
   DropCounts drop_counts_;
-  double recent_loss_ratio_ = 0;
 };
 
 }  // namespace listcast::webrtc

@@ -8,26 +8,32 @@ namespace {
 // Far above the reordering of real paths, and short against the time to attribute loss.
 constexpr Duration kReorderAllowance = 500ms;
 constexpr size_t kMaxMissingCount = 4096;
+constexpr double kAveragingCount = 1000;
+// Until it has applied the answer, Firefox can accept a new stream's first packets and discard the
+// next ones.
+constexpr Duration kStreamStartDuration = 1s;
 
 }  // namespace
 
 void LossCounter::add_result(TimePoint now, uint16_t sequence, bool is_missing, uint32_t ssrc) {
-  if (is_missing && !received_ssrcs_.contains(ssrc)) return;
+  if (is_missing && !first_arrival_times_.contains(ssrc)) return;
+  const TimePoint first_arrival_time = first_arrival_times_.try_emplace(ssrc, now).first->second;
   ++count_.packet_count;
+  recent_ratio_ -= recent_ratio_ / kAveragingCount;
   if (is_missing) {
-    missing_packets_.push_back({now, sequence, ssrc});
-  } else {
-    received_ssrcs_.insert(ssrc);
+    missing_packets_.push_back(
+        {now, sequence, ssrc, now < first_arrival_time + kStreamStartDuration});
   }
   while (!missing_packets_.empty() && (now - missing_packets_.front().time >= kReorderAllowance ||
                                        missing_packets_.size() > kMaxMissingCount)) {
+    if (!missing_packets_.front().is_stream_starting) recent_ratio_ += 1 / kAveragingCount;
     missing_packets_.pop_front();
     ++count_.lost_count;
   }
 }
 
 void LossCounter::remove_stream(uint32_t ssrc) {
-  received_ssrcs_.erase(ssrc);
+  first_arrival_times_.erase(ssrc);
   std::erase_if(missing_packets_, [&](const auto& missing) { return missing.ssrc == ssrc; });
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <deque>
-#include <set>
+#include <map>
 
 #include "base/time.h"
 #include "webrtc/counters.h"
@@ -20,17 +20,22 @@ class LossCounter {
   // Takes a packet that may have been missing at first.
   void add_late_arrival(uint16_t sequence);
   const LossCount& get_count() const { return count_; }
+  // The loss ratio of about the last 1,000 packets, without the losses in a stream's first second.
+  double get_recent_ratio() const { return recent_ratio_; }
 
  private:
   struct MissingPacket {
     TimePoint time;
     uint16_t sequence = 0;
     uint32_t ssrc = 0;
+    bool is_stream_starting = false;
   };
 
-  std::set<uint32_t> received_ssrcs_;
+  // By SSRC.
+  std::map<uint32_t, TimePoint> first_arrival_times_;
   std::deque<MissingPacket> missing_packets_;
   LossCount count_;
+  double recent_ratio_ = 0;
 };
 
 }  // namespace listcast::webrtc

@@ -66,5 +66,37 @@ TEST(LossCounterTest, PacketsBeforeAndAfterAStreamsNegotiationAreNotLost) {
   EXPECT_EQ(counter.get_count().lost_count, 3);
 }
 
+TEST(LossCounterTest, OnlyLossOfANegotiatedStreamRaisesTheLossLevel) {
+  Downlink downlink([](ByteView) {}, [] { return nullptr; });
+  TimePoint now{1s};
+  uint16_t sequence = 1;
+  const auto send_packets = [&](uint32_t ssrc, bool is_missing, int count) {
+    for (; count > 0; --count, now += 20ms) {
+      const OutgoingPacket packet{
+          .datagram = Bytes(100), .ssrc = ssrc, .has_transport_sequence = true};
+      downlink.send_packet(now, std::make_shared<OutgoingPacket>(packet),
+                           Downlink::Priority::kAudio);
+      const auto arrival_time = is_missing ? std::nullopt : std::optional(now.time_since_epoch());
+      downlink.handle_feedback(now, {.base_sequence = sequence++, .arrival_times = {arrival_time}});
+    }
+  };
+  send_packets(1, false, 10);
+  // What Firefox reports of a new stream while it applies the answer.
+  send_packets(2, true, 10);
+  send_packets(2, false, 2);
+  send_packets(2, true, 3);
+  send_packets(2, false, 100);
+  EXPECT_EQ(downlink.get_loss_level(), Downlink::LossLevel::kNone);
+
+  send_packets(2, true, 10);
+  downlink.discard_packets(2);
+  send_packets(1, false, 50);
+  EXPECT_EQ(downlink.get_loss_level(), Downlink::LossLevel::kNone);
+
+  send_packets(1, true, 1);
+  send_packets(1, false, 30);
+  EXPECT_EQ(downlink.get_loss_level(), Downlink::LossLevel::kLow);
+}
+
 }  // namespace
 }  // namespace listcast::webrtc
