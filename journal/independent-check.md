@@ -194,3 +194,70 @@ The receiver's downlink had had a verdict since a rebinding 14 s earlier.
 | The saturation detector, load shedder, thread scaler, reassembler and emulator tests | Replaced with their mechanisms. Judged by the names of their successors only. |
 | The advertisement schedule, read delay and late standby tests | Deleted with their mechanisms |
 | `lab/check` and this checker | Yes: they add metrics, `relay_stall`, `link_rate` and muting. |
+
+## Release 0.4.0
+
+The data path, the directory client and the browser protocol changed, so the check got a recorder for browsers. The load average
+was 100 to 140 on 32 cores at first, and 10 to 40 from 1a63010 on. Real processes had a quarter of the generator's calls, 2 to 4
+cores, and no load near capacity. Figures of 0.3.0 are from a simulator binary that was not rebuilt for this comparison.
+
+| Commit | Runs | Failed | Violations by this checker |
+|---|---|---|---|
+| 8015d35 | 50 new random, simulated | 8 | P5 in 3 runs |
+| 8015d35 | 10, measured, all invalid (up to 20 ms late) | 3 | P5 2 of 5,184; P7 1 of 49; P8 delivery in one run |
+| 909b54b | 22 new random, 3 earlier and 8 written, simulated | 8 | P5 107 of 75,478; uplink load 5 of 2,614; fallback audio 1 of 17,799 |
+| 1a63010 | 8, measured, valid, with both runs that violated P5 above | 0 | None |
+| ca98ed2 | 6, measured, 2 valid | 0 | None |
+| ca98ed2 | 19 new random and 5 earlier failures, simulated | 4, none new | P5 270 of 38,257; uplink load 2 of 965; fallback audio 2 of 8,574 |
+| 9baf6d4 | The same 24, simulated | The same 4 | The same |
+
+No run of SDK clients violated P1, P2, P3, P4, C2 or C4. The one P7 case was a verdict on a relay in a run that was 17 ms late.
+
+| Finding | State |
+|---|---|
+| A 5 Mbps FIFO uplink is offered 1.69 times its rate, 2 s after 30% of the members lose all relays (`fallback-during-outages`). 0.3.0: 0.99. | **Open, and new.** 2.5 on 909b54b. Not traced. |
+| A NAT rebinding during a full fallback stops audio for 1.18 s (the same file). | Open |
+| A capped relay stops video for over 1 s. | Open: 1.22 s (`overload-3105`) and 1.15 s (seed 7312), down from 3.5 and 2.1 s |
+| `fallback` seed 7304 offers 1.02 times the uplink when the relays return. | Open |
+| `degraded-relays`: a video gap of 1.45 s, and 1.32 times a 2 Mbps uplink in a call's first 2 s. `site-flapping`: `listcast-lab` times one uplink's verdict at 20 s. | Seen on 909b54b, and not repeated |
+| Packets 1.02 and 1.14 s old (seeds 7106 and 7144); a join of 3.6 s (7129) | Seen on 8015d35, and not repeated. The limits are the generator's. |
+| Joiners raised the added delay at p99 to 172 ms on clean links (seed 7128; 0.3.0: 1.6 ms). | Fixed by 596e85d: 1.4 ms |
+| 8% random loss between two sites stopped a video for 3.4 s (seed 7150). | Fixed by fd79245 |
+
+### Browsers
+
+All figures are measured. Planting a duplicate, a swap, a wrong sender, a lost text, a late or reverted roster, a frame after an
+unsubscription and a gap in a recording made the matching check fail. No call violated P3, lost a confirmed text or applied a roster
+change late. After a relay failure, audio stopped for at most 0.12 s in Chromium. In Firefox the gap stayed under 0.9 s, and about equal to its encoder's own pause.
+
+| Finding | State |
+|---|---|
+| Audio between two members of the same failed gateway stopped for 1.1 to 2.0 s in 7 of 23 failures. Other flows of the same page needed at most 0.61 s, which excluded lateness. | Fixed in 6f3249e: at most 0.61 s in 9 failures |
+| After a move, a Chromium member with encoded transforms sent and received nothing, while its room was `connected`. | Chromium collects an idle transformer. The worker must keep a reference, as [browser.md](../docs/browser.md) now says. |
+| Firefox received 35 to 43% of the audio frames twice on a link without loss. | Fixed in 10678f4: none in one call |
+| Chromium got 1 or 2 audio frames twice in 5 of 424 flows, at least 3 of them at a move (8015d35). | Not seen after d441e6d |
+| A paused gateway stopped one Firefox video for 1.1 s (9baf6d4). | Open. P5 names only relays. |
+| For 0.2 s after one of about 55 joins, Firefox gave 9 frames of other members to one member's tracks (596e85d). | Open, and not reproduced |
+| Just after a track starts, Firefox's transform gets a few frames out of order. | Open. It is before the jitter buffer. |
+| Audio reached a joiner after 2.2 to 4.0 s. | Only at a load average above 100 |
+
+Two wrong guesses. The silent member first looked like a known race in Chromium's `RTCRtpScriptTransform`. Forcing a collection each
+second reproduced it in 2 of 2 calls, and keeping the references gave none in 17 failures. And a unit test of two simultaneous resumptions
+passed in 120 cases, which seemed to clear the client, although the cause was there.
+
+### Changed tests since 0.3.0
+
+| Change | As strict? |
+|---|---|
+| `rank_scheduler_test` replaces `overload_controller_test`. | For three of five cases. No unit test checks that the heaviest senders are shed first and ordinary audio never, or that a relay suspends repair before it sheds. |
+| `OverloadShedsVideoWithNotices...` has no case with a full socket buffer, and counts notices instead of matching one. | No, slightly |
+| CI runs `stability/host-stall` without churn. | No: the file has churn. |
+| A suspicion duplicates audio only for a distant standby; a false failure lasts 180 ms instead of 80; a relay forgets moved calls. | Yes: they follow the design, and the limits on gaps and loss are unchanged. |
+| The unit test of ordered chat now covers peer data. | Yes, with the end-to-end chat tests |
+| What a capped relay sheds, and loss that the lab observes, count as drops for P7. | Yes, but the first trusts a counter of the product. |
+| Late runs skip the new history checks; scripted seeds skip the new check of moves; two end-to-end tests wait for a condition. | Yes |
+| This checker exempts clients during a host stall and for 3 s more. | A new action. Q5 allows 2 s. |
+| The simulator's fallback profile still allows 1.1 times the uplink plus the bucket, and `overload-3105` is not in CI. | Not restored |
+| An idle client may send 170 datagrams in 100 s (0.2.0: 100; 0.3.0: 300). | Accepted: it sends 157, and P2's keepalive alone needs 91. |
+| Audio may be 40 ms late at 1% loss. | Accepted: [link-cost.md](link-cost.md) has both costs, although for two changes together. |
+| A client without relays may send 350 datagrams per minute (0.2.0: 130). | Not accepted: neither side's cost has been measured. |
