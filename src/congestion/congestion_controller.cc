@@ -212,7 +212,10 @@ void CongestionController::probe_capacity(const Observation& observation) {
           prober_.update_search(observation, loss_classifier_.get_random_loss_ratio())) {
     limit_.is_assumed = false;
     // Beside other flows a probe measures what it can displace, so it only lifts the bound.
-    if (is_competing()) {
+    if (*capacity == kUnlimited && demand_.ceiling == kUnlimited && peak_demand_ > search_limit_) {
+      // The demand has outgrown what this search tested.
+      limit_.is_assumed = true;
+    } else if (is_competing()) {
       limit_.capacity = std::max(limit_.capacity, *capacity);
     } else if (*capacity > (limit_.capacity != kUnlimited ? limit_.capacity : rate)) {
       carried_bits_per_second_ = std::min(*capacity, get_search_limit());
@@ -243,7 +246,8 @@ void CongestionController::probe_capacity(const Observation& observation) {
       kStandingQueueDelay;
   // A stall of the host can leave a fraction of the earlier rate on an empty link. The delay
   // controller would need 10 s to return.
-  const bool has_cause_ended = demand_.is_restricted && !is_competing() && 2 * rate < carried_bits_per_second_ &&
+  const bool has_cause_ended = demand_.is_restricted && !is_competing() &&
+                               2 * rate < carried_bits_per_second_ &&
                                queue_delay_ < kStandingQueueDelay / 6;
   if ((is_at_bound || has_cause_ended || (is_rate_refuted && limit_.capacity == kUnlimited)) &&
       compensation_duration_ == 0ns && demand_.bits_per_second > 0 &&
@@ -251,7 +255,8 @@ void CongestionController::probe_capacity(const Observation& observation) {
       !loss_classifier_.is_testing() &&
       (is_queue_short || (is_competing() && rate >= limit_.capacity)) && is_rate_needed &&
       prober_.is_search_due(observation.time)) {
-    prober_.start_search(observation, rate, get_search_limit(),
+    search_limit_ = get_search_limit();
+    prober_.start_search(observation, rate, search_limit_,
                          demand_.ceiling == kUnlimited && !limit_.is_assumed, limit_.is_assumed);
   }
 }

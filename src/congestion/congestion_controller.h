@@ -47,6 +47,10 @@ class CongestionController {
   // The recent delays may be the remote process's, and so measure no capacity.
   void handle_remote_backlog(TimePoint now) { remote_backlog_time_ = now; }
   void set_demand(Demand demand);
+  // A search must prove twice this rate before it ends the limit.
+  void expect_demand(double bits_per_second) {
+    peak_demand_ = std::max(peak_demand_, bits_per_second);
+  }
   void set_capacity(double capacity);
   void remove_limit() { limit_ = limit_before_loss_test_ = {}; }
   // Limits an unlimited link to what it has recently carried, if the demand comes near that.
@@ -94,6 +98,8 @@ class CongestionController {
   Demand demand_;
   // An encoder that follows the rate hides its demand.
   double peak_demand_ = 0;
+  // Of the running search.
+  double search_limit_ = 0;
   Limit limit_;
   Limit limit_before_loss_test_;
   // The highest rates of the current period and of the previous one.

@@ -126,6 +126,7 @@ void RateController::set_direct_load(TimePoint now, double demand, double audio_
   direct_load_->audio_bits_per_second = audio_rate;
   // The other members may return to their relays later than this one.
   direct_load_->has_ceiling |= !attachments_.has_relay();
+  if (!has_ceiling()) uplink_.expect_demand(demand);
   if (!direct_load_->has_had_limit && !uplink_.get_rate() && demand > 0) {
     uplink_.set_demand({.bits_per_second = demand,
                         .ceiling = apply_ceiling(std::nullopt).value_or(Demand{}.ceiling)});
