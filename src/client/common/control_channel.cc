@@ -22,7 +22,9 @@ void ControlChannel::set_state(TimePoint now, std::string state, bool reports_fa
   state_ = std::move(state);
   ++state_version_;
   if (reports_failover) report_failover();
-  restart_retransmission(now);
+  if (reports_failover || change_limit_.try_consume(now)) return restart_retransmission(now);
+  attempt_count_ = 0;
+  send_time_ = change_limit_.get_available_time(1);
 }
 
 void ControlChannel::resend_state(TimePoint now) {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "base/token_bucket.h"
 #include "client/common/control.pb.h"
 #include "client/common/timing_profile.h"
 
@@ -49,6 +50,8 @@ class ControlChannel {
   bool is_synchronized() const;
   Duration get_retransmission_timeout() const;
 
+  // Members' states depend on each other, as forwarders on offers, and can oscillate.
+  TokenBucket change_limit_{/*tokens_per_second=*/5, /*capacity=*/10};
   std::string state_;
   uint64_t state_version_ = 0;
   uint64_t acknowledged_version_ = 0;
