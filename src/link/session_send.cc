@@ -1,8 +1,6 @@
 // A session's send path: queueing, pacing and repair.
 #include <absl/container/flat_hash_set.h>
 
-#include <ranges>
-
 #include "link/endpoint.h"
 #include "link/session.h"
 
@@ -286,7 +284,8 @@ std::vector<PendingRecord> Session::select_replay_records(TimePoint now) {
   epoch_->repair_buffer.visit_fragments(add_record);
   queue_.visit_fragments(add_record);
   for (const bool is_priority : {true, false}) {
-    for (PendingRecord& record : std::views::reverse(records)) {
+    for (size_t index = records.size(); index-- > 0;) {
+      PendingRecord& record = records[index];
       if (record.options.is_priority == is_priority &&
           !get_budget().try_charge(record.payload.get_bytes().size(), is_priority)) {
         record.payload = {};

@@ -120,7 +120,7 @@ void RateController::discard_backlog(TimePoint now) {
 }
 
 void RateController::set_direct_load(TimePoint now, double demand, double audio_rate) {
-  if (!direct_load_) direct_load_.emplace();
+  if (!direct_load_) direct_load_ = DirectLoad{};
   direct_load_->time = now;
   direct_load_->peak_demand = std::max(direct_load_->peak_demand, demand);
   direct_load_->audio_bits_per_second = audio_rate;
