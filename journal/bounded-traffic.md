@@ -34,8 +34,10 @@ A host stall of 2 s, measured on 8-vCPU virtual machines, with 0.2.0 on the same
 | 75 (about 5.5 cores busy) | 99.94 to 100% | 98.1, 98.3, 98.7, 98.7, 99.2, 99.5, 99.87, 100%; one run had 94.5% later |
 | 90 (the emulator was late before the stall) | 92.6, 96.6, 98.3, 99.4, 100% | 78.7, 92.5, 94.4, 99.0, 99.6% |
 
-The collapse is gone, and the goal of 99.9% is missed in most runs. The clients cost about 20% more CPU than those of 0.2.0, so the same
-machine has less room to catch up. Which limit withholds the remaining video has not been traced.
+These runs precede the last fix below. The collapse is gone, and the goal of 99.9% is missed in most runs. The clients cost about 20% more CPU than those of 0.2.0, so the same
+machine has less room to catch up. A trace showed that 8 to 170 clients start a fallback, and that a few uplinks keep a rate of about 400 kbps, which
+the delay controller raised by 20% per second without any search. A link that is empty at half of what it has carried is now searched at once. Six more runs with
+75 calls then gave 97.2, 98.8, 99.84, 99.86, 100 and 100%, and all delivered 100% later.
 
 ## Failures and wrong guesses
 
@@ -49,6 +51,12 @@ machine has less room to catch up. Which limit withholds the remaining video has
 - **C5 below the ceiling is not solved.** With the promise checked exactly, 38 of 82 fallback seeds failed on 0.3.0, and 14 to 20% fail now, on
   links of 1 and 2 Mbps with token buckets or fair queues. Letting a fallback only lower its capacity brought that to 7%. It was reverted,
   because one false measurement then withheld video for the whole outage: all five videos at a 340 ms round trip with jitter.
+- **Mixed calls offered up to 2.15 times a 5 Mbps uplink** (`fallback-during-outages`; 0.99 on 0.3.0), for two reasons. A search that had started with
+  one direct receiver ended the limit, which then admitted 19 Mbps; a search now counts only if the demand has not outgrown it. And the members'
+  forwarder choices oscillated every millisecond, so that state messages alone took up to 3 Mbps per peer. State changes now have a token bucket. The first 10 s
+  of eight seeds then stay below 1. The oscillation itself remains.
+- **`full-scale.json` still fails** (measured, 32 vCPUs). In one run all 199,200 clients joined, against 125,553 with 0.3.0, but then 8 or more checks failed, with
+  91% delivery and 5 members removed without a request (P1). In a second run 197,150 joined. Saturation of the host, and expiry for the removals, are guesses.
 - **`link-stall`:** the primary session sends 30 to 34 kB instead of 23 kB in 2 s, of which only 1.2 kB are hop repairs. End-to-end repairs and their
   requests are the likely rest.
 - **Bounds per client in the `disturbance` seeds** (twice the earlier traffic during a disturbance, 1.25 times from 2 s after it, and no loss then) fail

@@ -215,7 +215,7 @@ No run of SDK clients violated P1, P2, P3, P4, C2 or C4. The one P7 case was a v
 
 | Finding | State |
 |---|---|
-| A 5 Mbps FIFO uplink is offered 1.69 times its rate, 2 s after 30% of the members lose all relays (`fallback-during-outages`). 0.3.0: 0.99. | **Open, and new.** 2.5 on 909b54b. Not traced. |
+| A 5 Mbps FIFO uplink is offered 1.69 times its rate, 2 s after 30% of the members lose all relays (`fallback-during-outages`). 0.3.0: 0.99. | 2.5 on 909b54b. Two causes are fixed; see [bounded-traffic.md](bounded-traffic.md). |
 | A NAT rebinding during a full fallback stops audio for 1.18 s (the same file). | Open |
 | A capped relay stops video for over 1 s. | Open: 1.22 s (`overload-3105`) and 1.15 s (seed 7312), down from 3.5 and 2.1 s |
 | `fallback` seed 7304 offers 1.02 times the uplink when the relays return. | Open |

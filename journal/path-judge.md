@@ -17,6 +17,7 @@ which the process has been reading late.
 | Should a relay duplicate to a suspect client's backup? | No, only when the attachment is down | The backup shares the home link. Without them, the byte ratio of `link-stall` is within its limit. |
 | Timeouts | From the longest recent pause, up to 200 and 300 ms | A false alarm raises them, so a jittery link stops causing alarms. |
 | Idle standbys | Checked every 10 s | An idle client sends 157 datagrams in 100 s, instead of about 240. Below 100 is impossible with the 1.1 s keepalive that P2 needs. |
+| Retries of a silent member without any relay | Every 1.5 s, which is 334 datagrams per minute | With 10 s for the standbys it is 188, still above the 130 of 0.2.0, and a returning standby is noticed up to 10 s late. |
 | Replace `Liveness` and `SlowRelayDetector` by the judge, as designed? | No | Relay links and the directory use the first. The second already compares with the backup. |
 
 ## Failures
@@ -35,5 +36,5 @@ The first run of 100,000 seeds had 7 gaps above 1 s. Two causes were fixed, and 
   that fault alone does not reproduce. The budget cuts some relay links' replays there (177 of 283 records in one), which may be the cause.
 - The worst gap of a site loss on 163 machines is 805 ms in each of three runs (measured). That is the receiver's longest wait for a repair, so some
   packet is neither replayed nor reported lost.
-- On the reference workload with 70 calls, the gap at the relay failure is 198 to 278 ms, against 237 to 267 ms for 0.2.0 and 373 to 775 ms for 0.3.0 at
-  200 calls (measured; three of the four pairs were invalid by lateness).
+- On the reference workload the gap at the relay failure is 378 to 405 ms, against 239 to 271 ms for 0.2.0 and 373 to 775 ms for 0.3.0 (measured, three
+  alternated runs on 32 vCPUs). With 70 calls on 8 vCPUs it is 198 to 278 ms, against 237 to 267 ms; three of those four pairs were invalid by lateness.

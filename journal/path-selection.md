@@ -32,7 +32,7 @@ Waiting for it needs no rate estimate, and a false suspicion cannot overload the
 remaining 125 ms, and send every audio packet through twice as many relays and every downlink twice. Their relay CPU was
 not measured; the design's estimate is 20%.
 
-**One timing profile** raises an idle client from under 1 to under 3 datagrams per second. No design meets P2 after a NAT
+**One timing profile** raises an idle client from under 1 to under 3 datagrams per second (1.6 since [path-judge.md](path-judge.md)). No design meets P2 after a NAT
 rebinding with less than one per 1.1 s ([nat-rebinding.md](nat-rebinding.md)). It makes 200,000 idle clients on one
 test machine several times as expensive.
 

@@ -122,5 +122,25 @@ TEST(ControlRecordTest, RoundTrips) {
   EXPECT_FALSE(parse_route_advertisement(record));
 }
 
+TEST(MediaRankTest, HeavierSenderAlwaysHasTheHigherRank) {
+  SeededRandom random(1);
+  for (int iteration = 0; iteration < 1000; ++iteration) {
+    MediaHeader light = generate_header(random, 1);
+    MediaHeader heavy = generate_header(random, 1);
+    light.weight = static_cast<uint8_t>(random.draw_below(kMaxWeight));
+    heavy.weight = light.weight + 1;
+    ASSERT_LT(light.get_rank(), heavy.get_rank());
+  }
+}
+
+TEST(MediaRankTest, AudioIsSheddableOnlyFromAHeavySender) {
+  MediaHeader header;
+  header.media_class = MediaClass::kAudio;
+  header.weight = kHeavyWeight - 1;
+  EXPECT_FALSE(header.is_sheddable());
+  header.weight = kHeavyWeight;
+  EXPECT_TRUE(header.is_sheddable());
+}
+
 }  // namespace
 }  // namespace listcast::wire
