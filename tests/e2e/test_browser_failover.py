@@ -115,6 +115,8 @@ def test_loss_and_a_stalled_websocket_cause_no_failover(call: HomeCall, browser:
     drop_packets(ann.link.namespace, "input", "iifname home meta l4proto tcp")
     ann.run_script("window.receipt = room.localParticipant.sendText('during the stall')")
     time.sleep(4)
+    # TCP has backed off so far that one more lost segment would exceed the signaling timeout.
+    ann.link.uplink.loss_ratio = ann.link.downlink.loss_ratio = 0
     ann.link.namespace.run_command("nft flush ruleset")
     assert ann.run_script("return receipt") == {"undelivered": []}
     assert ann.run_script("return room.session.active === markedConnection")
