@@ -33,7 +33,8 @@ The first run of 100,000 seeds had 7 gaps above 1 s. Two causes were fixed, and 
 ## Cost
 
 - `failure-series` with 8 calls per group passes 1 of 5 seeds, against 4. Three fail at the same late partition, with audio gaps of 431 to 458 ms, which
-  that fault alone does not reproduce. The budget cuts some relay links' replays there (177 of 283 records in one), which may be the cause.
+  that fault alone does not reproduce. The budget was suspected, because it cuts some relay links' replays, but the gaps are the same without it. The
+  clients move within 40 ms of their suspicion, so the cause is probably between the relays.
 - The worst gap of a site loss on 163 machines is 805 ms in each of three runs (measured). That is the receiver's longest wait for a repair, so some
   packet is neither replayed nor reported lost.
 - On the reference workload the gap at the relay failure is 378 to 405 ms, against 239 to 271 ms for 0.2.0 and 373 to 775 ms for 0.3.0 (measured, three
