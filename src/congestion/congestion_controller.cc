@@ -103,6 +103,7 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
   if (queued.empty() || queued.front().entry_time <= remote_backlog_time_) return false;
   const double delivered_share = 1 - get_random_loss_ratio();
   if (queue_delay_ < kStandingQueueDelay) {
+    if (get_rate() || !merger_.has_single_path()) return false;
     // A keyframe's queue starts the pacer before a larger one delays the audio.
     const Samples burst = find_last_queued_samples(history_, kStandingQueueDelay / 6);
     // A shallow queue overflows before it holds enough datagrams.
@@ -111,8 +112,7 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
                                 compute_loss_ratio(rest.first(kMinBurstSampleCount / 4)) > 0.5;
     const Samples measured =
         has_overflowed && queued.size() < kMinBurstSampleCount ? burst : queued;
-    if (!get_rate() && merger_.has_single_path() &&
-        (has_overflowed || queued.size() >= kMinBurstSampleCount) &&
+    if ((has_overflowed || queued.size() >= kMinBurstSampleCount) &&
         compute_delivery_rate(measured) >= kInitialBitsPerSecond &&
         is_own_queue(measured, kStandingQueueDelay / (has_overflowed ? 2 : 1))) {
       // Jitter can inflate so short a delivery rate, but not this lower bound. A search follows.

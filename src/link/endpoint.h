@@ -229,7 +229,7 @@ class Endpoint {
   ExtraTrafficBudget shared_budget_;
   // When this process last resumed from a pause. Silence before then says nothing about peers.
   TimePoint resume_time_ = TimePoint::min();
-  // How late this process has recently read datagrams or run timers, and when that was updated.
+  // How late this process has recently read datagrams, and when that was updated.
   Duration local_delay_{};
   TimePoint local_delay_time_;
   TimePoint arrival_time_;

@@ -51,7 +51,6 @@ class PathEstimator {
   double get_random_loss_ratio() const { return random_loss_.get_ratio(); }
   // Whether one of the last thousand datagrams or so was lost.
   bool is_inbound_lossy() const { return inbound_loss_.is_lossy(); }
-  bool is_outbound_lossy() const { return outbound_loss_.is_lossy(); }
   // Such a path is full, or no longer carries full datagrams.
   bool is_outbound_loss_severe() const { return outbound_loss_.get_ratio() > 0.2; }
   // Keeps the datagrams that are missing now out of the loss ratios, because the path is down.

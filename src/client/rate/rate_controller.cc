@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "client/rate/layer_fitting.h"
+
 namespace listcast::client {
 namespace {
 

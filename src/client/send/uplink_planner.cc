@@ -40,11 +40,14 @@ Demand UplinkPlanner::update_plan(TimePoint now, MemberId member, const Tracks& 
   }
   UplinkAllocation allocation = allocate_uplink(request);
   if (!request.direct_receivers.empty() || router_.get_mode() == TransportMode::kDirect) {
-    // Without a ceiling, the end of the limit would admit every copy at once.
-    UplinkRequest full_request = request;
-    if (router_.get_mode() != TransportMode::kDirect) full_request.capacity.reset();
-    rate_controller_.set_direct_load(now, allocate_uplink(full_request).get_video_demand(),
-                                     allocation.audio_bits_per_second);
+    double demand = allocation.get_video_demand();
+    if (request.capacity && router_.get_mode() != TransportMode::kDirect) {
+      // Without a ceiling, the end of the limit would admit every copy at once.
+      UplinkRequest unlimited_request = request;
+      unlimited_request.capacity.reset();
+      demand = allocate_uplink(unlimited_request).get_video_demand();
+    }
+    rate_controller_.set_direct_load(now, demand, allocation.audio_bits_per_second);
   } else {
     rate_controller_.expire_direct_load(now);
   }
