@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <malloc.h>
 
+#include <set>
+
 #include "tests/unit/relay/overlay_fixture.h"
 
 namespace listcast::relay {
@@ -140,6 +142,7 @@ TEST_F(OverlayTest, OverloadShedsVideoWithNoticesAndAPauseDiscardsEverything) {
   TestClient& sender = add_client(1);
   TestClient& receiver = add_client(2);
   size_t notice_count = 0;
+  std::set<uint64_t> noticed_sequences;
   const auto count_deliveries = [&](const Backlog& backlog) {
     get_relay(1).core->set_backlog(network.now, backlog);
     receiver.deliveries.clear();
@@ -148,6 +151,7 @@ TEST_F(OverlayTest, OverloadShedsVideoWithNoticesAndAPauseDiscardsEverything) {
     for (int index = 0; index < 3; ++index) sender.send({&receiver}, wire::MediaClass::kVideo);
     network.run_for(50ms);
     notice_count += receiver.dropped_sequences.size();
+    noticed_sequences.insert(receiver.dropped_sequences.begin(), receiver.dropped_sequences.end());
     return receiver.deliveries.size();
   };
   EXPECT_EQ(count_deliveries({.age = 600ms}), 0);
@@ -155,12 +159,26 @@ TEST_F(OverlayTest, OverloadShedsVideoWithNoticesAndAPauseDiscardsEverything) {
   for (int round = 0; round < 6; ++round) {
     EXPECT_EQ(count_deliveries({.age = 200ms}), 5) << "simultaneous keyframes are no overload";
   }
+  // The first video packet behind the blocked interface.
+  const uint64_t shed_sequence = sender.next_sequence + 2;
   const Backlog blocked_interface{.age = 60ms, .send_delay = 60ms};
   for (int round = 0; round < 20; ++round) EXPECT_EQ(count_deliveries(blocked_interface), 2);
   EXPECT_GT(get_relay(1).get_drop_count(DropReason::kOverload), 0);
   for (int round = 0; round < 18; ++round) count_deliveries({});
   EXPECT_EQ(count_deliveries({}), 5);
   EXPECT_GE(notice_count, get_relay(1).get_drop_count(DropReason::kOverload));
+  EXPECT_TRUE(noticed_sequences.contains(shed_sequence));
+}
+
+TEST(RoundBudgetTest, FullReceiveBufferShortensTheNextRound) {
+  for (const double buffer_fill : {0.0, 0.9}) {
+    RoundBudget budget;
+    budget.count_copies(1000);
+    budget.begin_round(/*is_behind=*/false);
+    budget.set_backlog({.buffer_fill = buffer_fill});
+    budget.count_copies(600);
+    EXPECT_EQ(budget.has_room(), buffer_fill == 0);
+  }
 }
 
 }  // namespace

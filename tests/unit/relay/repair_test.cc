@@ -58,6 +58,25 @@ TEST_F(RepairTest, LossOnEveryHopIsRepaired) {
   EXPECT_EQ(count_missing_packets(), 0);
 }
 
+TEST_F(RepairTest, FullReceiveBufferSuspendsTheRepairOfVideoOnly) {
+  get_relay(3).core->set_backlog(network.now, {.buffer_fill = 0.9});
+  get_relay(3).core->set_backlog(network.now, {});
+  const uint64_t first_sequence = sender->next_sequence;
+  network.filter = [&](const MemoryNetwork::Datagram& datagram) {
+    return datagram.destination != receiver->port.address;
+  };
+  send_media(40ms);
+  network.filter = nullptr;
+  send_media(200ms);
+  EXPECT_GT(count_missing_packets(), 0);
+  EXPECT_EQ(get_relay(3).get_drop_count(telemetry::DropReason::kOverload), 0);
+  std::set<uint64_t> sequences;
+  for (const auto& delivery : receiver->deliveries) sequences.insert(delivery.sequence);
+  for (uint64_t sequence = first_sequence; sequence < sender->next_sequence; ++sequence) {
+    EXPECT_TRUE(!is_audio(sequence) || sequences.contains(sequence)) << sequence;
+  }
+}
+
 TEST_F(RepairTest, SilentEgressLosesNoPacket) {
   get_relay(3).set_stopped(true);
   send_media(2s);
