@@ -41,6 +41,12 @@ def call(namespace: NetworkNamespace, make_cluster: Any, tmp_path: Path) -> Iter
         yield started_call
 
 
+def drop_every_tenth_packet(page: HomePage, protocol: str) -> None:
+    for hook, interface in (("input", "iifname home"), ("output", "oifname home")):
+        drop_packets(page.link.namespace, hook,
+                     f"{interface} meta l4proto {protocol} numgen inc mod 10 == 0")
+
+
 def start_pair(call: HomeCall, browser: str) -> tuple[HomePage, HomePage]:
     """Returns two browsers that exchange media, of which the first is `browser`."""
     ann, bob = call.join_call("ann", browser), call.join_call("bob")
@@ -116,8 +122,14 @@ def test_loss_and_a_stalled_websocket_cause_no_failover(call: HomeCall, browser:
     ann.run_script("window.receipt = room.localParticipant.sendText('during the stall')")
     time.sleep(4)
     # TCP has backed off so far that one more lost segment would exceed the signaling timeout.
-    ann.link.uplink.loss_ratio = ann.link.downlink.loss_ratio = 0
     ann.link.namespace.run_command("nft flush ruleset")
+    drop_every_tenth_packet(ann, "udp")
+    ann.link.uplink.loss_ratio = ann.link.downlink.loss_ratio = 0
+    assert ann.run_script("return receipt") == {"undelivered": []}
+    assert ann.run_script("return room.session.active === markedConnection")
+    drop_every_tenth_packet(ann, "tcp")
+    ann.run_script("window.receipt = room.localParticipant.sendText('during the loss')")
+    time.sleep(2)
     assert ann.run_script("return receipt") == {"undelivered": []}
     assert ann.run_script("return room.session.active === markedConnection")
 

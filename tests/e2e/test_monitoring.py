@@ -37,12 +37,20 @@ PROMETHEUS = SOURCE_DIRECTORY / "build/unpacked/prometheus/usr/bin/prometheus"
 PROMTOOL = PROMETHEUS.with_name("promtool")
 
 
+def count_working_links(cluster, relay):
+    metrics = cluster.fetch_text(relay, "/metrics")
+    return len(re.findall(r"^listcast_link_up\{.*\} 1$", metrics, re.MULTILINE))
+
+
 @pytest.fixture(scope="module")
 def deployment(tmp_path_factory):
     directory = tmp_path_factory.mktemp("cluster")
     with Cluster(directory, relays_per_site=1, gateways_per_site=1) as cluster:
         with UdpProxy(cluster, "peer", [DESTINATION]) as proxy, contextlib.ExitStack() as media:
             cluster.start_all()
+            # Until the relays have their links, the members would meet on one relay.
+            wait_until(lambda: all(count_working_links(cluster, relay) == 2
+                                   for relay in (SOURCE, DESTINATION, OTHER)))
             media.enter_context(start_load(cluster, 1, CALL_PREFIX))
             yield types.SimpleNamespace(cluster=cluster, proxy=proxy, stop_media=media.close)
 
@@ -139,10 +147,9 @@ def test_data_requires_the_admin_token(cluster, browser):
 
 
 def test_clean_path_is_traced_and_not_blamed(cluster):
-    # Until the relays of a new cluster have their links, the members meet on one relay.
     flows = wait_until(lambda: [flow for flow in trace_flows(cluster, "m0", "m1")
-                                if flow["hops"][2]["hop"] == LOSSY_HOP
-                                and flow["hops"][2]["sent"] > 0])
+                                if flow["hops"][2]["sent"] > 0])
+    assert flows[0]["hops"][2]["hop"] == LOSSY_HOP
     assert [hop["hop"]["type"] for hop in flows[0]["hops"]] == [
         "uplink", "relay", "relay_link", "relay", "downlink"]
     assert f"uplink m0 -> {SOURCE}" in cluster.run_command("trace", CALL, "m0", "m1").stdout
