@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 BUILD_DIRECTORY := build/release
 
-.PHONY: bench-peer build configure demo package sdk-arm64 test test-clone test-sdk-builds test-full-load test-scenarios sanitize fuzz lint model clean
+.PHONY: bench-peer bench-webrtc build configure demo package sdk-arm64 test test-clone test-sdk-builds test-full-load test-scenarios sanitize fuzz lint model clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-lab
@@ -96,6 +96,12 @@ bench-peer: configure
 	tools/install-packages bench
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-bench
 	$(BUILD_DIRECTORY)/bin/listcast-bench compare
+
+# Needs root, for a network namespace.
+bench-webrtc: configure
+	tools/install-packages bench
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-bench
+	$(BUILD_DIRECTORY)/bin/listcast-bench --calls 16 compare gateway gateway-and-relay janus-webrtc
 
 clean:
 	rm -rf build

@@ -1,20 +1,11 @@
 // One Listcast relay and one directory node, with the real client core as the transport.
-#include <fmt/core.h>
-
-#include "admin/admin_client.h"
-#include "auth/token.h"
-#include "bench/peer/forwarder.h"
+#include "bench/peer/local_cluster.h"
 #include "client/client_core.h"
-#include "cluster/cluster_file.h"
-#include "cluster/generate.h"
-#include "cluster/keys_file.h"
 #include "io/clock.h"
 #include "topology/topology.h"
 
 namespace listcast::bench {
 namespace {
-
-constexpr std::string_view kSite = "site";
 
 class ClientTransport final : public Transport, private Listener {
  public:
@@ -39,8 +30,8 @@ class ClientTransport final : public Transport, private Listener {
     run_timers(now);
   }
 
-  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram) override {
-    core_.handle_datagram(now, source, datagram);
+  void handle_datagram(TimePoint now, const ReceivedBatch& batch, MutableBytes datagram) override {
+    core_.handle_datagram(now, batch.source, datagram);
     client::dispatch_events(core_, *this);
   }
 
@@ -61,63 +52,23 @@ class ClientTransport final : public Transport, private Listener {
   uint8_t video_track_ = 0;
 };
 
-cluster::GeneratedCluster write_cluster_files(const TrialOptions& options) {
-  cluster::ClusterSpec spec{.sites = {{std::string(kSite), "region", 1, 1}}};
-  spec.relay.telemetry = options.has_telemetry;
-  if (options.max_hold_time_ms)
-    spec.relay.max_hold_time = from_seconds(*options.max_hold_time_ms / 1000);
-  SystemRandom random;
-  cluster::GeneratedCluster generated = cluster::generate_cluster(
-      spec, cluster::make_free_port_allocator(SocketAddress::from_ipv4(0x7f000001, 0)), random);
-  cluster::save_cluster_config(options.scratch_directory / "cluster.toml", generated.config);
-  cluster::save_cluster_keys(options.scratch_directory / "keys.toml", generated.keys);
-  return generated;
-}
-
-io::ChildProcess start_node(const TrialOptions& options, const std::string& kind,
-                            const std::string& name, const cluster::NodeAddress& admin_address) {
-  const std::filesystem::path& directory = options.scratch_directory;
-  io::SpawnOptions spawn{
-      .arguments = {io::get_executable_path().replace_filename("listcast"), kind, "--cluster",
-                    directory / "cluster.toml", "--keys", directory / "keys.toml", "--name", name},
-      .log_file = directory / (kind + ".log"),
-      .cpus = kind == "relay" ? options.forwarder_cpus : options.generator_cpus};
-  if (kind == "directory")
-    spawn.arguments.insert(spawn.arguments.end(), {"--data-directory", directory / "data"});
-  io::ChildProcess process(spawn);
-  const admin::AdminClient http{"127.0.0.1", admin_address.advertised.port};
-  wait_until(name + " is ready", [&] { return http.is_ready(); });
-  return process;
-}
-
 class Listcast final : public Forwarder {
  public:
   explicit Listcast(const TrialOptions& options)
-      : seed_(options.seed),
-        cluster_(write_cluster_files(options)),
-        topology_(std::make_shared<topology::Topology>(cluster_.config)),
-        relay_(start_node(options, "relay", cluster_.config.relays[0].name,
-                          cluster_.config.relays[0].admin_address)),
-        directory_(start_node(options, "directory", cluster_.config.directories[0].name,
-                              cluster_.config.directories[0].admin_address)) {}
+      : cluster_(options, 0),
+        topology_(std::make_shared<topology::Topology>(cluster_.get_config())) {}
 
-  pid_t get_pid() const override { return relay_.get_pid(); }
+  pid_t get_pid() const override { return cluster_.get_relay_pid(); }
 
   std::unique_ptr<Transport> add_participant(TransportOptions options) override {
-    const std::string token = auth::create_token(
-        cluster_.keys.token[0], {.call = fmt::format("call-{}-{}", seed_, options.call_index),
-                                 .identity = fmt::format("member-{}", options.member_index),
-                                 .expiry = io::read_wall_clock() + 1h});
-    return std::make_unique<ClientTransport>(
-        std::move(options), client::ClientOptions{topology_, token, std::string(kSite)});
+    client::ClientOptions client_options{topology_, cluster_.create_token(options),
+                                         LocalCluster::kSite};
+    return std::make_unique<ClientTransport>(std::move(options), std::move(client_options));
   }
 
  private:
-  uint64_t seed_;
-  cluster::GeneratedCluster cluster_;
+  LocalCluster cluster_;
   std::shared_ptr<const topology::Topology> topology_;
-  io::ChildProcess relay_;
-  io::ChildProcess directory_;
 };
 
 }  // namespace

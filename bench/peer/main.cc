@@ -12,9 +12,9 @@ namespace listcast::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TrialResult, participant_count, delivered_pps, loss_percent,
                                    audio_loss_percent, final_loss_percent, p50_ms, p99_ms,
-                                   audio_p99_ms, cpu_cores, resident_mib, datagrams_per_packet,
-                                   downlink_byte_ratio, failover_count, invalid_count,
-                                   generator_drop_count, send_lag_p99_ms)
+                                   audio_p99_ms, cpu_cores, relay_cpu_cores, resident_mib,
+                                   datagrams_per_packet, downlink_byte_ratio, failover_count,
+                                   invalid_count, generator_drop_count, send_lag_p99_ms)
 
 namespace {
 
@@ -111,6 +111,20 @@ void assign_cpus(size_t core_count, TrialOptions& options) {
   options.generator_cpus.assign(cpus.end() - generator_count, cpus.end());
 }
 
+// Returns `options` for `forwarder`.
+TrialOptions select_forwarder(TrialOptions options, const std::string& forwarder) {
+  options.forwarder = forwarder;
+  if (!options.uses_webrtc()) return options;
+  // Browsers send datagram by datagram.
+  options.sends_batches = false;
+  // All three get the same generator, whether or not they use the CPU that it leaves.
+  const int spare_cpu = options.generator_cpus.front();
+  if (options.generator_cpus.size() > 1)
+    options.generator_cpus.erase(options.generator_cpus.begin());
+  if (forwarder == "gateway") options.relay_cpus = {spare_cpu};
+  return options;
+}
+
 int run_main(int argument_count, char** arguments) {
   TrialOptions options{.call_count = 32};
   size_t core_count = 1;
@@ -118,7 +132,9 @@ int run_main(int argument_count, char** arguments) {
       "Measures how many participants one forwarder carries. Prints one JSON line per trial.");
   app.require_subcommand(1)->fallthrough();
   app.option_defaults()->always_capture_default();
-  app.add_option("--forwarder", options.forwarder)->check(CLI::IsMember({"listcast", "janus"}));
+  const CLI::Validator is_forwarder =
+      CLI::IsMember({"listcast", "janus"}) | CLI::IsMember(kWebRtcForwarders);
+  app.add_option("--forwarder", options.forwarder)->check(is_forwarder);
   app.add_option("--calls", options.call_count, "The load of a trial, or of a search's first")
       ->check(CLI::Range(1, 2000));
   app.add_option("--surge-calls", options.surge_call_count, "Calls that stop 2 s before the end");
@@ -127,6 +143,8 @@ int run_main(int argument_count, char** arguments) {
   app.add_option("--seed", options.seed);
   app.add_option("--cores", core_count, "Forwarder CPUs")->check(CLI::Range(1, 16));
   app.add_option("--max-hold-time-ms", options.max_hold_time_ms);
+  app.add_option("--janus-event-loops", options.janus_event_loop_count, "0: one per connection")
+      ->check(CLI::Range(0, 64));
   app.add_flag("--audio-only", options.is_audio_only);
   app.add_flag("--simultaneous-keyframes", options.has_simultaneous_keyframes);
   app.add_flag("--receiver-gro", options.receives_batches);
@@ -135,7 +153,11 @@ int run_main(int argument_count, char** arguments) {
   app.add_flag("!--no-telemetry", options.has_telemetry);
   const CLI::App* trial = app.add_subcommand("trial", "Run one trial");
   const CLI::App* search = app.add_subcommand("search", "Find one forwarder's capacity");
-  app.add_subcommand("compare", "Find the capacities of Listcast and Janus, in alternating trials");
+  std::vector<std::string> names{"listcast", "janus"};
+  app.add_subcommand("compare", "Find the capacities of several forwarders, in alternating trials")
+      ->add_option("forwarders", names, "The ratios refer to the last")
+      ->expected(2, 5)
+      ->check(is_forwarder);
   const CLI::App* scale = app.add_subcommand(
       "scale", "Find the capacities on --cores and on one core, in alternating trials");
   CLI11_PARSE(app, argument_count, arguments);
@@ -145,24 +167,26 @@ int run_main(int argument_count, char** arguments) {
       std::filesystem::temp_directory_path() / ("listcast-bench-" + std::to_string(getpid()));
   listcast::io::raise_descriptor_limit();
 
-  if (trial->parsed()) return run_and_report(options) ? 0 : 1;
-  std::vector<std::string> names{options.forwarder};
-  std::vector<TrialOptions> configurations(search->parsed() ? 1 : 2, options);
+  if (trial->parsed()) return run_and_report(select_forwarder(options, options.forwarder)) ? 0 : 1;
+  if (search->parsed()) names = {options.forwarder};
+  if (scale->parsed()) names = {"all_cores", "one_core"};
+  std::vector<TrialOptions> configurations(names.size(), options);
   if (scale->parsed()) {
-    names = {"all_cores", "one_core"};
     configurations[0].call_count *= core_count;
     assign_cpus(1, configurations[1]);
-  } else if (!search->parsed()) {
-    names = {"listcast", "janus"};
-    for (const size_t index : {0, 1}) configurations[index].forwarder = names[index];
+  }
+  for (size_t index = 0; index < names.size(); ++index) {
+    configurations[index] =
+        select_forwarder(configurations[index], scale->parsed() ? options.forwarder : names[index]);
   }
   const std::vector<size_t> capacities = search_capacities(configurations);
   nlohmann::ordered_json summary;
   for (size_t index = 0; index < names.size(); ++index) summary[names[index]] = capacities[index];
-  if (!search->parsed()) {
-    summary["ratio"] = std::round(100.0 * static_cast<double>(capacities[0]) /
-                                  static_cast<double>(capacities[1])) /
-                       100;
+  for (size_t index = 0; index + 1 < names.size(); ++index) {
+    summary[names.size() == 2 ? "ratio" : names[index] + "_ratio"] =
+        std::round(100.0 * static_cast<double>(capacities[index]) /
+                   static_cast<double>(capacities.back())) /
+        100;
   }
   std::cout << summary << std::endl;
   return std::ranges::count(capacities, 0) == 0 ? 0 : 1;

@@ -1,11 +1,11 @@
 #include "bench/peer/participant.h"
 
+#include "bench/peer/private_network.h"
 #include "io/clock.h"
 
 namespace listcast::bench {
 namespace {
 
-constexpr size_t kMaxPacketSize = 1200;
 constexpr size_t kMaxPacketsPerFrame = 64;
 constexpr size_t kIpAndUdpHeaderSize = 28;
 
@@ -56,7 +56,7 @@ Participant::Participant(const TrialOptions& options, size_t call_index, size_t 
       call_index_(call_index),
       member_index_(member_index),
       measurements_(measurements),
-      socket_(SocketAddress::from_ipv4(0x7f000001, 0),
+      socket_(SocketAddress::from_ipv4(options.uses_webrtc() ? kPrivateAddress : kLoopback, 0),
               {.receives_batches = options.receives_batches, .records_arrival_time = true}),
       is_received_(2 * options.get_call_size(call_index)),
       loss_random_(options.seed << 32 | call_index << 8 | member_index) {}
@@ -122,7 +122,7 @@ void Participant::poll() {
           ++measurements_.received_datagram_count;
           measurements_.received_bytes += datagram.size() + kIpAndUdpHeaderSize;
         }
-        if (!draw_loss()) transport_->handle_datagram(now, batch.source, datagram);
+        if (!draw_loss()) transport_->handle_datagram(now, batch, datagram);
       });
     }
     arrival_time_.reset();

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "bench/peer/participant.h"
+#include "bench/peer/private_network.h"
 #include "io/clock.h"
 #include "io/process_resources.h"
 
@@ -25,6 +26,14 @@ constexpr int kKeyframeInterval = 120;
 // comes from the kernel's receive timestamp.
 constexpr Duration kPollInterval = 1ms;
 
+// Threads that the caller starts later inherit `cpus`.
+void pin_thread(const std::vector<int>& cpus) {
+  cpu_set_t mask;
+  CPU_ZERO(&mask);
+  for (const int cpu : cpus) CPU_SET(cpu, &mask);
+  sched_setaffinity(0, sizeof(mask), &mask);
+}
+
 // The participants of one generator thread.
 class Generator {
  public:
@@ -37,16 +46,17 @@ class Generator {
 
   // Polls until `start_time` is set, then runs the trial from that time on.
   void run(const std::atomic<WallTime>& start_time, const std::stop_token& stop) {
-    cpu_set_t cpus;
-    CPU_ZERO(&cpus);
-    CPU_SET(cpu_, &cpus);
-    sched_setaffinity(0, sizeof(cpus), &cpus);
+    pin_thread({cpu_});
     while (start_time.load() == WallTime() && !stop.stop_requested()) {
-      for (Participant& participant : participants_) participant.poll();
+      poll_participants();
       is_ready_ = std::ranges::all_of(participants_, &Participant::is_ready);
       std::this_thread::sleep_for(kPollInterval);
     }
     if (!stop.stop_requested()) send_media(start_time);
+  }
+
+  void poll_participants() {
+    for (Participant& participant : participants_) participant.poll();
   }
 
   bool is_ready() const { return is_ready_; }
@@ -105,6 +115,14 @@ class Generator {
   std::atomic<bool> is_ready_ = false;
 };
 
+std::unique_ptr<Forwarder> start_forwarder(const TrialOptions& options) {
+  if (options.forwarder == "listcast") return start_listcast(options);
+  if (options.forwarder == "janus") return start_janus(options);
+  enter_private_network();
+  return options.forwarder == "janus-webrtc" ? start_janus_webrtc(options) : start_gateway(options);
+}
+
+// The user and kernel time of all threads.
 Duration read_cpu_time(pid_t pid) {
   clockid_t clock{};
   timespec time{};
@@ -161,8 +179,8 @@ void wait_until(const std::string& goal, const std::function<bool()>& is_done) {
 TrialResult run_trial(const TrialOptions& options) {
   std::filesystem::remove_all(options.scratch_directory);
   std::filesystem::create_directories(options.scratch_directory);
-  const std::unique_ptr<Forwarder> forwarder =
-      options.forwarder == "janus" ? start_janus(options) : start_listcast(options);
+  pin_thread(options.generator_cpus);
+  const std::unique_ptr<Forwarder> forwarder = start_forwarder(options);
 
   std::deque<Generator> generators;
   for (const int cpu : options.generator_cpus) generators.emplace_back(options, cpu);
@@ -178,6 +196,12 @@ TrialResult run_trial(const TrialOptions& options) {
     }
     for (Participant* member : members) member->connect(*forwarder, addresses);
   }
+  forwarder->connect_participants([&](const std::string& goal, const auto& is_done) {
+    wait_until(goal, [&] {
+      for (Generator& generator : generators) generator.poll_participants();
+      return is_done();
+    });
+  });
 
   TrialResult result;
   std::atomic<WallTime> start_time;
@@ -190,10 +214,14 @@ TrialResult run_trial(const TrialOptions& options) {
              [&] { return std::ranges::all_of(generators, &Generator::is_ready); });
   start_time = io::read_wall_clock() + 100ms;
   std::this_thread::sleep_until(start_time.load() + kWarmupDuration);
-  const Duration initial_cpu_time = read_cpu_time(forwarder->get_pid());
+  const auto add_cpu_times = [&](double sign) {
+    result.cpu_cores += sign * to_seconds(read_cpu_time(forwarder->get_pid())) / options.duration_s;
+    if (const std::optional<pid_t> pid = forwarder->get_relay_pid())
+      result.relay_cpu_cores += sign * to_seconds(read_cpu_time(*pid)) / options.duration_s;
+  };
+  add_cpu_times(-1);
   std::this_thread::sleep_for(from_seconds(options.duration_s));
-  result.cpu_cores =
-      to_seconds(read_cpu_time(forwarder->get_pid()) - initial_cpu_time) / options.duration_s;
+  add_cpu_times(1);
   result.resident_mib =
       static_cast<double>(io::read_resident_bytes(forwarder->get_pid())) / (1 << 20);
   threads.clear();

@@ -2,11 +2,15 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/time.h"
 
 namespace listcast::bench {
+
+inline const std::set<std::string> kWebRtcForwarders{"gateway", "gateway-and-relay",
+                                                     "janus-webrtc"};
 
 // One run of a forwarder under constant load.
 struct TrialOptions {
@@ -22,6 +26,8 @@ struct TrialOptions {
   double duration_s = 10;
   uint64_t seed = 1;
   std::vector<int> forwarder_cpus;
+  // For the relay behind a gateway. Empty: it shares `forwarder_cpus`.
+  std::vector<int> relay_cpus;
   std::vector<int> generator_cpus;
   // Receivers use UDP GRO.
   bool receives_batches = false;
@@ -32,8 +38,11 @@ struct TrialOptions {
   double link_loss_percent = 0;
   std::optional<double> max_hold_time_ms;
   bool has_telemetry = true;
+  // With 0, Janus has a thread per connection.
+  int janus_event_loop_count = 0;
   std::filesystem::path scratch_directory;
 
+  bool uses_webrtc() const { return kWebRtcForwarders.contains(forwarder); }
   size_t get_call_size(size_t call_index) const {
     return call_sizes[call_index % call_sizes.size()];
   }
@@ -50,6 +59,8 @@ struct TrialResult {
   double p99_ms = 0;
   double audio_p99_ms = 0;
   double cpu_cores = 0;
+  // Of the relay behind a gateway, in addition to `cpu_cores`.
+  double relay_cpu_cores = 0;
   double resident_mib = 0;
   double datagrams_per_packet = 0;
   // Received bytes over payload bytes, each with IP and UDP headers.

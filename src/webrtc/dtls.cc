@@ -34,11 +34,11 @@ std::string compute_fingerprint(const X509* certificate) {
 }
 
 // A memory BIO would merge the datagrams of a flight.
-BIO* create_sink_bio(DtlsServer::Sink& sink) {
+BIO* create_sink_bio(DtlsEndpoint::Sink& sink) {
   static const BIO_METHOD* const kMethod = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "datagram sink");
     BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
-      (*static_cast<DtlsServer::Sink*>(BIO_get_data(bio)))(
+      (*static_cast<DtlsEndpoint::Sink*>(BIO_get_data(bio)))(
           as_bytes({data, static_cast<size_t>(size)}));
       return size;
     });
@@ -73,6 +73,7 @@ SrtpKeys export_keys(SSL* connection) {
     client_key.write_bytes(reader.read_bytes(size));
     server_key.write_bytes(reader.read_bytes(size));
   }
+  if (SSL_is_server(connection) == 0) std::swap(keys.inbound, keys.outbound);
   return keys;
 }
 
@@ -107,7 +108,7 @@ DtlsContext::DtlsContext() : context_(SSL_CTX_new(DTLS_method()), SSL_CTX_free) 
   fingerprint_ = compute_fingerprint(certificate);
 }
 
-DtlsServer::DtlsServer(const DtlsContext& context, Sink sink)
+DtlsEndpoint::DtlsEndpoint(const DtlsContext& context, Sink sink, DtlsRole role)
     : sink_(std::move(sink)), connection_(SSL_new(context.get_native_context()), SSL_free) {
   check_result(connection_ != nullptr, "SSL_new");
   SSL_set_bio(connection_.get(), BIO_new(BIO_s_mem()), create_sink_bio(sink_));
@@ -115,11 +116,11 @@ DtlsServer::DtlsServer(const DtlsContext& context, Sink sink)
   DTLS_set_timer_cb(connection_.get(), [](SSL*, unsigned previous_us) {
     return std::clamp(2 * previous_us, kInitialTimeoutUs, kMaxTimeoutUs);
   });
-  SSL_set_accept_state(connection_.get());
+  (role == DtlsRole::kServer ? SSL_set_accept_state : SSL_set_connect_state)(connection_.get());
 }
 
-std::optional<SrtpKeys> DtlsServer::handle_datagram(ByteView datagram,
-                                                    std::string_view expected_fingerprint) {
+std::optional<SrtpKeys> DtlsEndpoint::handle_datagram(ByteView datagram,
+                                                      std::string_view expected_fingerprint) {
   SSL* connection = connection_.get();
   ERR_clear_error();
   BIO_reset(SSL_get_rbio(connection));
@@ -140,8 +141,10 @@ std::optional<SrtpKeys> DtlsServer::handle_datagram(ByteView datagram,
   return export_keys(connection);
 }
 
-void DtlsServer::handle_timeout() {
-  if (!is_complete_) DTLSv1_handle_timeout(connection_.get());
+void DtlsEndpoint::handle_timeout() {
+  SSL* connection = connection_.get();
+  if (SSL_is_server(connection) == 0 && SSL_in_before(connection) == 1) SSL_connect(connection);
+  if (!is_complete_) DTLSv1_handle_timeout(connection);
 }
 
 }  // namespace listcast::webrtc

@@ -1,4 +1,4 @@
-// The server's side of the DTLS-SRTP handshake (RFC 5764).
+// The DTLS-SRTP handshake (RFC 5764).
 #pragma once
 
 #include <openssl/types.h>
@@ -34,18 +34,22 @@ class DtlsError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-class DtlsServer {
+// A gateway is the server.
+enum class DtlsRole : uint8_t { kServer, kClient };
+
+class DtlsEndpoint {
  public:
   using Sink = std::function<void(ByteView datagram)>;
 
-  DtlsServer(const DtlsContext& context, Sink sink);
-  DtlsServer(const DtlsServer&) = delete;
-  DtlsServer& operator=(const DtlsServer&) = delete;
+  DtlsEndpoint(const DtlsContext& context, Sink sink, DtlsRole role);
+  DtlsEndpoint(const DtlsEndpoint&) = delete;
+  DtlsEndpoint& operator=(const DtlsEndpoint&) = delete;
 
   // Returns the keys if `datagram` completes the handshake. Throws DtlsError if the handshake
-  // fails, or the client's certificate does not have `expected_fingerprint`.
+  // fails, or the peer's certificate does not have `expected_fingerprint`.
   std::optional<SrtpKeys> handle_datagram(ByteView datagram, std::string_view expected_fingerprint);
-  // Repeats the last flight if its timer, which runs on the real clock, has expired.
+  // Sends a client's first flight, or repeats the last one if its timer, which runs on the real
+  // clock, has expired.
   void handle_timeout();
 
  private:

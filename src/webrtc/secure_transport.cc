@@ -4,10 +4,12 @@
 
 namespace listcast::webrtc {
 
-SecureTransport::SecureTransport(const DtlsContext& context, BatchSink sink, Counters& counters)
+SecureTransport::SecureTransport(const DtlsContext& context, BatchSink sink, Counters& counters,
+                                 DtlsRole role)
     : sink_(std::move(sink)),
       counters_(counters),
-      dtls_(context, [this](ByteView datagram) { sink_(datagram, datagram.size()); }) {}
+      dtls_(
+          context, [this](ByteView datagram) { sink_(datagram, datagram.size()); }, role) {}
 
 ByteView SecureTransport::handle_datagram(ByteView datagram,
                                           std::string_view expected_fingerprint) {

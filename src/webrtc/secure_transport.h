@@ -13,7 +13,8 @@ class SecureTransport {
  public:
   static constexpr size_t kMaxInboundDatagramSize = 1500;
 
-  SecureTransport(const DtlsContext& context, BatchSink sink, Counters& counters);
+  SecureTransport(const DtlsContext& context, BatchSink sink, Counters& counters,
+                  DtlsRole role = DtlsRole::kServer);
 
   bool is_connected() const { return srtp_.has_value(); }
 
@@ -31,7 +32,7 @@ class SecureTransport {
  private:
   BatchSink sink_;
   Counters& counters_;
-  DtlsServer dtls_;
+  DtlsEndpoint dtls_;
   std::optional<SrtpSession> srtp_;
   // libsrtp2 needs aligned packets, which those in a batch or a TCP stream are not.
   Bytes inbound_packet_;

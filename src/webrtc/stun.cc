@@ -65,4 +65,19 @@ Bytes BindingRequest::encode_response(const SocketAddress& source,
   return {buffer->buf, buffer->buf + buffer->end};
 }
 
+Bytes encode_binding_request(const std::string& username, std::string_view password,
+                             Random& random) {
+  constexpr uint32_t kPeerReflexivePriority = 0x6e0001ff;
+  constexpr uint64_t kTieBreaker = UINT64_MAX;
+  std::array<uint8_t, STUN_TID_SIZE> transaction_id{};
+  random.fill(transaction_id);
+  const std::shared_ptr<mbuf> buffer = allocate_buffer();
+  // The value of USE-CANDIDATE only has to be non-null.
+  stun_msg_encode(buffer.get(), STUN_METHOD_BINDING, STUN_CLASS_REQUEST, transaction_id.data(),
+                  nullptr, as_bytes(password).data(), password.size(), /*fp=*/true, 0, 4,
+                  STUN_ATTR_USERNAME, username.c_str(), STUN_ATTR_PRIORITY, &kPeerReflexivePriority,
+                  STUN_ATTR_CONTROLLING, &kTieBreaker, STUN_ATTR_USE_CAND, "");
+  return {buffer->buf, buffer->buf + buffer->end};
+}
+
 }  // namespace listcast::webrtc

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/random.h"
 #include "base/socket_address.h"
 
 struct stun_msg;
@@ -29,5 +30,10 @@ class BindingRequest {
  private:
   std::shared_ptr<stun_msg> message_;
 };
+
+// The check of a controlling agent, which nominates the route. `username` is the receiver's
+// fragment, a colon and the sender's, and `password` is the receiver's.
+Bytes encode_binding_request(const std::string& username, std::string_view password,
+                             Random& random);
 
 }  // namespace listcast::webrtc

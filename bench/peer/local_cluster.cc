@@ -1,0 +1,63 @@
+#include "bench/peer/local_cluster.h"
+
+#include <fmt/core.h>
+
+#include "admin/admin_client.h"
+#include "auth/token.h"
+#include "cluster/cluster_file.h"
+#include "cluster/keys_file.h"
+#include "io/clock.h"
+
+namespace listcast::bench {
+namespace {
+
+cluster::GeneratedCluster write_cluster_files(const TrialOptions& options, uint32_t gateway_count) {
+  cluster::ClusterSpec spec{.sites = {{LocalCluster::kSite, "region", 1, 1, gateway_count}}};
+  spec.relay.telemetry = options.has_telemetry;
+  if (options.max_hold_time_ms)
+    spec.relay.max_hold_time = from_seconds(*options.max_hold_time_ms / 1000);
+  SystemRandom random;
+  cluster::GeneratedCluster generated = cluster::generate_cluster(
+      spec, cluster::make_free_port_allocator(SocketAddress::from_ipv4(kLoopback, 0)), random);
+  cluster::save_cluster_config(options.scratch_directory / "cluster.toml", generated.config);
+  cluster::save_cluster_keys(options.scratch_directory / "keys.toml", generated.keys);
+  return generated;
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(const TrialOptions& options, uint32_t gateway_count)
+    : options_(options),
+      cluster_(write_cluster_files(options, gateway_count)),
+      relay_(start_node("relay", get_config().relays[0].name, get_config().relays[0].admin_address,
+                        options.relay_cpus.empty() ? options.forwarder_cpus : options.relay_cpus)),
+      directory_(start_node("directory", get_config().directories[0].name,
+                            get_config().directories[0].admin_address, options.generator_cpus,
+                            {"--data-directory", options.scratch_directory / "data"})) {}
+
+io::ChildProcess LocalCluster::start_node(const std::string& kind, const std::string& name,
+                                          const cluster::NodeAddress& admin_address,
+                                          const std::vector<int>& cpus,
+                                          const std::vector<std::string>& extra_arguments) const {
+  const std::filesystem::path& directory = options_.scratch_directory;
+  io::SpawnOptions spawn{
+      .arguments = {io::get_executable_path().replace_filename("listcast"), kind, "--cluster",
+                    directory / "cluster.toml", "--keys", directory / "keys.toml", "--name", name},
+      .log_file = directory / (kind + ".log"),
+      .cpus = cpus};
+  spawn.arguments.insert(spawn.arguments.end(), extra_arguments.begin(), extra_arguments.end());
+  io::ChildProcess process(spawn);
+  const admin::AdminClient http{"127.0.0.1", admin_address.advertised.port};
+  wait_until(name + " is ready", [&] { return http.is_ready(); });
+  return process;
+}
+
+std::string LocalCluster::create_token(const TransportOptions& participant) const {
+  return auth::create_token(
+      cluster_.keys.token[0],
+      {.call = fmt::format("call-{}-{}", options_.seed, participant.call_index),
+       .identity = fmt::format("member-{}", participant.member_index),
+       .expiry = io::read_wall_clock() + 1h});
+}
+
+}  // namespace listcast::bench
