@@ -38,8 +38,8 @@ struct TrialOptions {
   double link_loss_percent = 0;
   std::optional<double> max_hold_time_ms;
   bool has_telemetry = true;
-  // With 0, Janus has a thread per connection.
-  int janus_event_loop_count = 0;
+  // With its own default of 0, Janus has a thread per connection, and needs more CPU.
+  int janus_event_loop_count = 1;
   std::filesystem::path scratch_directory;
 
   bool uses_webrtc() const { return kWebRtcForwarders.contains(forwarder); }
