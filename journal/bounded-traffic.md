@@ -57,8 +57,21 @@ the delay controller raised by 20% per second without any search. A link that is
   of eight seeds then stay below 1. The oscillation itself remains.
 - **`full-scale.json` still fails** (measured, 32 vCPUs). In one run all 199,200 clients joined, against 125,553 with 0.3.0, but then 8 or more checks failed, with
   91% delivery and 5 members removed without a request (P1). In a second run 197,150 joined. Saturation of the host, and expiry for the removals, are guesses.
-- **`link-stall`:** the primary session sends 30 to 34 kB instead of 23 kB in 2 s, of which only 1.2 kB are hop repairs. End-to-end repairs and their
-  requests are the likely rest.
+- **`link-stall`:** the primary session sends 30 to 34 kB instead of 23 kB in 2 s, of which only 1.2 kB are hop repairs. A trace per record
+  found the rest. Each change below was measured on top of the earlier ones; the limit is 0.0075.
+
+  | Change | Seeds 1 to 5 | Seeds of 1 to 12 that fail |
+  |---|---|---|
+  | None | 0.0078 to 0.0091 | |
+  | Control: no end-to-end requests at all | 0.0069 to 0.0092 | |
+  | A receiver requests nothing while its downlink has an earlier loss that the relay has not acted on | 0.0069 to 0.0076 | 4 |
+  | Rejected: a sender counts its uplink's retransmission as the answer to a request | The same; alone, 0.0077 to 0.0086 | |
+  | Behind a queue, a loss report waits for the next feedback. Each loss had cost a datagram, which pushed audio out of the uplink's queue. | 0.0065 to 0.0076 | 3 |
+  | With two paths, a resent packet skips the overdue one. The audio replay had taken both. | 0.0065 to 0.0072 | 2 |
+  | Only the first loss behind a queue is reported at once. Delaying that one too had failed two tests of rate control. | 0.0067 to 0.0072 | 0 |
+
+  The two seeds that failed had a false failover: the stall dropped the primary's datagrams but not a standby's probe. The locator update to 7 peers, through three
+  relays each and repeated after 100 ms, then costs 5 kB. That cause remains.
 - **Bounds per client in the `disturbance` seeds** (twice the earlier traffic during a disturbance, 1.25 times from 2 s after it, and no loss then) fail
   45 of 201 seeds, against 48 of 133 before, so they are not in the simulator. In the traced seeds, an outage of over 1 s starts a fallback, whose
   copies multiply an audio-only client's traffic by 3 to 7, and the return adds replays. A bottleneck leaves video withheld for 2 to 3 s after its end.

@@ -84,7 +84,8 @@ class LogRelay final : public Relay {
       });
       if (session == nullptr) continue;
       request_feedback(*session,
-                       session->arrivals.get_report_time(session->estimator.is_inbound_lossy()));
+                       session->arrivals.get_report_time(session->estimator.is_inbound_lossy(),
+                                                         session->estimator.has_queue()));
     }
   }
 

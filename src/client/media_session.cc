@@ -162,7 +162,10 @@ void MediaSession::handle_datagram(TimePoint now, const SocketAddress& source,
 
 void MediaSession::handle_timeout(TimePoint now) {
   if (!member_) return;
-  receiver_.handle_timeout(now);
+  if (now >= receiver_.get_next_deadline()) {
+    const link::Session* primary = attachments_.get_primary_session();
+    receiver_.handle_timeout(now, primary ? primary->get_pending_repair_time() : kNever);
+  }
   sender_.handle_timeout(now);
   if (now >= std::min({update_time_, attachments_.get_next_deadline(),
                        direct_sessions_.get_next_deadline()})) {

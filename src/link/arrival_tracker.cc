@@ -45,15 +45,22 @@ std::span<const SequenceSet::Gap> ArrivalTracker::get_unsettled_gaps() const {
   return gaps.subspan(index);
 }
 
-TimePoint ArrivalTracker::compute_report_time(bool is_lossy) const {
-  if (const auto gaps = get_unsettled_gaps(); !gaps.empty()) {
-    return gaps[0].open_time + reorder_window_;
-  }
-  // Neither the arrival times nor the results may overflow.
-  if ((arrival_times_ || collects_results_) &&
-      counters_.get_end() - settled_end_ >= Acknowledgement::kMaxArrivalCount * 3 / 4) {
-    return newest_time_;
-  }
+TimePoint ArrivalTracker::get_unconfirmed_gap_time() const {
+  const auto gaps = counters_.get_gaps();
+  const auto gap = std::ranges::upper_bound(gaps, first_unresolved_, {}, &SequenceSet::Gap::end);
+  return gap != gaps.end() ? gap->open_time : kNever;
+}
+
+TimePoint ArrivalTracker::compute_report_time(bool is_lossy, bool has_queue) const {
+  const auto gaps = get_unsettled_gaps();
+  // Neither the lost ranges, the arrival times nor the results may overflow.
+  const bool is_full =
+      gaps.size() >= Acknowledgement::kMaxRangeCount / 2 ||
+      ((arrival_times_ || collects_results_) &&
+       counters_.get_end() - settled_end_ >= Acknowledgement::kMaxArrivalCount * 3 / 4);
+  if (has_queue && has_unconfirmed_loss() && !is_full) return kNever;
+  if (!gaps.empty()) return gaps[0].open_time + reorder_window_;
+  if (is_full) return newest_time_;
   return is_lossy ? tail_deadline_ : kNever;
 }
 

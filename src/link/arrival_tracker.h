@@ -30,14 +30,17 @@ class ArrivalTracker {
   void set_first_unresolved(uint64_t counter) { first_unresolved_ = counter; }
 
   // Returns when an acknowledgement is due that must not wait for the feedback interval. A missing
-  // tail counts only on a lossy link, since on any other it is a delay.
-  TimePoint get_report_time(bool is_lossy) const {
+  // tail counts only on a lossy link, since on any other it is a delay. With `has_queue`, one
+  // report at a time is urgent, because a datagram per loss would add to the queue.
+  TimePoint get_report_time(bool is_lossy, bool has_queue) const {
     const bool is_settled = settled_end_ == counters_.get_end() && tail_deadline_ == kNever;
     return is_settled ? repetition_time_
-                      : std::min(repetition_time_, compute_report_time(is_lossy));
+                      : std::min(repetition_time_, compute_report_time(is_lossy, has_queue));
   }
   // Whether the peer may not know of a reported loss yet.
   bool has_unconfirmed_loss() const { return first_unresolved_ < lost_end_; }
+  // When the oldest gap opened that the peer has not acted on, or kNever.
+  TimePoint get_unconfirmed_gap_time() const;
 
   // Declares the overdue gaps lost, and fills the empty `acknowledgement`. Returns whether it
   // reports a new loss.
@@ -51,7 +54,7 @@ class ArrivalTracker {
  private:
   using ArrivalTimes = std::array<uint32_t, Acknowledgement::kMaxArrivalCount>;
 
-  TimePoint compute_report_time(bool is_lossy) const;
+  TimePoint compute_report_time(bool is_lossy, bool has_queue) const;
   std::span<const SequenceSet::Gap> get_unsettled_gaps() const;
   void settle_gaps(TimePoint now);
   void add_arrival_ages(TimePoint now, uint64_t first_timed,

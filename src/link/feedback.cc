@@ -92,10 +92,9 @@ FeedbackSample PathEstimator::read_frame(TimePoint arrival_time, TimePoint peer_
         subtract_wire_times(to_wire_time(arrival_time), frame.echoed_send_time);
     add_rtt_sample(arrival_time, *sample.rtt, statistics.smoothed_rtt);
   }
-  if (std::max(sample.rtt.value_or(0ns), statistics.smoothed_rtt) - kMaxFeedbackInterval >
-      get_min_rtt()) {
-    random_loss_.exclude_next_loss();
-  }
+  has_queue_ = std::max(sample.rtt.value_or(0ns), statistics.smoothed_rtt) - kMaxFeedbackInterval >
+               get_min_rtt();
+  if (has_queue_) random_loss_.exclude_next_loss();
   random_loss_.add_counters(outbound);
   return sample;
 }

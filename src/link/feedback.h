@@ -45,6 +45,8 @@ class PathEstimator {
 
   Duration get_min_rtt() const { return std::min(min_rtts_[0], min_rtts_[1]); }
   Duration get_rtt_variation() const { return rtt_variation_; }
+  // Whether the round trip exceeds its minimum by more than a feedback interval.
+  bool has_queue() const { return has_queue_; }
   double get_inbound_loss_ratio() const { return inbound_loss_.get_ratio(); }
   double get_outbound_loss_ratio() const { return outbound_loss_.get_ratio(); }
   // The same without the loss behind a queue.
@@ -82,6 +84,7 @@ class PathEstimator {
   uint32_t peer_send_time_ = 0;
   uint32_t arrival_time_ = 0;
   bool has_new_echo_ = false;
+  bool has_queue_ = false;
   LossAverage inbound_loss_;
   LossAverage outbound_loss_;
   LossAverage random_loss_;

@@ -102,8 +102,10 @@ TimingProfile Session::get_timing_profile() const {
 void Session::update_loss_report() {
   const bool is_useful = epoch_->does_peer_repair || liveness_.is_peer_active() ||
                          endpoint_->options_.reports_packet_results;
-  loss_report_time_ =
-      is_useful ? epoch_->arrivals.get_report_time(epoch_->estimator.is_inbound_lossy()) : kNever;
+  const PathEstimator& estimator = epoch_->estimator;
+  loss_report_time_ = is_useful ? epoch_->arrivals.get_report_time(estimator.is_inbound_lossy(),
+                                                                   estimator.has_queue())
+                                : kNever;
   has_unconfirmed_loss_ = epoch_->does_peer_repair && epoch_->arrivals.has_unconfirmed_loss();
 }
 

@@ -107,6 +107,11 @@ class Session {
   bool carries_media(TimePoint now) const { return liveness_.carries_media(now); }
   // Whether this end sent media in the last second.
   bool has_recent_media(TimePoint now) const { return now < last_media_time_ + 1s; }
+  // When this end noticed the oldest inbound loss whose repair the peer has not sent yet, or
+  // kNever.
+  TimePoint get_pending_repair_time() const {
+    return is_responsive() ? epoch_->arrivals.get_unconfirmed_gap_time() : kNever;
+  }
   TimePoint get_last_receive_time() const { return liveness_.get_last_receive_time(); }
 
   uint8_t get_slot() const { return link::get_slot(id_); }

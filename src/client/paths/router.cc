@@ -23,6 +23,10 @@ void send_media_record(TimePoint now, link::Session* session, uint8_t type, uint
        .is_extra = is_extra});
 }
 
+bool is_overdue(const link::Session& session) {
+  return !session.is_responsive() || session.is_suspect();
+}
+
 }  // namespace
 
 PeerMask Router::update_routes(TimePoint now) {
@@ -166,12 +170,19 @@ void Router::send_packet(TimePoint now, const OutgoingPacket& packet) const {
                       packet.is_resent);
   };
   if (relayed != 0) {
-    send_with_list(find_session(main_ingress_), wire::kUplinkMediaRecord, relayed, main_ingress_);
-    link::Session* duplicate_session = find_session(duplicate_ingress_);
-    if (duplicate_session &&
-        (duplicates_video_ || packet.media_class != wire::MediaClass::kVideo)) {
-      send_with_list(duplicate_session, wire::kUplinkMediaRecord, relayed, duplicate_ingress_);
+    link::Session* session = find_session(main_ingress_);
+    link::Session* duplicate_session =
+        duplicates_video_ || packet.media_class != wire::MediaClass::kVideo
+            ? find_session(duplicate_ingress_)
+            : nullptr;
+    // If an overdue relay is alive, its session repairs the original.
+    if (packet.is_resent && session && duplicate_session &&
+        is_overdue(*session) != is_overdue(*duplicate_session)) {
+      (is_overdue(*session) ? session : duplicate_session) = nullptr;
     }
+    if (session) send_with_list(session, wire::kUplinkMediaRecord, relayed, main_ingress_);
+    if (duplicate_session)
+      send_with_list(duplicate_session, wire::kUplinkMediaRecord, relayed, duplicate_ingress_);
   }
   if (forwarded != 0) {
     send_with_list(peers_.get_peer(forwarder_slot_).find_direct_session(), kForwardingRequestRecord,

@@ -78,13 +78,13 @@ void MediaReceiver::set_max_wait(const Peer& sender, uint8_t track_id, Duration 
   update_track(sender, track_id, [&](TrackReceiver& track) { track.set_max_wait(max_wait); });
 }
 
-void MediaReceiver::handle_timeout(TimePoint now) {
-  if (now < next_deadline_) return;
+void MediaReceiver::handle_timeout(TimePoint now, TimePoint pending_repair_time) {
   expire_early_records(now);
   next_deadline_ = early_records_.empty() ? kNever : now + kMaxRepairDuration;
   for (const Peer& peer : peers_.list_peers()) {
     std::vector<RepairMessage> requests;
     for (TrackReceiver& track : tracks_[peer.slot]) {
+      track.await_hop_repair(now, pending_repair_time);
       track.handle_timeout(now, requests);
       next_deadline_ = std::min(next_deadline_, track.get_next_deadline());
     }

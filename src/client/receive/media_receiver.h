@@ -31,7 +31,8 @@ class MediaReceiver {
   void request_keyframe(TimePoint now, const Peer& sender, uint8_t track_id);
   void set_max_wait(const Peer& sender, uint8_t track_id, Duration max_wait);
 
-  void handle_timeout(TimePoint now);
+  // The downlink has yet to repair a loss that it noticed at `pending_repair_time`, or kNever.
+  void handle_timeout(TimePoint now, TimePoint pending_repair_time);
   TimePoint get_next_deadline() const { return next_deadline_; }
 
  private:

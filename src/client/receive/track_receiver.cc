@@ -44,6 +44,11 @@ RepairMessage TrackReceiver::make_keyframe_request(TimePoint now) {
   return {RepairMessage::Kind::kKeyframeRequest, track_id_, {buffer_.get_next_sequence()}};
 }
 
+void TrackReceiver::await_hop_repair(TimePoint now, TimePoint loss_time) {
+  if (now >= get_request_deadline() && loss_time <= buffer_.get_first_arrival_time())
+    earliest_request_time_ = now + repair_delay_;
+}
+
 void TrackReceiver::handle_timeout(TimePoint now, std::vector<RepairMessage>& requests) {
   while (now >= get_abandon_deadline()) {
     buffer_.abandon_first_range(*this);
@@ -122,10 +127,10 @@ TimePoint TrackReceiver::get_abandon_deadline() const {
 
 TimePoint TrackReceiver::get_request_deadline() const {
   if (!buffer_.is_waiting()) return kNever;
-  if (buffer_.get_next_sequence() < request_end_sequence_)
-    return request_time_ + round_trip_time_ + repair_delay_ / 2;
   // The hops get the first chance, because their round trips are shorter.
-  return estimate_due_time() + 2 * repair_delay_;
+  return std::max(earliest_request_time_, buffer_.get_next_sequence() < request_end_sequence_
+                                              ? request_time_ + round_trip_time_ + repair_delay_ / 2
+                                              : estimate_due_time() + 2 * repair_delay_);
 }
 
 TimePoint TrackReceiver::get_keyframe_deadline() const {

@@ -27,6 +27,9 @@ class TrackReceiver final : private ReorderBuffer::Output {
   void add_gap(SequenceRange range, GapReason reason) { buffer_.add_gap(range, reason, *this); }
   RepairMessage make_keyframe_request(TimePoint now);
 
+  // Defers the packet requests if the downlink's loss at `loss_time`, which that hop is about to
+  // repair, may be the first missing packet.
+  void await_hop_repair(TimePoint now, TimePoint loss_time);
   // Appends the requests for the sender to `requests`.
   void handle_timeout(TimePoint now, std::vector<RepairMessage>& requests);
   TimePoint get_next_deadline() const;
@@ -73,6 +76,7 @@ class TrackReceiver final : private ReorderBuffer::Output {
   // The missing packets below request_end_sequence_ were requested at request_time_.
   uint64_t request_end_sequence_ = 0;
   TimePoint request_time_;
+  TimePoint earliest_request_time_ = TimePoint::min();
   // A keyframe that was requested earlier has arrived by this time.
   TimePoint keyframe_repeat_time_ = TimePoint::min();
   // The last consecutive packets that arrived long after their successors, and when a long such run

@@ -35,7 +35,9 @@ class TrackReceiverTest : public ::testing::TestWithParam<TrackShape>, private L
     }
     for (const auto& [time, sequence] : arrivals) {
       while (receiver_.get_next_deadline() <= time) {
-        receiver_.handle_timeout(now_ = std::max(now_, receiver_.get_next_deadline()), requests_);
+        now_ = std::max(now_, receiver_.get_next_deadline());
+        receiver_.await_hop_repair(now_, downlink_loss_time_);
+        receiver_.handle_timeout(now_, requests_);
         dispatch_events();
       }
       arrival_times_[sequence] = now_ = time;
@@ -56,6 +58,7 @@ class TrackReceiverTest : public ::testing::TestWithParam<TrackShape>, private L
   EventQueue events_;
   TrackReceiver receiver_{MemberId{1}, 0, events_, TimePoint(-10s)};
   std::vector<RepairMessage> requests_;
+  TimePoint downlink_loss_time_ = kNever;
   ClientStatistics statistics_;
   Duration longest_wait_{};
   Duration longest_gap_{};
@@ -93,6 +96,15 @@ TEST_P(TrackReceiverTest, HopRepairNeedsNoRequest) {
 
 TEST_P(TrackReceiverTest, RequestsWhatNoHopRepairsAndWaitsForIt) {
   receive_track([](uint64_t sequence) { return sequence == 300 ? 150ms : 20ms; });
+  EXPECT_EQ(statistics_.delivered_packet_count, kPacketCount);
+  EXPECT_THAT(requests_, ElementsAre(RepairMessage{kPacketRequest, 0, {300, 301}}));
+}
+
+TEST_P(TrackReceiverTest, RequestsNothingThatTheDownlinkIsAboutToRepair) {
+  const auto [kind, frame_interval, packets_per_frame] = GetParam();
+  downlink_loss_time_ = TimePoint(450 / packets_per_frame * frame_interval);
+  receive_track(
+      [](uint64_t sequence) { return sequence % 300 == 0 && sequence > 0 ? 150ms : 20ms; });
   EXPECT_EQ(statistics_.delivered_packet_count, kPacketCount);
   EXPECT_THAT(requests_, ElementsAre(RepairMessage{kPacketRequest, 0, {300, 301}}));
 }

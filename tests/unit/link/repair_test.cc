@@ -31,6 +31,32 @@ TEST_F(RepairTest, ResendsOnlyTheLostBytesAfterOneRoundTrip) {
   EXPECT_LT(get_repair_bytes(), 1472);
 }
 
+TEST_F(RepairTest, RepairIsPendingUntilThePeerActsOnTheLoss) {
+  EXPECT_EQ(server.session->get_pending_repair_time(), kNever);
+  drop_from(client, 0b10);
+  send_frame();
+  const TimePoint arrival_time = network.now + network.delay;
+  network.run_for(2 * network.delay);
+  EXPECT_EQ(server.session->get_pending_repair_time(), arrival_time);
+  network.run_for(network.delay + kMaxFeedbackInterval);
+  EXPECT_EQ(server.session->get_pending_repair_time(), kNever);
+}
+
+TEST_F(RepairTest, LossBehindAQueueAddsNoFeedbackDatagrams) {
+  network.delay += 50ms;
+  run_stream(client, 1s);
+  const size_t initial_count = server.port.batch_count;
+  drop_from(client, 0x1111'1111'1111'1111);
+  server.records.clear();
+  for (int index = 0; index < 45; ++index) {
+    client.send(Bytes(1000), kAudio);
+    network.run_for(kMaxFeedbackInterval / 9);
+  }
+  EXPECT_LE(server.port.batch_count - initial_count, 5 + 2);
+  network.run_for(1s);
+  EXPECT_EQ(std::ranges::count(server.records, Bytes(1000)), 45);
+}
+
 TEST_F(RepairTest, FindsALostTailWithoutFurtherTraffic) {
   drop_from(client, 0b10);
   send_frame();
