@@ -147,7 +147,7 @@ void Attachments::handle_health_change(TimePoint now, link::Session& session) {
   Attachment& attachment = attachments_[session.get_tag()];
   const bool is_healthy = session.is_responsive();
   if (std::exchange(attachment.is_healthy, is_healthy) && !is_healthy) {
-    media_handler_.handle_path_suspect(now, attachment.hop, session.select_replay_records(now));
+    media_handler_.handle_path_suspect(now, attachment.hop, session);
   }
 }
 

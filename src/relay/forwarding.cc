@@ -252,12 +252,12 @@ void RelayCore::reroute_waiting_video(TimePoint now, RelayId neighbor) {
   }
 }
 
-// Forwards the records again, to those of their receivers that now have another path.
-void RelayCore::handle_path_suspect(TimePoint now, const Hop& to,
-                                    std::span<const link::PendingRecord> records) {
+// Forwards the latest records of `session` again, to those of their receivers that now have another
+// path.
+void RelayCore::handle_path_suspect(TimePoint now, const Hop& to, link::Session& session) {
   if (!to.is_client()) reroute_waiting_video(now, to.relay);
   if (to.is_client() ? is_overloaded(now) : now < stall_end_) return;
-  for (const link::PendingRecord& record : records) {
+  for (const link::PendingRecord& record : session.select_replay_records(now)) {
     auto media = wire::parse_media_record(record.type, record.payload.get_bytes());
     if (!media || media->header.is_probe) continue;
     wire::MediaHeader& header = media->header;

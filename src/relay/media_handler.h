@@ -15,10 +15,10 @@ class MediaHandler {
   virtual void handle_media(TimePoint now, TimePoint arrival_time, const telemetry::Hop& from,
                             const wire::MediaRecord& record) = 0;
 
-  // The hop `to` was responsive, and is now suspect or down. It may not have forwarded `records`.
-  // The routes already reflect this.
+  // The hop `to` was responsive, and is now suspect or down. It may not have forwarded what
+  // `session` sent last. The routes already reflect this.
   virtual void handle_path_suspect(TimePoint /*now*/, const telemetry::Hop& /*to*/,
-                                   std::span<const link::PendingRecord> /*records*/) {}
+                                   link::Session& /*session*/) {}
 
   // A neighbor's record that is neither media nor routing. Returns false if it is malformed.
   virtual bool handle_peer_record(TimePoint /*now*/, RelayId /*neighbor*/, uint8_t /*type*/,

@@ -149,8 +149,7 @@ void Neighbors::update_link_health(TimePoint now, RelayId neighbor) {
   if (!std::exchange(peer.is_healthy, link->is_responsive && !is_suspect) || peer.is_healthy)
     return;
   for (link::Session* session : sessions) {
-    media_handler_.handle_path_suspect(now, telemetry::Hop::for_relay(neighbor),
-                                       session->select_replay_records(now));
+    media_handler_.handle_path_suspect(now, telemetry::Hop::for_relay(neighbor), *session);
   }
 }
 

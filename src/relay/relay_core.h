@@ -84,7 +84,7 @@ class RelayCore final : private MediaHandler {
   void handle_media(TimePoint now, TimePoint arrival_time, const telemetry::Hop& from,
                     const wire::MediaRecord& record) override;
   void handle_path_suspect(TimePoint now, const telemetry::Hop& to,
-                           std::span<const link::PendingRecord> records) override;
+                           link::Session& session) override;
   void forward_runs(TimePoint now);
   void forward_run(TimePoint now, const PacketRun& run);
   void forward_probe(TimePoint now, const PacketRun& run);

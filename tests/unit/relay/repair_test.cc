@@ -103,6 +103,25 @@ TEST_F(RepairTest, OneWayCutOfTheDownlinkLosesNoPacket) {
   EXPECT_EQ(count_missing_packets(), 0);
 }
 
+TEST_F(RepairTest, ReplaysThatAnOverloadSkipsLeaveTheBudgetForALaterFailure) {
+  const auto cut_uplink = [&](const MemoryNetwork::Datagram& datagram) {
+    return datagram.source != receiver->port.address;
+  };
+  for (int round = 0; round < 4; ++round) {
+    get_relay(3).core->set_backlog(network.now, {.age = 450ms});
+    get_relay(3).core->set_backlog(network.now, {});
+    network.filter = cut_uplink;
+    send_media(400ms);
+    network.filter = nullptr;
+    send_media(60ms);
+  }
+  network.filter = [&](const MemoryNetwork::Datagram& datagram) {
+    return datagram.source != get_relay(3).client_port.address;
+  };
+  send_media(2s);
+  EXPECT_EQ(count_missing_packets(), 0);
+}
+
 TEST_F(RepairTest, OneWayCutOfTheRelayLinkLosesNoPacket) {
   cut_links([](int source, int destination) { return source == 1 && destination == 3; });
   send_media(2s);
