@@ -170,6 +170,41 @@ TEST_F(OverlayTest, OverloadShedsVideoWithNoticesAndAPauseDiscardsEverything) {
   EXPECT_TRUE(noticed_sequences.contains(shed_sequence));
 }
 
+// A round takes 10 ms, in which 2 audio and 24 video packets arrive.
+TEST_F(OverlayTest, FullReceiveBufferShedsVideoWithNoticesAndNoAudio) {
+  start_overlay(1, 1);
+  std::vector<TestClient*> senders;
+  for (int index = 0; index < 12; ++index) senders.push_back(&add_client(1));
+  TestClient& receiver = add_client(1);
+  TestClient& speaker = add_client(1);
+  TestRelay& relay = get_relay(1);
+  relay.peer_port.get_next_deadline = [] { return kNever; };
+  relay.peer_port.handle_timeout = [] {};
+  const auto run_rounds = [&](int round_count, double buffer_fill) {
+    for (int round = 0; round < round_count; ++round) {
+      relay.core->set_backlog(network.now, {.buffer_fill = buffer_fill});
+      for (int index = 0; index < 2; ++index) {
+        for (TestClient* sender : senders) sender->send({&receiver}, wire::MediaClass::kVideo);
+        speaker.send({&receiver});
+      }
+      network.run_for(10ms);
+      relay.core->handle_timeout(network.now);
+    }
+    return relay.get_drop_count(DropReason::kOverload);
+  };
+  EXPECT_EQ(run_rounds(100, 0), 0);
+  EXPECT_GT(run_rounds(100, 0.9), 0);
+  const uint64_t shed_count = run_rounds(150, 0);
+  EXPECT_EQ(run_rounds(50, 0), shed_count);
+  EXPECT_EQ(receiver.dropped_sequences.size(), shed_count);
+  network.run_for(10ms);
+  relay.core->handle_timeout(network.now);
+  network.run_for(10ms);
+  EXPECT_EQ(
+      std::ranges::count(receiver.deliveries, speaker.entry.member, &TestClient::Delivery::sender),
+      speaker.next_sequence);
+}
+
 TEST(RoundBudgetTest, FullReceiveBufferShortensTheNextRound) {
   for (const double buffer_fill : {0.0, 0.9}) {
     RoundBudget budget;
