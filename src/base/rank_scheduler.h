@@ -88,6 +88,9 @@ class RankScheduler {
     }
   }
 
+  // The cutoff was set by a backlog, and says nothing about the load. Its next rise admits all.
+  void distrust_cutoff() { raise_step_ = kMaxRaiseStep; }
+
   TimePoint get_next_deadline() const {
     if (is_empty()) return kNever;
     const TimePoint push_time = entries_.front().push_time;
@@ -149,9 +152,12 @@ class RankScheduler {
   }
 
   // Each step admits at least one stream. Consecutive steps double, so that any load returns in
-  // about a second.
+  // about a second. Each interval without room halves the step.
   void raise_cutoff(TimePoint now) {
-    if (now > raise_time_ + kRaiseInterval) raise_step_ = 1;
+    for (TimePoint time = raise_time_ + kRaiseInterval; time < now && raise_step_ > 1;
+         time += kRaiseInterval) {
+      raise_step_ /= 2;
+    }
     const Rank rank = std::exchange(lowest_shed_rank_, kNoCutoff);
     cutoff_ = rank + std::min(raise_step_, kNoCutoff - rank);
     raise_step_ = std::min(2 * raise_step_, kMaxRaiseStep);

@@ -114,7 +114,8 @@ RelayThread::Schedule RelayThread::run_round() {
   is_ticking_ = core_->get_tick() > 0ns;
   note_blocked_sockets();
   return {core_->get_next_deadline(), core_->get_tick(),
-          has_unread_datagrams || core_->has_waiting_video(), core_->has_live_tracks(now)};
+          has_unread_datagrams || core_->has_waiting_video(), core_->has_live_tracks(now),
+          core_->is_shedding()};
 }
 
 bool RelayThread::exchange_datagrams() {
@@ -200,7 +201,8 @@ void RelayThread::report_load(const Schedule& schedule) {
   const double elapsed_seconds = to_seconds(now - report_time_);
   const ThreadLoad load{
       .utilization = std::min(to_seconds(cpu_time - report_cpu_time_) / elapsed_seconds, 1.0),
-      .is_saturated = to_seconds(sleep_duration_) < kMaxSaturatedSleepRatio * elapsed_seconds};
+      .is_saturated = to_seconds(sleep_duration_) < kMaxSaturatedSleepRatio * elapsed_seconds,
+      .is_shedding = schedule.is_shedding};
   const std::optional<double> relay_utilization =
       report_load_(now, load, slot_work_, schedule.has_live_tracks);
   if (!relay_utilization) return;

@@ -68,8 +68,8 @@ std::optional<SlotMove> SlotBalancer::plan_move(TimePoint now, size_t source) co
     const Duration settled_time = now - std::max(thread.move_time, other.move_time);
     const double pair_load = thread.load + other.load;
     if (source != 0 && (count_used_threads() > thread_limit_ ||
-                        (pair_load < kMergeLoad && !is_saturated && !other.report.is_saturated &&
-                         settled_time >= 4 * kSmoothingTime))) {
+                        (pair_load < kMergeLoad && !thread.report.hides_demand() &&
+                         !other.report.hides_demand() && settled_time >= 4 * kSmoothingTime))) {
       return move_share(*target, 1);
     }
     const double difference = thread.load - other.load;

@@ -17,6 +17,11 @@ struct ThreadLoad {
   double utilization = 0;
   // It has hardly slept, so it is probably falling behind.
   bool is_saturated = false;
+  // It sheds video.
+  bool is_shedding = false;
+
+  // Whether its demand may be much more than `utilization`.
+  bool hides_demand() const { return is_saturated || is_shedding; }
 };
 
 struct SlotMove {

@@ -70,6 +70,7 @@ void RelayCore::set_load(TimePoint now, const Load& load) {
   utilization_ = std::max(utilization, std::midpoint(utilization, utilization_));
   ledger_->set_utilization(now, round_budget_.is_blocked() ? 1 : load.relay_utilization,
                            offered_work_ - std::exchange(reported_work_, offered_work_));
+  if (scheduler_.is_shedding() && ledger_->is_recovering(now)) scheduler_.distrust_cutoff();
   offer_calls(now);
 }
 

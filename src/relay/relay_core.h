@@ -71,6 +71,7 @@ class RelayCore final : private MediaHandler {
   bool has_live_tracks(TimePoint now) const { return now - 1s < last_track_packet_time_; }
   // If so, the driver should read and call handle_timeout again without waiting for the tick.
   bool has_waiting_video() const;
+  bool is_shedding() const { return scheduler_.is_shedding(); }
   size_t get_attachment_count() const { return attachments_.get_count(); }
   telemetry::RelayTelemetry& get_telemetry() { return telemetry_; }
 

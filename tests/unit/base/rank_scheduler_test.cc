@@ -133,6 +133,15 @@ TEST_F(RankSchedulerTest, ServesEveryStreamTwoSecondsAfterAPause) {
   }
 }
 
+TEST_F(RankSchedulerTest, DistrustedCutoffEndsInOneStep) {
+  apply_load(5, 3s);
+  apply_load(0.5, 50ms);
+  ASSERT_GT(std::ranges::count(is_shed, true), 150);
+  scheduler.distrust_cutoff();
+  apply_load(0.5, 200ms);
+  EXPECT_EQ(std::ranges::count(is_shed, true), 0);
+}
+
 TEST_F(RankSchedulerTest, AFullQueueShedsItsHighestRank) {
   RankScheduler<int> small_scheduler(4, /*tolerates_bursts=*/true);
   std::vector<int> shed_items;

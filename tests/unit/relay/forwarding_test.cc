@@ -173,8 +173,8 @@ TEST_F(OverlayTest, OverloadShedsVideoWithNoticesAndAPauseDiscardsEverything) {
 // A round takes 10 ms, in which 2 audio and 24 video packets arrive.
 TEST_F(OverlayTest, FullReceiveBufferShedsVideoWithNoticesAndNoAudio) {
   start_overlay(1, 1);
-  std::vector<TestClient*> senders;
-  for (int index = 0; index < 12; ++index) senders.push_back(&add_client(1));
+  std::vector<TestClient*> senders(12);
+  for (TestClient*& sender : senders) sender = &add_client(1);
   TestClient& receiver = add_client(1);
   TestClient& speaker = add_client(1);
   TestRelay& relay = get_relay(1);

@@ -54,7 +54,8 @@ class SlotBalancerTest : public testing::Test {
         const double noise = 0.9 + 0.002 * static_cast<double>(random.draw_below(101));
         const double demand = get_demand(thread) * noise;
         const auto move = balancer.report_load(
-            now, thread, {std::min(cpu_share, demand), demand >= 0.97 * cpu_share}, work);
+            now, thread, {std::min(cpu_share, demand), demand >= 0.97 * cpu_share, is_shedding},
+            work);
         if (!move) continue;
         EXPECT_FALSE(move->slots[relay::kControlSlot]);
         EXPECT_LE(move->target, started_count);
@@ -71,6 +72,7 @@ class SlotBalancerTest : public testing::Test {
   std::array<double, relay::kSlotCount> demands{};
   // The fraction of a CPU that the host grants each thread.
   double cpu_share = 1;
+  bool is_shedding = false;
   size_t started_count = 1;
   SlotBalancer balancer{kThreadCount};
 };
@@ -86,6 +88,14 @@ TEST_F(SlotBalancerTest, UsesOneThreadUntilItIsBusyAndReturnsToIt) {
   set_random_calls(0.4);
   run_for(10s);
   EXPECT_EQ(count_threads(), 1);
+}
+
+TEST_F(SlotBalancerTest, KeepsItsThreadsWhileSheddingMakesThemLookIdle) {
+  set_random_calls(2);
+  run_for(10s);
+  is_shedding = true;
+  set_random_calls(0.4);
+  EXPECT_EQ(run_for(10s), 0);
 }
 
 TEST_F(SlotBalancerTest, SpreadsASuddenLoadOverAllThreads) {
