@@ -56,6 +56,7 @@ void RateController::handle_established(TimePoint now, link::Session& session) {
 
 void RateController::handle_acknowledgements(TimePoint now, const link::Session& session,
                                              PacketResults results) {
+  if (has_host_stalled()) return;
   add_results(now, session, results, uplink_);
   if (!uplink_.is_update_due(now)) return;
   uplink_.update_rate(now, get_round_trip_time(now));
@@ -76,7 +77,7 @@ void RateController::handle_arrivals(TimePoint now, const link::Session& session
       now < downlink_unlimited_time_ + kRelayFailureDetectionTime) {
     downlink_ = congestion::CongestionController(congestion::Side::kReceiver);
   }
-  if (is_abandoned_relay(session)) return;
+  if (is_abandoned_relay(session) || has_host_stalled()) return;
   if (!downlink_.get_rate()) downlink_unlimited_time_ = now;
   add_results(now, session, results, downlink_);
   if (!downlink_.is_update_due(now)) return;
