@@ -266,6 +266,9 @@ std::vector<LoadLedger::CallWork> Attachments::list_calls(TimePoint now) const {
     const double work = std::max(attachment.policer.get_copy_rate(), attachment.delivery_rate);
     call.call = attachment.hop.call;
     call.work += work;
+    if (call.backup == kNoRelay) {
+      call.backup = downlinks_.at({attachment.hop.call, attachment.hop.member}).backup;
+    }
     call.is_pinned |= now < attachment.pin_end;
     if (call.home_relay == kNoRelay) call.home_relay = attachment.home_relay;
     if (attachment.home_relay == call.home_relay && call.home_relay != kNoRelay)

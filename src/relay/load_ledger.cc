@@ -19,6 +19,9 @@ constexpr double kMaxReturnLoad = 0.7;
 constexpr Duration kSettleTime = 3 * LoadMeter::kSmoothingTime;
 // The backlog of a stall, and the keyframes that replace what was shed, take up to 2 s.
 constexpr Duration kRecoveryDuration = 2s + kSettleTime;
+// An evacuation relies on a more distant neighbor's reported load, and does not wait for its
+// answer. Noticing the overload, a handshake and the detour take the rest of the second of P5.
+constexpr Duration kMaxEvacuationWait = 150ms;
 constexpr size_t kMaxOfferCount = 8;
 constexpr size_t kMaxEvacuationOfferCount = 64;
 
@@ -162,7 +165,7 @@ std::vector<LoadLedger::Offer> LoadLedger::select_offers(TimePoint now, const Co
 void LoadLedger::return_guests(Round& round) {
   for (const CallWork& call : round.calls) {
     if (!call.home_site || !can_offer(round, call)) continue;
-    offer_call(round, call.call, call.guest_work, call.home_relay, kMaxReturnLoad,
+    offer_call(round, call, call.home_relay, kMaxReturnLoad,
                [&](const Candidate& candidate) { return candidate.site == call.home_site; });
   }
 }
@@ -177,7 +180,7 @@ void LoadLedger::offer_within_site(Round& round) {
       max_load = std::min(max_load, load - call.work * round.load_per_work * 3 / 4);
     }
     if (!can_offer(round, call)) continue;
-    offer_call(round, call.call, call.work, kNoRelay, max_load,
+    offer_call(round, call, kNoRelay, max_load,
                [](const Candidate& candidate) { return candidate.is_in_site; });
   }
 }
@@ -187,7 +190,7 @@ void LoadLedger::offer_to_other_sites(Round& round) {
   for (const CallWork& call : round.calls) {
     if (!round.is_evacuating && compute_load(round.now) <= kFullLoad) return;
     if (!can_offer(round, call)) continue;
-    offer_call(round, call.call, call.work, kNoRelay, kMaxAcceptedLoad,
+    offer_call(round, call, kNoRelay, kMaxAcceptedLoad,
                [](const Candidate& candidate) { return !candidate.is_in_site; });
   }
 }
@@ -197,30 +200,47 @@ bool LoadLedger::can_offer(const Round& round, const CallWork& call) const {
          std::ranges::find(transfers_, call.call, &Transfer::call) == transfers_.end();
 }
 
-void LoadLedger::offer_call(Round& round, CallId call, double work, RelayId home_relay,
-                            double max_load, const auto& is_allowed) {
+void LoadLedger::offer_call(Round& round, const CallWork& call, RelayId home_relay, double max_load,
+                            const auto& is_allowed) {
+  const double work = home_relay != kNoRelay ? call.guest_work : call.work;
   const double load = work * round.load_per_work;
   const double target_load = round.is_evacuating ? work * usual_load_per_work_ : load;
-  RelayId target = kNoRelay;
+  const Candidate* target = nullptr;
   std::pair<Duration, double> best_rank;
   for (const Candidate& candidate : round.candidates) {
     if (!is_allowed(candidate)) continue;
     const bool is_one_site = candidate.is_in_site || home_relay != kNoRelay;
-    const std::pair rank{is_one_site ? 0ns : candidate.rtt, compute_neighbor_load(candidate.relay)};
-    if (rank.second + target_load <= max_load && (target == kNoRelay || rank < best_rank)) {
-      target = candidate.relay;
+    // A handshake prolongs an evacuation's gap by a round trip.
+    const int round_trip_count = round.is_evacuating && candidate.relay != call.backup ? 2 : 1;
+    const std::pair rank{is_one_site ? 0ns : round_trip_count * candidate.rtt,
+                         compute_neighbor_load(candidate.relay)};
+    if (rank.second + target_load <= max_load && (target == nullptr || rank < best_rank)) {
+      target = &candidate;
       best_rank = rank;
     }
   }
-  if (target == kNoRelay) return;
-  transfers_.push_back({round.now, call, {target, home_relay}, load, target_load});
-  round.offers.push_back({target, call, target_load});
+  if (target == nullptr) return;
+  transfers_.push_back({round.now, call.call, {target->relay, home_relay}, load, target_load});
+  round.offers.push_back({target->relay, call.call, target_load});
+  if (round.is_evacuating && target->rtt > kMaxEvacuationWait) {
+    start_move(round.now, transfers_.back());
+  }
+}
+
+void LoadLedger::start_move(TimePoint now, Transfer& transfer) {
+  if (std::exchange(transfer.is_started, true)) return;
+  if (now < evacuation_end_) refusal_end_ = now + wire::kPinDuration;
+  ++move_count_;
 }
 
 bool LoadLedger::accept_offer(TimePoint now, CallId call, double call_load) {
   const std::lock_guard lock(mutex_);
   remove_expired_transfers(now);
-  if (now < std::max({refusal_end_, evacuation_end_, recovery_end_}) ||
+  // The arriving members would be told to follow the leaving ones.
+  const bool is_leaving = std::ranges::any_of(transfers_, [&](const Transfer& transfer) {
+    return transfer.call == call && transfer.move.target != kNoRelay;
+  });
+  if (is_leaving || now < std::max({refusal_end_, evacuation_end_, recovery_end_}) ||
       now < meter_.get_slow_time() + kSettleTime || meter_.get_recent_utilization() > kFullLoad ||
       std::max(meter_.get_load(), compute_load(now)) + call_load > kMaxAcceptedLoad) {
     return false;
@@ -242,14 +262,13 @@ void LoadLedger::handle_answer(TimePoint now, RelayId neighbor, CallId call, boo
   }
   transfer->time = now;
   transfer->is_accepted = true;
-  if (now < evacuation_end_) refusal_end_ = now + wire::kPinDuration;
-  ++move_count_;
+  start_move(now, *transfer);
 }
 
 RelayId LoadLedger::find_move_target(TimePoint now, CallId call) const {
   const std::lock_guard lock(mutex_);
   const auto transfer = std::ranges::find_if(transfers_, [&](const Transfer& entry) {
-    return entry.call == call && entry.is_accepted && entry.move.home_relay == kNoRelay &&
+    return entry.call == call && entry.is_started && entry.move.home_relay == kNoRelay &&
            now < entry.time + kSettleTime;
   });
   return transfer != transfers_.end() ? transfer->move.target : kNoRelay;
@@ -259,7 +278,7 @@ LoadLedger::Moves LoadLedger::list_recent_moves() const {
   const std::lock_guard lock(mutex_);
   Moves moves;
   for (const Transfer& transfer : transfers_) {
-    if (transfer.is_accepted) moves[transfer.call] = transfer.move;
+    if (transfer.is_started) moves[transfer.call] = transfer.move;
   }
   return moves;
 }

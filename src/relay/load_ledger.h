@@ -35,6 +35,8 @@ class LoadLedger {
     std::optional<topology::SiteIndex> home_site;
     // Their part of `work`.
     double guest_work = 0;
+    // A relay to which its members are already attached.
+    RelayId backup = kNoRelay;
   };
 
   // A neighbor with a working link.
@@ -90,11 +92,11 @@ class LoadLedger {
   bool accept_offer(TimePoint now, CallId call, double call_load);
   void handle_answer(TimePoint now, RelayId neighbor, CallId call, bool is_accepted);
 
-  // Returns the relay that has just accepted all of `call`, or kNoRelay.
+  // Returns the relay to which all of `call` has just begun to move, or kNoRelay.
   RelayId find_move_target(TimePoint now, CallId call) const;
-  // The calls that neighbors accepted in about the last second.
+  // The moves that began in about the last second.
   Moves list_recent_moves() const;
-  // Changes whenever a neighbor accepts a call.
+  // Changes whenever a move begins.
   uint64_t get_move_count() const { return move_count_; }
 
  private:
@@ -108,6 +110,8 @@ class LoadLedger {
     double load = 0;
     double target_load = 0;
     bool is_accepted = false;
+    // The call's members are told to move.
+    bool is_started = false;
   };
 
   struct CoreWork {
@@ -128,10 +132,11 @@ class LoadLedger {
   void offer_within_site(Round& round);
   void offer_to_other_sites(Round& round);
   bool can_offer(const Round& round, const CallWork& call) const;
-  // Offers `work` to the nearest and then least loaded candidate that satisfies `is_allowed` and
-  // stays within `max_load`, if there is one.
-  void offer_call(Round& round, CallId call, double work, RelayId home_relay, double max_load,
+  // Offers `call`, or its guests from `home_relay`, to the nearest and then least loaded candidate
+  // that satisfies `is_allowed` and stays within `max_load`, if there is one.
+  void offer_call(Round& round, const CallWork& call, RelayId home_relay, double max_load,
                   const auto& is_allowed);
+  void start_move(TimePoint now, Transfer& transfer);
   void remove_expired_transfers(TimePoint now);
 
   mutable std::mutex mutex_;

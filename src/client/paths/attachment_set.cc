@@ -117,7 +117,7 @@ void AttachmentSet::handle_answer(TimePoint now, link::Session& session,
       std::exchange(has_media_, session.carries_media(now)) != has_media_)
     schedule_update(now);
   if (answering.get_service() == Service::kSlow &&
-      (answering.is_backlogged() ||
+      ((answering.is_backlogged() && answering.get_site() == get_primary().get_site()) ||
        answering.get_response_time() > get_primary().get_response_time() + kTiming.answer_margin)) {
     answering.mark_slow(now);
   }
@@ -289,8 +289,10 @@ void AttachmentSet::compare_with_backup(TimePoint now) {
     if (primary.is_busy(now) && sample.recent_loss_ratio < kMaxOverloadLossRatio &&
         now < primary.get_busy_start_time() + randomize_duration(kTiming.hold_down_time))
       sample = {};
-    // The distance to another site is no fault of its relay.
+    // The distance to another site is no fault of its relay, and a detour through it adds more
+    // delay than a backlog that the response time does not show.
     if (primary.get_site() != backup->get_site()) {
+      sample.primary.is_backlogged = false;
       sample.primary.response_time -=
           std::max(health.min_rtt - backup->find_session()->get_health(now).min_rtt, 0ns);
     }
@@ -313,7 +315,9 @@ void AttachmentSet::follow_move_request(TimePoint now) {
              (path->is_down() || path->get_service() >= Service::kDraining)) {
     assigned_relay = kNoRelay;
   }
-  if (std::exchange(assigned_relay_, assigned_relay) != assigned_relay) rank_paths();
+  if (std::exchange(assigned_relay_, assigned_relay) == assigned_relay) return;
+  rank_paths();
+  if (assigned_relay != kNoRelay) probe_path(now, get_path(assigned_relay));
 }
 
 // Only a change is followed, so a relay that this client has given up is not tried again.
@@ -368,6 +372,9 @@ std::vector<PathSummary> AttachmentSet::summarize_paths(TimePoint now) {
       summary.is_avoided = false;
     // While a move waits for its target, the call's hash must not pull the client back.
     if (assigned_relay_ != kNoRelay) summary.is_avoided = path.get_relay() != assigned_relay_;
+    // Only a relay that sheds video moves a call so far, so the move does not wait for the probe.
+    summary.has_recent_answer |= path.get_relay() == assigned_relay_ && summary.is_distant &&
+                                 summary.reachability == Reachability::kProbing;
   }
   return summaries;
 }
@@ -401,6 +408,9 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
   ReplayRequest replay;
   if (plan.relays[0] != previous.relays[0]) {
     slow_relay_detector_ = {};
+    // A request that it sent to a standby attachment was meant for its own members of the call.
+    if (plan.relays[0] == assigned_relay_ && now < pin_end_time_)
+      get_path(assigned_relay_).take_move_request();
     if (const auto* status = get_primary().find_status())
       locators_.reflexive_address = status->reflexive_address;
     is_primary_unconfirmed_ |= has_failed(previous.relays[0]);

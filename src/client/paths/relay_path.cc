@@ -201,6 +201,7 @@ void RelayPath::mark_responsive(TimePoint now) {
   const bool was_relay_fault =
       get_reachability() >= Reachability::kStalled && pending->failure_time <= now;
   if (was_relay_fault) attachment_->session->forget_pauses();
+  if (was_relay_fault && !is_slow_) pause_end_time_ = now;
   if (is_down()) outage_duration_ = now - down_time_;
   if (is_down() && was_relay_fault) count_failure(now);
   if (was_relay_fault && !is_busy(now) &&

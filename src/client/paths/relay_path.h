@@ -108,7 +108,7 @@ class RelayPath {
   TimePoint recovery_time_;
   TimePoint down_time_;
   TimePoint stall_end_time_ = TimePoint::min();
-  // Of the latest answer that took longer than any round trip.
+  // Of the latest answer that took longer than any round trip, or that ended a silence.
   TimePoint pause_end_time_ = TimePoint::min();
   TimePoint start_end_time_;
   TimePoint busy_start_time_;

@@ -222,7 +222,13 @@ void Router::send_control(TimePoint now, const membership::Member& receiver,
   } else {
     send_through(main_ingress_, make_list_entry(now, receiver));
   }
-  send_through(duplicate_ingress_, make_disjoint_entry(now, receiver));
+  // The other members of a call that moves to a distant relay hear of it soonest on the old one.
+  const bool is_on_duplicate_relay = receiver.locators.relays[0] == duplicate_ingress_.relay &&
+                                     attachments_.get_locators().home_relay != kNoRelay;
+  send_through(duplicate_ingress_,
+               is_on_duplicate_relay
+                   ? wire::Receiver{receiver.id, duplicate_ingress_.relay, kNoRelay}
+                   : make_disjoint_entry(now, receiver));
 }
 
 }  // namespace listcast::client

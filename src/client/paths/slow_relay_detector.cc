@@ -41,12 +41,8 @@ SlowRelayDetector::Verdict SlowRelayDetector::compare_backlog(TimePoint now, con
   backlog_start_time_ = is_worse ? std::min(backlog_start_time_, now) : kNever;
   // A relay reports a single stall for half a second.
   if (now - backlog_start_time_ < kTiming.convergence_time / 2) return Verdict::kNormal;
-  // The detour through a distant backup would add more delay than it avoids.
-  const bool is_backup_near =
-      sample.backup.response_time < sample.primary.response_time + kTiming.answer_margin / 2;
-  return is_backup_near && now - backlog_start_time_ > kTiming.convergence_time * 3 / 4
-             ? Verdict::kSlow
-             : Verdict::kUndecided;
+  return now - backlog_start_time_ > kTiming.convergence_time * 3 / 4 ? Verdict::kSlow
+                                                                      : Verdict::kUndecided;
 }
 
 SlowRelayDetector::Verdict SlowRelayDetector::compare_delay_and_loss(TimePoint now,

@@ -55,6 +55,18 @@ class RelayHealthTest : public CallFixture {
     };
   }
 
+  // Makes `relay` ask its members of the call to move.
+  void move_call(const Relay& relay, RelayId target) {
+    const CallId call{participants_[0].core.get_roster().call_id};
+    relay::LoadLedger& ledger = *relay.group->get_ledger();
+    ledger.set_neighbor_load(target, 0);
+    for (const Duration age : {100ms, 0ms}) ledger.set_utilization(now() - age, 1, 0);
+    ledger.select_offers(now(), {.demand_ratio = 1.01}, {{call, 2}, {CallId{1}, 1}, {CallId{2}, 1}},
+                         {{{target, true}}});
+    ledger.handle_answer(now(), target, call, /*is_accepted=*/true);
+    relay.core->set_load(now(), {});
+  }
+
   void expect_no_loss() {
     EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
     EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
@@ -195,18 +207,11 @@ TEST_P(RelayHealthTest, ClientsStayWhenEveryRelayIsSlow) {
 TEST_P(RelayHealthTest, MovedCallLosesNothingStaysAndIsFollowedByAJoiner) {
   const Relay& relay = start_members();
   directory_port_->is_stopped = false;
-  const CallId call{participants_[0].core.get_roster().call_id};
   // Odd seeds move the call within its site, and even ones to a relay that the clients are not
   // attached to.
   const RelaySelection relays = participants_[0].core.get_relays();
   const RelayId target = get_relay(GetParam() % 2 == 1 ? relays.backup : 6).id;
-  relay::LoadLedger& ledger = *relay.group->get_ledger();
-  ledger.set_neighbor_load(target, 0);
-  for (const Duration age : {100ms, 0ms}) ledger.set_utilization(now() - age, 1, 0);
-  ledger.select_offers(now(), {.demand_ratio = 1.01}, {{call, 2}, {CallId{1}, 1}, {CallId{2}, 1}},
-                       {{{target, true}}});
-  ledger.handle_answer(now(), target, call, /*is_accepted=*/true);
-  relay.core->set_load(now(), {});
+  move_call(relay, target);
   measure_for(30s);
   expect_no_loss();
   add_participant(0).core.join(now());
@@ -214,6 +219,49 @@ TEST_P(RelayHealthTest, MovedCallLosesNothingStaysAndIsFollowedByAJoiner) {
   EXPECT_EQ(count_clients(relay), 0);
   for (const size_t index : {0, 3, 4})
     EXPECT_EQ(participants_[index].core.get_relays().primary, to_integer(target));
+}
+
+TEST_P(RelayHealthTest, CallMovesToADistantStandbyAtOnceAndLosesNothing) {
+  site_delay_ = 170ms;
+  start_members();
+  run_for(10s);
+  for (Participant& participant : participants_) participant.keyframe_request_count = 0;
+  const Relay& relay = get_primary();
+  const uint16_t target = participants_[0].core.get_relays().remote.value();
+  window_start_ = now();
+  move_call(relay, RelayId{target});
+  run_for(50ms);
+  EXPECT_EQ(count_clients(relay), 0);
+  run_for(5s);
+  window_end_ = now() - 1s;
+  EXPECT_EQ(participants_[0].core.get_relays().primary, target);
+  expect_no_loss();
+}
+
+TEST_P(RelayHealthTest, MovedCallIgnoresWhatItsNewRelayAskedOfItsOwnMembers) {
+  const Relay& relay = start_members();
+  const Relay& target = get_relay(participants_[0].core.get_relays().remote);
+  const Relay& sibling = get_relay(participants_[0].core.get_relays().backup);
+  move_call(target, sibling.id);
+  run_for(2s);
+  move_call(relay, target.id);
+  run_for(2s);
+  EXPECT_EQ(&get_primary(), &target);
+}
+
+TEST_P(RelayHealthTest, BackloggedRelayLosesItsClientsToASiblingButNotToAnotherSite) {
+  Relay& relay = start_members();
+  Relay& sibling = get_relay(participants_[0].core.get_relays().backup);
+  site_delay_ = 5ms;
+  relay.backlog = 20ms;
+  run_for(2s);
+  EXPECT_EQ(count_clients(sibling), 2);
+  kill_relay(sibling);
+  run_for(11s);
+  for (int second = 0; second < 10; ++second) {
+    ASSERT_EQ(count_clients(relay), 2) << "after " << second << " s";
+    run_for(1s);
+  }
 }
 
 TEST_P(RelayHealthTest, LossyHomeLinkMovesNobody) {

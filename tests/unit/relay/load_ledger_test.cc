@@ -221,6 +221,23 @@ TEST_P(LoadLedgerTest, StallMovesNothingButALaterOverloadDoes) {
   }
 }
 
+TEST(LoadLedgerEvacuationTest, DistantBackupIsPreferredAndItsAnswerIsNotAwaited) {
+  for (const Duration rtt : {100ms, 300ms}) {
+    LoadLedger ledger;
+    TimePoint now{100s};
+    for (int index = 0; index < 23; ++index) {
+      ledger.set_utilization(now += 100ms, index < 20 ? 0.1 : 1, 1000);
+    }
+    for (const int neighbor : {2, 3}) ledger.set_neighbor_load(RelayId(neighbor), 0);
+    const auto offers =
+        ledger.select_offers(now, {this, 2}, {{.call = CallId{1}, .work = 1, .backup = RelayId{3}}},
+                             {{{RelayId{2}, false, rtt - 20ms, 1}, {RelayId{3}, false, rtt, 2}}});
+    ASSERT_EQ(offers.size(), 1);
+    EXPECT_EQ(offers[0].target, RelayId{3});
+    EXPECT_EQ(ledger.find_move_target(now, CallId{1}), rtt == 300ms ? RelayId{3} : kNoRelay);
+  }
+}
+
 TEST(LoadLedgerStallTest, RelayAcceptsNoCallUntilItHasRecovered) {
   LoadLedger ledger;
   ledger.note_stall(TimePoint{100s});
