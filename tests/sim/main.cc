@@ -147,7 +147,6 @@ int main(int argc, char** argv) {
   app.add_option("--group", scenario.groups, "Run only these call groups")->needs(file);
   app.add_option("--call-count", scenario.call_count, "Replace the count of each group")
       ->needs(file);
-  app.add_flag("--no-churn", scenario.omits_churn, "Leave out the churn phases")->needs(file);
   app.add_option("--relay-speed", scenario.relay_speed, "Multiply the CPU capacity of every relay")
       ->check(CLI::Range(0.001, 1000.0))
       ->needs(file);

@@ -112,8 +112,9 @@ void RelayProcess::run_round(size_t thread_index) {
     }
   }
   thread.core->handle_timeout(now);
-  const uint64_t shed_count =
-      thread.core->get_telemetry().get_drop_count(telemetry::DropReason::kOverload);
+  const telemetry::RelayTelemetry& telemetry = thread.core->get_telemetry();
+  const uint64_t shed_count = telemetry.get_drop_count(telemetry::DropReason::kOverload) +
+                              telemetry.get_drop_count(telemetry::DropReason::kExpired);
   shed_count_ += shed_count - std::exchange(thread.shed_count, shed_count);
 }
 

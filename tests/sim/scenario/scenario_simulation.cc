@@ -76,7 +76,6 @@ int simulate_scenario(const ScenarioOptions& options) {
   lab::Scenario scenario = lab::load_scenario(options.scenario_file);
   scenario.seed = options.seed.value_or(scenario.seed);
   select_calls(options, scenario);
-  if (options.omits_churn) scenario.churn_phases.clear();
   if (std::erase_if(scenario.expect, lab::needs_call_histories) > 0) {
     fmt::print("The checks of call histories are left out: they need a real monitor.\n");
   }

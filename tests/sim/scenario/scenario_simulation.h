@@ -18,8 +18,6 @@ struct ScenarioOptions {
   std::vector<std::string> groups;
   // Replaces the count of each group that runs.
   std::optional<size_t> call_count;
-  // Leaves out the churn phases, so that each relay's load is constant.
-  bool omits_churn = false;
   // Multiplies the CPU capacity of every relay.
   double relay_speed = 1;
   bool duplicates_audio = false;
