@@ -9,7 +9,7 @@ else()
 endif()
 set(LISTCAST_AEAD_BACKEND ${default_backend} CACHE STRING "AES-GCM library: ipsec_mb or openssl")
 
-target_sources(listcast_crypto PRIVATE backends/aead_openssl.cc)
+target_sources(listcast_crypto PRIVATE backends/aead_backend.cc backends/aead_openssl.cc)
 if(LISTCAST_AEAD_BACKEND STREQUAL "ipsec_mb")
   target_sources(listcast_crypto PRIVATE backends/aead_ipsec_mb.cc)
   target_compile_definitions(listcast_crypto PRIVATE LISTCAST_HAS_IPSEC_MB)

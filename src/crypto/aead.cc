@@ -19,10 +19,7 @@ Aead::Aead(ByteView key) {
     throw std::invalid_argument("key has " + std::to_string(key.size()) +
                                 " bytes, expected 16 or 32");
   }
-#ifdef LISTCAST_HAS_IPSEC_MB
-  backend_ = create_ipsec_mb_backend(key);
-#endif
-  if (!backend_) backend_ = create_openssl_backend(key);
+  backend_ = create_fastest_backend(key);
 }
 
 Aead::Aead(Aead&&) noexcept = default;

@@ -2,4 +2,4 @@ pkg_check_modules(webrtc_libraries REQUIRED IMPORTED_TARGET GLOBAL libre libsrtp
 find_library(OSIP_PARSER_LIBRARY osipparser2 REQUIRED)
 listcast_add_library(webrtc listcast_congestion listcast_rtp)
 target_link_libraries(listcast_webrtc PRIVATE
-  absl::strings fmt::fmt OpenSSL::SSL PkgConfig::webrtc_libraries ${OSIP_PARSER_LIBRARY})
+  listcast_crypto absl::strings fmt::fmt OpenSSL::SSL PkgConfig::webrtc_libraries ${OSIP_PARSER_LIBRARY})

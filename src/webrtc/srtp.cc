@@ -3,6 +3,8 @@
 #include <endian.h>
 #include <srtp2/srtp.h>
 
+#include "webrtc/srtp_cipher.h"
+
 namespace listcast::webrtc {
 namespace {
 
@@ -12,7 +14,10 @@ constexpr size_t kReplayWindowSize = 1024;
 
 std::shared_ptr<srtp_ctx_t> create_context(SrtpProfile profile, SrtpKey key,
                                            srtp_ssrc_type_t direction) {
-  static const srtp_err_status_t kInitializationStatus = srtp_init();
+  static const srtp_err_status_t kInitializationStatus = [] {
+    const srtp_err_status_t status = srtp_init();
+    return status != srtp_err_status_ok ? status : replace_gcm_cipher();
+  }();
   srtp_policy_t policy{.ssrc = {direction}, .key = key.data(), .window_size = kReplayWindowSize};
   const auto set_policy = profile == SrtpProfile::kAesGcm
                               ? srtp_crypto_policy_set_aes_gcm_128_16_auth

@@ -17,6 +17,7 @@ class AeadBackend {
 };
 
 // `key` has 16 or 32 bytes.
+std::unique_ptr<AeadBackend> create_fastest_backend(ByteView key);
 std::unique_ptr<AeadBackend> create_openssl_backend(ByteView key);
 // Returns null if the processor lacks AES-NI.
 std::unique_ptr<AeadBackend> create_ipsec_mb_backend(ByteView key);
