@@ -134,12 +134,21 @@ void SendStream::send_audio(TimePoint now, rtp::Packet packet, const PayloadForm
 void SendStream::send_video(TimePoint now, const rtp::Packet& packet, const PayloadFormat& format) {
   const uint16_t step = packet.sequence - std::exchange(newest_sequence_, packet.sequence);
   dependent_packet_count_ += dependent_packet_count_ == 0 ? 1 : step;
-  while (history_.size() >= kMaxHistorySize ||
-         (!history_.empty() && history_.front().packet->send_time < now - kHistoryDuration)) {
-    history_.pop_front();
-  }
+  repairable_packet_count_ = step == 1 ? repairable_packet_count_ + 1 : 1;
+  trim_history(now);
   history_.push_back({encode_packet(packet), format.rtx_payload_type});
   downlink_.send_packet(now, history_.back().packet, Downlink::Priority::kVideo);
+}
+
+void SendStream::trim_history(TimePoint now) {
+  for (; !history_.empty(); history_.pop_front()) {
+    const OutgoingPacket& oldest = *history_.front().packet;
+    // Releasing it now, while it is in the cache, is much cheaper than after kHistoryDuration.
+    if (oldest.status == OutgoingPacket::Status::kArrived) continue;
+    if (history_.size() < kMaxHistorySize && oldest.send_time >= now - kHistoryDuration) return;
+    const uint16_t age = newest_sequence_ - oldest.sequence;
+    repairable_packet_count_ = std::min<uint64_t>(repairable_packet_count_, age);
+  }
 }
 
 void SendStream::repair_packet(TimePoint now, uint16_t sequence) {
@@ -148,10 +157,9 @@ void SendStream::repair_packet(TimePoint now, uint16_t sequence) {
   const auto entry = std::ranges::partition_point(history_, [&](const HistoryEntry& candidate) {
     return static_cast<int16_t>(candidate.packet->sequence - sequence) < 0;
   });
-  if (entry == history_.end() || entry->packet->sequence != sequence ||
-      !retransmit_packet(now, *entry)) {
+  const bool is_stored = entry != history_.end() && entry->packet->sequence == sequence;
+  if (is_stored ? !retransmit_packet(now, *entry) : age >= repairable_packet_count_)
     needs_keyframe_ = true;
-  }
 }
 
 bool SendStream::retransmit_packet(TimePoint now, HistoryEntry& entry) {

@@ -54,6 +54,7 @@ class SendStream {
   void send_media(TimePoint now, rtp::Packet packet, const PayloadFormat& format);
   void send_audio(TimePoint now, rtp::Packet packet, const PayloadFormat& format);
   void send_video(TimePoint now, const rtp::Packet& packet, const PayloadFormat& format);
+  void trim_history(TimePoint now);
   // Returns false if the packet is beyond repair.
   bool retransmit_packet(TimePoint now, HistoryEntry& entry);
   SharedPacket encode_packet(rtp::Packet packet) const;
@@ -71,6 +72,8 @@ class SendStream {
   uint16_t rtx_sequence_ = 0;
   uint32_t timestamp_ = 0;
   std::deque<HistoryEntry> history_;
+  // This many of the newest sequence numbers are in `history_`, or have reached the browser.
+  uint64_t repairable_packet_count_ = 0;
   std::optional<rtp::SenderReport> sender_report_;
   rtp::RedEncoder red_encoder_;
 

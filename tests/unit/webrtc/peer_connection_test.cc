@@ -320,6 +320,25 @@ TEST_F(PeerConnectionTest, NackBeyondRepairRequestsKeyframeUnlessOneHasFollowed)
   EXPECT_EQ(keyframe_request_count, 1);
 }
 
+TEST_F(PeerConnectionTest, LateNackRequestsKeyframeUnlessFeedbackHasConfirmedThePacket) {
+  start_subscription({&vp8, 96, kRtxType});
+  for (const Bytes& frame : {kKeyframe, kDeltaFrame}) deliver_packet(vp8, frame);
+  const std::vector<Bytes> packets = receive_packets();
+  const auto send_nack = [&](const rtp::Packet& packet) {
+    deliver_packet(vp8, kDeltaFrame);
+    send_packet(rtp::RtcpWriter(1, "").add_nack(packet.ssrc, {&packet.sequence, 1}).get_datagram());
+    deliver_packet(vp8, kDeltaFrame);
+  };
+  record_arrival(parse_media(packets.at(0)));
+  send_feedback();
+  send_nack(parse_media(packets.at(0)));
+  EXPECT_EQ(keyframe_request_count, 0);
+  EXPECT_EQ(counters.retransmitted_packet_count, 0);
+  now += 2s;
+  send_nack(parse_media(packets.at(1)));
+  EXPECT_EQ(keyframe_request_count, 1);
+}
+
 TEST_F(PeerConnectionTest, RepeatedRequestsOfOneBrowserBackOff) {
   start_subscription({&vp8, 96, kRtxType});
   deliver_packet(vp8, kKeyframe);
