@@ -1,6 +1,7 @@
 // One Listcast gateway with its relay and directory node, and the signaling of docs/gateway.md.
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "bench/peer/local_cluster.h"
 #include "bench/peer/webrtc_connection.h"
@@ -12,6 +13,8 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kHeartbeatInterval = 1s;
+// Spreads the phases of the members' periodic reports, as in calls that start at different times.
+constexpr Duration kJoinInterval = 13ms;
 
 // One participant's WebSocket. Thread-safe.
 class Signaling {
@@ -125,6 +128,7 @@ class Gateway final : public Forwarder {
   std::optional<pid_t> get_relay_pid() const override { return cluster_.get_relay_pid(); }
 
   std::unique_ptr<Transport> add_participant(TransportOptions options) override {
+    std::this_thread::sleep_for(kJoinInterval);
     const auto signaling = std::make_shared<Signaling>();
     const auto store_error = [=](const std::string& error) {
       signaling->store_message({{"type", "error"}, {"message", error}});
