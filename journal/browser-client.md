@@ -38,3 +38,26 @@ Delaying every answer by 1.2 s did not reproduce it (3 runs). Forcing a low esti
 But one of those 3 runs lacked an *audio* stream in Firefox, which no allocation withholds. The gateway's packets had no MID header
 extension, so a browser has to guess the section of a packet that overtakes its answer. With the extension, 70 of 70 runs passed,
 five at a time on a busy machine. That is evidence and not proof: no run reproduces the fault on demand.
+
+## Frames on the wrong track
+
+After 1 of about 55 joins, Firefox gave frames of other members to one member's tracks, although every packet has its MID. Its source
+(`MediaPipelineFilter::Filter`) explains it. Each receiver filters the bundle's packets by itself. One that has not yet seen its own MID accepts
+any packet of a payload type that only it receives, whatever the packet's MID, and then adopts the SSRC. Inactive sections do not count.
+So the only video track, while it is idle, takes the packets of a second one that overtake their answer, and those of an ended one that are late.
+`test_browser_tracks.py` produces both in every run.
+
+| Option | Result (measured: 3 Firefox publishers and 40 guests who join, at a load average of 20) |
+|---|---|
+| As before | 241 retransmissions without any loss, and 16 of 738 flows out of order. Firefox had discarded the packets before the answer. |
+| A silent, active section of each kind | No track is unique, so no wrong frame. But the silent section takes the first real stream's SSRC, and 38 of 40 guests lacked a track. |
+| The gateway waits for `answer_applied` | Late packets of an ended section still reach an idle track. |
+| Both | No wrong frame and no missing track. 6 retransmissions, and 2 flows out of order. |
+| Both, confirmed after a `getStats()` | No retransmission in 140 joins, but the first audio came 0.13 s later at the median. |
+| **Both, confirmed in the next task** | No retransmission and nothing out of order in 200 joins; beside it, the same task had 53 and 2. The first picture is 17 ms later. |
+
+The last step was a guess that held: Firefox passes the new state to its receivers at the end of the task that resolves `setRemoteDescription`.
+Payload types of their own for every section would need no silent ones, but the offerer chooses them, and there are too few for 48 sections.
+
+`test_uplink_estimate_jumps_after_recovery` failed in 2 of 4 runs during this work. The estimates showed the same on the previous commit: after a probe that met
+loss, Chromium rises by 30% per step, so no step had the test's 50%. It now expects a doubling within 3 s, where Chromium alone needs 9 s.

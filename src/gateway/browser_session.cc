@@ -164,11 +164,16 @@ void BrowserSession::handle_request(TimePoint now, const OfferRequest& request) 
   LocalTracks::check_publications(request.publications);
   std::set<std::string> published_mids;
   for (const auto& [mid, publication] : request.publications) published_mids.insert(mid);
-  const std::string answer =
-      connection_.apply_offer(request.offer, published_mids, request.subscriptions);
+  const std::string answer = connection_.apply_offer(
+      request.offer, published_mids, request.subscriptions, request.confirms_answer);
   local_tracks_.set_publications(request.publications);
   if (client_) local_tracks_.update_tracks(now, client_->core);
   send_message({{"type", "answer"}, {"sdp", answer}});
+}
+
+void BrowserSession::handle_request(TimePoint /*now*/, const AnswerAppliedRequest& /*request*/) {
+  require_state({State::kStandby, State::kActive});
+  connection_.confirm_answer();
 }
 
 void BrowserSession::handle_request(TimePoint now, const StateRequest& request) {

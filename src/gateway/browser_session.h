@@ -73,6 +73,7 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   void handle_request(TimePoint now, const StandbyRequest& request);
   void handle_request(TimePoint now, const ResumeRequest& request);
   void handle_request(TimePoint now, const OfferRequest& request);
+  void handle_request(TimePoint now, const AnswerAppliedRequest& request);
   void handle_request(TimePoint now, const StateRequest& request);
   void handle_request(TimePoint /*now*/, const HeartbeatRequest& /*request*/) {}
   void handle_request(TimePoint now, const LeaveRequest& request);

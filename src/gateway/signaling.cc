@@ -114,6 +114,7 @@ ResumeRequest read_resumption(const json& message) {
 
 OfferRequest read_offer(const json& message) {
   OfferRequest request{webrtc::parse_offer(read_text(message, "sdp"))};
+  request.confirms_answer = read_flag(message, "confirms_answer", false);
   std::set<std::string> labels;
   for (const json& entry : get_field(message, "publications", Type::array)) {
     const webrtc::MediaSection& section = request.offer.get_section(read_text(entry, "mid"));
@@ -148,6 +149,7 @@ Request parse_request(std::string_view text, std::string& type) {
   if (type == "standby") return StandbyRequest{read_text(message, "record")};
   if (type == "resume") return read_resumption(message);
   if (type == "offer") return read_offer(message);
+  if (type == "answer_applied") return AnswerAppliedRequest{};
   if (type == "state") return read_state(message);
   if (type == "heartbeat") return HeartbeatRequest{};
   if (type == "leave")

@@ -48,7 +48,10 @@ struct OfferRequest {
   webrtc::Offer offer;
   Publications publications;
   std::map<webrtc::SourceId, std::string> subscriptions;
+  bool confirms_answer = false;
 };
+
+struct AnswerAppliedRequest {};
 
 // What the browser expects of one other member, and has received from it.
 struct MemberState {
@@ -81,8 +84,8 @@ struct LeaveRequest {
   std::optional<ResumeRequest> resumption;
 };
 
-using Request = std::variant<JoinRequest, StandbyRequest, ResumeRequest, OfferRequest, StateRequest,
-                             HeartbeatRequest, LeaveRequest>;
+using Request = std::variant<JoinRequest, StandbyRequest, ResumeRequest, OfferRequest,
+                             AnswerAppliedRequest, StateRequest, HeartbeatRequest, LeaveRequest>;
 
 // Throws SignalingError or webrtc::SdpError. Sets `type` first, if `text` has one.
 Request parse_request(std::string_view text, std::string& type);

@@ -32,7 +32,8 @@ PeerConnection::PeerConnection(const DtlsContext& context, LocalTransport transp
 
 std::string PeerConnection::apply_offer(const Offer& offer,
                                         const std::set<std::string>& published_mids,
-                                        const std::map<SourceId, std::string>& subscriptions) {
+                                        const std::map<SourceId, std::string>& subscriptions,
+                                        bool awaits_confirmation) {
   if (answer_version_ > 0 && offer.fingerprint != remote_fingerprint_) {
     throw SdpError("the fingerprint has changed; a new RTCPeerConnection needs a new WebSocket");
   }
@@ -51,6 +52,7 @@ std::string PeerConnection::apply_offer(const Offer& offer,
   update_receivers(offer, published_mids);
   update_senders(offer, subscriptions);
   remove_ended_streams(offer);
+  if (!awaits_confirmation) confirm_answer();
 
   std::vector<SectionAnswer> answers(offer.sections.size());
   const auto get_answer = [&](const std::string& mid) -> SectionAnswer& {
@@ -62,6 +64,10 @@ std::string PeerConnection::apply_offer(const Offer& offer,
                               .stream_id = get_stream_id(source)};
   }
   return format_answer(offer, answers, local_transport_, ++answer_version_);
+}
+
+void PeerConnection::confirm_answer() {
+  for (auto& [source, sender] : senders_) sender.is_confirmed = true;
 }
 
 void PeerConnection::update_receivers(const Offer& offer, const std::set<std::string>& mids) {
@@ -294,7 +300,7 @@ void PeerConnection::announce_uplink_loss(double loss_ratio) {
 void PeerConnection::send_packet(TimePoint now, SourceId source, const PacketView& packet,
                                  const rtp::Codec& codec) {
   const auto sender = senders_.find(source);
-  if (sender == senders_.end() || !is_connected()) return;
+  if (sender == senders_.end() || !sender->second.is_confirmed || !is_connected()) return;
   SendStream& stream = *sender->second.stream;
   if (stream.send_packet(now, packet, codec)) {
     handler_.handle_keyframe_request(now, {source.member_id, packet.track_id});
@@ -311,6 +317,7 @@ void PeerConnection::handle_gap(SourceId source, const Gap& gap) {
 
 SharedPacket PeerConnection::create_padding() {
   for (const auto& [source, sender] : senders_) {
+    if (!sender.is_confirmed) continue;
     if (SharedPacket padding = sender.stream->create_padding()) return padding;
   }
   return nullptr;

@@ -39,9 +39,14 @@ class PeerConnection {
                  Handler& handler, Counters& counters);
 
   // Receives the sections of `published_mids`, sends `subscriptions` in theirs, and returns the
-  // answer. Throws SdpError, having changed nothing.
+  // answer. With `awaits_confirmation`, new subscriptions start only at confirm_answer: a browser
+  // discards a packet that overtakes the answer, or guesses its section. Throws SdpError, having
+  // changed nothing.
   std::string apply_offer(const Offer& offer, const std::set<std::string>& published_mids,
-                          const std::map<SourceId, std::string>& subscriptions);
+                          const std::map<SourceId, std::string>& subscriptions,
+                          bool awaits_confirmation = false);
+  // The browser has applied the last answer.
+  void confirm_answer();
   bool is_connected() const { return transport_.is_connected(); }
 
   // Returns whether the datagram is authentic. Throws DtlsError.
@@ -83,6 +88,7 @@ class PeerConnection {
   struct Sender {
     std::string mid;
     std::unique_ptr<SendStream> stream;
+    bool is_confirmed = false;
   };
 
   // Browsers name these only in the first packets of an SSRC.

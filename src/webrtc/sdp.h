@@ -10,7 +10,7 @@
 
 namespace listcast::webrtc {
 
-inline constexpr size_t kMaxSectionCount = 64;
+inline constexpr size_t kMaxSectionCount = 96;
 inline constexpr size_t kMaxLayerCount = 3;
 
 class SdpError : public std::runtime_error {

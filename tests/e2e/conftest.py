@@ -68,3 +68,9 @@ def meeting(make_cluster: Callable[..., Cluster], tmp_path: Path) -> Iterator[An
     cluster.start_all()
     with Meeting(cluster, tmp_path.name) as started_meeting:
         yield started_meeting
+
+
+@pytest.fixture(params=["chromium", "firefox"])
+def page(request: pytest.FixtureRequest, meeting: Any, tmp_path: Path) -> Any:
+    """A blank page in each browser."""
+    return meeting.start_browser(request.param, tmp_path / "profile")

@@ -162,6 +162,11 @@ class Meeting(contextlib.ExitStack):
     def start_chromium(self, allows_devices: bool = True) -> ChromiumPage:
         return self.enter_context(contextlib.closing(ChromiumPage(allows_devices)))
 
+    def start_browser(self, name: str, profile_directory: Path) -> MeetingPage:
+        if name == "chromium":
+            return self.start_chromium()
+        return self.enter_context(start_firefox(profile_directory))
+
     def create_token(self, identity: str, *flags: str) -> str:
         return self.cluster.create_token(self.name, identity, *flags)
 

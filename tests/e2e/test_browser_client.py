@@ -4,13 +4,11 @@ import itertools
 import random
 import signal
 import time
-from pathlib import Path
 
 import listcast
-import pytest
 
 from harness.local_cluster import wait_until
-from meeting_page import Meeting, MeetingPage, start_firefox
+from meeting_page import Meeting, MeetingPage
 
 RECORD_EVENTS_SCRIPT = """
     window.events = [];
@@ -59,13 +57,6 @@ START_CHAT_SCRIPT = """
 OUTBOUND_STATISTICS_SCRIPT = """
     const report = await room.localParticipant.trackPublications.get("camera").getRTCStatsReport();
     return [...(report?.values() ?? [])].filter(({ type }) => type === "outbound-rtp");"""
-
-
-@pytest.fixture(params=["chromium", "firefox"])
-def page(request: pytest.FixtureRequest, meeting: Meeting, tmp_path: Path) -> MeetingPage:
-    if request.param == "chromium":
-        return meeting.start_chromium()
-    return meeting.enter_context(start_firefox(tmp_path / "profile"))
 
 
 def test_no_other_member_can_disconnect_a_browser(meeting: Meeting, page: MeetingPage) -> None:

@@ -4,6 +4,7 @@ import math
 import os
 import re
 import struct
+import time
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -12,6 +13,7 @@ import pytest
 from harness.local_cluster import BUILD_DIRECTORY, wait_until
 from harness.network_namespace import NetworkNamespace
 from home_call import GATEWAY, HomeCall, start_home_call
+from test_browser import MAINTAIN_RESOLUTION_SCRIPT
 
 INTERPOSER = BUILD_DIRECTORY / "lib" / "libtest_interposer.so"
 # Half of the loss that the tests apply, because a busy machine also causes concealment.
@@ -84,6 +86,17 @@ def test_picture_continues_while_top_layer_is_paused(call: HomeCall) -> None:
     wait_for_layer(1)
 
 
+@pytest.mark.parametrize("browser", ["chromium", "firefox"])
+def test_layer_follows_the_downlink_rate(call: HomeCall, browser: str) -> None:
+    ann, bob = call.join_call("ann"), call.join_call("bob", browser)
+    ann.run_script(MAINTAIN_RESOLUTION_SCRIPT)
+    ann.run_script(PUBLISH_VIDEO_SCRIPT)
+    for bits_per_second, expected_height in ((math.inf, 360), (800e3, 180), (math.inf, 360)):
+        bob.link.downlink.bits_per_second = bits_per_second
+        wait_until(lambda: bob.read_statistic("ann", "camera", "frameHeight") == expected_height)
+        bob.wait_for_media("ann", "camera")
+
+
 def test_uplink_estimate_jumps_after_recovery(call: HomeCall) -> None:
     ann, bob = call.join_call("ann"), call.join_call("bob")
     ann.link.uplink.bits_per_second = 500e3
@@ -94,12 +107,14 @@ def test_uplink_estimate_jumps_after_recovery(call: HomeCall) -> None:
     bob.run_script("await room.localParticipant.setCameraEnabled(false)")
     bob.wait_for_media("ann", "camera")
     wait_until(lambda: ann.run_script(READ_ESTIMATE_SCRIPT) < 500e3)
-    estimates = [500e3]
+    samples: list[tuple[float, float]] = []
     ann.link.uplink.bits_per_second = math.inf
 
     def has_jumped() -> bool:
-        estimates.append(ann.run_script(READ_ESTIMATE_SCRIPT))
-        return estimates[-1] > 1.5 * max(estimates[0], estimates[-2])
+        """By itself, the estimate rises by 8% per second. After loss, a probe takes 2 s."""
+        now, estimate = time.monotonic(), ann.run_script(READ_ESTIMATE_SCRIPT)
+        samples.append((now, max(estimate, 500e3)))
+        return any(estimate > 2 * earlier for start, earlier in samples if now - start < 3)
 
     wait_until(has_jumped)
     assert ann.run_script("return connections.length") == 1

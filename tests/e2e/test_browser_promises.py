@@ -3,13 +3,12 @@
 import itertools
 import signal
 import time
-from pathlib import Path
 
 import pytest
 
 import listcast
 from harness.local_cluster import wait_until
-from meeting_page import Meeting, MeetingPage, start_firefox
+from meeting_page import Meeting, MeetingPage
 
 MAX_CHANGE_SECONDS = 2
 MAX_FAILOVER_SECONDS = 1
@@ -88,17 +87,10 @@ class Listener:
                 self.arrivals.append((index, time.time()))
 
 
-@pytest.fixture(params=["chromium", "firefox"])
-def pages(
-    request: pytest.FixtureRequest, meeting: Meeting, tmp_path: Path
-) -> tuple[MeetingPage, MeetingPage]:
+@pytest.fixture
+def pages(meeting: Meeting, page: MeetingPage) -> tuple[MeetingPage, MeetingPage]:
     """`ann`, in the browser under test, and `bob` in another site. They hear each other."""
-    ann: MeetingPage = (
-        meeting.start_chromium()
-        if request.param == "chromium"
-        else meeting.enter_context(start_firefox(tmp_path / "profile"))
-    )
-    bob = meeting.start_chromium()
+    ann, bob = page, meeting.start_chromium()
     for page, identity, site in ((ann, "ann", "site-0"), (bob, "bob", "site-1")):
         meeting.open_lobby(page, identity, site)
         page.run_script(CONNECT_SCRIPT, meeting.create_token(identity))

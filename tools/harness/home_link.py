@@ -6,6 +6,7 @@ import fcntl
 import math
 import os
 import random
+import socket
 import struct
 import threading
 
@@ -14,6 +15,7 @@ from .network_namespace import NetworkNamespace
 TUNSETIFF = 0x400454CA
 IFF_TUN_WITHOUT_PACKET_INFORMATION = 0x1001
 MTU = 1500
+IPV4_PROTOCOL_OFFSET = 9
 QUEUE_LIMIT_SECONDS = 0.2
 
 
@@ -22,6 +24,7 @@ class Direction:
     """A test may change the conditions at any time."""
 
     delay_seconds: float = 0.015
+    extra_udp_delay_seconds: float = 0
     loss_ratio: float = 0
     bits_per_second: float = math.inf
     queue_end_time: float = 0
@@ -83,4 +86,6 @@ class HomeLink:
         duration = 8 * len(packet) / direction.bits_per_second
         direction.queue_end_time = max(direction.queue_end_time, now) + duration
         arrival_time = direction.queue_end_time + direction.delay_seconds
+        if packet[IPV4_PROTOCOL_OFFSET] == socket.IPPROTO_UDP:
+            arrival_time += direction.extra_udp_delay_seconds
         self._loop.call_at(arrival_time, os.write, destination, packet)

@@ -5,6 +5,9 @@ import type { RemoteTrack } from "./remote_participant.js";
 /** Keeps an offer within the gateway's limits, whatever the other members publish. */
 export const MAX_RECEIVERS_PER_KIND = 24;
 
+// No member has this id, so a subscription to it is negotiated and stays silent.
+const NO_MEMBER_ID = 0;
+
 export interface MediaOptions {
   /** For example `{ encodedInsertableStreams: true }`. `bundlePolicy` is always `max-bundle`. */
   rtcConfiguration?: RTCConfiguration;
@@ -54,6 +57,7 @@ export class MediaConnection {
   readonly senders = new Map<LocalTrackPublication, RTCRtpTransceiver>();
   /** A standby connection encodes nothing. */
   isSending = false;
+  private readonly silentReceivers: RTCRtpTransceiver[];
   private readonly appliedBitrates = new WeakMap<RTCRtpSender, number | undefined>();
   private senderUpdate = Promise.resolve();
   // By the id of the statistics object.
@@ -62,8 +66,10 @@ export class MediaConnection {
   constructor(private readonly host: MediaConnectionHost) {
     const configuration = host.options.rtcConfiguration;
     this.peerConnection = new RTCPeerConnection({ ...configuration, bundlePolicy: "max-bundle" });
-    // The first section carries the bundled transport, so it is one that never ends.
-    this.addReceiver("audio");
+    // These sections never end, so the first can carry the bundled transport. They also keep every
+    // payload type from being unique to one track, to which Firefox would give any packet of that
+    // type, whatever its MID and SSRC.
+    this.silentReceivers = ["audio", "video"].map((kind) => this.addReceiver(kind));
   }
 
   /** Returns whether the change needs an offer. */
@@ -109,11 +115,19 @@ export class MediaConnection {
       type: "offer",
       sdp: this.peerConnection.localDescription?.sdp ?? "",
       publications: [...this.senders].map(([{ source }, { mid }]) => ({ mid, label: source })),
-      subscriptions: [...this.receivers].map(([{ participant, id }, { mid }]) => ({
-        mid,
-        member_id: participant.memberId,
-        track_id: id,
-      })),
+      subscriptions: [
+        ...this.silentReceivers.map(({ mid }, index) => ({
+          mid,
+          member_id: NO_MEMBER_ID,
+          track_id: index,
+        })),
+        ...[...this.receivers].map(([{ participant, id }, { mid }]) => ({
+          mid,
+          member_id: participant.memberId,
+          track_id: id,
+        })),
+      ],
+      confirms_answer: true,
     };
   }
 

@@ -105,9 +105,10 @@ export type BrowserMessage =
       sdp: string;
       publications: { mid: string | null; label: string }[];
       subscriptions: { mid: string | null; member_id: number; track_id: number }[];
+      confirms_answer: true;
     }
   | ({ type: "state"; version: number; messages: OutgoingMessage[] } & DesiredState)
-  | { type: "heartbeat" };
+  | { type: "answer_applied" | "heartbeat" };
 
 /** The gateway's limits. */
 export const LIMITS = {

@@ -43,9 +43,10 @@ class BrowserStub : public PeerConnection::Handler {
   }
 
   void apply_offer(Offer offer, const std::set<std::string>& published_mids,
-                   const std::map<SourceId, std::string>& subscriptions = {}) {
+                   const std::map<SourceId, std::string>& subscriptions = {},
+                   bool awaits_confirmation = false) {
     offer.fingerprint = context_.get_fingerprint();
-    connection.apply_offer(offer, published_mids, subscriptions);
+    connection.apply_offer(offer, published_mids, subscriptions, awaits_confirmation);
   }
 
   // Returns whether the connection finds it authentic.

@@ -349,6 +349,21 @@ TEST_F(PeerConnectionTest, RepeatedRequestsOfOneBrowserBackOff) {
   EXPECT_EQ(keyframe_request_count, 6);
 }
 
+TEST_F(PeerConnectionTest, OnlyANewSubscriptionWaitsForTheConfirmationOfItsAnswer) {
+  const Offer offer = make_offer({&vp8, 96, kRtxType});
+  const auto count_delivered_packets = [&] {
+    deliver_packet(vp8, kKeyframe);
+    return receive_packets().size();
+  };
+  connect(offer);
+  apply_offer(offer, {}, {{kSource, "0"}}, true);
+  EXPECT_EQ(count_delivered_packets(), 0);
+  connection.confirm_answer();
+  EXPECT_EQ(count_delivered_packets(), 1);
+  apply_offer(offer, {}, {{kSource, "0"}}, true);
+  EXPECT_EQ(count_delivered_packets(), 1);
+}
+
 TEST_F(PeerConnectionTest, AnswersReferenceTime) {
   start_subscription({&vp8, 96});
   send_packet({0x80, 207, 0, 4, 0, 0, 0, 9, 4, 0, 0, 2, 1, 2, 3, 4, 5, 6, 7, 8});

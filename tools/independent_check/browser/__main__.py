@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 from harness.local_cluster import Cluster
-from meeting_page import Meeting, start_firefox
+from meeting_page import Meeting
 
 from ..suite import EXAMPLE_COUNT
 from .checks import check_recording
@@ -24,8 +24,7 @@ def main() -> int:
         parser.error(f"output_directory {directory} already exists")
     with Cluster(directory, gateways_per_site=1) as cluster, Meeting(cluster, "call") as meeting:
         cluster.start_all()
-        page = (meeting.start_chromium() if arguments.browser == "chromium"
-                else meeting.enter_context(start_firefox(directory / "profile")))
+        page = meeting.start_browser(arguments.browser, directory / "profile")
         events = CallDriver(meeting, page, arguments.seed).record_call(arguments.round_count)
     (directory / "events.json").write_text(json.dumps(events))
     checks = check_recording(events)

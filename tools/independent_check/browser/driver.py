@@ -15,6 +15,10 @@ OUTAGE_S = 4
 RECOVERY_S = 5
 
 
+def start_recorder(page: MeetingPage) -> None:
+    page.run_script(Path(__file__).with_name("recorder.js").read_text())
+
+
 class CallDriver:
     def __init__(self, meeting: Meeting, page: MeetingPage, seed: int) -> None:
         self.meeting, self.page = meeting, page
@@ -24,7 +28,7 @@ class CallDriver:
 
     def record_call(self, round_count: int) -> list[Json]:
         self.meeting.open_lobby(self.page, "host")
-        self.page.run_script(Path(__file__).with_name("recorder.js").read_text())
+        start_recorder(self.page)
         for member in (*PUBLISHERS, MUTED_MEMBER):
             self._join_call(member)
         time.sleep(RECOVERY_S + OUTAGE_S)

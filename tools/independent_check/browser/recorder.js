@@ -67,6 +67,7 @@ const timer = setInterval(() => {
 }, 200);
 
 window.recorder = {
+  rooms,
   listGateways: () => Object.values(rooms).filter(({ session }) => session).map((r) => r.gateway),
   async joinCall(member, urls, token, isPublishing) {
     const addTransform = (endpoint, options) =>
@@ -90,9 +91,12 @@ window.recorder = {
       return addEvent("join_failed", member, { code });
     }
     addEvent("join_saved", member, { gateway: memberRoom.gateway });
-    for (const track of isPublishing ? [...microphone.getTracks(), ...camera.getTracks()] : []) {
+    if (isPublishing) recorder.publishTracks(member);
+  },
+  publishTracks(member) {
+    for (const track of [...microphone.getTracks(), ...camera.getTracks()]) {
       const source = track.kind === "audio" ? "microphone" : "camera";
-      memberRoom.localParticipant.publishTrack(track.clone(), { source, simulcast: false });
+      rooms[member].localParticipant.publishTrack(track.clone(), { source, simulcast: false });
     }
   },
   async leaveCall(member) {
@@ -108,6 +112,9 @@ window.recorder = {
     clearInterval(timer);
     addEvent("end", "");
     await new Promise((resolve) => setTimeout(resolve, 3000));
+    return recorder.readEvents();
+  },
+  async readEvents() {
     worker.postMessage("");
     const { data } = await new Promise((resolve) => (worker.onmessage = resolve));
     return [...events, ...data];
