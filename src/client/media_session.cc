@@ -393,6 +393,7 @@ void MediaSession::update_state(TimePoint now) {
   rate_controller_.set_demand(now, uplink_demand, downlink_demand_);
   sender_.replay_history(now, TrackKind::kAudio, replay.audio_start_time, ~rerouted_peers);
   sender_.replay_history(now, TrackKind::kVideo, replay.video_start_time, ~rerouted_peers);
+  for (Peer& peer : peers_.list_peers()) follow_relay_changes(now, peer);
 
   if (const auto forwarder = uplink_planner_.get_forwarder()) {
     state.set_forwarder(to_integer(*forwarder));
@@ -408,10 +409,28 @@ void MediaSession::update_state(TimePoint now) {
   has_unreported_update_ = true;
 }
 
+void MediaSession::follow_relay_changes(TimePoint now, Peer& peer) {
+  const RelayId remote_relay = peer.member.locators.relays[0];
+  const RelayId local_relay = attachments_.get_plan().relays[0];
+  const bool has_peer_moved = std::exchange(peer.remote_relay, remote_relay) != remote_relay;
+  if (std::exchange(peer.local_relay, local_relay) != local_relay || has_peer_moved)
+    receiver_.handle_path_change(now, peer);
+  // A client that has lost the same relays replays to everyone. Video waits for its requests, since
+  // one copy then serves all the peers that have moved.
+  if (!has_peer_moved || peer.remote_state.outage_ms() == 0 ||
+      attachments_.has_lost_two_relays(now))
+    return;
+  sender_.replay_history(
+      now, TrackKind::kAudio,
+      now - peer.remote_state.outage_ms() * 1ms - peer.channel.get_round_trip_time(),
+      to_bit(peer.slot));
+}
+
 proto::PeerState MediaSession::describe_local_state() const {
   proto::PeerState state;
   encode_locators(locator_publisher_.get_locators(), state);
   state.set_has_no_relay(!attachments_.has_relay());
+  state.set_outage_ms(attachments_.get_outage_duration() / 1ms);
   const TrackCatalog& catalog = dependencies_.settings.tracks;
   for (size_t id = 0; id < catalog.get_id_limit(); ++id) {
     const TrackCatalog::Entry* entry = catalog.find_track(id);

@@ -113,6 +113,7 @@ class MediaSession final : private link::EndpointHandler {
   void remove_peer(TimePoint now, Peer& peer);
   void request_update(TimePoint now) { update_time_ = std::min(update_time_, now); }
   void update_state(TimePoint now);
+  void follow_relay_changes(TimePoint now, Peer& peer);
   proto::PeerState describe_local_state() const;
   std::vector<MemberId> list_heard_members(TimePoint start_time);
   void report_events();

@@ -77,6 +77,11 @@ void CapacityEstimator::lower_limit(const Interval& interval, Duration rtt) {
   }
   // One interval may be a burst of random loss, or a host that was late.
   if (is_first_interval && bits_per_second_ == 0) return;
+  // Without a limit, this sender's own queue grows or overflows. A constant delay is a longer
+  // route.
+  const bool is_constant_delay =
+      bits_per_second_ == 0 && interval.loss_ratio == 0 &&
+      interval.queue_delay < episode_->peak_queue_delay + kTimerGranularity;
   episode_->peak_queue_delay = std::max(episode_->peak_queue_delay, interval.queue_delay);
   if (interval.end_time > episode_->start_time + rtt + 3 * kActiveSilenceTimeout) {
     base_delay_ = base_delay_.value_or(0ns) + interval.queue_delay;
@@ -84,6 +89,7 @@ void CapacityEstimator::lower_limit(const Interval& interval, Duration rtt) {
     bits_per_second_ = 0;
     return episode_.reset();
   }
+  if (is_constant_delay) return;
   episode_->delivered_bits_per_second +=
       (interval.delivered_bits_per_second - episode_->delivered_bits_per_second) /
       (interval.loss_ratio > kToleratedLossRatio ? 1 : 4);

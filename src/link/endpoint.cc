@@ -287,10 +287,9 @@ void Endpoint::destroy_session(TimePoint now, Session& session) {
 void Endpoint::measure_local_delay(TimePoint now, Duration read_delay) {
   const Duration timer_delay = now - std::min(now, timers_.get_earliest_deadline());
   if (timer_delay > kActiveSilenceTimeout / 2) resume_time_ = now;
-  // A backlog is forgotten as fast as it drains on a host that is 75% busy.
+  // A backlog that lasts shows in every datagram. One that has ended must not hide a later failure.
   local_delay_ = std::min(
-      std::max(local_delay_ - (now - std::exchange(local_delay_time_, now)) / 4, read_delay),
-      kMaxRtt);
+      std::max(local_delay_ - (now - std::exchange(local_delay_time_, now)), read_delay), kMaxRtt);
 }
 
 }  // namespace listcast::link

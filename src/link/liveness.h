@@ -88,7 +88,8 @@ class Liveness {
   // Returns true if the datagram ends a silence, which the peer then learns at once.
   bool handle_datagram(TimePoint now) {
     const Duration pause = now - std::exchange(last_receive_time_, now);
-    if ((is_peer_active_ || (now < active_until_ && now - pause > active_since_)) &&
+    // Until the peer has seen the active flag, a pause is a part of the round trip.
+    if ((is_peer_active_ || (now < active_until_ && echoed_send_time_ >= active_since_)) &&
         pause < kActiveDuration &&
         (pause > longest_pause_ || now > longest_pause_time_ + kMeasurementWindow)) {
       longest_pause_ = std::min(pause, kActiveSilenceTimeout * 2 / 3);

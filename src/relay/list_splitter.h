@@ -18,7 +18,7 @@ enum class LocalDelivery : uint8_t { kImpossible, kDoubtful, kConfirmed };
 enum class SuspectPolicy : uint8_t {
   kSwitch,     // It takes the backup's route.
   kDuplicate,  // It takes both.
-  kReplay,     // It takes the backup's route. Without one it is omitted, as it was sent before.
+  kReplay,     // It takes the backup's route or the local attachment. Without both it is omitted.
 };
 
 // The sublists of one packet. Unless its route is suspect, each entry is in exactly one of them.
@@ -72,7 +72,11 @@ class ListSplit {
           route = backup_route;
         }
       }
-      if (policy == SuspectPolicy::kReplay && route.is_suspect) continue;
+      if (policy == SuspectPolicy::kReplay && route.is_suspect) {
+        // The backup has failed too, as when their site has. This may be the member's third relay.
+        route = resolve(receiver.member, self);
+        if (route.next_hop == kNoRelay) continue;
+      }
       add_entry(receiver, route.next_hop, self);
     }
   }

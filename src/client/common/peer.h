@@ -53,6 +53,9 @@ struct Peer {
   // Per track, the first sequence number that the application has not heard of.
   std::array<uint64_t, kMaxTracksPerMember> unreported_sequences{};
   Route route = Route::kNone;
+  // Its primary relay and this client's, at the last update.
+  RelayId remote_relay = kNoRelay;
+  RelayId local_relay = kNoRelay;
   TimePoint last_receive_time = TimePoint::min();
 
   ControlChannel channel;

@@ -217,6 +217,11 @@ bool AttachmentSet::has_lost_standbys() const {
          });
 }
 
+bool AttachmentSet::has_lost_two_relays(TimePoint now) const {
+  return std::ranges::count_if(paths_,
+                               [&](const RelayPath& path) { return path.is_suspected(now); }) >= 2;
+}
+
 topology::SiteIndex AttachmentSet::get_home_site() const {
   return options_.home_site.value_or(options_.call_hash % topology_->get_config().sites.size());
 }
@@ -414,6 +419,12 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
     if (const auto* status = get_primary().find_status())
       locators_.reflexive_address = status->reflexive_address;
     is_primary_unconfirmed_ |= has_failed(previous.relays[0]);
+    const TimePoint outage_time = replay_start_time_ != kNever
+                                      ? replay_start_time_
+                                      : get_path(previous.relays[0]).get_unconfirmed_time();
+    outage_duration_ = is_primary_unconfirmed_ && has_lost_two_relays(now)
+                           ? std::min(now - outage_time, kTiming.convergence_time)
+                           : 0ns;
     failover_count_ += is_primary_unconfirmed_ ? 1 : 0;
   }
   is_primary_unconfirmed_ &= get_primary().get_reachability() != Reachability::kResponsive;

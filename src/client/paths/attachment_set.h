@@ -80,6 +80,11 @@ class AttachmentSet {
   bool expects_relay_loss(TimePoint now) const;
   // Whether the client has standbys, and all of them have failed, drain or are isolated.
   bool has_lost_standbys() const;
+  // Whether two relays have just failed, as with their site.
+  bool has_lost_two_relays(TimePoint now) const;
+  // How long the downlink had been lost at the last change of the primary. 0 unless two relays had
+  // failed.
+  Duration get_outage_duration() const { return outage_duration_; }
   uint64_t get_failover_count() const { return failover_count_; }
 
  private:
@@ -135,6 +140,7 @@ class AttachmentSet {
   // turn would fill the uplink.
   bool has_video_moved_ = false;
   bool is_media_path_overdue_ = false;
+  Duration outage_duration_{};
   TimePoint duplication_end_time_;
   TimePoint last_send_time_ = TimePoint::min();
   TimePoint next_deadline_ = kNever;

@@ -140,8 +140,10 @@ PathPlan select_paths(std::span<const PathSummary> paths, const PathPolicy& poli
     plan.duplicate_relay = primary->relay;
   } else if (policy.duplicates_audio ||
              (primary->reachability >= kProbing && !is_overdue(*standby) &&
-              (standby->is_distant || primary->is_distant))) {
-    // A near standby answers soon enough to wait for it, so a false suspicion costs only probes.
+              ((is_overdue(*primary) && !primary->is_heard) || standby->is_distant ||
+               primary->is_distant))) {
+    // A primary that is still heard is probably behind a queue on the uplink, so a near standby's
+    // answer is awaited.
     plan.duplicate_relay = standby->relay;
   }
   return plan;

@@ -30,6 +30,8 @@ struct PathSummary {
   bool is_avoided = false;
   bool is_busy = false;
   bool has_recent_answer = false;
+  // Its datagrams arrive, whether or not they answer this client's.
+  bool is_heard = false;
   // Its isolation may only mean that its links are not up yet.
   bool is_starting = false;
   bool is_closing = false;

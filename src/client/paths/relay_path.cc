@@ -141,6 +141,8 @@ TimePoint RelayPath::summarize_path(TimePoint now, Duration hold_down_time, Path
              .is_avoided = now < avoidance_end,
              .is_busy = is_busy(now) || is_backlogged_,
              .has_recent_answer = has_recent_answer(now),
+             .is_heard = find_session() != nullptr &&
+                         now - find_session()->get_last_receive_time() <= kTiming.answer_margin,
              .is_starting = now < start_end_time_,
              .is_closing = get_close_time() != kNever,
              .is_distant = find_session() != nullptr &&

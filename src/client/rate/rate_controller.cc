@@ -57,6 +57,8 @@ void RateController::handle_established(TimePoint now, link::Session& session) {
 void RateController::handle_acknowledgements(TimePoint now, const link::Session& session,
                                              PacketResults results) {
   if (has_host_stalled()) return;
+  if (is_abandoned_relay(session)) return;
+  if (!uplink_.get_rate()) uplink_unlimited_time_ = now;
   add_results(now, session, results, uplink_);
   if (!uplink_.is_update_due(now)) return;
   uplink_.update_rate(now, get_round_trip_time(now));
@@ -146,6 +148,14 @@ void RateController::expire_direct_load(TimePoint now) {
 }
 
 void RateController::set_demand(TimePoint now, Demand uplink, Demand downlink) {
+  // A delay that set a limit just before the client left a faulty relay was that relay's.
+  if (const link::Session* session =
+          find_relay_session(std::exchange(uplink_relay_, attachments_.get_plan().media_relay));
+      session && is_abandoned_relay(*session) && !direct_load_ &&
+      !uplink_.get_measured_capacity() &&
+      now < uplink_unlimited_time_ + kRelayFailureDetectionTime) {
+    uplink_.remove_limit();
+  }
   if (std::exchange(uplink_demand_, uplink.bits_per_second) == 0) video_start_time_ = now;
   uplink.ceiling = apply_ceiling(std::nullopt).value_or(uplink.ceiling);
   update_uplink_pacer(now);
@@ -174,7 +184,7 @@ bool RateController::is_abandoned_relay(const link::Session& session) const {
   const auto& paths = attachments_.get_paths();
   const auto path = std::ranges::find(paths, &session, &RelayPath::find_session);
   return path != paths.end() && path->get_relay() != attachments_.get_plan().media_relay &&
-         (path->is_down() || path->get_service() == Service::kSlow);
+         (path->is_down() || path->get_service() >= Service::kSlow);
 }
 
 RateController::Sessions RateController::list_media_sessions() const {

@@ -104,6 +104,8 @@ class RateController {
   double downlink_demand_ = 0;
   // 0 without a limit.
   double uplink_pacing_rate_ = 0;
+  RelayId uplink_relay_ = kNoRelay;
+  TimePoint uplink_unlimited_time_;
   RelayId downlink_relay_ = kNoRelay;
   TimePoint downlink_unlimited_time_;  // When the downlink last had no limit
   bool is_downlink_estimate_direct_ = false;

@@ -19,6 +19,10 @@ class MediaReceiver {
   // Delivers what the peer sent before the roster listed it.
   void add_peer(TimePoint now, const Peer& peer);
   void remove_peer(const Peer& peer) { tracks_[peer.slot].clear(); }
+  // `sender` or this client has changed its primary relay.
+  void handle_path_change(TimePoint now, const Peer& sender) {
+    for (TrackReceiver& track : tracks_[sender.slot]) track.handle_path_change(now);
+  }
 
   // `sender` is authenticated by the relay or by the direct session. `record` is audio or video.
   void handle_media(TimePoint now, MemberId sender, const wire::MediaRecord& record);

@@ -18,6 +18,7 @@ bool TrackReceiver::handle_packet(TimePoint now, TrackKind kind, const ParsedPac
   const uint64_t next_sequence = buffer_.get_next_sequence();
   add_gap(packet.skipped, GapReason::kSkipped);
   detect_longer_path(now, packet.header.sequence);
+  const bool is_first_packet = !has_started();
   const bool was_waiting = buffer_.is_waiting();
   const TimePoint due_time = was_waiting ? estimate_due_time() : now;
   if (!buffer_.insert_packet(now, packet.header, packet.payload, *this)) return false;
@@ -25,7 +26,12 @@ bool TrackReceiver::handle_packet(TimePoint now, TrackKind kind, const ParsedPac
   if (buffer_.get_next_sequence() == next_sequence) {
     // Audio is also skipped while there is no path, which is an outage and no pause.
     const bool was_withheld = kind == TrackKind::kVideo && packet.skipped.end > next_sequence;
-    if (packet.header.follows_pause || was_withheld) delivery_deadline_ = kNever;
+    if (packet.header.follows_pause || was_withheld) {
+      delivery_deadline_ = kNever;
+    } else if (is_first_packet && packet.skipped.is_empty() && !is_new_member(now)) {
+      // The track started long before this packet was sent, so an outage has used up the wait.
+      delivery_deadline_ = now;
+    }
     return true;
   }
   // Only the first packet of a missing range shows how long its repair took.
@@ -75,7 +81,8 @@ void TrackReceiver::detect_longer_path(TimePoint now, uint64_t sequence) {
   if (distance * frame_interval_ <= kAudioRepairDuration / 2) return;
   late_run_ = {sequence == late_run_.end ? late_run_.begin : sequence, sequence + 1};
   const auto run_length = static_cast<int64_t>(late_run_.end - late_run_.begin);
-  if (run_length * frame_interval_ > kAudioRepairDuration / 2) late_arrival_time_ = now;
+  if (run_length * frame_interval_ > kAudioRepairDuration / 2)
+    late_arrival_time_ = std::max(late_arrival_time_, now);
 }
 
 void TrackReceiver::measure_frame_interval(TimePoint now, const PacketHeader& header) {
@@ -99,7 +106,7 @@ TimePoint TrackReceiver::estimate_due_time() const {
 // An outage of unknown length may precede the first packet after a pause, so the receiver waits for
 // the sender only if that is near. A new member has to wait for its paths anyway.
 Duration TrackReceiver::get_resumption_wait(TimePoint arrival_time) const {
-  if (arrival_time < introduction_time_ + 2 * kMaxRepairDuration) return kMaxRepairDuration;
+  if (is_new_member(arrival_time)) return kMaxRepairDuration;
   const Duration wait = round_trip_time_ + kAudioRepairDuration;
   return wait < kMaxRepairDuration / 2 ? wait : kAudioRepairDuration;
 }

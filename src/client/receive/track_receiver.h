@@ -26,6 +26,9 @@ class TrackReceiver final : private ReorderBuffer::Output {
   // Declares that nothing should wait for the packets of `range`.
   void add_gap(SequenceRange range, GapReason reason) { buffer_.add_gap(range, reason, *this); }
   RepairMessage make_keyframe_request(TimePoint now);
+  // The sender or this client has changed its relay. Packets on the old path may arrive late, or be
+  // replayed.
+  void handle_path_change(TimePoint now) { late_arrival_time_ = now + round_trip_time_; }
 
   // Defers the packet requests if the downlink's loss at `loss_time`, which that hop is about to
   // repair, may be the first missing packet.
@@ -36,6 +39,9 @@ class TrackReceiver final : private ReorderBuffer::Output {
   bool has_started() const { return end_sequence_ > 0; }
 
  private:
+  bool is_new_member(TimePoint time) const {
+    return time < introduction_time_ + 2 * kMaxRepairDuration;
+  }
   void detect_longer_path(TimePoint now, uint64_t sequence);
   void measure_frame_interval(TimePoint now, const PacketHeader& header);
   // When the first missing packet should have arrived.
@@ -79,9 +85,9 @@ class TrackReceiver final : private ReorderBuffer::Output {
   TimePoint earliest_request_time_ = TimePoint::min();
   // A keyframe that was requested earlier has arrived by this time.
   TimePoint keyframe_repeat_time_ = TimePoint::min();
-  // The last consecutive packets that arrived long after their successors, and when a long such run
-  // last grew.
+  // The last consecutive packets that arrived long after their successors.
   SequenceRange late_run_;
+  // When a long such run last grew, or until when the path before a move may deliver.
   TimePoint late_arrival_time_ = TimePoint::min();
 };
 

@@ -154,6 +154,11 @@ void MediaSender::replay_history(TimePoint now, TrackKind kind, TimePoint since,
     if (is_video_track(id) != (kind == TrackKind::kVideo)) continue;
     tracks_[id].history.replay_packets(now, since, tracks_[id].listed & receivers,
                                        [&](OutgoingPacket packet) {
+                                         // Most of a replay has arrived. On a slow uplink it must
+                                         // not delay new video.
+                                         if (kind == TrackKind::kVideo && !is_first_transmission &&
+                                             rate_controller_.has_long_backlog())
+                                           return;
                                          packet.is_resent = !is_first_transmission;
                                          router_.send_packet(now, packet);
                                        });

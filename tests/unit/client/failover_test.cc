@@ -50,6 +50,15 @@ TEST_P(FailoverTest, SiteFailureAt340MillisecondRoundTrips) {
   EXPECT_LE(participants_[0].core.get_relays().primary, 2);
 }
 
+TEST_P(FailoverTest, SiteFailureLosesNoAudioAndItsReplayNeedsNoRequest) {
+  start_without_directory();
+  kill_site(0);
+  measure_for(2s);
+  EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+  EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap),
+            to_milliseconds(300ms + 2 * site_delay_));
+}
+
 TEST_P(FailoverTest, ReturnWaitsAfterALongSiteOutage) {
   start_without_directory();
   kill_site(0);

@@ -24,14 +24,20 @@ class PathSelectionTest : public ::testing::Test {
   PathPolicy policy_{{kPrimary, kBackup, kRemote}};
 };
 
-TEST_F(PathSelectionTest, OnlyAStallMovesVideoAndOnlyADistantStandbyGetsDuplicatesBefore) {
+TEST_F(PathSelectionTest, SilenceDuplicatesAudioAndOnlyAStallMovesVideo) {
   EXPECT_EQ(make_plan(), (PathPlan{policy_.published_relays, kPrimary}));
   get_path(kPrimary).reachability = kSuspect;
-  EXPECT_EQ(make_plan(), (PathPlan{policy_.published_relays, kPrimary}));
-  get_path(kBackup).is_distant = true;
   EXPECT_EQ(make_plan(), (PathPlan{policy_.published_relays, kPrimary, kBackup}));
   get_path(kPrimary).reachability = kStalled;
   EXPECT_EQ(make_plan(), (PathPlan{policy_.published_relays, kBackup, kPrimary}));
+}
+
+TEST_F(PathSelectionTest, PrimaryThatIsStillHeardGetsDuplicatesOnlyOverLongRoundTrips) {
+  get_path(kPrimary).reachability = kSuspect;
+  get_path(kPrimary).is_heard = true;
+  EXPECT_EQ(make_plan(), (PathPlan{policy_.published_relays, kPrimary}));
+  get_path(kBackup).is_distant = true;
+  EXPECT_EQ(make_plan(), (PathPlan{policy_.published_relays, kPrimary, kBackup}));
 }
 
 TEST_F(PathSelectionTest, NothingMovesOrIsDuplicatedWhileAllPathsAreSilent) {

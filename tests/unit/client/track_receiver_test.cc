@@ -42,9 +42,13 @@ class TrackReceiverTest : public ::testing::TestWithParam<TrackShape>, private L
       }
       arrival_times_[sequence] = now_ = time;
       const PacketFlags flags{.is_end_of_frame = (sequence + 1) % packets_per_frame == 0};
+      const bool follows_pause =
+          sequence / packets_per_frame * frame_interval < kMaxRepairDuration / 2;
       receiver_.handle_packet(
           now_, kind,
-          {.header = {sequence, flags, sequence == kKeyframeSequence}, .payload = as_bytes("x")});
+          {.header = {sequence, flags, sequence == kKeyframeSequence, follows_pause},
+           .payload = as_bytes("x")});
+      if (sequence == path_change_sequence_) receiver_.handle_path_change(now_);
       dispatch_events();
     }
   }
@@ -59,6 +63,7 @@ class TrackReceiverTest : public ::testing::TestWithParam<TrackShape>, private L
   TrackReceiver receiver_{MemberId{1}, 0, events_, TimePoint(-10s)};
   std::vector<RepairMessage> requests_;
   TimePoint downlink_loss_time_ = kNever;
+  std::optional<uint64_t> path_change_sequence_;
   ClientStatistics statistics_;
   Duration longest_wait_{};
   Duration longest_gap_{};
@@ -135,6 +140,20 @@ TEST_P(TrackReceiverTest, FirstPacketsOfKnownMemberAreAwaitedOnlyFromNearby) {
   receiver_.set_round_trip_time(340ms);
   receive_track_without(0);
   EXPECT_EQ(longest_wait_, 140ms);
+}
+
+TEST_P(TrackReceiverTest, TrackThatStartsDuringAnOutageWaitsForNothing) {
+  const uint64_t end = 600ms / GetParam().frame_interval * GetParam().packets_per_frame;
+  receive_track(
+      [&](uint64_t sequence) { return sequence < end ? std::nullopt : std::optional(20ms); });
+  EXPECT_EQ(statistics_.lost_packet_count, end);
+  EXPECT_EQ(longest_wait_, 0ms);
+}
+
+TEST_P(TrackReceiverTest, LastPacketOfTheOldPathIsAwaitedAfterAMove) {
+  path_change_sequence_ = 298;
+  receive_track([](uint64_t sequence) { return sequence == 300 ? 250ms : 20ms; });
+  EXPECT_EQ(statistics_.delivered_packet_count, kPacketCount);
 }
 
 TEST_P(TrackReceiverTest, WaitIncludesTheOutage) {

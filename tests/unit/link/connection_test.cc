@@ -146,6 +146,28 @@ TEST_F(FastDetectionTest, SilenceTimeoutFollowsThePausesOfThePeer) {
   EXPECT_EQ(server.failure_count, 1);
 }
 
+TEST_F(FastDetectionTest, BacklogThatHasEndedDoesNotDelayTheDetection) {
+  run_stream(client, 1s);
+  Bytes datagram(1);
+  server.endpoint->handle_datagram(network.now, client.port.address, datagram, /*read_delay=*/1s);
+  run_stream(client, 1s);
+  client.port.is_stopped = true;
+  network.run_for(70ms);
+  EXPECT_EQ(server.failure_count, 1);
+}
+
+TEST_F(FastDetectionTest, FirstRoundTripOfMediaDoesNotCountAsAPause) {
+  network.delay = 46ms;
+  network.run_for(30s);
+  server.session->send_feedback(network.now);
+  network.run_for(40ms);
+  run_stream(client, 1s);
+  ASSERT_FALSE(client.session->is_suspect());
+  server.port.is_stopped = true;
+  run_stream(client, network.delay + 110ms);
+  EXPECT_NE(client.session->get_health(network.now).state, HealthState::kResponsive);
+}
+
 TEST_F(FastDetectionTest, FailsWithoutEchoesAlthoughThePeerKeepsSending) {
   network.delay = 170ms;
   network.run_for(300s);

@@ -159,6 +159,12 @@ TEST_P(CapacityEstimatorTest, IgnoresALongerRouteAndRandomLoss) {
   EXPECT_GT(run_for(10s) / demand_, 0.95) << random_loss_ratio_ << " of " << demand_;
 }
 
+TEST_P(CapacityEstimatorTest, StepOfTheDelaySetsNoLimit) {
+  run_for(2s);
+  delay_ += from_seconds(draw_uniform(0.03, 0.2));
+  EXPECT_NEAR(run_for(2s) / demand_, 1, 1e-6);
+}
+
 TEST_P(CapacityEstimatorTest, IgnoresBurstyLoss) {
   random_loss_ratio_ = draw_uniform(0.01, 0.06);
   mean_burst_length_ = draw_uniform(2, 20);

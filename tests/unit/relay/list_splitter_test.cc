@@ -78,5 +78,23 @@ TEST(ListSplitTest, SublistsAreDisjointCompleteAndOnePerNextHop) {
   }
 }
 
+TEST(ListSplitTest, ReplayUsesTheLocalAttachmentIfBothRelaysOfTheEntryFail) {
+  SeededRandom random(1);
+  RandomNetwork network(random);
+  network.routes[2] = {RelayId{2}, /*is_confirmed=*/true, /*is_suspect=*/true};
+  network.routes[3] = {};
+  network.deliveries = {LocalDelivery::kConfirmed, LocalDelivery::kImpossible};
+  wire::ReceiverList receivers;
+  for (const uint32_t member : {0, 1})
+    receivers.push_back({MemberId{member}, RelayId{2}, RelayId{3}});
+
+  const ListSplit split(receivers, kSelf, network, SuspectPolicy::kReplay);
+
+  ASSERT_EQ(split.get_local().size(), 1);
+  EXPECT_EQ(split.get_local().begin()->member, MemberId{0});
+  EXPECT_TRUE(split.get_branches().empty());
+  EXPECT_TRUE(split.get_undeliverable().empty());
+}
+
 }  // namespace
 }  // namespace listcast::relay
