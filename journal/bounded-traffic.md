@@ -79,4 +79,7 @@ the delay controller raised by 20% per second without any search. A link that is
   from 223 to 281 ms to 77 to 229 ms.
 - **Not built:** drop notices do not lower the sender's target bit rate.
 - **The number of constants did not fall.** The goal for `src/client`, `src/link` and `src/congestion` was 124. A count of named `constexpr`
-  values gives 197 before and after: the estimator and the budget added as many as the path judge removed.
+  values gives 197 before and after: the estimator and the budget added as many as the path judge removed. `tools/list_constants.py` has the rule.
+- **The link layer then lost 12 constants.** Eleven became existing bounds or were merged. The twelfth limited a missing tail to four datagrams; without it, the
+  Wi-Fi case of `lossy_link_test` sends 1% more bytes and its video p99 falls from 77 to 73 and 76 ms. One limit of 16 for all prefetching was rejected: five alternated
+  runs could not exclude 2% more user time (measured).

@@ -4,6 +4,7 @@
 #include "experiments/send_path/media_client.h"
 #include "link/arrival_tracker.h"
 #include "link/feedback.h"
+#include "link/path_mtu.h"
 #include "link/reassembler.h"
 #include "link/timing.h"
 #include "wire/records.h"
@@ -276,7 +277,7 @@ class LogRelay final : public Relay {
     session.feedback_time = now;
     session.report_time = kNever;
     session.reassembler.update_counters(now, session.statistics.inbound);
-    std::array<uint8_t, link::FeedbackFrame::kMaxSize> feedback_buffer;
+    std::array<uint8_t, link::PathMtu::kBaseMtu> feedback_buffer;
     ByteWriter feedback_writer(feedback_buffer);
     link::write_feedback_frame(
         session.estimator.build_frame(
@@ -288,7 +289,7 @@ class LogRelay final : public Relay {
     link::Acknowledgement acknowledgement;
     session.arrivals.build_acknowledgement(now, session.estimator.is_inbound_lossy(),
                                            acknowledgement);
-    std::array<uint8_t, link::Acknowledgement::kMaxSize> buffer;
+    std::array<uint8_t, link::PathMtu::kBaseMtu> buffer;
     ByteWriter acknowledgement_writer(buffer);
     link::write_acknowledgement(acknowledgement, acknowledgement_writer);
     writer_.add_frame(link::FrameType::kAcknowledgement, acknowledgement_writer.get_written());

@@ -7,7 +7,6 @@ namespace {
 
 // Datagrams up to 1 ms apart cost one byte each.
 constexpr Duration kAgeUnit = 16us;
-constexpr int64_t kMaxAge = (1 << 27) - 1;
 
 }  // namespace
 
@@ -24,7 +23,7 @@ void write_acknowledgement(const Acknowledgement& acknowledgement, ByteWriter& w
   }
   int64_t previous_age = 0;
   for (const Duration duration : acknowledgement.arrival_ages) {
-    const int64_t age = std::clamp<int64_t>(duration / kAgeUnit, 0, kMaxAge);
+    const int64_t age = std::max<int64_t>(duration / kAgeUnit, 0);
     writer.write_varint(age >= previous_age ? 2 * (age - previous_age)
                                             : 2 * (previous_age - age) - 1);
     previous_age = age;
@@ -54,7 +53,7 @@ bool parse_acknowledgement(ByteView body, Acknowledgement& acknowledgement) {
     const uint64_t field = reader.read_varint();
     const auto magnitude = static_cast<int64_t>((field + 1) / 2);
     age += field % 2 == 0 ? magnitude : -magnitude;
-    if (age < 0 || age > kMaxAge) return false;
+    if (age < 0 || age >= (1 << kTimeBits) / to_microseconds(kAgeUnit)) return false;
     acknowledgement.arrival_ages.push_back(age * kAgeUnit);
   }
   return reader.is_valid();

@@ -7,15 +7,11 @@
 
 namespace listcast::link {
 
-// Bounds the per-datagram state of an endpoint that reports packet results.
-inline constexpr uint64_t kMaxResultCount = 8192;
-
 // The receiver's final result for each datagram counter in [begin, end).
 struct Acknowledgement {
+  // With at most 7 bytes per counter and 4 per age, the frame fits a datagram of the base MTU.
   static constexpr size_t kMaxRangeCount = 32;
   static constexpr size_t kMaxArrivalCount = 128;
-  // A varint of a counter has at most 7 bytes, and one of an age difference at most 4.
-  static constexpr size_t kMaxSize = 7 * (2 * kMaxRangeCount + 4) + 4 * kMaxArrivalCount;
 
   struct Range {
     uint64_t begin = 0;
@@ -28,7 +24,8 @@ struct Acknowledgement {
   bool is_tail_missing = false;
   // Descending. All other counters were received.
   absl::InlinedVector<Range, kMaxRangeCount> lost_ranges;
-  // How long before this frame the last received datagrams arrived, by descending counter.
+  // How long before this frame the last received datagrams arrived, in wire time, by descending
+  // counter.
   absl::InlinedVector<Duration, kMaxArrivalCount> arrival_ages;
 
   bool is_received(uint64_t counter) const {

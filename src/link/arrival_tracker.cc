@@ -65,6 +65,8 @@ TimePoint ArrivalTracker::compute_report_time(bool is_lossy, bool has_queue) con
 }
 
 void ArrivalTracker::settle_gaps(TimePoint now) {
+  // The limit keeps a peer that skips counters from using up memory.
+  uint64_t max_lost_count = collects_results_ ? counters_.get_max_gap_count() : 0;
   for (const SequenceSet::Gap& gap : get_unsettled_gaps()) {
     if (now < gap.open_time + reorder_window_) {
       settled_end_ = gap.begin;
@@ -72,10 +74,9 @@ void ArrivalTracker::settle_gaps(TimePoint now) {
     }
     reorder_window_ -= reorder_window_ / 16;
     lost_end_ = gap.end;
-    // The limit keeps a peer that skips counters from using up memory.
-    if (collects_results_ && results_.size() < kMaxResultCount) {
-      results_.insert(results_.end(), std::min(gap.end - gap.begin, kMaxResultCount), loss_result_);
-    }
+    const uint64_t lost_count = std::min(gap.end - gap.begin, max_lost_count);
+    max_lost_count -= lost_count;
+    results_.insert(results_.end(), lost_count, loss_result_);
   }
   settled_end_ = counters_.get_end();
 }

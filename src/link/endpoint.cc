@@ -7,8 +7,6 @@ namespace {
 
 // Enough to tell every client of a restarted relay within one round trip.
 constexpr double kMaxResetsPerSecond = 20'000;
-// The handshake limiter's burst. Longer bursts of key exchanges would delay media.
-constexpr double kHandshakeBurstSeconds = 0.25;
 // A client needs one. The limit keeps one ticket from using up the handshake limiter.
 constexpr size_t kMaxPendingSessionsPerCredential = 8;
 // Keeps the replays of one request from using up that limit.
@@ -30,8 +28,10 @@ Endpoint::Endpoint(const EndpointOptions& options, EndpointHandler& handler, Dat
       handler_(handler),
       sink_(sink),
       random_(random),
-      handshake_limiter_(options.max_handshakes_per_second,
-                         std::max(1.0, options.max_handshakes_per_second * kHandshakeBurstSeconds)),
+      // The rest of a longer burst would wait for longer than its repetition does.
+      handshake_limiter_(
+          options.max_handshakes_per_second,
+          std::max(1.0, options.max_handshakes_per_second * to_seconds(kRetryInterval))),
       reset_limiter_(kMaxResetsPerSecond, kMaxResetsPerSecond / 10) {}
 
 Endpoint::~Endpoint() = default;

@@ -8,8 +8,6 @@ namespace listcast::link {
 
 // The fields of a feedback frame (docs/protocol.md).
 struct FeedbackFrame {
-  static constexpr size_t kMaxSize = 9 + 7 * kMaxVarintSize;
-
   uint8_t flags = 0;
   // Wire times: when the newest datagram that the sender has received was sent, and arrived.
   uint32_t echoed_send_time = 0;

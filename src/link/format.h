@@ -53,6 +53,11 @@ struct DataHeader {
 };
 static_assert(sizeof(DataHeader) == kDataHeaderSize && kSlotOffset == kDataHeaderSize - 1);
 
+// Returns the difference of least magnitude between two numbers that are known modulo 2^bit_count.
+constexpr int32_t subtract_serial_numbers(uint32_t later, uint32_t earlier, int bit_count) {
+  return static_cast<int32_t>((later - earlier) << (32 - bit_count)) >> (32 - bit_count);
+}
+
 // A wire time is in microseconds, truncated to this many bits.
 inline constexpr int kTimeBits = 30;
 
@@ -60,8 +65,7 @@ constexpr uint32_t to_wire_time(TimePoint time) {
   return static_cast<uint32_t>(to_microseconds(time.time_since_epoch())) % (1U << kTimeBits);
 }
 constexpr Duration subtract_wire_times(uint32_t later, uint32_t earlier) {
-  constexpr int kShift = 32 - kTimeBits;
-  return std::chrono::microseconds(static_cast<int32_t>((later - earlier) << kShift) >> kShift);
+  return std::chrono::microseconds(subtract_serial_numbers(later, earlier, kTimeBits));
 }
 
 // Starts the plaintext of a data datagram. Frames follow.

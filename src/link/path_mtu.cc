@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "link/loss_counter.h"
 #include "link/timing.h"
 
 namespace listcast::link {
@@ -10,9 +11,7 @@ namespace {
 
 // Ethernet, and what common tunnels leave of it. Ascending.
 constexpr std::array<size_t, 4> kCandidates{1340, 1400, 1440, PathMtu::kMaxMtu};
-constexpr int kAttemptCount = 3;
 constexpr Duration kSearchInterval = 60s;
-constexpr Duration kVerificationInterval = 500ms;
 
 }  // namespace
 
@@ -30,7 +29,9 @@ void PathMtu::begin_round(TimePoint now, bool verifies) {
 }
 
 void PathMtu::handle_loss(TimePoint now, bool is_severe) {
-  const Duration interval = kVerificationInterval * (is_severe ? 1 : 1 << verification_count_);
+  // The peer counts new loss no more often than this.
+  const Duration interval =
+      LossCounter::kReorderAllowance * (is_severe ? 1 : 1 << verification_count_);
   if (mtu_ > kBaseMtu && probe_time_ == kNever && now >= verification_time_ + interval) {
     begin_round(now, /*verifies=*/true);
   }

@@ -25,8 +25,7 @@ void Session::prefetch_for_enqueue() const {
 void Session::prefetch_for_flush() const {
   if (!epoch_) return;
   epoch_->send.cipher.prefetch_key();
-  epoch_->repair_buffer.prefetch_free_entries(
-      std::min(queue_.get_record_count(), RepairBuffer::kMaxPrefetchCount));
+  epoch_->repair_buffer.prefetch_free_entries(queue_.get_record_count());
   queue_.prefetch_records();
 }
 

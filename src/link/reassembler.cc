@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
+#include "link/acknowledgement.h"
 #include "link/path_mtu.h"
 #include "link/timing.h"
 
 namespace listcast::link {
 namespace {
-
-// Twice the number of fragments of the largest record.
-constexpr size_t kMaxRangeCount = 2 * kMaxRecordSize / PathMtu::kBaseMtu;
 
 // A small record costs as much as a datagram, which bounds the number of partial records.
 size_t get_cost(const Payload& payload) {
@@ -71,8 +69,12 @@ bool Reassembler::PartialRecord::add_bytes(uint16_t offset, ByteView data) {
   ByteWriter(payload.get_mutable_bytes().subspan(offset)).write_bytes(data);
   const Range range{offset, static_cast<uint16_t>(offset + data.size())};
   if (offset > prefix_size) {
-    if (later_ranges.size() < kMaxRangeCount) {
-      later_ranges.insert(std::ranges::lower_bound(later_ranges, offset, {}, &Range::begin), range);
+    const auto next = std::ranges::upper_bound(later_ranges, offset, {}, &Range::begin);
+    if (next != later_ranges.begin() && next[-1].end >= offset) {
+      next[-1].end = std::max(next[-1].end, range.end);
+    } else if (later_ranges.size() < Acknowledgement::kMaxRangeCount) {
+      // Each hole is a lost range, and an acknowledgement reports no more of them.
+      later_ranges.insert(next, range);
     }
     return false;
   }

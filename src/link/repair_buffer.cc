@@ -1,15 +1,9 @@
 #include "link/repair_buffer.h"
 
+#include "base/datagram_sink.h"
 #include "link/timing.h"
 
 namespace listcast::link {
-namespace {
-
-// If more datagrams than this are overdue together, the path has stalled. If it has lost them, a
-// later datagram shows that.
-constexpr uint32_t kMaxTailDatagramCount = 4;
-
-}  // namespace
 
 inline Fragment RepairBuffer::pop_oldest() {
   size_ -= sizeof(Fragment) + unacknowledged_[0].size;
@@ -58,15 +52,8 @@ size_t RepairBuffer::handle_acknowledgement(TimePoint now, const Acknowledgement
   return received_size;
 }
 
-void RepairBuffer::handle_missing_tail(uint64_t counter, TimePoint send_time,
-                                       std::vector<Fragment>& lost) {
-  size_t count = 0;
-  for (; count < unacknowledged_.size() && unacknowledged_[count].time <= send_time; ++count) {
-    if (static_cast<uint32_t>(unacknowledged_[count].counter - counter) >= kMaxTailDatagramCount) {
-      return;
-    }
-  }
-  for (; count > 0; --count) {
+void RepairBuffer::handle_missing_tail(TimePoint send_time, std::vector<Fragment>& lost) {
+  while (!unacknowledged_.empty() && unacknowledged_[0].time <= send_time) {
     if (Fragment fragment = pop_oldest(); fragment.record) lost.push_back(std::move(fragment));
   }
   update_oldest_send_time();
@@ -95,12 +82,13 @@ void RepairBuffer::remove_latest_value(uint8_t type) {
   });
 }
 
+// A longer run than one batch of datagrams is rare, and the processor then prefetches by itself.
 void RepairBuffer::prefetch_free_entries(size_t count) const {
-  unacknowledged_.prefetch_items(unacknowledged_.size(), count);
+  unacknowledged_.prefetch_items(unacknowledged_.size(), std::min(count, kMaxBatchDatagramCount));
 }
 
-void RepairBuffer::prefetch_oldest_entries(size_t count) const {
-  unacknowledged_.prefetch_items(0, std::min(count, unacknowledged_.size()));
+void RepairBuffer::prefetch_oldest_entries() const {
+  unacknowledged_.prefetch_items(0, std::min(unacknowledged_.size(), kMaxBatchDatagramCount));
 }
 
 }  // namespace listcast::link

@@ -11,8 +11,6 @@ namespace listcast::link {
 // The sent fragments of one epoch that may need repair, bounded by age and bytes.
 class RepairBuffer {
  public:
-  static constexpr size_t kMaxPrefetchCount = 64;
-
   // Returns a new entry, whose other members the caller assigns. Counters never decrease.
   Fragment& add_fragment(TimePoint now, size_t size, uint8_t loss_count) {
     oldest_send_time_ = std::min(oldest_send_time_, now);
@@ -35,8 +33,8 @@ class RepairBuffer {
   // Received ones are retained for `retention`. Returns the received bytes of first transmissions.
   size_t handle_acknowledgement(TimePoint now, const Acknowledgement& acknowledgement,
                                 Duration retention, std::vector<Fragment>& lost);
-  // Datagram `counter` is overdue, as is any other that was sent by `send_time`.
-  void handle_missing_tail(uint64_t counter, TimePoint send_time, std::vector<Fragment>& lost);
+  // The unacknowledged datagrams that were sent by `send_time` are overdue.
+  void handle_missing_tail(TimePoint send_time, std::vector<Fragment>& lost);
   // Removes fragments that are too old or exceed `max_size`, and appends those of kLatestValue
   // records to `lost`.
   void enforce_limits(TimePoint now, size_t max_size, std::vector<Fragment>& lost);
@@ -50,7 +48,7 @@ class RepairBuffer {
 
   void remove_latest_value(uint8_t type);
   void prefetch_free_entries(size_t count) const;
-  void prefetch_oldest_entries(size_t count) const;
+  void prefetch_oldest_entries() const;
 
   // Visits the unacknowledged fragments of datagram `counter` and later ones.
   template <typename Visitor>

@@ -6,8 +6,7 @@ namespace listcast::link {
 
 void SentDatagramLog::add_datagram(TimePoint now, size_t wire_size, bool is_padding) {
   datagrams_.append_item() = {now, {}, static_cast<uint32_t>(wire_size), is_padding};
-  for (; datagrams_.size() > kMaxResultCount || datagrams_[0].send_time < now - kMaxResultAge;
-       ++first_counter_) {
+  for (; datagrams_[0].send_time < now - kMaxResultAge; ++first_counter_) {
     datagrams_.pop_front();
   }
 }

@@ -7,10 +7,9 @@
 namespace listcast::link {
 
 uint64_t SequenceSet::expand_number(uint32_t truncated) const {
-  constexpr uint64_t kRange = uint64_t{1} << kCounterBits;
-  const uint64_t forward_distance = (truncated - end_) % kRange;
-  const uint64_t number = end_ + forward_distance;
-  return forward_distance >= kRange / 2 && number >= kRange ? number - kRange : number;
+  const int64_t number =
+      static_cast<int64_t>(end_) + subtract_serial_numbers(truncated, end_, kCounterBits);
+  return number >= 0 ? number : truncated;
 }
 
 const SequenceSet::Gap* SequenceSet::find_gap(uint64_t number) const {

@@ -41,6 +41,7 @@ class SequenceSet {
   void forget_gaps_before(TimePoint time);
 
   uint64_t get_end() const { return end_; }
+  size_t get_max_gap_count() const { return max_gap_count_; }
   // Ascending.
   std::span<const Gap> get_gaps() const { return gaps_; }
   // How many numbers the forgotten gaps had, and the end of the last one.

@@ -5,8 +5,6 @@
 namespace listcast::link {
 namespace {
 
-// A session that retries slowly waits for its idle interval after this many repetitions.
-constexpr int kSlowRetryCount = 2;
 // Outlasts several repetitions of a request.
 constexpr Duration kExpiryMargin = 5s;
 
@@ -38,7 +36,7 @@ void Session::expedite_attempt(TimePoint now) {
 void Session::send_handshake_request(TimePoint now) {
   const Duration idle_interval = liveness_.get_idle_interval();
   const Duration interval =
-      liveness_.retries_slowly() && attempt_->send_count >= kSlowRetryCount
+      liveness_.retries_slowly() && attempt_->send_count + 1 >= kAttemptCount
           ? idle_interval
           : std::min({kRetryInterval * (1 << std::min(attempt_->send_count, 8)),
                       2 * liveness_.get_max_retry_interval(), idle_interval});

@@ -112,7 +112,7 @@ bool Session::handle_record_frame(TimePoint now, uint64_t frame_type, ByteView b
 
 bool Session::handle_feedback(TimePoint now, InboundDatagram& datagram, ByteView body) {
   // An acknowledgement follows.
-  epoch_->repair_buffer.prefetch_oldest_entries(RepairBuffer::kMaxPrefetchCount);
+  epoch_->repair_buffer.prefetch_oldest_entries();
   const std::optional<FeedbackFrame> frame = parse_feedback_frame(body);
   if (!frame || frame->inbound.expected_count > statistics_.sent_datagram_count) return false;
   if (datagram.counter < epoch_->next_feedback_counter) return true;
@@ -161,8 +161,7 @@ bool Session::handle_acknowledgement(TimePoint now, const InboundDatagram& datag
       now, acknowledgement, endpoint_->options_.acknowledged_retention,
       endpoint_->lost_fragments_));
   if (acknowledgement.is_tail_missing) {
-    buffer.handle_missing_tail(acknowledgement.end, datagram.due_send_time,
-                               endpoint_->lost_fragments_);
+    buffer.handle_missing_tail(datagram.due_send_time, endpoint_->lost_fragments_);
   }
   liveness_.set_has_unacknowledged(buffer.has_unacknowledged());
   is_window_closed_ = is_window_closed_ && !is_window_open(now);

@@ -177,7 +177,7 @@ void Session::add_feedback(TimePoint now, Packetizer& packetizer) {
                send.log ? send.log->get_first_unresolved() : send.next_counter);
   epoch_->reassembler.update_counters(now, statistics_.inbound);
 
-  std::array<uint8_t, std::max(FeedbackFrame::kMaxSize, Acknowledgement::kMaxSize)> buffer;
+  std::array<uint8_t, PathMtu::kBaseMtu> buffer;
   ByteWriter writer(buffer);
   write_feedback_frame(epoch_->estimator.build_frame(flags, first_unresolved, statistics_.inbound),
                        writer);

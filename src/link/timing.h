@@ -18,6 +18,8 @@ inline constexpr Duration kMaxFeedbackInterval = 45ms;
 inline constexpr Duration kActiveSilenceTimeout = 150ms;
 // An unanswered request is repeated after this long plus a round trip, and then with backoff.
 inline constexpr Duration kRetryInterval = 200ms;
+// This many unanswered requests in a row are no chance loss.
+inline constexpr int kAttemptCount = 3;
 // Bounds the effect of a pause, or of a peer that lies, on every timeout derived from the RTT.
 inline constexpr Duration kMaxRtt = 1s;
 // Media this late is useless to a conversation. A record is not repaired after this time.
