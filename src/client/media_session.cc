@@ -219,6 +219,8 @@ void MediaSession::handle_established(TimePoint now, link::Session& session) {
   }
   attachments_.handle_established(now, session);
   if (&session != attachments_.get_primary_session()) return;
+  // A pause of this process can outlast the session and its NAT mapping without a failed path.
+  if (session.get_statistics().epoch > 1) locator_publisher_.invalidate_address();
   for (Peer& peer : peers_.list_peers()) peer.channel.restart_retransmission(now);
 }
 

@@ -18,8 +18,10 @@ class LocatorPublisher {
   void set_saved_locators(const membership::Locators& locators) { locators_ = locators; }
   const membership::Locators& get_locators() const { return locators_; }
 
-  // Returns whether `address`, which a relay reports, changed while the client had no relay.
+  // Returns whether `address`, which a relay reports, changed while the client had no session.
   bool reveals_address_change(const SocketAddress& address);
+  // The next call of reveals_address_change compares the address again.
+  void invalidate_address() { is_address_confirmed_ = false; }
   // Makes the directory publish the address at which it sees this client.
   void request_address_update(TimePoint now);
   void expedite_keepalive(TimePoint now) {

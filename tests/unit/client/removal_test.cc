@@ -119,6 +119,24 @@ TEST_P(RemovalTest, MemberBehindANatLearnsWithinTwoSecondsOfRegainingItsLink) {
   }
 }
 
+TEST_P(RemovalTest, PausedMemberWithANewAddressLearnsWithinTwoSecondsOfRegainingTheDirectory) {
+  add_participants(1, 1);
+  Participant& removed = participants_[0];
+  for (int index = 0; index < 4; ++index) {
+    removed.removal.reset();
+    join_all();
+    // The pause outlasts the relay sessions and the NAT mapping.
+    removed.stall_end_time = now() + 1min;
+    removed.is_cut_off_from_directory = true;
+    rebind_nat(removed);
+    remove_member(removed, directory::AdminRequest::Action::kEnd);
+    run_for(1min + 3s + index * 1700ms);
+    removed.is_cut_off_from_directory = false;
+    run_for(2s);
+    ASSERT_EQ(removed.removal, RemovalReason::kRemoved) << index;
+  }
+}
+
 TEST_P(RemovalTest, MemberThatIgnoresItsRemovalLeavesTheDownlinksWithinTwoSeconds) {
   add_participants(2, 2);
   join_all();
