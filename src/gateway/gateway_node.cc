@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "admin/admin_server.h"
 #include "cluster/key_roles.h"
@@ -22,6 +23,9 @@ namespace listcast::gateway {
 namespace {
 
 constexpr Duration kStatusInterval = 100ms;
+// Datagrams gather between rounds, so that a frame is read and sent on as one batch, and their
+// senders wake no thread (journal/gateway-cost.md). Half of the burst of a browser's pacer.
+constexpr Duration kMinRoundInterval = 1ms;
 
 // The media thread, the two HTTP servers and the signals of one gateway process.
 class GatewayNode {
@@ -65,7 +69,10 @@ class GatewayNode {
       context_.load.update_limit(now);
       if (now >= status_time_) update_status();
       if (now >= sample_time_) sample_telemetry();
-      loop_.run_once(std::min({status_time_, sample_time_, run_sessions()}));
+      const TimePoint deadline = run_sessions();
+      std::this_thread::sleep_for(round_time_ + kMinRoundInterval - io::read_clock());
+      round_time_ = io::read_clock();
+      loop_.run_once(std::min({status_time_, sample_time_, deadline}));
     }
     spdlog::info("gateway {} stops", get_node().name);
   }
@@ -250,6 +257,7 @@ class GatewayNode {
   TimePoint stop_time_ = kNever;
   GatewayTelemetry telemetry_;
   node::InterfaceMonitor interface_monitor_;
+  TimePoint round_time_;
   TimePoint sample_time_;
   TimePoint status_time_;
   std::mutex status_mutex_;
