@@ -287,6 +287,7 @@ void Endpoint::destroy_session(TimePoint now, Session& session) {
 void Endpoint::measure_local_delay(TimePoint now, Duration read_delay) {
   const Duration timer_delay = now - std::min(now, timers_.get_earliest_deadline());
   if (timer_delay > kActiveSilenceTimeout / 2) resume_time_ = now;
+  if (std::max(timer_delay, read_delay) > kActiveSilenceTimeout) stall_time_ = now;
   // A backlog that lasts shows in every datagram. One that has ended must not hide a later failure.
   local_delay_ = std::min(
       std::max(local_delay_ - (now - std::exchange(local_delay_time_, now)), read_delay), kMaxRtt);

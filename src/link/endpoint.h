@@ -177,6 +177,8 @@ class Endpoint {
   bool is_record_late() const { return is_record_late_; }
   // Answers may wait this long in the socket, so every timeout includes it.
   Duration get_local_delay() const { return local_delay_; }
+  // When a timer or a datagram was last handled later than a silence timeout.
+  TimePoint get_stall_time() const { return stall_time_; }
   size_t get_session_count() const { return sessions_.size(); }
   const EndpointStatistics& get_statistics() const { return statistics_; }
 
@@ -232,6 +234,7 @@ class Endpoint {
   // How late this process has recently read datagrams, and when that was updated.
   Duration local_delay_{};
   TimePoint local_delay_time_;
+  TimePoint stall_time_ = TimePoint::min();
   TimePoint arrival_time_;
   // Whether the batch that is being handled continues after the current datagram.
   bool has_next_datagram_ = false;

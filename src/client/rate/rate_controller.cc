@@ -56,8 +56,7 @@ void RateController::handle_established(TimePoint now, link::Session& session) {
 
 void RateController::handle_acknowledgements(TimePoint now, const link::Session& session,
                                              PacketResults results) {
-  if (has_host_stalled()) return;
-  if (is_abandoned_relay(session)) return;
+  if (has_host_stalled(now) || is_abandoned_relay(session)) return;
   if (!uplink_.get_rate()) uplink_unlimited_time_ = now;
   add_results(now, session, results, uplink_);
   if (!uplink_.is_update_due(now)) return;
@@ -79,7 +78,7 @@ void RateController::handle_arrivals(TimePoint now, const link::Session& session
       now < downlink_unlimited_time_ + kRelayFailureDetectionTime) {
     downlink_ = congestion::CongestionController(congestion::Side::kReceiver);
   }
-  if (is_abandoned_relay(session) || has_host_stalled()) return;
+  if (is_abandoned_relay(session) || has_host_stalled(now)) return;
   if (!downlink_.get_rate()) downlink_unlimited_time_ = now;
   add_results(now, session, results, downlink_);
   if (!downlink_.is_update_due(now)) return;

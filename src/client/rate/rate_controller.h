@@ -76,7 +76,9 @@ class RateController {
   };
 
   // Delays and losses around a stall of this host measure the stall, not the link.
-  bool has_host_stalled() const { return endpoint_.get_local_delay() > kTiming.max_round_trip / 2; }
+  bool has_host_stalled(TimePoint now) const {
+    return now - kTiming.convergence_time < endpoint_.get_stall_time();
+  }
   bool has_ceiling() const { return direct_load_ && direct_load_->has_ceiling; }
   bool fills_ceiling() const {
     return has_ceiling() && direct_load_->peak_demand > max_direct_bits_per_second_;
