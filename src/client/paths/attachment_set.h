@@ -74,6 +74,13 @@ class AttachmentSet {
   std::span<const RelayPath> get_paths() const { return paths_; }
   const RelayPath* find_path(RelayId relay) const;
   const RelayPath& get_primary() const { return *find_path(plan_.relays[0]); }
+  // For a second after a relay's request has moved the call: the relay that its hash selects.
+  // Otherwise kNoRelay.
+  RelayId find_vacated_relay(TimePoint now) const {
+    return now + wire::kPinDuration < pin_end_time_ + kTiming.convergence_time
+               ? locators_.home_relay
+               : kNoRelay;
+  }
   bool has_relay() const { return !get_primary().is_down(); }
   // Whether all relays are silent, apart from those whose answers take too long to wait for before
   // preparing the direct fallback.

@@ -57,7 +57,7 @@ PeerMask Router::update_routes(TimePoint now) {
   for (Peer& peer : peers_.list_peers()) {
     const auto& relays = peer.member.locators.relays;
     main_ingress_.list_entries[peer.slot] = make_list_entry(now, peer.member);
-    duplicate_ingress_.list_entries[peer.slot] = make_disjoint_entry(now, peer.member);
+    duplicate_ingress_.list_entries[peer.slot] = make_duplicate_entry(now, peer.member);
     Route route = Route::kNone;
     if ((direct_peers_ & to_bit(peer.slot)) != 0) {
       route = Route::kDirect;
@@ -78,13 +78,22 @@ wire::Receiver Router::make_list_entry(TimePoint now, const membership::Member& 
   std::stable_partition(relays.begin(), std::ranges::find(relays, kNoRelay), [&](RelayId relay) {
     return relay == main_ingress_.relay || !is_suspected(now, relay);
   });
+  // The members that share a move are about to follow, and the old relay may be overloaded.
+  if (const auto target = std::ranges::find(relays, main_ingress_.relay);
+      target != relays.end() && relays[0] == attachments_.find_vacated_relay(now)) {
+    std::rotate(relays.begin(), target, target + 1);
+  }
   // A member that has not been heard may still be attaching, which is no failure of its primary.
   const Peer* peer = peers_.find_peer(member.id);
   return {member.id, relays[0], peer && peer->channel.has_peer_state() ? relays[1] : kNoRelay};
 }
 
 // Avoids both relays of the main path, as far as the member's locators allow.
-wire::Receiver Router::make_disjoint_entry(TimePoint now, const membership::Member& member) const {
+wire::Receiver Router::make_duplicate_entry(TimePoint now, const membership::Member& member) const {
+  // During a move it keeps the old path, which carries the news soonest. Another one could
+  // overtake.
+  if (attachments_.find_vacated_relay(now) != kNoRelay)
+    return {member.id, member.locators.relays[0], kNoRelay};
   const RelayId main_egress = make_list_entry(now, member).primary;
   const RelayId egress = std::ranges::min(member.locators.relays, {}, [&](RelayId relay) {
     const bool is_ingress = relay == duplicate_ingress_.relay;
@@ -222,13 +231,7 @@ void Router::send_control(TimePoint now, const membership::Member& receiver,
   } else {
     send_through(main_ingress_, make_list_entry(now, receiver));
   }
-  // The other members of a call that moves to a distant relay hear of it soonest on the old one.
-  const bool is_on_duplicate_relay = receiver.locators.relays[0] == duplicate_ingress_.relay &&
-                                     attachments_.get_locators().home_relay != kNoRelay;
-  send_through(duplicate_ingress_,
-               is_on_duplicate_relay
-                   ? wire::Receiver{receiver.id, duplicate_ingress_.relay, kNoRelay}
-                   : make_disjoint_entry(now, receiver));
+  send_through(duplicate_ingress_, make_duplicate_entry(now, receiver));
 }
 
 }  // namespace listcast::client

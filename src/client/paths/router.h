@@ -48,7 +48,7 @@ class Router {
   };
 
   wire::Receiver make_list_entry(TimePoint now, const membership::Member& member) const;
-  wire::Receiver make_disjoint_entry(TimePoint now, const membership::Member& member) const;
+  wire::Receiver make_duplicate_entry(TimePoint now, const membership::Member& member) const;
   bool is_suspected(TimePoint now, RelayId relay) const;
   RelayId find_common_relay() const;
   link::Session* find_session(const Ingress& ingress) const;
