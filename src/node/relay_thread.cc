@@ -115,7 +115,7 @@ RelayThread::Schedule RelayThread::run_round() {
   note_blocked_sockets();
   return {core_->get_next_deadline(), core_->get_tick(),
           has_unread_datagrams || core_->has_waiting_video(), core_->has_live_tracks(now),
-          core_->is_shedding()};
+          core_->is_overloaded(now)};
 }
 
 bool RelayThread::exchange_datagrams() {
@@ -136,6 +136,8 @@ bool RelayThread::exchange_datagrams() {
   }
 
   size_t datagram_count = 0;
+  // Under a CPU quota the counts alone would leave clients and neighbors without feedback.
+  const TimePoint end_time = io::read_clock() + relay::RoundBudget::kMaxRoundDuration;
   for (int batch_index = 0; batch_index < kMaxBatchCount && datagram_count < kMaxRoundDatagramCount;
        ++batch_index) {
     for (Input& input : inputs) {
@@ -154,7 +156,10 @@ bool RelayThread::exchange_datagrams() {
       }
       (*core_.*input.handle_batches)(now, batches);
     }
-    if (!inputs[0].is_empty || !inputs[1].is_empty) continue;
+    if (!inputs[0].is_empty || !inputs[1].is_empty) {
+      if (io::read_clock() >= end_time) break;
+      continue;
+    }
     if (datagram_count == 0)
       core_->set_backlog(io::read_clock(), {.age = send_delay, .send_delay = send_delay});
     return true;
@@ -202,11 +207,11 @@ void RelayThread::report_load(const Schedule& schedule) {
   const ThreadLoad load{
       .utilization = std::min(to_seconds(cpu_time - report_cpu_time_) / elapsed_seconds, 1.0),
       .is_saturated = to_seconds(sleep_duration_) < kMaxSaturatedSleepRatio * elapsed_seconds,
-      .is_shedding = schedule.is_shedding};
+      .is_behind = schedule.is_behind};
   const std::optional<double> relay_utilization =
       report_load_(now, load, slot_work_, schedule.has_live_tracks);
   if (!relay_utilization) return;
-  pending_load_ = {load.utilization, *relay_utilization};
+  pending_load_ = {load.utilization, *relay_utilization, load.is_saturated};
   was_saturated_ = load.is_saturated;
   report_cpu_time_ = cpu_time;
   report_time_ = now;

@@ -62,7 +62,7 @@ class RelayThread {
     // At once, because datagrams or video are waiting.
     bool has_unread_input = false;
     bool has_live_tracks = false;
-    bool is_shedding = false;
+    bool is_behind = false;
   };
 
   void run_thread();

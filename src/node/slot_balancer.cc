@@ -124,8 +124,9 @@ size_t SlotBalancer::count_used_threads() const {
 double SlotBalancer::get_relay_utilization(double processor_count) const {
   double total = 0;
   for (const ThreadState& thread : threads_) {
-    if (thread.report.is_saturated && thread.report.utilization <= kSplitLoad) return 1;
-    total += thread.report.utilization;
+    const ThreadLoad& report = thread.report;
+    if (report.is_saturated && report.is_behind && report.utilization <= kSplitLoad) return 1;
+    total += report.utilization;
   }
   return std::min(total / processor_count, 1.0);
 }

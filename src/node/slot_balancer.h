@@ -15,13 +15,13 @@ using SlotWork = std::array<uint32_t, relay::kSlotCount>;
 struct ThreadLoad {
   // Its CPU time over the elapsed time. Waiting for a CPU is no load that more threads could carry.
   double utilization = 0;
-  // It has hardly slept, so it is probably falling behind.
+  // It has hardly slept, so it may be falling behind.
   bool is_saturated = false;
-  // It sheds video.
-  bool is_shedding = false;
+  // Its input waits for longer than a round, or it sheds video.
+  bool is_behind = false;
 
   // Whether its demand may be much more than `utilization`.
-  bool hides_demand() const { return is_saturated || is_shedding; }
+  bool hides_demand() const { return is_saturated || is_behind; }
 };
 
 struct SlotMove {

@@ -269,10 +269,15 @@ std::vector<LoadLedger::CallWork> Attachments::list_calls(TimePoint now) const {
     if (call.backup == kNoRelay) {
       call.backup = downlinks_.at({attachment.hop.call, attachment.hop.member}).backup;
     }
-    call.is_pinned |= now < attachment.pin_end;
     if (call.home_relay == kNoRelay) call.home_relay = attachment.home_relay;
     if (attachment.home_relay == call.home_relay && call.home_relay != kNoRelay)
       call.guest_work += work;
+  }
+  // A muted member may be the only one that remembers the last move.
+  for (const Attachment& attachment : attachments_) {
+    if (now >= attachment.pin_end) continue;
+    if (const auto call = calls.find(attachment.hop.call); call != calls.end())
+      call->second.is_pinned = true;
   }
   std::vector<LoadLedger::CallWork> list;
   list.reserve(calls.size());

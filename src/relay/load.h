@@ -25,6 +25,8 @@ struct Load {
   // The larger of the relay's CPU use over all its usable processors and its interface's use.
   // It is 1 if a thread falls behind for lack of CPU time.
   double relay_utilization = 0;
+  // The thread has hardly slept.
+  bool is_saturated = false;
 };
 
 }  // namespace listcast::relay

@@ -41,17 +41,28 @@ struct LoadLedger::Round {
   }
 };
 
-void LoadLedger::set_utilization(TimePoint now, double utilization, uint64_t work) {
+void LoadLedger::set_utilization(TimePoint now, double utilization, uint64_t work,
+                                 bool is_shedding) {
   const std::lock_guard lock(mutex_);
   remove_expired_transfers(now);
-  meter_.add_sample(now, utilization, work);
+  meter_.add_sample(now, utilization, work, is_shedding);
   if (meter_.get_load() <= kMinOfferLoad) balanced_time_ = now;
+}
+
+void LoadLedger::note_backlog(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  recovery_end_ = now + kRecoveryDuration;
 }
 
 void LoadLedger::note_stall(TimePoint now) {
   const std::lock_guard lock(mutex_);
-  recovery_end_ = now + kRecoveryDuration;
+  recovery_end_ = stall_recovery_end_ = now + kRecoveryDuration;
   evacuation_end_ = {};
+}
+
+bool LoadLedger::has_stalled(TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return now < stall_recovery_end_;
 }
 
 bool LoadLedger::is_recovering(TimePoint now) const {
@@ -137,13 +148,21 @@ std::vector<LoadLedger::Offer> LoadLedger::select_offers(TimePoint now, const Co
                                                          std::span<const Candidate> candidates) {
   const std::lock_guard lock(mutex_);
   const double total_work = update_core_work(now, report, calls);
-  if (is_draining_ || now < recovery_end_ || total_work == 0) return {};
+  if (is_draining_ || now < stall_recovery_end_ || total_work == 0) return {};
   if (report.demand_ratio) {
-    meter_.set_demand_ratio(*report.demand_ratio);
-    if (const std::optional<double> usual_load = meter_.find_usual_load()) {
-      if (now >= evacuation_end_) usual_load_per_work_ = *usual_load / total_work;
-      evacuation_end_ = now + kSettleTime;
+    const double core_share = cores_.back().work / total_work;
+    if (meter_.set_demand_ratio(1 + (*report.demand_ratio - 1) * core_share)) {
+      // Unlike the smoothed load, the demand already lacks the calls that have left.
+      for (Transfer& transfer : transfers_) {
+        if (transfer.is_started && now >= transfer.time + LoadMeter::kSmoothingTime)
+          transfer.load = 0;
+      }
     }
+    // The meter soon takes a lasting cap for usual, and clients that had failed over return.
+    const bool has_evacuated = now < std::max(evacuation_end_, refusal_end_);
+    const std::optional<double> usual_load = meter_.find_usual_load();
+    if (usual_load && !has_evacuated) usual_load_per_work_ = *usual_load / total_work;
+    if (usual_load || has_evacuated) evacuation_end_ = now + kSettleTime;
   }
   std::ranges::sort(calls, std::greater(),
                     [](const CallWork& call) { return std::pair(call.work, call.call); });
@@ -155,7 +174,9 @@ std::vector<LoadLedger::Offer> LoadLedger::select_offers(TimePoint now, const Co
   // The smoothed load outlasts a stall, and a brief imbalance is measurement noise.
   const bool is_full =
       meter_.get_load() > kFullLoad && meter_.get_recent_utilization() > kMaxAcceptedLoad;
-  if (is_full || round.is_evacuating || now >= balanced_time_ + kSettleTime) {
+  // Shedding can leave a relay far from full.
+  const bool is_overloaded = report.demand_ratio && meter_.get_load() > kFullLoad;
+  if (is_full || is_overloaded || round.is_evacuating || now >= balanced_time_ + kSettleTime) {
     offer_within_site(round);
   }
   if (is_full || round.is_evacuating) offer_to_other_sites(round);

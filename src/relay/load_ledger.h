@@ -69,11 +69,15 @@ class LoadLedger {
   using Moves = absl::flat_hash_map<CallId, Move>;
 
   // As LoadMeter::add_sample.
-  void set_utilization(TimePoint now, double utilization, uint64_t work);
-  // Input has waited for kStallDelay or longer. The load then shows a backlog, not work that
-  // remains, so the relay neither offers nor accepts calls until it has recovered.
-  void note_stall(TimePoint now);
+  void set_utilization(TimePoint now, double utilization, uint64_t work, bool is_shedding = false);
+  // Input has waited for kStallDelay or longer, so the relay accepts no call until it has
+  // recovered.
+  void note_backlog(TimePoint now);
   bool is_recovering(TimePoint now) const;
+  // The same, because a thread has not run for that long. The load then shows a backlog, not work
+  // that remains, so the relay offers no call either.
+  void note_stall(TimePoint now);
+  bool has_stalled(TimePoint now) const;
   // A draining relay reports itself as full.
   void start_drain();
   // The smoothed utilization, corrected for the moves that it does not show yet.
@@ -152,8 +156,9 @@ class LoadLedger {
   // What its work cost before that.
   double usual_load_per_work_ = 0;
   TimePoint refusal_end_;
-  // After a stall.
+  // After a backlog, and after a stall.
   TimePoint recovery_end_;
+  TimePoint stall_recovery_end_;
   std::atomic<uint64_t> move_count_ = 0;
 };
 

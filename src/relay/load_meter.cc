@@ -18,12 +18,13 @@ double compute_decay(Duration elapsed, Duration time_constant) {
 
 }  // namespace
 
-void LoadMeter::add_sample(TimePoint now, double utilization, uint64_t work) {
+void LoadMeter::add_sample(TimePoint now, double utilization, uint64_t work, bool is_shedding) {
   const Duration elapsed = now - std::min(now, std::exchange(sample_time_, now));
   // A pause of the process is one sample, however long it was.
   const Duration weight = utilization > load_ ? std::min(elapsed, kInterval) : elapsed;
   load_ = utilization + (load_ - utilization) * compute_decay(weight, kSmoothingTime);
   interval_duration_ += elapsed;
+  has_interval_shed_ |= is_shedding;
   interval_.busy_seconds += utilization * to_seconds(elapsed);
   interval_.work += static_cast<double>(work);
   if (interval_duration_ >= kInterval) end_interval();
@@ -33,27 +34,28 @@ void LoadMeter::end_interval() {
   const Duration duration = std::exchange(interval_duration_, 0ns);
   const Totals interval = std::exchange(interval_, {});
   recent_utilization_ = interval.busy_seconds / to_seconds(duration);
-  usual_load_ = usual_.work > 0
-                    ? interval.work / to_seconds(duration) * usual_.busy_seconds / usual_.work
-                    : 1;
-  const bool is_full = recent_utilization_ > kFullLoad;
-  slow_interval_count_ = is_full && usual_load_ < 0.5 ? slow_interval_count_ + 1 : 0;
-  if (slow_interval_count_ > 0) slow_time_ = sample_time_;
-  if (is_full) return;
+  // Work that is shed costs less than usual.
+  const bool is_full = std::exchange(has_interval_shed_, false) || recent_utilization_ > kFullLoad;
   const double decay = compute_decay(duration, kUsualAveragingTime);
-  usual_ = {usual_.busy_seconds * decay + interval.busy_seconds,
-            usual_.work * decay + interval.work};
+  Totals& totals = is_full ? full_ : usual_;
+  totals = {totals.busy_seconds * decay + interval.busy_seconds,
+            totals.work * decay + interval.work};
+  if (!is_full) full_ = {};
+  if (find_usual_load()) slow_time_ = sample_time_;
 }
 
-void LoadMeter::set_demand_ratio(double demand_ratio) {
-  if (demand_ratio > 1 && recent_utilization_ > kFullLoad) {
-    load_ = std::min(demand_ratio, kMaxDemandRatio);
-  }
+bool LoadMeter::set_demand_ratio(double demand_ratio) {
+  const double demand = recent_utilization_ * demand_ratio;
+  if (demand <= 1) return false;
+  load_ = std::min(demand, kMaxDemandRatio);
+  return true;
 }
 
-// After a pause, the second interval has all the work of the first.
+// A burst arrives in one interval and takes several, so the whole period counts.
 std::optional<double> LoadMeter::find_usual_load() const {
-  return slow_interval_count_ >= 2 ? std::optional(usual_load_) : std::nullopt;
+  if (recent_utilization_ <= kFullLoad || usual_.work == 0) return std::nullopt;
+  const double load = full_.work / full_.busy_seconds * usual_.busy_seconds / usual_.work;
+  return load < 0.5 ? std::optional(load) : std::nullopt;
 }
 
 }  // namespace listcast::relay

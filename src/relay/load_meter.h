@@ -15,10 +15,10 @@ class LoadMeter {
   static constexpr double kFullLoad = 0.9;
 
   // `work` has arrived since the previous sample, in any constant unit.
-  void add_sample(TimePoint now, double utilization, uint64_t work);
-  // Takes the offered over the forwarded work of a thread that is behind. If the whole relay is
-  // full, that replaces the utilization, which cannot show by how much.
-  void set_demand_ratio(double demand_ratio);
+  void add_sample(TimePoint now, double utilization, uint64_t work, bool is_shedding);
+  // Takes the offered over the forwarded work of a relay that is behind, whose utilization cannot
+  // show by how much. Returns whether that has replaced the smoothed load.
+  bool set_demand_ratio(double demand_ratio);
 
   double get_load() const { return load_; }
   // Of about the last 100 ms.
@@ -26,7 +26,7 @@ class LoadMeter {
   // If the relay is full with work that usually leaves it half idle, as under a CPU quota or a
   // flood, returns that usual utilization.
   std::optional<double> find_usual_load() const;
-  // When that was last so for even one interval.
+  // When that was last so.
   TimePoint get_slow_time() const { return slow_time_; }
 
  private:
@@ -42,10 +42,10 @@ class LoadMeter {
   double recent_utilization_ = 0;
   Duration interval_duration_{};
   Totals interval_;
-  // Decaying sums over the intervals in which the relay was not full.
+  bool has_interval_shed_ = false;
+  // Decaying sums over the intervals in which the relay kept up, and over those since.
   Totals usual_;
-  double usual_load_ = 0;
-  int slow_interval_count_ = 0;
+  Totals full_;
   TimePoint slow_time_ = TimePoint::min();
 };
 

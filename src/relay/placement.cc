@@ -28,12 +28,13 @@ void RelayCore::offer_calls(TimePoint now) {
   const double load = ledger_->get_load(now);
   // Clients would wait for a busy relay to move its calls, and avoid it for a minute.
   if (!ledger_->is_recovering(now)) attachments_.set_load_percent(std::lround(100 * load));
-  if (!scheduler_.is_congested() && !ledger_->has_excess_load(now) && now < call_check_time_)
-    return;
+  const bool is_behind = scheduler_.is_congested() ||
+                         input_delay_ + scheduler_.get_delay(now) >= RunScheduler::kDeadline;
+  if (!is_behind && !ledger_->has_excess_load(now) && now < call_check_time_) return;
   call_check_time_ = now + kCallCheckInterval;
 
-  const LoadLedger::CoreReport report{
-      this, scheduler_.is_congested() ? std::optional(demand_ratio) : std::nullopt, invalid_rate};
+  const LoadLedger::CoreReport report{this, is_behind ? std::optional(demand_ratio) : std::nullopt,
+                                      invalid_rate};
   std::vector<LoadLedger::CallWork> calls = attachments_.list_calls(now);
   for (LoadLedger::CallWork& call : calls) {
     if (call.home_relay != kNoRelay) call.home_site = topology_->find_site(call.home_relay);

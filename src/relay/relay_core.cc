@@ -56,7 +56,11 @@ void RelayCore::set_backlog(TimePoint now, const Backlog& backlog) {
   if (backlog.age > kStallAge) {
     stall_end_ = std::max(stall_end_, now + std::min(backlog.age, kBacklogReportDuration));
   }
-  if (backlog.age - backlog.send_delay >= LoadLedger::kStallDelay) ledger_->note_stall(now);
+  const Duration read_interval = now - std::exchange(read_time_, std::max(read_time_, now));
+  if (backlog.age - backlog.send_delay >= LoadLedger::kStallDelay) {
+    read_interval >= LoadLedger::kStallDelay ? ledger_->note_stall(now)
+                                             : ledger_->note_backlog(now);
+  }
   // Repairs of what an overflowing socket loses would keep it overflowing.
   if (backlog.buffer_fill > Backlog::kCriticalBufferFill) {
     attachments_.get_endpoint().suspend_bulk_repair(now + kBacklogReportDuration);
@@ -66,11 +70,16 @@ void RelayCore::set_backlog(TimePoint now, const Backlog& backlog) {
 
 void RelayCore::set_load(TimePoint now, const Load& load) {
   hold_policy_.set_utilization(load.thread_utilization);
-  const double utilization = std::max(load.thread_utilization, load.relay_utilization);
+  const double utilization =
+      load.is_saturated ? 1 : std::max(load.thread_utilization, load.relay_utilization);
   utilization_ = std::max(utilization, std::midpoint(utilization, utilization_));
   ledger_->set_utilization(now, round_budget_.is_blocked() ? 1 : load.relay_utilization,
-                           offered_work_ - std::exchange(reported_work_, offered_work_));
-  if (scheduler_.is_shedding() && ledger_->is_recovering(now)) scheduler_.distrust_cutoff();
+                           offered_work_ - std::exchange(reported_work_, offered_work_),
+                           scheduler_.is_shedding());
+  if (ledger_->has_stalled(now)) {
+    scheduler_.distrust_cutoff();
+    for (auto& [neighbor, link] : congested_links_) link.get_scheduler().distrust_cutoff();
+  }
   offer_calls(now);
 }
 

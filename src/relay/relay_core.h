@@ -71,7 +71,8 @@ class RelayCore final : private MediaHandler {
   bool has_live_tracks(TimePoint now) const { return now - 1s < last_track_packet_time_; }
   // If so, the driver should read and call handle_timeout again without waiting for the tick.
   bool has_waiting_video() const;
-  bool is_shedding() const { return scheduler_.is_shedding(); }
+  // Whether the thread is behind, or has just been.
+  bool is_overloaded(TimePoint now) const;
   size_t get_attachment_count() const { return attachments_.get_count(); }
   telemetry::RelayTelemetry& get_telemetry() { return telemetry_; }
 
@@ -103,8 +104,6 @@ class RelayCore final : private MediaHandler {
 
   // shedding.cc
   TimePoint get_shedding_deadline() const;
-  // Whether the thread is behind, or has just been.
-  bool is_overloaded(TimePoint now) const;
   void schedule_run(TimePoint now, PacketRun&& run);
   void shed_for_thread(TimePoint now, const PacketRun& run);
   void shed_for_link(TimePoint now, RelayId neighbor, const PacketRun& run);
@@ -150,6 +149,8 @@ class RelayCore final : private MediaHandler {
   absl::flat_hash_map<RelayId, TimePoint> load_report_times_;
   // How long the datagrams that are being handled have waited.
   Duration input_delay_{};
+  // Of the latest set_backlog.
+  TimePoint read_time_;
   std::vector<CoreMessage> messages_;
   std::vector<PacketRun> runs_;
   RoundBudget round_budget_;

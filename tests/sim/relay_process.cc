@@ -96,7 +96,8 @@ void RelayProcess::run_round(size_t thread_index) {
   auto& buffer = thread.receive_buffer;
   const TimePoint now = read_clock();
   if (now >= thread.load_period_start + kLoadPeriod) report_load(thread);
-  if (buffer.empty()) thread.core->set_backlog(now, {});
+  // A real thread reads throughout a long round, so the time that it took is no stall.
+  thread.core->set_backlog(buffer.empty() ? now : thread.busy_end_time, {});
   for (size_t count = 0; count < kMaxRoundDatagramCount && !buffer.empty(); ++count) {
     auto& [arrival_time, datagram] = buffer.front();
     thread.core->set_backlog(now, {now - arrival_time, static_cast<double>(buffer.size()) /

@@ -238,6 +238,24 @@ TEST(LoadLedgerEvacuationTest, DistantBackupIsPreferredAndItsAnswerIsNotAwaited)
   }
 }
 
+TEST(LoadLedgerEvacuationTest, RelayThatShedsKeepsOfferingButDoesNotEvacuate) {
+  LoadLedger ledger;
+  TimePoint now{100s};
+  for (int index = 0; index < 20; ++index) ledger.set_utilization(now += 100ms, 0.8, 800);
+  for (int index = 0; index < 30; ++index) {
+    ledger.set_utilization(now += 100ms, 0.5, 2000, /*is_shedding=*/true);
+  }
+  const std::vector<LoadLedger::CallWork> calls{{CallId{1}, 1}};
+  ledger.select_offers(now, {this, 3}, calls, {});
+  EXPECT_EQ(ledger.get_load(now), 1);
+  ledger.set_utilization(now += 100ms, 1, 1100);
+  ledger.set_neighbor_load(RelayId{2}, 0);
+  EXPECT_TRUE(ledger
+                  .select_offers(now, {this, 1.1}, {{CallId{1}, 1, /*is_pinned=*/true}},
+                                 {{{RelayId{2}, true}}})
+                  .empty());
+}
+
 TEST(LoadLedgerStallTest, RelayAcceptsNoCallUntilItHasRecovered) {
   LoadLedger ledger;
   ledger.note_stall(TimePoint{100s});

@@ -60,6 +60,27 @@ TEST_F(PlacementTest, GuestsReturnToTheirSiteOnceItHasRoomAndTheirPinHasEnded) {
   EXPECT_EQ(clients[1].primary_status.move_to, kNoRelay);
 }
 
+TEST_F(PlacementTest, IdleMemberKeepsItsCallPinned) {
+  for (int call = 0; call < 8; ++call) {
+    add_client(1, 0, CallId(call))
+        .primary_session->send_record(network.now, wire::kAssignmentRecord,
+                                      wire::encode_assignment({kNoRelay, 60'000}));
+  }
+  run_with_loads({0.7, 0.1, 0, 0}, 5s);
+  EXPECT_EQ(list_moved_calls(0).size(), 8);
+}
+
+TEST_F(PlacementTest, BacklogMovesCallsUnlessAStallHasCausedIt) {
+  for (const Duration read_interval : {300ms, 100ms}) {
+    EXPECT_EQ(list_moved_calls(0).size(), 8);
+    for (Duration elapsed{}; elapsed < 4s; elapsed += read_interval) {
+      get_relay(1).core->set_backlog(network.now, {.age = 300ms});
+      run_with_loads({1, 0, 0, 0}, read_interval);
+    }
+  }
+  EXPECT_GT(list_moved_calls(2).size(), 0);
+}
+
 TEST_F(PlacementTest, DrainingSiblingGetsNoCallAndAnotherSiteOnlyFromAFullRelay) {
   get_relay(2).core->start_drain(network.now);
   run_with_loads({0.8, 0, 0.2, 0.9}, 3s);

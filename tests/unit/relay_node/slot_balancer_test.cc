@@ -53,9 +53,11 @@ class SlotBalancerTest : public testing::Test {
       for (size_t thread = started_count; thread-- > 0;) {
         const double noise = 0.9 + 0.002 * static_cast<double>(random.draw_below(101));
         const double demand = get_demand(thread) * noise;
-        const auto move = balancer.report_load(
-            now, thread, {std::min(cpu_share, demand), demand >= 0.97 * cpu_share, is_shedding},
-            work);
+        const auto move =
+            balancer.report_load(now, thread,
+                                 {std::min(cpu_share, demand), demand >= 0.97 * cpu_share,
+                                  is_shedding || demand > cpu_share},
+                                 work);
         if (!move) continue;
         EXPECT_FALSE(move->slots[relay::kControlSlot]);
         EXPECT_LE(move->target, started_count);
@@ -132,6 +134,11 @@ TEST_F(SlotBalancerTest, KeepsItsThreadsAndReportsItselfAsFullWhileItIsStarved) 
   cpu_share = 1;
   run_for(100ms);
   EXPECT_NEAR(balancer.get_relay_utilization(kThreadCount), 0.25, 0.05);
+}
+
+TEST_F(SlotBalancerTest, ThreadThatWaitsForACpuButKeepsUpIsNotFull) {
+  balancer.report_load(now, 0, {.utilization = 0.4, .is_saturated = true}, {});
+  EXPECT_DOUBLE_EQ(balancer.get_relay_utilization(kThreadCount), 0.05);
 }
 
 TEST_F(SlotBalancerTest, SpreadsABacklogOnlyIfACpuIsIdle) {
