@@ -1,5 +1,6 @@
 """Runs a call in one browser while gateways, relays and directory nodes fail."""
 import random
+import shutil
 import signal
 import time
 from operator import itemgetter
@@ -58,7 +59,7 @@ class CallDriver:
         return names
 
     def _run_round(self, guest: str) -> None:
-        """One gateway or relay fails within 300 ms of a guest's join, leave or removal."""
+        """A gateway, a relay or a site fails within 300 ms of a guest's join, leave or removal."""
         choose = self.random.choice
         operation = choose(["join", "leave", "kick"])
         if operation != "join":
@@ -72,15 +73,15 @@ class CallDriver:
         if not has_majority:
             self._add_event("majority_lost")
         failed_nodes = self._fail_nodes(directories, silent_signals)
-        node = choose(sorted(self.page.run_script("return recorder.listGateways()")))
-        if self.random.random() < 0.35:
-            node = f"{node.partition('-gateway')[0]}-relay-{choose([0, 1])}"
+        gateway = choose(sorted(self.page.run_script("return recorder.listGateways()")))
+        relays = [f"{gateway.partition('-gateway')[0]}-relay-{index}" for index in (0, 1)]
+        nodes = choose([[gateway], [gateway], [choose(relays)], [gateway, *relays]])
         receiver = choose([*PUBLISHERS, MUTED_MEMBER])
         sender = choose([member for member in PUBLISHERS if member != receiver])
         for step in self.random.sample(["fault", "unsubscribe", operation], 3):
             time.sleep(self.random.uniform(0, 0.15))
             if step == "fault":
-                failed_nodes += self._fail_nodes([node], [*silent_signals, signal.SIGTERM])
+                failed_nodes += self._fail_nodes(nodes, [*silent_signals, signal.SIGTERM])
             elif step == "unsubscribe":
                 self._call_recorder("setSubscribed", receiver, sender, False)
             elif step == "join":
@@ -90,23 +91,25 @@ class CallDriver:
             elif not self.cluster.run_command(
                     "call", "kick", self.meeting.name, guest, exit_code=None).returncode:
                 self._add_event("kick_saved", guest)
-        time.sleep(OUTAGE_S)
-        self._restore_nodes(failed_nodes)
-        if not has_majority:
-            self._add_event("majority_restored")
+        # A short outage ends while the browsers move.
+        time.sleep(choose([OUTAGE_S, self.random.uniform(0.2, 0.8)]) if has_majority else OUTAGE_S)
+        self._add_event("outage_end")
+        self._restore_nodes(failed_nodes, directories if has_majority else [])
         self._call_recorder("setSubscribed", receiver, sender, True)
         time.sleep(RECOVERY_S / 2)
         self._call_recorder("leaveCall", guest)
         time.sleep(RECOVERY_S / 2)
 
-    def _restore_nodes(self, names: list[str]) -> None:
-        """A paused node resumes with its old state. Any other is started again."""
+    def _restore_nodes(self, names: list[str], erased_names: list[str]) -> None:
+        """A paused node resumes. Any other restarts, with an empty disk if in `erased_names`."""
         for name in names:
             fault = next(event for event in reversed(self.events) if event.get("node") == name)
             if fault["signal"] == signal.SIGSTOP.name:
                 self.cluster.processes[name].send_signal(signal.SIGCONT)
             else:
                 self.cluster.stop_node(name, signal.SIGKILL)
+                if name in erased_names:
+                    shutil.rmtree(self.cluster.get_data_directory(name))
                 self.cluster.start_node(name)
         self.cluster.wait_until_ready(*names)
         self._add_event("nodes_restored")

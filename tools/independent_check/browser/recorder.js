@@ -61,7 +61,8 @@ const timer = setInterval(() => {
     if (!["connected", "reconnecting"].includes(state)) continue;
     const sequence = ++textCount;
     const receivers = [...rooms[member].remoteParticipants.keys()];
-    void localParticipant.sendText(String(sequence)).then(({ undelivered }) =>
+    addEvent("text_sent", member, { sequence });
+    void localParticipant.sendText(`${member} ${sequence}`).then(({ undelivered }) =>
       addEvent("receipt", member, { sequence, receivers, undelivered }));
   }
 }, 200);
@@ -82,9 +83,13 @@ window.recorder = {
       .on("participantConnected", ({ identity }) => addEvent("added", member, { sender: identity }))
       .on("participantDisconnected", ({ identity }) =>
         addEvent("removed", member, { sender: identity }))
-      .on("textReceived", (text, sender) => addEvent("text", member, { sender, sequence: +text }))
+      .on("textReceived", (text, identity) => {
+        const [sender, sequence] = text.split(" ");
+        addEvent("text", member, { sender, expected_sender: identity, sequence: +sequence });
+      })
       .on("disconnected", ({ code }) => addEvent("disconnected", member, { code }))
       .on("reconnected", () => addEvent("reconnected", member, { gateway: memberRoom.gateway }));
+    addEvent("join", member);
     try {
       await memberRoom.connect(urls, token);
     } catch ({ code }) {
