@@ -61,3 +61,15 @@ Payload types of their own for every section would need no silent ones, but the 
 
 `test_uplink_estimate_jumps_after_recovery` failed in 2 of 4 runs during this work. The estimates showed the same on the previous commit: after a probe that met
 loss, Chromium rises by 30% per step, so no step had the test's 50%. It now expects a doubling within 3 s, where Chromium alone needs 9 s.
+
+## Lip sync
+
+The sender reports had unit tests, but nobody had measured a browser. With the audio's jitter buffer set to 400 ms, the camera's should follow. It did not in two cases.
+
+| Case | Camera's buffer | Cause | Fix |
+|---|---|---|---|
+| The camera starts while a screen is shared, in both browsers | 6 and 57 ms | All tracks of a member had one stream id, and libwebrtc pairs the audio with the first video. | A screen has its own stream id. |
+| Firefox, for the track of its last negotiation | 11 to 25 ms | Inferred: it pairs tracks before it takes the answer's stream ids. Any later negotiation ended the fault. | It applies the answer twice, without the gateway. |
+
+We first suspected the headless audio output. A direct connection within the page followed to 354 ms, which excluded that. A flash and a beep now play 19 ms
+apart in Chromium, and 0 ms apart once the audio has been delayed by 400 ms for 40 s (one run, sampled every 10 ms).

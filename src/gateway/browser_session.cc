@@ -164,8 +164,8 @@ void BrowserSession::handle_request(TimePoint now, const OfferRequest& request) 
   LocalTracks::check_publications(request.publications);
   std::set<std::string> published_mids;
   for (const auto& [mid, publication] : request.publications) published_mids.insert(mid);
-  const std::string answer = connection_.apply_offer(
-      request.offer, published_mids, request.subscriptions, request.confirms_answer);
+  const std::string answer = connection_.apply_offer(request.offer, published_mids,
+                                                     request.subscriptions, request.options);
   local_tracks_.set_publications(request.publications);
   if (client_) local_tracks_.update_tracks(now, client_->core);
   send_message({{"type", "answer"}, {"sdp", answer}});

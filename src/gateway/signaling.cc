@@ -114,7 +114,7 @@ ResumeRequest read_resumption(const json& message) {
 
 OfferRequest read_offer(const json& message) {
   OfferRequest request{webrtc::parse_offer(read_text(message, "sdp"))};
-  request.confirms_answer = read_flag(message, "confirms_answer", false);
+  request.options.awaits_confirmation = read_flag(message, "confirms_answer", false);
   std::set<std::string> labels;
   for (const json& entry : get_field(message, "publications", Type::array)) {
     const webrtc::MediaSection& section = request.offer.get_section(read_text(entry, "mid"));
@@ -135,6 +135,8 @@ OfferRequest read_offer(const json& message) {
                            fmt::format("two subscriptions name track {} of member {}",
                                        source.track_id, source.member_id));
     }
+    if (!read_flag(entry, "synchronized", true))
+      request.options.unsynchronized_sources.insert(source);
   }
   return request;
 }

@@ -48,7 +48,7 @@ struct OfferRequest {
   webrtc::Offer offer;
   Publications publications;
   std::map<webrtc::SourceId, std::string> subscriptions;
-  bool confirms_answer = false;
+  webrtc::SubscriptionOptions options;
 };
 
 struct AnswerAppliedRequest {};

@@ -15,8 +15,10 @@ constexpr Duration kHandshakePollInterval = 100ms;
 // Browsers keep a bit rate in 32 bits.
 constexpr uint64_t kMaxBitRate = 1'000'000'000;
 
-std::string get_stream_id(SourceId source) {
-  return fmt::format("member-{}", source.member_id);
+std::string format_stream_id(SourceId source, const SubscriptionOptions& options) {
+  return options.unsynchronized_sources.contains(source)
+             ? fmt::format("member-{}-{}", source.member_id, source.track_id)
+             : fmt::format("member-{}", source.member_id);
 }
 
 }  // namespace
@@ -33,7 +35,7 @@ PeerConnection::PeerConnection(const DtlsContext& context, LocalTransport transp
 std::string PeerConnection::apply_offer(const Offer& offer,
                                         const std::set<std::string>& published_mids,
                                         const std::map<SourceId, std::string>& subscriptions,
-                                        bool awaits_confirmation) {
+                                        const SubscriptionOptions& options) {
   if (answer_version_ > 0 && offer.fingerprint != remote_fingerprint_) {
     throw SdpError("the fingerprint has changed; a new RTCPeerConnection needs a new WebSocket");
   }
@@ -50,9 +52,9 @@ std::string PeerConnection::apply_offer(const Offer& offer,
   remote_fingerprint_ = offer.fingerprint;
   extension_ids_ = offer.extension_ids;
   update_receivers(offer, published_mids);
-  update_senders(offer, subscriptions);
+  update_senders(offer, subscriptions, options);
   remove_ended_streams(offer);
-  if (!awaits_confirmation) confirm_answer();
+  if (!options.awaits_confirmation) confirm_answer();
 
   std::vector<SectionAnswer> answers(offer.sections.size());
   const auto get_answer = [&](const std::string& mid) -> SectionAnswer& {
@@ -61,7 +63,7 @@ std::string PeerConnection::apply_offer(const Offer& offer,
   for (const std::string& mid : published_mids) get_answer(mid).is_receiving = true;
   for (const auto& [source, sender] : senders_) {
     get_answer(sender.mid) = {.send_ssrc = sender.stream->get_ssrc(),
-                              .stream_id = get_stream_id(source)};
+                              .stream_id = sender.stream_id};
   }
   return format_answer(offer, answers, local_transport_, ++answer_version_);
 }
@@ -91,7 +93,8 @@ void PeerConnection::update_receivers(const Offer& offer, const std::set<std::st
 }
 
 void PeerConnection::update_senders(const Offer& offer,
-                                    const std::map<SourceId, std::string>& subscriptions) {
+                                    const std::map<SourceId, std::string>& subscriptions,
+                                    const SubscriptionOptions& options) {
   std::erase_if(senders_, [&](const auto& entry) {
     const auto& [source, sender] = entry;
     if (subscriptions.contains(source) && subscriptions.at(source) == sender.mid) return false;
@@ -102,8 +105,10 @@ void PeerConnection::update_senders(const Offer& offer,
   for (const auto& [source, mid] : subscriptions) {
     if (senders_.contains(source)) continue;
     last_send_ssrc_ += 2;
-    senders_[source] = {mid, std::make_unique<SendStream>(offer.get_section(mid), last_send_ssrc_,
-                                                          downlink_, counters_)};
+    senders_[source] = {
+        mid,
+        std::make_unique<SendStream>(offer.get_section(mid), last_send_ssrc_, downlink_, counters_),
+        format_stream_id(source, options)};
   }
 }
 
@@ -306,7 +311,7 @@ void PeerConnection::send_packet(TimePoint now, SourceId source, const PacketVie
     handler_.handle_keyframe_request(now, {source.member_id, packet.track_id});
   }
   if (const std::optional<rtp::SenderReport> report = stream.take_sender_report()) {
-    transport_.send_packet(rtp::RtcpWriter(*report, get_stream_id(source)).get_datagram());
+    transport_.send_packet(rtp::RtcpWriter(*report, sender->second.stream_id).get_datagram());
   }
 }
 

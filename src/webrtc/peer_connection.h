@@ -19,6 +19,14 @@ struct SourceId {
   friend auto operator<=>(const SourceId&, const SourceId&) = default;
 };
 
+struct SubscriptionOptions {
+  // New subscriptions start only at confirm_answer: a browser discards a packet that overtakes the
+  // answer, or guesses its section.
+  bool awaits_confirmation = false;
+  // A browser synchronizes a member's audio with only one of its videos, and not with these.
+  std::set<SourceId> unsynchronized_sources;
+};
+
 // The sans-I/O counterpart of one browser's RTCPeerConnection, above ICE. It exchanges the payloads
 // of tracks (docs/rtp-bridge.md) with its owner.
 class PeerConnection {
@@ -39,12 +47,10 @@ class PeerConnection {
                  Handler& handler, Counters& counters);
 
   // Receives the sections of `published_mids`, sends `subscriptions` in theirs, and returns the
-  // answer. With `awaits_confirmation`, new subscriptions start only at confirm_answer: a browser
-  // discards a packet that overtakes the answer, or guesses its section. Throws SdpError, having
-  // changed nothing.
+  // answer. Throws SdpError, having changed nothing.
   std::string apply_offer(const Offer& offer, const std::set<std::string>& published_mids,
                           const std::map<SourceId, std::string>& subscriptions,
-                          bool awaits_confirmation = false);
+                          const SubscriptionOptions& options = {});
   // The browser has applied the last answer.
   void confirm_answer();
   bool is_connected() const { return transport_.is_connected(); }
@@ -88,6 +94,7 @@ class PeerConnection {
   struct Sender {
     std::string mid;
     std::unique_ptr<SendStream> stream;
+    std::string stream_id;
     bool is_confirmed = false;
   };
 
@@ -98,7 +105,8 @@ class PeerConnection {
   };
 
   void update_receivers(const Offer& offer, const std::set<std::string>& mids);
-  void update_senders(const Offer& offer, const std::map<SourceId, std::string>& subscriptions);
+  void update_senders(const Offer& offer, const std::map<SourceId, std::string>& subscriptions,
+                      const SubscriptionOptions& options);
   void handle_rtp(TimePoint arrival_time, const rtp::Packet& packet);
   void handle_rtcp(const rtp::RtcpContent& content);
   void learn_stream_name(const rtp::Packet& packet);

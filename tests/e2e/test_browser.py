@@ -8,7 +8,9 @@ from harness import media
 from harness.bridged_call import BridgedCall
 from harness.local_cluster import Cluster, wait_until
 from harness.network_namespace import NetworkNamespace
-from meeting_page import Meeting, MeetingPage, start_firefox
+from meeting_page import (
+    INBOUND_STATISTICS_SCRIPT, ChromiumPage, Meeting, MeetingPage, start_firefox
+)
 
 MARKUP = "<img src=x onerror=alert(1)>"
 # On a busy machine, Chromium would otherwise reduce the resolution.
@@ -24,15 +26,24 @@ MAINTAIN_RESOLUTION_SCRIPT = """
 PUBLISH_CAMERA_SCRIPT = """
     const [track] = (await navigator.mediaDevices.getUserMedia({ video: true })).getTracks();
     room.localParticipant.publishTrack(track, { videoCodec: values[0] });"""
+DELAY_AUDIO_SCRIPT = """
+    const tracks = [...room.remoteParticipants.get(values[0]).tracks.values()];
+    tracks.find(({ kind }) => kind === "audio").receiver.jitterBufferTarget = values[1];"""
+JITTER_BUFFER_STATISTICS = ("jitterBufferDelay", "jitterBufferEmittedCount")
+
+
+def start_ffmpeg_member(meeting: Meeting, tmp_path: Path) -> BridgedCall:
+    clip = tmp_path / "clip.mkv"
+    media.encode_clip(clip, "vp8", 2, 0)
+    call = meeting.enter_context(BridgedCall(meeting.cluster, tmp_path, {"cat": "site-2"}, ["cat"]))
+    call.start_tool(media.build_send_command(clip, call.get_input_ports("cat"), is_looping=True))
+    return call
 
 
 def test_chromium_firefox_and_ffmpeg_see_and_hear_each_other(
     meeting: Meeting, tmp_path: Path
 ) -> None:
-    clip = tmp_path / "clip.mkv"
-    media.encode_clip(clip, "vp8", 2, 0)
-    call = meeting.enter_context(BridgedCall(meeting.cluster, tmp_path, {"cat": "site-2"}, ["cat"]))
-    call.start_tool(media.build_send_command(clip, call.get_input_ports("cat"), is_looping=True))
+    call = start_ffmpeg_member(meeting, tmp_path)
     ann = meeting.join_call(meeting.start_chromium(), "ann")
     firefox = meeting.enter_context(start_firefox(tmp_path / "profile"))
     bob = meeting.join_call(firefox, "bob", "site-1")
@@ -57,8 +68,8 @@ def is_audio_stopped(page: MeetingPage, identity: str) -> bool:
     return page.read_statistic(identity, "microphone", "packetsReceived") == packet_count
 
 
-def test_controls_chat_and_removal(meeting: Meeting) -> None:
-    ann = meeting.join_call(meeting.start_chromium(), MARKUP)
+def test_controls_chat_and_removal(meeting: Meeting, page: MeetingPage) -> None:
+    ann = meeting.join_call(page, MARKUP)
     bob = meeting.join_call(meeting.start_chromium(), "bob", "site-1")
     bob.wait_for_media(MARKUP)
     bob.wait_for_text(".speaking", MARKUP)
@@ -72,9 +83,11 @@ def test_controls_chat_and_removal(meeting: Meeting) -> None:
     bob.wait_for_text("#grid", f"{MARKUP} (muted)")
     ann.click_button("#camera")
     wait_until(lambda: bob.run_script("return !document.querySelector('.remote video')"))
-    for control in ("#microphone", "#camera", "#screen"):
-        ann.click_button(control)
-    bob.wait_for_media(MARKUP, "microphone", "camera", "screen")
+    # Headless Firefox has no screen.
+    sources = ["microphone", "camera"] + (["screen"] if isinstance(ann, ChromiumPage) else [])
+    for source in sources:
+        ann.click_button(f"#{source}")
+    bob.wait_for_media(MARKUP, *sources)
 
     bob.click_button("#people-list button")
     bob.wait_for_text("#grid", f"{MARKUP} (hidden)")
@@ -104,6 +117,30 @@ def test_call_survives_relay_and_gateway_failures_without_directory(meeting: Mee
     assert ann.run_script("return room.localParticipant.memberId") == member_id
 
 
+def test_lip_sync_delays_the_camera_of_a_sender_that_shares_a_screen(
+    meeting: Meeting, page: MeetingPage
+) -> None:
+    bob = meeting.join_call(page, "bob", "site-1")
+    bob.wait_for_script("return room.localParticipant.trackPublications.size === 2")
+    ann = meeting.join_call(meeting.start_chromium(), "ann")
+    bob.wait_for_media("ann")
+    ann.click_button("#camera")
+    for source in ("screen", "camera"):
+        ann.click_button(f"#{source}")
+        bob.wait_for_media("ann", source)
+    bob.run_script(DELAY_AUDIO_SCRIPT, "ann", 1500)
+
+    def measure_video_delay() -> float:
+        start = bob.run_script(INBOUND_STATISTICS_SCRIPT, "ann", "camera")
+        bob.wait_for_media("ann", "camera")
+        end = bob.run_script(INBOUND_STATISTICS_SCRIPT, "ann", "camera")
+        delay, count = (end[key] - start[key] for key in JITTER_BUFFER_STATISTICS)
+        return delay / count
+
+    # Browsers add at most 80 ms per second.
+    wait_until(lambda: measure_video_delay() > 0.6, 60)
+
+
 def block_media_udp(namespace: NetworkNamespace, cluster: Cluster) -> None:
     namespace.run_command("nft add table ip test")
     namespace.run_command("nft add chain ip test input { type filter hook input priority 0 ; }")
@@ -112,13 +149,15 @@ def block_media_udp(namespace: NetworkNamespace, cluster: Cluster) -> None:
         namespace.run_command(f"nft add rule ip test input ip daddr {host} udp dport {port} drop")
 
 
-def test_call_uses_tcp_when_udp_is_blocked(namespace: NetworkNamespace, meeting: Meeting) -> None:
+def test_call_uses_tcp_when_udp_is_blocked(
+    namespace: NetworkNamespace, meeting: Meeting, page: MeetingPage
+) -> None:
     block_media_udp(namespace, meeting.cluster)
-    ann = meeting.join_call(meeting.start_chromium(), "ann")
+    ann = meeting.join_call(page, "ann")
     bob = meeting.join_call(meeting.start_chromium(), "bob", "site-1")
-    for page, sender in ((ann, "bob"), (bob, "ann")):
-        page.wait_for_media(sender)
-        wait_until(lambda: page.read_statistic(sender, "camera", "protocol") == "tcp")
+    for receiver, sender in ((ann, "bob"), (bob, "ann")):
+        receiver.wait_for_media(sender)
+        wait_until(lambda: receiver.read_statistic(sender, "camera", "protocol") == "tcp")
 
 
 def select_layer(page: MeetingPage, identity: str, layer: int, expected_height: int) -> None:

@@ -16,13 +16,6 @@ export interface GatewayConnectionHost extends MediaConnectionHost {
   handleFailure(connection: GatewayConnection, error: ListcastError): void;
 }
 
-/** Unlike a timer, it is not throttled in a hidden tab. */
-function waitForNextTask(): Promise<unknown> {
-  const { port1, port2 } = new MessageChannel();
-  port2.postMessage(null);
-  return new Promise((resolve) => (port1.onmessage = resolve)).finally(() => port1.close());
-}
-
 /**
  * The signaling and media connections to one gateway. At most one offer and one state await their
  * answers, so the gateway paces both, and changes in between are merged.
@@ -180,9 +173,7 @@ export class GatewayConnection {
     if (message.type === "joined") this.isJoined = true;
     if (message.type === "state_applied") this.appliedVersion = message.version;
     if (message.type === "answer") {
-      await this.media.peerConnection.setRemoteDescription(message);
-      // Firefox starts the new receivers only when the current task ends.
-      await waitForNextTask();
+      await this.media.applyAnswer(message);
       if (!this.finishNegotiation()) return;
       this.sendMessage({ type: "answer_applied" });
     }

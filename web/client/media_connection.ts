@@ -50,6 +50,13 @@ function stopOthers<Key>(transceivers: Map<Key, RTCRtpTransceiver>, keys: Key[])
   return removedKeys;
 }
 
+/** Unlike a timer, it is not throttled in a hidden tab. */
+function waitForNextTask(): Promise<unknown> {
+  const { port1, port2 } = new MessageChannel();
+  port2.postMessage(null);
+  return new Promise((resolve) => (port1.onmessage = resolve)).finally(() => port1.close());
+}
+
 /** Keeps the transceivers of one RTCPeerConnection equal to the room's tracks. */
 export class MediaConnection {
   readonly peerConnection: RTCPeerConnection;
@@ -59,6 +66,7 @@ export class MediaConnection {
   isSending = false;
   private readonly silentReceivers: RTCRtpTransceiver[];
   private readonly appliedBitrates = new WeakMap<RTCRtpSender, number | undefined>();
+  private hasNewReceivers = false;
   private senderUpdate = Promise.resolve();
   // By the id of the statistics object.
   private byteCounts = new Map<string, { received: number; sent: number }>();
@@ -92,7 +100,7 @@ export class MediaConnection {
       const transceiver = this.addReceiver(track.kind);
       host.options.configureReceiver?.(transceiver.receiver, track);
       receivers.set(track, transceiver);
-      isChanged = true;
+      isChanged = this.hasNewReceivers = true;
     }
     return isChanged || stoppedTracks.length > 0;
   }
@@ -121,14 +129,29 @@ export class MediaConnection {
           member_id: NO_MEMBER_ID,
           track_id: index,
         })),
-        ...[...this.receivers].map(([{ participant, id }, { mid }]) => ({
+        ...[...this.receivers].map(([{ participant, id, source }, { mid }]) => ({
           mid,
           member_id: participant.memberId,
           track_id: id,
+          // Otherwise the microphone could follow the screen instead of the camera.
+          synchronized: source !== "screen",
         })),
       ],
       confirms_answer: true,
     };
+  }
+
+  /** Resolves once the receivers accept packets. */
+  async applyAnswer(answer: RTCSessionDescriptionInit): Promise<void> {
+    const { peerConnection } = this;
+    await peerConnection.setRemoteDescription(answer);
+    if (!this.hasNewReceivers || !peerConnection.localDescription?.sdp.includes("o=mozilla")) return;
+    this.hasNewReceivers = false;
+    // Firefox pairs audio and video for lip sync by the stream ids of the previous answer.
+    await peerConnection.setLocalDescription();
+    await peerConnection.setRemoteDescription(answer);
+    // It starts the new receivers only when the current task ends.
+    await waitForNextTask();
   }
 
   /**

@@ -104,7 +104,12 @@ export type BrowserMessage =
       type: "offer";
       sdp: string;
       publications: { mid: string | null; label: string }[];
-      subscriptions: { mid: string | null; member_id: number; track_id: number }[];
+      subscriptions: {
+        mid: string | null;
+        member_id: number;
+        track_id: number;
+        synchronized?: boolean;
+      }[];
       confirms_answer: true;
     }
   | ({ type: "state"; version: number; messages: OutgoingMessage[] } & DesiredState)

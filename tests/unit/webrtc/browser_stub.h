@@ -46,7 +46,8 @@ class BrowserStub : public PeerConnection::Handler {
                    const std::map<SourceId, std::string>& subscriptions = {},
                    bool awaits_confirmation = false) {
     offer.fingerprint = context_.get_fingerprint();
-    connection.apply_offer(offer, published_mids, subscriptions, awaits_confirmation);
+    connection.apply_offer(offer, published_mids, subscriptions,
+                           {.awaits_confirmation = awaits_confirmation});
   }
 
   // Returns whether the connection finds it authentic.
