@@ -38,3 +38,9 @@ Left:
 - With 132 viewers, audio alone (33,000 packets per second at about 20 us) nearly saturated the thread.
 
 One session for all of a gateway's browsers, with the relay's scheduler, would remove the first and the last.
+
+## A test that assumed drops
+
+`test_overloaded_gateway_serves_audio_and_reports_it` failed in 4 of 20 runs on a busy machine, because no video was counted as dropped. Our first guess, that
+the next increase of the limit would cause drops, was wrong: 3 of 18 runs had none in 30 s. Traces of the counters show the limit stopping the video at once, with
+no drop, which is correct. The test now repeats the overload until one has drops, and checks the audio and the recovery in each.

@@ -14,7 +14,9 @@ from harness.local_cluster import Cluster
 from harness.network_namespace import NetworkNamespace
 from home_call import GATEWAY, HomeCall
 from meeting_page import Meeting, MeetingPage
-from test_browser import PUBLISH_CAMERA_SCRIPT, block_media_udp, select_layer
+from test_browser import (
+    DELAY_AUDIO_SCRIPT, PUBLISH_CAMERA_SCRIPT, block_media_udp, select_layer, start_ffmpeg_member
+)
 from test_browser_failover import BROWSERS, drop_packets, drop_udp, start_pair
 from test_browser_failover import call  # noqa: F401
 
@@ -42,11 +44,57 @@ LONGEST_GAPS_SCRIPT = """
         return [kind, Math.max(...times.slice(1).map((time, index) => time - times[index]))];
     }));"""
 
+RECORD_FIRST_PICTURES_SCRIPT = """
+    window.pictureTimes = {};
+    addEventListener("submit", () => (window.joinTime = Date.now()), true);
+    setInterval(() => {
+        for (const video of document.querySelectorAll(".remote video")) {
+            const name = video.parentElement.querySelector("bdi").textContent;
+            if (video.videoWidth > 2 && video.readyState >= 2) pictureTimes[name] ??= Date.now();
+        }
+    }, 10);"""
+PULSE_INTERVAL_MS = 2000
+# A flash and a beep together.
+PUBLISH_PULSES_SCRIPT = f"""
+    const canvas = Object.assign(document.createElement("canvas"), {{ width: 160, height: 90 }});
+    const [picture, context] = [canvas.getContext("2d"), new AudioContext()];
+    const [tone, gain] = [context.createOscillator(), context.createGain()];
+    const {{ stream }} = tone.connect(gain).connect(context.createMediaStreamDestination());
+    // Opus must not pause, so a quiet sweep fills the time between the beeps.
+    setInterval(() => {{
+        const isOn = Date.now() % {PULSE_INTERVAL_MS} < 300;
+        [gain.gain.value, tone.frequency.value] = [isOn ? 1 : 0.05, 300 + (Date.now() % 400)];
+        picture.fillStyle = isOn ? "white" : "black";
+        picture.fillRect(0, 0, 160, 90);
+    }}, 10);
+    tone.start();
+    for (const track of [...stream.getTracks(), ...canvas.captureStream(30).getTracks()])
+        room.localParticipant.publishTrack(track);"""
+# Keeps the time at which the last pulse has started.
+RECORD_PULSES_SCRIPT = """
+    const tracks = [...room.remoteParticipants.get("ann").tracks.values()];
+    const [audio, video] = ["audio", "video"].map((kind) => tracks.find((t) => t.kind === kind));
+    const [context, player] = [new AudioContext(), document.body.appendChild(video.attach())];
+    const source = context.createMediaStreamSource(new MediaStream([audio.mediaStreamTrack]));
+    const analyser = source.connect(new AnalyserNode(context, { fftSize: 512 }));
+    const picture = document.createElement("canvas").getContext("2d");
+    const [samples, wasOn] = [new Float32Array(512), {}];
+    window.pulseTimes = { audio: null, video: null };
+    setInterval(() => {
+        analyser.getFloatTimeDomainData(samples);
+        picture.drawImage(player, 0, 0);
+        const isOn = {
+            audio: Math.max(...samples) > 0.3,
+            video: picture.getImageData(0, 0, 1, 1).data[0] > 128,
+        };
+        for (const kind in isOn) if (isOn[kind] && !wasOn[kind]) pulseTimes[kind] = Date.now();
+        Object.assign(wasOn, isOn);
+    }, 10);"""
 
-def start_recorded_call(meeting: Meeting) -> list[MeetingPage]:
-    pages = []
-    for identity, site in (("bob", "site-1"), ("ann", "site-0")):
-        pages.append(page := meeting.start_chromium())
+
+def start_recorded_call(meeting: Meeting, ann: MeetingPage) -> list[MeetingPage]:
+    pages = [meeting.start_chromium(), ann]
+    for page, identity, site in zip(pages, ("bob", "ann"), ("site-1", "site-0")):
         meeting.open_lobby(page, identity, site)
         page.run_script(RECORD_PLAYOUT_SCRIPT)
         time.sleep(1)
@@ -61,6 +109,42 @@ def start_recorded_call(meeting: Meeting) -> list[MeetingPage]:
     return pages
 
 
+@pytest.mark.parametrize("first_browser, browser", [BROWSERS, BROWSERS[::-1]])
+def test_first_pictures_of_three_sites(
+    meeting: Meeting, tmp_path: Path, first_browser: str, browser: str
+):
+    """`ann` joins a browser of the other kind, and ffmpeg with a keyframe every second."""
+    start_ffmpeg_member(meeting, tmp_path)
+    bob, ann = (meeting.start_browser(name, tmp_path / name) for name in (first_browser, browser))
+    for page, identity, site in ((bob, "bob", "site-1"), (ann, "ann", "site-0")):
+        meeting.open_lobby(page, identity, site)
+        page.run_script(RECORD_FIRST_PICTURES_SCRIPT)
+        time.sleep(2)
+        page.click_button("#join")
+        time.sleep(3)
+    join_time = ann.run_script("return joinTime")
+    delays = [
+        page.wait_for_script("return pictureTimes[values[0]]", sender) - join_time
+        for page, sender in ((ann, "bob"), (ann, "cat"), (bob, "ann"))
+    ]
+    print(f"\nms from the join in {browser} to bob's, ffmpeg's and its own picture: {delays}")
+    assert max(delays) < 1500
+
+
+def test_lip_sync(call: HomeCall):  # noqa: F811
+    """Headless Firefox runs no AudioContext, which the recording needs."""
+    ann, bob = call.join_call("ann"), call.join_call("bob")
+    ann.run_script(PUBLISH_PULSES_SCRIPT)
+    bob.wait_for_media("ann")
+    bob.run_script(RECORD_PULSES_SCRIPT)
+    for buffer_ms, duration_s in ((0, 10), (400, 40)):
+        bob.run_script(DELAY_AUDIO_SCRIPT, "ann", buffer_ms)
+        time.sleep(duration_s)
+        times = bob.run_script("return pulseTimes")
+        delays = {kind: pulse_time % PULSE_INTERVAL_MS for kind, pulse_time in times.items()}
+        print(f"\nms from a pulse to its playout, with an audio buffer of {buffer_ms}: {delays}")
+
+
 def find_busiest_relay(cluster: Cluster) -> str:
     def read_cpu_time(name: str) -> int:
         files = Path(f"/proc/{cluster.processes[name].pid}/task").glob("*/schedstat")
@@ -71,18 +155,19 @@ def find_busiest_relay(cluster: Cluster) -> str:
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
 @pytest.mark.parametrize("node", ["gateway", "relay"])
-def test_failure_gap(meeting: Meeting, node: str, signal_number: signal.Signals):
-    pages = start_recorded_call(meeting)
+def test_failure_gap(meeting: Meeting, page: MeetingPage, node: str, signal_number: signal.Signals):
+    pages = start_recorded_call(meeting, page)
     node_name = "site-0-gateway-0" if node == "gateway" else find_busiest_relay(meeting.cluster)
     for name in meeting.cluster.read_nodes("directory"):
         meeting.cluster.stop_node(name, signal.SIGKILL)
-    for page in pages:
-        page.run_script(LONGEST_GAPS_SCRIPT)
+    for each in pages:
+        each.run_script(LONGEST_GAPS_SCRIPT)
     time.sleep(0.5)
     meeting.cluster.processes[node_name].send_signal(signal_number)
     time.sleep(4)
-    gaps = [page.run_script(LONGEST_GAPS_SCRIPT) for page in pages]
+    gaps = [each.run_script(LONGEST_GAPS_SCRIPT) for each in pages]
     print(f"longest gaps in ms at bob and ann after {signal_number.name} of {node}: {gaps}")
+    assert max(gap["video"] for gap in gaps) < 1000
 
 
 @pytest.mark.parametrize("browser", BROWSERS)
@@ -182,11 +267,11 @@ def test_twelve_browsers(meeting: Meeting):
         assert rates[0] >= min_rate
 
 
-def test_first_picture_over_tcp(namespace: NetworkNamespace, meeting: Meeting):
+def test_first_picture_over_tcp(namespace: NetworkNamespace, meeting: Meeting, page: MeetingPage):
     block_media_udp(namespace, meeting.cluster)
-    pages = start_recorded_call(meeting)
+    pages = start_recorded_call(meeting, page)
     time.sleep(3)
-    print(f"longest gaps in ms: {[page.run_script(LONGEST_GAPS_SCRIPT) for page in pages]}")
+    print(f"longest gaps in ms: {[each.run_script(LONGEST_GAPS_SCRIPT) for each in pages]}")
 
 
 @pytest.mark.parametrize("codec", ["VP8", "H264"])

@@ -137,6 +137,18 @@ def test_negotiation_does_not_restart_encoder(call: HomeCall) -> None:
     assert count_keyframes() >= initial_count
 
 
+def test_page_names_the_lossy_direction_of_each_person(call: HomeCall) -> None:
+    ann, bob = call.join_call("ann"), call.join_call("bob")
+    for page in (ann, bob):
+        page.run_script("await room.localParticipant.setCameraEnabled(true, { height: 180 })")
+    bob.wait_for_media("ann", "camera")
+    ann.link.uplink.loss_ratio = bob.link.downlink.loss_ratio = 0.1
+    pattern = r"bobConnection: \w+\. [\d.]+% loss when receiving\n"
+    pattern += r"annConnection: \w+\. [\d.]+% loss when sending"
+    wait_until(lambda: re.match(pattern, bob.read_text("#people-list li")))
+    ann.wait_for_text("#people-list", "bobConnection: excellent")
+
+
 @pytest.mark.parametrize("browser, codec", [("chromium", "h264"), ("firefox", "vp8")])
 def test_full_size_packets_of_ffmpeg_reach_browser(
     call: HomeCall, browser: str, codec: str
@@ -173,14 +185,19 @@ def test_overloaded_gateway_serves_audio_and_reports_it(call: HomeCall) -> None:
     call.start_ffmpeg("cat", "vp8")
     ann = call.join_call("ann")
     ann.wait_for_media("cat")
-    with cost_file.open("r+b", buffering=0) as file:
-        # The video then takes three times the gateway's time.
-        os.pwrite(file.fileno(), struct.pack("q", 16_000), 0)
-        wait_until(lambda: "overloaded" in cluster.run_command("status", exit_code=None).stdout)
-        wait_until(lambda: ann.measure_concealment("cat") < MAX_CONCEALED_RATIO)
-        metrics = cluster.fetch_text(GATEWAY, "/metrics")
-        assert re.search(r'\{reason="overload"\} [1-9]', metrics)
-        assert '{reason="socket_overflow"} 0' in metrics
-        os.pwrite(file.fileno(), bytes(8), 0)
-    cluster.wait_until_ready()
-    ann.wait_for_media("cat")
+
+    def run_overload() -> bool:
+        """Returns whether video was dropped. It is not if the limit stops it before a read."""
+        with cost_file.open("r+b", buffering=0) as file:
+            # The video then takes three times the gateway's time.
+            os.pwrite(file.fileno(), struct.pack("q", 16_000), 0)
+            wait_until(lambda: "overloaded" in cluster.run_command("status", exit_code=None).stdout)
+            wait_until(lambda: ann.measure_concealment("cat") < MAX_CONCEALED_RATIO)
+            metrics = cluster.fetch_text(GATEWAY, "/metrics")
+            assert '{reason="socket_overflow"} 0' in metrics
+            os.pwrite(file.fileno(), bytes(8), 0)
+        cluster.wait_until_ready()
+        ann.wait_for_media("cat")
+        return re.search(r'\{reason="overload"\} [1-9]', metrics) is not None
+
+    assert any(run_overload() for _ in range(8))

@@ -1,5 +1,6 @@
 """The meeting page opens no device by itself, and shows what is true."""
 
+import contextlib
 import signal
 import subprocess
 from pathlib import Path
@@ -8,7 +9,10 @@ import pytest
 from selenium.webdriver import ActionChains, Keys
 
 from harness.local_cluster import wait_until
-from meeting_page import ChromiumPage, Meeting, MeetingPage, start_firefox
+from meeting_page import (
+    OVERRIDE_CONSTRAINTS_SCRIPT, ChromiumPage, Meeting, MeetingPage, start_firefox
+)
+from test_up import run_up
 
 RECORD_CAPTURES_SCRIPT = """
     window.captures = [];
@@ -167,6 +171,45 @@ def test_twelve_people_fit_a_phone_and_equal_names_coexist(meeting: Meeting) -> 
     assert "\u202e" not in phone.read_text("#meeting")
     assert len(phone.read_text(".caption").splitlines()) == 12
     assert phone.run_script(LIST_CLIPPED_SCRIPT, ".caption > *, nav button:not([hidden])") == []
+
+
+def press_keys(page: ChromiumPage, *keys: str) -> None:
+    ActionChains(page.browser).send_keys(*keys).perform()
+
+
+def press_button(page: ChromiumPage, button_id: str) -> None:
+    """Uses only Tab and Enter."""
+    for _ in range(30):
+        if page.run_script("return document.activeElement.id") == button_id:
+            return press_keys(page, Keys.ENTER)
+        press_keys(page, Keys.TAB)
+    pytest.fail(f"Tab does not reach #{button_id}")
+
+
+def test_link_of_listcast_up_and_its_invitation_work_by_keyboard(tmp_path: Path) -> None:
+    with run_up(tmp_path) as (_, report), contextlib.ExitStack() as stack:
+        ann, bob = (stack.enter_context(contextlib.closing(ChromiumPage())) for _ in range(2))
+        url = report["meeting_url"]
+        for page, name in ((ann, "ann"), (bob, "bob")):
+            page.open_url(url)
+            page.run_script(OVERRIDE_CONSTRAINTS_SCRIPT, {"width": 320, "height": 180})
+            page.wait_for_script("return document.activeElement.id === 'identity'")
+            press_keys(page, name, *([Keys.TAB, "our call"] if page is ann else []), Keys.ENTER)
+            page.wait_for_text("#grid", f"{name} (you)")
+            press_button(page, "invite")
+            page.wait_for_text("#notice .call span", "http")
+            url = page.read_text("#notice .call span").split()[-1]
+        bob.wait_for_media(ann.run_script("return room.localParticipant.identity"))
+        press_button(ann, "microphone")
+        bob.wait_for_text("#grid", "ann (muted)")
+        press_button(ann, "camera")
+        bob.wait_for_script("return !document.querySelector('.remote video')")
+        press_button(ann, "show-chat")
+        press_keys(ann, "hello", Keys.ENTER, Keys.ESCAPE)
+        bob.wait_for_text("#messages", "hello")
+        assert ann.run_script("return document.querySelector('#chat').hidden")
+        press_button(ann, "leave")
+        bob.wait_for_script("return room.remoteParticipants.size === 0")
 
 
 def test_secure_page_ignores_a_gateway_without_tls(meeting: Meeting) -> None:
