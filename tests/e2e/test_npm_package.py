@@ -20,6 +20,6 @@ def test_documented_example_compiles_and_the_package_loads(tmp_path: Path) -> No
     manual = (SOURCE_DIRECTORY / "docs" / "browser.md").read_text()
     example = re.findall(r"```ts\n(.*?)```", manual, re.DOTALL)[0]
     (tmp_path / "example.ts").write_text(f"declare const token: string;\n{example}")
-    run_tool("tsc", "--strict", "--noEmit", "--target", "es2022", "--module", "node16", "example.ts")
+    run_tool(*"tsc --strict --noEmit --target es2022 --module node16 example.ts".split())
     script = 'import { Room } from "listcast-client"; console.log(new Room().state)'
     assert run_tool("node", "--input-type=module", "--eval", script) == "disconnected\n"

@@ -1,4 +1,6 @@
 """Each check of a browser recording must fail on a planted violation."""
+import itertools
+
 import pytest
 
 from independent_check.browser.checks import MEMBERS, PUBLISHERS, check_recording
@@ -22,7 +24,7 @@ def make_recording():
         make_event(1.1, "text", "bob", sender="ann", expected_sender="ann", sequence=1),
         make_event(1.2, "receipt", "ann", sequence=1, receivers=["bob"], undelivered=[])]
     for sequence, time in enumerate(FRAME_TIMES):
-        for sender, kind in ((sender, kind) for sender in PUBLISHERS for kind in ("audio", "video")):
+        for sender, kind in itertools.product(PUBLISHERS, ("audio", "video")):
             events.append(make_event(time, "send", sender, kind=kind, sequence=sequence))
             events += [make_event(time, "frame", member, kind=kind, sequence=sequence,
                                   sender=sender, expected_sender=sender)

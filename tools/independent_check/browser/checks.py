@@ -1,4 +1,4 @@
-"""P2 to P5, P8 and the promises of chat, on the events of recorder.js and the driver, sorted by time."""
+"""P2 to P5, P8 and chat, on the events of recorder.js and the driver, sorted by time."""
 import math
 from collections import defaultdict
 

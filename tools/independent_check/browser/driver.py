@@ -56,7 +56,7 @@ class CallDriver:
             signal_number = self.random.choice(signals)
             self._add_event("fault", node=name, signal=signal_number.name)
             self.cluster.processes[name].send_signal(signal_number)
-        return names
+        return list(names)
 
     def _run_round(self, guest: str) -> None:
         """A gateway, a relay or a site fails within 300 ms of a guest's join, leave or removal."""
