@@ -50,6 +50,10 @@ Simulated. `overload-3105` took 1.22 s: 0.31 s to notice, and 0.28 s each for th
 | Offers began one interval before the evacuation, at 50 times the calls' cost, and reserved the neighbors. The meter now judges the whole saturated period, and needs no second interval. | 1 failed, with 1,058 ms. |
 | Members addressed each other at the old relay until its news had crossed the detour. For a second they use the new one, and duplicate on the old path. | All 40 pass: median 556 ms, maximum 929 ms. |
 
+On real processes `overload-3105` then took 820 and 1,162 ms. A capped round lasts up to 300 ms, and its load reached the core one round later, when the
+links already looked degraded. Ending the reads after 25 ms gave 809 and 966 ms, and was wrong: sending then took nearly all the quota, and a capped relay that its
+clients could not leave delivered 73% of the audio instead of 95%. A load now applies in its own round: 807, 856 and 950 ms (measured).
+
 Not built: never waiting for an answer. When all relays are capped at once, they would exchange their calls. That can now happen between sites over 150 ms apart.
 
 ## Twice the capacity

@@ -93,7 +93,6 @@ void RelayThread::run_thread() {
   while (is_running_) {
     const TimePoint round_start = io::read_clock();
     const Schedule schedule = run_round();
-    report_load(schedule);
     if (schedule.has_unread_input) continue;
     if (schedule.tick > 0ns) {
       wait_for_tick(round_start, schedule.tick);
@@ -103,19 +102,23 @@ void RelayThread::run_thread() {
   }
 }
 
+// Under a CPU quota a round can take 300 ms, so the offers that a load causes leave in its own.
 RelayThread::Schedule RelayThread::run_round() {
-  const std::unique_lock lock = lock_core();
+  std::unique_lock lock = lock_core();
   const bool has_unread_datagrams = !exchange_datagrams();
-  const TimePoint now = io::read_clock();
+  TimePoint now = io::read_clock();
   if (now >= drop_count_time_) count_kernel_drops(now);
-  if (pending_load_) core_->set_load(now, *std::exchange(pending_load_, std::nullopt));
+  if (is_report_due(now, has_unread_datagrams)) {
+    const std::optional<relay::Load> load = report_load(now, lock);
+    now = io::read_clock();
+    if (load) core_->set_load(now, *load);
+  }
   core_->handle_timeout(now);
   // A message that arrives after this either wakes the thread or is seen by get_next_deadline.
   is_ticking_ = core_->get_tick() > 0ns;
   note_blocked_sockets();
   return {core_->get_next_deadline(), core_->get_tick(),
-          has_unread_datagrams || core_->has_waiting_video(), core_->has_live_tracks(now),
-          core_->is_overloaded(now)};
+          has_unread_datagrams || core_->has_waiting_video(), core_->has_live_tracks(now)};
 }
 
 bool RelayThread::exchange_datagrams() {
@@ -136,8 +139,6 @@ bool RelayThread::exchange_datagrams() {
   }
 
   size_t datagram_count = 0;
-  // Under a CPU quota the counts alone would leave clients and neighbors without feedback.
-  const TimePoint end_time = io::read_clock() + relay::RoundBudget::kMaxRoundDuration;
   for (int batch_index = 0; batch_index < kMaxBatchCount && datagram_count < kMaxRoundDatagramCount;
        ++batch_index) {
     for (Input& input : inputs) {
@@ -156,10 +157,7 @@ bool RelayThread::exchange_datagrams() {
       }
       (*core_.*input.handle_batches)(now, batches);
     }
-    if (!inputs[0].is_empty || !inputs[1].is_empty) {
-      if (io::read_clock() >= end_time) break;
-      continue;
-    }
+    if (!inputs[0].is_empty || !inputs[1].is_empty) continue;
     if (datagram_count == 0)
       core_->set_backlog(io::read_clock(), {.age = send_delay, .send_delay = send_delay});
     return true;
@@ -185,38 +183,38 @@ void RelayThread::count_kernel_drops(TimePoint now) {
   }
 }
 
+bool RelayThread::is_report_due(TimePoint now, bool has_unread_datagrams) const {
+  const bool is_falling_behind = was_saturated_ && sleep_duration_ == 0ns &&
+                                 (has_unread_datagrams || core_->has_waiting_video());
+  return now >= report_time_ + (is_falling_behind ? SlotBalancer::kSaturatedReportInterval
+                                                  : SlotBalancer::kReportInterval);
+}
+
 // What a thread sends to neighbors follows its calls, not the slots of the peer sessions.
-void RelayThread::report_load(const Schedule& schedule) {
-  const TimePoint now = io::read_clock();
-  const bool is_falling_behind =
-      was_saturated_ && schedule.has_unread_input && sleep_duration_ == 0ns;
-  if (now < report_time_ + (is_falling_behind ? SlotBalancer::kSaturatedReportInterval
-                                              : SlotBalancer::kReportInterval))
-    return;
-  {
-    const std::unique_lock lock = lock_core();
-    for (SlotWork* counts :
-         {&client_socket_.get_received_counts(), &client_socket_.get_sent_counts(),
-          &peer_socket_.get_received_counts()}) {
-      std::ranges::transform(slot_work_, std::exchange(*counts, {}), slot_work_.begin(),
-                             std::plus());
-    }
+std::optional<relay::Load> RelayThread::report_load(TimePoint now,
+                                                    std::unique_lock<std::mutex>& core_lock) {
+  for (SlotWork* counts : {&client_socket_.get_received_counts(), &client_socket_.get_sent_counts(),
+                           &peer_socket_.get_received_counts()}) {
+    std::ranges::transform(slot_work_, std::exchange(*counts, {}), slot_work_.begin(), std::plus());
   }
   const Duration cpu_time = io::read_thread_cpu_time();
   const double elapsed_seconds = to_seconds(now - report_time_);
   const ThreadLoad load{
       .utilization = std::min(to_seconds(cpu_time - report_cpu_time_) / elapsed_seconds, 1.0),
       .is_saturated = to_seconds(sleep_duration_) < kMaxSaturatedSleepRatio * elapsed_seconds,
-      .is_behind = schedule.is_behind};
+      .is_behind = core_->is_overloaded(now)};
+  const bool has_live_tracks = core_->has_live_tracks(now);
+  core_lock.unlock();
   const std::optional<double> relay_utilization =
-      report_load_(now, load, slot_work_, schedule.has_live_tracks);
-  if (!relay_utilization) return;
-  pending_load_ = {load.utilization, *relay_utilization, load.is_saturated};
+      report_load_(now, load, slot_work_, has_live_tracks);
+  core_lock = lock_core();
+  if (!relay_utilization) return std::nullopt;
   was_saturated_ = load.is_saturated;
   report_cpu_time_ = cpu_time;
   report_time_ = now;
   sleep_duration_ = 0ns;
   slot_work_ = {};
+  return relay::Load{load.utilization, *relay_utilization, load.is_saturated};
 }
 
 // Ticks lie on a fixed grid, so that late wakeups do not add up during a hold.

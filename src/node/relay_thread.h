@@ -62,7 +62,6 @@ class RelayThread {
     // At once, because datagrams or video are waiting.
     bool has_unread_input = false;
     bool has_live_tracks = false;
-    bool is_behind = false;
   };
 
   void run_thread();
@@ -71,7 +70,9 @@ class RelayThread {
   bool exchange_datagrams();
   void count_kernel_drops(TimePoint now);
   void note_blocked_sockets();
-  void report_load(const Schedule& schedule);
+  bool is_report_due(TimePoint now, bool has_unread_datagrams) const;
+  // Releases `core_lock` meanwhile, because slots may move. Returns nothing if the pool is busy.
+  std::optional<relay::Load> report_load(TimePoint now, std::unique_lock<std::mutex>& core_lock);
   void wait_for_tick(TimePoint round_start, Duration tick);
   void wait_for_events(const Schedule& schedule);
   // Sleeps until `deadline`, a wakeup, room for waiting datagrams or, if `wakes_on_input`, input.
@@ -100,7 +101,6 @@ class RelayThread {
   Duration sleep_duration_{};   // Since report_time_
   SlotWork slot_work_{};        // Since report_time_
   bool was_saturated_ = false;  // In the previous report
-  std::optional<relay::Load> pending_load_;
   TokenBucket idle_wakeup_limit_;
   std::thread thread_;
 };
