@@ -7,18 +7,13 @@
 namespace listcast::congestion {
 namespace {
 
-// A probe lasts one measurement interval, so the first queues up to 20 ms and a later one 50 ms.
+// A probe lasts one measurement interval, so the first queues for 20 ms at most.
 constexpr double kFirstGain = 1.2;
-constexpr double kLaterGain = 1.5;
-// Three full datagrams per measurement interval. Fewer show no rate.
-constexpr double kMinProbeBitsPerSecond = 360e3;
 // A difference of rates that exceeds the error of their measurement.
 constexpr double kSignificantRatio = 1.05;
 constexpr Duration kMinQueueGrowth = 5ms;
 constexpr Duration kConclusiveQueueGrowth = kMeasurementInterval / 4;
 constexpr int kMinPolicedLossCount = 5;
-constexpr Duration kMinSearchInterval = 2s;
-constexpr Duration kMaxBucketDuration = 1s;
 
 // The pacer may be remote, so the probe is found as the interval with the most bytes.
 Samples find_probe_samples(Samples samples, Duration duration) {
@@ -95,10 +90,9 @@ Duration compute_bucket_duration(Samples samples, double capacity) {
 }  // namespace
 
 void CapacityProber::start_search(const Observation& observation, double bits_per_second,
-                                  double max_bits_per_second, bool empties_bucket,
-                                  bool expects_increase) {
-  search_ = {bits_per_second,           max_bits_per_second, observation.queue_delay,
-             observation.excess_jitter, expects_increase,    empties_bucket};
+                                  double max_bits_per_second) {
+  search_ = {bits_per_second, max_bits_per_second, observation.queue_delay,
+             observation.excess_jitter};
   const Duration bucket_duration = bucket_duration_ * 5 / 4;
   // Emptying a deep bucket must not take longer than waiting for another search.
   const double gain =
@@ -113,7 +107,7 @@ void CapacityProber::request_probe(TimePoint now, Search& search, double bits_pe
   if (bits_per_second * kFirstGain >= search.max_bits_per_second) {
     bits_per_second =
         std::max(search.max_bits_per_second, kSignificantRatio * search.initial_bits_per_second);
-    bucket_duration = search.empties_bucket ? kMaxBucketDuration : 0ns;
+    bucket_duration = kMaxBucketDuration;
   }
   const double excess_ratio = bits_per_second / search.initial_bits_per_second - 1;
   const Duration drain_time = from_seconds(to_seconds(bucket_duration) / excess_ratio);
@@ -182,7 +176,7 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
     search.probe_request_time = observation.time;
     return std::nullopt;
   }
-  if (measured_rate == 0 && carried_rate * kLaterGain * kLaterGain > search.probe.bits_per_second) {
+  if (measured_rate == 0 && carried_rate * kProbeGain * kProbeGain > search.probe.bits_per_second) {
     if (search.probe.bits_per_second >= search.max_bits_per_second) {
       *this = {};
       return std::numeric_limits<double>::infinity();
@@ -191,10 +185,10 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
                               to_seconds(search.probe.duration + kMaxBucketDuration);
     search.can_repeat_probe = true;
     // A probe that has begun to queue is near the capacity.
-    double gain = get_send_duration(queued) >= kMeasurementInterval / 4 ? kFirstGain : kLaterGain;
+    double gain = get_send_duration(queued) >= kMeasurementInterval / 4 ? kFirstGain : kProbeGain;
     // The link has changed, probably back to what it was.
     if (queued.empty() &&
-        search.probe.bits_per_second > kLaterGain * search.initial_bits_per_second &&
+        search.probe.bits_per_second > kProbeGain * search.initial_bits_per_second &&
         search.probe.bits_per_second * gain * gain < observation.carried_bits_per_second) {
       gain *= gain;
     }
@@ -211,8 +205,7 @@ std::optional<double> CapacityProber::update_search(const Observation& observati
     return std::nullopt;
   }
   const double capacity = std::max(search.initial_bits_per_second, measured_rate);
-  const bool has_risen =
-      search.expects_increase || capacity > search.initial_bits_per_second * kSignificantRatio;
+  const bool has_risen = capacity > search.initial_bits_per_second * kSignificantRatio;
   // The bucket may not have been full. Without saturation `capacity` is only a lower bound.
   bucket_duration_ = std::clamp(is_saturated ? compute_bucket_duration(samples, capacity) : 0ns,
                                 bucket_duration_ * 9 / 10, kMaxBucketDuration);

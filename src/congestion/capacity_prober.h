@@ -7,6 +7,12 @@
 
 namespace listcast::congestion {
 
+// Three full datagrams per measurement interval. Fewer show no rate.
+inline constexpr double kMinProbeBitsPerSecond = 360e3;
+// The ratio of a probe to the last rate that has passed. It queues for 50 ms at most.
+inline constexpr double kProbeGain = 1.5;
+inline constexpr Duration kMinSearchInterval = 2s;
+
 // Asks the pacer to send at this rate for this time, with padding if it lacks media. A zero
 // duration cancels the running probe.
 struct ProbeRequest {
@@ -23,10 +29,10 @@ class CapacityProber {
   bool is_search_due(TimePoint now) const {
     return !search_ && now - search_end_time_ >= search_interval_;
   }
-  // No probe exceeds `max_bits_per_second`. The search ends without a limit if that rate passes,
-  // and if `empties_bucket`, for long enough to empty the deepest bucket.
+  // No probe exceeds `max_bits_per_second`. The search ends without a limit if that rate passes
+  // for long enough to empty the deepest bucket.
   void start_search(const Observation& observation, double bits_per_second,
-                    double max_bits_per_second, bool empties_bucket, bool expects_increase);
+                    double max_bits_per_second);
   void cancel_search(TimePoint now);
   // Returns a lower bound of the capacity, which may be 0 or infinite, when the search ends.
   std::optional<double> update_search(const Observation& observation, double random_loss_ratio);
@@ -41,9 +47,6 @@ class CapacityProber {
     double max_bits_per_second = 0;
     Duration initial_queue_delay{};
     Duration excess_jitter{};
-    // Such a search meets the unreported traffic of a starting fallback, so another one follows.
-    bool expects_increase = false;
-    bool empties_bucket = false;
     std::vector<Sample> samples;
     ProbeRequest probe;
     TimePoint probe_request_time;

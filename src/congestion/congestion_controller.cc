@@ -9,8 +9,6 @@ namespace listcast::congestion {
 namespace {
 
 constexpr Duration kHistoryDuration = 5 * kMeasurementInterval;
-// Audio and the least video.
-constexpr double kMinBitsPerSecond = 150e3;
 // For a link that has to be limited before it has carried anything.
 constexpr double kInitialBitsPerSecond = 1e6;
 // Above the jitter of Wi-Fi, and above the queue that delay-based flows keep.
@@ -29,8 +27,6 @@ constexpr double kMinUnlimitedDemandRatio = 3;
 constexpr Duration kRateRecoveryDuration = 1500ms;
 // After an overflow a sender leaves this share unused until its mean load is within the capacity.
 constexpr double kCompensationShare = 0.25;
-// Spans several keyframe intervals.
-constexpr Duration kCarriedRateDecayTime = 30s;
 
 }  // namespace
 
@@ -56,13 +52,15 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
       .carried_bits_per_second = carried_bits_per_second_};
 
   const Samples recent = get_recent_samples(history_, 3 * kMeasurementInterval / 2);
-  carried_bits_per_second_ *=
-      1 - to_seconds(observation.interval) / to_seconds(kCarriedRateDecayTime);
+  carried_bits_per_second_ *= 1 - to_seconds(observation.interval) / to_seconds(kRateMemory);
   if (recent.back().departure_time - recent.front().entry_time >= kMeasurementInterval) {
     carried_bits_per_second_ =
         std::max(carried_bits_per_second_, compute_carried_rate(recent, 0ns));
   }
 
+  if (side_ == Side::kSender) {
+    bound_.add_samples(observation.new_samples, kStandingQueueDelay + queue.excess_jitter);
+  }
   const bool is_queue_standing = queue_delay_ >= kStandingQueueDelay;
   const bool was_unlimited = !get_rate();
   const bool is_queue_own = measure_capacity(queue.excess_jitter);
@@ -92,8 +90,6 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
 }
 
 void CongestionController::set_demand(Demand demand) {
-  // The direct copies have ended.
-  if (demand.ceiling == kUnlimited && demand_.ceiling != kUnlimited) peak_demand_ = 0;
   demand_ = demand;
   peak_demand_ = demand.bits_per_second > 0 ? std::max(peak_demand_, demand.bits_per_second) : 0;
 }
@@ -141,7 +137,9 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
   // A burst of this flow began the queue, even if other bytes are in it.
   if (side_ == Side::kSender &&
       compute_send_rate(queued) > kMaxUnusedRateRatio * carried_bits_per_second_) {
-    limit_to_carried_rate();
+    // Keyframes need the other half.
+    const double rate = std::max(carried_bits_per_second_, kInitialBitsPerSecond);
+    if (!get_rate() && 2 * demand_.bits_per_second > rate) set_capacity(rate);
   }
   // Whoever fills a queue, it cannot drain faster than the capacity.
   const double drain_rate =
@@ -152,6 +150,7 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
 }
 
 void CongestionController::set_capacity(double capacity) {
+  bound_.handle_capacity(capacity);
   if (capacity < kFillRatio * limit_.bits_per_second) prober_.cancel_search(update_time_);
   capacity =
       capacity < get_unlimited_threshold() ? std::max(capacity, kMinBitsPerSecond) : kUnlimited;
@@ -205,17 +204,13 @@ void CongestionController::update_overflow(const Observation& observation, bool 
 void CongestionController::probe_capacity(const Observation& observation) {
   const double rate = limit_.bits_per_second;
   if (rate == kUnlimited) {
-    limit_expiry_time_ = observation.time + kCarriedRateDecayTime;
+    limit_expiry_time_ = observation.time + kRateMemory;
     return prober_.cancel_search(observation.time);
   }
   if (const auto capacity =
           prober_.update_search(observation, loss_classifier_.get_random_loss_ratio())) {
-    limit_.is_assumed = false;
     // Beside other flows a probe measures what it can displace, so it only lifts the bound.
-    if (*capacity == kUnlimited && demand_.ceiling == kUnlimited && peak_demand_ > search_limit_) {
-      // The demand has outgrown what this search tested.
-      limit_.is_assumed = true;
-    } else if (is_competing()) {
+    if (is_competing()) {
       limit_.capacity = std::max(limit_.capacity, *capacity);
     } else if (*capacity > (limit_.capacity != kUnlimited ? limit_.capacity : rate)) {
       carried_bits_per_second_ = std::min(*capacity, get_search_limit());
@@ -235,10 +230,9 @@ void CongestionController::probe_capacity(const Observation& observation) {
   // Audio is not paced, so the link can deliver more than a rate that an outage has left behind.
   const bool is_rate_refuted = observation.delivered_bits_per_second > kRefutingRateRatio * rate;
   // An encoder that follows the rate hides its demand.
-  const bool is_rate_needed =
-      demand_.is_restricted || limit_.is_assumed || 3 * demand_.bits_per_second > 2 * rate;
-  if (is_rate_needed || queue_delay_ >= kStandingQueueDelay || demand_.ceiling != kUnlimited)
-    limit_expiry_time_ = observation.time + kCarriedRateDecayTime;
+  const bool is_rate_needed = demand_.is_restricted || 3 * demand_.bits_per_second > 2 * rate;
+  if (is_rate_needed || queue_delay_ >= kStandingQueueDelay)
+    limit_expiry_time_ = observation.time + kRateMemory;
   // No probe tests a limit that only delays keyframes. The next keyframe shows whether it holds.
   if (observation.time >= limit_expiry_time_) return remove_limit();
   const bool is_queue_short =
@@ -251,23 +245,16 @@ void CongestionController::probe_capacity(const Observation& observation) {
                                queue_delay_ < kStandingQueueDelay / 6;
   if ((is_at_bound || has_cause_ended || (is_rate_refuted && limit_.capacity == kUnlimited)) &&
       compensation_duration_ == 0ns && demand_.bits_per_second > 0 &&
-      (rate < kPacingRatio * demand_.ceiling || limit_.is_assumed) &&
       !loss_classifier_.is_testing() &&
       (is_queue_short || (is_competing() && rate >= limit_.capacity)) && is_rate_needed &&
       prober_.is_search_due(observation.time)) {
-    search_limit_ = get_search_limit();
-    prober_.start_search(observation, rate, search_limit_,
-                         demand_.ceiling == kUnlimited && !limit_.is_assumed, limit_.is_assumed);
+    prober_.start_search(observation, rate, get_search_limit());
   }
 }
 
-void CongestionController::limit_to_carried_rate() {
-  const double rate = std::max(carried_bits_per_second_, kInitialBitsPerSecond);
-  // Keyframes need the other half.
-  if (!get_rate() && 2 * demand_.bits_per_second > rate && rate < demand_.ceiling) {
-    set_capacity(rate);
-    limit_.is_assumed = true;
-  }
+void CongestionController::raise_to_bound() {
+  // The pacer's margin is for the error of an estimate, which a bound does not have.
+  if (bound_.get_rate() > limit_.capacity) set_capacity(bound_.get_rate() / kPacingRatio);
 }
 
 std::optional<double> CongestionController::get_rate() const {
@@ -277,7 +264,7 @@ std::optional<double> CongestionController::get_rate() const {
 }
 
 std::optional<double> CongestionController::get_measured_capacity() const {
-  if (limit_.capacity == kUnlimited || limit_.is_assumed) return std::nullopt;
+  if (limit_.capacity == kUnlimited) return std::nullopt;
   return limit_.capacity;
 }
 
@@ -290,8 +277,7 @@ std::optional<double> CongestionController::get_sustained_rate() const {
 
 // A link that carries this needs no limit until a keyframe shows one.
 double CongestionController::get_search_limit() const {
-  if (demand_.bits_per_second > demand_.ceiling) return demand_.ceiling;
-  return 2 * std::max(peak_demand_, limit_.is_assumed ? 0 : limit_.bits_per_second);
+  return 2 * std::max(peak_demand_, limit_.bits_per_second);
 }
 
 double CongestionController::get_unlimited_threshold() const {

@@ -3,6 +3,7 @@
 #include <limits>
 #include <memory>
 
+#include "congestion/capacity_bound.h"
 #include "congestion/capacity_prober.h"
 #include "congestion/competition_mode.h"
 #include "congestion/feedback_merger.h"
@@ -11,18 +12,11 @@
 
 namespace listcast::congestion {
 
-// The shares of the rate for the pacer, which leaves room for the estimate's error, and for the
-// sources, which lets the pacer's queue drain after a keyframe.
-inline constexpr double kPacingRatio = 0.95;
-inline constexpr double kFillRatio = 0.9;
-
 // What the sources would send on an unlimited link, and whether the current rate restricts them.
 struct Demand {
   // 0 without video, for which alone a higher rate is worth a probe.
   double bits_per_second = 0;
   bool is_restricted = false;
-  // The sources get no more than this, whatever the link carries.
-  double ceiling = std::numeric_limits<double>::infinity();
 };
 
 // Controls one direction of one link: per-packet feedback in, a rate and probe requests out
@@ -37,6 +31,8 @@ class CongestionController {
   void add_packet(TimePoint now, PathId path_id, const PacketFeedback& packet) {
     if (packet.arrival_time || now >= loss_start_time_) merger_.add_packet(now, path_id, packet);
   }
+  // A probe of the bound is meant to exceed the capacity, and the bound judges its loss.
+  void discard_loss_evidence() { loss_classifier_.reset(); }
   void ignore_loss_until(TimePoint time) { loss_start_time_ = time; }
   // The remote clock or the route has changed.
   void remove_path(PathId path_id) { merger_.remove_path(path_id); }
@@ -47,14 +43,9 @@ class CongestionController {
   // The recent delays may be the remote process's, and so measure no capacity.
   void handle_remote_backlog(TimePoint now) { remote_backlog_time_ = now; }
   void set_demand(Demand demand);
-  // A search must prove twice this rate before it ends the limit.
-  void expect_demand(double bits_per_second) {
-    peak_demand_ = std::max(peak_demand_, bits_per_second);
-  }
-  void set_capacity(double capacity);
   void remove_limit() { limit_ = limit_before_loss_test_ = {}; }
-  // Limits an unlimited link to what it has recently carried, if the demand comes near that.
-  void limit_to_carried_rate();
+  // Corrects a capacity that the bound has refuted.
+  void raise_to_bound();
 
   // In bits per second, with IP and UDP headers. Absent without a limit.
   std::optional<double> get_rate() const;
@@ -63,6 +54,9 @@ class CongestionController {
   std::optional<double> get_sustained_rate() const;
   // Absent unless a queue or loss has shown it.
   std::optional<double> get_measured_capacity() const;
+  // Only a sender has one.
+  const CapacityBound& get_bound() const { return bound_; }
+  double get_carried_rate() const { return carried_bits_per_second_; }
   double get_random_loss_ratio() const { return loss_classifier_.get_random_loss_ratio(); }
   std::optional<ProbeRequest> poll_probe_request() { return prober_.poll_request(); }
   Duration get_queue_delay() const { return queue_delay_; }
@@ -75,12 +69,11 @@ class CongestionController {
     // The last measured capacity. It bounds `bits_per_second`.
     double capacity = kUnlimited;
     double bits_per_second = kUnlimited;
-    // The capacity is only what the link has carried.
-    bool is_assumed = false;
   };
 
   // Reads the capacity from the last queue. Returns whether that stands and holds only this flow.
   bool measure_capacity(Duration excess_jitter);
+  void set_capacity(double capacity);
   void follow_loss(const Observation& observation);
   void follow_delay(const Observation& observation, bool is_queue_shared, bool has_overflowed);
   void update_overflow(const Observation& observation, bool is_loss_own);
@@ -91,6 +84,7 @@ class CongestionController {
   Side side_;
   FeedbackMerger merger_;
   std::unique_ptr<DelayController> delay_controller_;
+  CapacityBound bound_;
   CapacityProber prober_;
   CompetitionMode competition_;
   LossClassifier loss_classifier_;
@@ -98,8 +92,6 @@ class CongestionController {
   Demand demand_;
   // An encoder that follows the rate hides its demand.
   double peak_demand_ = 0;
-  // Of the running search.
-  double search_limit_ = 0;
   Limit limit_;
   Limit limit_before_loss_test_;
   // The highest rates of the current period and of the previous one.

@@ -83,7 +83,9 @@ void FeedbackMerger::release_samples(TimePoint now, std::vector<Sample>& samples
     // Moving a late sample further would overstate the rates.
     if (sample.entry_time + kUsualJitter < last_sample_.entry_time) continue;
     sample.entry_time = std::max(sample.entry_time, last_sample_.entry_time);
-    sample.departure_time = std::max(sample.departure_time, last_sample_.departure_time);
+    sample.overtaking_duration =
+        std::max(last_sample_.departure_time, sample.departure_time) - sample.departure_time;
+    sample.departure_time += sample.overtaking_duration;
     samples.push_back(last_sample_ = sample);
   }
   pending_samples_.erase(pending_samples_.begin(), end);

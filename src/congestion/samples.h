@@ -17,6 +17,8 @@ struct Sample {
   TimePoint departure_time;
   uint32_t size = 0;
   bool is_lost = false;
+  // How long before `departure_time` it left, if it passed earlier ones as in a fair queue.
+  Duration overtaking_duration{};
 };
 
 // Both times ascend.
@@ -24,6 +26,18 @@ using Samples = std::span<const Sample>;
 
 // The shortest interval over which a rate or a queue is measured: three video frames.
 inline constexpr Duration kMeasurementInterval = 100ms;
+
+// Audio and the least video.
+inline constexpr double kMinBitsPerSecond = 150e3;
+inline constexpr double kMaxDatagramBitCount = 8 * 1500;
+// A token bucket holds at most this much of its rate.
+inline constexpr Duration kMaxBucketDuration = 1s;
+// How long a measured rate counts. It spans several keyframe intervals.
+inline constexpr Duration kRateMemory = 30s;
+// The shares of the rate for the pacer, which leaves room for the estimate's error, and for the
+// sources, which lets the pacer's queue drain after a keyframe.
+inline constexpr double kPacingRatio = 0.95;
+inline constexpr double kFillRatio = 0.9;
 
 // Returns the samples that departed within `duration` of the last one.
 Samples get_recent_samples(Samples samples, Duration duration);

@@ -165,6 +165,10 @@ class Endpoint {
   // Also holds back their records without priority to keep every 2 s below `bits_per_second`, of
   // which priority records will take `reserved_bits_per_second`. 0 turns this off.
   void set_mean_rate_limit(TimePoint now, double bits_per_second, double reserved_bits_per_second);
+  // Exempts what was sent before `time` from the next limit.
+  void restart_mean_rate(TimePoint time) { pacer_.forget_bytes(time); }
+  // How many more bytes that limit allows now.
+  double get_mean_allowance(TimePoint now) { return pacer_.get_mean_allowance(now); }
   // For an overload: until `end`, records without priority are not repaired in either direction.
   void suspend_bulk_repair(TimePoint end) { bulk_repair_suspension_end_ = end; }
 

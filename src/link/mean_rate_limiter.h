@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/time.h"
+#include "link/path_mtu.h"
 
 namespace listcast::link {
 
@@ -27,6 +28,12 @@ class MeanRateLimiter {
     sizes_[0] += static_cast<uint32_t>(size);
     allowance_ -= static_cast<double>(size);
   }
+  // What was sent before `time` no longer counts.
+  void forget_bytes(TimePoint time) {
+    for (size_t index = 0; index < sizes_.size(); ++index) {
+      if (slot_end_ - static_cast<int64_t>(index) * kSlotDuration <= time) sizes_[index] = 0;
+    }
+  }
   // Both require is_limiting().
   double get_allowance(TimePoint now) {
     advance_time(now);
@@ -44,7 +51,8 @@ class MeanRateLimiter {
     std::fill(sizes_.begin(), std::shift_right(sizes_.begin(), sizes_.end(), count), 0);
     if (is_limiting()) update_allowance();
   }
-  // Every window that includes the current slot must fit, with the reserve for its future slots.
+  // Every window that includes the current slot must fit, with the reserve for its future slots,
+  // and with the record that any allowance admits.
   void update_allowance() {
     double size = slot_reserve_ * static_cast<double>(sizes_.size());
     double max_size = 0;
@@ -52,7 +60,8 @@ class MeanRateLimiter {
       max_size = std::max(max_size, size + slot_size);
       size += slot_size - slot_reserve_;
     }
-    allowance_ = slot_limit_ * static_cast<double>(sizes_.size() - 1) - max_size;
+    allowance_ =
+        slot_limit_ * static_cast<double>(sizes_.size() - 1) - max_size - 2 * PathMtu::kMaxMtu;
   }
 
   // Newest first. One more slot covers a window that starts within one.

@@ -52,7 +52,11 @@ double Pacer::get_allowance(TimePoint now) {
   if (now >= probe_end_) update_bucket(now);
   const double allowance =
       bucket_ ? bucket_->get_tokens(now) : std::numeric_limits<double>::infinity();
-  return limits_mean() ? std::min(allowance, mean_->get_allowance(now)) : allowance;
+  return std::min(allowance, get_mean_allowance(now));
+}
+
+double Pacer::get_mean_allowance(TimePoint now) {
+  return limits_mean() ? mean_->get_allowance(now) : std::numeric_limits<double>::infinity();
 }
 
 void Pacer::charge_bytes(TimePoint now, size_t wire_size) {

@@ -21,9 +21,14 @@ class Pacer {
 
   // See MeanRateLimiter::set_limit. Bytes count from the first call on, and probes obey it too.
   void set_mean_limit(TimePoint now, double bits_per_second, double reserved_bits_per_second);
+  void forget_bytes(TimePoint time) {
+    if (mean_) mean_->forget_bytes(time);
+  }
   bool is_limiting() const { return bucket_ || limits_mean(); }
   // Returns how many bytes may be sent. One more record may be sent unless this is negative.
   double get_allowance(TimePoint now);
+  // The same under the mean limit alone.
+  double get_mean_allowance(TimePoint now);
   void charge_bytes(TimePoint now, size_t wire_size);
   // Returns when to send next. Requires is_limiting().
   TimePoint get_release_time() const;

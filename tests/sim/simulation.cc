@@ -1,8 +1,8 @@
 #include "tests/sim/simulation.h"
 
 #include "lab/check/checker.h"
-#include "tests/sim/fallback_check.h"
 #include "tests/sim/fault_schedule.h"
+#include "tests/sim/traffic_checks.h"
 
 namespace listcast::sim {
 namespace {
@@ -14,6 +14,8 @@ using lab::Comparison;
 // reach the remote backup and one more for the new locators.
 constexpr double kMaxSiteGapMs = 1000 + 2 * 340;
 constexpr double kMinUncongestedMbps = 1;
+// Under congestion. A seed has a few hundred audio packets per flow.
+constexpr double kMinAudioRatio = 0.98;
 
 // Under random loss or congestion no time limit holds in every run, so P2 covers the members whose
 // links have neither.
@@ -60,7 +62,13 @@ void add_expectations(Plan& plan) {
     for (const lab::Site& site : plan.scenario.sites) relay_count += site.relay_count;
     if (relay_count <= 2) expect.back().filter.stream = lab::Stream::kAudio;
   } else if (plan.profile == Profile::kFallback) {
-    add_fallback_expectations(plan);
+    expect.push_back(
+        {"C5",
+         kDeliveryRatio,
+         Comparison::kAtLeast,
+         kMinAudioRatio,
+         lab::Window{to_seconds(plan.single_fault_start + 2s), to_seconds(plan.single_fault_end)},
+         {.stream = lab::Stream::kAudio}});
   } else if (plan.profile == Profile::kDirectoryFaults) {
     expect.push_back({"P8", kDeliveryRatio, Comparison::kAtLeast, 1, run});
   }
@@ -125,16 +133,13 @@ void check_promises(Cluster& cluster, const Plan& plan, SimulationResult& result
     world.add_failure(error);
   }
   check_source_leaves(model, world);
-  if (plan.profile == Profile::kFallback) check_mean_uplink_loads(world, plan);
+  if (plan.profile == Profile::kFallback)
+    result.max_uplink_load_ratio = check_fallback_traffic(cluster, plan);
   for (const auto& check :
        lab::check::check_history(plan.scenario, world.get_history(), 1).checks) {
     if (check.metric == kDeliveryGapMaxMs) {
       result.max_gap_ms = check.value.value_or(0);
       result.max_gap_evidence = check.evidence;
-    }
-    if (check.metric == kUplinkOfferedLoadRatioMax) {
-      result.max_uplink_load_ratio =
-          std::max(result.max_uplink_load_ratio, check.value.value_or(0));
     }
     if (check.status != lab::check::Status::kFail) continue;
     world.add_failure(fmt::format("{} {}: {:g}; {}", check.promise, get_name(check.metric),

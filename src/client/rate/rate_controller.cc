@@ -19,6 +19,11 @@ bool differs_significantly(double value, double reference) {
   return std::abs(value - reference) > reference * kSignificantChangeRatio;
 }
 
+// An absent rate is no limit, and so is an infinite `limit`.
+std::optional<double> limit_rate(std::optional<double> rate, double limit) {
+  return std::isinf(limit) ? rate : std::min(rate.value_or(limit), limit);
+}
+
 congestion::PathId get_path_id(const link::Session& session) {
   return reinterpret_cast<uintptr_t>(&session);
 }
@@ -59,7 +64,10 @@ void RateController::handle_acknowledgements(TimePoint now, const link::Session&
   if (has_host_stalled(now) || is_abandoned_relay(session)) return;
   if (!uplink_.get_rate()) uplink_unlimited_time_ = now;
   add_results(now, session, results, uplink_);
+  if (session.get_tag() == kRelaySessionTag && !results.empty())
+    relay_acknowledged_time_ = results.back().send_time;
   if (!uplink_.is_update_due(now)) return;
+  if (direct_limit_ && direct_limit_->is_probing()) uplink_.discard_loss_evidence();
   uplink_.update_rate(now, get_round_trip_time(now));
   update_uplink_pacer(now);
 }
@@ -78,16 +86,33 @@ void RateController::handle_arrivals(TimePoint now, const link::Session& session
       now < downlink_unlimited_time_ + kRelayFailureDetectionTime) {
     downlink_ = congestion::CongestionController(congestion::Side::kReceiver);
   }
-  if (is_abandoned_relay(session) || has_host_stalled(now)) return;
+  // A direct path includes its sender's uplink, which that sender's probes fill.
+  const bool is_direct = session.get_tag() != kRelaySessionTag;
+  if (has_host_stalled(now) || (is_direct ? attachments_.has_relay() : is_abandoned_relay(session)))
+    return;
   if (!downlink_.get_rate()) downlink_unlimited_time_ = now;
+  if (is_direct && std::ranges::any_of(results, &link::PacketResult::is_padding)) {
+    downlink_.handle_remote_backlog(now + congestion::kMaxBucketDuration / 2);
+  }
   add_results(now, session, results, downlink_);
   if (!downlink_.is_update_due(now)) return;
   downlink_.update_rate(now, get_round_trip_time(now) + uplink_.get_queue_delay());
   update_downlink_pacers(now);
 }
 
+std::optional<double> RateController::get_uplink_capacity() const {
+  const std::optional<double> rate = uplink_.get_sustained_rate();
+  return direct_limit_ ? limit_rate(rate, direct_limit_->get_layer_capacity()) : rate;
+}
+
+std::optional<double> RateController::get_burst_capacity() const {
+  const std::optional<double> rate = uplink_.get_rate();
+  return direct_limit_ ? limit_rate(rate, direct_limit_->get_burst_capacity()) : rate;
+}
+
 std::optional<double> RateController::get_encoder_capacity() const {
-  const std::optional<double> rate = apply_ceiling(uplink_.get_rate());
+  std::optional<double> rate = uplink_.get_rate();
+  if (direct_limit_) rate = limit_rate(rate, direct_limit_->get_encoder_capacity());
   if (!rate) return std::nullopt;
   const Duration excess_backlog =
       std::clamp(get_backlog() - congestion::kMeasurementInterval, 0ns, kMaxVideoBacklog);
@@ -95,17 +120,11 @@ std::optional<double> RateController::get_encoder_capacity() const {
          (1 - to_seconds(excess_backlog) / to_seconds(kBacklogDrainTime));
 }
 
-std::optional<double> RateController::apply_ceiling(std::optional<double> rate) const {
-  if (!has_ceiling()) return rate;
-  const double ceiling = max_direct_bits_per_second_ / congestion::kPacingRatio;
-  return std::min(rate.value_or(ceiling), ceiling);
-}
-
 Duration RateController::get_backlog() const {
   size_t size = 0;
   for (const link::Session* session : list_media_sessions()) size += session->get_queue_size();
   // Behind a closed window, an unlimited link collects video at the rate of the sources.
-  const double rate = apply_ceiling(uplink_.get_rate()).value_or(uplink_demand_);
+  const double rate = get_burst_capacity().value_or(uplink_demand_);
   return rate > 0 ? from_seconds(8.0 * size / (rate * congestion::kPacingRatio)) : 0ns;
 }
 
@@ -122,43 +141,37 @@ void RateController::discard_backlog(TimePoint now) {
   for (link::Session* session : list_media_sessions()) session->expire_bulk_records(now);
 }
 
-void RateController::set_direct_load(TimePoint now, double demand, double audio_rate) {
-  if (!direct_load_) direct_load_ = DirectLoad{};
-  direct_load_->time = now;
-  direct_load_->peak_demand = std::max(direct_load_->peak_demand, demand);
-  direct_load_->audio_bits_per_second = audio_rate;
-  // The other members may return to their relays later than this one.
-  direct_load_->has_ceiling |= !attachments_.has_relay();
-  if (!has_ceiling()) uplink_.expect_demand(demand);
-  if (!direct_load_->has_had_limit && !uplink_.get_rate() && demand > 0) {
-    uplink_.set_demand({.bits_per_second = demand,
-                        .ceiling = apply_ceiling(std::nullopt).value_or(Demand{}.ceiling)});
-    uplink_.limit_to_carried_rate();
+void RateController::set_direct_load(TimePoint now, const DirectLoad& load) {
+  if (!direct_limit_) {
+    direct_limit_.emplace(uplink_, max_direct_bits_per_second_);
+    // What a relay acknowledged before its failure would delay the search of a loose bound.
+    if (!load.has_relay && direct_limit_->is_bound_loose()) {
+      endpoint_.restart_mean_rate(relay_acknowledged_time_);
+    }
   }
-  direct_load_->has_had_limit |= uplink_.get_rate().has_value();
+  direct_limit_->set_load(now, load);
   update_uplink_pacer(now);
 }
 
 void RateController::expire_direct_load(TimePoint now) {
-  if (!direct_load_ || now <= direct_load_->time + link::MeanRateLimiter::kWindow) return;
-  // The ceiling has hidden any limit above it.
-  if (!uplink_.get_rate() && fills_ceiling()) uplink_.set_capacity(max_direct_bits_per_second_);
-  direct_load_.reset();
+  if (direct_limit_ && now > direct_limit_->get_load_time() + link::MeanRateLimiter::kWindow) {
+    direct_limit_.reset();
+  }
 }
 
 void RateController::set_demand(TimePoint now, Demand uplink, Demand downlink) {
   // A delay that set a limit just before the client left a faulty relay was that relay's.
   if (const link::Session* session =
           find_relay_session(std::exchange(uplink_relay_, attachments_.get_plan().media_relay));
-      session && is_abandoned_relay(*session) && !direct_load_ &&
+      session && is_abandoned_relay(*session) && !direct_limit_ &&
       !uplink_.get_measured_capacity() &&
       now < uplink_unlimited_time_ + kRelayFailureDetectionTime) {
     uplink_.remove_limit();
   }
   if (std::exchange(uplink_demand_, uplink.bits_per_second) == 0) video_start_time_ = now;
-  uplink.ceiling = apply_ceiling(std::nullopt).value_or(uplink.ceiling);
   update_uplink_pacer(now);
-  uplink_.set_demand(uplink);
+  // The search of the bound replaces that of the controller.
+  uplink_.set_demand(direct_limit_ ? Demand{} : uplink);
   downlink_demand_ = downlink.bits_per_second;
   downlink_.set_demand(downlink);
   allocated_capacities_ = get_capacities();
@@ -209,27 +222,28 @@ void RateController::update_uplink_pacer(TimePoint now) {
   // Without video nothing probes a link, so a limit would outlast its cause. A starting fallback
   // has no demand only until its first direct session.
   if (uplink_demand_ == 0 && attachments_.has_relay()) uplink_.remove_limit();
-  double mean_limit =
-      has_ceiling() ? max_direct_bits_per_second_ : std::numeric_limits<double>::infinity();
-  // Video starts unpaced, so its first seconds make up for that once the link has shown its limit.
-  if (const auto capacity = uplink_.get_measured_capacity();
-      capacity && (has_ceiling() || now < video_start_time_ + 2 * link::MeanRateLimiter::kWindow)) {
-    // Half of the pacer's margin for the error of the estimate is left to bursts.
-    mean_limit = std::min(mean_limit, *capacity * (1 + congestion::kPacingRatio) / 2);
+  double mean_limit = 0;
+  if (direct_limit_) {
+    mean_limit = direct_limit_->get_mean_rate();
+    uplink_.raise_to_bound();
+  } else if (now < video_start_time_ + 2 * link::MeanRateLimiter::kWindow) {
+    // Video starts unpaced, so its first seconds make up for that once the link has shown its
+    // limit. Half of the pacer's margin for the error of the estimate is left to bursts.
+    mean_limit = uplink_.get_measured_capacity().value_or(0) * (1 + congestion::kPacingRatio) / 2;
   }
   // Feedback and repairs add to the audio.
   endpoint_.set_mean_rate_limit(
-      now, std::isinf(mean_limit) ? 0 : mean_limit,
-      (direct_load_ ? direct_load_->audio_bits_per_second : kAssumedAudioBitsPerSecond) /
+      now, mean_limit,
+      (direct_limit_ ? direct_limit_->get_load().audio_rate : kAssumedAudioBitsPerSecond) /
           congestion::kFillRatio);
-  // Sources that have filled the ceiling gain nothing from bursts above it.
-  const double rate =
-      (fills_ceiling() ? apply_ceiling(uplink_.get_rate()) : uplink_.get_rate()).value_or(0) *
-      congestion::kPacingRatio;
+  const double rate = get_burst_capacity().value_or(0) * congestion::kPacingRatio;
   if (std::exchange(uplink_pacing_rate_, rate) != rate) {
     endpoint_.set_pacing_rate(now, rate, kBurstDuration);
   }
-  const auto probe = uplink_.poll_probe_request();
+  std::optional<congestion::ProbeRequest> probe = uplink_.poll_probe_request();
+  if (direct_limit_ && !list_media_sessions().empty()) {
+    probe = direct_limit_->update_search(now, endpoint_.get_mean_allowance(now));
+  }
   if (!probe || rate == 0) return;
   for (link::Session* session : list_media_sessions()) {
     session->start_capacity_probe(now, probe->bits_per_second, probe->duration);

@@ -2,6 +2,7 @@
 
 #include "client/common/peer.h"
 #include "client/paths/attachment_set.h"
+#include "client/rate/direct_limit.h"
 #include "congestion/congestion_controller.h"
 
 namespace listcast::client {
@@ -40,9 +41,7 @@ class RateController {
   void handle_relay_backlog(TimePoint now) { uplink_.handle_remote_backlog(now); }
 
   // The rates to divide among layers, or nothing for a link without a known limit.
-  std::optional<double> get_uplink_capacity() const {
-    return apply_ceiling(uplink_.get_sustained_rate());
-  }
+  std::optional<double> get_uplink_capacity() const;
   std::optional<double> get_downlink_capacity() const { return downlink_.get_sustained_rate(); }
   // The rate for the encoders. It is lower while a queue or the pacer's backlog has to drain.
   std::optional<double> get_encoder_capacity() const;
@@ -53,10 +52,8 @@ class RateController {
   bool is_overloaded() const;
   void discard_backlog(TimePoint now);
 
-  // Direct copies multiply the load at once, so the uplink starts from what it has delivered. In a
-  // fallback it also stays below a ceiling, because a policer gives no signal before it is
-  // exceeded. `audio_rate` is the part of `demand` that cannot wait.
-  void set_direct_load(TimePoint now, double demand, double audio_rate);
+  // Call before each allocation with direct receivers.
+  void set_direct_load(TimePoint now, const DirectLoad& load);
   // Direct copies may still be queued, and count toward the mean.
   void expire_direct_load(TimePoint now);
   // Call after each allocation.
@@ -67,27 +64,16 @@ class RateController {
  private:
   using Sessions = absl::InlinedVector<link::Session*, kMaxPeerCount + 1>;
 
-  struct DirectLoad {
-    double audio_bits_per_second = 0;
-    double peak_demand = 0;
-    TimePoint time;
-    bool has_ceiling = false;
-    bool has_had_limit = false;
-  };
-
   // Delays and losses around a stall of this host measure the stall, not the link.
   bool has_host_stalled(TimePoint now) const {
     return now - kTiming.convergence_time < endpoint_.get_stall_time();
   }
-  bool has_ceiling() const { return direct_load_ && direct_load_->has_ceiling; }
-  bool fills_ceiling() const {
-    return has_ceiling() && direct_load_->peak_demand > max_direct_bits_per_second_;
-  }
-  std::optional<double> apply_ceiling(std::optional<double> rate) const;
+  // The rate for the pacer, before its margin.
+  std::optional<double> get_burst_capacity() const;
   std::array<double, 3> get_capacities() const;
   link::Session* find_relay_session(RelayId relay) const;
-  // The relay's session comes first.
   bool is_abandoned_relay(const link::Session& session) const;
+  // The relay's session comes first.
   Sessions list_media_sessions() const;
   Duration get_round_trip_time(TimePoint now) const;
   void update_uplink_pacer(TimePoint now);
@@ -97,11 +83,13 @@ class RateController {
   const PeerTable& peers_;
   const AttachmentSet& attachments_;
   const double max_direct_bits_per_second_;
-  std::optional<DirectLoad> direct_load_;
   congestion::CongestionController uplink_{congestion::Side::kSender};
+  std::optional<DirectLimit> direct_limit_;
   congestion::CongestionController downlink_{congestion::Side::kReceiver};
   std::array<double, 3> allocated_capacities_{};
   TimePoint video_start_time_;
+  // When the last datagram that a relay acknowledged was sent.
+  TimePoint relay_acknowledged_time_;
   double uplink_demand_ = 0;
   double downlink_demand_ = 0;
   // 0 without a limit.

@@ -82,14 +82,19 @@ double allocate_listed_video(const UplinkRequest& request, double budget,
 
 void allocate_direct_video(const UplinkRequest& request, double budget,
                            UplinkAllocation& allocation) {
+  PeerMask direct = 0;
+  for (const size_t slot : request.direct_receivers) direct |= to_bit(slot);
   std::vector<LayerChoice> choices;
   for (const auto& source : request.video_sources) {
+    // The preferred receivers inherit the discount of flowing copies, whoever got those first.
+    std::array<int, kMaxTracksPerMember> copy_counts{};
     for (const size_t slot : request.direct_receivers) {
       LayerChoice choice{slot};
       for (const UplinkTrack& track : source) {
         if ((track.declining_receivers & to_bit(slot)) != 0) continue;
         choice.layers.push_back(
-            {track.id, track.bits_per_second, (track.current_receivers & to_bit(slot)) != 0});
+            {track.id, track.bits_per_second,
+             ++copy_counts[track.id] <= std::popcount<PeerMask>(track.current_receivers & direct)});
       }
       if (!choice.layers.empty()) choices.push_back(std::move(choice));
     }

@@ -40,14 +40,12 @@ Demand UplinkPlanner::update_plan(TimePoint now, MemberId member, const Tracks& 
   }
   UplinkAllocation allocation = allocate_uplink(request);
   if (!request.direct_receivers.empty() || router_.get_mode() == TransportMode::kDirect) {
-    double demand = allocation.get_video_demand();
-    if (request.capacity && router_.get_mode() != TransportMode::kDirect) {
-      // Without a ceiling, the end of the limit would admit every copy at once.
-      UplinkRequest unlimited_request = request;
-      unlimited_request.capacity.reset();
-      demand = allocate_uplink(unlimited_request).get_video_demand();
-    }
-    rate_controller_.set_direct_load(now, demand, allocation.audio_bits_per_second);
+    const bool has_relay = router_.get_mode() == TransportMode::kMixed;
+    rate_controller_.set_direct_load(
+        now, {.demand = allocation.get_video_demand(),
+              .audio_rate = allocation.audio_bits_per_second,
+              .relayed_video_rate = has_relay ? allocation.listed_bits_per_second : 0,
+              .has_relay = has_relay});
   } else {
     rate_controller_.expire_direct_load(now);
   }

@@ -1,0 +1,90 @@
+#include "client/rate/direct_limit.h"
+
+#include "client/rate/layer_fitting.h"
+
+namespace listcast::client {
+
+using congestion::kPacingRatio;
+using congestion::kProbeGain;
+
+void DirectLimit::set_load(TimePoint now, const DirectLoad& load) {
+  load_ = load;
+  load_time_ = now;
+  peak_demand_ = std::max(peak_demand_, load.demand);
+  is_fallback_ |= !load.has_relay;
+}
+
+double DirectLimit::get_max_rate() const {
+  return is_fallback_ ? max_bits_per_second_ : std::numeric_limits<double>::infinity();
+}
+
+double DirectLimit::get_target_rate(double demand_ratio) const {
+  // The last few percent are not worth another probe.
+  return std::min((1 + kPacingRatio) / 2 * get_max_rate(), demand_ratio * peak_demand_);
+}
+
+double DirectLimit::add_headroom(double rate) const {
+  const double capacity = std::min(uplink_.get_bound().get_estimate().value_or(2 * rate),
+                                   uplink_.get_measured_capacity().value_or(2 * rate));
+  return std::min(kProbeGain * rate, kFillRatio * capacity);
+}
+
+bool DirectLimit::is_bound_loose() const {
+  const double rate = uplink_.get_bound().get_rate();
+  return add_headroom(rate) >= kProbeGain * rate;
+}
+
+double DirectLimit::get_proven_rate() const {
+  // The link has carried the relayed video before, and its keyframes.
+  return std::max({uplink_.get_bound().get_rate(), congestion::kMinBitsPerSecond, load_.audio_rate,
+                   load_.relayed_video_rate > 0
+                       ? add_headroom(load_.audio_rate + load_.relayed_video_rate)
+                       : 0});
+}
+
+double DirectLimit::get_mean_rate() const {
+  double rate = get_proven_rate();
+  // A bound that only shows what the member has sent leaves no room for the probes that raise it.
+  // They stop at the first queue, and the first search also has the room of the withheld video.
+  if (search_.is_first_search() && is_fallback_)
+    rate = std::max(rate, std::min(add_headroom(rate), 3 * load_.audio_rate));
+  if (search_.is_searching())
+    rate = std::max(rate, load_.audio_rate + kMinSharedVideoBitsPerSecond);
+  return std::min(rate, get_max_rate());
+}
+
+double DirectLimit::get_burst_capacity() const {
+  const double rate = get_proven_rate();
+  if (peak_demand_ <= get_max_rate() && rate >= get_target_rate(kProbeGain) &&
+      !uplink_.get_bound().get_estimate())
+    return std::numeric_limits<double>::infinity();
+  // Sources that fill the maximum gain nothing from bursts above it.
+  return (peak_demand_ > get_max_rate() ? std::min(rate, get_max_rate()) : rate) / kPacingRatio;
+}
+
+double DirectLimit::get_layer_capacity() const {
+  // The first search needs the room that direct video would take.
+  if (search_.is_first_search() && peak_demand_ > get_proven_rate()) {
+    return (load_.audio_rate + load_.relayed_video_rate) / kFillRatio / kPacingRatio;
+  }
+  return std::min(get_proven_rate(), get_max_rate()) / kPacingRatio;
+}
+
+double DirectLimit::get_encoder_capacity() const {
+  if (!is_fallback_) return std::numeric_limits<double>::infinity();
+  // An encoder that fills the bound would leave no room for probes.
+  return std::min(get_proven_rate(), get_max_rate()) / kPacingRatio /
+         (search_.is_searching() ? 2 : 1);
+}
+
+std::optional<congestion::ProbeRequest> DirectLimit::update_search(TimePoint now,
+                                                                   double spare_byte_count) {
+  return search_.update_search(now, uplink_.get_bound(),
+                               {.sufficient_bits_per_second = get_target_rate(kProbeGain),
+                                .target_bits_per_second = get_target_rate(2),
+                                .carried_bits_per_second = uplink_.get_carried_rate(),
+                                .sent_bits_per_second = load_.audio_rate + load_.relayed_video_rate,
+                                .spare_bit_count = 8 * spare_byte_count});
+}
+
+}  // namespace listcast::client

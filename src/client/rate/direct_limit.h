@@ -1,0 +1,61 @@
+#pragma once
+
+#include "congestion/bound_search.h"
+#include "congestion/congestion_controller.h"
+
+namespace listcast::client {
+
+// What a member would send while some receivers need copies of their own, in bits per second.
+struct DirectLoad {
+  // With every copy of the video; 0 without video.
+  double demand = 0;
+  // The parts that no limit holds back: all audio, and the one copy of video for the relay.
+  double audio_rate = 0;
+  double relayed_video_rate = 0;
+  bool has_relay = false;
+};
+
+// Direct copies multiply the load at once, so they are sent only within a lower bound of the
+// uplink's capacity, which a search raises. Without a relay there is also a fixed maximum, because
+// a policer gives no signal before it is exceeded.
+class DirectLimit {
+ public:
+  DirectLimit(const congestion::CongestionController& uplink, double max_bits_per_second)
+      : uplink_(uplink), max_bits_per_second_(max_bits_per_second) {}
+
+  void set_load(TimePoint now, const DirectLoad& load);
+  const DirectLoad& get_load() const { return load_; }
+  TimePoint get_load_time() const { return load_time_; }
+  // Whether the member has been without a relay. The others may return to theirs later.
+  bool is_fallback() const { return is_fallback_; }
+
+  // Whether the bound shows only what the member has sent, and the link may carry much more.
+  bool is_bound_loose() const;
+  // The limit over any 2 s, probes included.
+  double get_mean_rate() const;
+  // These replace the congestion controller's rate where they are lower.
+  double get_burst_capacity() const;
+  double get_layer_capacity() const;
+  double get_encoder_capacity() const;
+
+  // `spare_byte_count` is what the limit over 2 s allows now.
+  std::optional<congestion::ProbeRequest> update_search(TimePoint now, double spare_byte_count);
+  bool is_probing() const { return search_.is_probing(); }
+
+ private:
+  double get_max_rate() const;
+  double get_target_rate(double demand_ratio) const;
+  // Returns half as much again as `rate`, unless the measured capacity is lower.
+  double add_headroom(double rate) const;
+  double get_proven_rate() const;
+
+  const congestion::CongestionController& uplink_;
+  double max_bits_per_second_;
+  DirectLoad load_;
+  TimePoint load_time_;
+  double peak_demand_ = 0;
+  bool is_fallback_ = false;
+  congestion::BoundSearch search_;
+};
+
+}  // namespace listcast::client

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "congestion/capacity_bound.h"
+#include "congestion/capacity_prober.h"
+
+namespace listcast::congestion {
+
+// Raises a CapacityBound with probes of doubling rates. Each waits until it fits into what the
+// bound allows over 2 s, so a search cannot overload the link on that time scale.
+class BoundSearch {
+ public:
+  struct Input {
+    // A search starts while the bound is below the first rate, and ends at the second.
+    double sufficient_bits_per_second = 0;
+    double target_bits_per_second = 0;
+    // A rate that the link has carried for one measurement interval, and the current load.
+    double carried_bits_per_second = 0;
+    double sent_bits_per_second = 0;
+    // What a probe may add to that load.
+    double spare_bit_count = 0;
+  };
+
+  std::optional<ProbeRequest> update_search(TimePoint now, const CapacityBound& bound,
+                                            const Input& input);
+  bool is_searching() const { return search_.has_value(); }
+  bool is_probing() const { return search_ && search_->is_running; }
+  bool is_first_search() const { return search_ && interval_ == 0ns; }
+
+ private:
+  struct Search {
+    // The next probe, or the running one.
+    ProbeRequest probe;
+    bool is_running = false;
+    // When that probe was selected or started.
+    TimePoint time;
+    double initial_bits_per_second = 0;
+    int saturation_count = 0;
+  };
+
+  void start_search(TimePoint now, const CapacityBound& bound, const Input& input);
+  // Returns false if no further probe would raise the bound.
+  bool select_next_probe(TimePoint now, const CapacityBound& bound, double max_rate,
+                         Search& search) const;
+
+  std::optional<Search> search_;
+  TimePoint end_time_;
+  // Between searches; 0 until the first has ended.
+  Duration interval_{};
+};
+
+}  // namespace listcast::congestion

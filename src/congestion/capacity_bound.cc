@@ -1,0 +1,113 @@
+#include "congestion/capacity_bound.h"
+
+#include <algorithm>
+#include <bit>
+#include <limits>
+#include <utility>
+
+namespace listcast::congestion {
+namespace {
+
+constexpr int kHistorySize = std::numeric_limits<uint32_t>::digits;
+// Of separate losses in the history. Random loss of a few percent rarely has as many.
+constexpr int kMinPolicedBurstCount = 4;
+
+// A larger sample includes earlier datagrams whose arrival times are unknown.
+double count_bits(const Sample& sample) {
+  return std::min(8.0 * sample.size, kMaxDatagramBitCount);
+}
+
+}  // namespace
+
+void CapacityBound::add_samples(Samples samples, Duration min_queue_delay) {
+  for (const Sample& sample : samples) {
+    last_entry_time_ = sample.entry_time;
+    // A queue's overflow adds nothing to what its delay shows.
+    const bool is_saturated = sample.is_lost
+                                  ? add_loss(sample) && sample.get_queue_delay() < min_queue_delay
+                                  : add_delivery(sample, min_queue_delay);
+    if (is_saturated)
+      extend_saturation(sample,
+                        std::min(2 * mean_jitter_, min_queue_delay / 2) + min_queue_delay / 8);
+    last_departure_time_ = sample.departure_time;
+  }
+}
+
+bool CapacityBound::add_delivery(const Sample& sample, Duration min_queue_delay) {
+  loss_history_ <<= 1;
+  update_periods(sample);
+  const TimePoint departure_time = sample.departure_time - sample.overtaking_duration;
+  if (sample.entry_time > drop_time_ && departure_time > saturation_.start_time) {
+    saturated_bit_count_ += count_bits(sample);
+  }
+  const Duration delay = departure_time - sample.entry_time;
+  if (delay >= std::min(min_queue_delay, min_queue_delay / 2 + 2 * mean_jitter_)) return true;
+  if (delay > min_queue_delay / 4 + 2 * mean_jitter_) queue_time_ = sample.entry_time;
+  if (last_departure_time_ < sample.entry_time)
+    mean_jitter_ += (delay - mean_jitter_) / kHistorySize;
+  return false;
+}
+
+bool CapacityBound::add_loss(const Sample& sample) {
+  // A bucket refills after its last drop.
+  if (sample.entry_time > std::exchange(loss_time_, sample.entry_time) + kMeasurementInterval) {
+    loss_history_ = 0;
+  }
+  loss_history_ = loss_history_ << 1 | 1;
+  const int burst_count = std::popcount(loss_history_ & ~(loss_history_ << 1));
+  return burst_count >= kMinPolicedBurstCount ||
+         std::popcount(loss_history_) >= 3 * kMinPolicedBurstCount;
+}
+
+void CapacityBound::extend_saturation(const Sample& sample, Duration max_jitter) {
+  if (sample.departure_time > saturation_.end_time + kMeasurementInterval / 2) {
+    saturation_.start_time =
+        sample.is_lost ? sample.entry_time : sample.departure_time - sample.overtaking_duration;
+    saturated_bit_count_ = 0;
+    // What entered before a drop may arrive after it, but has taken its tokens before.
+    drop_time_ = sample.is_lost ? sample.entry_time : TimePoint::min();
+  }
+  saturation_ = {saturation_.start_time, sample.departure_time, saturated_bit_count_,
+                 sample.is_lost};
+  if (saturation_.get_rate() > 0) estimate_ = saturation_.get_rate();
+  // A shorter queue may be a receiver's.
+  if (saturation_.get_duration() < kMeasurementInterval * (sample.is_lost ? 2 : 5) / 4) return;
+  is_policed_ |= sample.is_lost;
+  // An empty bucket may have almost enough tokens for one datagram.
+  raise_rate(saturation_.bit_count - kMaxDatagramBitCount, saturation_.get_duration() + max_jitter);
+}
+
+void CapacityBound::update_periods(const Sample& sample) {
+  const double bucket_bit_count = std::max(
+      kMaxBucketBitCount, is_policed_ ? bits_per_second_ * to_seconds(kMaxBucketDuration) : 0);
+  double fill_rate = std::max(bits_per_second_, kMinBitsPerSecond / 2);
+  for (Period& period : periods_) {
+    if (period.bit_count == 0 ||
+        period.bit_count < fill_rate * to_seconds(sample.entry_time - period.start_time))
+      period = {sample.entry_time};
+    period.bit_count += count_bits(sample);
+    raise_rate(period.bit_count - bucket_bit_count,
+               sample.departure_time - period.start_time + 2 * mean_jitter_);
+    fill_rate *= 2;
+  }
+}
+
+void CapacityBound::raise_rate(double bit_count, Duration duration) {
+  bits_per_second_ =
+      std::max(bits_per_second_, bit_count / to_seconds(std::max<Duration>(duration, 1ms)));
+}
+
+void CapacityBound::handle_capacity(double capacity) {
+  // A measurement that contradicts the bound may be too high itself.
+  if (capacity < kFillRatio * bits_per_second_) {
+    capacity *= kFillRatio;
+    estimate_ = capacity;
+    periods_ = {};
+    saturation_ = {last_entry_time_, last_entry_time_};
+    saturated_bit_count_ = 0;
+    drop_time_ = last_entry_time_;
+  }
+  bits_per_second_ = std::min(bits_per_second_, capacity);
+}
+
+}  // namespace listcast::congestion

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+
+#include "congestion/samples.h"
+
+namespace listcast::congestion {
+
+// A lower bound of a link's capacity: the least rate at which a token bucket could have passed
+// what the link has delivered. An estimate errs in both directions, and so cannot keep a limit.
+class CapacityBound {
+ public:
+  // A shaper with a deeper bucket gives no earlier signal than a policer.
+  static constexpr double kMaxBucketBitCount = 8 * 64 * 1024;
+
+  // The last period that began and ended with an empty bucket: with a queue, or a policer's drop.
+  struct Saturation {
+    Duration get_duration() const { return end_time - start_time; }
+    // An estimate of the capacity, or 0 if the period is too short for one.
+    double get_rate() const {
+      return 3 * get_duration() >= kMeasurementInterval ? bit_count / to_seconds(get_duration())
+                                                        : 0;
+    }
+
+    TimePoint start_time = TimePoint::min();
+    TimePoint end_time = TimePoint::min();
+    double bit_count = 0;
+    bool has_drops = false;
+  };
+
+  // A sample that waited `min_queue_delay` has found the bucket empty.
+  void add_samples(Samples samples, Duration min_queue_delay);
+  // The link has been measured at `capacity`, which refutes a higher bound.
+  void handle_capacity(double capacity);
+
+  // In bits per second, with IP and UDP headers.
+  double get_rate() const { return bits_per_second_; }
+  const Saturation& get_saturation() const { return saturation_; }
+  // The rate of the last saturation that showed one.
+  std::optional<double> get_estimate() const { return estimate_; }
+  // When a sample last entered that found the beginning of a queue.
+  TimePoint get_queue_time() const { return queue_time_; }
+  TimePoint get_last_entry_time() const { return last_entry_time_; }
+
+ private:
+  struct Period {
+    TimePoint start_time;
+    double bit_count = 0;
+  };
+
+  // Both return whether the sample has found the bucket empty.
+  bool add_delivery(const Sample& sample, Duration min_queue_delay);
+  bool add_loss(const Sample& sample);
+  void extend_saturation(const Sample& sample, Duration max_jitter);
+  void update_periods(const Sample& sample);
+  void raise_rate(double bit_count, Duration duration);
+
+  double bits_per_second_ = 0;
+  TimePoint last_entry_time_ = TimePoint::min();
+  TimePoint last_departure_time_;
+  TimePoint queue_time_;
+  // One bit per sample, with the newest lowest.
+  uint32_t loss_history_ = 0;
+  TimePoint loss_time_;
+  bool is_policed_ = false;
+  // The mean delay of the samples that found the link idle.
+  Duration mean_jitter_ = kMeasurementInterval / 10;
+
+  Saturation saturation_;
+  std::optional<double> estimate_;
+  // Delivered since the start of `saturation_`, and entered after `drop_time_`.
+  double saturated_bit_count_ = 0;
+  TimePoint drop_time_;
+
+  // Each is the time since a bucket was full, for buckets that fill at 1, 2 and 4 times the bound.
+  std::array<Period, 3> periods_;
+};
+
+}  // namespace listcast::congestion

@@ -1,0 +1,66 @@
+#include "tests/sim/traffic_checks.h"
+
+#include "tests/sim/faults.h"
+
+namespace listcast::sim {
+namespace {
+
+constexpr Duration kPeriod = 2s;
+// A slower policer gives no signal before its first drop, so C5 applies from 2 s after that.
+constexpr double kMinAlwaysCheckedPolicerMbps = 5;
+
+struct Peak {
+  double byte_count = 0;
+  SimTime end_time{};
+};
+
+// Returns the most that `senders` sent together in any kPeriod between `from` and `to`.
+Peak find_peak(const FaultyNetwork& network, const Processes& senders, SimTime from, SimTime to) {
+  std::vector<FaultyNetwork::SentDatagram> datagrams;
+  for (const Process* sender : senders) {
+    std::ranges::copy_if(
+        network.get_sent_datagrams(sender->get_host()), std::back_inserter(datagrams),
+        [&](const auto& datagram) { return datagram.time >= from && datagram.time < to; });
+  }
+  std::ranges::sort(datagrams, {}, &FaultyNetwork::SentDatagram::time);
+  Peak peak;
+  double byte_count = 0;
+  auto oldest = datagrams.begin();
+  for (const FaultyNetwork::SentDatagram& datagram : datagrams) {
+    byte_count += datagram.wire_size;
+    for (; oldest->time <= datagram.time - kPeriod; ++oldest) byte_count -= oldest->wire_size;
+    if (byte_count > peak.byte_count) peak = {byte_count, datagram.time};
+  }
+  return peak;
+}
+
+}  // namespace
+
+double check_fallback_traffic(Cluster& cluster, const Plan& plan) {
+  double max_ratio = 0;
+  for (ClientProcess& client : cluster.clients) {
+    const lab::HomeLinkClass& link =
+        plan.scenario.home_links.classes[plan.clients[client.get_participant()].home_link_class];
+    SimTime start_time = plan.single_fault_start;
+    if (link.queue == emulation::QueueDiscipline::kPolicer &&
+        link.up_mbps < kMinAlwaysCheckedPolicerMbps) {
+      start_time = std::min(cluster.network.find_uplink_drop(client.get_host(), start_time),
+                            plan.single_fault_end) +
+                   2s;
+    }
+    const Peak peak = find_peak(cluster.network, {&client}, start_time, plan.single_fault_end);
+    const double ratio = 8e-6 * peak.byte_count / (link.up_mbps * to_seconds(kPeriod));
+    max_ratio = std::max(max_ratio, ratio);
+    if (ratio <= 1) continue;
+    cluster.world.add_failure(
+        fmt::format("C5: {} offered {:.3f} times its uplink of {} Mbps in the 2 s before {:.2f} s; "
+                    "{} with a bucket of {} bytes, jitter {} ms, loss {}%, fallback from {:.2f} s",
+                    client.get_name(), ratio, link.up_mbps, to_seconds(peak.end_time),
+                    std::array{"FIFO", "fair queue", "policer"}[static_cast<size_t>(link.queue)],
+                    link.burst_bytes.value_or(0), link.jitter_ms, link.loss_percent,
+                    to_seconds(plan.single_fault_start)));
+  }
+  return max_ratio;
+}
+
+}  // namespace listcast::sim
