@@ -19,7 +19,10 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
     ++statistics_.dropped_record_count;
     return false;
   }
-  if (options.is_extra && !get_budget().try_charge(size, options.is_priority)) return false;
+  if (options.is_extra && (get_pacer().get_mean_allowance(now) < static_cast<double>(size) ||
+                           !get_budget().try_charge(size, options.is_priority))) {
+    return false;
+  }
   if (is_latest_value) {
     queue_.remove_latest_value(type);
     epoch_->repair_buffer.remove_latest_value(type);
