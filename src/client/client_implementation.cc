@@ -34,6 +34,7 @@ ClientCore::Implementation::Implementation(ClientOptions options, DatagramSink& 
 void ClientCore::Implementation::handle_datagram(TimePoint now, const SocketAddress& source,
                                                  MutableBytes datagram, Duration read_delay) {
   if (link::get_channel(datagram) == link::Channel::kMedia) {
+    if (close_repeater_.handle_datagram(now, source, datagram)) return;
     events_.set_borrowed_datagram(datagram);
     if (MediaSession* session = find_running_session())
       session->handle_datagram(now, source, datagram, read_delay);
@@ -234,7 +235,7 @@ void ClientCore::Implementation::start_membership(
   auto membership = std::make_unique<Membership>(get_cluster(), sink_, random_);
   membership->media_session = std::make_unique<MediaSession>(
       MediaSession::Dependencies{settings, membership->directory, has_pending_events_, sink_,
-                                 random_, events_, statistics, resumption,
+                                 close_repeater_, random_, events_, statistics, resumption,
                                  options_.max_direct_bits_per_second},
       topology,
       AttachmentOptions{topology::hash_call_name(claims.call),

@@ -98,6 +98,7 @@ class ClientCore::Implementation {
   // The last token that the directory accepted, or the initial one.
   std::string accepted_token_ = options_.token;
   DatagramSink& sink_;
+  link::CloseRepeater close_repeater_{sink_};
   Random& random_;
   EventQueue events_;
   // Oldest first.

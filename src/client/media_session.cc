@@ -34,7 +34,9 @@ MediaSession::MediaSession(const Dependencies& dependencies, const topology::Top
       uplink_planner_(peers_, sender_, router_, rate_controller_),
       control_(peers_, attachments_, router_, dependencies.directory, dependencies.statistics),
       receiver_(peers_, router_, dependencies.events, dependencies.statistics),
-      locator_publisher_(attachments_, peers_, dependencies.directory) {}
+      locator_publisher_(attachments_, peers_, dependencies.directory) {
+  endpoint_.set_close_repeater(dependencies.close_repeater);
+}
 
 void MediaSession::apply_roster(TimePoint now) {
   const membership::Roster& roster = dependencies_.directory.get_roster();

@@ -36,6 +36,7 @@ class MediaSession final : private link::EndpointHandler {
     // Set after each use of `directory` that may have queued an event or moved its deadline.
     bool& is_directory_changed;
     DatagramSink& sink;
+    link::CloseRepeater& close_repeater;
     Random& random;
     EventQueue& events;
     ClientStatistics& statistics;

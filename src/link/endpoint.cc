@@ -98,6 +98,11 @@ void Endpoint::close(TimePoint now, Session& session) {
   if (session.is_established()) {
     session.flush_before_close(now);
     session.send_control(now, session.peer_address_, ControlType::kClose, 0);
+    if (close_repeater_ != nullptr) {
+      close_repeater_->add_session(now, session.id_, session.peer_address_,
+                                   session.statistics_.smoothed_rtt,
+                                   std::move(session.epoch_->send));
+    }
   }
   destroy_session(now, session);
 }

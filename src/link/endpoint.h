@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "base/token_bucket.h"
 #include "crypto/keys.h"
+#include "link/close_repeater.h"
 #include "link/session.h"
 #include "link/timer_heap.h"
 #include "link/types.h"
@@ -140,6 +141,8 @@ class Endpoint {
 
   // Sends what is queued, tells the peer, and invalidates `session`.
   void close(TimePoint now, Session& session);
+  // close() hands its sessions to `repeater`, which outlives the endpoint.
+  void set_close_repeater(CloseRepeater& repeater) { close_repeater_ = &repeater; }
 
   // Moves the sessions of `slots` to `target`, which has the same options and no session of those
   // slots. Pointers to them stay valid, and they share no payload with others afterwards. No
@@ -217,6 +220,7 @@ class Endpoint {
   EndpointHandler& handler_;
   DatagramSink& sink_;
   Random& random_;
+  CloseRepeater* close_repeater_ = nullptr;
   absl::flat_hash_map<uint32_t, std::unique_ptr<Session>> sessions_;
   // Accepted sessions that await their first datagram, by get_pending_key.
   absl::flat_hash_map<std::string, std::vector<Session*>> pending_sessions_;

@@ -145,6 +145,20 @@ TEST_P(MembershipTest, LeaveFromCallbackStopsDeliveryAndRejoinStartsNewIncarnati
   EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
 }
 
+TEST_P(MembershipTest, RelayLearnsOfALeaveWhoseFirstDatagramsAreLost) {
+  add_participants(2, 1);
+  start_call();
+  Participant& leaver = participants_[0];
+  const Relay& relay = get_relay(leaver.core.get_statistics().relays.primary);
+  const size_t attachment_count = relay.core->get_attachment_count();
+  leaver.uplink.loss_ratio = 1;
+  leaver.core.leave(now());
+  run_for(100ms);
+  leaver.uplink.loss_ratio = 0;
+  run_for(500ms);
+  EXPECT_EQ(relay.core->get_attachment_count(), attachment_count - 1);
+}
+
 TEST_P(MembershipTest, SourceLeaveAppliesAtOnceWithoutDirectory) {
   add_participants(3, 2);
   start_call();
