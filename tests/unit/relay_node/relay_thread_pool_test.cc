@@ -3,18 +3,19 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <set>
 
 #include "auth/ticket.h"
 #include "cluster/generate.h"
 #include "io/clock.h"
+#include "io/cpu_affinity.h"
 
 namespace listcast::node {
 namespace {
 
 const SocketAddress kLoopback = SocketAddress::from_ipv4(0x7f000001, 0);
 constexpr uint64_t kCallCount = 12;
-constexpr size_t kThreadCount = 3;
 
 // In each call, member 1 on relay 1 sends to member 2 on relay 2.
 class RelayThreadPoolTest : public testing::Test, private link::EndpointHandler {
@@ -80,6 +81,10 @@ class RelayThreadPoolTest : public testing::Test, private link::EndpointHandler 
 };
 
 TEST_F(RelayThreadPoolTest, DeliversEveryPacketWhileSlotsMoveBetweenThreads) {
+  // A relay starts no more threads than it has processors.
+  const auto thread_count =
+      static_cast<size_t>(std::min(std::ceil(io::count_usable_processors()), 3.0));
+  if (thread_count < 2) GTEST_SKIP() << "a slot move needs 2 processors";
   const TimePoint deadline = io::read_clock() + 20s;
   while (deliveries[0].size() < kCallCount && io::read_clock() < deadline) {
     send_packets(0);
@@ -90,7 +95,7 @@ TEST_F(RelayThreadPoolTest, DeliversEveryPacketWhileSlotsMoveBetweenThreads) {
     send_packets(sequence);
     endpoint.handle_timeout(io::read_clock());
     for (RelayThreadPool& pool : pools) {
-      SlotMove move{(sequence - 1) % kThreadCount, sequence % kThreadCount};
+      SlotMove move{(sequence - 1) % thread_count, sequence % thread_count};
       for (size_t slot = 1; slot < relay::kSlotCount; ++slot)
         move.slots[slot] = move_random.draw_below(2) == 0;
       pool.move_slots(move);
@@ -103,8 +108,8 @@ TEST_F(RelayThreadPoolTest, DeliversEveryPacketWhileSlotsMoveBetweenThreads) {
     pool.visit_threads([&](RelayThread& thread) {
       datagram_counts.push_back(thread.get_status().received_datagram_count);
     });
-    ASSERT_GE(datagram_counts.size(), kThreadCount);
-    for (size_t index = 0; index < kThreadCount; ++index) EXPECT_GT(datagram_counts[index], 0);
+    ASSERT_GE(datagram_counts.size(), thread_count);
+    for (size_t index = 0; index < thread_count; ++index) EXPECT_GT(datagram_counts[index], 0);
   }
 }
 
