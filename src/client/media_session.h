@@ -63,6 +63,9 @@ class MediaSession final : private link::EndpointHandler {
   // Makes every other member hear this one.
   void resend_state(TimePoint now) { control_.resend_state(now); }
   void restore_peer(TimePoint now, MemberId member, const std::string& state);
+  void attach_previous_relay(TimePoint now, RelayId relay) {
+    attachments_.attach_previous_relay(now, relay);
+  }
   bool is_superseded() const { return control_.is_superseded(); }
   PeerDataExchange& get_peer_data() { return control_.get_peer_data(); }
   Demand get_downlink_demand() const { return downlink_demand_; }

@@ -86,6 +86,7 @@ std::string ClientCore::Implementation::export_state() const {
   state.set_ticket_key_id(credentials.ticket_key_id);
   state.set_secret_key(std::string(as_text(session->get_secret_key())));
   encode_settings(settings, state);
+  for (const RelayId relay : session->get_locators().relays) state.add_relays(to_integer(relay));
   for (const Peer& peer : session->get_peers().list_peers()) {
     proto::PeerState known_state;
     encode_locators(peer.member.locators, known_state);
@@ -123,6 +124,8 @@ void ClientCore::Implementation::resume(TimePoint now, const std::string& bytes,
   decode_settings(state, settings);
   public_source_filter = to_public_filter(settings.source_filter);
   process_events(now);
+  for (const uint32_t relay : state.relays())
+    current_->media_session->attach_previous_relay(now, static_cast<RelayId>(relay));
   for (const proto::KnownPeer& peer : state.peers()) {
     current_->media_session->restore_peer(now, MemberId{peer.member_id()}, peer.state());
   }

@@ -57,6 +57,12 @@ void AttachmentSet::set_ticket(TimePoint now, CallId call, const auth::Ticket& t
   schedule_update(now);
 }
 
+void AttachmentSet::attach_previous_relay(TimePoint now, RelayId relay) {
+  if (topology_->find_relay(relay) == nullptr) return;
+  connect_path(now, get_path(relay));
+  schedule_update(now);
+}
+
 void AttachmentSet::set_topology(TimePoint now, const topology::Topology& topology) {
   const topology::Topology& previous = *std::exchange(topology_, &topology);
   if (options_.home_site) {

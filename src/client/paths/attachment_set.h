@@ -38,6 +38,9 @@ class AttachmentSet {
 
   // The first ticket starts the attachments.
   void set_ticket(TimePoint now, CallId call, const auth::Ticket& ticket);
+  // After a resumption, a peer that has resumed too knows only the previous host's relays. The
+  // attachment ends like any that is no longer published.
+  void attach_previous_relay(TimePoint now, RelayId relay);
   // Moves to the relays that `topology` prefers. The previous topology is still alive.
   void set_topology(TimePoint now, const topology::Topology& topology);
   // Makes every present and future relay drop what `members` send to this client.

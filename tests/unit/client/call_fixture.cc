@@ -9,11 +9,13 @@ constexpr uint32_t kFirstParticipantHost = 0x0b000001;
 
 }  // namespace
 
-CallFixture::CallFixture() {
-  cluster_ = cluster::generate_cluster(
-      {.sites = {{"a", "east", 2, 0}, {"b", "east", 2, 0}, {"c", "west", 2, 1}},
-       .directory = {.shard_count = 1}},
-      cluster::make_host_per_node_allocator(kFirstNodeHost), random_);
+CallFixture::CallFixture(size_t site_count) {
+  std::vector<cluster::SiteSpec> sites{
+      {"a", "east", 2, 0}, {"b", "east", 2, 0}, {"c", "west", 2, 1}};
+  while (sites.size() < site_count) sites.push_back({std::to_string(sites.size()), "south"});
+  cluster_ =
+      cluster::generate_cluster({.sites = sites, .directory = {.shard_count = 1}},
+                                cluster::make_host_per_node_allocator(kFirstNodeHost), random_);
   topology_ = std::make_shared<topology::Topology>(cluster_.config);
   network_.filter = [this](const testing::MemoryNetwork::Datagram& datagram) {
     route_datagram(datagram);

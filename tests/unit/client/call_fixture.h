@@ -38,7 +38,7 @@ class CallFixture : public ::testing::TestWithParam<int>, private directory::Sto
     Duration backlog{};
   };
 
-  CallFixture();
+  explicit CallFixture(size_t site_count = 3);
 
   std::string create_token(const std::string& identity, auth::Grants grants = {}) const;
   // Adds a participant that has not joined. Without `has_site_hint` it has to measure.

@@ -8,6 +8,8 @@ namespace {
 
 class ResumptionTest : public CallFixture {
  protected:
+  explicit ResumptionTest(size_t site_count = 3) : CallFixture(site_count) {}
+
   // Continues `state` on a new host in `site`, and sends audio from there.
   Participant& resume_member(const std::string& state, size_t site, uint32_t attempt = 1) {
     Participant& participant = add_participant(site);
@@ -78,6 +80,36 @@ TEST_P(ResumptionTest, MembersOfOneFailedHostReachEachOtherWithoutDirectory) {
       ASSERT_FALSE(flow.deliveries.empty()) << "at site " << site;
       EXPECT_LT(to_milliseconds(flow.deliveries.front().receive_time - resumption_time), 300)
           << "at site " << site;
+    }
+  }
+}
+
+// With three sites, the relays of any two of them overlap.
+class SixSiteResumptionTest : public ResumptionTest {
+ protected:
+  SixSiteResumptionTest() : ResumptionTest(6) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SixSiteResumptionTest, ::testing::Values(1, 2, 3));
+
+TEST_P(SixSiteResumptionTest, MembersThatMoveTogetherMeetWithoutDirectory) {
+  add_participants(2, 1);
+  start_call({});
+  directory_port_->is_stopped = true;
+  std::array members{&participants_[0], &participants_[1]};
+  // Each move leaves the region.
+  for (const std::array<size_t, 2> sites : {std::array<size_t, 2>{3, 3}, {0, 1}, {4, 5}, {0, 0}}) {
+    if (GetParam() == 1 && members[0]->site == 3) kill_site(3);
+    for (const size_t index : {0, 1}) {
+      members[index]->port.is_stopped = true;
+      members[index] = &resume_member(members[index]->core.export_state(), sites[index]);
+    }
+    const TimePoint resumption_time = now();
+    run_for(8s);
+    for (const size_t index : {0, 1}) {
+      const Flow& flow = members[index]->get_flow(*members[1 - index], kAudio);
+      ASSERT_FALSE(flow.deliveries.empty()) << "at site " << sites[index];
+      EXPECT_LT(to_milliseconds(flow.deliveries.front().receive_time - resumption_time), 600)
+          << "at site " << sites[index];
     }
   }
 }
