@@ -94,6 +94,19 @@ TEST_P(HomeLinkTest, ShallowAndDeepQueuesAreBothDetected) {
   EXPECT_GE(count_complete_flows(nullptr, nullptr, kVideo), 4 * 5 + 2 * 2);
 }
 
+TEST_P(HomeLinkTest, LargeKeyframesInAOneSecondQueueCauseNoFailover) {
+  add_participants_with_uplink(5, 3e6);
+  for (Participant& participant : participants_) {
+    participant.uplink.queue_limit = 1s;
+    participant.keyframe_size_ratio = 30;
+  }
+  start_call();
+  measure_for(20s);
+  for (Participant& participant : participants_)
+    EXPECT_EQ(participant.core.get_statistics().failover_count, 0);
+  expect_usable_audio();
+}
+
 TEST_P(HomeLinkTest, FallbackAt340MillisecondRoundTripsWithJitterAndLoss) {
   site_delay_ = 170ms;
   add_participants_with_uplink(6, 5e6);

@@ -10,7 +10,6 @@ namespace {
 constexpr size_t kIpAndUdpSize = 28;
 constexpr int kFramesPerSecond = 30;
 constexpr int kKeyframeInterval = 4 * kFramesPerSecond;
-constexpr double kKeyframeSizeRatio = 8;
 
 }  // namespace
 
@@ -127,8 +126,8 @@ void Participant::send_frame(size_t layer_index) {
     layer.keyframe_time = network.now;
   }
   const double mean_size = layer.bits_per_second / 8 / kFramesPerSecond * kKeyframeInterval /
-                           (kKeyframeInterval - 1 + kKeyframeSizeRatio);
-  const double size = mean_size * (is_keyframe ? kKeyframeSizeRatio : 1) *
+                           (kKeyframeInterval - 1 + keyframe_size_ratio);
+  const double size = mean_size * (is_keyframe ? keyframe_size_ratio : 1) *
                       std::lognormal_distribution(-0.03, 0.246)(random);
   const auto packet_count = static_cast<size_t>(std::ceil(size / 1200));
   const size_t packet_size = std::max<size_t>(size / packet_count, sizeof(TimePoint));
