@@ -112,8 +112,9 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
         compute_delivery_rate(measured) >= kInitialBitsPerSecond &&
         is_own_queue(measured, kStandingQueueDelay / (has_overflowed ? 2 : 1))) {
       // Jitter can inflate so short a delivery rate, but not this lower bound. A search follows.
-      set_capacity(std::max(compute_carried_rate(burst, 0ns),
-                            std::min(carried_bits_per_second_, compute_delivery_rate(measured))));
+      set_capacity(std::max({compute_carried_rate(burst, 0ns),
+                             std::min(carried_bits_per_second_, compute_delivery_rate(measured)),
+                             get_rate_floor(excess_jitter)}));
     }
     return false;
   }
@@ -173,7 +174,9 @@ void CongestionController::follow_delay(const Observation& observation, bool is_
                                         bool has_overflowed) {
   const double rate = limit_.bits_per_second;
   double new_rate = delay_controller_->update_rate(observation, rate);
-  if (rate == kUnlimited) new_rate = rate;
+  new_rate = rate == kUnlimited
+                 ? rate
+                 : std::max(new_rate, std::min(rate, get_rate_floor(observation.excess_jitter)));
   if (is_queue_shared) {
     new_rate = competition_.update_rate(observation, rate, has_overflowed).value_or(new_rate);
   } else {
@@ -278,6 +281,15 @@ std::optional<double> CongestionController::get_sustained_rate() const {
 // A link that carries this needs no limit until a keyframe shows one.
 double CongestionController::get_search_limit() const {
   return 2 * std::max(peak_demand_, limit_.bits_per_second);
+}
+
+// Strong jitter looks like a short queue. A receiver then declines video only for a standing one,
+// or for loss.
+double CongestionController::get_rate_floor(Duration excess_jitter) const {
+  return side_ == Side::kReceiver && excess_jitter > 0ns && !demand_.is_restricted &&
+                 queue_delay_ < kStandingQueueDelay
+             ? kRefutingRateRatio * demand_.bits_per_second
+             : 0;
 }
 
 double CongestionController::get_unlimited_threshold() const {

@@ -79,6 +79,7 @@ class CongestionController {
   void update_overflow(const Observation& observation, bool is_loss_own);
   void probe_capacity(const Observation& observation);
   double get_search_limit() const;
+  double get_rate_floor(Duration excess_jitter) const;
   double get_unlimited_threshold() const;
 
   Side side_;
