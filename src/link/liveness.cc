@@ -4,12 +4,6 @@
 #include <utility>
 
 namespace listcast::link {
-namespace {
-
-// Leaves time for several retries.
-constexpr Duration kIdleSilenceTimeout = 5 * kRetryInterval;
-
-}  // namespace
 
 void Liveness::start(TimePoint now) {
   handle_datagram(now);
@@ -122,7 +116,8 @@ TimePoint Liveness::get_silence_time(const TimingProfile& profile) const {
   if (is_peer_active_) return start + get_silence_timeout(timeouts.min_silence);
   const TimePoint answer_deadline = get_answer_deadline(rtt, start + get_silence_timeout());
   if (answer_deadline != kNever) return answer_deadline;
-  const Duration timeout = kIdleSilenceTimeout + 2 * rtt;
+  // A request is repeated for as long as a probe.
+  const Duration timeout = kActiveDuration + 2 * rtt;
   return std::min(is_initiator_ ? kNever : start + idle_interval_ + timeout,
                   is_awaiting_answer() ? std::max(start, request_time_) + timeout : kNever);
 }

@@ -8,9 +8,6 @@ namespace {
 
 // A direct session's tag is this plus the peer's slot.
 constexpr uint64_t kFirstDirectSessionTag = kRelaySessionTag + 1;
-// On a long path the link layer's first retry would resume audio too late, so the handshake request
-// is repeated this often within the answer margin.
-constexpr int kRepetitionCount = 3;
 // No link datagram is this short, so the peer discards it.
 constexpr std::array<uint8_t, 1> kPunchDatagram{};
 
@@ -119,7 +116,7 @@ void DirectSessions::update_session(TimePoint now, Peer& peer, const SocketAddre
   if (opening == nullptr) return;
   if (now >= opening->repetition_time) {
     session->repeat_handshake_request(now);
-    *opening = {now + kTiming.answer_margin / kRepetitionCount,
+    *opening = {now + kTiming.answer_margin / link::kAttemptCount,
                 opening->remaining_repetition_count - 1};
   }
   next_deadline_ = std::min(next_deadline_, opening->repetition_time);
@@ -134,8 +131,9 @@ void DirectSessions::open_session(TimePoint now, Peer& peer, const SocketAddress
   link::Session& session = endpoint_.connect(now, address, credential, *key);
   session.set_tag(kFirstDirectSessionTag + peer.slot);
   get_session_slot(peer, true) = &session;
+  // On a long path the link layer's first retry would resume audio too late.
   paths_[peer.slot].state =
-      Opening{now + kTiming.answer_margin / kRepetitionCount, kRepetitionCount};
+      Opening{now + kTiming.answer_margin / link::kAttemptCount, link::kAttemptCount};
 }
 
 void DirectSessions::refresh_pinhole(TimePoint now, DirectPath& path,

@@ -3,17 +3,6 @@
 #include "client/common/timing_profile.h"
 
 namespace listcast::client {
-namespace {
-
-// Each further failure doubles the hold-down time, up to this count.
-constexpr uint8_t kMaxFailureCount = 5;
-// A relay that has worked for the longest hold-down time starts with a clean record.
-constexpr Duration kFailureMemory = kTiming.hold_down_time * (1 << kMaxFailureCount);
-
-// Clients that returned to a relay which was busy with them might make it so again.
-constexpr Duration kBusyMemory = 60s;
-
-}  // namespace
 
 void RelayPath::set_site(std::optional<topology::SiteIndex> site) {
   site_ = site.value_or(0);
@@ -130,7 +119,8 @@ void RelayPath::update_reachability(TimePoint now) {
 
 TimePoint RelayPath::summarize_path(TimePoint now, Duration hold_down_time, PathSummary& summary) {
   const TimePoint hold_down_end = recovery_time_ + hold_down_time * ((1 << failure_count_) / 2);
-  const TimePoint avoidance_end = std::min(busy_end_time_, now) + kBusyMemory;
+  // Clients that returned to a relay which was busy with them might make it so again.
+  const TimePoint avoidance_end = std::min(busy_end_time_, now) + wire::kPinDuration;
   is_slow_ &= now < hold_down_end;
   summary = {.relay = relay_,
              .site = site_,
@@ -177,7 +167,7 @@ bool RelayPath::is_persistently_slow() const {
 }
 
 bool RelayPath::was_busy(TimePoint now) const {
-  return now - kBusyMemory < busy_end_time_ &&
+  return now - wire::kPinDuration < busy_end_time_ &&
          busy_end_time_ > busy_start_time_ + kTiming.hold_down_time;
 }
 
@@ -217,10 +207,14 @@ void RelayPath::mark_responsive(TimePoint now) {
 
 void RelayPath::count_failure(TimePoint now) {
   const Duration uptime = now - std::exchange(recovery_time_, now);
-  if (uptime > kFailureMemory) failure_count_ = 0;
-  // A restart shows as an outage and then as isolation.
-  if (failure_count_ == 0 || uptime > wire::kRelayStartDuration) {
-    failure_count_ = std::min<uint8_t>(failure_count_ + 1, kMaxFailureCount);
+  // The next hold-down time. Each failure doubles it, but no relay is avoided for much longer than
+  // one that its call has left.
+  const Duration hold_down_time = kTiming.hold_down_time * (1 << failure_count_);
+  if (failure_count_ == 0 || uptime > hold_down_time + wire::kPinDuration) {
+    failure_count_ = 1;
+  } else if (uptime > wire::kRelayStartDuration && hold_down_time < wire::kPinDuration) {
+    // A restart shows as an outage and then as isolation, and counts once.
+    ++failure_count_;
   }
 }
 

@@ -8,8 +8,6 @@ namespace {
 // Concealing a few audio packets is better than a longer silence. Video, and audio after an outage,
 // wait for up to kMaxRepairDuration.
 constexpr Duration kAudioRepairDuration = 140ms;
-// A longer interval between two frames is a pause of the track, and does not predict the next one.
-constexpr Duration kMaxFrameInterval = 100ms;
 
 }  // namespace
 
@@ -88,7 +86,8 @@ void TrackReceiver::detect_longer_path(TimePoint now, uint64_t sequence) {
 void TrackReceiver::measure_frame_interval(TimePoint now, const PacketHeader& header) {
   if (header.sequence < end_sequence_) return;
   if (header.sequence == end_sequence_ && is_frame_complete_) {
-    frame_interval_ += (std::min(now - arrival_time_, kMaxFrameInterval) - frame_interval_) / 8;
+    // A longer interval is a pause of the track, and does not predict the next one.
+    frame_interval_ += (std::min(now - arrival_time_, kAudioRepairDuration) - frame_interval_) / 8;
   }
   end_sequence_ = header.sequence + 1;
   is_frame_complete_ = header.flags.is_end_of_frame;
@@ -116,7 +115,7 @@ TimePoint TrackReceiver::get_abandon_deadline() const {
   const TimePoint arrival_time = buffer_.get_first_arrival_time();
   const TimePoint due_time = estimate_due_time();
   const Duration min_outage_duration =
-      std::clamp(round_trip_time_ / 2, kAudioRepairDuration / 2, kMaxFrameInterval);
+      std::clamp(round_trip_time_ / 2, kAudioRepairDuration / 2, kAudioRepairDuration);
   // While a much longer path is still delivering, as during a move, the packet may be on it.
   const bool has_longer_path = late_arrival_time_ + kAudioRepairDuration > due_time;
   const bool can_conceal = kind_ == TrackKind::kAudio && !has_longer_path &&
