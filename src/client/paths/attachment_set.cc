@@ -439,12 +439,8 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
   for (const RelayPath& path : paths_) {
     if (path.is_down()) path.find_session()->expire_bulk_records(now);
   }
-  // Other members' duplicated audio can trigger a move just before the old relay is suspected.
-  if (const RelayPath* old_path = find_path(previous.media_relay);
-      plan.media_relay != previous.media_relay && replay_start_time_ == kNever && old_path &&
-      old_path->get_reachability() == Reachability::kResponsive &&
-      !old_path->has_recent_answer(now)) {
-    replay_start_time_ = old_path->get_unconfirmed_time();
+  if (plan.media_relay != previous.media_relay && replay_start_time_ == kNever) {
+    last_move_ = {previous.media_relay, now};
   }
   for (const RelayId relay : {plan.media_relay, plan.duplicate_relay}) {
     if (relay != kNoRelay && relay != previous.media_relay && relay != previous.duplicate_relay) {
@@ -455,6 +451,13 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
       !has_failed(plan.media_relay)) {
     if (std::exchange(has_video_moved_, false)) replay.video_start_time = replay_start_time_;
     replay_start_time_ = kNever;
+  }
+  // The relay may have failed just before this client left it for another reason.
+  if (const RelayPath* old_path = find_path(last_move_.old_relay);
+      old_path && old_path->get_reachability() >= Reachability::kSuspect &&
+      old_path->get_unconfirmed_time() < std::exchange(last_move_, {}).time) {
+    for (TimePoint* time : {&replay.audio_start_time, &replay.video_start_time})
+      *time = std::min(*time, old_path->get_unconfirmed_time());
   }
   for (RelayPath& path : paths_) {
     link::Session* session = path.find_session();

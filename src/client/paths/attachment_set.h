@@ -150,6 +150,11 @@ class AttachmentSet {
   // turn would fill the uplink.
   bool has_video_moved_ = false;
   bool is_media_path_overdue_ = false;
+  // The last change of the media relay that no failure caused.
+  struct {
+    RelayId old_relay = kNoRelay;
+    TimePoint time;
+  } last_move_;
   Duration outage_duration_{};
   TimePoint duplication_end_time_;
   TimePoint last_send_time_ = TimePoint::min();

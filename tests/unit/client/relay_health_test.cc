@@ -221,6 +221,17 @@ TEST_P(RelayHealthTest, MovedCallLosesNothingStaysAndIsFollowedByAJoiner) {
     EXPECT_EQ(participants_[index].core.get_relays().primary, to_integer(target));
 }
 
+TEST_P(RelayHealthTest, RelayThatDiesAsItsClientsLeaveLosesNoPacket) {
+  Relay& relay = start_members();
+  move_call(relay, get_relay(participants_[0].core.get_relays().backup).id);
+  // The request to move is on its way.
+  run_for(kHomeDelay);
+  kill_relay(relay);
+  measure_for(2s);
+  expect_no_loss();
+  expect_audio_gap_below(100ms + 2 * site_delay_ + 4 * kHomeDelay);
+}
+
 TEST_P(RelayHealthTest, CallMovesToADistantStandbyAtOnceAndLosesNothing) {
   site_delay_ = 170ms;
   start_members();
