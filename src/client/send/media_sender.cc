@@ -150,18 +150,19 @@ void MediaSender::replay_history(TimePoint now, TrackKind kind, TimePoint since,
     if (peer.route == Route::kDirect) receivers &= ~to_bit(peer.slot);
   }
 
+  const bool is_video = kind == TrackKind::kVideo;
+  const auto send_packet = [&](OutgoingPacket packet) {
+    // Most of a replay has arrived. On a slow uplink it must not delay new video.
+    if (is_video && !is_first_transmission && rate_controller_.has_long_backlog()) return;
+    packet.is_resent = !is_first_transmission;
+    router_.send_packet(now, packet);
+  };
   for (size_t id = 0; id < tracks_.size(); ++id) {
-    if (is_video_track(id) != (kind == TrackKind::kVideo)) continue;
-    tracks_[id].history.replay_packets(now, since, tracks_[id].listed & receivers,
-                                       [&](OutgoingPacket packet) {
-                                         // Most of a replay has arrived. On a slow uplink it must
-                                         // not delay new video.
-                                         if (kind == TrackKind::kVideo && !is_first_transmission &&
-                                             rate_controller_.has_long_backlog())
-                                           return;
-                                         packet.is_resent = !is_first_transmission;
-                                         router_.send_packet(now, packet);
-                                       });
+    if (is_video_track(id) != is_video) continue;
+    Track& track = tracks_[id];
+    // A muted track lists nobody, but its last audio is still due.
+    const PeerMask peers = track.listed | (is_video ? 0 : track.interested);
+    track.history.replay_packets(now, since, peers & receivers, send_packet);
   }
 }
 

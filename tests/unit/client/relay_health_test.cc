@@ -136,6 +136,17 @@ TEST_P(RelayHealthTest, KilledRelayLosesNoPacket) {
   expect_audio_gap_below(100ms + 2 * site_delay_ + 4 * kHomeDelay);
 }
 
+TEST_P(RelayHealthTest, AudioBeforeAMuteIsReplayed) {
+  Relay& relay = start_members();
+  Participant& speaker = participants_[0];
+  kill_relay(relay);
+  run_for(40ms);
+  speaker.core.set_track_muted(now(), kAudio, true);
+  run_for(1s);
+  EXPECT_EQ(participants_[1].get_flow(speaker, kAudio).next_sequence,
+            speaker.send_times[kAudio].size());
+}
+
 TEST_P(RelayHealthTest, AudioOnTwoPathsHasNoGap) {
   audio_duplication_ = AudioDuplication::kAlways;
   kill_relay(start_members());
