@@ -449,6 +449,7 @@ proto::PeerState MediaSession::describe_local_state() const {
     track.set_layer(entry->config.layer);
     track.set_is_muted(entry->is_muted);
     track.set_rate_kbps(sender_.get_track(id).meter.get_announced_kbps());
+    track.set_follows_target(sender_.get_track(id).meter.follows_target());
   }
   return state;
 }

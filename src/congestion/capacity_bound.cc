@@ -35,6 +35,12 @@ void CapacityBound::add_samples(Samples samples, Duration min_queue_delay) {
 
 bool CapacityBound::add_delivery(const Sample& sample, Duration min_queue_delay) {
   loss_history_ <<= 1;
+  // A policer that a probe exceeds drops a datagram every few.
+  if (clean_bit_count_ += count_bits(sample);
+      clean_bit_count_ > 2 * kMinPolicedBurstCount * kMaxDatagramBitCount) {
+    loss_history_ = 0;
+    if (saturation_.has_drops) saturation_.is_open = false;
+  }
   update_periods(sample);
   const TimePoint departure_time = sample.departure_time - sample.overtaking_duration;
   if (sample.entry_time > drop_time_ && departure_time > saturation_.start_time) {
@@ -54,13 +60,15 @@ bool CapacityBound::add_loss(const Sample& sample) {
     loss_history_ = 0;
   }
   loss_history_ = loss_history_ << 1 | 1;
+  clean_bit_count_ = 0;
   const int burst_count = std::popcount(loss_history_ & ~(loss_history_ << 1));
   return burst_count >= kMinPolicedBurstCount ||
          std::popcount(loss_history_) >= 3 * kMinPolicedBurstCount;
 }
 
 void CapacityBound::extend_saturation(const Sample& sample, Duration max_jitter) {
-  if (sample.departure_time > saturation_.end_time + kMeasurementInterval / 2) {
+  if (!saturation_.is_open ||
+      sample.departure_time > saturation_.end_time + kMeasurementInterval / 2) {
     saturation_.start_time =
         sample.is_lost ? sample.entry_time : sample.departure_time - sample.overtaking_duration;
     saturated_bit_count_ = 0;
@@ -68,13 +76,14 @@ void CapacityBound::extend_saturation(const Sample& sample, Duration max_jitter)
     drop_time_ = sample.is_lost ? sample.entry_time : TimePoint::min();
   }
   saturation_ = {saturation_.start_time, sample.departure_time, saturated_bit_count_,
-                 sample.is_lost};
+                 sample.is_lost, true};
   if (saturation_.get_rate() > 0) estimate_ = saturation_.get_rate();
   // A shorter queue may be a receiver's.
   if (saturation_.get_duration() < kMeasurementInterval * (sample.is_lost ? 2 : 5) / 4) return;
   is_policed_ |= sample.is_lost;
-  // An empty bucket may have almost enough tokens for one datagram.
-  raise_rate(saturation_.bit_count - kMaxDatagramBitCount, saturation_.get_duration() + max_jitter);
+  // An empty bucket may have almost enough tokens for one datagram, and paths reorder by one.
+  raise_rate(saturation_.bit_count - (sample.is_lost ? 1 : 2) * kMaxDatagramBitCount,
+             saturation_.get_duration() + max_jitter);
 }
 
 void CapacityBound::update_periods(const Sample& sample) {

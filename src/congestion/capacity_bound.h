@@ -26,6 +26,8 @@ class CapacityBound {
     TimePoint end_time = TimePoint::min();
     double bit_count = 0;
     bool has_drops = false;
+    // Whether a later sample may extend it.
+    bool is_open = false;
   };
 
   // A sample that waited `min_queue_delay` has found the bucket empty.
@@ -62,6 +64,8 @@ class CapacityBound {
   // One bit per sample, with the newest lowest.
   uint32_t loss_history_ = 0;
   TimePoint loss_time_;
+  // Delivered since the last loss.
+  double clean_bit_count_ = 0;
   bool is_policed_ = false;
   // The mean delay of the samples that found the link idle.
   Duration mean_jitter_ = kMeasurementInterval / 10;

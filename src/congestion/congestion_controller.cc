@@ -61,6 +61,7 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
   if (side_ == Side::kSender) {
     bound_.add_samples(observation.new_samples, kStandingQueueDelay + queue.excess_jitter);
   }
+  if (queue_delay_ >= kStandingQueueDelay / 3) queue_time_ = now;
   const bool is_queue_standing = queue_delay_ >= kStandingQueueDelay;
   const bool was_unlimited = !get_rate();
   const bool is_queue_own = measure_capacity(queue.excess_jitter);
@@ -230,8 +231,6 @@ void CongestionController::probe_capacity(const Observation& observation) {
   const bool is_at_bound =
       rate >=
       std::min(limit_.capacity, kMaxUnusedRateRatio * observation.delivered_bits_per_second);
-  // Audio is not paced, so the link can deliver more than a rate that an outage has left behind.
-  const bool is_rate_refuted = observation.delivered_bits_per_second > kRefutingRateRatio * rate;
   // An encoder that follows the rate hides its demand.
   const bool is_rate_needed = demand_.is_restricted || 3 * demand_.bits_per_second > 2 * rate;
   if (is_rate_needed || queue_delay_ >= kStandingQueueDelay)
@@ -241,14 +240,10 @@ void CongestionController::probe_capacity(const Observation& observation) {
   const bool is_queue_short =
       std::max(queue_delay_, history_.back().get_queue_delay() - observation.excess_jitter) <
       kStandingQueueDelay;
-  // A stall of the host can leave a fraction of the earlier rate on an empty link. The delay
-  // controller would need 10 s to return.
-  const bool has_cause_ended = demand_.is_restricted && !is_competing() &&
-                               2 * rate < carried_bits_per_second_ &&
-                               queue_delay_ < kStandingQueueDelay / 6;
-  if ((is_at_bound || has_cause_ended || (is_rate_refuted && limit_.capacity == kUnlimited)) &&
-      compensation_duration_ == 0ns && demand_.bits_per_second > 0 &&
-      !loss_classifier_.is_testing() &&
+  // The delay controller would need 10 s to return from a queue whose cause has ended.
+  const bool is_link_empty = observation.time >= queue_time_ + kHistoryDuration;
+  if ((is_at_bound || is_link_empty) && compensation_duration_ == 0ns &&
+      demand_.bits_per_second > 0 && !loss_classifier_.is_testing() &&
       (is_queue_short || (is_competing() && rate >= limit_.capacity)) && is_rate_needed &&
       prober_.is_search_due(observation.time)) {
     prober_.start_search(observation, rate, get_search_limit());

@@ -100,6 +100,7 @@ class CongestionController {
   TimePoint peak_period_end_time_;
   std::vector<Sample> history_;
   TimePoint update_time_;
+  TimePoint queue_time_;
   TimePoint loss_start_time_;
   TimePoint limit_expiry_time_ = kNever;
   TimePoint remote_backlog_time_ = TimePoint::min();

@@ -14,6 +14,8 @@ using lab::Comparison;
 // reach the remote backup and one more for the new locators.
 constexpr double kMaxSiteGapMs = 1000 + 2 * 340;
 constexpr double kMinUncongestedMbps = 1;
+// Video that was withheld needs a search for capacity and a keyframe.
+constexpr Duration kDisturbanceRecoveryTime = 6s;
 // Under congestion. A seed has a few hundred audio packets per flow.
 constexpr double kMinAudioRatio = 0.98;
 
@@ -69,6 +71,10 @@ void add_expectations(Plan& plan) {
          kMinAudioRatio,
          lab::Window{to_seconds(plan.single_fault_start + 2s), to_seconds(plan.single_fault_end)},
          {.stream = lab::Stream::kAudio}});
+  } else if (plan.profile == Profile::kDisturbance) {
+    const double recovery_s = to_seconds(plan.single_fault_end + kDisturbanceRecoveryTime);
+    expect.push_back(
+        {"Q5", kDeliveryRatio, Comparison::kAtLeast, 1, lab::Window{recovery_s, settled.to_s}});
   } else if (plan.profile == Profile::kDirectoryFaults) {
     expect.push_back({"P8", kDeliveryRatio, Comparison::kAtLeast, 1, run});
   }
@@ -135,6 +141,7 @@ void check_promises(Cluster& cluster, const Plan& plan, SimulationResult& result
   check_source_leaves(model, world);
   if (plan.profile == Profile::kFallback)
     result.max_uplink_load_ratio = check_fallback_traffic(cluster, plan);
+  if (plan.profile == Profile::kDisturbance) check_disturbance_traffic(cluster, plan);
   for (const auto& check :
        lab::check::check_history(plan.scenario, world.get_history(), 1).checks) {
     if (check.metric == kDeliveryGapMaxMs) {

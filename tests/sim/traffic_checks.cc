@@ -8,6 +8,16 @@ namespace {
 constexpr Duration kPeriod = 2s;
 // A slower policer gives no signal before its first drop, so C5 applies from 2 s after that.
 constexpr double kMinAlwaysCheckedPolicerMbps = 5;
+constexpr double kMaxDisturbedRatio = 2;
+// A backup adds a hop to every packet, and a stall can release 2 s of packets at once.
+constexpr double kMaxDisturbedRelayRatio = 4;
+// By then searches for capacity have ended, and clients are back on their preferred relays.
+constexpr Duration kTrafficRecoveryTime = 10s;
+constexpr double kMaxRecoveredRatio = 1.25;
+// Per client and period. The first is for the handshakes and control messages of failovers, which
+// do not grow with the media, and the second for the variation of a thin stream.
+constexpr double kDisturbedAllowanceBytes = 128'000;
+constexpr double kRecoveredAllowanceBytes = 8000;
 
 struct Peak {
   double byte_count = 0;
@@ -61,6 +71,30 @@ double check_fallback_traffic(Cluster& cluster, const Plan& plan) {
                     to_seconds(plan.single_fault_start)));
   }
   return max_ratio;
+}
+
+void check_disturbance_traffic(Cluster& cluster, const Plan& plan) {
+  const auto check_senders = [&](const std::string& name, const Processes& senders,
+                                 size_t allowance_count, double max_disturbed_ratio) {
+    const double steady_bytes =
+        find_peak(cluster.network, senders, 0s, plan.single_fault_start).byte_count;
+    for (const auto& [phase, start_time, max_ratio, allowance] :
+         {std::tuple("bounded", plan.single_fault_start, max_disturbed_ratio,
+                     kDisturbedAllowanceBytes),
+          std::tuple("recovered", plan.single_fault_end + kTrafficRecoveryTime, kMaxRecoveredRatio,
+                     kRecoveredAllowanceBytes)}) {
+      const Peak peak = find_peak(cluster.network, senders, start_time, plan.media_end);
+      if (peak.byte_count <= max_ratio * steady_bytes + allowance_count * allowance) continue;
+      return cluster.world.add_failure(fmt::format(
+          "Q5 {}: {} sent {} bytes in the 2 s before {:.2f} s, against {} before the disturbance",
+          phase, name, peak.byte_count, to_seconds(peak.end_time), steady_bytes));
+    }
+  };
+  for (ClientProcess& client : cluster.clients)
+    check_senders(client.get_name(), {&client}, 1, kMaxDisturbedRatio);
+  // Each client has two relays that send to it.
+  check_senders("the relays", list_processes(cluster.relays), 2 * cluster.clients.size(),
+                kMaxDisturbedRelayRatio);
 }
 
 }  // namespace listcast::sim

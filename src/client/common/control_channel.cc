@@ -21,8 +21,10 @@ void ControlChannel::set_state(TimePoint now, std::string state, bool reports_fa
   if (state_version_ > 0 && state == state_) return;
   state_ = std::move(state);
   ++state_version_;
-  if (reports_failover) report_failover();
-  if (reports_failover || change_limit_.try_consume(now)) return restart_retransmission(now);
+  // A failover is reported to every locator, so a client that keeps failing over has a limit too.
+  const bool is_urgent = reports_failover && failover_limit_.try_consume(now);
+  if (is_urgent) report_failover();
+  if (is_urgent || change_limit_.try_consume(now)) return restart_retransmission(now);
   attempt_count_ = 0;
   send_time_ = change_limit_.get_available_time(1);
 }

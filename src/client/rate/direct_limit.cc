@@ -1,5 +1,7 @@
 #include "client/rate/direct_limit.h"
 
+#include <cmath>
+
 #include "client/rate/layer_fitting.h"
 
 namespace listcast::client {
@@ -35,6 +37,8 @@ bool DirectLimit::is_bound_loose() const {
 }
 
 double DirectLimit::get_proven_rate() const {
+  // Without video no search raises the bound, which would then hold back only the repair of audio.
+  if (peak_demand_ == 0) return get_max_rate();
   // The link has carried the relayed video before, and its keyframes.
   return std::max({uplink_.get_bound().get_rate(), congestion::kMinBitsPerSecond, load_.audio_rate,
                    load_.relayed_video_rate > 0
@@ -46,6 +50,7 @@ double DirectLimit::get_mean_rate() const {
   double rate = get_proven_rate();
   // A bound that only shows what the member has sent leaves no room for the probes that raise it.
   // They stop at the first queue, and the first search also has the room of the withheld video.
+  if (std::isinf(rate)) return 0;
   if (search_.is_first_search() && is_fallback_)
     rate = std::max(rate, std::min(add_headroom(rate), 3 * load_.audio_rate));
   if (search_.is_searching())

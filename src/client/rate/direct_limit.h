@@ -31,7 +31,7 @@ class DirectLimit {
 
   // Whether the bound shows only what the member has sent, and the link may carry much more.
   bool is_bound_loose() const;
-  // The limit over any 2 s, probes included.
+  // The limit over any 2 s, probes included, or 0 without one.
   double get_mean_rate() const;
   // These replace the congestion controller's rate where they are lower.
   double get_burst_capacity() const;

@@ -15,6 +15,8 @@ struct Layer {
   double bits_per_second = 0;
   // Whether the layer is flowing already.
   bool is_current = false;
+  // Whether its source keeps to a limit that the receiver requests.
+  bool follows_target = false;
 };
 
 // One copy of one video source, of which at most one layer is chosen.

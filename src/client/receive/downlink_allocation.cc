@@ -28,7 +28,8 @@ void append_choices(const Peer& peer, VideoPreference preference, bool is_limite
       double rate =
           track->rate_kbps() > 0 ? track->rate_kbps() * 1000.0 : kAssumedVideoBitsPerSecond;
       if ((peer.remote_state.withheld_tracks() & bit) != 0) rate = 0;
-      choice.layers.push_back({static_cast<uint8_t>(track->id()), rate});
+      choice.layers.push_back(
+          {static_cast<uint8_t>(track->id()), rate, false, track->follows_target()});
       if (is_accepted) choice.current_count = choice.layers.size();
     }
     if (choice.current_count > 0) choice.layers[choice.current_count - 1].is_current = true;
@@ -38,8 +39,7 @@ void append_choices(const Peer& peer, VideoPreference preference, bool is_limite
 
 // Divides `budget` equally among as many of `choices` as can get kMinSharedVideoBitsPerSecond. A
 // source that uses less than half of its share leaves the rest to the others.
-void request_video_limits(const PeerTable& peers, std::span<const LayerChoice> choices,
-                          double budget) {
+void request_video_limits(const PeerTable& peers, std::span<LayerChoice> choices, double budget) {
   if (choices.empty() || budget <= 0) return;
   choices =
       choices.first(std::clamp<size_t>(budget / kMinSharedVideoBitsPerSecond, 1, choices.size()));
@@ -53,8 +53,14 @@ void request_video_limits(const PeerTable& peers, std::span<const LayerChoice> c
   }
   // Steps of 6% keep small changes from causing messages.
   const double kbps = std::exp2(std::floor(std::log2(budget / limited_count / 1000) * 12) / 12);
-  for (const LayerChoice& choice : choices) {
-    if (choice.layers.size() == 1) peers.get_peer(choice.slot).video_limit_kbps += std::ceil(kbps);
+  for (LayerChoice& choice : choices) {
+    if (choice.layers.size() != 1) continue;
+    peers.get_peer(choice.slot).video_limit_kbps += std::ceil(kbps);
+    // The announced rate is a mean over many seconds, and says nothing about the new limit.
+    if (Layer& layer = choice.layers.front(); layer.follows_target) {
+      layer.bits_per_second =
+          std::min(layer.bits_per_second, std::max(1000 * kbps, kMinSharedVideoBitsPerSecond));
+    }
   }
 }
 

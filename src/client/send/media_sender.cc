@@ -36,7 +36,7 @@ void MediaSender::update_tracks(TimePoint now) {
                .next_sequence = track.next_sequence,
                .skipped_ranges = track.skipped_ranges};
     }
-    if (is_active(now, id)) track.meter.close_interval(now);
+    if (is_active(now, id)) track.meter.close_interval(now, target_rate_);
     update_interest(now, id);
     track.sibling_tracks = 0;
     for (size_t other_id = 0; other_id < tracks_.size(); ++other_id) {

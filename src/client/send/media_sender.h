@@ -56,6 +56,8 @@ class MediaSender {
 
   // Call it before anything else.
   void set_first_sequence(uint64_t sequence) { first_sequence_ = sequence; }
+  // What the application was told to send, with headers.
+  void set_target_rate(double bits_per_second) { target_rate_ = bits_per_second; }
   // Follows the catalog and advances the rate meters. The other methods see tracks after this.
   void update_tracks(TimePoint now);
   const Track& get_track(uint8_t track_id) const { return tracks_[track_id]; }
@@ -108,6 +110,7 @@ class MediaSender {
   uint64_t first_sequence_ = 0;
   std::vector<Track> tracks_;  // Indexed by track id
   // When the newest keyframe of any track was queued.
+  double target_rate_ = std::numeric_limits<double>::infinity();
   TimePoint keyframe_time_ = TimePoint::min();
   TimePoint next_deadline_ = kNever;
 };

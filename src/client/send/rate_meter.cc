@@ -16,7 +16,7 @@ constexpr double kAnnouncementThreshold = 0.06;
 
 }  // namespace
 
-void RateMeter::close_interval(TimePoint now) {
+void RateMeter::close_interval(TimePoint now, double target_rate) {
   const Duration interval = now - interval_start_;
   if (interval < kMinInterval || (interval_size_ == 0 && total_duration_ == 0ns)) return;
 
@@ -28,6 +28,15 @@ void RateMeter::close_interval(TimePoint now) {
     outlier_count_ = std::min(outlier_count_, 0) - 1;
   } else {
     outlier_count_ = 0;
+  }
+  // A constant source is about a tenth below its mean between keyframes.
+  const bool contradicts =
+      follows_target_ ? rate > target_rate * kOutlierRatio
+                      : rate <= target_rate && target_rate * (1 + kOutlierRatio) / 2 < average;
+  contradiction_count_ = contradicts ? contradiction_count_ + 1 : 0;
+  if (contradiction_count_ == kRateChangeOutlierCount - (follows_target_ ? 0 : 1)) {
+    follows_target_ = !follows_target_;
+    contradiction_count_ = 0;
   }
   // The first interval always holds a keyframe, and would overstate a young track's rate for
   // seconds.

@@ -13,14 +13,17 @@ class RateMeter {
     ++interval_packet_count_;
   }
 
-  // Closes the current interval if it is long enough.
-  void close_interval(TimePoint now);
+  // Closes the current interval if it is long enough. `target_rate` is what the source was told to
+  // send, with headers.
+  void close_interval(TimePoint now, double target_rate);
 
   // Both are 0 until the first interval has closed.
   double get_bits_per_second() const { return to_rate(total_size_ * 8); }
   double get_packets_per_second() const { return to_rate(total_packet_count_); }
   // Follows the bit rate in steps, so that announcing it takes few messages.
   uint32_t get_announced_kbps() const { return announced_kbps_; }
+  // Whether the source was last seen to obey a target below its mean rate.
+  bool follows_target() const { return follows_target_; }
 
  private:
   double to_rate(double amount) const {
@@ -36,6 +39,9 @@ class RateMeter {
   Duration total_duration_{};
   // Consecutive intervals far above (positive) or below (negative) the average.
   int outlier_count_ = 0;
+  // Consecutive intervals that contradict `follows_target_`.
+  int contradiction_count_ = 0;
+  bool follows_target_ = false;
   uint64_t closed_interval_count_ = 0;
   uint32_t announced_kbps_ = 0;
 };

@@ -235,6 +235,7 @@ void UplinkPlanner::update_target_bit_rate(const UplinkRequest& request,
         is_direct && !forwarder_ ? std::max<size_t>(request.direct_receivers.size(), 1) : 1;
     rate = std::min(rate, (*capacity * kFillRatio - allocation.audio_bits_per_second) / copy_count);
   }
+  sender_.set_target_rate(rate);
   if (rate == kUnlimitedRate) {
     target_bit_rate_ = kUnlimitedBitRate;
     return;
