@@ -3,6 +3,7 @@
 Usage: python3 -m pytest -s tests/e2e/measure_browser.py
 """
 
+import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -53,6 +54,27 @@ RECORD_FIRST_PICTURES_SCRIPT = """
             if (video.videoWidth > 2 && video.readyState >= 2) pictureTimes[name] ??= Date.now();
         }
     }, 10);"""
+# Adds up each second for 10 s, because the counters restart when the room changes its gateway.
+MEASURE_RATES_SCRIPT = """
+    const measureRate = async (track) => {
+        const readCount = async () => {
+            const report = [...((await track.getRTCStatsReport())?.values() ?? [])];
+            const stream = report.find(({ type }) => type === "inbound-rtp");
+            return stream?.[track.kind === "video" ? "framesDecoded" : "packetsReceived"] ?? 0;
+        };
+        let [count, total] = [await readCount(), 0];
+        const startTime = Date.now();
+        while (Date.now() - startTime < 10_000) {
+            await new Promise((resolve) => setTimeout(resolve, 1000));
+            const previousCount = count;
+            count = await readCount();
+            total += count >= previousCount ? count - previousCount : count;
+        }
+        return [track.kind, (1000 * total) / (Date.now() - startTime)];
+    };
+    const participants = [...room.remoteParticipants.values()];
+    return Promise.all(participants.flatMap(({ tracks }) => [...tracks.values()].map(measureRate)));
+"""
 PULSE_INTERVAL_MS = 2000
 # A flash and a beep together.
 PUBLISH_PULSES_SCRIPT = f"""
@@ -235,36 +257,23 @@ def test_failure_gap_in_hidden_tab(meeting: Meeting):
     print(f"\nlongest gaps in ms from a hidden tab whose timers take {interval} ms: {gaps}")
 
 
-def test_twelve_browsers(meeting: Meeting):
+def test_twelve_browsers(meeting: Meeting, tmp_path: Path):
     meeting.video_constraints = {"width": 160, "height": 90, "frameRate": 10}
-    pages = {f"member-{index}": meeting.start_chromium() for index in range(12)}
-    for index, (identity, page) in enumerate(pages.items()):
-        meeting.join_call(page, identity, f"site-{index % 3}")
-    time.sleep(5)
-
-    def read_counters(identity: str) -> list[tuple[float, int, int]]:
-        return [
-            (
-                time.monotonic(),
-                pages[identity].read_statistic(sender, "camera", "framesDecoded"),
-                pages[identity].read_statistic(sender, "microphone", "packetsReceived"),
-            )
-            for sender in pages
-            if sender != identity
-        ]
-
-    with ThreadPoolExecutor(len(pages)) as executor:
-        starts = sum(executor.map(read_counters, pages), [])
-        time.sleep(10)
-        ends = sum(executor.map(read_counters, pages), [])
+    names = ["firefox"] * 2 + ["chromium"] * 10
+    # The browsers inherit this niceness. A gateway that has to wait for their CPUs sheds video.
+    with ThreadPoolExecutor(len(names), initializer=os.nice, initargs=[10]) as executor:
+        profiles = [tmp_path / f"profile-{index}" for index in range(len(names))]
+        pages = list(executor.map(meeting.start_browser, names, profiles))
+        for index, page in enumerate(pages):
+            meeting.join_call(page, f"member-{index}", f"site-{index % 3}")
+        time.sleep(5)
+        flows = sum(executor.map(lambda page: page.run_script(MEASURE_RATES_SCRIPT), pages), [])
     # Opus sends 2.5 packets per second during silence.
-    for index, name, min_rate in ((1, "frames", 5), (2, "audio packets", 2)):
-        rates = sorted(
-            (end[index] - start[index]) / (end[0] - start[0]) for start, end in zip(starts, ends)
-        )
+    for kind, name, min_rate in (("video", "frames", 5), ("audio", "audio packets", 2)):
+        rates = sorted(rate for flow_kind, rate in flows if flow_kind == kind)
         median = rates[len(rates) // 2]
         print(f"\n{name}/s of {len(rates)} streams: minimum {rates[0]:.1f}, median {median:.1f}")
-        assert rates[0] >= min_rate
+        assert len(rates) == 12 * 11 and rates[0] >= min_rate
 
 
 def test_first_picture_over_tcp(namespace: NetworkNamespace, meeting: Meeting, page: MeetingPage):
