@@ -19,6 +19,17 @@ void set_option(const io::FileDescriptor& socket, int level, int name, int value
 
 }  // namespace
 
+bool consume_frames(Bytes& input, const std::function<bool(ByteView)>& handle_frame) {
+  size_t remaining_size = input.size();
+  for (ByteReader reader(input);; remaining_size = reader.get_remaining_size()) {
+    const ByteView frame = reader.read_bytes(rtp::read_big_endian_16(reader));
+    if (!reader.is_valid()) break;
+    if (!handle_frame(frame)) return false;
+  }
+  input.erase(input.begin(), input.end() - remaining_size);
+  return true;
+}
+
 IceTcpListener::IceTcpListener(io::EventLoop& loop, const SocketAddress& address,
                                DatagramHandler handle_datagram)
     : loop_(loop), handle_datagram_(std::move(handle_datagram)) {
@@ -87,14 +98,12 @@ void IceTcpListener::read_frames(const SocketAddress& source) {
   if (size < 0 && errno == EAGAIN) return;
   if (size <= 0) return close_connection(source);
   input.insert(input.end(), buffer.begin(), buffer.begin() + size);
-  size_t remaining_size = input.size();
-  for (ByteReader reader(input);; remaining_size = reader.get_remaining_size()) {
-    const ByteView datagram = reader.read_bytes(rtp::read_big_endian_16(reader));
-    if (!reader.is_valid()) break;
-    if (!handle_datagram_(source, datagram)) return close_connection(source);
+  const bool is_valid = consume_frames(input, [&](ByteView datagram) {
+    if (!handle_datagram_(source, datagram)) return false;
     std::erase(unverified_addresses_, source);
-  }
-  input.erase(input.begin(), input.end() - remaining_size);
+    return true;
+  });
+  if (!is_valid) close_connection(source);
 }
 
 }  // namespace listcast::gateway

@@ -7,7 +7,11 @@
 
 namespace listcast::gateway {
 
-// Accepts ICE-TCP connections (RFC 6544), and presents their frames (RFC 4571) as datagrams.
+// Removes the complete frames (RFC 4571) from the start of `input`. Returns false at the first that
+// `handle_frame` refuses.
+bool consume_frames(Bytes& input, const std::function<bool(ByteView)>& handle_frame);
+
+// Accepts ICE-TCP connections (RFC 6544), and presents their frames as datagrams.
 class IceTcpListener final : public DatagramSink {
  public:
   // Returns false for a datagram that belongs to no session, which closes the connection.

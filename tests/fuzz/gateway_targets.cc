@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "gateway/ice_tcp_listener.h"
 #include "gateway/signaling.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/support/webrtc_offer.h"
@@ -91,8 +92,32 @@ void forward_datagrams(ByteView input) {
   });
 }
 
+std::vector<Bytes> make_streams() {
+  return {{3, 0, 2, 0x80, 0x60, 0, 0, 0, 5, 1}};
+}
+
+// The first byte selects the size of the reads.
+void read_stream(ByteView input) {
+  const auto list_frames = [&](size_t read_size) {
+    std::vector<Bytes> frames;
+    Bytes buffer;
+    split_datagram_batch(input.subspan(1), read_size, [&](ByteView part) {
+      buffer.insert(buffer.end(), part.begin(), part.end());
+      gateway::consume_frames(buffer, [&](ByteView frame) {
+        frames.emplace_back(frame.begin(), frame.end());
+        return true;
+      });
+    });
+    return std::pair(frames, buffer);
+  };
+  if (input.empty()) return;
+  check_property(list_frames(1 + input[0]) == list_frames(input.size()),
+                 "the frames do not depend on the size of the reads");
+}
+
 [[maybe_unused]] const bool kAreRegistered =
     register_target("signaling", {make_requests, answer_request}) &&
+    register_target("ice_tcp", {make_streams, read_stream}) &&
     register_target("webrtc", {make_datagrams, forward_datagrams});
 
 }  // namespace
