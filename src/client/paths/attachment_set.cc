@@ -189,10 +189,8 @@ ReplayRequest AttachmentSet::update_attachments(TimePoint now) {
   }
   update_sessions(now);
   next_deadline_ = now < duplication_end_time_ ? duplication_end_time_ : kNever;
-  const PathPolicy policy{
-      plan_.relays,
-      now < duplication_end_time_ || options_.audio_duplication == AudioDuplication::kAlways,
-      is_primary_unconfirmed_};
+  const PathPolicy policy{plan_.relays, now < duplication_end_time_ || always_duplicates_audio(),
+                          is_primary_unconfirmed_};
   return apply_plan(now, select_paths(summarize_paths(now), policy));
 }
 

@@ -84,6 +84,9 @@ class AttachmentSet {
                ? locators_.home_relay
                : kNoRelay;
   }
+  bool always_duplicates_audio() const {
+    return options_.audio_duplication == AudioDuplication::kAlways;
+  }
   bool has_relay() const { return !get_primary().is_down(); }
   // Whether all relays are silent, apart from those whose answers take too long to wait for before
   // preparing the direct fallback.

@@ -83,6 +83,11 @@ wire::Receiver Router::make_list_entry(TimePoint now, const membership::Member& 
       target != relays.end() && relays[0] == attachments_.find_vacated_relay(now)) {
     std::rotate(relays.begin(), target, target + 1);
   }
+  // The two paths of audio would share a relay if this client's backup were the member's egress.
+  if (attachments_.always_duplicates_audio() && relays[0] == duplicate_ingress_.relay &&
+      relays[1] == main_ingress_.relay && !is_suspected(now, relays[1])) {
+    std::swap(relays[0], relays[1]);
+  }
   // A member that has not been heard may still be attaching, which is no failure of its primary.
   const Peer* peer = peers_.find_peer(member.id);
   return {member.id, relays[0], peer && peer->channel.has_peer_state() ? relays[1] : kNoRelay};

@@ -155,6 +155,25 @@ TEST_P(RelayHealthTest, AudioOnTwoPathsHasNoGap) {
   expect_audio_gap_below(50ms);
 }
 
+TEST_P(RelayHealthTest, TwoPathsAreDisjointBetweenMembersOnEachOthersBackup) {
+  audio_duplication_ = AudioDuplication::kAlways;
+  add_participants(2, 1);
+  start_call({});
+  Relay& first_relay = get_primary();
+  get_added_delay_ = [&](const Datagram& datagram) -> std::optional<Duration> {
+    const bool is_blocked = is_exchanged_with(datagram, first_relay.client_port->address) &&
+                            is_exchanged_with(datagram, participants_[0].port.address);
+    return is_blocked ? std::nullopt : std::optional(0ns);
+  };
+  run_for(1s);
+  get_added_delay_ = nullptr;
+  run_for(2s);
+  ASSERT_EQ(count_clients(first_relay), 1);
+  kill_relay(GetParam() % 2 == 0 ? first_relay : get_primary());
+  measure_for(2s);
+  expect_audio_gap_below(50ms);
+}
+
 TEST_P(RelayHealthTest, SiteLossCosts600MillisecondsAndNoDatagramStorm) {
   add_participants(8, 2);
   start_call({});
