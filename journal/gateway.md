@@ -26,8 +26,8 @@ not even feedback. Measured once each, on loopback, for the forwarding thread:
 | 88 | 100% | 6.6 us | 90.6% |
 
 A saturated core thus sends about 150,000 packets per second. SRTP is a quarter of that cost; the rest is not profiled.
-Each packet is copied twice into new allocations, and the loop holds nothing back to batch it. Janus with SRTP has not
-been run beside it, so the goal of 1.5 times its participants per core is unverified.
+Each packet is copied twice into new allocations, and the loop holds nothing back to batch it. `make bench-webrtc` has
+replaced that script, and `gateway-cost.md` has the comparison with Janus.
 
 ## Layer switches
 
