@@ -73,3 +73,19 @@ The sender reports had unit tests, but nobody had measured a browser. With the a
 
 We first suspected the headless audio output. A direct connection within the page followed to 354 ms, which excluded that. A flash and a beep now play 19 ms
 apart in Chromium, and 0 ms apart once the audio has been delayed by 400 ms for 40 s (one run, sampled every 10 ms).
+
+## Twelve browsers on a busy machine
+
+`test_twelve_browsers` failed in 2 of 6 runs under heavy load, and once more for us, with 2.6 frames/s on the worst flow. We recorded each sender's encoder,
+each receiver and the gateways' `schedstat` while taking CPUs away (measured).
+
+| CPUs | A gateway's CPU time, and its wait for a CPU | Result |
+|---|---|---|
+| All 32, at a load average of 60 | Not recorded | 9.9 frames/s or more in 4 intervals of 10 s; no drop |
+| 16, at the lowest priority, first interval | 10 to 14%; 58 to 60% | The gateways shed 1,532 packets as `overload`. The worst flow had 6.7 frames/s, and its sender encoded all 10. |
+| The same, next three intervals | 13 to 18%; 17 to 25% | 9.9 frames/s; no further drop |
+| 6 | Not recorded | All video is shed for as long as it lasts, and 8 browsers change their gateway once. |
+
+The gateways got less CPU time than they needed, shed video as designed, and recovered. So the test was at fault, twice: the browsers competed with the nodes at equal
+priority, and a failover restarted the counters, which gave negative rates. The browsers now have a niceness of 10, the rates add up each second, and two of
+the twelve are Firefox. The limits are the same. Three runs at a load average of 38 had 8.5, 9.6 and 9.9 frames/s on the worst flow.

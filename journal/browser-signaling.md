@@ -71,6 +71,8 @@ A silent WebSocket was the only signal. At 10% loss, TCP stalls for over 400 ms 
 
 The goal is 2 s. Firefox takes 0.94 s. Chromium takes 0.6 to 0.8 s if the new interface came up 6 s earlier (2 runs), but 2.1 to 2.3 s if it came up 2 s
 earlier or with the change. The trace shows the new WebSocket open at 0.6 s and the answer applied at 0.7 s; ICE then connects only at 2.2 s.
-We infer that Chromium updates WebRTC's list of networks 2 s after the last event of any interface; we did not confirm it in its source.
+Chromium's source confirms the cause: `P2PSocketManager` lists the networks again only in `OnNetworkChanged`, which `NetworkChangeCalculatorParamsLinux` delays
+until 2,000 ms after the last change of any address. Until then a page with media permission can bind only the old address. The remaining 0.2 to 0.5 s is
+ICE, DTLS, the resumption and a keyframe, so no change of ours can reach 2 s.
 A connection in a frame without media permission would bind the wildcard address. We did not try it, because audio would then play in another frame than
 the one that captures it, which may defeat echo cancellation.

@@ -74,3 +74,19 @@ Measured once each, on loopback through a proxy, with the fake camera in H.264 a
 - Firefox pairs a loopback candidate only with its own loopback candidates, which need a preference and a stored permission.
 - On an overloaded machine, Chromium delivered 3 frames per second in VP8 and 20 in H.264. That looked like a fault of
   the gateway, and hid the first bandwidth limit altogether.
+
+## Members that move together
+
+The independent check killed a gateway with three members while the directory had no majority. They all resumed within 0.4 s, heard the fourth member, and did
+not hear each other until the directory returned, 6.9 s later. Each knows only the others' previous relays, so they meet only if a new set of relays overlaps an old one.
+With six sites in three regions, `SixSiteResumptionTest` shows the same for every seed (simulated).
+
+| Option | Why not |
+|---|---|
+| Also address the peer at this member's own relays | It needs both to choose the same site. |
+| Address it at every site | A failed site's browsers would send 40 records per peer and attempt. |
+| Pass locators through a third member | A call of two has none. |
+| **Attach to the previous relays too** | Chosen. One of them is in another site, and they close after 5 s like any relay that is no longer published. It costs up to three handshakes per resumption. |
+
+In the real run, the three sites' sets should have overlapped, and 3 replays of its seed and 8 direct attempts did not repeat it. We do not know why they did not; a move of the call
+is a guess. Left: a record names relays of up to 4 s ago, so two moves within that time can still need the directory.
