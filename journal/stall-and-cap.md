@@ -29,6 +29,10 @@ load generator's four threads 93% busy. 0.2.0 delivers 99.66 and 99.72% there. T
 | And the cutoff, and no samples after a late read | 99.79, 99.82, 99.84, 99.98, 100, 100 | 1 |
 | And none after a late timer | 97.47, 98.63, 99.97, and 100 five times | 2 |
 | And full only while behind | 99.77, and 100 five times | 0 |
+| And direct copies within a lower bound (2e9c9ff); five of the runs on the other machine | 99.98 to 100 in 12 runs | 0 |
+
+The 99.77% was one uplink that a stalled relay's feedback had limited to 308 kbps, and that took 8 s to rise. It has not recurred, and its cause was not
+changed on purpose. Five more runs without the trace, on b8ec9a3, gave 99.99 to 100%. With 90 calls on the other machine, three runs gave 99.86, 99.90 and 100%.
 
 Wrong guess: the read delay alone would show a client its host's stall. While the relays are stalled too, nothing arrives that could be read late,
 and 1 to 10 downlinks still got a limit. The timers show it.
@@ -54,6 +58,15 @@ On real processes `overload-3105` then took 820 and 1,162 ms. A capped round las
 links already looked degraded. Ending the reads after 25 ms gave 809 and 966 ms, and was wrong: sending then took nearly all the quota, and a capped relay that its
 clients could not leave delivered 73% of the audio instead of 95%. A load now applies in its own round: 807, 856 and 950 ms (measured).
 
+Forty new seeds, from 7400 on, then all passed: median 517 ms, maximum 964 ms (simulated).
+
+Left, on real processes:
+
+- Seed 7333 stops one video for 1.2 s. At a cap of 10% the relay runs one round in 500 ms, its clients fail over as from a dead one, and nothing evacuates. The flow was not traced.
+- With seeds 7302, 7305 and 7338 the lab called a verdict on the capped relay false. In the traced run the relay's input was up to 2.9 s old, so it did drop, but replays can hide
+  that from every flow, and only the simulator counts such drops.
+- A relay at a cap of 40% that its clients cannot leave delivers 95% of the audio, as before these changes.
+
 Not built: never waiting for an answer. When all relays are capped at once, they would exchange their calls. That can now happen between sites over 150 ms apart.
 
 ## Twice the capacity
@@ -62,7 +75,7 @@ Not built: never waiting for an answer. When all relays are capped at once, they
 While it shed, the relay was 57% busy, and subtracting the moved calls gave a load of 0, so it offered nothing for 0.8 s at a time. Shed work is
 also cheap, so the meter learned a low usual cost, and took the next saturation for a cap: all 200 calls left. The load is now the utilization
 times the demand ratio, and intervals with shedding teach no cost. That gave 99.7 to 99.9%, until offers within the site also stopped waiting
-for the utilization to return.
+for the utilization to return. Now `hot-relay`, `full-site`, `all-overloaded` and `balance` pass seeds 1 to 5 at their own load.
 
 ## Moves
 
@@ -72,4 +85,5 @@ for the utilization to return.
 | 39403 | Only a muted member remembered the last move. | Idle attachments pin a call too. |
 | 27225, 17407 | Just after a move over 300 ms, a duplicate took a short path and overtook the packet before it. | Duplicates keep the old path during a move. |
 
-The seeds shift with every change. Each cause was traced on the commit where it failed.
+The seeds shift with every change. Each was examined on the commit where it failed; the causes of the last two rows are inferred from the relays in use.
+Afterwards 30,442 `directory_faults` seeds, between 1 and 175,000, passed.
