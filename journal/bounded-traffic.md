@@ -95,3 +95,6 @@ the delay controller raised by 20% per second without any search. A link that is
 - **A receiver beside a TCP download declined one of two videos for 11 to 37 s** (measured; 0.3.0 too). Each fall of its estimate lowered the senders' shares, but it compared the new
   share with their means over 12 s. A sender now says whether its source has followed a target. The worse flow's decodable frames rose from 49 to 94% at 10 Mbps and from 65 to 87% at
   5 Mbps, in one run each. The first fall still declines a video, because nothing is known about its source yet.
+- **A relay link's limit rose to 400 Mbps while shedding kept its load at 20.** The cutoff then admitted many streams at once, and audio waited 200 ms. After a queue, the limit now rises
+  only to a third above the delivered rate. In the remote calls of `shared-links`, audio's p99 fell from 136 to 167 ms to 93 to 102 ms on three seeds. Keeping the limit for 3 s instead of 1.5
+  cost 1.5% of the frames after the congestion. The same cap behind a policer made 4 of 30 fluid cases take its loss for random.

@@ -15,7 +15,9 @@ constexpr Duration kStandingQueueDelay = 20ms;
 constexpr uint64_t kMinDatagramCount = 16;
 // Less loss than this is left to repair.
 constexpr double kToleratedLossRatio = 0.02;
-// The limit ends this long after the last congestion. It has then risen about 20-fold.
+constexpr double kMaxUnusedShare = 0.25;
+// A limit that is in use rises about 20-fold in this time without congestion, and ends after twice
+// it.
 constexpr Duration kRecoveryDuration = 1500ms;
 
 }  // namespace
@@ -95,7 +97,7 @@ void CapacityEstimator::lower_limit(const Interval& interval, Duration rtt) {
       (interval.loss_ratio > kToleratedLossRatio ? 1 : 4);
   // The queue drains within a second, and a policer's bucket refills.
   const double unused_share =
-      std::clamp(to_seconds(interval.queue_delay), 4 * kToleratedLossRatio, 0.25);
+      std::clamp(to_seconds(interval.queue_delay), 4 * kToleratedLossRatio, kMaxUnusedShare);
   const double limit = episode_->delivered_bits_per_second / (1 - std::min(base_loss_ratio_, 0.5)) *
                        (1 - unused_share);
   if (bits_per_second_ == 0) period_ = {interval.end_time + rtt, limit};
@@ -110,6 +112,7 @@ void CapacityEstimator::lower_limit(const Interval& interval, Duration rtt) {
     episode_.reset();
   }
   congestion_time_ = interval.end_time;
+  has_queue_ = interval.queue_delay > kStandingQueueDelay;
 }
 
 // The logarithm of the limit grows with the fourth power of the time, so that it stays near the
@@ -120,10 +123,13 @@ void CapacityEstimator::raise_limit(const Interval& interval, Duration duration)
   base_loss_ratio_ += std::min(interval.loss_ratio - base_loss_ratio_, base_loss_ratio_) / 16;
   const double recovery_share =
       to_seconds(interval.end_time - congestion_time_) / to_seconds(kRecoveryDuration);
-  bits_per_second_ =
-      recovery_share < 1
-          ? bits_per_second_ * std::exp(8 * std::pow(recovery_share, 3) * to_seconds(duration))
-          : 0;
+  const double raised_limit =
+      bits_per_second_ * std::exp(8 * std::pow(recovery_share, 3) * to_seconds(duration));
+  // A limit far above the load is untested, and the next burst would fill the queue.
+  const double tested_limit =
+      std::max(bits_per_second_, interval.delivered_bits_per_second / (1 - kMaxUnusedShare));
+  bits_per_second_ = has_queue_ ? std::min(raised_limit, tested_limit) : raised_limit;
+  if (recovery_share >= 1) bits_per_second_ = 0;
 }
 
 }  // namespace listcast::link

@@ -68,6 +68,8 @@ class CapacityEstimator {
   double lost_count_ = 0;
   LimitedPeriod period_;
   TimePoint congestion_time_;
+  // Whether that congestion was a queue.
+  bool has_queue_ = false;
   double bits_per_second_ = 0;
 };
 
