@@ -82,7 +82,7 @@ void CapacityBound::extend_saturation(const Sample& sample, Duration max_jitter)
   if (saturation_.get_duration() < kMeasurementInterval * (sample.is_lost ? 2 : 5) / 4) return;
   is_policed_ |= sample.is_lost;
   // An empty bucket may have almost enough tokens for one datagram, and paths reorder by one.
-  raise_rate(saturation_.bit_count - (sample.is_lost ? 1 : 2) * kMaxDatagramBitCount,
+  raise_rate(saturation_.bit_count - 2 * kMaxDatagramBitCount,
              saturation_.get_duration() + max_jitter);
 }
 

@@ -92,6 +92,7 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
 
 void CongestionController::set_demand(Demand demand) {
   demand_ = demand;
+  if (demand.is_assumed) return;
   peak_demand_ = demand.bits_per_second > 0 ? std::max(peak_demand_, demand.bits_per_second) : 0;
 }
 
@@ -275,7 +276,7 @@ std::optional<double> CongestionController::get_sustained_rate() const {
 
 // A link that carries this needs no limit until a keyframe shows one.
 double CongestionController::get_search_limit() const {
-  return 2 * std::max(peak_demand_, limit_.bits_per_second);
+  return 2 * std::max({peak_demand_, demand_.bits_per_second, limit_.bits_per_second});
 }
 
 // Strong jitter looks like a short queue. A receiver then declines video only for a standing one,

@@ -17,6 +17,8 @@ struct Demand {
   // 0 without video, for which alone a higher rate is worth a probe.
   double bits_per_second = 0;
   bool is_restricted = false;
+  // Whether the rate of some source is only assumed.
+  bool is_assumed = false;
 };
 
 // Controls one direction of one link: per-packet feedback in, a rate and probe requests out

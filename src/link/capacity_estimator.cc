@@ -16,8 +16,7 @@ constexpr uint64_t kMinDatagramCount = 16;
 // Less loss than this is left to repair.
 constexpr double kToleratedLossRatio = 0.02;
 constexpr double kMaxUnusedShare = 0.25;
-// A limit that is in use rises about 20-fold in this time without congestion, and ends after twice
-// it.
+// The limit ends this long after the last congestion. In full use it has then risen about 20-fold.
 constexpr Duration kRecoveryDuration = 1500ms;
 
 }  // namespace

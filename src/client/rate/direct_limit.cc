@@ -11,7 +11,11 @@ using congestion::kProbeGain;
 
 void DirectLimit::set_load(TimePoint now, const DirectLoad& load) {
   load_ = load;
-  load_time_ = now;
+  if (!load.has_copies) {
+    search_ = {};
+    return;
+  }
+  copy_time_ = now;
   peak_demand_ = std::max(peak_demand_, load.demand);
   is_fallback_ |= !load.has_relay;
 }
@@ -84,6 +88,7 @@ double DirectLimit::get_encoder_capacity() const {
 
 std::optional<congestion::ProbeRequest> DirectLimit::update_search(TimePoint now,
                                                                    double spare_byte_count) {
+  if (!load_.has_copies) return std::nullopt;
   return search_.update_search(now, uplink_.get_bound(),
                                {.sufficient_bits_per_second = get_target_rate(kProbeGain),
                                 .target_bits_per_second = get_target_rate(2),

@@ -13,6 +13,8 @@ struct DirectLoad {
   double audio_rate = 0;
   double relayed_video_rate = 0;
   bool has_relay = false;
+  // False once every receiver is back on a relay.
+  bool has_copies = false;
 };
 
 // Direct copies multiply the load at once, so they are sent only within a lower bound of the
@@ -25,7 +27,8 @@ class DirectLimit {
 
   void set_load(TimePoint now, const DirectLoad& load);
   const DirectLoad& get_load() const { return load_; }
-  TimePoint get_load_time() const { return load_time_; }
+  // When the load last had copies.
+  TimePoint get_copy_time() const { return copy_time_; }
   // Whether the member has been without a relay. The others may return to theirs later.
   bool is_fallback() const { return is_fallback_; }
 
@@ -52,7 +55,7 @@ class DirectLimit {
   const congestion::CongestionController& uplink_;
   double max_bits_per_second_;
   DirectLoad load_;
-  TimePoint load_time_;
+  TimePoint copy_time_;
   double peak_demand_ = 0;
   bool is_fallback_ = false;
   congestion::BoundSearch search_;

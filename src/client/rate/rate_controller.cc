@@ -142,6 +142,11 @@ void RateController::discard_backlog(TimePoint now) {
 }
 
 void RateController::set_direct_load(TimePoint now, const DirectLoad& load) {
+  // Earlier copies may still be queued, and count toward the mean.
+  if (!load.has_copies &&
+      (!direct_limit_ || now > direct_limit_->get_copy_time() + link::MeanRateLimiter::kWindow)) {
+    return direct_limit_.reset();
+  }
   if (!direct_limit_) {
     direct_limit_.emplace(uplink_, max_direct_bits_per_second_);
     // What a relay acknowledged before its failure would delay the search of a loose bound.
@@ -151,12 +156,6 @@ void RateController::set_direct_load(TimePoint now, const DirectLoad& load) {
   }
   direct_limit_->set_load(now, load);
   update_uplink_pacer(now);
-}
-
-void RateController::expire_direct_load(TimePoint now) {
-  if (direct_limit_ && now > direct_limit_->get_load_time() + link::MeanRateLimiter::kWindow) {
-    direct_limit_.reset();
-  }
 }
 
 void RateController::set_demand(TimePoint now, Demand uplink, Demand downlink) {

@@ -52,10 +52,8 @@ class RateController {
   bool is_overloaded() const;
   void discard_backlog(TimePoint now);
 
-  // Call before each allocation with direct receivers.
+  // Call before each allocation.
   void set_direct_load(TimePoint now, const DirectLoad& load);
-  // Direct copies may still be queued, and count toward the mean.
-  void expire_direct_load(TimePoint now);
   // Call after each allocation.
   void set_demand(TimePoint now, Demand uplink, Demand downlink);
   // Whether a rate has changed enough since then to repeat the allocation.

@@ -39,16 +39,14 @@ Demand UplinkPlanner::update_plan(TimePoint now, MemberId member, const Tracks& 
         1000.0 * std::min(peer->remote_state.forwarded_kbps(), peer->forwarding_offer_kbps);
   }
   UplinkAllocation allocation = allocate_uplink(request);
-  if (!request.direct_receivers.empty() || router_.get_mode() == TransportMode::kDirect) {
-    const bool has_relay = router_.get_mode() == TransportMode::kMixed;
-    rate_controller_.set_direct_load(
-        now, {.demand = allocation.get_video_demand(),
-              .audio_rate = allocation.audio_bits_per_second,
-              .relayed_video_rate = has_relay ? allocation.listed_bits_per_second : 0,
-              .has_relay = has_relay});
-  } else {
-    rate_controller_.expire_direct_load(now);
-  }
+  const TransportMode mode = router_.get_mode();
+  const bool has_relay = mode == TransportMode::kMixed || mode == TransportMode::kRelay;
+  rate_controller_.set_direct_load(
+      now, {.demand = allocation.get_video_demand(),
+            .audio_rate = allocation.audio_bits_per_second,
+            .relayed_video_rate = has_relay ? allocation.listed_bits_per_second : 0,
+            .has_relay = has_relay,
+            .has_copies = !request.direct_receivers.empty() || mode == TransportMode::kDirect});
   if (const auto capacity = rate_controller_.get_uplink_capacity(); capacity != request.capacity) {
     request.capacity = capacity;
     allocation = allocate_uplink(request);
@@ -58,7 +56,11 @@ Demand UplinkPlanner::update_plan(TimePoint now, MemberId member, const Tracks& 
   apply_allocation(now, tracks, allocation);
   list_withheld_tracks(request, allocation);
   update_target_bit_rate(request, allocation);
-  return {allocation.get_video_demand(), allocation.is_restricted};
+  const auto is_unmeasured = [&](const std::vector<UplinkTrack>& layers) {
+    return layers.front().packets_per_second == 0;
+  };
+  return {allocation.get_video_demand(), allocation.is_restricted,
+          std::ranges::any_of(request.video_sources, is_unmeasured)};
 }
 
 UplinkRequest UplinkPlanner::build_request(TimePoint now, const Tracks& tracks,
