@@ -11,6 +11,9 @@ constexpr size_t kSharedSocketCount = 6;
 constexpr size_t kClientMemorySize = 40 * 1024;
 // Within the history format's limit of 100 ms.
 constexpr Duration kLoadSampleInterval = 50ms;
+// Participants without media get this much of each tick, so that a burst of handshakes makes only
+// themselves late.
+constexpr Duration kBackgroundTimeSlice = 400us;
 // Bounds how often all participants of a thread are listed.
 constexpr Duration kUplinkLossDuration = 5s;
 
@@ -133,6 +136,12 @@ void GeneratorThread::handle_received_datagram(const ReceivedDatagram& datagram)
 void GeneratorThread::handle_due_datagram(TimePoint now, Datagram& datagram) {
   context_.now = now;
   Participant& participant = participants_[datagram.owner_index];
+  if (datagram.stage == Datagram::Stage::kBeforeParticipant && !participant.has_media() &&
+      !modeled_cpu_) {
+    participant.enqueue_datagram(datagram);
+    return advance_timer(participant, datagram.due_time);
+  }
+  record_lateness(now - datagram.due_time);
   if (datagram.stage == Datagram::Stage::kBeforeHomeLink) {
     participant.get_network().handle_arrived_datagram(datagram);
   } else if (modeled_cpu_) {
@@ -140,6 +149,7 @@ void GeneratorThread::handle_due_datagram(TimePoint now, Datagram& datagram) {
   } else {
     participant.handle_datagram(datagram);
   }
+  get_delay_line().release_datagram(datagram);
   advance_timer(participant, participant.get_next_deadline());
 }
 
@@ -149,8 +159,6 @@ void GeneratorThread::advance_timer(Participant& participant, TimePoint deadline
   if (deadline < timers.get_deadline(participant)) timers.schedule(participant, deadline);
 }
 
-// Timers get as much time as the datagrams of the same participants. With less, an overloaded
-// thread would receive but never answer, and its peers' retries would keep it overloaded.
 TimePoint GeneratorThread::run_timers() {
   if (context_.now = read_clock(); context_.now >= load_sample_time_) record_load_samples();
   if (modeled_cpu_) return run_modeled_cpu(*modeled_cpu_);

@@ -193,9 +193,7 @@ void HomeNetwork::leave_downlink(TimePoint now, const emulation::Packet& packet,
     return home_link_.users[tag.user_index]->leave_downlink(now, packet, exit_time);
   }
   if (!exit_time) return count_drop(downlink_, now, packet.bytes.size());
-  DelayLine& delay_line =
-      has_media_ ? context_.thread.get_delay_line() : context_.thread.get_background_delay_line();
-  Datagram& datagram = delay_line.add_datagram(*exit_time, packet.bytes);
+  Datagram& datagram = context_.thread.get_delay_line().add_datagram(*exit_time, packet.bytes);
   datagram.stage = Datagram::Stage::kBeforeParticipant;
   datagram.owner_index = owner_index_;
   datagram.source = packet.source;

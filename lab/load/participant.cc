@@ -83,6 +83,12 @@ void Participant::handle_datagram(Datagram& datagram) {
 }
 
 void Participant::handle_timeout() {
+  for (Datagram* datagram : received_datagrams_) {
+    context_.thread.record_lateness(context_.now - datagram->due_time);
+    handle_datagram(*datagram);
+    context_.thread.get_delay_line().release_datagram(*datagram);
+  }
+  received_datagrams_.clear();
   network_.handle_timeout();
   if (state_ != State::kRunning) return;
   for (const auto& client : clients_) client->handle_timeout();

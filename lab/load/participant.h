@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <functional>
 #include <memory>
 #include <vector>
@@ -36,6 +38,9 @@ class Participant {
 
   // Takes a datagram of the stage kBeforeParticipant.
   void handle_datagram(Datagram& datagram);
+  // Keeps such a datagram of the delay line until the next handle_timeout.
+  void enqueue_datagram(Datagram& datagram) { received_datagrams_.push_back(&datagram); }
+  // Like a process, it reads all its input before it runs its timers.
   void handle_timeout();
   TimePoint get_next_deadline() const;
 
@@ -53,6 +58,7 @@ class Participant {
   std::vector<std::function<void()>> deferred_operations_;
   // What the kernel would hold for a paused process.
   std::vector<Datagram> socket_buffer_;
+  absl::InlinedVector<Datagram*, 2> received_datagrams_;
   uint32_t timer_index_ = link::kNotScheduled;
 };
 

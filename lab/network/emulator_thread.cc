@@ -108,12 +108,11 @@ TimePoint EmulatorThread::run_tick() {
     });
     poll_time_ = is_drained ? tick_time + poll_interval_ : tick_time;
   }
-  process_due_datagrams(delay_line_, Duration::max());
-  process_due_datagrams(background_delay_line_, kBackgroundTimeSlice);
+  process_due_datagrams();
   const TimePoint timer_deadline = run_timers();
   if (poll_time_ == tick_time) return tick_time;
-  const TimePoint deadline = std::min({timer_deadline, delay_line_.get_next_due_time(),
-                                       background_delay_line_.get_next_due_time(), poll_time_});
+  const TimePoint deadline =
+      std::min({timer_deadline, delay_line_.get_next_due_time(), poll_time_});
   return std::max(deadline, tick_time + kMinTickInterval);
 }
 
@@ -127,22 +126,19 @@ void EmulatorThread::run_tasks() {
   for (const auto& task : tasks) task();
 }
 
-void EmulatorThread::process_due_datagrams(DelayLine& delay_line, Duration time_slice) {
+void EmulatorThread::process_due_datagrams() {
   const TimePoint start_time = read_clock();
-  for (TimePoint now = start_time;
-       delay_line.get_next_due_time() <= start_time && now - start_time < time_slice;) {
-    Datagram& datagram = delay_line.take_datagram();
+  for (TimePoint now = start_time; delay_line_.get_next_due_time() <= start_time;) {
+    Datagram& datagram = delay_line_.take_datagram();
     if (datagram.stage == Datagram::Stage::kBeforeSocket) {
       outgoing_.push_back(&datagram);
       continue;
     }
-    record_lateness(now - datagram.due_time);
     handle_due_datagram(now, datagram);
-    delay_line.release_datagram(datagram);
     now = read_clock();
   }
   sockets_->send_datagrams(outgoing_, statistics_);
-  for (Datagram* datagram : outgoing_) delay_line.release_datagram(*datagram);
+  for (Datagram* datagram : outgoing_) delay_line_.release_datagram(*datagram);
   outgoing_.clear();
 }
 

@@ -48,20 +48,16 @@ class EmulatorThread {
   // These functions are for the thread itself, or for its owner before start_thread.
   Sockets& get_sockets() { return *sockets_; }
   DelayLine& get_delay_line() { return delay_line_; }
-  // For datagrams that are slow to handle. They get one time slice per tick, so that a burst of
-  // handshakes makes only themselves late.
-  DelayLine& get_background_delay_line() { return background_delay_line_; }
   LinkFaults& get_link_faults() { return link_faults_; }
   void record_lateness(Duration lateness) { statistics_.record_lateness(lateness); }
 
  protected:
-  static constexpr Duration kBackgroundTimeSlice = 200us;
-
   TimePoint read_clock() const { return platform_.read_clock(); }
 
  private:
   virtual void handle_received_datagram(const ReceivedDatagram& datagram) = 0;
-  // Receives the due datagrams of every stage but kBeforeSocket.
+  // Receives the due datagrams of every stage but kBeforeSocket, and releases them to the delay
+  // line.
   virtual void handle_due_datagram(TimePoint /*now*/, Datagram& /*datagram*/) {}
   // Runs the timers that are due and returns the next deadline.
   virtual TimePoint run_timers() { return kNever; }
@@ -69,14 +65,13 @@ class EmulatorThread {
   TimePoint run_tick();
   void run_tasks();
   EmulatorStatistics read_statistics() const;
-  void process_due_datagrams(DelayLine& delay_line, Duration time_slice);
+  void process_due_datagrams();
 
   Platform& platform_;
   Duration poll_interval_;
   TimePoint poll_time_;
   std::unique_ptr<Sockets> sockets_;
   DelayLine delay_line_;
-  DelayLine background_delay_line_;
   LinkFaults link_faults_;
   std::vector<Datagram*> outgoing_;
   EmulatorStatistics statistics_;
