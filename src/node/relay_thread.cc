@@ -214,7 +214,8 @@ std::optional<relay::Load> RelayThread::report_load(TimePoint now,
   report_time_ = now;
   sleep_duration_ = 0ns;
   slot_work_ = {};
-  return relay::Load{load.utilization, *relay_utilization, load.is_saturated};
+  return relay::Load{load.utilization, *relay_utilization, load.is_saturated,
+                     has_live_tracks ? interfaces_.cpu_utilization.load() : 0};
 }
 
 // Ticks lie on a fixed grid, so that late wakeups do not add up during a hold.

@@ -13,9 +13,11 @@
 
 namespace listcast::node {
 
-// What the main thread has learned about the host's interfaces, for the forwarding threads.
+// What the main thread has learned about the host, for the forwarding threads.
 struct InterfaceState {
   std::atomic<double> utilization = 0;
+  // See Load::host_utilization.
+  std::atomic<double> cpu_utilization = 0;
   std::atomic<int> send_buffer_size = SendBufferSizer::kMaxSize;
 };
 

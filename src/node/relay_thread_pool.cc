@@ -115,8 +115,12 @@ void RelayThreadPool::sample_interfaces() {
 
 void RelayThreadPool::sample_idle_cpus(TimePoint now) {
   const Duration idle_time = io::read_idle_cpu_time();
-  has_idle_cpu_ = idle_time - std::exchange(idle_cpu_time_, idle_time) >
-                  (now - std::exchange(idle_sample_time_, now)) / 2;
+  const double idle_cpu_count = to_seconds(idle_time - std::exchange(idle_cpu_time_, idle_time)) /
+                                to_seconds(now - std::exchange(idle_sample_time_, now));
+  has_idle_cpu_ = idle_cpu_count > 0.5;
+  interfaces_.cpu_utilization =
+      idle_time == 0ns ? 0
+                       : 1 - idle_cpu_count / static_cast<double>(io::list_allowed_cpus().size());
 }
 
 std::optional<double> RelayThreadPool::report_load(TimePoint now, size_t thread_index,

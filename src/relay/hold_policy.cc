@@ -13,6 +13,8 @@ constexpr double kUtilizationGain = 0.2;
 // A thread that hardly sleeps saves nothing by waking less often. Shorter ticks then use the budget
 // more exactly (journal/cache-misses.md).
 constexpr double kBusyUtilization = 0.75;
+constexpr double kStartHostUtilization = 0.5;
+constexpr double kHostUtilizationStep = 0.08;
 constexpr int kTickCount = 3;
 constexpr int kBusyTickCount = 6;
 constexpr int kLatePercent = 1;
@@ -20,13 +22,22 @@ constexpr int kMarginGainDivisor = 8;
 
 }  // namespace
 
-void HoldPolicy::set_utilization(double thread_utilization) {
+void HoldPolicy::set_utilization(double thread_utilization, double host_utilization) {
   utilization_ += kUtilizationGain * (thread_utilization - utilization_);
+  host_utilization_ += kUtilizationGain * (host_utilization - host_utilization_);
   is_holding_ = utilization_ > (is_holding_ ? kStopUtilization : kStartUtilization);
 }
 
+// Many light relays spend most of their host's time on wakeups. On a half busy host they read and
+// send once per tick, which grows to the whole budget as the host nears saturation.
+Duration HoldPolicy::get_host_tick() const {
+  if (host_utilization_ < kStartHostUtilization) return 0ns;
+  const auto idle_step_count = static_cast<int>((1 - host_utilization_) / kHostUtilizationStep);
+  return max_hold_time_ / std::clamp(idle_step_count, 1, kTickCount);
+}
+
 Duration HoldPolicy::get_tick() const {
-  if (!is_holding_) return 0ns;
+  if (!is_holding_) return get_host_tick();
   return max_hold_time_ / (utilization_ > kBusyUtilization ? kBusyTickCount : kTickCount);
 }
 

@@ -6,14 +6,14 @@ namespace listcast::relay {
 
 // Decides how long a core holds packets in order to send them in batches
 // (journal/deadline-scheduling.md). Delay is spent only when it saves much CPU: none while the
-// thread is lightly used, and the whole budget well before saturation.
+// thread is lightly used, and the whole budget well before it or its host is saturated.
 //
 // A core that holds packets reads and sends in rounds, one per tick. A packet leaves in the last
 // round that is expected to begin within its budget, which starts at its arrival in the kernel.
 class HoldPolicy {
  public:
   void set_max_hold_time(Duration max_hold_time) { max_hold_time_ = max_hold_time; }
-  void set_utilization(double thread_utilization);
+  void set_utilization(double thread_utilization, double host_utilization = 0);
   // Call it whenever the core sends what is due.
   void begin_round(TimePoint now);
 
@@ -27,8 +27,11 @@ class HoldPolicy {
   }
 
  private:
+  Duration get_host_tick() const;
+
   Duration max_hold_time_{};
   double utilization_ = 0;
+  double host_utilization_ = 0;
   bool is_holding_ = false;
   TimePoint round_time_ = kNever;
   // The 99th percentile of the time from a deadline to the next round.

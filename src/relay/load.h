@@ -27,6 +27,8 @@ struct Load {
   double relay_utilization = 0;
   // The thread has hardly slept.
   bool is_saturated = false;
+  // The use, by any process, of the processors that the relay may run on. 0 without live tracks.
+  double host_utilization = 0;
 };
 
 }  // namespace listcast::relay

@@ -196,7 +196,10 @@ void Neighbors::prepare_feedback(TimePoint now, link::Session& session) {
   media_handler_.prepare_peer_feedback(now, get_neighbor(session), session);
   // An advertisement waits for feedback, so a change of routes causes no burst of datagrams.
   if (peer.sent_advertisement_version == advertisement_version_) return;
-  peer.sent_advertisement_version = advertisement_version_;
+  // Without media, an acknowledgement costs a datagram, which carries the neighbor's advertisement
+  // and is acknowledged in turn. Such a link therefore repeats its own with every feedback frame.
+  const bool is_acknowledged = session.carries_media(now);
+  if (is_acknowledged) peer.sent_advertisement_version = advertisement_version_;
   wire::RouteAdvertisement advertisement{
       .version = advertisement_version_,
       .idle_interval_ms = static_cast<uint16_t>(peer.idle_interval / 1ms)};
@@ -209,7 +212,8 @@ void Neighbors::prepare_feedback(TimePoint now, link::Session& session) {
   }
   session.send_record(now, wire::kRouteAdvertisementRecord, {},
                       link::Payload(wire::encode_route_advertisement(advertisement)),
-                      {.reliability = link::Reliability::kLatestValue});
+                      {.reliability = is_acknowledged ? link::Reliability::kLatestValue
+                                                      : link::Reliability::kUnreliable});
 }
 
 }  // namespace listcast::relay

@@ -69,7 +69,7 @@ void RelayCore::set_backlog(TimePoint now, const Backlog& backlog) {
 }
 
 void RelayCore::set_load(TimePoint now, const Load& load) {
-  hold_policy_.set_utilization(load.thread_utilization);
+  hold_policy_.set_utilization(load.thread_utilization, load.host_utilization);
   const double utilization =
       load.is_saturated ? 1 : std::max(load.thread_utilization, load.relay_utilization);
   utilization_ = std::max(utilization, std::midpoint(utilization, utilization_));

@@ -105,11 +105,12 @@ Route RouteTable::compute_route(RelayId destination) const {
       entry != kNoRelay) {
     return {entry, false};
   }
-  return {select_detour(destination,
-                        [&](const LinkState& link) {
-                          return std::ranges::any_of(link.advertised_relays, is_in_site);
-                        }),
-          false};
+  const auto id_range = std::ranges::minmax(topology_->get_site_relays(site));
+  const auto advertises_site = [&](const LinkState& link) {
+    return std::any_of(std::ranges::lower_bound(link.advertised_relays, id_range.min),
+                       std::ranges::upper_bound(link.advertised_relays, id_range.max), is_in_site);
+  };
+  return {select_detour(destination, advertises_site), false};
 }
 
 bool RouteTable::is_remote(RelayId relay) const {

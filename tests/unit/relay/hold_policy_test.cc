@@ -26,6 +26,19 @@ TEST(HoldPolicyTest, HoldsOnlyUnderLoadAndDoesNotUndoItsOwnSaving) {
   }
 }
 
+TEST(HoldPolicyTest, LightThreadTicksOnlyOnABusyHostAndHoldsNoLonger) {
+  HoldPolicy policy;
+  policy.set_max_hold_time(kBudget);
+  for (const auto& [host_utilization, tick] :
+       {std::pair{0.4, 0us}, {0.6, 3000us}, {0.8, 4500us}, {1.0, 9000us}, {0.0, 0us}}) {
+    for (int report = 0; report < 30; ++report) policy.set_utilization(0.03, host_utilization);
+    EXPECT_EQ(policy.get_tick(), tick) << host_utilization;
+    EXPECT_EQ(policy.get_downlink_deadline(TimePoint{1s}, 0ns), TimePoint{1s});
+  }
+  for (int report = 0; report < 30; ++report) policy.set_utilization(0.5, 1);
+  EXPECT_EQ(policy.get_tick(), 3ms);
+}
+
 TEST(HoldPolicyTest, RelaysShareOneBudget) {
   HoldPolicy policy;
   settle_utilization(policy, 0.5);
