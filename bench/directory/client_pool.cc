@@ -68,7 +68,8 @@ void ClientPool::run_loop(const std::stop_token& stop_token) {
       if (index >= clients_.size() || !clients_[index].core) return;
       const TimePoint now = io::read_clock();
       Bytes bytes(received.bytes.begin(), received.bytes.end());
-      clients_[index].core->handle_datagram(now, received.source, bytes);
+      clients_[index].core->handle_datagram(now, received.source, bytes,
+                                            now - received.arrival_time);
       update_client(now, clients_[index]);
     });
     const TimePoint now = io::read_clock();

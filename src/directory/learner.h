@@ -24,6 +24,7 @@ class Learner {
                                    std::span<const uint64_t> served_incarnations) = 0;
     // The register's commit, or the set of its holders, has changed.
     virtual void handle_commit_change(const std::string& call_name) = 0;
+    virtual void handle_purged_call(const std::string& call_name, uint64_t purge_floor) = 0;
   };
 
   Learner(NodeContext& context, RegisterStore& store, PeerNetwork& network, Listener& listener);
@@ -33,6 +34,10 @@ class Learner {
   // A majority has accepted `value` at `ballot`.
   CommitPointer publish_value(Shard& shard, const std::string& call_name, Ballot ballot,
                               ValuePointer value);
+  // A majority has no value above `purge_floor`, so every call of that name up to it has ended.
+  void publish_purge(const std::string& call_name, uint64_t purge_floor) {
+    listener_.handle_purged_call(call_name, purge_floor);
+  }
   // Whether the members get `version` within 2 s even if this node fails now: a repair is fast
   // enough, or a majority holds that commit or a later one. If not, the resending starts again.
   bool ensure_propagation(Shard& shard, const std::string& call_name, uint64_t version);

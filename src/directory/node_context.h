@@ -29,6 +29,8 @@ struct NodeContext {
   WallTime wall_epoch;
   // How long the latest client datagram had waited in the socket.
   Duration client_queue_delay{};
+  // When this node last dropped client datagrams for lack of capacity.
+  TimePoint client_loss_time = TimePoint::min();
   std::vector<Shard> shards;
   // Indexed by shard index.
   std::vector<Shard*> shard_table;

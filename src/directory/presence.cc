@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "membership/protocol.h"
+
 namespace listcast::directory {
 
 void Presence::record_poll(const std::string& call_name, const proto::CallValue& value,
@@ -40,7 +42,9 @@ std::vector<uint32_t> Presence::list_silent_members(const std::string& call_name
 
 void Presence::report_heard_members(const std::string& call_name, Duration silence,
                                     proto::Vote& vote) const {
-  vote.set_is_presence_unknown(context_.now - context_.start_time < silence);
+  // What an overloaded node has dropped may have been a member's polls.
+  vote.set_is_presence_unknown(context_.now - context_.start_time < silence ||
+                               context_.now - membership::kMaxPollGap < context_.client_loss_time);
   if (const auto call = calls_.find(call_name); call != calls_.end()) {
     for (const MemberPresence& member : call->second.members) {
       if (context_.now - member.heard_time < silence) vote.add_heard_members(member.member_id);

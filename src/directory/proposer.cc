@@ -311,6 +311,8 @@ void Proposer::begin_accept(Call& call, Round& round) {
   if (std::max(round.accepted.counter, round.purge_floor) >= round.ballot.counter) {
     return abort_round(call);
   }
+  if (round.accepted.counter <= round.purge_floor)
+    learner_.publish_purge(call.name, round.purge_floor);
   CallRecord record(call.name, round.accepted.counter > round.purge_floor ? round.value : nullptr,
                     round.ballot.counter, store_.get_past_counter(membership::kDepartureRetention),
                     network_.has_webhook(*call.shard), context_.get_wall_time(), context_.random);

@@ -278,6 +278,10 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     outbox_.handle_change(call_name);
   }
 
+  void handle_purged_call(const std::string& call_name, uint64_t purge_floor) override {
+    watches_.handle_purged_call(call_name, purge_floor);
+  }
+
   NodeContext context_;
   RegisterStore store_;
   PeerNetwork network_;
@@ -312,6 +316,10 @@ void Replica::handle_client_datagram(TimePoint now, const SocketAddress& source,
 void Replica::handle_peer_datagram(TimePoint now, const SocketAddress& source,
                                    MutableBytes datagram) {
   implementation_->advance_time(now).network_.handle_datagram(source, datagram);
+}
+
+void Replica::handle_client_overflow(TimePoint now) {
+  implementation_->advance_time(now).context_.client_loss_time = now;
 }
 
 void Replica::handle_write_completion(TimePoint now, uint64_t sequence) {

@@ -11,6 +11,7 @@
 #include "cluster/cluster_config.h"
 #include "cluster/cluster_keys.h"
 #include "directory/storage.h"
+#include "membership/protocol.h"
 #include "membership/roster.h"
 
 namespace listcast::directory {
@@ -22,7 +23,7 @@ struct ReplicaOptions {
   std::string node_name;
   // An ended call's tombstone is erased after one to three of these. Each purge rewrites the live
   // calls of its shard. Below 20 s, a delayed join could outlive the record of its leave.
-  Duration purge_interval = 5min;
+  Duration purge_interval = membership::kPurgeInterval;
   // Whether the driver calls take_events. Events are recorded if any node of the shard does.
   bool has_webhook = false;
 };
@@ -166,6 +167,8 @@ class Replica {
   void handle_client_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
                               Duration queue_delay = 0s);
   void handle_peer_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  // The kernel has dropped datagrams of clients.
+  void handle_client_overflow(TimePoint now);
   // All batches up to `sequence` are durable.
   void handle_write_completion(TimePoint now, uint64_t sequence);
   void handle_timeout(TimePoint now);

@@ -151,6 +151,16 @@ void WatchService::handle_new_commit(Shard& shard, const std::string& call_name,
   report_delivery(shard, call_name, call->second);
 }
 
+void WatchService::handle_purged_call(const std::string& call_name, uint64_t purge_floor) {
+  for (ClientSession* client : get_watchers(call_name)) {
+    if (!is_behind(*client, purge_floor + 1)) continue;
+    membership::proto::Response response;
+    response.set_roster_version(purge_floor);
+    response.mutable_removal()->set_reason(to_integer(membership::RemovalReason::kUnknown));
+    send_watch_response(*client, std::move(response));
+  }
+}
+
 void WatchService::handle_delivery(const proto::Delivery& delivery) {
   const auto call = calls_.find(delivery.call_name());
   if (call == calls_.end()) return;

@@ -25,6 +25,9 @@ class WatchService {
   std::vector<uint64_t> list_watchers(const std::string& call_name) const;
   void handle_new_commit(Shard& shard, const std::string& call_name,
                          std::span<const uint64_t> served_incarnations);
+  // Tells the members of a call that ended before `purge_floor`, a round trip before the next
+  // commit.
+  void handle_purged_call(const std::string& call_name, uint64_t purge_floor);
   void handle_delivery(const proto::Delivery& delivery);
   // The register has a new accepted value, whose commit may never arrive.
   void handle_accept(const std::string& call_name);

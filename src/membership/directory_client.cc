@@ -68,6 +68,10 @@ void DirectoryClient::send_keepalive(TimePoint now) {
   session_->connections_.send_keepalive(now);
 }
 
+Duration DirectoryClient::get_round_trip_time() const {
+  return session_->connections_.get_round_trip_time();
+}
+
 void DirectoryClient::set_cluster(TimePoint now,
                                   std::shared_ptr<const cluster::ClusterConfig> cluster) {
   session_->connections_.set_cluster(now, std::move(cluster));
@@ -91,8 +95,8 @@ std::string DirectoryClient::get_removal_proof() const {
 }
 
 void DirectoryClient::handle_datagram(TimePoint now, const SocketAddress& source,
-                                      MutableBytes datagram) {
-  session_->handle_datagram(now, source, datagram);
+                                      MutableBytes datagram, Duration read_delay) {
+  session_->handle_datagram(now, source, datagram, read_delay);
 }
 
 void DirectoryClient::handle_timeout(TimePoint now) {

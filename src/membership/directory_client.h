@@ -111,6 +111,8 @@ class DirectoryClient {
   bool set_has_relay(TimePoint now, bool has_relay);
   // Sends one unanswered datagram, which causes AddressChanged after a NAT rebinding.
   void send_keepalive(TimePoint now);
+  // The longest to a replica in use. It is link::kMaxRtt while none is.
+  Duration get_round_trip_time() const;
   // Replaces node addresses and directory keys.
   void set_cluster(TimePoint now, std::shared_ptr<const cluster::ClusterConfig> cluster);
 
@@ -127,7 +129,8 @@ class DirectoryClient {
   std::string get_removal_proof() const;
 
   // Takes the datagrams for which link::get_channel() is kDirectory, and decrypts them in place.
-  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
+                       Duration read_delay = {});
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
   std::optional<DirectoryEvent> poll_event();

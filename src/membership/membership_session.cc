@@ -248,7 +248,8 @@ void MembershipSession::accept_removal_proof(TimePoint now, ByteView proof) {
 }
 
 void MembershipSession::handle_datagram(TimePoint now, const SocketAddress& source,
-                                        MutableBytes datagram) {
+                                        MutableBytes datagram, Duration read_delay) {
+  if (state_ == State::kJoining) exclude_local_delay(now, now - read_delay);
   if (is_active() && std::ranges::equal(datagram, reconnect_datagram_)) {
     connections_.handle_reconnect_request(now, source);
   } else {
@@ -256,7 +257,20 @@ void MembershipSession::handle_datagram(TimePoint now, const SocketAddress& sour
   }
 }
 
+// The time for which this process was late is not the directory's. If it counted, an overloaded
+// host would open more sessions and give up its joins, and their repetition would keep it
+// overloaded.
+void MembershipSession::exclude_local_delay(TimePoint now, TimePoint due_time) {
+  const Duration delay = now - std::max(due_time, local_delay_end_);
+  if (delay <= 0ns) return;
+  local_delay_end_ = now;
+  tracker_.extend_timeouts(now, delay);
+  connections_.extend_timeouts(delay);
+}
+
 void MembershipSession::handle_timeout(TimePoint now) {
+  if (state_ == State::kJoining)
+    exclude_local_delay(now, std::max(get_next_deadline(), join_time_));
   if (locator_refresh_time_ <= now) {
     locator_refresh_time_ = kNever;
     proto::Request request = make_request(proto::Request::SET_LOCATORS);

@@ -27,7 +27,8 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   void handle_address_change(TimePoint now);
   bool accept_signed_roster(TimePoint now, ByteView signed_roster);
   void accept_removal_proof(TimePoint now, ByteView proof);
-  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
+                       Duration read_delay);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 
@@ -46,6 +47,7 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
 
   bool is_active() const { return state_ != State::kIdle && state_ != State::kFinished; }
 
+  void exclude_local_delay(TimePoint now, TimePoint due_time);
   void cancel_join(TimePoint now);
   RequestId refuse_request(Operation operation, RefusalReason reason, std::string message);
   RequestId add_member_request(TimePoint now, proto::Request request, Operation operation);
@@ -77,6 +79,8 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   bool is_leaving_ = false;
   bool is_join_reported_ = false;
   TimePoint join_time_;
+  // The end of the latest time that exclude_local_delay has counted.
+  TimePoint local_delay_end_;
   uint64_t clock_id_ = 0;
   auth::TokenClaims claims_;
   std::string token_;

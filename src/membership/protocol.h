@@ -28,6 +28,9 @@ inline constexpr Duration kRetryInterval = 600ms;
 // of its own, and a datagram is assumed to live for less than 10 s.
 inline constexpr Duration kDepartureRetention = 20s;
 
+// An ended call is purged no sooner than this.
+inline constexpr Duration kPurgeInterval = 10min;
+
 // A ticket outlasts a long directory outage. Clients renew it far earlier.
 inline constexpr Duration kTicketLifetime = 24h;
 

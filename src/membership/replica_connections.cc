@@ -20,6 +20,8 @@ constexpr int kBackoffDivisor = 4;
 // Limits the retries of all failed replicas together to one majority in this time. With a handshake
 // and a poll, the client still has a change within 2 s of regaining any majority.
 constexpr Duration kMajorityRetryPeriod = 1200ms;
+// Once its call may have been purged, the answer takes a third round trip, between the replicas.
+constexpr Duration kPurgedCallRetryPeriod = 900ms;
 // The replicas notify a removed member for kSilenceTimeout. Before that ends, it has to ask itself.
 constexpr Duration kMaxBackoffDuration = kSilenceTimeout - kMaxPollGap;
 constexpr Duration kMaxPollInterval = kPollInterval * 5 / 4;
@@ -156,6 +158,21 @@ Duration ReplicaConnections::get_response_timeout(size_t rank) const {
   const Duration rtt = session == nullptr ? 0ms : session->get_statistics().smoothed_rtt;
   // The constant covers queueing on a home link that carries video.
   return std::min<Duration>(rtt + rtt / 4 + 150ms, 1s);
+}
+
+Duration ReplicaConnections::get_round_trip_time() const {
+  std::optional<Duration> longest;
+  for (const Connection& connection : connections_) {
+    if (connection.state != State::kHealthy) continue;
+    longest = std::max(longest, std::optional(connection.session->get_statistics().smoothed_rtt));
+  }
+  return longest.value_or(link::kMaxRtt);
+}
+
+void ReplicaConnections::extend_timeouts(Duration duration) {
+  for (Connection& connection : connections_) {
+    if (connection.state == State::kConnecting) connection.deadline += duration;
+  }
 }
 
 void ReplicaConnections::poll_all(TimePoint now) {
@@ -391,6 +408,12 @@ void ReplicaConnections::run_timer(TimePoint now, size_t rank) {
   }
   if (count_connections(State::kHealthy) >= get_quorum_size(connections_.size()) && !has_requests_)
     return;
+  const bool may_be_purged = is_watching_ && now > majority_time_ + kPurgeInterval;
+  retry_limiter_.set_rate(
+      now,
+      get_quorum_size(connections_.size()) /
+          to_seconds(may_be_purged ? kPurgedCallRetryPeriod : kMajorityRetryPeriod),
+      connections_.size());
   retry_limiter_.try_consume(now);
   // The link then does not repeat a handshake that a reset has started.
   connection.session->set_retries_slowly(now, true);

@@ -52,10 +52,14 @@ class ReplicaConnections final : private link::EndpointHandler {
   void send_request(TimePoint now, size_t rank, proto::Request request);
   // Returns how long an immediate answer from `rank` may take.
   Duration get_response_timeout(size_t rank) const;
+  // Returns the longest of the healthy replicas', or link::kMaxRtt without any.
+  Duration get_round_trip_time() const;
   // Returns the likely reason why no replica has answered a request.
   std::string describe_silence() const;
   uint64_t get_sent_request_count() const { return sent_request_count_; }
 
+  // Gives the handshakes in progress more time.
+  void extend_timeouts(Duration duration);
   void poll_all(TimePoint now);
   // Sends a link keepalive to the healthy replica of the lowest rank.
   void send_keepalive(TimePoint now);

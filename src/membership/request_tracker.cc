@@ -67,6 +67,11 @@ void RequestTracker::remove_request(TimePoint now, RequestId id) {
   connections_.set_has_requests(now, !requests_.empty());
 }
 
+void RequestTracker::extend_timeouts(TimePoint now, Duration duration) {
+  for (auto& [id, request] : requests_)
+    request.start_time = std::min(request.start_time + duration, now);
+}
+
 bool RequestTracker::has_open_attempt(RequestId id) const {
   const auto entry = requests_.find(id);
   return entry != requests_.end() && entry->second.has_open_attempt();

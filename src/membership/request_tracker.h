@@ -26,6 +26,8 @@ class RequestTracker {
   void add_request(TimePoint now, proto::Request message, bool is_held);
   void release_held_requests(TimePoint now);
   void remove_request(TimePoint now, RequestId id);
+  // Postpones the outcomes that the passing of time decides.
+  void extend_timeouts(TimePoint now, Duration duration);
   // Whether an attempt has been sent and not refused.
   bool has_open_attempt(RequestId id) const;
 

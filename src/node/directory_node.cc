@@ -31,12 +31,12 @@ constexpr io::UdpSocketOptions kClientSocketOptions{
 // Each socket is read for at most this long per iteration, so a flood on the client port leaves
 // half of the time to replica traffic, and the reverse.
 constexpr Duration kReadTimeLimit = 4ms;
-// A busy node handles what arrives within 4 ms together, which saves wake-ups and fsync calls and
+// A busy node handles what arrives within 8 ms together, which saves wake-ups and fsync calls and
 // fills the datagrams between replicas. A node with few requests does not wait.
-constexpr double kMaxIterationsPerSecond = 250;
+constexpr double kMaxIterationsPerSecond = 125;
 constexpr double kMaxIterationBurst = 50;
 constexpr Duration kStorageRetryInterval = 2s;
-constexpr Duration kStatusLogInterval = 250ms;
+constexpr Duration kStatusInterval = 250ms;
 constexpr Duration kShutdownPollInterval = 10ms;
 
 const cluster::DirectoryNode& get_own_node(const directory::ReplicaOptions& config) {
@@ -131,7 +131,11 @@ class DirectoryNode {
         replica_->set_wall_time(now, io::read_wall_clock());
         replica_->handle_timeout(now);
         if (webhook_) webhook_->exchange_batches(now, *replica_, status_.webhook);
-        log_availability(now);
+        if (now >= status_time_) {
+          status_time_ = now + kStatusInterval;
+          report_overflow(now);
+          log_availability(now);
+        }
       } else if (now >= retry_time_) {
         retry_storage();
       }
@@ -246,6 +250,12 @@ class DirectoryNode {
     has_unread_datagrams_ = true;
   }
 
+  void report_overflow(TimePoint now) {
+    const uint64_t count = client_socket_.read_receive_buffer().overflow_count;
+    if (std::exchange(client_overflow_count_, count) != count)
+      replica_->handle_client_overflow(now);
+  }
+
   void handle_signal() {
     const std::optional<int> signal = signals_.read_signal();
     if (signal == SIGHUP) {
@@ -309,8 +319,6 @@ class DirectoryNode {
   }
 
   void log_availability(TimePoint now) {
-    if (now < status_log_time_) return;
-    status_log_time_ = now + kStatusLogInterval;
     const directory::ReplicaStatus status = replica_->get_status();
     version_warning_.check_count(now, status.counters.unsupported_version_count);
     std::string summary =
@@ -344,7 +352,8 @@ class DirectoryNode {
   bool is_running_ = true;
   bool has_unread_datagrams_ = false;
   TimePoint retry_time_;
-  TimePoint status_log_time_;
+  TimePoint status_time_;
+  uint64_t client_overflow_count_ = 0;
   std::string logged_summary_;
   VersionWarning version_warning_;
   // Both are null after a storage failure, until the retry.

@@ -56,6 +56,32 @@ TEST_F(CleanupTest, MemberThatReachesOneReplicaOfFiveDoesNotExpire) {
   EXPECT_THAT(read_identities(0), ElementsAre("alice", "bob"));
 }
 
+TEST_F(CleanupTest, NobodyExpiresWhileReplicasDropDatagramsUnderOverload) {
+  start_cluster();
+  join("alice");
+  TestClient& bob = join("bob");
+  enum class Loss : uint8_t { kShedding, kOverflow, kNetwork };
+  Loss loss = Loss::kShedding;
+  for (TestNode& node : nodes) {
+    node.client_port->handle_datagram = [&](const SocketAddress& source, MutableBytes bytes) {
+      if (source != bob.port->address || loss == Loss::kShedding) {
+        node.replica->handle_client_datagram(network.now, source, bytes,
+                                             source == bob.port->address ? 2s : 0s);
+      } else if (loss == Loss::kOverflow) {
+        node.replica->handle_client_overflow(network.now);
+      }
+    };
+  }
+  for (const Loss cause : {Loss::kShedding, Loss::kOverflow}) {
+    loss = cause;
+    run_for(5min);
+    EXPECT_THAT(read_identities(0), ElementsAre("alice", "bob"));
+  }
+  loss = Loss::kNetwork;
+  run_for(100s);
+  EXPECT_THAT(read_identities(0), ElementsAre("alice"));
+}
+
 TEST_F(CleanupTest, NobodyExpiresBecauseTheDirectoryWasUnreachable) {
   start_cluster();
   TestClient& alice = join("alice");

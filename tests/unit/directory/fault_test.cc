@@ -422,17 +422,32 @@ TEST_F(FaultTest, MemberLearnsOfARemovalThatPrecededTheEndOfALongPartition) {
   kill_node(get_node(0));
   kill_node(get_node(1));
   for (const Duration outage : {100s, 170s, 185s, 203s, 251s, 400s, 1000s}) {
-    // From here on the call may be purged, and the answer needs a round.
-    if (outage == 400s) {
-      start_node(get_node(0));
-      start_node(get_node(1));
-    }
     TestClient& alice = join("alice");
     isolate_host(alice.port);
     run_admin_request(get_node(2), {AdminRequest::Action::kEnd, "call"});
     run_for(outage);
     heal_network();
     EXPECT_TRUE(wait_until([&] { return alice.removal.has_value(); }, 2s)) << outage / 1s;
+  }
+}
+
+TEST_F(FaultTest, MemberLearnsOfAPurgedCallWithinTwoSecondsAtAnyPhaseOfItsProbes) {
+  network.delay = 170ms;
+  start_cluster(5, 5, /*shard_count=*/1);
+  std::array<TestClient*, 20> members{};
+  for (size_t index = 0; index < members.size(); ++index)
+    members[index] = &join("alice", std::to_string(index));
+  for (const TestClient* member : members) isolate_host(member->port);
+  for (size_t index = 0; index < members.size(); ++index)
+    run_admin_request(0, {AdminRequest::Action::kEnd, std::to_string(index)});
+  run_for(3 * purge_interval);
+  kill_node(0);
+  kill_node(1);
+  run_for(5s);
+  ASSERT_EQ(get_status(2).record_count, 0);
+  for (const TestClient* member : members) {
+    isolated_hosts.erase(member->port->address.get_ipv4());
+    EXPECT_TRUE(wait_until([&] { return member->removal.has_value(); }, 2s));
   }
 }
 
@@ -523,6 +538,8 @@ TEST_F(FaultTest, LongOutageCostsAtMostOneMajorityOfProbesPerInterval) {
   for (const TestNode& node : nodes) isolate_host(node.client_port);
   run_for(5min);
   EXPECT_LE(count_client_datagrams(2min), 1 + 3 * (2min / 1200ms));
+  run_for(purge_interval);
+  EXPECT_LE(count_client_datagrams(3min), 1 + 3 * (3min / 900ms));
 }
 
 TEST_F(FaultTest, BackloggedReplicaDropsHandshakesAndServesItsClients) {
@@ -536,6 +553,28 @@ TEST_F(FaultTest, BackloggedReplicaDropsHandshakesAndServesItsClients) {
   EXPECT_EQ(get_status(get_node(0)).client_session_count, 1);
   leave(alice);
   EXPECT_EQ(get_status(get_node(0)).counters.acknowledged_change_count, 2);
+}
+
+TEST_F(FaultTest, JoinOfAnOverloadedHostOpensNoFurtherSessionAndIsSaved) {
+  constexpr Duration kLocalDelay = 3s;
+  start_cluster(5);
+  TestClient& alice = start_join(make_token("alice"));
+  run_for(0s);
+  std::vector<MemoryNetwork::Datagram> received;
+  alice.port->handle_datagram = [&](const SocketAddress& source, MutableBytes bytes) {
+    received.push_back({source, alice.port->address, Bytes(bytes.begin(), bytes.end())});
+  };
+  alice.port->get_next_deadline = [] { return kNever; };
+  for (int round = 0; round < 2; ++round) {
+    run_for(kLocalDelay);
+    for (auto& datagram : std::exchange(received, {}))
+      alice.core->handle_datagram(network.now, datagram.source, datagram.bytes, kLocalDelay);
+    alice.core->handle_timeout(network.now);
+  }
+  alice.drain_events();
+  ASSERT_THAT(alice.results, ::testing::SizeIs(1));
+  EXPECT_EQ(alice.results[0].outcome, Outcome::kSaved);
+  EXPECT_EQ(nodes[get_node(3)].client_port->datagram_count, 0);
 }
 
 // 150 ms is the longest round trip at which a change is acknowledged before its commit has spread.

@@ -104,7 +104,7 @@ class DirectoryTest : public ::testing::Test {
   SeededRandom random{1};
   std::shared_ptr<const cluster::ClusterConfig> config;
   cluster::ClusterKeys keys;
-  Duration purge_interval = 5min;
+  Duration purge_interval = membership::kPurgeInterval;
   // The nodes that are started with a webhook.
   std::set<size_t> webhook_nodes;
   std::deque<TestNode> nodes;
