@@ -225,7 +225,8 @@ const SourceFilter& ClientCore::get_source_filter() const {
 }
 
 RelaySelection ClientCore::get_relays() const {
-  return get_statistics().relays;
+  const MediaSession* media_session = implementation_->find_media_session();
+  return media_session != nullptr ? media_session->get_relays() : RelaySelection{};
 }
 
 bool ClientCore::expects_relay_loss(TimePoint now) const {

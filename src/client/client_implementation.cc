@@ -43,7 +43,7 @@ void ClientCore::Implementation::handle_datagram(TimePoint now, const SocketAddr
     return;
   }
   for (const auto& membership : memberships_) {
-    membership->directory.handle_datagram(now, source, datagram);
+    membership->directory.handle_datagram(now, source, datagram, read_delay);
   }
   process_events(now);
 }
@@ -285,6 +285,7 @@ void ClientCore::Implementation::process_events(TimePoint now) {
       }
     }
   }
+  if (MediaSession* session = find_media_session()) session->apply_directory_round_trip(now);
   if (now >= linger_end_time_) lingering_ = nullptr;
   erase_finished_memberships(now);
   directory_deadline_ = lingering_ ? linger_end_time_ : kNever;

@@ -174,7 +174,7 @@ void MediaSession::handle_timeout(TimePoint now) {
     update_state(now);
   }
   if (std::exchange(has_unreported_update_, false)) report_events();
-  control_.handle_timeout(now);
+  control_.handle_timeout(now, endpoint_.get_local_delay());
   flush_sessions(now);
 }
 
@@ -198,11 +198,16 @@ void MediaSession::fill_statistics(ClientStatistics& statistics) const {
   if (primary == nullptr || !attachments_.has_relay()) return;
   statistics.round_trip_time =
       std::chrono::microseconds(to_microseconds(primary->get_statistics().smoothed_rtt));
+  statistics.relays = get_relays();
+}
+
+RelaySelection MediaSession::get_relays() const {
+  if (attachments_.get_primary_session() == nullptr || !attachments_.has_relay()) return {};
   const auto find_relay = [&](size_t index) -> std::optional<uint16_t> {
     const RelayId relay = get_locators().relays[index];
     return relay != kNoRelay ? std::optional(to_integer(relay)) : std::nullopt;
   };
-  statistics.relays = {find_relay(0), find_relay(1), find_relay(2)};
+  return {find_relay(0), find_relay(1), find_relay(2)};
 }
 
 std::optional<Key> MediaSession::find_handshake_key(TimePoint /*now*/, ByteView credential) {
@@ -368,7 +373,8 @@ void MediaSession::update_state(TimePoint now) {
   const ClientSettings& settings = dependencies_.settings;
   attachments_.follow_peers(now, peers_);
   const ReplayRequest replay = attachments_.update_attachments(now);
-  dependencies_.is_directory_changed |= locator_publisher_.update_locators(now, *member_);
+  dependencies_.is_directory_changed |=
+      locator_publisher_.update_locators(now, *member_, !has_track(/*includes_muted=*/false));
   for (Peer& peer : peers_.list_peers()) {
     // A later member may still be attaching. What it was sent meanwhile would be lost.
     peer.is_subscribed =
@@ -377,7 +383,8 @@ void MediaSession::update_state(TimePoint now) {
   sender_.update_tracks(now);
   proto::PeerState state = describe_local_state();
   direct_sessions_.update_sessions(
-      now, attachments_.expects_relay_loss(now) || attachments_.has_lost_standbys());
+      now, attachments_.expects_relay_loss(now) || attachments_.has_lost_standbys(),
+      has_track(/*includes_muted=*/true));
   const TransportMode previous_mode = router_.get_mode();
   const PeerMask rerouted_peers = router_.update_routes(now);
   // Video that was queued as one copy for the relay would now cost one per receiver.
@@ -430,11 +437,25 @@ void MediaSession::follow_relay_changes(TimePoint now, Peer& peer) {
       to_bit(peer.slot));
 }
 
+bool MediaSession::has_track(bool includes_muted) const {
+  const TrackCatalog& catalog = dependencies_.settings.tracks;
+  for (size_t id = 0; id < catalog.get_id_limit(); ++id) {
+    const TrackCatalog::Entry* entry = catalog.find_track(id);
+    if (entry != nullptr && (includes_muted || !entry->is_muted)) return true;
+  }
+  return std::ranges::any_of(peers_.list_peers(), [&](const Peer& peer) {
+    return std::ranges::any_of(peer.remote_state.tracks(), [&](const proto::Track& track) {
+      return includes_muted || !track.is_muted();
+    });
+  });
+}
+
 proto::PeerState MediaSession::describe_local_state() const {
   proto::PeerState state;
   encode_locators(locator_publisher_.get_locators(), state);
   state.set_has_no_relay(!attachments_.has_relay());
-  state.set_outage_ms(attachments_.get_outage_duration() / 1ms);
+  if (has_track(/*includes_muted=*/false))
+    state.set_outage_ms(attachments_.get_outage_duration() / 1ms);
   const TrackCatalog& catalog = dependencies_.settings.tracks;
   for (size_t id = 0; id < catalog.get_id_limit(); ++id) {
     const TrackCatalog::Entry* entry = catalog.find_track(id);

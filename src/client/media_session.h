@@ -56,6 +56,9 @@ class MediaSession final : private link::EndpointHandler {
   // Both read the directory client, whose join is saved. The first apply_roster starts the media.
   void apply_roster(TimePoint now);
   void apply_ticket(TimePoint now);
+  void apply_directory_round_trip(TimePoint now) {
+    attachments_.set_directory_round_trip(now, dependencies_.directory.get_round_trip_time());
+  }
   // The directory sees this client at a new address. Without a relay, only it can tell the peers.
   void publish_new_address(TimePoint now);
   // `topology`, like the constructor's, stays alive until the next call has returned.
@@ -90,6 +93,7 @@ class MediaSession final : private link::EndpointHandler {
 
   // Sets the fields that describe the current state and are not counted in place.
   void fill_statistics(ClientStatistics& statistics) const;
+  RelaySelection get_relays() const;
   bool expects_relay_loss(TimePoint now) const { return attachments_.expects_relay_loss(now); }
   uint64_t get_failover_count() const { return attachments_.get_failover_count(); }
 
@@ -118,6 +122,8 @@ class MediaSession final : private link::EndpointHandler {
   void request_update(TimePoint now) { update_time_ = std::min(update_time_, now); }
   void update_state(TimePoint now);
   void follow_relay_changes(TimePoint now, Peer& peer);
+  // Whether any member of the call has one.
+  bool has_track(bool includes_muted) const;
   proto::PeerState describe_local_state() const;
   std::vector<MemberId> list_heard_members(TimePoint start_time);
   void report_events();

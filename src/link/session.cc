@@ -43,6 +43,15 @@ void Session::send_keepalive(TimePoint now) {
   }
 }
 
+void Session::set_keepalive_interval(TimePoint now, Duration interval) {
+  if (std::exchange(keepalive_interval_, interval) != interval) advance_timer(now);
+}
+
+TimePoint Session::get_keepalive_time() const {
+  return keepalive_interval_ > 0ns && is_responsive() ? last_send_time_ + keepalive_interval_
+                                                      : kNever;
+}
+
 void Session::handle_timeout(TimePoint now) {
   if (now >= get_expiry_time()) {
     handle_disconnection(now);
@@ -53,6 +62,7 @@ void Session::handle_timeout(TimePoint now) {
   liveness_.check_silence(now, get_timing_profile());
   std::vector<Fragment> expired;
   flush(now, expired);
+  if (now >= get_keepalive_time()) send_control(now, peer_address_, ControlType::kKeepalive, 0);
   send_mtu_probes(now);
   update_timer(now);
 
@@ -113,7 +123,7 @@ void Session::update_timer(TimePoint now) {
   TimePoint deadline = std::min(get_expiry_time(), attempt_ ? attempt_->retry_time : kNever);
   if (is_established()) {
     deadline = std::min({deadline, get_flush_time(), loss_report_time_, path_mtu_.get_deadline(),
-                         liveness_.get_deadline(get_timing_profile())});
+                         get_keepalive_time(), liveness_.get_deadline(get_timing_profile())});
   }
   endpoint_->timers_.schedule(*this, std::max(now, deadline));
 }

@@ -86,6 +86,9 @@ class Session {
   // Shows the peer this end's current address with an unanswered datagram, unless recent media has
   // done so. It moves no deadline.
   void send_keepalive(TimePoint now);
+  // Sends such a datagram whenever a responsive session has sent nothing for `interval`. 0 turns
+  // that off.
+  void set_keepalive_interval(TimePoint now, Duration interval);
 
   // Keeps the session at the base MTU. Probes of many sessions at once can fill a slow uplink.
   void disable_mtu_discovery() { discovers_mtu_ = false; }
@@ -217,6 +220,7 @@ class Session {
   // session.cc
   void begin_probe(TimePoint now, bool is_urgent);
   void handle_timeout(TimePoint now);
+  TimePoint get_keepalive_time() const;
   HealthState get_health_state() const;
   void report_health_change(TimePoint now);
   TimingProfile get_timing_profile() const;
@@ -280,6 +284,8 @@ class Session {
   SocketAddress peer_address_;
   uint32_t id_;
   std::unique_ptr<Attempt> attempt_;
+  Duration keepalive_interval_{};
+  TimePoint last_send_time_;
   SessionStatistics statistics_;
   // No datagram of an established session uses the rest.
   std::unique_ptr<Acceptance> acceptance_;

@@ -334,6 +334,7 @@ Packetizer& Session::begin_batch(TimePoint now, const SocketAddress& destination
 
 void Session::finish_batch(TimePoint now, Packetizer& packetizer, bool has_successor) {
   packetizer.finish(has_successor);
+  if (packetizer.get_wire_size() > 0) last_send_time_ = now;
   statistics_.sent_datagram_count = epoch_->send.next_counter;
   statistics_.sent_bytes += packetizer.get_wire_size();
   get_pacer().charge_bytes(now, packetizer.get_wire_size());

@@ -72,7 +72,8 @@ bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& 
   return true;
 }
 
-std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(TimePoint now) {
+std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
+    TimePoint now, Duration local_delay) {
   if (now < get_next_deadline()) return std::nullopt;
   reply_time_ = kNever;
   Transmission transmission;
@@ -93,12 +94,13 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(Ti
   }
   // A silent peer may be idle behind a failed relay. A message through a standby makes it check.
   transmission.is_for_all_locators =
-      now - unanswered_time_ >= 2 * (round_trip_time_ + kMinRetransmissionTimeout) ||
+      now - unanswered_time_ >= 2 * (round_trip_time_ + local_delay + kMinRetransmissionTimeout) ||
       acknowledged_version_ < failover_state_version_;
-  transmission.needs_roster =
-      peer_roster_version_ < roster_version_ && now >= roster_lag_time_ + kTiming.max_round_trip;
-  send_time_ = now + get_retransmission_timeout();
-  if (send_time_ < now + kMaxRetransmissionTimeout) ++attempt_count_;
+  transmission.needs_roster = peer_roster_version_ < roster_version_ &&
+                              now >= roster_lag_time_ + kTiming.max_round_trip + local_delay;
+  const Duration timeout = get_retransmission_timeout();
+  send_time_ = now + timeout + 2 * local_delay;
+  if (timeout < kMaxRetransmissionTimeout) ++attempt_count_;
   return transmission;
 }
 

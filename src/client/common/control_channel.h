@@ -38,16 +38,19 @@ class ControlChannel {
 
   // Returns whether `message` carries a newer state of the peer.
   bool handle_message(TimePoint now, const proto::ControlMessage& message);
-  std::optional<Transmission> poll_transmission(TimePoint now);
+  // The reply may wait in the socket for `local_delay`, and so may the message at a peer on this
+  // host.
+  std::optional<Transmission> poll_transmission(TimePoint now, Duration local_delay = {});
   TimePoint get_next_deadline() const;
 
   uint64_t get_state_version() const { return state_version_; }
   uint64_t get_acknowledged_version() const { return acknowledged_version_; }
   Duration get_round_trip_time() const { return round_trip_time_; }
   bool has_peer_state() const { return peer_state_version_ > 0; }
+  // Whether the peer has acknowledged this member's state and roster version.
+  bool is_synchronized() const;
 
  private:
-  bool is_synchronized() const;
   Duration get_retransmission_timeout() const;
 
   // Members' states depend on each other, as forwarders on offers, and can oscillate.

@@ -13,8 +13,8 @@ struct TimingProfile {
   Duration max_round_trip = 400ms;
   // By then the overlay and the other members have adapted to a failure (P5).
   Duration convergence_time = 1s;
-  // After a NAT rebinding nothing reaches a client until it sends. The rest of the 2 s of P2 covers
-  // one round trip to the relay and two to the directory.
+  // What the 2 s of P2 leave, after a NAT rebinding, if the directory is as far as the promises
+  // cover.
   Duration keepalive_interval = 1100ms;
   // A standby that has restarted unnoticed costs two more round trips when it is needed.
   Duration standby_check_interval = 1500ms;

@@ -115,7 +115,8 @@ bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes
 
 void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
   proto::PeerState& state = shared_state;
-  const bool reports_failover = published_primary_.value_or(state.relays(0)) != state.relays(0);
+  const bool reports_failover =
+      published_primary_.value_or(state.relays(0)) != state.relays(0) && !attachments_.is_idle(now);
   published_primary_ = state.relays(0);
   for (Peer& peer : peers_.list_peers()) {
     state.set_withheld_tracks(peer.withheld_tracks);
@@ -164,7 +165,7 @@ void ControlPlane::handle_stray_record(TimePoint now, MemberId sender, bool is_m
   }
 }
 
-void ControlPlane::handle_timeout(TimePoint now) {
+void ControlPlane::handle_timeout(TimePoint now, Duration local_delay) {
   peer_data_.handle_timeout(now);
   if (now >= removed_members_.get_next_deadline()) {
     for (const RemovedMembers::Notice& notice : removed_members_.take_due_notices(now)) {
@@ -175,7 +176,7 @@ void ControlPlane::handle_timeout(TimePoint now) {
   if (now < next_deadline_) return;
   next_deadline_ = kNever;
   for (Peer& peer : peers_.list_peers()) {
-    if (const auto transmission = peer.channel.poll_transmission(now)) {
+    if (const auto transmission = peer.channel.poll_transmission(now, local_delay)) {
       link::Session* direct_session = peer.find_direct_session();
       if (transmission->needs_roster) send_roster(now, peer.member, direct_session);
       router_.send_control(now, peer.member, direct_session,

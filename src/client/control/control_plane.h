@@ -38,7 +38,7 @@ class ControlPlane {
   // A record has arrived from a sender that is not in the roster.
   void handle_stray_record(TimePoint now, MemberId sender, bool is_media);
 
-  void handle_timeout(TimePoint now);
+  void handle_timeout(TimePoint now, Duration local_delay);
   TimePoint get_next_deadline() const {
     return std::min(
         {next_deadline_, removed_members_.get_next_deadline(), peer_data_.get_next_deadline()});

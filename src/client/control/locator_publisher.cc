@@ -18,16 +18,18 @@ void LocatorPublisher::request_address_update(TimePoint now) {
   directory_.expedite_locator_update(now);
 }
 
-bool LocatorPublisher::update_locators(TimePoint now, const membership::Member& member) {
+bool LocatorPublisher::update_locators(TimePoint now, const membership::Member& member,
+                                       bool is_call_muted) {
   is_address_confirmed_ &= attachments_.has_relay();
-  bool has_used_directory = publish_changes(now, member);
+  bool has_used_directory = publish_changes(now, member, is_call_muted);
   has_used_directory |= request_introduction(now, member);
   has_used_directory |= directory_.set_has_relay(now, attachments_.has_relay());
   has_used_directory |= send_keepalive(now);
   return has_used_directory;
 }
 
-bool LocatorPublisher::publish_changes(TimePoint now, const membership::Member& member) {
+bool LocatorPublisher::publish_changes(TimePoint now, const membership::Member& member,
+                                       bool is_call_muted) {
   membership::Locators locators = attachments_.get_locators();
   if (!member.grants.can_share_address) {
     locators.reflexive_address.reset();
@@ -35,11 +37,28 @@ bool LocatorPublisher::publish_changes(TimePoint now, const membership::Member& 
     locators.reflexive_address = locators_.reflexive_address;
   }
   locators.version = locators_.version;
+  const TimePoint publication_time = std::exchange(publication_time_, kNever);
   if (locators == locators_) return false;
+  // A failure changes the locators several times. The peers get only the result while they can
+  // still reach this member, nobody can send, and no reply is due, which would go to the old
+  // primary.
+  const bool awaits_reply = std::ranges::any_of(
+      peers_.list_peers(), [](const Peer& peer) { return !peer.channel.is_synchronized(); });
+  if (is_call_muted && !awaits_reply && locators.reflexive_address == locators_.reflexive_address &&
+      std::ranges::count(locators_.relays, locators.relays[0]) > 0) {
+    // A surplus attachment stays open for twice as long.
+    const Duration delay = kTiming.hold_down_time / 2;
+    const TimePoint time = std::max(std::min(publication_time, now + delay),
+                                    attachments_.get_replacement_time() + delay);
+    if (now < time) {
+      publication_time_ = time;
+      return false;
+    }
+  }
   const bool are_all_suspected = std::ranges::all_of(locators_.relays, [&](RelayId relay) {
     const RelayPath* path = attachments_.find_path(relay);
-    return relay == kNoRelay ||
-           (relay != locators.relays[0] && path != nullptr && path->is_suspected(now));
+    return relay == kNoRelay || (relay != locators.relays[0] && path != nullptr &&
+                                 (path->is_down() || path->is_suspected(now)));
   });
   ++locators.version;
   locators_ = locators;
@@ -67,9 +86,9 @@ bool LocatorPublisher::request_introduction(TimePoint now, const membership::Mem
 bool LocatorPublisher::send_keepalive(TimePoint now) {
   keepalive_time_ = attachments_.has_relay()
                         ? kNever
-                        : std::min(keepalive_time_, now + kTiming.keepalive_interval);
+                        : std::min(keepalive_time_, now + attachments_.get_keepalive_interval());
   if (now < keepalive_time_) return false;
-  keepalive_time_ = now + kTiming.keepalive_interval;
+  keepalive_time_ = now + attachments_.get_keepalive_interval();
   const bool is_heard = std::ranges::any_of(peers_.list_peers(), [&](const Peer& peer) {
     const link::Session* session = peer.find_direct_session();
     return session != nullptr && session->is_responsive() && session->is_active(now);

@@ -28,12 +28,15 @@ class LocatorPublisher {
     if (keepalive_time_ != kNever) keepalive_time_ = now;
   }
 
-  // `member` is this member's roster entry. Returns whether it has used the directory client.
-  bool update_locators(TimePoint now, const membership::Member& member);
-  TimePoint get_next_deadline() const { return std::min(introduction_time_, keepalive_time_); }
+  // `member` is this member's roster entry. `is_call_muted`: no member has an unmuted track.
+  // Returns whether it has used the directory client.
+  bool update_locators(TimePoint now, const membership::Member& member, bool is_call_muted);
+  TimePoint get_next_deadline() const {
+    return std::min({publication_time_, introduction_time_, keepalive_time_});
+  }
 
  private:
-  bool publish_changes(TimePoint now, const membership::Member& member);
+  bool publish_changes(TimePoint now, const membership::Member& member, bool is_call_muted);
   bool request_introduction(TimePoint now, const membership::Member& member);
   bool send_keepalive(TimePoint now);
 
@@ -43,6 +46,7 @@ class LocatorPublisher {
   membership::Locators locators_;
   // Whether a relay has reported the address since the client was last without one.
   bool is_address_confirmed_ = false;
+  TimePoint publication_time_ = kNever;
   TimePoint introduction_time_ = kNever;
   TimePoint keepalive_time_ = kNever;
 };

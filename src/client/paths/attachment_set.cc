@@ -89,6 +89,12 @@ void AttachmentSet::set_denied_senders(TimePoint now, const std::vector<MemberId
   }
 }
 
+void AttachmentSet::set_directory_round_trip(TimePoint now, Duration round_trip_time) {
+  if (abs(round_trip_time - directory_round_trip_) < kTiming.answer_margin / 5) return;
+  directory_round_trip_ = round_trip_time;
+  schedule_update(now);
+}
+
 void AttachmentSet::close_sessions(TimePoint now) {
   for (RelayPath& path : paths_) close_path(now, path);
 }
@@ -189,6 +195,7 @@ ReplayRequest AttachmentSet::update_attachments(TimePoint now) {
   }
   update_sessions(now);
   next_deadline_ = now < duplication_end_time_ ? duplication_end_time_ : kNever;
+  if (now < replacement_time_) schedule_update(replacement_time_);
   const PathPolicy policy{plan_.relays, now < duplication_end_time_ || always_duplicates_audio(),
                           is_primary_unconfirmed_};
   return apply_plan(now, select_paths(summarize_paths(now), policy));
@@ -388,12 +395,24 @@ std::vector<PathSummary> AttachmentSet::summarize_paths(TimePoint now) {
   return summaries;
 }
 
+bool AttachmentSet::defers_replacement(TimePoint now) {
+  bool has_working_relay = false;
+  for (const RelayPath& path : paths_) {
+    if (path.is_down() && std::ranges::count(plan_.relays, path.get_relay()) > 0)
+      replacement_time_ = now + get_idle_retry_interval() + kTiming.hold_down_time;
+    has_working_relay |=
+        path.find_session() && !path.is_down() && path.get_service() <= Service::kUnreported;
+  }
+  return now < replacement_time_ && has_working_relay && is_idle(now);
+}
+
 void AttachmentSet::update_sessions(TimePoint now) {
+  const bool is_deferred = defers_replacement(now);
   const std::vector<RelayId> required_relays = list_required_relays(summarize_paths(now));
   for (RelayPath& path : paths_) {
     if (path.get_relay() == plan_.relays[0] ||
         std::ranges::count(required_relays, path.get_relay()) > 0) {
-      connect_path(now, path);
+      if (!is_deferred) connect_path(now, path);
       path.set_close_time(kNever);
     } else if (path.get_close_time() == kNever ||
                std::ranges::count(plan_.relays, path.get_relay()) > 0) {
@@ -464,20 +483,37 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
     if (relay == plan.candidate_relay && path.get_reachability() == Reachability::kResponsive)
       probe_path(now, path);
     session->set_idle_interval(now, select_idle_interval(now, path));
+    session->set_retries_slowly(now, path.is_down() && has_relay() && is_idle(now));
+    session->set_keepalive_interval(now, relay == plan.relays[0] ? get_keepalive_interval() : 0ns);
   }
   return replay;
+}
+
+// After a NAT rebinding nothing reaches a client until it sends. It then needs one round trip to
+// its relay and two to the directory, to have a change within the 2 s of P2.
+Duration AttachmentSet::get_keepalive_interval() const {
+  const Duration round_trips = get_primary().get_latest_rtt() + 2 * directory_round_trip_;
+  return std::max(2 * kTiming.convergence_time - round_trips - 3 * kTiming.answer_margin,
+                  kTiming.keepalive_interval);
+}
+
+// The idle clients of a site return to it over 30 s.
+Duration AttachmentSet::get_idle_retry_interval() const {
+  return randomize_duration(3 * kTiming.pinhole_interval);
 }
 
 Duration AttachmentSet::select_idle_interval(TimePoint now, const RelayPath& path) const {
   const RelayId relay = path.get_relay();
   if (relay == plan_.relays[1] && is_measuring_backup_ && has_relay())
     return kTiming.answer_margin / 2;
-  if (path.get_service() == Service::kSlow) return kTiming.convergence_time / 5;
-  if (relay == plan_.relays[0]) return kTiming.keepalive_interval;
-  // A recovery is noticed within seconds.
-  return has_media_ || path.is_down() || now < last_send_time_ + kTiming.convergence_time
-             ? kTiming.standby_check_interval
-             : kTiming.pinhole_interval;
+  if (path.get_service() == Service::kSlow && !is_idle(now)) return kTiming.convergence_time / 5;
+  if (relay == plan_.relays[0] && !is_idle(now)) return kTiming.keepalive_interval;
+  if (relay == plan_.relays[0] && path.is_down()) return get_keepalive_interval();
+  // Without the directory, a change can arrive only through a relay.
+  if (!is_idle(now) || (!has_relay() && directory_round_trip_ == link::kMaxRtt))
+    return kTiming.standby_check_interval;
+  return path.is_down() && std::ranges::count(plan_.relays, relay) == 0 ? get_idle_retry_interval()
+                                                                        : kTiming.pinhole_interval;
 }
 
 }  // namespace listcast::client

@@ -45,6 +45,8 @@ class AttachmentSet {
   void set_topology(TimePoint now, const topology::Topology& topology);
   // Makes every present and future relay drop what `members` send to this client.
   void set_denied_senders(TimePoint now, const std::vector<MemberId>& members);
+  // The longest to any replica that this client watches.
+  void set_directory_round_trip(TimePoint now, Duration round_trip_time);
   void close_sessions(TimePoint now);
 
   void handle_established(TimePoint now, link::Session& session);
@@ -98,6 +100,14 @@ class AttachmentSet {
   // How long the downlink had been lost at the last change of the primary. 0 unless two relays had
   // failed.
   Duration get_outage_duration() const { return outage_duration_; }
+  // Whether no media is sent or received, so that one working relay is enough for a while.
+  bool is_idle(TimePoint now) const {
+    return !has_media_ && now >= last_send_time_ + kTiming.convergence_time;
+  }
+  // An idle client replaces a failed relay only then, after one retry. That spreads the handshakes
+  // of a site's loss, and a restart needs no replacement.
+  TimePoint get_replacement_time() const { return replacement_time_; }
+  Duration get_keepalive_interval() const;
   uint64_t get_failover_count() const { return failover_count_; }
 
  private:
@@ -108,12 +118,14 @@ class AttachmentSet {
   void connect_path(TimePoint now, RelayPath& path);
   void close_path(TimePoint now, RelayPath& path);
   void probe_path(TimePoint now, RelayPath& path);
+  Duration get_idle_retry_interval() const;
   Duration select_idle_interval(TimePoint now, const RelayPath& path) const;
   void send_denied_senders(TimePoint now, link::Session& session) const;
   void compare_with_backup(TimePoint now);
   void follow_move_request(TimePoint now);
   void announce_assignment(TimePoint now);
   std::vector<PathSummary> summarize_paths(TimePoint now);
+  bool defers_replacement(TimePoint now);
   void update_sessions(TimePoint now);
   ReplayRequest apply_plan(TimePoint now, const PathPlan& plan);
   Duration randomize_duration(Duration duration) const {
@@ -159,7 +171,9 @@ class AttachmentSet {
     TimePoint time;
   } last_move_;
   Duration outage_duration_{};
+  Duration directory_round_trip_ = kTiming.max_round_trip;
   TimePoint duplication_end_time_;
+  TimePoint replacement_time_;
   TimePoint last_send_time_ = TimePoint::min();
   TimePoint next_deadline_ = kNever;
   uint64_t failover_count_ = 0;

@@ -59,7 +59,7 @@ void DirectSessions::expire_pinholes() {
   for (DirectPath& path : paths_) path.pinhole_address.reset();
 }
 
-void DirectSessions::update_sessions(TimePoint now, bool needs_sessions) {
+void DirectSessions::update_sessions(TimePoint now, bool needs_sessions, bool has_tracks) {
   next_deadline_ = kNever;
   for (Peer& peer : peers_.list_peers()) {
     const std::optional<SocketAddress>& address = peer.member.locators.reflexive_address;
@@ -67,7 +67,7 @@ void DirectSessions::update_sessions(TimePoint now, bool needs_sessions) {
       close_sessions(now, peer);
     } else if (address) {
       update_session(now, peer, *address, needs_sessions);
-      refresh_pinhole(now, paths_[peer.slot], *address);
+      refresh_pinhole(now, paths_[peer.slot], *address, has_tracks);
     }
   }
 }
@@ -136,14 +136,14 @@ void DirectSessions::open_session(TimePoint now, Peer& peer, const SocketAddress
       Opening{now + kTiming.answer_margin / link::kAttemptCount, link::kAttemptCount};
 }
 
-void DirectSessions::refresh_pinhole(TimePoint now, DirectPath& path,
-                                     const SocketAddress& address) {
-  if (path.pinhole_address != address || now >= path.pinhole_refresh_time) {
+void DirectSessions::refresh_pinhole(TimePoint now, DirectPath& path, const SocketAddress& address,
+                                     bool has_tracks) {
+  if (path.pinhole_address != address || (has_tracks && now >= path.pinhole_refresh_time)) {
     sink_.send_datagram(address, kPunchDatagram);
     path.pinhole_address = address;
     path.pinhole_refresh_time = now + kTiming.pinhole_interval;
   }
-  next_deadline_ = std::min(next_deadline_, path.pinhole_refresh_time);
+  if (has_tracks) next_deadline_ = std::min(next_deadline_, path.pinhole_refresh_time);
 }
 
 }  // namespace listcast::client

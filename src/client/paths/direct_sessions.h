@@ -10,7 +10,7 @@ namespace listcast::client {
 
 // Opens and accepts the sessions between two members, which carry media while either of them
 // reaches no relay. The member without a relay initiates. Its handshake passes the other member's
-// NAT because members keep a pinhole open to each other at all times.
+// NAT because members open a pinhole to each other, and refresh it while the call has a track.
 class DirectSessions {
  public:
   DirectSessions(const crypto::KeyPair& key_pair, PeerTable& peers, link::Endpoint& endpoint,
@@ -29,7 +29,7 @@ class DirectSessions {
   void expire_pinholes();
 
   // `needs_sessions`: this member reaches no relay, or probably will not.
-  void update_sessions(TimePoint now, bool needs_sessions);
+  void update_sessions(TimePoint now, bool needs_sessions, bool has_tracks);
   TimePoint get_next_deadline() const { return next_deadline_; }
 
  private:
@@ -63,7 +63,8 @@ class DirectSessions {
   link::Session*& get_session_slot(Peer& peer, bool is_initiated_here) const;
   void update_session(TimePoint now, Peer& peer, const SocketAddress& address, bool is_needed);
   void open_session(TimePoint now, Peer& peer, const SocketAddress& address);
-  void refresh_pinhole(TimePoint now, DirectPath& path, const SocketAddress& address);
+  void refresh_pinhole(TimePoint now, DirectPath& path, const SocketAddress& address,
+                       bool has_tracks);
 
   const crypto::KeyPair& key_pair_;
   PeerTable& peers_;

@@ -160,6 +160,26 @@ TEST_P(FailoverTest, SilentMembersMeetAfterLosingEveryAnnouncedRelay) {
   expect_no_loss(1s);
 }
 
+TEST_P(FailoverTest, IdleMembersSendLittleMoreAfterASiteLossAndMeetAJoiner) {
+  add_participants(4, 2);
+  join_all();
+  run_for(10s);
+  const auto count_datagrams = [&](Duration duration) {
+    const size_t initial_count = participants_[0].port.datagram_count;
+    run_for(duration);
+    return participants_[0].port.datagram_count - initial_count;
+  };
+  const size_t usual_count = count_datagrams(30s);
+  kill_site(0);
+  EXPECT_LT(count_datagrams(30s), 2 * usual_count);
+  add_participant(1).core.join(now());
+  run_for(3s);
+  EXPECT_LT(count_datagrams(10s), usual_count);
+  for (Participant& participant : participants_) participant.start_media({300e3});
+  run_for(2s);
+  expect_no_loss(1s);
+}
+
 TEST_P(FailoverTest, SilentMembersReturnAfterALongOutage) {
   add_participants(2, 1);
   join_all();
@@ -167,7 +187,7 @@ TEST_P(FailoverTest, SilentMembersReturnAfterALongOutage) {
   run_for(60s);
   const size_t initial_count = participants_[0].port.datagram_count;
   run_for(60s);
-  EXPECT_LT(participants_[0].port.datagram_count - initial_count, 350);
+  EXPECT_LT(participants_[0].port.datagram_count - initial_count, 130);
   for (Relay& relay : relays_) start_relay(relay);
   run_for(2s);
   for (Participant& participant : participants_) participant.start_media({300e3});

@@ -323,13 +323,13 @@ TEST_P(MembershipTest, FirstSenderHasTheCurrentRosterAfterNatRebinding) {
   EXPECT_EQ(summarize_flow(sender, participants_[1], kAudio).delivery_ratio, 1);
 }
 
-TEST_P(MembershipTest, IdleClientSendsLessThanTwoDatagramsPerSecond) {
+TEST_P(MembershipTest, IdleClientSendsLessThanOneDatagramPerSecond) {
   add_participants(5, 3);
   join_all();
   run_for(10s);
   const size_t datagram_count = participants_[0].port.datagram_count;
   run_for(100s);
-  EXPECT_LT(participants_[0].port.datagram_count - datagram_count, 170);
+  EXPECT_LT(participants_[0].port.datagram_count - datagram_count, 100);
   EXPECT_THAT(participants_[0].core.get_roster().members, SizeIs(5));
 }
 
