@@ -1,6 +1,7 @@
 #include "client/rate/rate_controller.h"
 
 #include <cmath>
+#include "/tmp/trace.h" // TRACE
 
 #include "client/rate/layer_fitting.h"
 
@@ -12,8 +13,6 @@ constexpr double kSignificantChangeRatio = 0.015;
 constexpr Duration kBurstDuration = 5ms;
 // The encoders leave room for a backlog beyond one measurement interval to drain in this time.
 constexpr Duration kBacklogDrainTime = 2 * kMaxVideoBacklog;
-// The limit of P5.
-constexpr Duration kRelayFailureDetectionTime = 1s;
 
 bool differs_significantly(double value, double reference) {
   return std::abs(value - reference) > reference * kSignificantChangeRatio;
@@ -83,7 +82,7 @@ void RateController::handle_arrivals(TimePoint now, const link::Session& session
   // A relay that fails or slows down looks like a congested downlink until the client has left it.
   const RelayId relay = attachments_.get_plan().media_relay;
   if (std::exchange(downlink_relay_, relay) != relay &&
-      now < downlink_unlimited_time_ + kRelayFailureDetectionTime) {
+      now < downlink_unlimited_time_ + kTiming.convergence_time) {
     downlink_ = congestion::CongestionController(congestion::Side::kReceiver);
   }
   // A direct path includes its sender's uplink, which that sender's probes fill.
@@ -164,7 +163,7 @@ void RateController::set_demand(TimePoint now, Demand uplink, Demand downlink) {
           find_relay_session(std::exchange(uplink_relay_, attachments_.get_plan().media_relay));
       session && is_abandoned_relay(*session) && !direct_limit_ &&
       !uplink_.get_measured_capacity() &&
-      now < uplink_unlimited_time_ + kRelayFailureDetectionTime) {
+      now < uplink_unlimited_time_ + kTiming.convergence_time) {
     uplink_.remove_limit();
   }
   if (std::exchange(uplink_demand_, uplink.bits_per_second) == 0) video_start_time_ = now;
@@ -230,6 +229,7 @@ void RateController::update_uplink_pacer(TimePoint now) {
     // limit. Half of the pacer's margin for the error of the estimate is left to bursts.
     mean_limit = uplink_.get_measured_capacity().value_or(0) * (1 + congestion::kPacingRatio) / 2;
   }
+  TRACE("U", this, "rate={:.0f} cap={:.0f} mean={:.0f} q={} dem={:.0f} ceil={} comp={} P={:.0f} al={:.0f} fb={}", uplink_.get_rate().value_or(0)/1e3, uplink_.get_measured_capacity().value_or(0)/1e3, mean_limit/1e3, to_milliseconds(uplink_.get_queue_delay()), uplink_demand_/1e3, direct_limit_.has_value(), uplink_.is_competing(), uplink_.get_bound().get_rate()/1e3, endpoint_.get_mean_allowance(now)/1e3, !attachments_.has_relay()); // TRACE
   // Feedback and repairs add to the audio.
   endpoint_.set_mean_rate_limit(
       now, mean_limit,
@@ -244,6 +244,7 @@ void RateController::update_uplink_pacer(TimePoint now) {
     probe = direct_limit_->update_search(now, endpoint_.get_mean_allowance(now));
   }
   if (!probe || rate == 0) return;
+  TRACE("U", this, "PROBE {:.0f} {}", probe->bits_per_second/1e3, to_milliseconds(probe->duration)); // TRACE
   for (link::Session* session : list_media_sessions()) {
     session->start_capacity_probe(now, probe->bits_per_second, probe->duration);
     // Padding reaches other members' downlinks only if there is no relay.
@@ -256,6 +257,7 @@ void RateController::update_downlink_pacers(TimePoint now) {
   const auto kbps = static_cast<uint32_t>(downlink_.get_rate().value_or(0) / 1000);
   if (differs_significantly(kbps, downlink_pacing_kbps_)) {
     downlink_pacing_kbps_ = kbps;
+    TRACE("D", this, "kbps={} q={} relay={} dem={:.0f} cap={:.0f} comp={}", kbps, to_milliseconds(downlink_.get_queue_delay()), attachments_.has_relay(), downlink_demand_/1e3, downlink_.get_measured_capacity().value_or(0)/1e3, downlink_.is_competing()); // TRACE
     // Any attached relay may carry the media next, and must not keep an old limit.
     for (const RelayPath& path : attachments_.get_paths()) {
       link::Session* session = path.find_session();
@@ -264,6 +266,7 @@ void RateController::update_downlink_pacers(TimePoint now) {
   }
   const auto probe = downlink_.poll_probe_request();
   if (link::Session* session = attachments_.get_primary_session(); probe && session != nullptr) {
+  TRACE("D", this, "PROBE {:.0f} {}", probe->bits_per_second/1e3, to_milliseconds(probe->duration)); // TRACE
     send_control(
         now, *session,
         {downlink_pacing_kbps_, static_cast<uint32_t>(std::max(probe->bits_per_second / 1000, 1.0)),
