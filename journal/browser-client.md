@@ -71,6 +71,7 @@ The sender reports had unit tests, but nobody had measured a browser. With the a
 | The camera starts while a screen is shared, in both browsers | 6 and 57 ms | All tracks of a member had one stream id, and libwebrtc pairs the audio with the first video. | A screen has its own stream id. |
 | Firefox, for the track of its last negotiation | 11 to 25 ms | Inferred: it pairs tracks before it takes the answer's stream ids. Any later negotiation ended the fault. | It applies the answer twice, without the gateway. |
 
+The second negotiation delays a Firefox joiner's first audio by 0.12 s and its first picture by 0.04 s (medians of 40 joins, five members in one page, noisy).
 We first suspected the headless audio output. A direct connection within the page followed to 354 ms, which excluded that. A flash and a beep now play 19 ms
 apart in Chromium, and 0 ms apart once the audio has been delayed by 400 ms for 40 s (one run, sampled every 10 ms).
 

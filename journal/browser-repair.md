@@ -73,3 +73,14 @@ order of cases, had 0, 3, 3.8 and 55.5 freezes, and 1.1, 2.5, 1.6 and 10.4% conc
 ## Large packets
 
 Splitting at 1,188 bytes, the payload of a 1,200-byte packet, doubled the packets of senders with 1,200-byte payloads and overloaded the gateway's benchmark. The limit is 1,200.
+
+### A second comparison
+
+Eight seeds of B to E and four of F, side by side at a load average of 25 to 75 (950c3ad and 879b25f), gave the table that is now in the manual. Its means meet every goal,
+two of them narrowly: 0.94 freezes per minute on Wi-Fi, and 0.44 times Janus's at 1% loss. Both are due to seed 1, whose emulator was 36 and 43 ms late at p99.
+Without it, Janus / Listcast is 1.5 / 0, 3.2 / 0.4, 10.1 / 0.4 and 79 / 0.3.
+
+- In those two runs Listcast froze more than Janus or as much (6 against 3, and 4.5 against 4.5), and its delay was 475 and 497 ms at p99, against 174 and 184 ms.
+  That is the downlink queue's limit of 500 ms, so the controller probably takes such jitter for a queue. One run at 10% loss had the same delay. It is still open.
+- One run at 10% loss has no result: the measuring page failed on a connection that had closed while its first answer was applied.
+- No run had a reconnection of the subscriber. The slow uplink has 2.3 freezes per minute against 1.8, but they last 1.5 s per minute against 3.7.
