@@ -237,13 +237,26 @@ change late. After a relay failure, audio stopped for at most 0.12 s in Chromium
 | Firefox received 35 to 43% of the audio frames twice on a link without loss. | Fixed in 10678f4: none in one call |
 | Chromium got 1 or 2 audio frames twice in 5 of 424 flows, at least 3 of them at a move (8015d35). | Not seen after d441e6d |
 | A paused gateway stopped one Firefox video for 1.1 s (9baf6d4). | Open. P5 names only relays. |
-| For 0.2 s after one of about 55 joins, Firefox gave 9 frames of other members to one member's tracks (596e85d). | Open, and not reproduced |
-| Just after a track starts, Firefox's transform gets a few frames out of order. | Open. It is before the jitter buffer. |
+| For 0.2 s after one of about 55 joins, Firefox gave 9 frames of other members to one member's tracks (596e85d). | Fixed; see [the browser client](browser-client.md#frames-on-the-wrong-track) |
+| Just after a track starts, Firefox's transform gets a few frames out of order. | Fixed with it |
 | Audio reached a joiner after 2.2 to 4.0 s. | Only at a load average above 100 |
 
 Two wrong guesses. The silent member first looked like a known race in Chromium's `RTCRtpScriptTransform`. Forcing a collection each
 second reproduced it in 2 of 2 calls, and keeping the references gave none in 17 failures. And a unit test of two simultaneous resumptions
 passed in 120 cases, which seemed to clear the client, although the cause was there.
+
+#### A second check
+
+It added P8, joins, leaves, text receipts, the delivery ratio, failures of a whole site, outages of under a second and empty disks. `test_browser_checks.py` plants a
+violation of each check. Ten calls of 16 to 24 rounds, five in each browser, ran on a machine with a load average of 25 to 60, and briefly 127. No call had a wrong sender,
+a text that was lost or unanswered, a frame after a leave, a late roster, or a join without a majority.
+
+| Finding | State |
+|---|---|
+| Members of one killed gateway did not hear each other for 6.9 s, until the directory returned. | One cause is [fixed](gateway.md#members-that-move-together). It did not recur in the six later calls. |
+| A paused gateway stopped Firefox videos for 1.1 to 1.4 s. | Open. Detection takes 0.55 s. In one case a keyframe then met a stall of the browser's encoders. |
+| At a load average of 60, a Firefox call had 120 of 450 gaps over 1 s, joins whose audio took up to 3.3 s, and 3 videos with 0.2% of their frames missing. | In nine tenths of its gaps, the sender's own encoder had paused for all but 0.6 s. One page runs ten connections there, and its 0.2 s timer took up to 0.64 s. |
+| At 127, Firefox's transform also got audio twice and video out of order. | These would be redundancy and retransmissions, before the jitter buffer. Not examined. |
 
 ### Changed tests since 0.3.0
 
