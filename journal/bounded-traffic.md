@@ -96,6 +96,6 @@ the delay controller raised by 20% per second without any search. A link that is
   share with their means over 12 s. A sender now says whether its source has followed a target. The worse flow's decodable frames rose from 49 to 94% at 10 Mbps and from 65 to 87% at
   5 Mbps, in one run each. The first fall still declines a video, because nothing is known about its source yet.
 - **A relay link's limit rose to 400 Mbps while shedding kept its load at 20.** The cutoff then admitted many streams at once, and audio waited 200 ms. After a queue, the limit now rises
-  only to a third above the delivered rate. In the remote calls of `shared-links`, audio's p99 fell from 136 to 167 ms to 93 to 102 ms on three seeds. Keeping the limit for 3 s instead of 1.5
+  only to 1.5 times the delivered rate, and `shared-links` passes five seeds. At 1.33 times, one seed decoded 99.79% after the congestion (limit 99.9). With that ratio, in the remote calls of `shared-links`, audio's p99 fell from 136 to 167 ms to 93 to 102 ms on three seeds. Keeping the limit for 3 s instead of 1.5
   cost 1.5% of the frames after the congestion. The same cap behind a policer made 4 of 30 fluid cases take its loss for random.
 - **The compensation after an overflow stays.** Without it C5 still held in 2,149 `fallback` seeds, but one random link of `RandomBottleneckTest` kept a queue of 112 ms (limit 100).

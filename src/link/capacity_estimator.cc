@@ -15,7 +15,8 @@ constexpr Duration kStandingQueueDelay = 20ms;
 constexpr uint64_t kMinDatagramCount = 16;
 // Less loss than this is left to repair.
 constexpr double kToleratedLossRatio = 0.02;
-constexpr double kMaxUnusedShare = 0.25;
+// Of a rising limit to the delivered rate. At 1.33 video returns too slowly after a congestion.
+constexpr double kMaxUntestedRatio = 1.5;
 // The limit ends this long after the last congestion. In full use it has then risen about 20-fold.
 constexpr Duration kRecoveryDuration = 1500ms;
 
@@ -96,7 +97,7 @@ void CapacityEstimator::lower_limit(const Interval& interval, Duration rtt) {
       (interval.loss_ratio > kToleratedLossRatio ? 1 : 4);
   // The queue drains within a second, and a policer's bucket refills.
   const double unused_share =
-      std::clamp(to_seconds(interval.queue_delay), 4 * kToleratedLossRatio, kMaxUnusedShare);
+      std::clamp(to_seconds(interval.queue_delay), 4 * kToleratedLossRatio, 0.25);
   const double limit = episode_->delivered_bits_per_second / (1 - std::min(base_loss_ratio_, 0.5)) *
                        (1 - unused_share);
   if (bits_per_second_ == 0) period_ = {interval.end_time + rtt, limit};
@@ -126,7 +127,7 @@ void CapacityEstimator::raise_limit(const Interval& interval, Duration duration)
       bits_per_second_ * std::exp(8 * std::pow(recovery_share, 3) * to_seconds(duration));
   // A limit far above the load is untested, and the next burst would fill the queue.
   const double tested_limit =
-      std::max(bits_per_second_, interval.delivered_bits_per_second / (1 - kMaxUnusedShare));
+      std::max(bits_per_second_, kMaxUntestedRatio * interval.delivered_bits_per_second);
   bits_per_second_ = has_queue_ ? std::min(raised_limit, tested_limit) : raised_limit;
   if (recovery_share >= 1) bits_per_second_ = 0;
 }
