@@ -32,6 +32,8 @@ The first run of 100,000 seeds had 7 gaps above 1 s. Two causes were fixed, and 
 
 ## Cost
 
+[failover-gaps.md](failover-gaps.md) has the causes of these gaps, and changes the first decision above.
+
 - `failure-series` with 8 calls per group passes 1 of 5 seeds, against 4. Three fail at the same late partition, with audio gaps of 431 to 458 ms, which
   that fault alone does not reproduce. The budget was suspected, because it cuts some relay links' replays, but the gaps are the same without it. The
   clients move within 40 ms of their suspicion, so the cause is probably between the relays.
