@@ -88,3 +88,16 @@ just under that file's limit.
 A search must exceed the capacity to find it. Behind a deep bucket its probes grow to several times the rate before one is
 policed, so the offered load over 2 s is not bounded by the uplink there. `docs/home-links.md` has the figures. Several limits
 of `home_link_test.cc` are tight enough that other seeds than CI's miss them.
+
+## The first lower share beside a TCP download
+
+Measured with two real VP8 senders into a 10 Mbps downlink with one CUBIC flow, 60 s per run, on a busy machine. The figure is the decodable share of the worse video.
+
+| Version | Runs |
+|---|---|
+| A source that has followed its target counts as its share | 72, 87, 89 and 95% |
+| That is also recognized for a target just below its mean; the first decrease is only 15%, and had taken 6 to 8 s to recognize | 89, 96 and 97% |
+| A flowing source also has 2 s to follow its first lower share, if the excess fits a queue | 96.4 and 100%; 100% at 8 Mbps; 96.9% at 5 Mbps |
+
+Without the bound on the excess, a constant source of lower priority stayed for 2 s and damaged the preferred video. In the traced runs that still lose video, the estimate sinks below
+two shares of 512 kbps, and one video is declined on purpose.

@@ -400,7 +400,8 @@ void MediaSession::update_state(TimePoint now) {
   std::optional<double> capacity = rate_controller_.get_downlink_capacity();
   if (!capacity || (settings.downlink_limit && settings.downlink_limit < capacity))
     capacity = settings.downlink_limit;
-  downlink_demand_ = allocate_downlink(peers_, member_->id, settings.video_preferences, capacity);
+  downlink_demand_ =
+      allocate_downlink(now, peers_, member_->id, settings.video_preferences, capacity);
   rate_controller_.set_demand(now, uplink_demand, downlink_demand_);
   sender_.replay_history(now, TrackKind::kAudio, replay.audio_start_time, ~rerouted_peers);
   sender_.replay_history(now, TrackKind::kVideo, replay.video_start_time, ~rerouted_peers);

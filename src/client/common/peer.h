@@ -65,6 +65,8 @@ struct Peer {
   TrackMask withheld_tracks = 0;
   TrackMask declined_tracks = 0;
   uint32_t video_limit_kbps = 0;
+  // When the peer was last known to keep that limit.
+  TimePoint limit_compliance_time = TimePoint::min();
   uint32_t forwarding_offer_kbps = 0;
   // The state version that first named the current forwarder.
   uint64_t forwarder_state_version = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "client/common/timing_profile.h"
 #include "client/rate/layer_fitting.h"
 
 namespace listcast::client {
@@ -37,9 +38,27 @@ void append_choices(const Peer& peer, VideoPreference preference, bool is_limite
   }
 }
 
+bool keeps_video_limit(const Peer& peer) {
+  uint64_t kbps = 0;
+  for (const proto::Track& track : peer.remote_state.tracks()) {
+    if (track.is_video() && !track.is_muted()) kbps += track.rate_kbps();
+  }
+  return kbps > 0 && kbps <= peer.video_limit_kbps;
+}
+
+// A source needs time to show that it follows the first limit below its rate. If it does not, the
+// excess of that time must fit a queue.
+bool may_follow_limit(TimePoint now, const Peer& peer, const Layer& layer) {
+  const Duration duration = 2 * kTiming.convergence_time;
+  const double limit = peer.video_limit_kbps * 1000.0;
+  return layer.is_current && now < peer.limit_compliance_time + duration &&
+         (layer.bits_per_second - limit) * duration < limit * kMaxVideoBacklog;
+}
+
 // Divides `budget` equally among as many of `choices` as can get kMinSharedVideoBitsPerSecond. A
 // source that uses less than half of its share leaves the rest to the others.
-void request_video_limits(const PeerTable& peers, std::span<LayerChoice> choices, double budget) {
+void request_video_limits(TimePoint now, const PeerTable& peers, std::span<LayerChoice> choices,
+                          double budget) {
   if (choices.empty() || budget <= 0) return;
   choices =
       choices.first(std::clamp<size_t>(budget / kMinSharedVideoBitsPerSecond, 1, choices.size()));
@@ -57,7 +76,8 @@ void request_video_limits(const PeerTable& peers, std::span<LayerChoice> choices
     if (choice.layers.size() != 1) continue;
     peers.get_peer(choice.slot).video_limit_kbps += std::ceil(kbps);
     // The announced rate is a mean over many seconds, and says nothing about the new limit.
-    if (Layer& layer = choice.layers.front(); layer.follows_target) {
+    if (Layer& layer = choice.layers.front();
+        layer.follows_target || may_follow_limit(now, peers.get_peer(choice.slot), layer)) {
       layer.bits_per_second =
           std::min(layer.bits_per_second, std::max(1000 * kbps, kMinSharedVideoBitsPerSecond));
     }
@@ -66,7 +86,7 @@ void request_video_limits(const PeerTable& peers, std::span<LayerChoice> choices
 
 }  // namespace
 
-Demand allocate_downlink(const PeerTable& peers, MemberId member,
+Demand allocate_downlink(TimePoint now, const PeerTable& peers, MemberId member,
                          const VideoPreferences& preferences, std::optional<double> capacity) {
   Demand demand;
   double budget = capacity ? *capacity * kFillRatio : std::numeric_limits<double>::infinity();
@@ -87,6 +107,7 @@ Demand allocate_downlink(const PeerTable& peers, MemberId member,
     // A restricted receiver also declines the tracks that it does not know of yet.
     const bool is_restricted =
         capacity || !preference.is_enabled || preference.max_layer != VideoPreference{}.max_layer;
+    if (keeps_video_limit(*peer)) peer->limit_compliance_time = now;
     peer->video_limit_kbps = 0;
     peer->declined_tracks = is_restricted ? std::numeric_limits<TrackMask>::max() : 0;
   }
@@ -94,7 +115,7 @@ Demand allocate_downlink(const PeerTable& peers, MemberId member,
   for (auto& [priority, choices] : choices_by_priority) {
     // Video that is flowing keeps its share, because every switch costs a keyframe.
     std::ranges::stable_sort(choices, std::greater{}, &LayerChoice::current_count);
-    if (capacity) request_video_limits(peers, choices, budget);
+    if (capacity) request_video_limits(now, peers, choices, budget);
     budget = fit_layers(choices, std::max(budget, 0.0));
     for (const LayerChoice& choice : choices) {
       demand.bits_per_second += choice.layers.back().bits_per_second;

@@ -30,9 +30,9 @@ void RateMeter::close_interval(TimePoint now, double target_rate) {
     outlier_count_ = 0;
   }
   // A constant source is about a tenth below its mean between keyframes.
-  const bool contradicts =
-      follows_target_ ? rate > target_rate * kOutlierRatio
-                      : rate <= target_rate && target_rate * (1 + kOutlierRatio) / 2 < average;
+  const bool contradicts = follows_target_ ? rate > target_rate * kOutlierRatio
+                                           : rate <= target_rate && target_rate < average &&
+                                                 rate * (1 + kOutlierRatio) / 2 < average;
   contradiction_count_ = contradicts ? contradiction_count_ + 1 : 0;
   if (contradiction_count_ == kRateChangeOutlierCount - (follows_target_ ? 0 : 1)) {
     follows_target_ = !follows_target_;

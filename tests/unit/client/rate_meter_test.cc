@@ -31,6 +31,12 @@ TEST_F(RateMeterTest, AConstantSourceFollowsNoTarget) {
   }
 }
 
+TEST_F(RateMeterTest, ASourceCanFollowATargetJustBelowItsMean) {
+  send_video(1.5e6, 10e6, 10s);
+  send_video(1.15e6, 1.35e6, 1500ms);
+  EXPECT_TRUE(meter_.follows_target());
+}
+
 TEST_F(RateMeterTest, ASourceFollowsItsTargetUntilItExceedsIt) {
   send_video(1.5e6, 10e6, 10s);
   send_video(1.15e6, 1.2e6, 1500ms);
