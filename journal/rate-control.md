@@ -97,7 +97,7 @@ Measured with two real VP8 senders into a 10 Mbps downlink with one CUBIC flow, 
 |---|---|
 | A source that has followed its target counts as its share | 72, 87, 89 and 95% |
 | That is also recognized for a target just below its mean; the first decrease is only 15%, and had taken 6 to 8 s to recognize | 89, 96 and 97% |
-| A flowing source also has 2 s to follow its first lower share, if the excess fits a queue | 96.4 and 100%; 100% at 8 Mbps; 96.9% at 5 Mbps |
+| A flowing source also has 2 s to follow its first lower share, if the excess fits a queue | 65, 96.4, 98.9, 100 and 100%; 100% at 8 Mbps; 90 to 97% at 5 Mbps |
 
 Without the bound on the excess, a constant source of lower priority stayed for 2 s and damaged the preferred video. In the traced runs that still lose video, the estimate sinks below
 two shares of 512 kbps, and one video is declined on purpose.
