@@ -24,8 +24,6 @@ constexpr Duration kMinRenewalDelay = 1h;
 constexpr Duration kMaxRenewalDelay = 2h;
 // Spreads the renewals that follow a rotation of the ticket key.
 constexpr Duration kMaxRotationDelay = 60s;
-// A poll names the members that were heard within this time, which covers one lost poll.
-constexpr Duration kHeardDuration = 30s;
 // Above the longest poll interval, and below kHeardDuration.
 constexpr Duration kUnreachableReportInterval = 25s;
 constexpr size_t kMaxPendingRequestCount = 1024;

@@ -13,6 +13,9 @@ inline constexpr uint8_t kMessageRecordType = link::kFirstRecordType;
 inline constexpr Duration kPollInterval = 15s;
 // A client that is connected polls at least this often, even if one poll is lost.
 inline constexpr Duration kMaxPollGap = 40s;
+// A poll names the members that were heard within this time, which covers one lost poll. A member
+// without the directory makes its peers hear it more often.
+inline constexpr Duration kHeardDuration = 30s;
 // A client polls as soon as it has connected. If its join is saved within this time, it relies on
 // that watch and does not poll again.
 inline constexpr Duration kEarlyWatchLifetime = 2s;

@@ -17,6 +17,12 @@ uint32_t to_timestamp(TimePoint time) {
 
 }  // namespace
 
+Duration advance_backoff(Duration round_trip_time, uint32_t& attempt_count) {
+  const Duration timeout = (kMinRetransmissionTimeout + round_trip_time) * (1 << attempt_count);
+  if (attempt_count == 0 || timeout < kMaxRetransmissionTimeout) ++attempt_count;
+  return std::min(timeout, kMaxRetransmissionTimeout);
+}
+
 void ControlChannel::set_state(TimePoint now, std::string state, bool reports_failover) {
   if (state_version_ > 0 && state == state_) return;
   state_ = std::move(state);
@@ -98,20 +104,14 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
       acknowledged_version_ < failover_state_version_;
   transmission.needs_roster = peer_roster_version_ < roster_version_ &&
                               now >= roster_lag_time_ + kTiming.max_round_trip + local_delay;
-  const Duration timeout = get_retransmission_timeout();
-  send_time_ = now + timeout + 2 * local_delay;
-  if (timeout < kMaxRetransmissionTimeout) ++attempt_count_;
+  const bool ends_gap = acknowledged_version_ < failover_state_version_;
+  send_time_ =
+      now + advance_backoff(ends_gap ? 0ns : round_trip_time_, attempt_count_) + 2 * local_delay;
   return transmission;
 }
 
 TimePoint ControlChannel::get_next_deadline() const {
   return is_synchronized() ? reply_time_ : std::min(reply_time_, send_time_);
-}
-
-Duration ControlChannel::get_retransmission_timeout() const {
-  const bool ends_gap = acknowledged_version_ < failover_state_version_;
-  const Duration timeout = kMinRetransmissionTimeout + (ends_gap ? 0ns : round_trip_time_);
-  return std::min(timeout * (1 << attempt_count_), kMaxRetransmissionTimeout);
 }
 
 bool ControlChannel::is_synchronized() const {

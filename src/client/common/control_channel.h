@@ -12,6 +12,9 @@ namespace listcast::client {
 // A 64-bit counter of a resumed member starts at its epoch, shifted by this.
 inline constexpr int kEpochShift = 32;
 
+// Returns the time until a control message is repeated, and advances `attempt_count` for the next.
+Duration advance_backoff(Duration round_trip_time, uint32_t& attempt_count);
+
 // Keeps one peer's copy of this member's state, and the peer's roster version, up to date over an
 // unreliable path.
 class ControlChannel {
@@ -51,8 +54,6 @@ class ControlChannel {
   bool is_synchronized() const;
 
  private:
-  Duration get_retransmission_timeout() const;
-
   // Members' states depend on each other, as forwarders on offers, and can oscillate.
   TokenBucket change_limit_{/*tokens_per_second=*/5, /*capacity=*/10};
   TokenBucket failover_limit_{/*tokens_per_second=*/2, /*capacity=*/3};

@@ -2,7 +2,7 @@
 
 #include <google/protobuf/io/coded_stream.h>
 
-#include <algorithm>
+#include <utility>
 
 namespace listcast::client {
 namespace {
@@ -12,19 +12,6 @@ using google::protobuf::io::CodedOutputStream;
 constexpr uint8_t kIndependentFrameFlag = 0x80;
 constexpr uint8_t kPauseFlag = 0x40;
 constexpr uint8_t kNoticeCountMask = 0x0f;
-// Nine varint bytes hold 63 bits, so adding to a parsed value cannot overflow.
-constexpr size_t kMaxVarintSize = 9;
-constexpr size_t kMaxNoticeSize = 5 + 2 * kMaxVarintSize;
-
-std::optional<uint64_t> read_varint(ByteReader& reader) {
-  uint64_t value = 0;
-  for (size_t index = 0; index < kMaxVarintSize; ++index) {
-    const auto byte = reader.read<uint8_t>();
-    value |= uint64_t{byte & 0x7fU} << (7 * index);
-    if (byte < 0x80) return value;
-  }
-  return std::nullopt;
-}
 
 }  // namespace
 
@@ -34,13 +21,12 @@ ByteView encode_packet_header(const PacketHeader& header, std::span<const SkipNo
               (header.follows_pause ? kPauseFlag : 0);
   uint8_t* end = buffer.data() + 1;
   for (const auto& [receiver, range] : notices) {
-    std::array<uint8_t, kMaxNoticeSize> notice;
-    uint8_t* notice_end =
-        CodedOutputStream::WriteVarint32ToArray(to_integer(receiver), notice.data());
-    notice_end = CodedOutputStream::WriteVarint64ToArray(header.sequence - range.end, notice_end);
-    notice_end = CodedOutputStream::WriteVarint64ToArray(range.end - range.begin, notice_end);
-    if (notice_end - notice.data() > buffer.data() + buffer.size() - end) break;
-    end = std::copy(notice.data(), notice_end, end);
+    const std::array<uint64_t, 3> fields{to_integer(receiver), header.sequence - range.end,
+                                         range.end - range.begin};
+    size_t size = 0;
+    for (const uint64_t field : fields) size += CodedOutputStream::VarintSize64(field);
+    if (std::cmp_greater(size, buffer.data() + buffer.size() - end)) break;
+    for (const uint64_t field : fields) end = CodedOutputStream::WriteVarint64ToArray(field, end);
     ++buffer[0];
   }
   return {buffer.data(), end};
@@ -56,12 +42,13 @@ std::optional<ParsedPacket> parse_packet(const wire::MediaRecord& record, Member
                        (flags & kPauseFlag) != 0}};
   const size_t notice_count = flags & kNoticeCountMask;
   for (size_t index = 0; index < notice_count; ++index) {
-    const auto member = read_varint(reader);
-    const auto distance = read_varint(reader);
-    const auto length = read_varint(reader);
-    if (!member || !distance || !length || *distance + *length > sequence) return std::nullopt;
-    const uint64_t end = sequence - *distance;
-    if (*member == to_integer(receiver)) packet.skipped = {end - *length, end};
+    const uint64_t member = reader.read_varint();
+    const uint64_t distance = reader.read_varint();
+    const uint64_t length = reader.read_varint();
+    if (!reader.is_valid() || distance > sequence || length > sequence - distance)
+      return std::nullopt;
+    const uint64_t end = sequence - distance;
+    if (member == to_integer(receiver)) packet.skipped = {end - length, end};
   }
   packet.payload = reader.read_remainder();
   if (packet.payload.empty() || packet.payload.size() > kMaxPayloadBytes) return std::nullopt;

@@ -1,11 +1,6 @@
 #include "client/control/peer_data_exchange.h"
 
 namespace listcast::client {
-namespace {
-
-constexpr int kMaxBackoffExponent = 3;
-
-}  // namespace
 
 void PeerDataExchange::set_data(TimePoint now, MemberId member, std::string data) {
   Channel& channel = channels_[member];
@@ -72,9 +67,8 @@ void PeerDataExchange::handle_timeout(TimePoint now) {
     if (now >= channel.send_time) {
       // An idle peer may not have noticed that its primary relay has failed.
       transmit_message(now, *peer, channel.outgoing, channel.attempt_count > 0);
-      channel.send_time = now + (peer->channel.get_round_trip_time() + 2 * kTiming.answer_margin) *
-                                    (1 << channel.attempt_count);
-      channel.attempt_count = std::min(channel.attempt_count + 1, kMaxBackoffExponent);
+      channel.send_time =
+          now + advance_backoff(peer->channel.get_round_trip_time(), channel.attempt_count);
     }
     next_deadline_ = std::min(next_deadline_, channel.send_time);
   }

@@ -31,7 +31,7 @@ class PeerDataExchange {
     proto::ControlMessage outgoing;
     // kNever once `outgoing` is acknowledged.
     TimePoint send_time = kNever;
-    int attempt_count = 0;
+    uint32_t attempt_count = 0;
     uint64_t received_version = 0;
   };
 

@@ -3,15 +3,14 @@
 #include <algorithm>
 
 #include "client/common/timing_profile.h"
+#include "membership/protocol.h"
 #include "wire/records.h"
 
 namespace listcast::client {
 namespace {
 
-// Outlasts the time after which a member without a directory asks its peers by itself (see
-// membership::DirectoryUnreachable).
-constexpr Duration kPushDuration = 30s;
-// A member that misses its notices repeats a control message at most this often in that time.
+// A member that misses its notices repeats a control message at most this often while they are
+// pushed.
 constexpr uint32_t kMaxControlRecordCount = 64;
 
 }  // namespace
@@ -27,7 +26,8 @@ void RemovedMembers::add_notice(TimePoint now, Notice notice, bool is_pushed) {
   Entry& entry = get_entry(notice.receiver.id);
   entry.notice = std::move(notice);
   if (!is_pushed) return;
-  entry.push_end_time = now + kPushDuration;
+  // After that, a member without the directory asks its peers by itself.
+  entry.push_end_time = now + membership::kHeardDuration;
   schedule_notice(entry, now);
 }
 
@@ -49,7 +49,7 @@ bool RemovedMembers::handle_stray_record(TimePoint now, MemberId sender, bool is
       is_media ? now - entry.first_record_time > kTiming.max_round_trip + kTiming.answer_margin
                : ++entry.record_count > kMaxControlRecordCount;
   if (!is_denied) return false;
-  entry.push_end_time = now + kPushDuration;
+  entry.push_end_time = now + membership::kHeardDuration;
   if (denied_senders_.size() == wire::kMaxDeniedSenderCount)
     denied_senders_.erase(denied_senders_.begin());
   denied_senders_.push_back(sender);

@@ -10,12 +10,15 @@ namespace {
 
 // Fits one datagram at an MTU of 1,280 bytes.
 constexpr size_t kChunkSize = 1000;
-constexpr size_t kMaxChunkCount = membership::kMaxSignedRosterSize / kChunkSize + 1;
+
+size_t count_chunks(size_t size) {
+  return (size + kChunkSize - 1) / kChunkSize;
+}
 
 }  // namespace
 
 std::vector<proto::RosterChunk> split_roster(ByteView signed_roster) {
-  std::vector<proto::RosterChunk> chunks((signed_roster.size() + kChunkSize - 1) / kChunkSize);
+  std::vector<proto::RosterChunk> chunks(count_chunks(signed_roster.size()));
   for (size_t index = 0; index < chunks.size(); ++index) {
     chunks[index].set_index(index);
     chunks[index].set_count(chunks.size());
@@ -27,8 +30,8 @@ std::vector<proto::RosterChunk> split_roster(ByteView signed_roster) {
 
 std::optional<std::string> RosterAssembler::add_chunk(MemberId sender, uint64_t roster_version,
                                                       const proto::RosterChunk& chunk) {
-  if (chunk.count() > kMaxChunkCount || chunk.index() >= chunk.count() ||
-      chunk.data().size() > kChunkSize) {
+  if (chunk.count() > count_chunks(membership::kMaxSignedRosterSize) ||
+      chunk.index() >= chunk.count() || chunk.data().size() > kChunkSize) {
     return std::nullopt;
   }
   auto assembly = std::ranges::find(assemblies_, sender, &Assembly::sender);
