@@ -64,3 +64,20 @@ Side by side on a machine at four times its capacity, 15,000 clients on ten node
 
 With 200,000 clients the peaks were 169,786, 175,653 and 189,240. The slowest request afterwards took 12 s, over 90 s and 60 s, at load averages of about 70, 100
 and 105 on 32 cores; only the last run deferred its handshakes. Whether the nodes or the load generator were the bound is unknown, and needs an idle machine.
+
+## Closing the exception for purged calls
+
+| Option | Finding (arithmetic) |
+|---|---|
+| Keep tombstones with uninformed members for a day | Two million records if backends end every call by request |
+| A replica answers alone once anti-entropy has covered a majority | No further traffic, but a new safety argument that can remove a live member, and no model of it |
+| Remember purged calls in memory | The exception returns with every restart |
+| **Answer after the prepare phase, and probe a majority per 0.9 s once a purge is possible** | Chosen: 0.9 s and three round trips, 1.92 s at 340 ms |
+
+A majority without a value above the floor proves the end, so the accept phase is not awaited. Alone that leaves 2.22 s. The faster probing costs
+3.3 instead of 2.5 datagrams per second and client. The purge interval went from 5 to 10 min, so that only outages of over 10 min pay it.
+
+## The 30 s outage on an idle machine
+
+The 12 s were the test machine's. On 32 idle vCPUs, with 200,000 clients and ten nodes 100 ms apart (measured, one run, no change to the backoff): at most
+215,000 datagrams per second during the pause and 187,000 after it, 3.5 cores, no refused join, joins 663 ms and other requests 364 ms at p99, every change applied within 603 ms.
