@@ -372,6 +372,7 @@ void MediaSession::update_state(TimePoint now) {
   if (!member_) return;
   const ClientSettings& settings = dependencies_.settings;
   attachments_.follow_peers(now, peers_);
+  attachments_.set_has_tracks(has_track(/*includes_muted=*/true));
   const ReplayRequest replay = attachments_.update_attachments(now);
   dependencies_.is_directory_changed |=
       locator_publisher_.update_locators(now, *member_, !has_track(/*includes_muted=*/false));

@@ -403,7 +403,7 @@ bool AttachmentSet::defers_replacement(TimePoint now) {
     has_working_relay |=
         path.find_session() && !path.is_down() && path.get_service() <= Service::kUnreported;
   }
-  return now < replacement_time_ && has_working_relay && is_idle(now);
+  return now < replacement_time_ && has_working_relay && is_dormant(now);
 }
 
 void AttachmentSet::update_sessions(TimePoint now) {
@@ -483,7 +483,7 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
     if (relay == plan.candidate_relay && path.get_reachability() == Reachability::kResponsive)
       probe_path(now, path);
     session->set_idle_interval(now, select_idle_interval(now, path));
-    session->set_retries_slowly(now, path.is_down() && has_relay() && is_idle(now));
+    session->set_retries_slowly(now, path.is_down() && has_relay() && is_dormant(now));
     session->set_keepalive_interval(now, relay == plan.relays[0] ? get_keepalive_interval() : 0ns);
   }
   return replay;
@@ -508,9 +508,10 @@ Duration AttachmentSet::select_idle_interval(TimePoint now, const RelayPath& pat
     return kTiming.answer_margin / 2;
   if (path.get_service() == Service::kSlow && !is_idle(now)) return kTiming.convergence_time / 5;
   if (relay == plan_.relays[0] && !is_idle(now)) return kTiming.keepalive_interval;
-  if (relay == plan_.relays[0] && path.is_down()) return get_keepalive_interval();
+  if (relay == plan_.relays[0] && (path.is_down() || has_tracks_)) return get_keepalive_interval();
   // Without the directory, a change can arrive only through a relay.
-  if (!is_idle(now) || (!has_relay() && directory_round_trip_ == link::kMaxRtt))
+  if (!is_idle(now) || (has_tracks_ && path.is_down()) ||
+      (!has_relay() && directory_round_trip_ == link::kMaxRtt))
     return kTiming.standby_check_interval;
   return path.is_down() && std::ranges::count(plan_.relays, relay) == 0 ? get_idle_retry_interval()
                                                                         : kTiming.pinhole_interval;

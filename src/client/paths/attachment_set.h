@@ -47,6 +47,8 @@ class AttachmentSet {
   void set_denied_senders(TimePoint now, const std::vector<MemberId>& members);
   // The longest to any replica that this client watches.
   void set_directory_round_trip(TimePoint now, Duration round_trip_time);
+  // Whether any member of the call has a track, muted or not.
+  void set_has_tracks(bool has_tracks) { has_tracks_ = has_tracks; }
   void close_sessions(TimePoint now);
 
   void handle_established(TimePoint now, link::Session& session);
@@ -100,12 +102,12 @@ class AttachmentSet {
   // How long the downlink had been lost at the last change of the primary. 0 unless two relays had
   // failed.
   Duration get_outage_duration() const { return outage_duration_; }
-  // Whether no media is sent or received, so that one working relay is enough for a while.
+  // Whether no media is sent or received.
   bool is_idle(TimePoint now) const {
     return !has_media_ && now >= last_send_time_ + kTiming.convergence_time;
   }
-  // An idle client replaces a failed relay only then, after one retry. That spreads the handshakes
-  // of a site's loss, and a restart needs no replacement.
+  // A client in a call without tracks replaces a failed relay only then, after one retry. That
+  // spreads the handshakes of a site's loss, and a restart needs no replacement.
   TimePoint get_replacement_time() const { return replacement_time_; }
   Duration get_keepalive_interval() const;
   uint64_t get_failover_count() const { return failover_count_; }
@@ -118,6 +120,8 @@ class AttachmentSet {
   void connect_path(TimePoint now, RelayPath& path);
   void close_path(TimePoint now, RelayPath& path);
   void probe_path(TimePoint now, RelayPath& path);
+  // Whether nobody can unmute either, so that one working relay is enough for a while.
+  bool is_dormant(TimePoint now) const { return is_idle(now) && !has_tracks_; }
   Duration get_idle_retry_interval() const;
   Duration select_idle_interval(TimePoint now, const RelayPath& path) const;
   void send_denied_senders(TimePoint now, link::Session& session) const;
@@ -174,6 +178,7 @@ class AttachmentSet {
   Duration directory_round_trip_ = kTiming.max_round_trip;
   TimePoint duplication_end_time_;
   TimePoint replacement_time_;
+  bool has_tracks_ = false;
   TimePoint last_send_time_ = TimePoint::min();
   TimePoint next_deadline_ = kNever;
   uint64_t failover_count_ = 0;
