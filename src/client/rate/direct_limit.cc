@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "client/rate/layer_fitting.h"
+#include "link/mean_rate_limiter.h"
 
 namespace listcast::client {
 
@@ -38,6 +39,11 @@ double DirectLimit::add_headroom(double rate) const {
 bool DirectLimit::is_bound_loose() const {
   const double rate = uplink_.get_bound().get_rate();
   return add_headroom(rate) >= kProbeGain * rate;
+}
+
+bool DirectLimit::limits_after_copies(TimePoint now) const {
+  const bool is_link_full = !is_bound_loose() || peak_demand_ > get_max_rate();
+  return is_link_full && now <= copy_time_ + link::MeanRateLimiter::kWindow;
 }
 
 double DirectLimit::get_proven_rate() const {

@@ -27,8 +27,8 @@ class DirectLimit {
 
   void set_load(TimePoint now, const DirectLoad& load);
   const DirectLoad& get_load() const { return load_; }
-  // When the load last had copies.
-  TimePoint get_copy_time() const { return copy_time_; }
+  // Whether the last copies still count toward a limit that the link may really have.
+  bool limits_after_copies(TimePoint now) const;
   // Whether the member has been without a relay. The others may return to theirs later.
   bool is_fallback() const { return is_fallback_; }
 

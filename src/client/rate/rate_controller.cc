@@ -1,7 +1,6 @@
 #include "client/rate/rate_controller.h"
 
 #include <cmath>
-#include "/tmp/trace.h" // TRACE
 
 #include "client/rate/layer_fitting.h"
 
@@ -27,10 +26,12 @@ congestion::PathId get_path_id(const link::Session& session) {
   return reinterpret_cast<uintptr_t>(&session);
 }
 
+// Ignores the loss of what was sent before `loss_start_time`.
 void add_results(TimePoint now, const link::Session& session, RateController::PacketResults results,
-                 congestion::CongestionController& controller) {
+                 TimePoint loss_start_time, congestion::CongestionController& controller) {
   uint32_t size = 0;
   for (const link::PacketResult& result : results) {
+    if (!result.arrival_time && result.send_time < loss_start_time) continue;
     size += result.wire_size;
     // It counts as a part of the next datagram.
     if (result.is_arrival_time_estimated) continue;
@@ -62,7 +63,8 @@ void RateController::handle_acknowledgements(TimePoint now, const link::Session&
                                              PacketResults results) {
   if (has_host_stalled(now) || is_abandoned_relay(session)) return;
   if (!uplink_.get_rate()) uplink_unlimited_time_ = now;
-  add_results(now, session, results, uplink_);
+  // A relay reports what its outage has lost once it is back.
+  add_results(now, session, results, relay_change_time_, uplink_);
   if (session.get_tag() == kRelaySessionTag && !results.empty())
     relay_acknowledged_time_ = results.back().send_time;
   if (!uplink_.is_update_due(now)) return;
@@ -93,7 +95,7 @@ void RateController::handle_arrivals(TimePoint now, const link::Session& session
   if (is_direct && std::ranges::any_of(results, &link::PacketResult::is_padding)) {
     downlink_.handle_remote_backlog(now + congestion::kMaxBucketDuration / 2);
   }
-  add_results(now, session, results, downlink_);
+  add_results(now, session, results, TimePoint::min(), downlink_);
   if (!downlink_.is_update_due(now)) return;
   downlink_.update_rate(now, get_round_trip_time(now) + uplink_.get_queue_delay());
   update_downlink_pacers(now);
@@ -141,9 +143,7 @@ void RateController::discard_backlog(TimePoint now) {
 }
 
 void RateController::set_direct_load(TimePoint now, const DirectLoad& load) {
-  // Earlier copies may still be queued, and count toward the mean.
-  if (!load.has_copies &&
-      (!direct_limit_ || now > direct_limit_->get_copy_time() + link::MeanRateLimiter::kWindow)) {
+  if (!load.has_copies && (!direct_limit_ || !direct_limit_->limits_after_copies(now))) {
     return direct_limit_.reset();
   }
   if (!direct_limit_) {
@@ -158,12 +158,12 @@ void RateController::set_direct_load(TimePoint now, const DirectLoad& load) {
 }
 
 void RateController::set_demand(TimePoint now, Demand uplink, Demand downlink) {
+  if (uplink_relay_ != attachments_.get_plan().media_relay) relay_change_time_ = now;
   // A delay that set a limit just before the client left a faulty relay was that relay's.
   if (const link::Session* session =
           find_relay_session(std::exchange(uplink_relay_, attachments_.get_plan().media_relay));
       session && is_abandoned_relay(*session) && !direct_limit_ &&
-      !uplink_.get_measured_capacity() &&
-      now < uplink_unlimited_time_ + kTiming.convergence_time) {
+      !uplink_.get_measured_capacity() && now < uplink_unlimited_time_ + kTiming.convergence_time) {
     uplink_.remove_limit();
   }
   if (std::exchange(uplink_demand_, uplink.bits_per_second) == 0) video_start_time_ = now;
@@ -229,7 +229,6 @@ void RateController::update_uplink_pacer(TimePoint now) {
     // limit. Half of the pacer's margin for the error of the estimate is left to bursts.
     mean_limit = uplink_.get_measured_capacity().value_or(0) * (1 + congestion::kPacingRatio) / 2;
   }
-  TRACE("U", this, "rate={:.0f} cap={:.0f} mean={:.0f} q={} dem={:.0f} ceil={} comp={} P={:.0f} al={:.0f} fb={}", uplink_.get_rate().value_or(0)/1e3, uplink_.get_measured_capacity().value_or(0)/1e3, mean_limit/1e3, to_milliseconds(uplink_.get_queue_delay()), uplink_demand_/1e3, direct_limit_.has_value(), uplink_.is_competing(), uplink_.get_bound().get_rate()/1e3, endpoint_.get_mean_allowance(now)/1e3, !attachments_.has_relay()); // TRACE
   // Feedback and repairs add to the audio.
   endpoint_.set_mean_rate_limit(
       now, mean_limit,
@@ -244,7 +243,6 @@ void RateController::update_uplink_pacer(TimePoint now) {
     probe = direct_limit_->update_search(now, endpoint_.get_mean_allowance(now));
   }
   if (!probe || rate == 0) return;
-  TRACE("U", this, "PROBE {:.0f} {}", probe->bits_per_second/1e3, to_milliseconds(probe->duration)); // TRACE
   for (link::Session* session : list_media_sessions()) {
     session->start_capacity_probe(now, probe->bits_per_second, probe->duration);
     // Padding reaches other members' downlinks only if there is no relay.
@@ -257,7 +255,6 @@ void RateController::update_downlink_pacers(TimePoint now) {
   const auto kbps = static_cast<uint32_t>(downlink_.get_rate().value_or(0) / 1000);
   if (differs_significantly(kbps, downlink_pacing_kbps_)) {
     downlink_pacing_kbps_ = kbps;
-    TRACE("D", this, "kbps={} q={} relay={} dem={:.0f} cap={:.0f} comp={}", kbps, to_milliseconds(downlink_.get_queue_delay()), attachments_.has_relay(), downlink_demand_/1e3, downlink_.get_measured_capacity().value_or(0)/1e3, downlink_.is_competing()); // TRACE
     // Any attached relay may carry the media next, and must not keep an old limit.
     for (const RelayPath& path : attachments_.get_paths()) {
       link::Session* session = path.find_session();
@@ -266,7 +263,6 @@ void RateController::update_downlink_pacers(TimePoint now) {
   }
   const auto probe = downlink_.poll_probe_request();
   if (link::Session* session = attachments_.get_primary_session(); probe && session != nullptr) {
-  TRACE("D", this, "PROBE {:.0f} {}", probe->bits_per_second/1e3, to_milliseconds(probe->duration)); // TRACE
     send_control(
         now, *session,
         {downlink_pacing_kbps_, static_cast<uint32_t>(std::max(probe->bits_per_second / 1000, 1.0)),

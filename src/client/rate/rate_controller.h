@@ -86,6 +86,7 @@ class RateController {
   congestion::CongestionController downlink_{congestion::Side::kReceiver};
   std::array<double, 3> allocated_capacities_{};
   TimePoint video_start_time_;
+  TimePoint relay_change_time_;
   // When the last datagram that a relay acknowledged was sent.
   TimePoint relay_acknowledged_time_;
   double uplink_demand_ = 0;
