@@ -61,3 +61,8 @@ slows the client's next one.
 
 - **That the keepalives were the cost.** Removing their answers still left 24 cores busy before the joins. The rest was wakeups, and the reactions to a failure.
 - **That a deferred announcement is harmless.** The peers' replies went to the dead relays, so some members repeated their messages for the rest of the run: 12,000 replies per second. A member that awaits a reply now announces at once.
+
+## Muted calls
+
+Late replacement and unanswered keepalives first applied to every idle member. In 60,000 seeds that gave three P5 misses of 1.3 to 1.8 s after an unmute, and one P2 miss of 2.9 s after
+a NAT rebinding: the member's only working relay had failed unnoticed. They now apply only while the call has no track. The first track of such a call can still meet the same state.
