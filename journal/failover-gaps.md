@@ -58,7 +58,7 @@ At 30, the worst video flow loses up to 11%.
 ## Left
 
 - The results above precede the cut of idle traffic. It broke P5 in three seeds (1.3 to 1.8 s), whose idle receivers held a restarted standby for down, until
-  `440988e` kept muted calls' relays checked. At `efa1416`, `false-suspicion` seed 1 delivers 99.94%, which is not traced.
+  `440988e` kept muted calls' relays checked. After that, four other seeds fail (25545, 33608, 43412, 63803; 1.0 to 1.3 s). At `efa1416`, `false-suspicion` seed 1 delivers 99.94%, which is not traced.
 - Two outages of a link within about 10 s count as persistent loss, so it is avoided for 30 s. Its detour crosses a third site, or the sibling that fails next.
   That explains most traced outliers of failures 4 s apart, in both modes. On two paths, the first failure of every real run has an untraced gap.
 - On real processes the replays of all clients arrive at once. With 70 calls, video resumes about 60 ms after audio, probably because the emulator needs that long for them.
