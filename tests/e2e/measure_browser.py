@@ -68,7 +68,9 @@ MEASURE_RATES_SCRIPT = """
             await new Promise((resolve) => setTimeout(resolve, 1000));
             const previousCount = count;
             count = await readCount();
-            total += count >= previousCount ? count - previousCount : count;
+            // A failover resets the count, and a call without faults must have none.
+            if (count < previousCount) return [track.kind, -1];
+            total += count - previousCount;
         }
         return [track.kind, (1000 * total) / (Date.now() - startTime)];
     };

@@ -44,6 +44,24 @@ Peak find_peak(const FaultyNetwork& network, const Processes& senders, SimTime f
   return peak;
 }
 
+// This also covers the time before a slow policer's first drop.
+void check_mean_load(Cluster& cluster, const Plan& plan, const ClientProcess& client,
+                     const lab::HomeLinkClass& link) {
+  constexpr double kMaxMeanRatio = 1.1;
+  const SimTime start_time = plan.single_fault_start + kPeriod;
+  double byte_count = -static_cast<double>(link.burst_bytes.value_or(0));
+  for (const auto& datagram : cluster.network.get_sent_datagrams(client.get_host())) {
+    if (datagram.time >= start_time && datagram.time < plan.single_fault_end)
+      byte_count += datagram.wire_size;
+  }
+  const double ratio =
+      8e-6 * byte_count / (link.up_mbps * to_seconds(plan.single_fault_end - start_time));
+  if (ratio > kMaxMeanRatio) {
+    cluster.world.add_failure(
+        fmt::format("C5: {} offered a mean of {:.3f} times its uplink", client.get_name(), ratio));
+  }
+}
+
 }  // namespace
 
 double check_fallback_traffic(Cluster& cluster, const Plan& plan) {
@@ -61,6 +79,7 @@ double check_fallback_traffic(Cluster& cluster, const Plan& plan) {
     const Peak peak = find_peak(cluster.network, {&client}, start_time, plan.single_fault_end);
     const double ratio = 8e-6 * peak.byte_count / (link.up_mbps * to_seconds(kPeriod));
     max_ratio = std::max(max_ratio, ratio);
+    check_mean_load(cluster, plan, client, link);
     if (ratio <= 1) continue;
     cluster.world.add_failure(
         fmt::format("C5: {} offered {:.3f} times its uplink of {} Mbps in the 2 s before {:.2f} s; "

@@ -17,7 +17,7 @@ def main() -> int:
     parser.add_argument("output_directory", type=Path, help="a new directory for logs and events")
     parser.add_argument("--browser", choices=["chromium", "firefox"], default="chromium")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--round-count", type=int, default=8)
+    parser.add_argument("--round-count", type=int, default=16)
     arguments = parser.parse_args()
     directory = arguments.output_directory.resolve()
     if directory.exists():
