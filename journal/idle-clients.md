@@ -65,4 +65,5 @@ slows the client's next one.
 ## Muted calls
 
 Late replacement and unanswered keepalives first applied to every idle member. In 60,000 seeds that gave three P5 misses of 1.3 to 1.8 s after an unmute, and one P2 miss of 2.9 s after
-a NAT rebinding: the member's only working relay had failed unnoticed. They now apply only while the call has no track. The first track of such a call can still meet the same state.
+a NAT rebinding: the member's only working relay had failed unnoticed. They now apply only while the call has no track. So do the slower
+checks of the primary and the late announcement of locators, which caused two more P5 misses of 1.0 and 1.3 s. The first track of such a call can still meet the same state.

@@ -375,7 +375,7 @@ void MediaSession::update_state(TimePoint now) {
   attachments_.set_has_tracks(has_track(/*includes_muted=*/true));
   const ReplayRequest replay = attachments_.update_attachments(now);
   dependencies_.is_directory_changed |=
-      locator_publisher_.update_locators(now, *member_, !has_track(/*includes_muted=*/false));
+      locator_publisher_.update_locators(now, *member_, !has_track(/*includes_muted=*/true));
   for (Peer& peer : peers_.list_peers()) {
     // A later member may still be attaching. What it was sent meanwhile would be lost.
     peer.is_subscribed =

@@ -19,9 +19,9 @@ void LocatorPublisher::request_address_update(TimePoint now) {
 }
 
 bool LocatorPublisher::update_locators(TimePoint now, const membership::Member& member,
-                                       bool is_call_muted) {
+                                       bool has_no_tracks) {
   is_address_confirmed_ &= attachments_.has_relay();
-  bool has_used_directory = publish_changes(now, member, is_call_muted);
+  bool has_used_directory = publish_changes(now, member, has_no_tracks);
   has_used_directory |= request_introduction(now, member);
   has_used_directory |= directory_.set_has_relay(now, attachments_.has_relay());
   has_used_directory |= send_keepalive(now);
@@ -29,7 +29,7 @@ bool LocatorPublisher::update_locators(TimePoint now, const membership::Member& 
 }
 
 bool LocatorPublisher::publish_changes(TimePoint now, const membership::Member& member,
-                                       bool is_call_muted) {
+                                       bool has_no_tracks) {
   membership::Locators locators = attachments_.get_locators();
   if (!member.grants.can_share_address) {
     locators.reflexive_address.reset();
@@ -44,7 +44,7 @@ bool LocatorPublisher::publish_changes(TimePoint now, const membership::Member& 
   // primary.
   const bool awaits_reply = std::ranges::any_of(
       peers_.list_peers(), [](const Peer& peer) { return !peer.channel.is_synchronized(); });
-  if (is_call_muted && !awaits_reply && locators.reflexive_address == locators_.reflexive_address &&
+  if (has_no_tracks && !awaits_reply && locators.reflexive_address == locators_.reflexive_address &&
       std::ranges::count(locators_.relays, locators.relays[0]) > 0) {
     // A surplus attachment stays open for twice as long.
     const Duration delay = kTiming.hold_down_time / 2;

@@ -28,15 +28,15 @@ class LocatorPublisher {
     if (keepalive_time_ != kNever) keepalive_time_ = now;
   }
 
-  // `member` is this member's roster entry. `is_call_muted`: no member has an unmuted track.
+  // `member` is this member's roster entry. `has_no_tracks`: no member has a track, muted or not.
   // Returns whether it has used the directory client.
-  bool update_locators(TimePoint now, const membership::Member& member, bool is_call_muted);
+  bool update_locators(TimePoint now, const membership::Member& member, bool has_no_tracks);
   TimePoint get_next_deadline() const {
     return std::min({publication_time_, introduction_time_, keepalive_time_});
   }
 
  private:
-  bool publish_changes(TimePoint now, const membership::Member& member, bool is_call_muted);
+  bool publish_changes(TimePoint now, const membership::Member& member, bool has_no_tracks);
   bool request_introduction(TimePoint now, const membership::Member& member);
   bool send_keepalive(TimePoint now);
 

@@ -507,8 +507,8 @@ Duration AttachmentSet::select_idle_interval(TimePoint now, const RelayPath& pat
   if (relay == plan_.relays[1] && is_measuring_backup_ && has_relay())
     return kTiming.answer_margin / 2;
   if (path.get_service() == Service::kSlow && !is_idle(now)) return kTiming.convergence_time / 5;
-  if (relay == plan_.relays[0] && !is_idle(now)) return kTiming.keepalive_interval;
-  if (relay == plan_.relays[0] && (path.is_down() || has_tracks_)) return get_keepalive_interval();
+  if (relay == plan_.relays[0] && !is_dormant(now)) return kTiming.keepalive_interval;
+  if (relay == plan_.relays[0] && path.is_down()) return get_keepalive_interval();
   // Without the directory, a change can arrive only through a relay.
   if (!is_idle(now) || (has_tracks_ && path.is_down()) ||
       (!has_relay() && directory_round_trip_ == link::kMaxRtt))
