@@ -28,6 +28,16 @@ DropIndex::DropIndex(const RunModel& model) : model_(model) {
       relay_link_drop_times_[hop.to].add({loss.from_ns, loss.time_ns});
     }
   }
+  for (const auto& sample : model.get_history().get_events<history::DiscardSample>()) {
+    const Interval interval{sample.from_ns, sample.time_ns};
+    if (std::ranges::any_of(model.get_faults().get_spans(), [&](const FaultSpan& span) {
+          return span.action == FaultAction::kRelayOverload &&
+                 span.targets.contains(sample.relay) && span.interval.from < interval.to &&
+                 interval.from < span.interval.to;
+        })) {
+      drops_[{HopKind::kRelay, 0, sample.relay}].discard_time.add(interval);
+    }
+  }
 }
 
 const DropIndex::HopDrops& DropIndex::get_drops(const Hop& hop) const {
@@ -39,6 +49,7 @@ const DropIndex::HopDrops& DropIndex::get_drops(const Hop& hop) const {
 bool DropIndex::has_certain_drop(const Hop& hop, const Interval& interval) const {
   if (get_drops(hop).drop_time.overlaps(interval)) return true;
   if (hop.kind != HopKind::kRelay) return false;
+  if (get_drops(hop).discard_time.overlaps(interval)) return true;
   const auto loss = relay_loss_times_.find(hop.from);
   return model_.get_faults().get_downtime(hop.from).overlaps(interval) ||
          (loss != relay_loss_times_.end() && loss->second.overlaps(interval));

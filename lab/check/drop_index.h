@@ -49,6 +49,8 @@ class DropIndex {
     IntervalSet drop_time;
     IntervalSet media_drop_time;
     IntervalSet heavy_drop_time;
+    // When a relay's own counters rose while its CPU was capped. Only has_certain_drop uses it.
+    IntervalSet discard_time;
   };
 
   const HopDrops& get_drops(const history::Hop& hop) const;

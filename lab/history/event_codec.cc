@@ -41,7 +41,8 @@ constexpr std::string_view kEventNames[] = {"node",
                                             "client_load",
                                             "bottleneck_sample",
                                             "observed_loss",
-                                            "stall"};
+                                            "stall",
+                                            "discard_sample"};
 static_assert(std::size(kEventNames) == std::variant_size_v<Event>);
 
 size_t find_name(const nlohmann::json& value, std::span<const std::string_view> names) {
@@ -98,6 +99,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientLoad, time_ns, datagram_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BottleneckSample, time_ns, fault, offered_bytes, capacity_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedLoss, time_ns, from_ns, hops)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, time_ns, from_ns, machine)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiscardSample, time_ns, from_ns, relay, discarded_count)
 
 namespace {
 

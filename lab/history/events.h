@@ -224,6 +224,14 @@ struct ObservedLoss {
   std::vector<Hop> hops;
 };
 
+// By how much the `overload` and `expired` drop counters of a relay rose from from_ns to time_ns.
+struct DiscardSample {
+  int64_t time_ns = 0;
+  int64_t from_ns = 0;
+  std::string relay;
+  uint64_t discarded_count = 0;
+};
+
 // Over a tenth of the events of a machine's emulators were late from from_ns to time_ns.
 struct Stall {
   int64_t time_ns = 0;
@@ -248,6 +256,6 @@ using Event =
     std::variant<Node, Call, Participant, Incarnation, Request, Outcome, Roster, Removal, FinalCall,
                  AppliedFault, RelayUse, HopSample, CpuSample, Verdict, VerdictPoll, HistoryRow,
                  HistoryRead, DirectoryLoad, Validity, RunError, KeyframeRequest, Mute, SharedLink,
-                 ClientLoad, BottleneckSample, ObservedLoss, Stall>;
+                 ClientLoad, BottleneckSample, ObservedLoss, Stall, DiscardSample>;
 
 }  // namespace listcast::lab::history

@@ -55,6 +55,9 @@ class Cluster {
   virtual std::vector<std::string> detect_crashes() = 0;
   // By relay: the datagrams that the sockets of its current process have dropped on this machine.
   virtual std::vector<uint64_t> read_relay_drop_counts() const = 0;
+  // Returns how many packets the current process of `relay` reports as shed or expired, or nothing
+  // if it does not answer. Thread-safe.
+  virtual std::optional<uint64_t> fetch_discard_count(EndpointIndex /*relay*/) const { return {}; }
 
   // Returns the active verdicts, or nothing if the operator API does not answer. Thread-safe.
   virtual std::optional<std::vector<telemetry::PublishedVerdict>> fetch_verdicts() const = 0;

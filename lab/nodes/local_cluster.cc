@@ -102,6 +102,17 @@ std::vector<uint64_t> LocalCluster::read_relay_drop_counts() const {
   return totals;
 }
 
+std::optional<uint64_t> LocalCluster::fetch_discard_count(EndpointIndex relay) const {
+  try {
+    const nlohmann::json drops = create_admin_client(layout_.nodes[relay].admin_address)
+                                     .get_json("/v1/status", {{"links", "0"}})
+                                     .at("drops");
+    return drops.at("overload").get<uint64_t>() + drops.at("expired").get<uint64_t>();
+  } catch (const admin::HttpError&) {
+    return {};
+  }
+}
+
 std::vector<std::string> LocalCluster::detect_crashes() {
   std::vector<std::string> descriptions;
   for (const auto& process : processes_) {

@@ -31,6 +31,7 @@ class LocalCluster final : public Cluster {
   std::optional<std::string> find_unready_node() override;
   std::vector<std::string> detect_crashes() override;
   std::vector<uint64_t> read_relay_drop_counts() const override;
+  std::optional<uint64_t> fetch_discard_count(EndpointIndex relay) const override;
   std::optional<std::vector<telemetry::PublishedVerdict>> fetch_verdicts() const override;
   std::optional<std::string> fetch_call_history(const std::string& call_name) const override;
   std::vector<history::FinalCall> read_final_calls(const std::vector<const PlannedCall*>& calls,

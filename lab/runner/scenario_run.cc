@@ -7,6 +7,7 @@
 #include "lab/nodes/cluster_generation.h"
 #include "lab/runner/call_history_reader.h"
 #include "lab/runner/cpu_plan.h"
+#include "lab/runner/discard_poller.h"
 #include "lab/runner/load_log.h"
 #include "lab/runner/resource_report.h"
 #include "lab/runner/verdict_poller.h"
@@ -107,6 +108,7 @@ class ScenarioRun {
        [this](const Fault& fault) { backend_.stall_host(fault, *nodes_, generator_, sampler_); }}};
   std::optional<NodeUsage> usage_;
   std::optional<VerdictPoller> poller_;
+  std::optional<DiscardPoller> discard_poller_;
 };
 
 ScenarioRun::ScenarioRun(const Scenario& scenario, const RunOptions& options, Backend& backend,
@@ -148,6 +150,10 @@ void ScenarioRun::execute_run() {
   if (layout_.monitor_machine == options_.machines.own_index) {
     poller_.emplace(platform_, *nodes_, generator_.get_addresses(), history_directory_, origin_);
   }
+  if (std::ranges::count(scenario_.faults, FaultAction::kRelayOverload, &Fault::action) > 0) {
+    discard_poller_.emplace(platform_, layout_, *nodes_, history_directory_, get_machine_name(),
+                            origin_);
+  }
   const double end_s = scenario_.duration_s + kDrainDurationS;
   while (!timeline_.is_empty() && timeline_.get_next_time_s() <= end_s) {
     wait_until(origin_ + from_seconds(timeline_.get_next_time_s()));
@@ -157,6 +163,7 @@ void ScenarioRun::execute_run() {
   if (poller_) poller_->stop_polling();
   // A change that was acknowledged after its call had been read would count as lost.
   generator_.finish_run();
+  if (discard_poller_) discard_poller_->stop_polling();
   record_final_calls();
   if (poller_) {
     record_call_histories(scenario_, population_.get_workload(), *nodes_,

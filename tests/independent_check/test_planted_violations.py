@@ -228,6 +228,25 @@ def blame_stalled_relay_without_loss(builder):
 
 
 @expect_failures()
+def blame_capped_relay_that_discards(builder, discarding_relay="r1", discard_second=11):
+    builder.add_fault(10, "relay_overload", ["r1"])
+    builder.add_event("discard_sample", discard_second, from_ns=(discard_second - 1) * 10**9,
+                      relay=discarding_relay, discarded_count=5)
+    builder.add_event("verdict", 12, is_loss=True,
+                      hop={**RELAY_LINK, "kind": "relay", "from": "r1", "to": ""})
+
+
+@expect_failures("P7 blamed hop has drops")
+def blame_capped_relay_for_discards_of_another(builder):
+    blame_capped_relay_that_discards(builder, discarding_relay="r0")
+
+
+@expect_failures("P7 blamed hop has drops")
+def blame_capped_relay_for_discards_before_cap(builder):
+    blame_capped_relay_that_discards(builder, discard_second=8)
+
+
+@expect_failures()
 def blame_downlink_of_paused_client(builder, kind="downlink"):
     builder.add_fault(10, "pause", participants=[0])
     builder.add_fault(12, "resume", participants=[0])

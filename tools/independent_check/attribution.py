@@ -44,10 +44,16 @@ def has_failed_endpoint(timeline: Timeline, hop: Hop, start: float, end: float) 
 
 def get_relay_loss_periods(history: History, timeline: Timeline, flows: list[Flow],
                            relay: str) -> list[Interval]:
-    """Returns when `relay` was down or cut off, or was slow while one of its flows lost packets."""
+    """Returns when `relay` was down or cut off, was slow while one of its flows lost packets, or
+    was capped while its drop counters rose."""
     periods = timeline.downtime[relay] + [
         (fault.start, fault.end) for fault in timeline.get_faults("partition")
         if relay in fault.targets | fault.side_b]
+    caps = [(fault.start, fault.end) for fault in timeline.get_faults("relay_overload")
+            if relay in fault.targets]
+    periods += [(sample["from_ns"] / 1e9, sample["time"])
+                for sample in history.events["discard_sample"] if sample["relay"] == relay
+                and has_overlap(caps, sample["from_ns"] / 1e9, sample["time"])]
     slow_periods = pad_intervals(
         [(fault.start, fault.end) for fault in timeline.get_faults(*SLOW_RELAY_ACTIONS)
          if relay in fault.targets], FLIGHT_S, FLIGHT_S)

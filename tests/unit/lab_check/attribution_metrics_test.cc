@@ -129,6 +129,20 @@ TEST_F(AttributionMetricsTest, CountsVerdictOnStalledRelayUnlessItOverflowedOrLo
   EXPECT_EQ(measure_metric(kFalseBlameCount), 0);
 }
 
+TEST_F(AttributionMetricsTest, CountsVerdictOnCappedRelayUnlessItsCountersRoseUnderTheCap) {
+  const auto add_discards = [&](const std::string& name, int64_t from_s) {
+    events.add_event(history::DiscardSample{(from_s + 1) * kSecond, from_s * kSecond, name, 5});
+  };
+  add_fault(5, {.action = FaultAction::kRelayOverload}, {.target = {.nodes = {"r1"}}});
+  add_verdict(8, relay);
+  add_discards("r0", 6);
+  add_discards("r1", 3);
+  add_discards("r1", 9);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 1);
+  add_discards("r1", 6);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 0);
+}
+
 TEST_F(AttributionMetricsTest, CountsVerdictWithoutRecentDrop) {
   add_drops(link, 0, 2, 1);
   add_verdict(21, link);
