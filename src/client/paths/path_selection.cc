@@ -112,9 +112,10 @@ PathPlan select_paths(std::span<const PathSummary> paths, const PathPolicy& poli
     primary = replacement;
   } else if (replacement && !is_overdue(*replacement) &&
              (previous.reachability == kSilent
-                  ? replacement->reachability == kProbing
+                  ? replacement->reachability == kProbing || replacement->is_distant
                   : policy.is_primary_unconfirmed && is_overdue(previous))) {
-    // Waiting for a distant standby's answer would add its round trip to the gap.
+    // Waiting for a distant standby's answer would add its round trip to the gap. One that
+    // has answered a probe from before this silence still owes the answer to the next.
     primary = replacement;
   } else if (previous.service == Service::kIsolated) {
     primary = &replace_isolated_primary(previous, candidates);

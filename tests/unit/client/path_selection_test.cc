@@ -48,6 +48,13 @@ TEST_F(PathSelectionTest, NothingMovesOrIsDuplicatedWhileAllPathsAreSilent) {
   EXPECT_EQ(make_plan(), (PathPlan{policy_.published_relays, kPrimary}));
 }
 
+TEST_F(PathSelectionTest, SilentPrimaryIsLeftWithoutAnotherAnswerOnlyForADistantStandby) {
+  get_path(kPrimary).reachability = kSilent;
+  EXPECT_EQ(make_plan().media_relay, kPrimary);
+  get_path(kBackup).is_distant = true;
+  EXPECT_EQ(make_plan().media_relay, kBackup);
+}
+
 TEST_F(PathSelectionTest, FailoverSkipsAnOverdueBackup) {
   get_path(kPrimary).reachability = kDown;
   get_path(kBackup).reachability = kSuspect;
