@@ -25,6 +25,8 @@ constexpr double kUnbatchedProxyPacketsPerSecond = 10'000;
 
 // Without relays, the generator also encrypts and sends every copy that it receives.
 constexpr double kDirectPacketCost = 3;
+// The clients of a capped relay all duplicate, replay and connect to other relays at once.
+constexpr double kOverloadPacketCost = 2;
 // A join's handshakes cost the client and the nodes a few milliseconds of CPU time together.
 constexpr double kJoinsPerCpuSecond = 80;
 // Relays send route advertisements and probes to all neighbors at once, and each wakes a process.
@@ -98,8 +100,11 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
     relay_link_packet_rate += sent_packet_rate * (sites.size() - 1);
   }
 
-  if (std::ranges::any_of(scenario.faults, affects_all_relays))
+  if (std::ranges::any_of(scenario.faults, affects_all_relays)) {
     home_link_packet_rate *= kDirectPacketCost;
+  } else if (std::ranges::count(scenario.faults, FaultAction::kRelayOverload, &Fault::action) > 0) {
+    home_link_packet_rate *= kOverloadPacketCost;
+  }
   const double join_rate = estimate_peak_join_rate(scenario, workload.get_participants().size());
 
   const Machines& machines = layout.machines;
