@@ -60,11 +60,32 @@ clients could not leave delivered 73% of the audio instead of 95%. A load now ap
 
 Forty new seeds, from 7400 on, then all passed: median 517 ms, maximum 964 ms (simulated).
 
+Two faults then remained on real processes (all figures measured, on 8-vCPU virtual machines).
+
+**Seed 7333 stopped one video for 1.2 s.** At a cap of 10% the relay runs one round in 500 ms, so its clients fail over as from a dead one, all at once.
+That saturated the load generator's two threads: 74 to 84% of their events were late in that second, and the traced runs were invalid. The lab now plans for twice
+the packets in a scenario with a cap. One trace also showed a fault of the client. After a single late answer from the capped relay, the standbys' answers belonged to the
+earlier silence, and the client waited 86 ms for a second one. It now leaves a silent primary for any distant standby that is not overdue.
+
+| Seed 7333 | Longest gap, ms |
+|---|---|
+| Two generator threads | 818, 860, 1,031 |
+| The same with a trace, cut to 5 s | 820 to 1,807; 8 of 16 runs over 1,000 |
+| Four threads, cut to 5 s, product unchanged | 745 to 801 in 6 runs |
+| Four threads and the client's change, whole scenario | 800 to 803 in 12 valid runs; 804 and 890 in 2 invalid ones on the other machine |
+
+Wrong guess: that the missing evacuation caused the gap. The threads explain the difference; these runs do not show the effect of the client's change.
+
+**Seeds 7302, 7305 and 7338 had a verdict on the capped relay that the lab called false.** The verdict was true. The relay's counters showed 1,795 expired and 673 shed
+packets 1.5 s after the cap (7302), and 6,190 and 1,248 by its end (7305). Replays hid them from every flow. The lab now reads those two counters every second, and
+both checkers accept a rise under a cap as a drop, as the simulator did. Rejected: accepting any verdict on a capped relay, which could not fail; the verdict's own evidence, which would
+vouch for itself; and the counters of uncapped relays, for which the lab has independent evidence. Two runs of each seed then had no false blame.
+
 Left, on real processes:
 
-- Seed 7333 stops one video for 1.2 s. At a cap of 10% the relay runs one round in 500 ms, its clients fail over as from a dead one, and nothing evacuates. The flow was not traced.
-- With seeds 7302, 7305 and 7338 the lab called a verdict on the capped relay false. In the traced run the relay's input was up to 2.9 s old, so it did drop, but replays can hide
-  that from every flow, and only the simulator counts such drops.
+- Clients return to a relay that is still capped, since it looks healthy once they have left. Most of the longest gaps come 2 to 8 s after the cap, and last the 800 ms for which a receiver
+  waits for a repair. One invalid run of seed 7302 had 994 ms.
+- Clients whose own thread is saturated during the failover can still miss the second.
 - A relay at a cap of 40% that its clients cannot leave delivers 95% of the audio, as before these changes.
 
 Not built: never waiting for an answer. When all relays are capped at once, they would exchange their calls. That can now happen between sites over 150 ms apart.
