@@ -81,6 +81,9 @@ packets 1.5 s after the cap (7302), and 6,190 and 1,248 by its end (7305). Repla
 both checkers accept a rise under a cap as a drop, as the simulator did. Rejected: accepting any verdict on a capped relay, which could not fail; the verdict's own evidence, which would
 vouch for itself; and the counters of uncapped relays, for which the lab has independent evidence. Two runs of each seed then had no false blame.
 
+The 40 scenarios from 7300 on were then simulated with `--seed 1`. Three miss P5, by the same amounts with and without the client's change: 7317 (1,216 ms, 4.6 s after the cap),
+7329 (1,037 ms) and 7338 (1,101 ms). With the earlier build that showed the two faults, only 7338 does. None was traced.
+
 Left, on real processes:
 
 - Clients return to a relay that is still capped, since it looks healthy once they have left. Most of the longest gaps come 2 to 8 s after the cap, and last the 800 ms for which a receiver
