@@ -68,3 +68,9 @@ At 30, the worst video flow loses up to 11%.
 - **A NAT rebinding without relays** still stops audio for 1.0 to 1.4 s, with replicas on two continents. In one trace: 156 ms to notice, 110 ms for the directory's
   challenge, 520 ms to save and push the address, and 500 ms for a new session. Keeping the old session would help only one direction. Only a path without the
   directory's commit would meet 1 s.
+
+## A relay's outage as a policer
+
+Four `relay_faults` seeds stopped a video for 1.1 to 2.1 s. In three, a healthy uplink had been limited to about 150 kbps: a relay that came back reported its outage's losses, and
+the standby's deliveries hid the gap from the loss classifier. A run of losses that spans over 100 ms on one path is now ignored, and so is the loss of what was sent before a change
+of relay. In the fourth, the limit for direct copies outlived a fallback of 50 ms by 2 s. It now ends at once unless the link has been near it.

@@ -26,11 +26,26 @@ congestion::PathId get_path_id(const link::Session& session) {
   return reinterpret_cast<uintptr_t>(&session);
 }
 
-// Ignores the loss of what was sent before `loss_start_time`.
+// Returns how many results at the start of `results` were lost in an outage. A full link keeps
+// delivering, but the controller cannot see one path's gap while another path delivers.
+size_t count_outage_losses(RateController::PacketResults results) {
+  const auto end = std::ranges::find_if(
+      results, [](const link::PacketResult& result) { return result.arrival_time.has_value(); });
+  const bool is_outage =
+      end != results.begin() &&
+      (end - 1)->send_time - results.front().send_time > congestion::kMeasurementInterval;
+  return is_outage ? static_cast<size_t>(end - results.begin()) : 0;
+}
+
+// Ignores the loss of an outage, and of what was sent before `loss_start_time`.
 void add_results(TimePoint now, const link::Session& session, RateController::PacketResults results,
                  TimePoint loss_start_time, congestion::CongestionController& controller) {
   uint32_t size = 0;
-  for (const link::PacketResult& result : results) {
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (index == 0 || results[index - 1].arrival_time)
+      index += count_outage_losses(results.subspan(index));
+    if (index == results.size()) break;
+    const link::PacketResult& result = results[index];
     if (!result.arrival_time && result.send_time < loss_start_time) continue;
     size += result.wire_size;
     // It counts as a part of the next datagram.
