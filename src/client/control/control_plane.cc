@@ -123,7 +123,14 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
     state.set_declined_tracks(peer.declined_tracks);
     state.set_video_limit_kbps(peer.video_limit_kbps);
     state.set_forwarding_offer_kbps(peer.forwarding_offer_kbps);
+    // A peer that knows a track gets its next packet, so it learns of none until it is listed. The
+    // peers of a resumed member know its tracks already.
+    google::protobuf::RepeatedPtrField<proto::Track> hidden_tracks;
+    const bool hides_tracks = peer.is_permitted && !peer.is_subscribed &&
+                              peer.channel.get_state_version() >> kEpochShift == 0;
+    if (hides_tracks) state.mutable_tracks()->Swap(&hidden_tracks);
     peer.channel.set_state(now, state.SerializeAsString(), reports_failover);
+    if (hides_tracks) state.mutable_tracks()->Swap(&hidden_tracks);
     next_deadline_ = std::min(next_deadline_, peer.channel.get_next_deadline());
   }
 }
