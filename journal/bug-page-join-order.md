@@ -8,7 +8,7 @@
 
 **Rejected.** Replacing the gateway's clock by the page's would lose the order of two pages on one gateway. Keeping the id in the browser's storage would cover a reload,
 but a duplicated tab or a lost write would then have a valid join refused. So a join that TCP delivers after its page was reloaded still counts as another device's.
-A second tester showed that (T17-3), and `test_stalled_join_from_before_a_reload_replaces_nobody` is expected to fail. Dating a join by its WebSocket's opening would compare
+A second tester showed that (T17-3), which is [fixed separately](bug-join-before-reload.md). Dating a join by its WebSocket's opening would compare
 replicas' wall clocks, which may differ by more than a reload takes; it was not tried.
 
 **Tests.** `JoinOutcomeTest.JoinOfADeadGatewayDoesNotReplaceThePagesNextJoin`, `test_earlier_join_of_a_page_replaces_no_later_one`, and "the joins of a page" in

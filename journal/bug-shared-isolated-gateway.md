@@ -1,4 +1,4 @@
-# T14-1: two rooms on an isolated gateway stay there: open
+# T14-1: two rooms on an isolated gateway stayed there
 
 **Found by** an independent tester. They heard each other, and nobody else for 40 s.
 
@@ -8,9 +8,22 @@
 But the gateway sees the same when the rest of the cluster is dead. A second tester showed that (T17-1): the rooms left a working direct session and had no media for the rest
 of the outage, or moved every 4.5 s. That is worse. `test_members_that_hear_each_other_are_not_isolated_in_an_outage` fails with that change; it replaces a test that expected the move.
 
-A fix needs evidence from the standby's gateway that it reaches a majority. A standby has no client, so that takes new messages.
-`test_members_that_share_a_partitioned_gateway_are_warned` is expected to fail.
-
-**T17-4, fixed.** A room that was alone in a cut-off site missed later joins. It has no media to lose, so it is now isolated if its relay is and no majority answers.
+**T17-4, first fix.** A room that was alone in a cut-off site missed later joins. It has no media to lose, so it is now isolated if its relay is and no majority answers.
 `test_lone_member_of_an_isolated_site_is_told_to_move` fails without that, and the tester's `lone_room_misses_joins.py` passes. **Cost:** when the other sites are dead, a lone
 room is `reconnecting` and tries other gateways in vain.
+
+## The fix
+
+In both cases the gateway now says only `partitioned`, which changes no state of the room. The room sends `probe` to three other gateways at a time, and to its own. A gateway
+answers by pinging the call's replicas and two relays per site. The room moves only if its own probe fails and another succeeds.
+
+**Rejected.** Asking the standby: in a long outage the room would keep replacing a working standby with dead ones. Trusting the other gateway's probe alone: replicas that answer
+pings but cannot vote would move the room for ever.
+
+**Tests.** `test_members_that_share_a_partitioned_gateway_are_warned` expected a lower quality, which contradicts the outage test, since the gateway sees the same in both. It and
+`test_lone_member_of_an_isolated_site_is_told_of_the_partition` now expect `partitioned`. `test_probe_needs_a_relay_and_a_directory_majority` and the three "a partitioned room" tests
+in `web/test/failover.test.ts` check the rest. With the tester's scripts (one run each), video resumes after 4.3 s, or 6.5 s for a whole site, the lone room sees the joiner,
+and all three forms of T17-1 lack video in 0 of 56 samples.
+
+**Cost.** A directory read every 10 s for a browser with a lost peer. While it is partitioned, four short WebSockets per round, at intervals from 1 s to 30 s. A room that moves
+loses a member that cannot leave the cut-off site. Rooms that hear all their members stay, and so miss a later join on the other side.

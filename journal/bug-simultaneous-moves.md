@@ -9,5 +9,7 @@
 members, because records were a second apart, and the old cores confirmed the newer roster, so nobody sent it. A record now follows each new member at once.
 `test_record_follows_a_new_member_at_once` fails without the fix. 5 of 5 rounds pass; 3 of 3 failed before. **Cost:** up to one record per browser and join.
 
-**Open.** That record can be lost with the gateway's connection, and a resumed member gets none for 3 s. `MembersWithTheirFirstRecordsMeetBesideTheirPreviousCores` is expected to
-fail. A fix, not tried, has to keep the old core from taking its attachments back, and to send the roster again to a peer that has fallen silent.
+**The remainder.** That record can be lost with the gateway's connection. The joiner then believed that the member had the roster, and the resumed core ignored the unknown sender.
+It now answers such a sender's state with its own. The higher epoch makes the joiner, also one of 0.4.0, send the roster again.
+`MembersWithTheirFirstRecordsMeetBesideTheirPreviousCores` was expected to fail, and `ResumedMemberMeetsAJoinerThatOnlyItsPreviousCoreKnew` is new. **Cost:** up to 12 control messages per second
+while a resumed member's roster is outdated.

@@ -51,7 +51,7 @@ void MediaSession::apply_roster(TimePoint now) {
     if (dependencies_.resumption) {
       locators = {dependencies_.directory.get_credentials().highest_sequence, locators.relays};
       sender_.set_first_sequence(get_first_sequence());
-      get_peer_data().set_first_version(get_first_sequence());
+      control_.set_first_version(get_first_sequence());
       receiver_.skip_earlier_packets();
     }
     locator_publisher_.set_saved_locators(locators);

@@ -13,6 +13,10 @@ namespace listcast::gateway {
 namespace {
 
 constexpr Duration kFirstMessageTimeout = 10s;
+// Less than a page needs to load and join again. Each confirmation multiplies the limit, so that
+// it exceeds any round trip.
+constexpr Duration kInitialMaxJoinDelay = 100ms;
+constexpr int kJoinDelayFactor = 4;
 // RFC 7675.
 constexpr Duration kConsentTimeout = 30s;
 // After this silence of its gateway, a browser resumes elsewhere.
@@ -81,10 +85,13 @@ BrowserSession::Client::Client(BrowserSession& session, const std::string& token
   loop.add_reader(socket.get_descriptor(), [&session] { session.read_client_socket(); });
 }
 
-BrowserSession::BrowserSession(SessionContext& context, std::shared_ptr<http::WebSocket> websocket)
+BrowserSession::BrowserSession(SessionContext& context, std::shared_ptr<http::WebSocket> websocket,
+                               TimePoint open_time)
     : context_(context),
       websocket_(std::move(websocket)),
-      state_time_(io::read_clock()),
+      state_time_(open_time),
+      challenge_time_(open_time),
+      max_join_delay_(kInitialMaxJoinDelay),
       message_budget_(kMessagesPerSecond, kMaxMessageBurst),
       ice_(context.ice, context.random,
            std::bind_front(&BrowserSession::handle_browser_datagram, this)),
@@ -131,7 +138,7 @@ void BrowserSession::handle_message(std::string_view text) {
                                                    kMaxUnauthorizedBytes)},
                       "", true);
   }
-  if ((state_ == State::kQueued || state_ == State::kJoining) && !is_join_cancellation(text)) {
+  if (state_ >= State::kUnconfirmed && state_ <= State::kJoining && !concerns_pending_join(text)) {
     deferred_messages_.emplace_back(text);
     return;
   }
@@ -150,7 +157,7 @@ void BrowserSession::dispatch_message(TimePoint now, std::string_view text) {
                is_authorized ? parse_request(text, type) : parse_unauthorized_request(text, type));
   } catch (const SignalingError& error) {
     send_error(error, type,
-               state_ == State::kNew || (state_ == State::kStandby && type != "offer"));
+               state_ <= State::kProbing || (state_ == State::kStandby && type != "offer"));
   } catch (const webrtc::SdpError& error) {
     send_error({"invalid_sdp", error.what()}, type, false);
   }
@@ -168,11 +175,60 @@ void BrowserSession::handle_request(TimePoint now, const JoinRequest& request) {
     throw SignalingError("timeout", fmt::format("the join has arrived after its timeout_ms of {}",
                                                 request.timeout / 1ms));
   }
+  create_joining_client(request);
+  // Sessions run in the order of their arrival, so handle_timeout starts the oldest join first.
+  state_ = State::kQueued;
+  if (request.has_page_id()) check_join_delay(now);
+}
+
+void BrowserSession::create_joining_client(const JoinRequest& request) {
   const auth::TokenResult token = auth::parse_token(request.token);
   if (!token.claims) throw SignalingError("invalid_token", token.error);
   client_ = std::make_unique<Client>(*this, request.token, request.join_order);
-  // Sessions run in the order of their arrival, so handle_timeout starts the oldest join first.
-  state_ = State::kQueued;
+}
+
+// TCP also delivers the messages of a page that has been reloaded since. A message proves only that
+// its page existed at challenge_time_.
+void BrowserSession::check_join_delay(TimePoint now) {
+  state_ = now - challenge_time_ <= max_join_delay_ ? State::kQueued : State::kUnconfirmed;
+  if (state_ == State::kQueued) return;
+  challenge_time_ = now;
+  max_join_delay_ *= kJoinDelayFactor;
+  send_message({{"type", "confirm_join"}});
+}
+
+void BrowserSession::handle_request(TimePoint now, const JoinConfirmationRequest& /*request*/) {
+  if (state_ != State::kUnconfirmed)
+    throw SignalingError("invalid_message", "join_confirmation must answer a confirm_join");
+  check_join_delay(now);
+}
+
+void BrowserSession::handle_request(TimePoint now, const CancelJoinRequest& request) {
+  require_state({State::kNew});
+  if (!request.join.has_page_id())
+    throw SignalingError("invalid_message", "cancel_join needs a page_id other than 0");
+  create_joining_client(request.join);
+  // This join is cancelled before it is sent. Its leave removes the identity's member unless that
+  // has joined later: by join_count for this page, and after the clock's origin for any other.
+  client_->core.join(TimePoint{1us});
+  handle_request(now, LeaveRequest{});
+}
+
+void BrowserSession::handle_request(TimePoint /*now*/, const ProbeRequest& request) {
+  require_state({State::kNew});
+  const ResumptionRecord record = read_record(request.record, io::read_wall_clock());
+  probe_ = std::make_unique<ClusterProbe>(
+      context_.config->topology->get_config(),
+      read_connection_key(client::read_resumption_token(record.state), false).call,
+      context_.random);
+  state_ = State::kProbing;
+}
+
+void BrowserSession::poll_probe(TimePoint now) {
+  const std::optional<bool> result = probe_->poll_result(now);
+  if (!result) return;
+  send_message({{"type", "probe_result"}, {"reaches_cluster", *result}});
+  close_session();
 }
 
 void BrowserSession::start_join(TimePoint now) {
@@ -256,19 +312,23 @@ void BrowserSession::require_state(std::initializer_list<State> states) const {
                                               : "the connection has already joined or left");
 }
 
-ResumptionRecord BrowserSession::admit_record(const std::string& text, bool is_standby,
-                                              bool is_leave) {
-  // A record of any age can end its membership.
-  const WallTime min_expiry = is_leave ? WallTime::min() : io::read_wall_clock();
+ResumptionRecord BrowserSession::read_record(const std::string& text, WallTime min_expiry) const {
   std::optional<ResumptionRecord> record =
       open_record(context_.config->keys.gateway, min_expiry, text);
   if (!record) throw SignalingError("invalid_record", "record is damaged or has expired");
-  record->incarnation.call_id = client::read_resumption_call_id(record->state);
-  context_.connections.admit_connection(
-      *this, read_connection_key(client::read_resumption_token(record->state), is_standby),
-      record->incarnation, is_leave);
-  websocket_->mark_authorized();
   return std::move(*record);
+}
+
+ResumptionRecord BrowserSession::admit_record(const std::string& text, bool is_standby,
+                                              bool is_leave) {
+  // A record of any age can end its membership.
+  ResumptionRecord record = read_record(text, is_leave ? WallTime::min() : io::read_wall_clock());
+  record.incarnation.call_id = client::read_resumption_call_id(record.state);
+  context_.connections.admit_connection(
+      *this, read_connection_key(client::read_resumption_token(record.state), is_standby),
+      record.incarnation, is_leave);
+  websocket_->mark_authorized();
+  return record;
 }
 
 void BrowserSession::handle_replacement(bool is_same_incarnation) {
@@ -425,6 +485,7 @@ void BrowserSession::handle_timeout(TimePoint now) {
   run_guarded([&] {
     check_timeouts(now);
     if (state_ == State::kQueued) start_join(now);
+    if (state_ == State::kProbing) poll_probe(now);
     dispatch_deferred_messages(now);
     context_.load.add_demand(connection_.get_downlink().get_demand());
     connection_.get_downlink().set_load_limit(context_.load.get_member_limit(load_rank_));
@@ -464,9 +525,18 @@ void BrowserSession::check_timeouts(TimePoint now) {
   if (state_ == State::kNew && now - state_time_ >= kFirstMessageTimeout) {
     send_error({"timeout", fmt::format("no message within {} s", to_seconds(kFirstMessageTimeout))},
                "", true);
+  } else if (state_ == State::kUnconfirmed && now - state_time_ >= kFirstMessageTimeout) {
+    send_error({"timeout",
+                fmt::format("no join_confirmation within {} s", to_seconds(kFirstMessageTimeout))},
+               "join", true);
   } else if (state_ == State::kQueued && now - state_time_ >= kFirstMessageTimeout) {
     send_error({"gateway_full", "other joins are waiting for the gateway's last connections"},
                "join", true);
+  } else if (state_ == State::kLeaving && !has_record_ &&
+             now - state_time_ >= kFirstMessageTimeout) {
+    // kMaxCancellationCount applies to closed sessions.
+    send_error({"outcome_unknown", "no directory majority has answered the join's cancellation"},
+               "leave", true);
   } else if (state_ == State::kStandby && io::read_wall_clock() > record_expiry_) {
     send_error({"invalid_record", "the standby's record has expired"}, "", true);
   } else if (connection_.is_connected() && silence >= kConsentTimeout) {

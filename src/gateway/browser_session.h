@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/call_member.h"
+#include "gateway/cluster_probe.h"
 #include "gateway/connection_table.h"
 #include "gateway/gateway_config.h"
 #include "gateway/gateway_telemetry.h"
@@ -38,7 +39,8 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
                              CallMember::Handler,
                              ConnectionTable::Connection {
  public:
-  BrowserSession(SessionContext& context, std::shared_ptr<http::WebSocket> websocket);
+  BrowserSession(SessionContext& context, std::shared_ptr<http::WebSocket> websocket,
+                 TimePoint open_time);
   ~BrowserSession() override;
 
   void handle_message(std::string_view text);
@@ -60,8 +62,19 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   bool is_finished() const { return state_ == State::kClosed && !client_; }
 
  private:
-  // In kQueued, a join waits for room in the connection table, and in kJoining for the directory.
-  enum class State : uint8_t { kNew, kQueued, kJoining, kStandby, kActive, kLeaving, kClosed };
+  // A join waits for the browser in kUnconfirmed, for room in the connection table in kQueued, and
+  // for the directory in kJoining.
+  enum class State : uint8_t {
+    kNew,
+    kProbing,
+    kUnconfirmed,
+    kQueued,
+    kJoining,
+    kStandby,
+    kActive,
+    kLeaving,
+    kClosed
+  };
 
   struct Client {
     Client(BrowserSession& session, const std::string& token, uint64_t join_order = 0);
@@ -76,9 +89,15 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
 
   void dispatch_message(TimePoint now, std::string_view text);
   void dispatch_deferred_messages(TimePoint now);
+  void create_joining_client(const JoinRequest& request);
+  void check_join_delay(TimePoint now);
   void start_join(TimePoint now);
+  void poll_probe(TimePoint now);
   void resume_membership(TimePoint now, const ResumeRequest& request, bool is_leave);
   void handle_request(TimePoint now, const JoinRequest& request);
+  void handle_request(TimePoint now, const JoinConfirmationRequest& request);
+  void handle_request(TimePoint now, const CancelJoinRequest& request);
+  void handle_request(TimePoint now, const ProbeRequest& request);
   void handle_request(TimePoint now, const StandbyRequest& request);
   void handle_request(TimePoint now, const ResumeRequest& request);
   void handle_request(TimePoint now, const OfferRequest& request);
@@ -98,8 +117,9 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   void handle_state(const std::string& state) override;
   void handle_replacement(bool is_same_incarnation) override;
 
-  // Both throw SignalingError.
+  // All throw SignalingError.
   void require_state(std::initializer_list<State> states) const;
+  ResumptionRecord read_record(const std::string& text, WallTime min_expiry) const;
   ResumptionRecord admit_record(const std::string& text, bool is_standby, bool is_leave);
 
   // Makes handle_timeout follow `function`, whose failure ends only this session.
@@ -117,6 +137,9 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   State state_ = State::kNew;
   // When the state became kNew or kClosed.
   TimePoint state_time_;
+  // When the WebSocket opened, or else when the latest `confirm_join` was sent.
+  TimePoint challenge_time_;
+  Duration max_join_delay_;
   // Of the browser's newest record.
   WallTime record_expiry_;
   // Whether the browser has a record of this session's membership.
@@ -138,6 +161,7 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   webrtc::PeerConnection connection_;
   LocalTracks local_tracks_{connection_};
   std::unique_ptr<Client> client_;
+  std::unique_ptr<ClusterProbe> probe_;
 };
 
 }  // namespace listcast::gateway

@@ -47,6 +47,7 @@ void CallMember::leave_call(TimePoint now) {
   // Sends the browser's last texts and receipts.
   exchange_.set_disconnected(true);
   handle_timeout(now);
+  is_leaving_ = true;
   core_.leave(now);
 }
 
@@ -224,6 +225,7 @@ void CallMember::report_quality() {
   if (status != kReachable) members.front()["quality"] = status == kUnknown ? "unknown" : "lost";
   handler_.send_message({{"type", "quality"}, {"members", members}});
   if (status == kUnreachable || status != reported_reachability_) report_reachability();
+  if (reachability_.is_partitioned()) handler_.send_message({{"type", "partitioned"}});
   connection_.announce_uplink_loss(quality_meter_.get_uplink_loss());
 }
 
@@ -287,6 +289,8 @@ void CallMember::update_downlink_limit() {
 }
 
 void CallMember::on_request_completed(const RequestResult& result) {
+  // The browser awaits the result of the leave that has cancelled this join.
+  if (result.kind == RequestKind::kJoin && is_leaving_) return;
   const bool is_refused = result.outcome == RequestOutcome::kRefused;
   const bool is_unknown = result.outcome == RequestOutcome::kUnknown;
   const SignalingError error(to_string(result.error), result.message);

@@ -95,6 +95,7 @@ class CallMember final : private Listener {
   // 0 before the join is saved.
   uint32_t member_id_ = 0;
   bool is_joined_ = false;
+  bool is_leaving_ = false;
   RemoteTracks remote_tracks_;
   SpeakerDetector speaker_detector_;
   QualityMeter quality_meter_;

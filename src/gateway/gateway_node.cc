@@ -124,7 +124,7 @@ class GatewayNode {
   // Runs on the HTTP server's thread, like the callbacks that it returns.
   http::WebSocketCallbacks accept_websocket(const std::shared_ptr<http::WebSocket>& websocket) {
     const uint64_t id = ++last_session_id_;
-    loop_.post([=, this] { start_session(id, websocket); });
+    loop_.post([=, this, now = io::read_clock()] { start_session(id, websocket, now); });
     const auto post_task = [this, id](std::function<void(BrowserSession&)> task) {
       loop_.post([this, id, task = std::move(task)] {
         if (sessions_.contains(id)) task(sessions_.at(id));
@@ -147,14 +147,17 @@ class GatewayNode {
   // Runs on the HTTP server's thread.
   void accept_leave(const std::shared_ptr<http::WebSocket>& websocket, std::string message) {
     loop_.post([this, websocket, id = ++last_session_id_, text = std::move(message)] {
-      BrowserSession& session = sessions_.try_emplace(id, context_, websocket).first->second;
+      BrowserSession& session =
+          sessions_.try_emplace(id, context_, websocket, io::read_clock()).first->second;
       session.handle_message(text);
       session.close_session();
     });
   }
 
-  void start_session(uint64_t id, const std::shared_ptr<http::WebSocket>& websocket) {
-    BrowserSession& session = sessions_.try_emplace(id, context_, websocket).first->second;
+  void start_session(uint64_t id, const std::shared_ptr<http::WebSocket>& websocket,
+                     TimePoint open_time) {
+    BrowserSession& session =
+        sessions_.try_emplace(id, context_, websocket, open_time).first->second;
     if (stop_time_ != kNever) send_drain_notice(session);
   }
 

@@ -32,12 +32,18 @@ void ReachabilityMonitor::update_status(TimePoint now) {
     });
   };
   const bool is_alone = std::ranges::all_of(peers_, has_left);
-  if (has_peer(Status::kReachable) || (is_alone && has_relay && !core_.is_primary_isolated())) {
+  const bool has_lost_relays = now - kRelayTimeout >= relay_loss_time_;
+  is_partitioned_ = false;
+  if (has_peer(Status::kReachable) || (is_alone && has_relay)) {
     status_ = Status::kReachable;
-    directory_status_ = Status::kUnknown;
+    if (is_alone ? core_.is_primary_isolated() : has_peer(Status::kUnreachable)) {
+      is_partitioned_ = has_lost_relays || check_directory(now) == Status::kUnreachable;
+    } else {
+      directory_status_ = Status::kUnknown;
+    }
   } else if (has_peer(Status::kUnknown)) {
     return;
-  } else if (now - kRelayTimeout >= relay_loss_time_) {
+  } else if (has_lost_relays) {
     status_ = Status::kUnreachable;
   } else if (has_relay && check_directory(now) != Status::kUnknown) {
     status_ = directory_status_;
@@ -50,7 +56,11 @@ void ReachabilityMonitor::update_peer(TimePoint now, uint32_t member_id, TimePoi
   if (is_new) peer = {Status::kUnknown, TimePoint::min(), now + kProbeInterval};
   if (receive_time > peer.receive_time)
     peer = {Status::kReachable, receive_time, receive_time + kProbeInterval};
-  if (now - kProbeTimeout >= peer.first_probe_time) peer.status = Status::kUnreachable;
+  if (now - kProbeTimeout >= peer.first_probe_time && peer.status != Status::kUnreachable) {
+    peer.status = Status::kUnreachable;
+    // The latest read is older than this failure.
+    if (!read_request_) read_time_ = now;
+  }
   if (now < peer.next_probe_time) return;
   peer.next_probe_time = now + kProbeInterval;
   peer.first_probe_time = std::min(peer.first_probe_time, now);

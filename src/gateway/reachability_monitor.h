@@ -24,6 +24,9 @@ class ReachabilityMonitor {
 
   // Of the call as a whole.
   Status get_status() const { return status_; }
+  // Whether the status is kReachable, but members may be missing because this gateway lacks a
+  // relay or a directory majority. An outage of the other nodes looks the same.
+  bool is_partitioned() const { return is_partitioned_; }
   Status get_member_status(uint32_t member_id) const;
 
  private:
@@ -41,6 +44,7 @@ class ReachabilityMonitor {
 
   client::ClientCore& core_;
   Status status_ = Status::kUnknown;
+  bool is_partitioned_ = false;
   std::map<uint32_t, Peer> peers_;  // By member id
   TimePoint relay_loss_time_ = kNever;
   Status directory_status_ = Status::kUnknown;

@@ -113,6 +113,13 @@ StateRequest read_state(const json& message) {
   return state;
 }
 
+JoinRequest read_join(const json& message) {
+  const uint64_t page_id = read_integer<uint32_t>(message, "page_id", 0);
+  return {read_text(message, "token"),
+          read_integer<uint32_t>(message, "timeout_ms", UINT32_MAX) * 1ms,
+          page_id << 32 | read_integer<uint32_t>(message, "join_count", 0)};
+}
+
 ResumeRequest read_resumption(const json& message) {
   return {read_text(message, "record"), read_integer<uint16_t>(message, "attempt", 1)};
 }
@@ -156,12 +163,10 @@ json parse_message(std::string_view text, std::string& type,
 }
 
 Request read_request(const json& message, const std::string& type) {
-  if (type == "join") {
-    const uint64_t page_id = read_integer<uint32_t>(message, "page_id", 0);
-    return JoinRequest{read_text(message, "token"),
-                       read_integer<uint32_t>(message, "timeout_ms", UINT32_MAX) * 1ms,
-                       page_id << 32 | read_integer<uint32_t>(message, "join_count", 0)};
-  }
+  if (type == "join") return read_join(message);
+  if (type == "join_confirmation") return JoinConfirmationRequest{};
+  if (type == "cancel_join") return CancelJoinRequest{read_join(message)};
+  if (type == "probe") return ProbeRequest{read_text(message, "record")};
   if (type == "standby") return StandbyRequest{read_text(message, "record")};
   if (type == "resume") return read_resumption(message);
   if (type == "offer") return read_offer(message);
@@ -201,10 +206,11 @@ Request parse_unauthorized_request(std::string_view text, std::string& type) {
   return read_request(message, type);
 }
 
-bool is_join_cancellation(std::string_view text) {
+bool concerns_pending_join(std::string_view text) {
   if (text.size() > kMaxCancellationBytes) return false;
   const json message = json::parse(text, nullptr, /*allow_exceptions=*/false);
-  return message.contains("type") && message["type"] == "leave";
+  return message.contains("type") &&
+         (message["type"] == "leave" || message["type"] == "join_confirmation");
 }
 
 }  // namespace listcast::gateway

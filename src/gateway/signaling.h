@@ -34,6 +34,19 @@ struct JoinRequest {
   Duration timeout{};
   // See membership::JoinParameters::join_order.
   uint64_t join_order = 0;
+
+  bool has_page_id() const { return join_order > UINT32_MAX; }
+};
+
+struct JoinConfirmationRequest {};
+
+// Undoes a join that another connection has sent.
+struct CancelJoinRequest {
+  JoinRequest join;
+};
+
+struct ProbeRequest {
+  std::string record;
 };
 
 struct StandbyRequest {
@@ -99,15 +112,16 @@ struct LeaveRequest {
   std::optional<ResumeRequest> resumption;
 };
 
-using Request = std::variant<JoinRequest, StandbyRequest, ResumeRequest, OfferRequest,
-                             AnswerAppliedRequest, StateRequest, HeartbeatRequest, LeaveRequest>;
+using Request = std::variant<JoinRequest, JoinConfirmationRequest, CancelJoinRequest, ProbeRequest,
+                             StandbyRequest, ResumeRequest, OfferRequest, AnswerAppliedRequest,
+                             StateRequest, HeartbeatRequest, LeaveRequest>;
 
 // Throws SignalingError or webrtc::SdpError. Sets `type` first, if `text` has one.
 Request parse_request(std::string_view text, std::string& type);
 // The same for a connection that has proved no membership. Refuses, before it reads their content,
 // the types that need one and a message of many values.
 Request parse_unauthorized_request(std::string_view text, std::string& type);
-// Whether `text` is a `leave` without a record. Takes constant time.
-bool is_join_cancellation(std::string_view text);
+// Whether `text` is a `join_confirmation` or a `leave` without a record. Takes constant time.
+bool concerns_pending_join(std::string_view text);
 
 }  // namespace listcast::gateway

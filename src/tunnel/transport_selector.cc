@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "link/handshake.h"
+#include "tunnel/ping.h"
 
 namespace listcast::tunnel {
 namespace {
@@ -39,14 +40,6 @@ constexpr uint32_t kMaxReturnAnswerCount = 96;
 constexpr size_t kMaxNoticeSize = 200;
 // As many as a client has relays, so that one answers although a site has failed.
 constexpr size_t kMaxTicketProofCount = 3;
-
-// A node answers a datagram of an unknown session with a reset, and keeps no state for it.
-Bytes make_ping(link::Channel channel, uint32_t session_id, size_t size) {
-  Bytes ping(size);
-  ByteWriter(ping).write(
-      link::DataHeader{link::encode_first_byte(channel, link::DatagramType::kData), 0, session_id});
-  return ping;
-}
 
 // Other datagrams also arrive while only the direction toward the node is blocked.
 bool is_answer(ByteView datagram) {

@@ -43,7 +43,11 @@ class Connection:
     def read_message(self, message_type: str) -> Any:
         def read_next() -> Optional[Any]:
             message = json.loads(self.socket.recv())
-            return message if message["type"] == message_type else None
+            if message["type"] == message_type:
+                return message
+            if message["type"] == "confirm_join":
+                self.send_message("join_confirmation")
+            return None
 
         return wait_until(read_next)
 

@@ -188,7 +188,7 @@ def test_members_that_hear_each_other_are_not_isolated_in_an_outage(cluster: Clu
     wait_for_qualities(ann, "excellent", "lost", "excellent")
 
 
-def test_lone_member_of_an_isolated_site_is_told_to_move(cluster: Cluster) -> None:
+def test_lone_member_of_an_isolated_site_is_told_of_the_partition(cluster: Cluster) -> None:
     ann = join_call(cluster, "ann", SECOND)
     wait_for_qualities(ann, "excellent")
     sdp = "v=0\r\no=- 1 2 IN IP4 127.0.0.1\r\ns=-\r\nt=0 0\r\na=fingerprint:sha-256 0a:0b\r\n"
@@ -196,10 +196,11 @@ def test_lone_member_of_an_isolated_site_is_told_to_move(cluster: Cluster) -> No
     ann.send_message("offer", sdp=sdp, publications=[{"mid": "0", "label": ""}], subscriptions=[])
     for name in [name for name in cluster.processes if name.startswith("site-0")]:
         cluster.stop_node(name, signal.SIGKILL)
-    assert ann.read_message("error")["code"] == "isolated"
+    ann.read_message("partitioned")
+    # `isolated` would move the room although no gateway is better.
+    assert "isolated" not in cluster.fetch_text(SECOND, "/metrics")
 
 
-@pytest.mark.xfail(reason="one reachable member hides the partition", raises=AssertionError)
 def test_members_that_share_a_partitioned_gateway_are_warned(
     namespace: NetworkNamespace, make_cluster: Any
 ) -> None:
@@ -219,8 +220,25 @@ def test_members_that_share_a_partitioned_gateway_are_warned(
         namespace.run_command(f"nft add rule ip test input {match} drop")
     for _ in range(8):
         members[0].read_message("quality")
-    own, _, cat = members[0].read_message("quality")["members"]
-    assert (own["quality"] != "excellent", cat["quality"]) == (True, "excellent")
+    _, bob, cat = members[0].read_message("quality")["members"]
+    assert (bob["quality"], cat["quality"]) == ("lost", "excellent")
+    assert json.loads(members[0].socket.recv())["type"] == "partitioned"
+
+
+@pytest.mark.parametrize("kind", ["relay", "directory"])
+def test_probe_needs_a_relay_and_a_directory_majority(cluster: Cluster, kind: str) -> None:
+    record = join_call(cluster, "ann").read_message("resumption")["record"]
+    error = Connection(cluster, SECOND, "probe", record=record[:-8]).read_message("error")
+    assert error["code"] == "invalid_record"
+
+    def run_probe() -> Any:
+        connection = Connection(cluster, SECOND, "probe", record=record)
+        return connection.read_message("probe_result")["reaches_cluster"]
+
+    assert run_probe() is True
+    for name in cluster.read_nodes(kind):
+        cluster.stop_node(name, signal.SIGKILL)
+    assert run_probe() is False
 
 
 def test_cross_origin_isolated_page_may_probe_a_gateway(cluster: Cluster) -> None:
@@ -320,14 +338,39 @@ def test_earlier_join_of_a_page_replaces_no_later_one(cluster: Cluster) -> None:
     assert list_members(cluster) == ["ann"]
 
 
-@pytest.mark.xfail(reason="the joins of two pages are dated by arrival", raises=AssertionError)
 def test_stalled_join_from_before_a_reload_replaces_nobody(cluster: Cluster) -> None:
     fields = {"token": cluster.create_token("demo", "ann"), "timeout_ms": 30_000, "join_count": 1}
     abandoned = Connection(cluster, FIRST, "heartbeat")
     Connection(cluster, SECOND, "join", page_id=2, **fields).read_message("resumption")
+    time.sleep(0.2)  # TCP's minimum retransmission timeout.
     abandoned.send_message("join", page_id=1, **fields)
     message_types = (json.loads(text)["type"] for text in iter(abandoned.socket.recv, ""))
     assert next(name for name in message_types if name in ("joined", "error")) == "error"
+
+
+def test_stalled_confirmation_of_a_join_is_requested_again(cluster: Cluster) -> None:
+    ann = Connection(cluster, FIRST, "heartbeat")
+    time.sleep(0.2)
+    ann.send_message("join", token=cluster.create_token("demo", "ann"), page_id=1)
+    ann.send_message("state", version=7)
+    ann.read_message("confirm_join")
+    time.sleep(0.5)
+    ann.send_message("join_confirmation")
+    ann.read_message("confirm_join")
+    ann.send_message("join_confirmation")
+    assert ann.read_message("state_applied")["version"] == 7
+
+
+def test_another_gateway_cancels_only_the_joins_of_the_same_page(cluster: Cluster) -> None:
+    join_call(cluster, "bob", SECOND).read_message("joined")
+    token = cluster.create_token("demo", "ann")
+    Connection(cluster, FIRST, "join", token=token, page_id=5, join_count=2).read_message("joined")
+    cluster.stop_node(FIRST, signal.SIGKILL)
+    for page_id, join_count in ((6, 2), (5, 1), (5, 2)):
+        assert list_members(cluster) == ["bob", "ann"]
+        fields = {"token": token, "page_id": page_id, "join_count": join_count}
+        Connection(cluster, SECOND, "cancel_join", **fields).read_message("left")
+    assert list_members(cluster) == ["bob"]
 
 
 def test_full_gateway_saves_a_leave(cluster: Cluster) -> None:

@@ -3,7 +3,13 @@ import { Liveness } from "./liveness.js";
 import { MediaConnection } from "./media_connection.js";
 import type { MediaConnectionHost } from "./media_connection.js";
 import { ListcastError } from "./protocol.js";
-import type { BrowserMessage, DesiredState, GatewayMessage, OutgoingMessage } from "./protocol.js";
+import type {
+  BrowserMessage,
+  DesiredState,
+  GatewayMessage,
+  JoinParameters,
+  OutgoingMessage,
+} from "./protocol.js";
 import { needsProbe, openSignalingSocket, probeGateway } from "./signaling_socket.js";
 import { MAX_TICK_DURATION_MS } from "./ticker.js";
 import { UplinkProber } from "./uplink_prober.js";
@@ -36,10 +42,10 @@ export class GatewayConnection {
   /** Whether the gateway has made this connection the member. */
   isJoined = false;
   hasSentRequest = false;
+  /** The join that was sent, until the gateway has issued a record or has ended it. */
+  openJoin?: JoinParameters;
   // Absent while the gateway is probed.
   private socket?: WebSocket;
-  // The gateway has been sent a join, and no record has arrived.
-  private hasOpenJoin = false;
   private abandonSample?: () => void;
   private readonly prober = new UplinkProber();
   private isActive = false;
@@ -143,7 +149,7 @@ export class GatewayConnection {
   reportFailure(code: string, cause: string): void {
     if (this.negotiation === "closed") return;
     // The gateway keeps a member whose record it has sent, although that may never have arrived.
-    if (this.hasOpenJoin) this.sendMessage(JOIN_CANCELLATION);
+    if (this.openJoin) this.sendMessage(JOIN_CANCELLATION);
     this.close();
     this.host.handleFailure(this, new ListcastError(code, `gateway ${this.url}: ${cause}`));
   }
@@ -154,7 +160,7 @@ export class GatewayConnection {
       if (this.firstMessage.type === "join") {
         // TCP can deliver a join after the session has abandoned it and joined elsewhere.
         this.firstMessage.timeout_ms = this.getRemainingMs();
-        this.hasOpenJoin = true;
+        this.openJoin = this.firstMessage;
         this.firstMessage.page_id = PAGE_ID;
         this.firstMessage.join_count = ++joinCount;
       }
@@ -218,6 +224,8 @@ export class GatewayConnection {
   private async handleMessage(text: string): Promise<void> {
     const nowMs = (this.liveness.messageTimeMs = this.host.getTimeMs());
     const message = JSON.parse(text) as GatewayMessage;
+    if (message.type === "resumption" || (message.type === "error" && message.fatal))
+      this.openJoin = undefined;
     if (
       message.type === "error" &&
       (message.fatal || ["offer", "state"].includes(message.request ?? ""))
@@ -226,7 +234,7 @@ export class GatewayConnection {
     }
     if (message.type === "heartbeat") return this.liveness.addHeartbeat(nowMs, message.silence_ms);
     if (message.type === "joined") this.isJoined = true;
-    if (message.type === "resumption") this.hasOpenJoin = false;
+    if (message.type === "confirm_join") this.sendMessage({ type: "join_confirmation" });
     if (message.type === "state_applied") this.appliedVersion = message.version;
     if (message.type === "answer") {
       await this.media.applyAnswer(message);

@@ -5,8 +5,9 @@ import { Isolation } from "./isolation.js";
 import { JoinAttempts } from "./join_attempts.js";
 import { cancelJoin, Leave, sendLeaveBeacons } from "./leave.js";
 import { FailoverPolicy } from "./liveness.js";
+import { PartitionSearch } from "./partition_search.js";
 import { ListcastError } from "./protocol.js";
-import type { BrowserMessage, GatewayMessage } from "./protocol.js";
+import type { BrowserMessage, GatewayMessage, JoinParameters } from "./protocol.js";
 import { Ticker } from "./ticker.js";
 
 // For a second WebSocket to the active gateway, before the others are tried.
@@ -72,6 +73,9 @@ export class GatewaySession {
   private standby?: GatewayConnection;
   private policy = new FailoverPolicy();
   private isolation = new Isolation();
+  private partitionSearch?: PartitionSearch;
+  // The latest join whose connection has failed before the gateway's final answer.
+  private abandonedJoin?: JoinParameters;
   // The session has joined once it has one.
   private record?: string;
   // On the wall clock, which also runs while the computer is suspended.
@@ -98,13 +102,13 @@ export class GatewaySession {
   private readonly gateways: GatewayList;
   private readonly joinAttempts: JoinAttempts;
 
-  /** `urls` are in the order of preference. */
+  /** `joinUrls` are in the order of preference. */
   constructor(
-    urls: string[],
+    private readonly joinUrls: string[],
     private readonly token: string,
     private readonly host: GatewaySessionHost,
   ) {
-    this.gateways = new GatewayList(urls, () => this.ticker.nowMs);
+    this.gateways = new GatewayList(joinUrls, () => this.ticker.nowMs);
     this.joinAttempts = new JoinAttempts(this.gateways);
     this.connectionHost = {
       ...host,
@@ -123,10 +127,8 @@ export class GatewaySession {
   }
 
   sendBeacons(): void {
-    const { record } = this;
-    if (!record) return;
-    const urls = this.gateways.listUrlsAcrossSites();
-    sendLeaveBeacons(urls, () => ({ type: "leave", record, attempt: ++this.attemptCount }));
+    if (this.record)
+      sendLeaveBeacons(this.gateways.listUrlsAcrossSites(), () => this.createLeaveRequest());
   }
 
   leaveCall(): Departure {
@@ -143,11 +145,19 @@ export class GatewaySession {
     this.close();
     if (this.isRemoved) return { isSaved: Promise.resolve(true) };
     if (record)
-      return new Leave(sockets, this.gateways.listUrlsAcrossSites(), record, this.attemptCount);
+      return new Leave(sockets, this.gateways.listUrlsAcrossSites(), () =>
+        this.createLeaveRequest(),
+      );
     // A gateway cancels a join for which it has issued no record.
     const isResolved = !this.joinAttempts.unresolvedError;
-    const cancellations = Promise.all(sockets.map(cancelJoin));
-    return { isSaved: cancellations.then((results) => isResolved && results.every(Boolean)) };
+    const isSaved = Promise.all(sockets.map(cancelJoin)).then((results) => {
+      const isCancelled = results.every(Boolean);
+      // The cancellation of a join covers the page's earlier ones.
+      const join = (isCancelled ? undefined : active?.openJoin) ?? this.abandonedJoin;
+      if (join) new Leave([], this.joinUrls, () => ({ ...join, type: "cancel_join" }));
+      return isResolved && isCancelled;
+    });
+    return { isSaved };
   }
 
   close(): void {
@@ -172,6 +182,10 @@ export class GatewaySession {
     return record
       ? { type: "resume", record, attempt: ++this.attemptCount }
       : { type: "join", token };
+  }
+
+  private createLeaveRequest(): BrowserMessage {
+    return { type: "leave", record: this.record, attempt: ++this.attemptCount };
   }
 
   private async handleTick(): Promise<void> {
@@ -214,17 +228,23 @@ export class GatewaySession {
     const { active, standby } = this;
     const { nowMs } = this.ticker;
     if (!active || !this.record) return;
+    if (!this.partitionSearch?.isOngoing(nowMs)) this.partitionSearch = undefined;
+    const targetUrl = this.partitionSearch?.targetUrl;
     const action = this.policy.selectAction(nowMs, active.liveness, standby?.liveness);
     if (action === "use_standby") {
       active.reportFailure("media_unreachable", "no media arrives, while another connection works");
     } else if (action === "replace_standby") {
       if (standby) this.gateways.addFailure(standby.url);
+      this.partitionSearch = undefined;
       this.closeStandby();
       this.failureCount = this.retryTimeMs = 0;
       // The cause is probably at this end, and the gateway that has worked is the nearest.
       if (active.liveness.isEstablished) this.openStandby(active.url, this.record);
+    } else if (targetUrl && standby?.url !== targetUrl) {
+      this.closeStandby();
+      this.openStandby(targetUrl, this.record);
     } else if (
-      (this.isDraining || this.isolation.isMoveDue(nowMs)) &&
+      (this.isDraining || targetUrl || this.isolation.isMoveDue(nowMs)) &&
       standby?.liveness.hasMedia(nowMs)
     ) {
       active.reportFailure("draining", "it has asked the browser to move");
@@ -318,6 +338,10 @@ export class GatewaySession {
       this.isDraining = true;
     } else if (message.type === "error" && message.code === "isolated") {
       this.handleIsolation(connection, new ListcastError(message.code, message.message));
+    } else if (message.type === "partitioned") {
+      const { nowMs } = this.ticker;
+      this.partitionSearch ??= new PartitionSearch(connection.url, nowMs);
+      this.partitionSearch.addReport(nowMs, this.gateways.listUrlsAcrossSites(), this.record);
     } else if (message.type === "reachable") {
       this.isolation = new Isolation();
     } else {
@@ -367,6 +391,7 @@ export class GatewaySession {
       return this.handleActiveFailure(connection.url, error);
     }
     this.standby = undefined;
+    if (this.partitionSearch) this.partitionSearch.targetUrl = undefined;
     ++this.failureCount;
     this.scheduleRetry();
   }
@@ -377,11 +402,13 @@ export class GatewaySession {
     this.earlyMessages = [];
     this.isDraining = false;
     this.isolation.handleMove();
+    this.partitionSearch = undefined;
     this.policy = new FailoverPolicy();
     this.lastError = error;
     this.isRemoved = ["removed", "replaced"].includes(error.code);
     const isRetryable = RETRYABLE_CODES.includes(error.code);
     if (!this.record) {
+      this.abandonedJoin = active?.openJoin ?? this.abandonedJoin;
       const progress = active?.isJoined ? "saved" : active?.hasSentRequest ? "sent" : "none";
       if (joinAttempts.addFailure(url, error, progress) && isRetryable)
         return this.openConnections();

@@ -38,7 +38,9 @@ function requestLeave(
       const message = JSON.parse(data) as GatewayMessage;
       const outcome = message.type === "error" ? message.code : message.type;
       if (["left", "removed", "replaced"].includes(outcome)) finishAttempt("saved");
-      if (outcome === "invalid_record") finishAttempt("refused");
+      // A gateway of release 0.4.0 does not know `cancel_join`.
+      const refusesCancellation = message.type === "error" && message.request === "cancel_join";
+      if (outcome === "invalid_record" || refusesCancellation) finishAttempt("refused");
     };
     if (socket.readyState === WebSocket.OPEN) sendRequest();
     else socket.onopen = sendRequest;
@@ -58,28 +60,23 @@ export function sendLeaveBeacons(urls: string[], createRequest: () => BrowserMes
     navigator.sendBeacon(`${url}/v1/leave`, JSON.stringify(createRequest()));
 }
 
-/** Ends the membership of `record`, through one gateway after another for as long as that takes. */
+/** Ends a membership, through one gateway after another for as long as that takes. */
 export class Leave {
-  /** False only if every gateway refuses the record. */
+  /** False only if every gateway refuses the request. */
   readonly isSaved: Promise<boolean>;
   private attemptDurationMs = MIN_ATTEMPT_DURATION_MS;
 
-  /** `sockets` are open, and get the request at once. `attemptCount` is the record's. */
+  /** `sockets` are open, and get the request at once. */
   constructor(
     sockets: WebSocket[],
     private readonly urls: string[],
-    private readonly record: string,
-    private attemptCount: number,
+    private readonly createRequest: () => BrowserMessage,
   ) {
     this.isSaved = this.runAttempts(sockets);
   }
 
   sendBeacons(): void {
-    sendLeaveBeacons(this.urls, () => this.createRequest());
-  }
-
-  private createRequest(): BrowserMessage {
-    return { type: "leave", record: this.record, attempt: ++this.attemptCount };
+    sendLeaveBeacons(this.urls, this.createRequest);
   }
 
   private async runAttempt(openSocket: () => WebSocket): Promise<AttemptResult> {

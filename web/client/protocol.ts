@@ -88,7 +88,8 @@ export type GatewayMessage =
       gateways: Gateway[];
     }
   | { type: "gateways"; gateway: string; gateways: Gateway[] }
-  | { type: "standby_ready" | "left" | "reachable" }
+  | { type: "standby_ready" | "left" | "reachable" | "partitioned" | "confirm_join" }
+  | { type: "probe_result"; reaches_cluster: boolean }
   | { type: "token_result"; token_version: number; accepted: boolean }
   | { type: "heartbeat"; silence_ms: number }
   | { type: "answer"; sdp: string }
@@ -102,9 +103,16 @@ export type GatewayMessage =
   | { type: "resumption"; record: string }
   | { type: "error"; code: string; message: string; fatal: boolean; request?: string };
 
+export interface JoinParameters {
+  token: string;
+  timeout_ms?: number;
+  page_id?: number;
+  join_count?: number;
+}
+
 export type BrowserMessage =
-  | { type: "join"; token: string; timeout_ms?: number; page_id?: number; join_count?: number }
-  | { type: "standby"; record: string }
+  | ({ type: "join" | "cancel_join" } & JoinParameters)
+  | { type: "standby" | "probe"; record: string }
   | { type: "resume" | "leave"; record?: string; attempt: number }
   | {
       type: "offer";
@@ -120,7 +128,7 @@ export type BrowserMessage =
       accepts_duplicates: boolean;
     }
   | ({ type: "state"; version: number; messages: OutgoingMessage[] } & DesiredState)
-  | { type: "answer_applied" | "heartbeat" };
+  | { type: "answer_applied" | "heartbeat" | "join_confirmation" };
 
 /** The gateway's limits. */
 export const LIMITS = {

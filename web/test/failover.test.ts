@@ -35,6 +35,30 @@ test("if all gateways are isolated, the room says so, stays in the call and move
   deepEqual(room.state, "connected");
 });
 
+test("a partitioned room moves once, to the only gateway that reaches the cluster", async () => {
+  const service = new FakeService(4, 1, 1, 1, 1, 1);
+  await service.connectRoom();
+  for (const gateway of service.gateways.slice(0, -1))
+    Object.assign(gateway, { isPartitioned: true, reachesCluster: false });
+  service.getGateway("b0").link = "silent";
+  await service.clock.runFor(8000);
+  deepEqual([service.room.gateway, service.listMessages("resume").length], ["f0", 1]);
+});
+
+for (const reachesCluster of [false, true]) {
+  test(`a partitioned room stays if all probes return ${reachesCluster}`, async () => {
+    const service = new FakeService(2, 1);
+    await service.connectRoom();
+    for (const gateway of service.gateways)
+      Object.assign(gateway, { isPartitioned: true, reachesCluster });
+    await service.clock.runFor(120_000);
+    deepEqual([service.room.state, service.events], ["connected", ["trackSubscribed"]]);
+    deepEqual([service.listMessages("resume"), service.listMessages("standby").length], [[], 1]);
+    const probeCount = service.listMessages("probe").length;
+    deepEqual([probeCount > 0, probeCount < 120], [true, true]);
+  });
+}
+
 test("a drain moves the room to a gateway that was added during the call", async () => {
   const service = new FakeService(1);
   await service.connectRoom();

@@ -20,6 +20,8 @@ export class FakeGateway implements SocketPeer {
   /** Without a directory, a join gets this error, and a leave only heartbeats. */
   directoryError?: "directory_unavailable" | "outcome_unknown";
   isIsolated = false;
+  isPartitioned = false;
+  reachesCluster = true;
   refusedSocketCount = 0;
   issuesRecords = true;
   readonly url: string;
@@ -35,6 +37,7 @@ export class FakeGateway implements SocketPeer {
     this.url = `http://${name}`;
     setInterval(() => this.sendMessage({ type: "heartbeat", silence_ms: 0 }), 200);
     setInterval(() => this.isIsolated && this.sendError("isolated", false), 1000);
+    setInterval(() => this.isPartitioned && this.sendMessage({ type: "partitioned" }), 1000);
   }
 
   sendMessage(message: GatewayMessage): void {
@@ -56,12 +59,15 @@ export class FakeGateway implements SocketPeer {
   handleMessage(socket: FakeSocket, message: BrowserMessage): void {
     this.sockets.add(socket);
     this.receivedMessages.push(message);
-    if (["join", "resume", "leave"].includes(message.type)) this.activeSocket = socket;
+    if (["join", "resume", "leave", "cancel_join"].includes(message.type))
+      this.activeSocket = socket;
     if (message.type === "offer") {
       socket.deliverMessage({ type: "answer", sdp: "" });
     } else if (message.type === "state") {
       socket.deliverMessage({ type: "state_applied", version: message.version });
-    } else if (message.type === "leave" && !this.directoryError) {
+    } else if (message.type === "probe") {
+      socket.deliverMessage({ type: "probe_result", reaches_cluster: this.reachesCluster });
+    } else if (["leave", "cancel_join"].includes(message.type) && !this.directoryError) {
       this.service.isMember = false;
       this.sendMessage({ type: "left" });
     } else if (message.type === "join" && this.directoryError) {

@@ -71,6 +71,35 @@ test("a join whose answer does not arrive is cancelled", async () => {
   deepEqual([service.events, service.isMember], [["disconnected: outcome_unknown"], false]);
 });
 
+for (const isDisconnected of [false, true]) {
+  const cause = isDisconnected ? "a disconnect" : "a timeout";
+  test(`after ${cause}, a cancellation that is lost with its connection is repeated`, async () => {
+    const service = new FakeService(1);
+    const gateway = service.getGateway("a0");
+    gateway.issuesRecords = false;
+    await service.connectRoom();
+    gateway.link = "silent";
+    if (isDisconnected) void service.room.disconnect();
+    await service.clock.runFor(20_000);
+    deepEqual(service.isMember, true);
+    gateway.link = "up";
+    await service.clock.runFor(10_000);
+    const [join] = service.listMessages("join");
+    deepEqual(service.listMessages("cancel_join"), [{ ...join, type: "cancel_join" }]);
+    deepEqual(service.isMember, false);
+  });
+}
+
+test("the room confirms its join when the gateway asks", async () => {
+  const service = new FakeService(1);
+  const gateway = service.getGateway("a0");
+  gateway.issuesRecords = false;
+  await service.connectRoom();
+  gateway.sendMessage({ type: "confirm_join" });
+  await service.clock.runFor(20);
+  deepEqual(service.listMessages("join_confirmation").length, 1);
+});
+
 test("a join expires before the room tries another gateway", async () => {
   const service = new FakeService(1, 1);
   let timeoutMs = Infinity;

@@ -92,6 +92,8 @@ bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes
     membership::Locators* locators = removed_members_.find_locators(sender);
     if (locators != nullptr && message.has_state())
       merge_locators(decode_locators(state), *locators);
+    if (message.has_state() && removed_members_.has_joined_later(sender))
+      answer_unlisted_member(now, {.id = sender, .locators = decode_locators(state)});
     return false;
   }
   if (!message.removal_proof().empty()) {
@@ -125,6 +127,7 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
       published_primary_.value_or(state.relays(0)) != state.relays(0) && !attachments_.is_idle(now);
   published_primary_ = state.relays(0);
   state.set_needs_leave_notice(peer_data_.is_enabled());
+  if (first_version_ != 0) introduction_state_ = state.SerializeAsString();
   for (Peer& peer : peers_.list_peers()) {
     state.set_has_no_relay(!attachments_.has_relay() || peer.overlay_check.is_bypassed());
     state.set_withheld_tracks(peer.withheld_tracks);
@@ -241,6 +244,18 @@ void ControlPlane::apply_state(TimePoint now, Peer& peer, proto::PeerState state
   for (const proto::Track& track : state.tracks())
     peer.first_sequences[track.id()] = track.first_sequence();
   peer.remote_state = std::move(state);
+}
+
+// The previous core may have confirmed the roster that lists `member`. That member sends it again
+// only when it learns of the new epoch.
+void ControlPlane::answer_unlisted_member(TimePoint now, const membership::Member& member) {
+  if (introduction_state_.empty() || !introduction_limit_.try_consume(now)) return;
+  proto::ControlMessage message;
+  message.set_roster_version(directory_.get_roster().version);
+  message.set_state_version(first_version_);
+  message.set_state(introduction_state_);
+  router_.send_control(now, member, nullptr, as_bytes(message.SerializeAsString()),
+                       /*is_for_all_locators=*/true);
 }
 
 void ControlPlane::compare_tracks(const Peer& peer, const proto::PeerState& state) {

@@ -22,6 +22,11 @@ class ControlPlane {
         directory_(directory),
         statistics_(statistics) {}
 
+  // For a resumed member: `version` is the start of its epoch.
+  void set_first_version(uint64_t version) {
+    first_version_ = version;
+    peer_data_.set_first_version(version);
+  }
   // Returns whether the message has changed what is known about a peer.
   bool handle_message(TimePoint now, MemberId sender, ByteView bytes);
   // `shared_state` holds the fields that are the same for every peer.
@@ -57,6 +62,7 @@ class ControlPlane {
 
  private:
   void apply_state(TimePoint now, Peer& peer, proto::PeerState state);
+  void answer_unlisted_member(TimePoint now, const membership::Member& member);
   void compare_tracks(const Peer& peer, const proto::PeerState& state);
   void send_roster(TimePoint now, const membership::Member& receiver, link::Session* direct_session,
                    bool is_for_all_locators) const;
@@ -71,6 +77,10 @@ class ControlPlane {
   std::optional<uint32_t> published_primary_;
   RemovedMembers removed_members_;
   PeerDataExchange peer_data_{peers_, router_};
+  uint64_t first_version_ = 0;
+  // The PeerState for members that the roster lacks. Empty unless this member has resumed.
+  std::string introduction_state_;
+  TokenBucket introduction_limit_{kMaxCallSize, kMaxCallSize};
   bool is_superseded_ = false;
   std::vector<std::pair<TrackEvent, TrackInfo>> track_events_;
   TimePoint next_deadline_ = kNever;

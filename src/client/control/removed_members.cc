@@ -44,7 +44,7 @@ membership::Locators* RemovedMembers::find_locators(MemberId member) {
 }
 
 bool RemovedMembers::handle_stray_record(TimePoint now, MemberId sender, bool is_media) {
-  if (sender > highest_member_id_) return false;
+  if (has_joined_later(sender)) return false;
   Entry& entry = get_entry(sender);
   if (!entry.notice.message.empty())
     schedule_notice(entry, std::max(now, entry.last_send_time + kTiming.max_round_trip));

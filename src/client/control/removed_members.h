@@ -20,6 +20,7 @@ class RemovedMembers {
 
   // Member ids ascend, so an unlisted one up to the highest in any roster has been removed.
   void handle_roster(const membership::Roster& roster);
+  bool has_joined_later(MemberId member) const { return member > highest_member_id_; }
   // Sends `notice` whenever its receiver is heard.
   void add_notice(Notice notice);
   // Sends the notice for `member`, if there is one, now and then periodically for a while.

@@ -148,12 +148,25 @@ TEST_P(ResumptionTest, MembersWithTheirFirstRecordsMeetBesideTheirPreviousCores)
   const std::array members{&resume_member(states[0], 2), &resume_member(states[1], 1),
                            &resume_member(states[2], 2)};
   run_for(5s);
-  testing::expect_known_issue([&] {
-    for (Participant* receiver : members) {
-      for (Participant* sender : members)
-        EXPECT_EQ(receiver->get_flow(*sender, kAudio).deliveries.empty(), sender == receiver);
-    }
-  });
+  for (Participant* receiver : members) {
+    for (Participant* sender : members)
+      EXPECT_EQ(receiver->get_flow(*sender, kAudio).deliveries.empty(), sender == receiver);
+  }
+}
+
+TEST_P(SixSiteResumptionTest, ResumedMemberMeetsAJoinerThatOnlyItsPreviousCoreKnew) {
+  add_participants(1, 1);
+  start_call({});
+  const std::string state = participants_[0].core.export_state();
+  Participant& joiner = add_participant(1);
+  joiner.core.join(now());
+  run_for(1s);
+  directory_port_->is_stopped = true;
+  participants_[0].port.is_stopped = true;
+  Participant& resumed = resume_member(state, 2 * GetParam() - 2);
+  run_for(2s);
+  EXPECT_EQ(resumed.core.get_roster().members.size(), 2);
+  EXPECT_GT(joiner.get_flow(resumed, kAudio).next_sequence, UINT32_MAX);
 }
 
 // The relays replay what the silent core has not acknowledged, about when the next one attaches.
