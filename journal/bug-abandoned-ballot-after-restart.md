@@ -8,6 +8,16 @@
 
 **Test.** `EventsTest.JoinThatItsProposerAbandonedBeforeARestartIsDatedWhenItIsSaved` fails without the fix.
 
-**Open.** A proposer that crashes during the round, which lasts about half a second without a majority, leaves no mark. The next prepare was made to redate what a majority of its voters
-had never accepted. That corrected 8 of 10 calls, also when it waited for all replicas. The likely cause of the rest is anti-entropy, which copies the value to a second replica first;
-it then looks like a committed one, whose events must keep their time. The attempt was dropped. `JoinWhoseProposerCrashedDuringItsRoundIsDatedWhenItIsSaved` is expected to fail.
+## A crash during the round
+
+A proposer that crashes during the round, which lasts about half a second without a majority, leaves no mark. A first attempt redated what a majority of the next prepare's voters
+had never accepted. That corrected 8 of 10 calls: catch-up had copied the other values to a second replica, where they looked like committed ones.
+
+**Fix.** A register remembers the highest ballot that it has *voted* for, apart from the one that it holds. A restart or a recovery sets the first to the second. The events above a fenced quorum's votes
+have no commit and cannot get one, so the prepare redates them. Stopping catch-up for uncommitted values was the alternative, but commits are not stored, so it would stop for every value after a restart.
+
+`JoinWhoseProposerCrashedDuringItsRoundIsDatedWhenItIsSaved` fails without the fix, and `SavedJoinKeepsItsTimeAfterItsVotersRestart` checks the other direction. Spin finds no redated commit in
+4.6 million states (`WITH_REDATING`), and finds one if a recovery does not raise the counter. **Cost.** 8 bytes of memory per call, and a field in the vote of a replica that has only copied the value.
+
+**Open.** If the third replica stays down, the two others cannot know whether it voted. If it did, the proposer may have acknowledged the join and sent its event just before the crash, and every copy has
+to be identical. Only a synced record of each commit, before anyone learns of it, would settle that. It would add a second fsync to every change, and was not built. `JoinWhoseProposerCrashedIsDatedWhenItIsSavedWithoutTheThirdReplica` is expected to fail.

@@ -15,5 +15,14 @@ call would be smaller, but one wrong token would then block other identities' ne
 
 **Cost.** One optional field, which counts as half a departure toward the call's limit.
 
-**T16-7, open.** A later tester found the reverse of T7-8: a guest leaves, the host reloads the page, and the kick revokes nothing, because the call was empty for a moment.
-The directory cannot tell that from the host's next meeting, so one of the two finds has to stay. `KickRevokesAFormerMemberAfterTheLastMemberHasRejoined` is expected to fail.
+**T16-7.** A later tester found the reverse of T7-8: a guest leaves, the host reloads the page, and the kick revokes nothing, because the call was empty for a moment.
+Its variant "the guest was alone" is T7-8's test with the opposite expectation.
+
+| Option | Result |
+|---|---|
+| Treat a call as continued if a member of the previous one returns | Passes both tests, but any other identity's join still cancels the revocation of a guest that was alone. |
+| Revoke for every stored departure | The last four have no age limit, so a kick could hit a member of yesterday's meeting. |
+| Revoke for a departure from the name in the last 10 minutes (chosen) | A kick just after a leave equals one just before it, whose revocation also outlasts the call. |
+
+`KickRevokesAFormerMemberAfterTheLastMemberHasRejoined` fails without the fix. So does `KickRevokesAMemberOfAnEarlierCallOfTheNameOnlyForTenMinutes`, which replaces T7-8's test and checks both
+sides of the limit. All 22 cases of `kick_after_leave.py` pass. **Cost.** For 10 minutes, a kick also revokes a member of the name's previous meeting.

@@ -16,9 +16,24 @@ Deriving the counter from the wall clock needs no trust in clients. But one wron
 **T16-4, caused by the fix.** Senders adopted a restored filter that its member had cleared, and so stayed silent. A member whose filter or locators go back in a newer roster now sends them again
 (`MemberRepeatsTheFilterAndLocatorsThatARestoreHasLost` fails without that). Grants go back too: a roster has no version for them, and the member's token may have expired.
 
-**T16-5, open.** A call that the backups lack goes on without the directory. The same round would end it. But a directory that was rebuilt from empty disks looks the same,
-so that would end every running call at once. `MemberOfACallThatTheRestoredReplicasLackIsRemoved` is expected to fail.
+**T16-5.** A call that the backups lack went on without the directory, because only a poll that was ahead of a *value* started the round. Now a missing value does too, and the round's tombstone removes
+the members. That was first left open, because a directory that starts from empty disks then ends every running call. But those calls cannot be listed or billed, and any read, locator update or ticket renewal
+writes the same tombstone, so they ended within two hours anyway. **Cost.** They end within 20 s, and their members join again together.
+`MemberOfACallThatTheRestoredReplicasLackIsRemoved` fails without the fix, and `restore_variants.py --variant=later-call` passes.
 
-**T16-6, open.** The restored event sequence repeats ids. A jump in the round above comes too late for a change before the first poll, and any member could cause jumps until
-the 32-bit sequence wraps. A random part in the id would fix it, but 0.4.0 would send other ids for the same events during an upgrade, and they would be billed twice.
-Neither was built. `EventsAfterARestoreOfAllReplicasHaveNewIds` is expected to fail.
+**T16-6.** The restored event sequence repeated ids. Its twin was worse: the next joiner got a lost member's id, which that member's ticket names, and which the others may have told their relays to drop.
+
+A shard now stores the ballot counter of each recovery that needed all peers, as after a restore or a power loss on a majority; nothing tells those two apart. Votes and copies carry it.
+The first change of an older value draws a random suffix for the call's event ids, and skips as many member ids as the limit on departures admits since the value's last event.
+
+| Other option | Why not |
+|---|---|
+| Jump the sequence when a poll is ahead | Too late for a change before the first poll, and a member could cause jumps until the sequence wraps. |
+| Jump the sequence after such a recovery | After a mere power loss, receivers would wait for events that never existed. |
+| A suffix on every id | Changes all ids, and 0.4.0 would send the same events under other ids during an upgrade. |
+| Random member ids | Clients take an id above all known ones for a joiner. |
+
+`EventsAfterARestoreOfAllReplicasHaveNewIds` and `JoinAfterARestoreOfAllReplicasGetsNoIdOfALostMember` fail without the fix, and restore one backup repeatedly. `restore_variants.py --departure=leave` passes.
+`RecoveryOfSingleReplicasChangesNoEventIdOrMemberId` bounds the effect.
+
+**Cost.** Five optional fields. Nothing is recorded while a replica of the shard runs 0.4.0. `sequence` still repeats, and a member whose leave was lost expires with a second `member.left`: the backups do not have those facts.

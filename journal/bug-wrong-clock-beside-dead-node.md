@@ -7,11 +7,13 @@
 **Fix.** A node that knows three times reports their majority's in each answer. That is the third vote of a node that has heard only one peer.
 It cannot outvote two clocks that agree.
 
-**What remains.** Two nodes that start together beside a dead third have no third vote. Refusing joins until their clocks agree would turn one
-unsynchronized clock into an outage. A stored reading does not tell how long the node was down.
+**Two nodes that start together** beside a dead third had no third vote. Refusing joins until their clocks agree would turn one
+unsynchronized clock into an outage. A stored reading was first dismissed, because it does not tell how long the node was down. That was wrong: two of three nodes serve only if both
+have their restart markers, so neither machine has rebooted, and their monotonic clocks have kept running. A node now stores the majority's time as an offset from that clock. With its marker, it
+uses that as the third vote.
 
-**Cost.** 8 bytes per answer to a challenge.
+**Cost.** 8 bytes per answer to a challenge, and in the node's record.
 
 **Tests.** `EventsTest.ReplicaThatStartsWithAWrongClockBesideADeadNodeUsesTheMajorityTime` and
 `IdentityTest.ReplicaThatStartsWithASlowClockBesideADeadNodeAdmitsNoExpiredToken` fail without the fix. `wrong_clock_beside_dead_node.py` passes.
-`KnownIssueSlowClockOfTwoNodesThatStartTogetherAdmitsAnExpiredToken` is expected to fail.
+`SlowClockOfOneOfTwoNodesThatStartTogetherAdmitsNoExpiredToken` and `TwoNodesThatStartTogetherKeepTheMajorityTime` fail without the stored time.

@@ -38,6 +38,8 @@
 typedef Replica {
   byte promised;
   byte rank;
+  /* The replica has voted for no accept above this ballot. */
+  byte vote_counter;
   bit has_floor;
   bit is_recovered = 1;
   /* The durable copy of is_recovered, and whether the restart marker matches the disk. */
@@ -51,6 +53,7 @@ typedef Round {
   byte phase;
   byte voter_mask;
   byte reported_rank;
+  byte reported_vote_counter;
   bit has_voter_restarted;
   byte fenced_mask;
   byte value;
@@ -62,6 +65,8 @@ byte floor_counter;
 byte restart_count;
 /* The latest commit when the read began. */
 byte read_start;
+/* The ballots that a prepare has found uncommitted, so that it gives their events a new time. */
+byte redated_mask;
 hidden byte item;
 hidden byte later;
 
@@ -69,7 +74,16 @@ hidden byte later;
 #define VALUE_AT(at) ((at) % 2 == 1 -> rounds[SWEEP].value : rounds[(at) / 2].value)
 #define IS_COUNTABLE(round) (!((rounds[round].voter_mask | rounds[round].fenced_mask) & BIT(self)))
 
+inline set_vote_counter() {
+#ifdef WITH_REDATING
+  SELF.vote_counter = SELF.rank / 2
+#else
+  skip
+#endif
+}
+
 inline clear_votes(round) {
+  rounds[round].reported_vote_counter = 0;
   rounds[round].voter_mask = 0;
   rounds[round].reported_rank = 0;
   rounds[round].has_voter_restarted = 0;
@@ -85,6 +99,7 @@ inline record_first_vote(round, voter_rank) {
 /* Each commit descends from all earlier ones, so no change is lost and no ended call returns. */
 inline check_commits() {
   for (item : 1 .. BALLOT_COUNT) {
+    assert(rounds[item].phase != COMMITTED || !(redated_mask & BIT(item)));
     for (later : item + 1 .. BALLOT_COUNT) {
       assert(rounds[item].phase != COMMITTED || rounds[later].phase != COMMITTED ||
              rounds[later].value & BIT(item))
@@ -96,8 +111,15 @@ inline promise(ballot) {
   SELF.is_recovered && rounds[ballot].phase == PREPARING && SELF.promised <= 2 * ballot;
   SELF.promised = 2 * ballot;
   if
-  :: record_first_vote(ballot, SELF.rank)
+  :: record_first_vote(ballot, SELF.rank);
+    rounds[ballot].reported_vote_counter = SELF.vote_counter
   :: rounds[ballot].voter_mask && IS_COUNTABLE(ballot) ->
+#ifdef WITH_REDATING
+    for (item : MAX(SELF.vote_counter, rounds[ballot].reported_vote_counter) + 1 .. ballot - 1) {
+      redated_mask = redated_mask | BIT(item)
+    };
+    check_commits();
+#endif
     rounds[ballot].value = VALUE_AT(MAX(SELF.rank, rounds[ballot].reported_rank)) | BIT(ballot);
     if
 #ifdef WITH_PURGE
@@ -114,6 +136,7 @@ inline accept(ballot) {
   SELF.is_recovered && rounds[ballot].phase != PREPARING && SELF.promised <= 2 * ballot;
   SELF.promised = 2 * ballot;
   SELF.rank = 2 * ballot;
+  set_vote_counter();
   if
   :: skip
   :: rounds[ballot].phase == ACCEPTING -> record_first_vote(ballot, 0)
@@ -218,6 +241,7 @@ inline restart() {
 #ifdef RESTART_FORGETS_PROMISES
   SELF.promised = SELF.rank;
 #endif
+  set_vote_counter();
   SELF.is_recovered = SELF.has_marker && SELF.is_stored_as_recovered;
   for (item : 0 .. 2) { replicas[item].donor_mask = 0 };
   for (item : 1 .. READ) {
@@ -261,6 +285,9 @@ inline copy_from(donor) {
   SELF.donor_mask = SELF.donor_mask | BIT(donor);
   if
   :: (SELF.donor_mask | BIT(self)) == 7 ->
+#ifndef RECOVERY_KEEPS_VOTE_COUNTER
+    set_vote_counter();
+#endif
     SELF.is_recovered = 1;
     SELF.is_stored_as_recovered = 1;
     SELF.is_damaged = 0;

@@ -8,6 +8,7 @@
 #include "admin/admin_server.h"
 #include "backend/call_reader.h"
 #include "backend/json_format.h"
+#include "cluster/key_roles.h"
 
 namespace listcast::backend {
 namespace {
@@ -29,10 +30,10 @@ HttpError translate_error(const HttpError& error) {
 
 }  // namespace
 
-BackendServer::BackendServer(const ApiConfig& config, DirectoryAdmin directory)
+BackendServer::BackendServer(const ApiConfig& config, directory::ReplicaOptions node)
     : address_(config.address),
       credentials_(config.credentials),
-      directory_(std::move(directory)),
+      node_(std::move(node)),
       server_({.host = address_.get_host(),
                .port = address_.port,
                .tls = config.tls,
@@ -40,7 +41,7 @@ BackendServer::BackendServer(const ApiConfig& config, DirectoryAdmin directory)
   server_.add_route(
       {.pattern = "/healthz"},
       [this](const HttpRequest& request) {
-        if (can_forward_) return admin::report_health(request);
+        if (!is_admin_token_refused_ && !is_isolated_) return admin::report_health(request);
         throw HttpError(503,
                         "the other directory nodes are unreachable or refuse this node's keys");
       },
@@ -65,13 +66,18 @@ BackendServer::BackendServer(const ApiConfig& config, DirectoryAdmin directory)
   server_.start();
 }
 
-void BackendServer::reload_config(const ApiConfig& config, DirectoryAdmin directory) {
+void BackendServer::reload_config(const ApiConfig& config, directory::ReplicaOptions node) {
   if (config.address != address_)
     throw std::runtime_error("a change of the backend file's api.address needs a restart");
   server_.reload_certificate(config.tls);
   const std::lock_guard lock(mutex_);
   credentials_ = config.credentials;
-  directory_ = std::move(directory);
+  node_ = std::move(node);
+}
+
+void BackendServer::set_replica_status(const directory::ReplicaStatus& status) {
+  is_admin_token_refused_ = status.is_admin_token_refused;
+  is_isolated_ = status.is_isolated;
 }
 
 void BackendServer::add_route(Method method, const std::string& pattern, const std::string& scope,
@@ -94,7 +100,10 @@ std::string BackendServer::authorize_request(const HttpRequest& request,
 
 DirectoryAdmin BackendServer::get_directory() const {
   const std::lock_guard lock(mutex_);
-  return directory_;
+  return {node_.cluster,
+          is_admin_token_refused_ ? cluster::derive_peer_token(node_.keys.directory_link.front())
+                                  : node_.keys.admin.front(),
+          node_.node_name};
 }
 
 HttpResponse BackendServer::run_call_request(const directory::AdminRequest& request) const {

@@ -15,13 +15,13 @@ namespace listcast::backend {
 class BackendServer {
  public:
   // Starts to serve, or throws std::runtime_error.
-  BackendServer(const ApiConfig& config, DirectoryAdmin directory);
+  BackendServer(const ApiConfig& config, directory::ReplicaOptions node);
 
   // Applies new credentials, certificates and nodes. Throws std::runtime_error, and changes
   // nothing, if the address differs or the certificate cannot be loaded.
-  void reload_config(const ApiConfig& config, DirectoryAdmin directory);
-  // /healthz fails while this node cannot forward requests to the other directory nodes.
-  void set_can_forward(bool can_forward) { can_forward_ = can_forward; }
+  void reload_config(const ApiConfig& config, directory::ReplicaOptions node);
+  // Selects the token of forwarded requests, and the answer of /healthz.
+  void set_replica_status(const directory::ReplicaStatus& status);
 
  private:
   // A list holds up to 50,000 rosters in memory.
@@ -39,9 +39,10 @@ class BackendServer {
   // Guards the next two.
   mutable std::mutex mutex_;
   std::vector<Credential> credentials_;
-  DirectoryAdmin directory_;
+  directory::ReplicaOptions node_;
   std::counting_semaphore<kMaxConcurrentListCount> list_permits_{kMaxConcurrentListCount};
-  std::atomic<bool> can_forward_ = true;
+  std::atomic<bool> is_admin_token_refused_ = false;
+  std::atomic<bool> is_isolated_ = false;
   http::Server server_;
 };
 

@@ -41,7 +41,9 @@ json format_event(const directory::CallEvent& event) {
   using Type = directory::CallEvent::Type;
   constexpr std::array kTypeNames = {"member.joined", "member.left", "call.ended"};
   const std::string call_id = telemetry::format_call_id(event.call_id);
-  json result = {{"id", fmt::format("{}-{}", call_id, event.sequence)},
+  std::string id = fmt::format("{}-{}", call_id, event.sequence);
+  if (event.id_suffix != 0) id += fmt::format("-{:08x}", event.id_suffix);
+  json result = {{"id", id},
                  {"type", kTypeNames.at(to_integer(event.type))},
                  {"call", event.call_name},
                  {"call_id", call_id},

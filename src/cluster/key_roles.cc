@@ -73,6 +73,17 @@ std::vector<std::string> list_gateway_keys(const ClusterKeys& keys) {
   return derived_keys;
 }
 
+std::string derive_peer_token(const SecretKey& directory_link_key) {
+  const Key key = crypto::derive_key(directory_link_key.secret, "listcast peer token 1", {});
+  return fmt::format("{}{:02x}", kSignOnlyTokenPrefix, fmt::join(key, ""));
+}
+
+std::vector<std::string> list_directory_tokens(const ClusterKeys& keys) {
+  std::vector<std::string> tokens = keys.admin;
+  std::ranges::transform(keys.directory_link, std::back_inserter(tokens), derive_peer_token);
+  return tokens;
+}
+
 DirectoryPublicKey derive_public_key(const DirectoryKey& key) {
   DirectoryPublicKey public_key{key.id};
   crypto_scalarmult_base(public_key.exchange_key.data(), key.exchange_secret.data());

@@ -24,6 +24,12 @@ std::string derive_gateway_key(std::string_view admin_token);
 // Returns the keys that derive from `keys.admin`, or without those `keys.gateway`.
 std::vector<std::string> list_gateway_keys(const ClusterKeys& keys);
 
+// Opens the directory nodes' API to a peer whose admin token they have retired. A holder of
+// `directory_link_key` can already read and change every call.
+std::string derive_peer_token(const SecretKey& directory_link_key);
+// Returns the admin tokens and the peer tokens.
+std::vector<std::string> list_directory_tokens(const ClusterKeys& keys);
+
 DirectoryPublicKey derive_public_key(const DirectoryKey& key);
 // Throws ConfigError if directory nodes with `keys` could not serve clients with `config`.
 void check_directory_keys(const ClusterConfig& config, const ClusterKeys& keys);

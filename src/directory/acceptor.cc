@@ -36,6 +36,7 @@ void Acceptor::handle_vote_request(NodeIndex sender, Shard& shard,
       if (value == nullptr) return;
       store_.adopt_value(shard, call_name, ballot, std::move(value));
     }
+    entry->vote_counter = ballot.counter;
     vote.set_has_promised_next(request.prepares_next());
     return send_vote(sender, std::move(vote), true);
   }
@@ -46,6 +47,9 @@ void Acceptor::handle_vote_request(NodeIndex sender, Shard& shard,
   }
   if (entry->accepted == entry->abandoned_ballot)
     vote.set_uncommitted_version(entry->uncommitted_version);
+  if (entry->vote_counter != entry->accepted.counter) vote.set_vote_counter(entry->vote_counter);
+  if (!entry->value || entry->value->version() <= shard.restore_counter)
+    vote.set_restore_counter(shard.restore_counter);
   if (request.silence_seconds() != 0) {
     presence_.report_heard_members(call_name, 1s * request.silence_seconds(), vote);
   }

@@ -21,6 +21,7 @@ void stamp_event(proto::CallValue& value, WallTime now, proto::CallEvent& event)
   value.set_last_event_sequence(value.last_event_sequence() + 1);
   event.set_call_id(value.call_id());
   event.set_sequence(value.last_event_sequence());
+  event.set_id_suffix(value.event_id_suffix());
   event.set_time_ms(value.last_event_ms());
 }
 
@@ -63,6 +64,7 @@ CallEvent decode_event(std::string_view register_name, const proto::CallEvent& e
           .call_name = std::string(get_call_name(register_name)),
           .call_id = CallId{event.call_id()},
           .sequence = event.sequence(),
+          .id_suffix = event.id_suffix(),
           .time_ms = event.time_ms(),
           .start_ms = event.start_ms() != 0 ? std::optional(event.start_ms()) : std::nullopt,
           .member_id = MemberId{event.member_id()},

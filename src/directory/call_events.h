@@ -6,7 +6,7 @@
 
 namespace listcast::directory {
 
-// Gives `event` its call id, sequence number and time.
+// Gives `event` the parts of its id, and its time.
 void stamp_event(proto::CallValue& value, WallTime now, proto::CallEvent& event);
 // Returns `value` with the events from `first_version` on, which nobody has seen, dated `now`.
 ValuePointer redate_events(proto::CallValue value, uint64_t first_version, WallTime now);

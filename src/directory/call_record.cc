@@ -20,6 +20,8 @@ using Status = OperationResult::Status;
 constexpr Duration kMaxPromptJoinAge = 3s;
 // Far above the error of Operation::join_start_time.
 constexpr Duration kMaxJoinStartError = 10s;
+// Limits the member ids that one recovery skips to a thousandth of their range.
+constexpr Duration kMaxLostDuration = 5 * 24h;
 
 void restrict_address(Member& member, const SocketAddress& source_address) {
   if (!member.grants.can_share_address) {
@@ -46,6 +48,7 @@ CallRecord::CallRecord(const std::string& call_name, Base base, uint64_t version
     : call_name_(call_name),
       base_(base.value ? std::move(base.value) : std::make_shared<proto::CallValue>()),
       base_age_(base.age),
+      may_be_restored_(base.may_be_restored),
       version_(version),
       records_events_(records_events),
       now_(now),
@@ -151,6 +154,14 @@ void CallRecord::begin_change() {
   value_ = *base_;
   age_departures(value_, base_age_);
   get_roster().removals.clear();
+  if (may_be_restored_) skip_lost_ids();
+}
+
+void CallRecord::skip_lost_ids() {
+  const int64_t age_ms = wall_time_.time_since_epoch() / 1ms - value_.last_event_ms();
+  const Duration lost_duration = 1ms * std::clamp<int64_t>(age_ms, 0, kMaxLostDuration / 1ms);
+  value_.set_last_member_id(value_.last_member_id() + get_max_join_count(lost_duration));
+  value_.set_event_id_suffix(static_cast<uint32_t>(random_()) | 1);
 }
 
 proto::MemberSecret& CallRecord::edit_member(uint64_t incarnation) {
@@ -198,6 +209,7 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
     value_.set_last_member_id(0);
     value_.set_last_event_sequence(0);
     value_.set_last_event_ms(0);
+    value_.set_event_id_suffix(0);
     roster.removals.clear();
   }
   if (predecessor != nullptr) remove_member(predecessor->id, RemovalReason::kReplaced, 0);
@@ -367,11 +379,8 @@ OperationResult CallRecord::apply_removal(const Operation& operation) {
 // A member could otherwise escape its kick by leaving, and join again with the same token.
 bool CallRecord::revoke_former_member(const std::string& identity) {
   const uint64_t identity_hash = hash_identity(identity);
-  const auto has_left_this_call = [&](const proto::Departure& departure) {
-    return departure.identity_hash() == static_cast<uint32_t>(identity_hash) &&
-           !is_refusal(departure) && !departure.is_of_ended_call();
-  };
-  if (std::ranges::none_of(get_value().departures(), has_left_this_call)) return false;
+  if (!is_former_member(get_value(), get_unrecorded_age(), static_cast<uint32_t>(identity_hash)))
+    return false;
   begin_change();
   revoke_tokens(value_, identity_hash,
                 take_departed_token_times(value_, static_cast<uint32_t>(identity_hash)),

@@ -22,6 +22,8 @@ class CallRecord {
     // A lower bound of the time since the value's latest change. For an unused name, of the time
     // since the latest change of a value that was purged.
     Duration age{};
+    // See Shard::restore_counter.
+    bool may_be_restored = false;
   };
 
   // A change gets `version`, which is above the base's.
@@ -38,6 +40,8 @@ class CallRecord {
   membership::Roster& get_roster();
   // Must precede any change to value_ or roster_.
   void begin_change();
+  // Keeps new members and events from getting the ids of those that a restore has lost.
+  void skip_lost_ids();
   // `incarnation` is a member.
   proto::MemberSecret& edit_member(uint64_t incarnation);
 
@@ -49,7 +53,7 @@ class CallRecord {
   OperationResult apply_refresh(const Operation& operation);
   OperationResult apply_removal(const Operation& operation);
 
-  // Returns false if the call has no departure of `identity`.
+  // Returns false unless is_former_member holds for `identity`.
   bool revoke_former_member(const std::string& identity);
   void remove_member(MemberId id, membership::RemovalReason reason, uint64_t request_nonce);
   // Returns the time of the event. `member` is null for the end of the call.
@@ -67,6 +71,7 @@ class CallRecord {
   const std::string& call_name_;
   const ValuePointer base_;
   const Duration base_age_;
+  const bool may_be_restored_;
   const uint64_t version_;
   const bool records_events_;
   const TimePoint now_;

@@ -28,6 +28,12 @@ class ClusterClock {
   void set_peer_time(NodeIndex peer, TimePoint time, WallTime wall_time);
   // A peer's majority time. It is the third vote while only one peer has answered.
   void set_relayed_time(TimePoint time, WallTime wall_time);
+  // Returns the latest majority time at the monotonic clock's zero.
+  std::optional<WallTime> get_majority_epoch() const {
+    return has_majority_time() ? epoch_ : relayed_epoch_;
+  }
+  // That of an earlier process on this monotonic clock counts like a relayed time.
+  void restore_majority_epoch(WallTime epoch) { relayed_epoch_ = epoch; }
 
  private:
   void update_epoch(TimePoint now);

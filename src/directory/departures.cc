@@ -46,6 +46,13 @@ bool is_refusal(const proto::Departure& departure) {
   return departure.refusal_reason() != 0;
 }
 
+bool is_former_member(const proto::CallValue& value, Duration elapsed, uint32_t identity_hash) {
+  return std::ranges::any_of(value.departures(), [&](const proto::Departure& departure) {
+    return departure.identity_hash() == identity_hash && !is_refusal(departure) &&
+           (!departure.is_of_ended_call() || 1ms * departure.age_ms() + elapsed < kMaxRetention);
+  });
+}
+
 void age_departures(proto::CallValue& value, Duration elapsed) {
   value.set_history_ms(add_milliseconds(get_history_duration(value) / 1ms, elapsed));
   for (proto::Departure& departure : *value.mutable_departures())
@@ -65,6 +72,11 @@ bool can_add_departure(const proto::CallValue& value, Duration elapsed, uint32_t
     own_count += departure.identity_hash() == identity_hash ? 1 : 0;
   }
   return is_within_fair_share(own_count, total_count, kMaxDepartureCount, kDepartureReserveFactor);
+}
+
+uint32_t get_max_join_count(Duration duration) {
+  constexpr int64_t kMaxBurstSize = kMaxDepartureCount + 2 * kMaxCallSize;
+  return kMaxBurstSize * (duration + kMinDepartureRetention) / kMinDepartureRetention;
 }
 
 proto::Departure& add_departure(proto::CallValue& value, uint64_t incarnation,

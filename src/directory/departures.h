@@ -16,6 +16,9 @@ inline constexpr Duration kMinDepartureRetention = 20s;
 const proto::Departure* find_departure(const proto::CallValue& value, uint64_t incarnation);
 // Whether the departure shows that its incarnation never was a member.
 bool is_refusal(const proto::Departure& departure);
+// Whether the identity has left this call, or an earlier call of its name within the retention
+// time, `elapsed` after the latest change of `value`.
+bool is_former_member(const proto::CallValue& value, Duration elapsed, uint32_t identity_hash);
 
 // Adds `elapsed` to the ages in `value`.
 void age_departures(proto::CallValue& value, Duration elapsed);
@@ -24,6 +27,8 @@ Duration get_history_duration(const proto::CallValue& value);
 // Whether the identity is within its share of the recent departures, `elapsed` after the latest
 // change of `value`.
 bool can_add_departure(const proto::CallValue& value, Duration elapsed, uint32_t identity_hash);
+// Returns the most joins that this limit admits to one call within `duration`.
+uint32_t get_max_join_count(Duration duration);
 proto::Departure& add_departure(proto::CallValue& value, uint64_t incarnation,
                                 uint32_t identity_hash, uint64_t version);
 // Returns the token times that the identity's departures hold, and clears them there.

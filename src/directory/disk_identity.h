@@ -29,6 +29,10 @@ class DiskIdentity {
   bool observe_donor(NodeIndex node);
   // Whether no directory has used the disk.
   bool is_blank() const { return is_blank_; }
+  // False for a peer that has not been heard, or runs a release before 0.5.0.
+  bool has_claim(NodeIndex node) const {
+    return peers_[node].claim.state() != proto::DiskClaim::UNKNOWN;
+  }
   // Whether the latest claim of `node` shows the same directory.
   bool matches_peer(NodeIndex node) const { return matches_claim(peers_[node].claim); }
   bool matches_claim(const proto::DiskClaim& claim) const;

@@ -286,6 +286,7 @@ void Proposer::handle_vote(size_t sender_slot, const proto::Vote& vote) {
     round.is_next_promised &= vote.has_promised_next();
   } else {
     round.purge_floor = std::max(round.purge_floor, vote.purge_floor());
+    round.restore_counter = std::max(round.restore_counter, vote.restore_counter());
     if (round.silence > 0s) round.presence.add_vote(sender_slot, vote);
     if (const Ballot accepted = Ballot::decode(vote.accepted()); accepted > round.accepted) {
       round.accepted = accepted;
@@ -300,6 +301,7 @@ void Proposer::handle_vote(size_t sender_slot, const proto::Vote& vote) {
   window_.record_phase(context_.now, context_.now - round.start_time,
                        network_.get_base_rtt(*call.shard));
   if (round.phase == proto::READ) return finish_read(call, round);
+  redate_uncommitted_events(call, round);
   begin_accept(call, round);
 }
 
@@ -358,7 +360,18 @@ CallRecord::Base Proposer::select_base(const Call& call, const Round& round) con
     age = std::max<Duration>(
         age, 1ms * std::clamp<int64_t>(wall_age_ms, 0, kMinDepartureRetention / 1ms));
   }
-  return {round.value, age};
+  return {round.value, age, round.value->version() <= round.restore_counter};
+}
+
+void Proposer::redate_uncommitted_events(const Call& call, Round& round) const {
+  // The events of an overflow register were committed in their call's.
+  if (!round.value || get_call_name(call.name) != call.name) return;
+  const uint64_t counter = round.tally.find_uncommitted_counter(*call.shard);
+  if (counter <=
+      (round.uncommitted_version != 0 ? round.uncommitted_version : round.value->version()))
+    round.uncommitted_version = counter;
+  if (round.uncommitted_version != 0)
+    round.value = redate_events(*round.value, round.uncommitted_version, context_.get_wall_time());
 }
 
 void Proposer::begin_accept(Call& call, Round& round) {
@@ -368,8 +381,6 @@ void Proposer::begin_accept(Call& call, Round& round) {
   }
   if (round.accepted.counter <= round.purge_floor)
     learner_.publish_purge(call.name, round.purge_floor);
-  if (round.uncommitted_version != 0 && round.value)
-    round.value = redate_events(*round.value, round.uncommitted_version, context_.get_wall_time());
   CallRecord record(call.name, select_base(call, round), round.ballot.counter,
                     network_.has_webhook(*call.shard), context_.now, context_.get_wall_time(),
                     context_.random);
@@ -414,7 +425,10 @@ void Proposer::finish_accept(Call& call, Round& round) {
   }
   // The changes that arrived during the accept would otherwise take four round trips.
   settle_round_requests(call, commit);
-  round = {.ballot = round.ballot.get_next(), .accepted = round.ballot, .value = round.value};
+  round = {.ballot = round.ballot.get_next(),
+           .accepted = round.ballot,
+           .value = round.value,
+           .restore_counter = round.restore_counter};
   begin_accept(call, round);
 }
 

@@ -67,6 +67,7 @@ class Proposer {
     // See Vote. While accepting, what would hold for the proposed value if the round failed.
     uint64_t uncommitted_version = 0;
     uint64_t purge_floor = 0;
+    uint64_t restore_counter = 0;
     // What the prepare asks about presence, and the answers.
     Duration silence{};
     PresenceTally presence;
@@ -105,6 +106,7 @@ class Proposer {
   void finish_comparisons(Call& call, const Round& round);
   void finish_read(Call& call, Round& round);
   CallRecord::Base select_base(const Call& call, const Round& round) const;
+  void redate_uncommitted_events(const Call& call, Round& round) const;
   void begin_accept(Call& call, Round& round);
   void finish_accept(Call& call, Round& round);
   // The round's requests succeed with `commit`, or wait for the next round if it is null.

@@ -146,7 +146,10 @@ void Recovery::resume_transfers(ShardCopy& copy) {
 void Recovery::handle_timeout() {
   if (deadline_ > context_.now) return;
   copies_.remove_if([&](const ShardCopy& copy) {
-    if (!is_finished(copy)) return false;
+    if (!has_current_copies(copy)) {
+      if (!has_all_copies(copy)) return false;
+      record_possible_restore(*copy.shard);
+    }
     store_.mark_recovered(*copy.shard, [this] { network_.announce_status(); });
     return true;
   });
@@ -201,24 +204,38 @@ void Recovery::request_chunk(const Shard& shard, Transfer& transfer) {
   transfer.timeout = context_.now + network_.get_retransmission_timeout(transfer.donor);
 }
 
-bool Recovery::is_finished(const ShardCopy& copy) const {
+bool Recovery::has_current_copies(const ShardCopy& copy) const {
   const Shard& shard = *copy.shard;
   size_t recovered_count = 0;
   std::map<std::string, const proto::Handover*> donors = {
       {context_.options.node_name, &shard.handover}};
-  // Empty disks are no evidence that the shard is empty, unless a directory has admitted them.
-  bool has_all_copies = !store_.get_identity().is_blank();
   for (const Transfer& transfer : copy.transfers) {
     recovered_count += transfer.is_complete && transfer.is_donor_recovered ? 1 : 0;
     if (transfer.is_complete)
       donors[context_.placement.node_names[transfer.donor]] = &transfer.donor_handover;
-    has_all_copies &=
-        transfer.is_complete || (copy.is_settled && !is_replica(shard, transfer.donor));
   }
   const size_t source_count =
       std::ranges::count_if(donors, [](const auto& donor) { return donor.second->is_source(); });
   return recovered_count >= shard.get_quorum_size() || source_count > copy.previous_size / 2 ||
-         covers_reversal(shard, donors) || has_all_copies;
+         covers_reversal(shard, donors);
+}
+
+bool Recovery::has_all_copies(const ShardCopy& copy) const {
+  // Empty disks are no evidence that the shard is empty, unless a directory has admitted them.
+  return !store_.get_identity().is_blank() &&
+         std::ranges::all_of(copy.transfers, [&](const Transfer& transfer) {
+           return transfer.is_complete ||
+                  (copy.is_settled && !is_replica(*copy.shard, transfer.donor));
+         });
+}
+
+void Recovery::record_possible_restore(Shard& shard) {
+  // A replica of release 0.4.0 would send its copy of an event without the id's suffix.
+  const bool has_old_replica = std::ranges::any_of(shard.nodes, [&](NodeIndex node) {
+    return node != context_.placement.own_node && !store_.get_identity().has_claim(node);
+  });
+  if (!has_old_replica && !shard.registers.empty())
+    store_.raise_restore_counter(shard, store_.get_counter());
 }
 
 }  // namespace listcast::directory

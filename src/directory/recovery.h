@@ -69,7 +69,10 @@ class Recovery {
   // Restarts all transfers if one is suspended and the other donors are too few.
   void resume_transfers(ShardCopy& copy);
   void request_chunk(const Shard& shard, Transfer& transfer);
-  bool is_finished(const ShardCopy& copy) const;
+  // Whether the complete copies of donors that have lost nothing hold every saved change.
+  bool has_current_copies(const ShardCopy& copy) const;
+  bool has_all_copies(const ShardCopy& copy) const;
+  void record_possible_restore(Shard& shard);
 
   NodeContext& context_;
   RegisterStore& store_;

@@ -72,6 +72,9 @@ void RegisterStore::load_state(const StoredState& state) {
   // A damaged disk may have lost only the entry that names its directory.
   if (!has_node && !state.entries.empty()) identity_.load_identity({});
   if (!is_current) positions_.start_lineage();
+  // The restart marker shows that the monotonic clock has kept running.
+  if (is_current && node.has_clock_epoch_ms())
+    context_.clock.restore_majority_epoch(WallTime(1ms * node.clock_epoch_ms()));
   for (Shard* shard : context_.shard_table) {
     shard->is_recovered &= is_current;
     if (!is_current) revoke_sources(shard->handover);
@@ -120,6 +123,7 @@ bool RegisterStore::load_shards(const StoredState& state,
       continue;
     }
     shard->purge_floor = stored.purge_floor();
+    shard->restore_counter = stored.restore_counter();
     shard->is_recovered = stored.is_recovered();
     shard->recovering_names = {stored.recovering_names().begin(), stored.recovering_names().end()};
     shard->handover = stored.handover();
@@ -144,6 +148,7 @@ bool RegisterStore::load_registers(const StoredState& state) {
     }
     Register& entry = get_or_create_register(shard, call_name);
     entry.promised = entry.accepted = Ballot::decode(stored.accepted());
+    entry.vote_counter = entry.accepted.counter;
     entry.is_delivery_overdue = stored.is_delivery_overdue();
     entry.uncommitted_version = stored.uncommitted_version();
     if (entry.uncommitted_version != 0) entry.abandoned_ballot = entry.accepted;
@@ -247,7 +252,15 @@ void RegisterStore::raise_purge_floor(Shard& shard, uint64_t purge_floor) {
   }
 }
 
+void RegisterStore::raise_restore_counter(Shard& shard, uint64_t restore_counter) {
+  if (restore_counter <= shard.restore_counter) return;
+  shard.restore_counter = restore_counter;
+  mark_shard_dirty(shard);
+}
+
 void RegisterStore::mark_recovered(Shard& shard, std::function<void()> handle_recovered) {
+  // The copies stand in for the votes that this replica may have lost.
+  for (auto& [call_name, entry] : shard.registers) entry.vote_counter = entry.accepted.counter;
   is_stored_as_recovered_[shard.index] = true;
   shard.handover.set_is_settled(true);
   positions_.assign_epoch(make_ballot().counter);
@@ -331,6 +344,8 @@ void RegisterStore::start_batch() {
   node.set_previous_placement_hash(previous_placement_hash_);
   node.set_removal_base_hash(removal_base_hash_);
   node.set_counter_ceiling(ceiling_);
+  if (const std::optional<WallTime> epoch = context_.clock.get_majority_epoch())
+    node.set_clock_epoch_ms(epoch->time_since_epoch() / 1ms);
   identity_.store_identity(node);
   positions_.start_batch(!dirty_registers_.empty(), node);
   writes.push_back({std::string(kNodeKey), node.SerializeAsString()});
@@ -338,6 +353,7 @@ void RegisterStore::start_batch() {
     const Shard& shard = *context_.shard_table[index];
     proto::StoredShard stored;
     stored.set_purge_floor(shard.purge_floor);
+    stored.set_restore_counter(shard.restore_counter);
     stored.set_is_recovered(is_stored_as_recovered_[index]);
     for (const std::string& name : shard.recovering_names) stored.add_recovering_names(name);
     *stored.mutable_handover() = shard.handover;

@@ -45,6 +45,7 @@ class RegisterStore {
                       uint64_t uncommitted_version);
   // Erases the values that `purge_floor` makes void.
   void raise_purge_floor(Shard& shard, uint64_t purge_floor);
+  void raise_restore_counter(Shard& shard, uint64_t restore_counter);
   // Sets shard.is_recovered, then calls `handle_recovered`, once all adopted state is durable.
   void mark_recovered(Shard& shard, std::function<void()> handle_recovered);
   // That replica votes on the shard. After the last added one, a former replica erases the shard.

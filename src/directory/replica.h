@@ -102,6 +102,8 @@ struct CallEvent {
   CallId call_id{};
   // Counts the events of `call_id` from 1.
   uint32_t sequence = 0;
+  // If not 0, a random part of the event's id, because a restore may have repeated `sequence`.
+  uint32_t id_suffix = 0;
   // A Unix time that never decreases within a call.
   int64_t time_ms = 0;
   // When the member had joined, or the call had started. Absent if no release recorded that yet.

@@ -57,6 +57,9 @@ struct Register {
   // Durable. `value` is null until the first accept.
   Ballot accepted;
   ValuePointer value;
+  // This replica has voted for no accept above this counter. `accepted` can be a later ballot,
+  // whose value it has only copied.
+  uint64_t vote_counter = 0;
   // When this process first held a value of that version.
   TimePoint value_time;
   // The latest promise or accept, or the start of the process.
@@ -98,6 +101,9 @@ struct Shard {
   uint64_t promised_counter = 0;
   // Values accepted at this counter or below are void.
   uint64_t purge_floor = 0;
+  // Durable: the counter of the latest recovery in which most disks may have been old. A value of
+  // this version or below may have had later versions, which are lost.
+  uint64_t restore_counter = 0;
   // Ordered, so that a copy can resume after a name.
   std::map<std::string, Register> registers;
   // Finds a register in two cache misses instead of twenty. The keys point into `registers`.

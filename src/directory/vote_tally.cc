@@ -9,9 +9,22 @@ void VoteTally::add_vote(const Shard& shard, size_t slot, const proto::Vote& vot
   if (vote.boot_ids_size() != std::ssize(shard.nodes)) return;
   voter_mask_ |= 1U << slot;
   std::ranges::copy(vote.boot_ids(), boot_ids_[slot].begin());
+  vote_counters_[slot] = vote.has_vote_counter() ? vote.vote_counter() : vote.accepted().counter();
 }
 
-bool VoteTally::has_quorum(const Shard& shard) const {
+uint64_t VoteTally::find_uncommitted_counter(const Shard& shard) const {
+  uint64_t lowest_counter = UINT64_MAX;
+  for (const uint64_t counter : vote_counters_) {
+    unsigned slot_mask = 0;
+    for (size_t slot = 0; slot < shard.nodes.size(); ++slot)
+      slot_mask |= vote_counters_[slot] <= counter ? 1U << slot : 0;
+    if (counter < lowest_counter - 1 && contains_quorum(shard, slot_mask & voter_mask_))
+      lowest_counter = counter + 1;
+  }
+  return lowest_counter;
+}
+
+bool VoteTally::contains_quorum(const Shard& shard, unsigned slot_mask) const {
   const auto is_consistent = [&](unsigned mask) {
     for (size_t voter = 0; voter < shard.nodes.size(); ++voter) {
       for (size_t other = 0; other < shard.nodes.size(); ++other) {
@@ -23,7 +36,7 @@ bool VoteTally::has_quorum(const Shard& shard) const {
     }
     return true;
   };
-  for (unsigned mask = voter_mask_; mask != 0; mask = (mask - 1) & voter_mask_) {
+  for (unsigned mask = slot_mask; mask != 0; mask = (mask - 1) & slot_mask) {
     if (static_cast<size_t>(std::popcount(mask)) == shard.get_quorum_size() &&
         is_consistent(mask)) {
       return true;

@@ -13,13 +13,20 @@ class VoteTally {
  public:
   // Replaces an earlier vote of `slot`.
   void add_vote(const Shard& shard, size_t slot, const proto::Vote& vote);
-  bool has_quorum(const Shard& shard) const;
+  bool has_quorum(const Shard& shard) const { return contains_quorum(shard, voter_mask_); }
+  // For a prepare: the lowest counter from which a quorum has voted for no accept, or UINT64_MAX.
+  // No ballot between that counter and the prepared one has a commit, or can get one.
+  uint64_t find_uncommitted_counter(const Shard& shard) const;
   size_t get_voter_count() const { return std::popcount(voter_mask_); }
   // Returns the slots that a retransmission has to reach.
   unsigned get_missing_slots(const Shard& shard) const;
 
  private:
+  bool contains_quorum(const Shard& shard, unsigned slot_mask) const;
+
   unsigned voter_mask_ = 0;
+  // Each voter's Register::vote_counter.
+  std::array<uint64_t, kMaxReplicaCount> vote_counters_{};
   // boot_ids_[voter][replica]
   std::array<std::array<BootId, kMaxReplicaCount>, kMaxReplicaCount> boot_ids_{};
 };

@@ -76,7 +76,7 @@ void WatchService::handle_poll(ClientSession& client, const membership::proto::R
 
   report_delivery(*client.shard, client.call_name, call);
   if (entry == nullptr || entry->value == nullptr) {
-    if (client.roster_version <= client.shard->purge_floor)
+    if (is_poll || client.roster_version <= client.shard->purge_floor)
       schedule_repair(client.call_name, call, now);
     return;
   }
@@ -291,7 +291,8 @@ void WatchService::repair_commit(const std::string& call_name) {
   uint64_t held_version = 0;
   for (const ClientSession* client : call.watchers)
     held_version = std::max(held_version, client->roster_version);
-  const bool is_watcher_ahead = has_value && held_version > entry->value->version();
+  const bool is_watcher_ahead =
+      held_version > (has_value ? entry->value->version() : shard.purge_floor);
   if (has_value && !is_watcher_ahead && entry->value->version() <= entry->get_committed_version())
     return;
   const bool is_needed = std::ranges::any_of(call.watchers, [&](const ClientSession* client) {

@@ -10,6 +10,7 @@
 #include "cluster/cluster_file.h"
 #include "cluster/directory_step.h"
 #include "cluster/find_node.h"
+#include "cluster/key_roles.h"
 #include "cluster/keys_file.h"
 #include "cluster/reload.h"
 #include "directory/disk_storage.h"
@@ -112,7 +113,7 @@ class DirectoryNode {
       });
     });
     api_ = start_directory_api(get_own_node(config_).admin_address.get_listen_address(),
-                               config_.keys.admin,
+                               cluster::list_directory_tokens(config_.keys),
                                {[this] { return loop_.call([this] { return get_status(); }); },
                                 [this](const auto& visitor) {
                                   return loop_.call([&] {
@@ -150,8 +151,7 @@ class DirectoryNode {
           report_overflow(now);
           const directory::ReplicaStatus status = replica_->get_status();
           log_availability(now, status);
-          if (backend_server_)
-            backend_server_->set_can_forward(!status.is_admin_token_refused && !status.is_isolated);
+          if (backend_server_) backend_server_->set_replica_status(status);
         }
         handle_restart_request();
       } else if (now >= retry_time_) {
@@ -183,10 +183,8 @@ class DirectoryNode {
       if (backend_server_) throw cluster::ConfigError("removing [api] needs a restart");
       return;
     }
-    const backend::DirectoryAdmin directory{config.cluster, config.keys.admin.front(),
-                                            options_.name};
-    if (backend_server_) return backend_server_->reload_config(*backend.api, directory);
-    backend_server_ = std::make_unique<backend::BackendServer>(*backend.api, directory);
+    if (backend_server_) return backend_server_->reload_config(*backend.api, config);
+    backend_server_ = std::make_unique<backend::BackendServer>(*backend.api, config);
     spdlog::info("the backend API listens on {}", backend.api->address.to_string());
   }
 
@@ -342,7 +340,7 @@ class DirectoryNode {
       } else if (replica_) {
         replica_->reload_config(io::read_clock(), config);
       }
-      api_->set_tokens(config.keys.admin);
+      api_->set_tokens(cluster::list_directory_tokens(config.keys));
       if (cluster::compute_fingerprint(*config.cluster) != status_.cluster_fingerprint)
         edit_time_ = std::max<WallTime>(edit_time_ + 1ms, io::read_wall_clock());
       config_ = std::move(config);

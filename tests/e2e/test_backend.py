@@ -250,8 +250,9 @@ def test_node_whose_admin_token_is_refused_fails_its_health_check(
     outdated_deployment.wait_for_health_statuses([200, 200, 200, 200, 200])
 
 
-@pytest.mark.xfail(reason="the other nodes refuse the retired admin token", raises=AssertionError)
 def test_node_with_a_retired_admin_token_lists_calls(outdated_deployment: Deployment) -> None:
+    # The node has learned of the rotation from its peers.
+    outdated_deployment.wait_for_health_statuses([503, 200, 200, 200, 200])
     assert outdated_deployment.send_request("GET", "/v1/calls")[0] == 200
 
 

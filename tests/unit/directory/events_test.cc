@@ -29,6 +29,8 @@ class EventsTest : public DirectoryTest {
       for (const CallEvent& event : is_delivered ? batch.events : std::vector<CallEvent>{}) {
         ++delivery_count;
         EXPECT_EQ(events.try_emplace({event.call_id, event.sequence}, event).first->second, event);
+        const std::tuple id(event.call_id, event.sequence, event.id_suffix);
+        EXPECT_EQ(events_by_id.try_emplace(id, event).first->second, event);
       }
       nodes[index].replica->finish_events(network.now, batch, is_delivered);
     }
@@ -117,6 +119,7 @@ class EventsTest : public DirectoryTest {
   }
 
   std::map<std::pair<CallId, uint32_t>, CallEvent> events;
+  std::map<std::tuple<CallId, uint32_t, uint32_t>, CallEvent> events_by_id;
   size_t delivery_count = 0;
   std::set<size_t> failing_nodes;
   // If not 0, every request of a node with this period fails.
@@ -155,6 +158,28 @@ TEST_F(EventsTest, ReplicaThatStartsWithAWrongClockBesideADeadNodeUsesTheMajorit
   EXPECT_NEAR(events.at({call_id, 1}).time_ms - join_ms, 0, 500);
 }
 
+TEST_F(EventsTest, TwoNodesThatStartTogetherKeepTheMajorityTime) {
+  start_cluster();
+  kill_node(get_node(2));
+  for (const Duration offset : {-30min, 30min}) {
+    kill_node(get_node(1));
+    // The first of these processes hears no peer.
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      kill_node(get_node(0));
+      start_node(get_node(0));
+      nodes[get_node(0)].replica->set_wall_time(network.now, get_wall_time() + offset);
+      run_for(2s);
+    }
+    start_node(get_node(1));
+    run_for(2s);
+    TestClient& alice = join("alice");
+    const int64_t join_ms = get_wall_time().time_since_epoch() / 1ms;
+    run_for(1s);
+    EXPECT_NEAR(events.at({alice.core->get_roster().call_id, 1}).time_ms - join_ms, 0, 500);
+    leave(alice);
+  }
+}
+
 TEST_F(EventsTest, JoinThatOneReplicaHeldThroughAnOutageIsDatedWhenItIsSaved) {
   start_cluster();
   check_joins_during_outages(std::nullopt);
@@ -167,7 +192,36 @@ TEST_F(EventsTest, JoinThatItsProposerAbandonedBeforeARestartIsDatedWhenItIsSave
 
 TEST_F(EventsTest, JoinWhoseProposerCrashedDuringItsRoundIsDatedWhenItIsSaved) {
   start_cluster();
-  testing::expect_known_issue([&] { check_joins_during_outages(100ms); });
+  check_joins_during_outages(100ms);
+}
+
+// The isolated replica may have voted for the join, and delivered its event.
+TEST_F(EventsTest, JoinWhoseProposerCrashedIsDatedWhenItIsSavedWithoutTheThirdReplica) {
+  start_cluster();
+  testing::expect_known_issue(
+      [&] { check_joins_during_outages(100ms, /*keeps_replica_isolated=*/true); });
+}
+
+TEST_F(EventsTest, SavedJoinKeepsItsTimeAfterItsVotersRestart) {
+  start_cluster();
+  for (const bool erases_disk : {false, true}) {
+    failing_nodes = {0, 1, 2};
+    isolate_host(nodes[get_node(2)].peer_port);
+    TestClient& alice = join("alice");
+    const CallId call_id = alice.core->get_roster().call_id;
+    const int64_t join_ms = get_wall_time().time_since_epoch() / 1ms;
+    kill_node(get_node(0));
+    kill_node(get_node(1));
+    if (erases_disk) erase_disk(get_node(1));
+    run_for(30s);
+    heal_network();
+    failing_nodes.clear();
+    start_node(get_node(0));
+    start_node(get_node(1));
+    run_for(10s);
+    EXPECT_LE(events.at({call_id, 1}).time_ms, join_ms);
+    leave(alice);
+  }
 }
 
 TEST_F(EventsTest, EventsAfterARestoreOfAllReplicasHaveNewIds) {
@@ -177,11 +231,28 @@ TEST_F(EventsTest, EventsAfterARestoreOfAllReplicasHaveNewIds) {
   join("bob");
   run_for(1s);
   restore_disks(backups);
-  testing::expect_known_issue([&] {
-    join("carol");
+  for (const char* identity : {"carol", "dave"}) {
+    // The sequence numbers go back with the backups.
+    events.clear();
+    leave(join(identity));
     run_for(5s);
-    EXPECT_EQ(events.size(), 3);
-  });
+    restore_disks(backups);
+  }
+  EXPECT_EQ(events_by_id.size(), 6);
+}
+
+TEST_F(EventsTest, RecoveryOfSingleReplicasChangesNoEventIdOrMemberId) {
+  start_cluster();
+  const CallId call_id = join("alice").core->get_roster().call_id;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    cut_power(index);
+    start_node(index);
+    run_for(3s);
+  }
+  join("bob");
+  run_for(1s);
+  EXPECT_EQ(events.at({call_id, 2}).id_suffix, 0);
+  EXPECT_EQ(events.at({call_id, 2}).member_id, MemberId{2});
 }
 
 TEST_F(EventsTest, EndedCallsArePurgedBesideADeadReplica) {

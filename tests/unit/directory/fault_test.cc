@@ -1,6 +1,5 @@
 // The directory's promises while replicas crash, lose their disks and are partitioned.
 #include "link/format.h"
-#include "tests/support/known_issue.h"
 #include "tests/unit/directory/test_directory.h"
 
 namespace listcast::directory {
@@ -126,8 +125,39 @@ TEST_F(FaultTest, MemberOfACallThatTheRestoredReplicasLackIsRemoved) {
   const std::vector<StoredState> backups = copy_disks();
   TestClient& alice = join("alice");
   restore_disks(backups);
-  run_for(70s);
-  testing::expect_known_issue([&] { EXPECT_TRUE(alice.removal); });
+  run_for(20s);
+  EXPECT_TRUE(alice.removal);
+}
+
+TEST_F(FaultTest, ReplicaThatHasMissedACallRemovesNoMember) {
+  start_cluster();
+  isolate_host(nodes[get_node(0)].peer_port);
+  TestClient& alice = join("alice");
+  const SocketAddress peer_address = nodes[get_node(0)].peer_port->address;
+  should_drop = [&](const Datagram& datagram) { return datagram.destination == peer_address; };
+  heal_network();
+  run_for(2min);
+  should_drop = nullptr;
+  run_for(1min);
+  EXPECT_FALSE(alice.removal);
+  EXPECT_THAT(read_identities(0), ElementsAre("alice"));
+}
+
+// The lost member's ticket names its id, and the others may have told their relays to drop that id.
+TEST_F(FaultTest, JoinAfterARestoreOfAllReplicasGetsNoIdOfALostMember) {
+  start_cluster();
+  join("alice");
+  const std::vector<StoredState> backups = copy_disks();
+  MemberId last_id{};
+  for (int restore_count = 0; restore_count < 3; ++restore_count) {
+    for (int index = 0; index < 20; ++index) {
+      TestClient& guest = join(std::to_string(index));
+      const MemberId id = guest.core->get_roster().members.back().id;
+      ASSERT_GT(id, std::exchange(last_id, id));
+      leave(guest);
+    }
+    restore_disks(backups);
+  }
 }
 
 TEST_F(FaultTest, ProposerThatIsCutFromItsPeersGivesWayQuickly) {

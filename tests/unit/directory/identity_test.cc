@@ -1,5 +1,4 @@
 // Kicks, limits and joins from several hosts, which all apply to an identity.
-#include "tests/support/known_issue.h"
 #include "tests/unit/directory/test_directory.h"
 
 namespace listcast::directory {
@@ -128,16 +127,22 @@ TEST_F(IdentityTest, KickRevokesAFormerMemberAfterTheLastMemberHasRejoined) {
   leave(alice);
   join("alice");
   run_admin_request(0, {AdminRequest::Action::kKick, "call", "bob"});
-  testing::expect_known_issue([&] { EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken); });
+  EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken);
 }
 
-TEST_F(IdentityTest, KickRevokesNothingOfAMemberOfAnEarlierCallOfTheName) {
+TEST_F(IdentityTest, KickRevokesAMemberOfAnEarlierCallOfTheNameOnlyForTenMinutes) {
   start_cluster();
-  const std::string token = make_token("bob");
+  const std::string bob_token = make_token("bob");
+  const std::string eve_token = make_token("eve");
   leave(join("bob"));
+  leave(join("eve"));
   join("alice");
+  run_for(590s);
+  run_admin_request(0, {AdminRequest::Action::kKick, "call", "eve"});
+  EXPECT_EQ(try_join(eve_token), RefusalReason::kInvalidToken);
+  run_for(15s);
   run_admin_request(0, {AdminRequest::Action::kKick, "call", "bob"});
-  EXPECT_EQ(try_join(token), RefusalReason::kNone);
+  EXPECT_EQ(try_join(bob_token), RefusalReason::kNone);
 }
 
 TEST_F(IdentityTest, KickRevokesAPostdatedOrLongLivedTokenThatTheMemberUsedBeforeALeave) {
@@ -208,7 +213,7 @@ TEST_F(IdentityTest, ReplicaThatStartsWithASlowClockBesideADeadNodeAdmitsNoExpir
   EXPECT_EQ(try_join(make_token("alice", "call", 1min)), RefusalReason::kNone);
 }
 
-TEST_F(IdentityTest, KnownIssueSlowClockOfTwoNodesThatStartTogetherAdmitsAnExpiredToken) {
+TEST_F(IdentityTest, SlowClockOfOneOfTwoNodesThatStartTogetherAdmitsNoExpiredToken) {
   start_cluster();
   for (size_t index = 0; index < nodes.size(); ++index) kill_node(index);
   start_node(get_node(0));
@@ -216,8 +221,7 @@ TEST_F(IdentityTest, KnownIssueSlowClockOfTwoNodesThatStartTogetherAdmitsAnExpir
   nodes[get_node(0)].replica->set_wall_time(network.now, get_wall_time() - 1h);
   run_for(2s);
   ASSERT_EQ(try_join(make_token("bob")), RefusalReason::kNone);
-  const RefusalReason reason = try_join(make_token("alice", "call", -30min));
-  testing::expect_known_issue([&] { EXPECT_NE(reason, RefusalReason::kNone); });
+  EXPECT_EQ(try_join(make_token("alice", "call", -30min)), RefusalReason::kExpiredToken);
 }
 
 TEST_F(IdentityTest, CancelledJoinsThatNoReplicaHasReceivedDelayNoJoinOfTheirIdentity) {
