@@ -9,4 +9,8 @@ Renewing the attempts when a path recovers was not built, because it misses faul
 
 **Tests.** `KeyframeTest.RequestsAreLostInAnOutageOfTheViewersUplink` and `RequestedKeyframesAreLostForSeveralSeconds`.
 
-**Cost.** A viewer whom no keyframe fits causes one every 16 s.
+**Second fix.** The 15 s left a screen stale for 16 s after loss. They guarded against keyframes that are too large, which [now arrive](bug-downlink-pacer-cuts-frames.md).
+The delay is now 3 s, or five times as long as the last frame took to arrive. `RequestedKeyframesAreLostForSeveralSeconds` allows 5 s instead of 16, which was an expected failure.
+Exponential backoff was not built: it leaves a screen stale for as long as the fault lasted.
+
+**Cost.** A viewer under lasting heavy loss causes a keyframe every 4 s. `RequestsAreRareIfAKeyframeExceedsTheLongestQueueDelay` bounds the requests of one whom no keyframe fits.

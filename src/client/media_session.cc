@@ -439,6 +439,8 @@ void MediaSession::update_state(TimePoint now) {
     capacity = settings.downlink_limit;
   downlink_demand_ = allocate_downlink(now, find_last_receive_time(), peers_, member_->id,
                                        settings.video_preferences, capacity);
+  // A source's mean rate does not show that an outdated limit delays its large frames.
+  downlink_demand_.is_restricted |= receiver_.has_slow_frames(now);
   rate_controller_.set_demand(now, uplink_demand, downlink_demand_);
   sender_.replay_history(now, TrackKind::kAudio, replay.audio_start_time, ~rerouted_peers);
   sender_.replay_history(now, TrackKind::kVideo, replay.video_start_time, ~rerouted_peers);

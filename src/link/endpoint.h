@@ -111,7 +111,7 @@ struct EndpointOptions {
   // All sessions leave through one link, and have one budget for extra traffic.
   bool shares_budget = false;
   // A record without priority expires after waiting this long for the window or the pacer.
-  Duration max_queue_delay = 400ms;
+  Duration max_queue_delay = kDefaultMaxQueueDelay;
 };
 
 // Dropped datagrams and other events, cumulative.

@@ -13,6 +13,9 @@ class SendQueue {
  public:
   explicit SendQueue(Duration max_delay) : max_delay_(max_delay) {}
 
+  Duration get_max_delay() const { return max_delay_; }
+  void set_max_delay(Duration max_delay) { max_delay_ = max_delay; }
+
   void push_record(TimePoint now, uint8_t type, Payload record, const SendOptions& options);
   void push_repair(Fragment fragment, TimePoint deadline);
   void remove_latest_value(uint8_t type);
@@ -32,6 +35,7 @@ class SendQueue {
     return std::min(bulk_[0].expiry_time, bulk_[0].time + max_delay_);
   }
   size_t get_record_count() const { return priority_.size() + bulk_.size(); }
+  bool has_bulk_records() const { return !bulk_.empty(); }
   size_t get_size() const { return size_; }
   Duration get_delay(TimePoint now) const { return bulk_.empty() ? 0ns : now - bulk_[0].time; }
 

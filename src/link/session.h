@@ -53,6 +53,10 @@ class Session {
   // Whether bulk records wait for the peer to acknowledge earlier ones.
   bool is_window_closed() const { return is_window_closed_; }
   Duration get_queue_delay(TimePoint now) const { return queue_.get_delay(now); }
+  bool has_queued_bulk_records() const { return queue_.has_bulk_records(); }
+  // Replaces EndpointOptions::max_queue_delay for this session, also for the records that wait.
+  void set_max_queue_delay(Duration delay) { queue_.set_max_delay(delay); }
+  Duration get_max_queue_delay() const { return queue_.get_max_delay(); }
 
   // Returns the kRetransmit records that have not expired and that the peer may lack, oldest first,
   // for a replay on another path. It charges them to the budget for extra traffic, and omits what

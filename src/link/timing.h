@@ -22,6 +22,8 @@ inline constexpr Duration kRetryInterval = 200ms;
 inline constexpr int kAttemptCount = 3;
 // Bounds the effect of a pause, or of a peer that lies, on every timeout derived from the RTT.
 inline constexpr Duration kMaxRtt = 1s;
+// How long a record without priority waits for the pacer or the window.
+inline constexpr Duration kDefaultMaxQueueDelay = 400ms;
 // Media this late is useless to a conversation. A record is not repaired after this time.
 inline constexpr Duration kMaxRepairAge = 1s;
 // The result of an older datagram or record is final.

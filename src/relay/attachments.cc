@@ -157,6 +157,9 @@ bool Attachments::handle_downlink_control(TimePoint now, Attachment& attachment,
   const auto control = wire::parse_downlink_control(record);
   if (!control) return false;
   attachment.session->set_pacing_rate(now, control->pacing_rate_kbps * 1000.0);
+  auto& limit = find_downlink(attachment.hop.call, attachment.hop.member)->queue_delay_limit;
+  if (!limit) limit = std::make_unique<QueueDelayLimit>();
+  limit->set_pacing_rate(control->pacing_rate_kbps * 1000.0);
   const size_t probe_size = size_t{control->probe_rate_kbps} * control->probe_duration_ms / 8;
   if (control->probe_rate_kbps > 0 && attachment.policer.admit_padding(now, probe_size)) {
     attachment.session->start_capacity_probe(now, control->probe_rate_kbps * 1000.0,
@@ -198,7 +201,8 @@ void Attachments::handle_record_expired(TimePoint now, link::Session& session, u
                                   client.member);
   }
   // The keyframes that receivers now need would expire behind the same backlog.
-  if (session.get_queue_delay(now) > kRecordLifetime * 3 / 4) session.expire_bulk_records(now);
+  if (session.get_queue_delay(now) > session.get_max_queue_delay() * 15 / 16)
+    session.expire_bulk_records(now);
 }
 
 void Attachments::handle_closed(TimePoint /*now*/, link::Session& session) {

@@ -5,6 +5,7 @@
 #include "link/endpoint.h"
 #include "relay/load_ledger.h"
 #include "relay/media_handler.h"
+#include "relay/queue_delay_limit.h"
 #include "relay/relay_config.h"
 #include "relay/uplink_policer.h"
 #include "telemetry/relay_telemetry.h"
@@ -35,6 +36,17 @@ class Attachments final : private link::EndpointHandler {
     uint32_t copy_count = 0;
     // The other relay that senders last listed for the member.
     RelayId backup = kNoRelay;
+    // Null until the client sets a pacing rate.
+    std::unique_ptr<QueueDelayLimit> queue_delay_limit;
+
+    // Returns how much longer than kRecordLifetime the records of `run` may take. Call it before
+    // they are queued.
+    Duration extend_lifetime(const PacketRun& run) const {
+      if (!queue_delay_limit || !run.is_bulk()) return 0ns;
+      session->set_max_queue_delay(
+          queue_delay_limit->add_run(run, !session->has_queued_bulk_records()));
+      return session->get_max_queue_delay() - link::kDefaultMaxQueueDelay;
+    }
 
     // One control record per second of a denied sender passes, so that the receiver knows that the
     // sender still lacks the notice of its removal.

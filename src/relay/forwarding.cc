@@ -184,6 +184,7 @@ void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit
                               (downlink.session->is_suspect() && is_overloaded(now));
     options.reliability =
         skips_repair ? link::Reliability::kUnreliable : link::Reliability::kRetransmit;
+    options.expiry_time = run.arrival_time + kRecordLifetime + downlink.extend_lifetime(run);
     size_t sent_count = 0;
     for (const Packet& packet : run.packets) {
       if (downlink.session->send_record(now, wire::kDownlinkMediaRecord, {}, packet.downlink_record,
@@ -275,8 +276,8 @@ void RelayCore::handle_path_suspect(TimePoint now, const Hop& to, link::Session&
       header.receivers.push_back(
           {to.member, self_, attachments_.find_downlink(to.call, to.member)->backup});
     }
-    const PacketRun run(record.options.expiry_time - kRecordLifetime, Hop::for_relay(self_),
-                        *media);
+    const PacketRun run(std::min(now, record.options.expiry_time - kRecordLifetime),
+                        Hop::for_relay(self_), *media);
     Network network{*this, now, header.call};
     const ListSplit split(header.receivers, self_, network, SuspectPolicy::kReplay);
     telemetry::StreamCounters* stream =

@@ -99,6 +99,14 @@ void MediaReceiver::set_max_wait(const Peer& sender, uint8_t track_id, Duration 
   update_track(sender, track_id, [&](TrackReceiver& track) { track.set_max_wait(max_wait); });
 }
 
+bool MediaReceiver::has_slow_frames(TimePoint now) const {
+  return std::ranges::any_of(tracks_, [&](const std::vector<TrackReceiver>& tracks) {
+    return std::ranges::any_of(tracks, [&](const TrackReceiver& track) {
+      return track.get_slow_frame_time() > now - kTiming.hold_down_time;
+    });
+  });
+}
+
 void MediaReceiver::handle_timeout(TimePoint now, TimePoint pending_repair_time) {
   expire_early_records(now);
   next_deadline_ = early_records_.empty() ? kNever : now + kMaxRepairDuration;

@@ -38,6 +38,8 @@ class MediaReceiver {
   // Requests keyframes for the video of `sender` that was received and not delivered.
   void resume_delivery(TimePoint now, const Peer& sender);
   void set_max_wait(const Peer& sender, uint8_t track_id, Duration max_wait);
+  // Whether a frame has lately taken longer than kMaxRepairDuration to arrive.
+  bool has_slow_frames(TimePoint now) const;
 
   // The downlink has yet to repair a loss that it noticed at `pending_repair_time`, or kNever.
   void handle_timeout(TimePoint now, TimePoint pending_repair_time);

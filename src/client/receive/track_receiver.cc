@@ -13,10 +13,11 @@ constexpr Duration kAudioRepairDuration = 140ms;
 
 // The announcement of a pause may overtake the last packets by this much.
 constexpr Duration kPauseMargin = kMaxRepairDuration / 4;
-// After its first attempts, a receiver with a stale picture asks a paused source this rarely. A
-// request that was answered has cost all receivers a keyframe.
-constexpr Duration kUnansweredRetryDelay = 3s;
-constexpr Duration kAnsweredRetryDelay = 15s;
+// After its first attempts, a receiver with a stale picture asks a paused source this rarely,
+// because each request costs all receivers a keyframe.
+constexpr Duration kMinRetryDelay = 3s;
+// Keyframes that never arrive whole take at most the inverse of this share of the path's time.
+constexpr int kRetryDelayFrameRatio = 5;
 
 }  // namespace
 
@@ -53,7 +54,6 @@ bool TrackReceiver::handle_packet(TimePoint now, TrackKind kind, const ParsedPac
 }
 
 RepairMessage TrackReceiver::make_keyframe_request(TimePoint now) {
-  keyframe_request_sequence_ = pause_sequence_;
   keyframe_repeat_time_ = now + round_trip_time_ + kMaxRepairDuration;
   return {RepairMessage::Kind::kKeyframeRequest, track_id_, {buffer_.get_next_sequence()}};
 }
@@ -122,6 +122,8 @@ void TrackReceiver::measure_frame_interval(TimePoint now, const PacketHeader& he
     // A longer interval is a pause of the track, and does not predict the next one.
     frame_interval_ += (std::min(now - arrival_time_, kAudioRepairDuration) - frame_interval_) / 8;
   }
+  if (is_frame_complete_ || now - kPauseMargin > arrival_time_) frame_start_time_ = now;
+  if (now - frame_start_time_ > kMaxRepairDuration) slow_frame_time_ = now;
   end_sequence_ = header.sequence + 1;
   is_frame_complete_ = header.flags.is_end_of_frame;
   arrival_time_ = now;
@@ -181,7 +183,7 @@ TimePoint TrackReceiver::get_keyframe_deadline() const {
   if (spare_request_count_ == 0) {
     if (pause_sequence_ == 0) return kNever;
     repeat_time +=
-        keyframe_request_sequence_ == pause_sequence_ ? kUnansweredRetryDelay : kAnsweredRetryDelay;
+        std::max(kMinRetryDelay, kRetryDelayFrameRatio * (arrival_time_ - frame_start_time_));
   }
   return std::max(repeat_time, std::max(pause_time_, arrival_time_) + kPauseMargin);
 }

@@ -42,6 +42,8 @@ class TrackReceiver final : private ReorderBuffer::Output {
   void handle_timeout(TimePoint now, std::vector<RepairMessage>& requests);
   TimePoint get_next_deadline() const;
   bool has_started() const { return end_sequence_ > 0; }
+  // When a frame had last been arriving for longer than kMaxRepairDuration.
+  TimePoint get_slow_frame_time() const { return slow_frame_time_; }
 
  private:
   bool is_new_member(TimePoint time) const {
@@ -75,6 +77,9 @@ class TrackReceiver final : private ReorderBuffer::Output {
   uint64_t end_sequence_ = 0;
   TimePoint arrival_time_;
   bool is_frame_complete_ = false;
+  // When the newest frame began to arrive.
+  TimePoint frame_start_time_;
+  TimePoint slow_frame_time_ = TimePoint::min();
   Duration frame_interval_{};
   // When an arriving packet last advanced the delivery.
   TimePoint progress_time_ = TimePoint::min();
@@ -96,8 +101,6 @@ class TrackReceiver final : private ReorderBuffer::Output {
   // The requests that may still be sent although no frame arrives.
   int spare_request_count_ = 0;
   int used_request_count_ = 0;
-  // `pause_sequence_` at the last keyframe request.
-  uint64_t keyframe_request_sequence_ = 0;
   // The last consecutive packets that arrived long after their successors.
   SequenceRange late_run_;
   // When a long such run last grew, or until when the path before a move may deliver.

@@ -1,5 +1,4 @@
 // Whatever makes a video undecodable leads to a keyframe request, also with a static source.
-#include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -121,6 +120,34 @@ TEST_P(KeyframeTest, RequestsEndIfNoKeyframeFitsTheDownlink) {
   EXPECT_LE(get_presenter().keyframe_request_count, 2 * link::kAttemptCount);
 }
 
+TEST_P(KeyframeTest, RequestsAreRareIfAKeyframeExceedsTheLongestQueueDelay) {
+  get_viewer().downlink = {.bits_per_second = 1e6, .queue_limit = 100ms};
+  keyframe_packet_count_ = 500;
+  send_frame(true, keyframe_packet_count_);
+  run_source(30s);
+  EXPECT_LE(get_presenter().keyframe_request_count, 2 * link::kAttemptCount);
+}
+
+TEST_P(KeyframeTest, KeyframeTakesTwoSecondsOnTheDownlink) {
+  get_viewer().downlink = {.bits_per_second = 1e6, .queue_limit = 100ms};
+  keyframe_packet_count_ = 200;
+  send_frame(true, keyframe_packet_count_);
+  run_source(10s);
+  expect_current_picture(get_viewer());
+}
+
+TEST_P(KeyframeTest, SlidesAreTimelyAgainAfterASlowPeriodOfTheDownlink) {
+  keyframe_packet_count_ = 50;
+  for (const double bits_per_second : {0.5e6, 0.5e6, 500e6, 500e6, 500e6, 500e6}) {
+    get_viewer().downlink.bits_per_second = bits_per_second;
+    send_frame(false, 50);
+    run_source(3s);
+  }
+  send_frame(false, 50);
+  run_source(900ms);
+  expect_current_picture(get_viewer());
+}
+
 TEST_P(KeyframeTest, SlidesExceedTheBucketOfTheUplink) {
   police_link(get_presenter().port.uplink, 5e6);
   expect_slide_show();
@@ -222,17 +249,8 @@ TEST_P(KeyframeTest, RequestedKeyframesAreLostForSeveralSeconds) {
   send_frame(false);
   run_source(6s);
   get_viewer().downlink.mtu = 1500;
-  run_source(16s);
-  expect_current_picture(get_viewer());
-}
-
-TEST_P(KeyframeTest, KnownIssueScreenIsCurrentSoonAfterLostKeyframes) {
-  get_viewer().downlink.mtu = 1000;
-  send_frame(false);
-  run_source(6s);
-  get_viewer().downlink.mtu = 1500;
   run_source(5s);
-  testing::expect_known_issue([&] { expect_current_picture(get_viewer()); });
+  expect_current_picture(get_viewer());
 }
 
 TEST_P(KeyframeTest, LastFramesAreLostWithAllRelays) {

@@ -71,19 +71,6 @@ TEST_P(ClientKnownIssueTest, SlowReceiverTakesNoFallbackVideoFromOneWithALayerLi
   testing::expect_known_issue([&] { EXPECT_EQ(video.delivery_ratio, 1); });
 }
 
-TEST_P(ClientKnownIssueTest, KeyframeThatTakesHalfASecondOnTheDownlinkArrives) {
-  add_participants(2, 2);
-  participants_[0].keyframe_size_ratio = 400;
-  participants_[1].downlink.bits_per_second = 2.5e6;
-  join_all();
-  participants_[0].start_media({550e3});
-  run_for(5s);
-  measure_for(15s);
-  const FlowSummary video = summarize_flow(participants_[0], participants_[1], kVideo);
-  ASSERT_GT(video.delivery_ratio, 0);
-  testing::expect_known_issue([&] { EXPECT_EQ(video.delivery_ratio, 1); });
-}
-
 TEST_P(ClientKnownIssueTest, VideoIsCompleteTwoSecondsAfterHeavyLoss) {
   add_participants(6, 3);
   start_call({600e3});

@@ -32,6 +32,18 @@ TEST_P(LargeFrameTest, FrameFromOneCallbackArrivesWhole) {
   EXPECT_EQ(participants_[1].get_flow(sender, 0).deliveries.size(), 5 * (kPacketCount + 60));
 }
 
+TEST_P(LargeFrameTest, KeyframeThatTakesHalfASecondOnTheDownlinkArrives) {
+  add_participants(2, 2);
+  participants_[0].keyframe_size_ratio = 400;
+  participants_[1].downlink.bits_per_second = 2.5e6;
+  join_all();
+  participants_[0].start_media({550e3});
+  run_for(5s);
+  measure_for(15s);
+  const FlowSummary video = summarize_flow(participants_[0], participants_[1], kVideo);
+  EXPECT_EQ(video.delivery_ratio, 1);
+}
+
 TEST_P(LargeFrameTest, OutageWithinAPacedFrameIsNoOverflow) {
   add_participants(2, 2);
   join_all();
