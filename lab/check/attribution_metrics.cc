@@ -203,8 +203,9 @@ Measurement count_wrong_verdicts(const RunModel& model, const Expectation& expec
     }
     const bool is_adjacent =
         hop.kind != HopKind::kRelay && has_dropping_relay(model, drops, hop, recent);
+    // The history lacks the drops at the socket of a paused participant.
     const bool is_participant_down =
-        (hop.kind == HopKind::kUplink || hop.kind == HopKind::kDownlink) &&
+        hop.kind == HopKind::kDownlink &&
         model.get_faults().get_downtime(hop.participant).overlaps(recent);
     const bool is_wrong = expectation.metric == Metric::kAdjacentLinkBlameCount
                               ? is_adjacent

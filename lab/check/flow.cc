@@ -203,8 +203,7 @@ void FlowBuilder::match_deliveries(const SentTrack& track, const Records& receiv
 
   const size_t sequence_count = track.indexes.size();
   std::vector<bool> is_reported(sequence_count);
-  size_t first_offset = sequence_count;  // Of the delivered sequence numbers.
-  size_t last_offset = 0;
+  size_t end_offset = 0;  // After the highest delivered sequence number.
   for (const MediaRecord* record : received) {
     const uint32_t offset = record->sequence - track.first_sequence;
     if (record->kind == RecordKind::kGap) {
@@ -229,13 +228,12 @@ void FlowBuilder::match_deliveries(const SentTrack& track, const Records& receiv
     } else if (flow.packets[index].is_delivered()) {
       add_violation(Metric::kDuplicateCount);
     } else {
-      if (offset < last_offset) add_violation(Metric::kOutOfOrderCount);
+      if (offset < end_offset) add_violation(Metric::kOutOfOrderCount);
       flow.packets[index].delivery_ns = record->time_ns;
-      first_offset = std::min<size_t>(first_offset, offset);
-      last_offset = std::max<size_t>(last_offset, offset);
+      end_offset = std::max(end_offset, size_t{offset} + 1);
     }
   }
-  for (size_t offset = first_offset; offset <= last_offset && offset < sequence_count; ++offset) {
+  for (size_t offset = 0; offset < end_offset; ++offset) {
     if (track.indexes[offset] == kNotSent) continue;
     const Packet& packet = flow.packets[track.indexes[offset]];
     if (is_reported[offset] == packet.is_delivered()) {

@@ -31,7 +31,10 @@ void RelayLosses::add_slow_relay_losses(const Flow& flow) {
         if (!span.targets.contains(relay)) continue;
         for (const Interval& interval : flow.expected_time.intersect(use)) {
           for (const Packet& packet : flow.get_packets(interval)) {
-            if (packet.is_delivered() || packet.is_rejected) continue;
+            if (packet.is_delivered() || packet.is_rejected ||
+                has_home_link_drop(flow, packet.send_ns)) {
+              continue;
+            }
             slow_relay_loss_times_[relay].add({packet.send_ns, packet.send_ns + kFlightNs});
           }
         }
@@ -63,13 +66,18 @@ void RelayLosses::add_flow(const Flow& flow) {
   }
 }
 
+bool RelayLosses::has_home_link_drop(const Flow& flow, int64_t send_ns) const {
+  using enum history::HopKind;
+  const Interval flight{send_ns, send_ns + kFlightNs};
+  return drops_->has_drop({kUplink, flow.sender->get_participant()}, flight) ||
+         drops_->has_drop({kDownlink, flow.receiver->get_participant()}, flight);
+}
+
 bool RelayLosses::is_loss_explained(const Flow& flow, const FaultModel::Path& path,
                                     int64_t send_ns) const {
   using enum history::HopKind;
   const Interval flight{send_ns, send_ns + kFlightNs};
-  return drops_->has_drop({kUplink, flow.sender->get_participant()}, flight) ||
-         drops_->has_drop({kDownlink, flow.receiver->get_participant()}, flight) ||
-         drops_->has_drop({kRelay, 0, path.ingress}, flight) ||
+  return has_home_link_drop(flow, send_ns) || drops_->has_drop({kRelay, 0, path.ingress}, flight) ||
          drops_->has_drop({kRelay, 0, path.egress}, flight) ||
          (path.ingress != path.egress && (drops_->has_relay_link_drop(path.ingress, flight) ||
                                           drops_->has_relay_link_drop(path.egress, flight)));

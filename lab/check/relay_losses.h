@@ -26,6 +26,7 @@ class RelayLosses {
 
  private:
   void add_slow_relay_losses(const Flow& flow);
+  bool has_home_link_drop(const Flow& flow, int64_t send_ns) const;
   bool is_loss_explained(const Flow& flow, const FaultModel::Path& path, int64_t send_ns) const;
 
   const RunModel* model_;

@@ -228,6 +228,39 @@ def blame_stalled_relay_without_loss(builder):
 
 
 @expect_failures()
+def blame_stalled_relay_that_loses_a_packet(builder):
+    builder.add_fault(10, "relay_stall", ["r0"])
+    builder.lost.add(575)
+    builder.add_event("verdict", 13, is_loss=True, hop={**RELAY_LINK, "kind": "relay", "to": ""})
+
+
+@expect_failures("P7 blamed hop has drops")
+def blame_stalled_relay_for_uplink_drop(builder):
+    blame_stalled_relay_that_loses_a_packet(builder)
+    builder.add_event("hop_sample", 12, from_ns=11 * 10**9, hop=UPLINK, packet_count=50,
+                      dropped_count=1)
+
+
+@expect_failures("P7 blamed hop has drops")
+def blame_stalled_relay_that_the_flow_has_left(builder):
+    blame_stalled_relay_that_loses_a_packet(builder)
+    for number in range(2):
+        builder.add_event("relay_use", 5, participant=number, is_uplink=number == 0, relay="r1")
+
+
+@expect_failures("P7 blamed hop has drops")
+def blame_relay_beside_partition(builder):
+    builder.add_fault(10, "partition", ["r0"], side_b=[2])
+    builder.add_verdicts({**RELAY_LINK, "kind": "relay", "to": ""}, 12)
+
+
+@expect_failures("P5 delivery resumes in 1 s", "P8 99.9% arrive without a path fault")
+def stall_beside_lossy_link_of_other_relays(builder):
+    builder.add_fault(10, "link_loss", hops=[{**RELAY_LINK, "from": "r2"}], loss_percent=50)
+    builder.lost.update(range(500, 560))
+
+
+@expect_failures()
 def blame_capped_relay_that_discards(builder, discarding_relay="r1", discard_second=11):
     builder.add_fault(10, "relay_overload", ["r1"])
     builder.add_event("discard_sample", discard_second, from_ns=(discard_second - 1) * 10**9,
@@ -342,4 +375,14 @@ def test_exit_code(modify_history, exit_code, tmp_path):
     if modify_history:
         run_checks(modify_history, tmp_path)
     command = [sys.executable, "-B", "-m", "independent_check", tmp_path]
+    assert subprocess.run(command, capture_output=True).returncode == exit_code
+
+
+@pytest.mark.parametrize("options, simulator_exit_code, exit_code",
+                         [([], 0, 1), (["--exclude=P1"], 0, 1), (["--exclude=P4"], 0, 0),
+                          (["--exclude=P4"], 1, 1)])
+def test_simulation_needs_both_checkers(options, simulator_exit_code, exit_code, tmp_path):
+    run_checks(omit_gap_report, tmp_path)
+    simulator = ["sh", "-c", f'cp "$0"/* "$2"; exit {simulator_exit_code}', tmp_path]
+    command = [sys.executable, "-B", "-m", "independent_check.simulate", *options, "--", *simulator]
     assert subprocess.run(command, capture_output=True).returncode == exit_code

@@ -42,13 +42,22 @@ def has_failed_endpoint(timeline: Timeline, hop: Hop, start: float, end: float) 
         for fault in timeline.get_faults(*SLOW_RELAY_ACTIONS, "partition"))
 
 
+def get_drop_periods(history: History) -> dict[Hop, list[Interval]]:
+    periods: dict[Hop, list[Interval]] = defaultdict(list)
+    for sample in history.events["hop_sample"]:
+        if sample["dropped_count"]:
+            periods[get_hop(sample["hop"])].append((sample["from_ns"] / 1e9, sample["time"]))
+    for loss in history.events["observed_loss"]:
+        for lossy_hop in loss["hops"]:
+            periods[get_hop(lossy_hop)].append((loss["from_ns"] / 1e9, loss["time"]))
+    return periods
+
+
 def get_relay_loss_periods(history: History, timeline: Timeline, flows: list[Flow],
-                           relay: str) -> list[Interval]:
-    """Returns when `relay` was down or cut off, was slow while one of its flows lost packets, or
-    was capped while its drop counters rose."""
-    periods = timeline.downtime[relay] + [
-        (fault.start, fault.end) for fault in timeline.get_faults("partition")
-        if relay in fault.targets | fault.side_b]
+                           drop_periods: dict[Hop, list[Interval]], relay: str) -> list[Interval]:
+    """Returns when `relay` was down, was capped while its drop counters rose, or was slow while a
+    flow through it lost packets that no home link dropped."""
+    periods = list(timeline.downtime[relay])
     caps = [(fault.start, fault.end) for fault in timeline.get_faults("relay_overload")
             if relay in fault.targets]
     periods += [(sample["from_ns"] / 1e9, sample["time"])
@@ -58,32 +67,30 @@ def get_relay_loss_periods(history: History, timeline: Timeline, flows: list[Flo
         [(fault.start, fault.end) for fault in timeline.get_faults(*SLOW_RELAY_ACTIONS)
          if relay in fault.targets], FLIGHT_S, FLIGHT_S)
     for flow in flows if slow_periods else []:
-        if relay not in (history.used_relays[flow.sender.participant, True]
-                         | history.used_relays[flow.receiver.participant, False]):
-            continue
-        for send_times, delivery_times in flow.iterate_expected_packets([]):
+        sender, receiver = flow.sender.participant, flow.receiver.participant
+        use_periods = pad_intervals(history.relay_use_periods[sender, True].get(relay, [])
+                                    + history.relay_use_periods[receiver, False].get(relay, []),
+                                    FLIGHT_S, FLIGHT_S)
+        for send_times, delivery_times in flow.iterate_expected_packets(
+                drop_periods["uplink", sender, "", ""]
+                + drop_periods["downlink", receiver, "", ""]):
             periods += [(second, second + FLIGHT_S)
                         for second in np.unique(np.floor(send_times[np.isnan(delivery_times)]))
-                        if has_overlap(slow_periods, second, second + FLIGHT_S)]
+                        if has_overlap(slow_periods, second, second + FLIGHT_S)
+                        and has_overlap(use_periods, second, second + FLIGHT_S)]
     return periods
 
 
 def check_blame(history: History, timeline: Timeline, flows: list[Flow]) -> Check:
     """Uses P7's goal: the failure of a relay justifies a verdict on it, but not on its links."""
     check = Check("P7 blamed hop has drops")
-    samples = group_by_hop(history.events["hop_sample"])
-    observed_losses: dict[Hop, list[Interval]] = defaultdict(list)
-    for loss in history.events["observed_loss"]:
-        for lossy_hop in loss["hops"]:
-            observed_losses[get_hop(lossy_hop)].append((loss["from_ns"] / 1e9, loss["time"]))
+    drop_periods = get_drop_periods(history)
     for hop, verdicts in group_by_hop(history.events["verdict"]).items():
-        drops = [(sample["from_ns"] / 1e9, sample["time"]) for sample in samples[hop]
-                 if sample["dropped_count"]]
-        drops += observed_losses[hop]
+        drops = list(drop_periods[hop])
         if hop[0] == "downlink":  # The history lacks the drops at a paused client's socket.
             drops += timeline.downtime[hop[1]]
         if hop[0] == "relay":
-            drops += get_relay_loss_periods(history, timeline, flows, hop[2])
+            drops += get_relay_loss_periods(history, timeline, flows, drop_periods, hop[2])
         times = [verdict["time"] for verdict in verdicts if verdict["is_loss"]]
         wrong = [time for time in times if not has_overlap(drops, time - BLAME_MEMORY_S, time)]
         if times:
@@ -146,7 +153,8 @@ def check_lossy_paths(history: History, timeline: Timeline, flows: list[Flow]) -
         if flow.is_video and not flow.has_clean_links:
             continue  # The sender may withhold this video on purpose.
         sender, receiver = flow.sender.participant, flow.receiver.participant
-        ingress, egress = history.used_relays[sender, True], history.used_relays[receiver, False]
+        ingress = history.relay_use_periods[sender, True]
+        egress = history.relay_use_periods[receiver, False]
         for send_times, delivery_times in flow.iterate_expected_packets(exempt):
             lost_times = send_times[np.isnan(delivery_times)]
             for time in failure_times:  # The gap that P5 allows is not sustained loss.

@@ -57,11 +57,12 @@ def check_sequences(flows: list[Flow], unmatched: list[tuple[int, ...]]) -> list
 
 
 def get_link_faults(timeline: Timeline, flow: Flow, heavy_only: bool) -> list[Interval]:
-    """Returns the periods of loss or delay on the flow's home links or on any relay link."""
+    """Returns the periods of loss or delay on the flow's home links or a link of its relays."""
     home_links = {("uplink", flow.sender.participant), ("downlink", flow.receiver.participant)}
     return [(fault.start, fault.end) for fault in timeline.get_faults("link_loss", "link_delay")
             if (not heavy_only or fault.step.get("loss_percent", 0) >= HEAVY_LOSS_PERCENT)
-            and any(hop["kind"] == "relay_link" or (hop["kind"], hop["participant"]) in home_links
+            and any((hop["kind"], hop["participant"]) in home_links
+                    or hop["kind"] == "relay_link" and flow.relays & {hop["from"], hop["to"]}
                     for hop in fault.hops)]
 
 
@@ -103,10 +104,8 @@ def check_delivery_ratio(history: History, timeline: Timeline, flows: list[Flow]
         exempt = pad_intervals(
             rebinds + get_link_faults(timeline, flow, False), BEFORE_FAULT_S, AFTER_FAULT_S)
         without_fault.append((flow, exempt + outages))
-        relays = (history.used_relays[flow.sender.participant, True]
-                  | history.used_relays[flow.receiver.participant, False])
         beside_fault.append((flow, exempt + outside_outages + pad_intervals(
-            timeline.get_relay_outages(1, None if NO_RELAY in relays else frozenset(relays)),
+            timeline.get_relay_outages(1, None if NO_RELAY in flow.relays else flow.relays),
             BEFORE_FAULT_S, AFTER_FAULT_S)))
     return [check_loss("P8 99.9% arrive without a path fault", without_fault),
             check_loss("C2 99.9% arrive while other relays fail", beside_fault)]

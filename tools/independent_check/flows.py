@@ -31,6 +31,8 @@ class Flow:
     is_video: bool
     # Whether the stream has enough packets for its delivery gap to be measured.
     is_continuous: bool
+    # Every relay that ever carried the sender's uplink or the receiver's downlink.
+    relays: frozenset[str]
 
     def select_packets(self, period: Interval) -> tuple[Array, Array]:
         """Returns the send and delivery times of the packets sent in `period`."""
@@ -93,7 +95,9 @@ def build_flow(history: History, timeline: Timeline, sender: Incarnation, receiv
     video = history.get_media_profile(sender.participant)["video"]
     return Flow(sender, receiver, int(sends["track"][0]), sends, receptions, delivery_times,
                 get_expected_periods(timeline, sender, receiver), has_clean_links, is_video,
-                not is_video or has_clean_links and video["fps"] >= MIN_VIDEO_FPS)
+                not is_video or has_clean_links and video["fps"] >= MIN_VIDEO_FPS,
+                frozenset([*history.relay_use_periods[sender.participant, True],
+                           *history.relay_use_periods[receiver.participant, False]]))
 
 
 def build_flows(history: History, timeline: Timeline) -> tuple[list[Flow], list[tuple[int, ...]]]:

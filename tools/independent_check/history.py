@@ -9,6 +9,9 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 
+from .intervals import Interval
+
+RelayPeriods = dict[str, list[Interval]]
 Json = dict[str, Any]
 Array = npt.NDArray[Any]
 
@@ -69,10 +72,14 @@ class History:
         self.calls: dict[int, list[Incarnation]] = defaultdict(list)
         for incarnation in self.incarnations.values():
             self.calls[incarnation.call].append(incarnation)
-        # By participant and `is_uplink`: every relay that ever carried its media.
-        self.used_relays: dict[tuple[int, bool], set[str]] = defaultdict(set)
-        for event in self.events["relay_use"]:
-            self.used_relays[event["participant"], event["is_uplink"]].add(event["relay"])
+        # By participant and `is_uplink`, then by relay: when that relay carried its media.
+        self.relay_use_periods: dict[tuple[int, bool], RelayPeriods] = defaultdict(dict)
+        end_times: dict[tuple[int, bool], float] = {}
+        for event in reversed(self.events["relay_use"]):
+            key = event["participant"], event["is_uplink"]
+            self.relay_use_periods[key].setdefault(event["relay"], []).append(
+                (event["time"], end_times.get(key, math.inf)))
+            end_times[key] = event["time"]
 
     def get_home_link(self, participant: int) -> Json:
         classes: list[Json] = self.scenario["home_links"]["classes"]

@@ -1,11 +1,16 @@
 listcast_add_library(sim_scenario listcast_sim listcast_lab_runner)
 
 # Runs scenarios/<path>.json on simulated time, so the result does not depend on the machine's load.
+# The independent checker reads its history too, apart from the checks that EXCLUDE names.
 function(listcast_add_scenario_test path)
+  cmake_parse_arguments(PARSE_ARGV 1 test "" "" EXCLUDE)
+  list(TRANSFORM test_EXCLUDE PREPEND --exclude=)
   string(REPLACE "/" "." name scenario.${path})
-  add_test(NAME ${name}
-    COMMAND listcast-sim --scenario ${PROJECT_SOURCE_DIR}/scenarios/${path}.json ${ARGN})
-  set_tests_properties(${name} PROPERTIES LABELS scenario)
+  add_test(NAME ${name} COMMAND /usr/bin/python3 -B -m independent_check.simulate ${test_EXCLUDE} --
+    $<TARGET_FILE:listcast-sim> --scenario ${PROJECT_SOURCE_DIR}/scenarios/${path}.json
+    ${test_UNPARSED_ARGUMENTS})
+  set_tests_properties(${name} PROPERTIES
+    LABELS scenario ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tools)
 endfunction()
 
 file(GLOB fault_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/faults/*.json)
@@ -14,24 +19,30 @@ foreach(fault_file IN LISTS fault_files)
   listcast_add_scenario_test(faults/${stem} --call-count 12)
 endforeach()
 listcast_add_scenario_test(every-action)
-listcast_add_scenario_test(shared-link-faults)
+# These faults nearly stop home links.
+listcast_add_scenario_test(shared-link-faults EXCLUDE P5 "C5 offered")
+listcast_add_scenario_test(stability/link-stall EXCLUDE P5 "P8 99.9%")
 listcast_add_scenario_test(relays/failure-series --call-count 4)
 listcast_add_scenario_test(relays/slow-relay --call-count 4)
-listcast_add_scenario_test(relays/hot-relay --call-count 40 --relay-speed 0.2)
-listcast_add_scenario_test(relays/full-site --call-count 32 --relay-speed 0.2)
-listcast_add_scenario_test(relays/all-overloaded --call-count 9 --relay-speed 0.06)
+# A history does not record the CPU cap of --relay-speed as a fault.
+listcast_add_scenario_test(relays/hot-relay --call-count 40 --relay-speed 0.2 EXCLUDE P7 "P8 99.9%")
+listcast_add_scenario_test(relays/full-site --call-count 32 --relay-speed 0.2 EXCLUDE P7 "P8 99.9%")
+listcast_add_scenario_test(relays/all-overloaded --call-count 9 --relay-speed 0.06
+  EXCLUDE P5 P7 "P8 99.9%")
 listcast_add_scenario_test(attribution/hidden-loss)
 listcast_add_scenario_test(attribution/small-losses)
 # Each simulated relay is sized for its load before the stall, which this churn can double at 10 calls.
 listcast_add_scenario_test(stability/host-stall --call-count 30)
-listcast_add_scenario_test(attribution/one-overloaded)
-listcast_add_scenario_test(attribution/overload --call-count 12)
-listcast_add_scenario_test(attribution/relay-faults --call-count 12)
-listcast_add_scenario_test(stability/link-stall)
+# No relay with room is reachable, so audio is shed too.
+listcast_add_scenario_test(attribution/one-overloaded EXCLUDE "C5 audio")
+listcast_add_scenario_test(attribution/overload --call-count 12 EXCLUDE "C5 audio")
+# Their directory gets under 20 requests per second, which vary by more than C4's ratio.
+listcast_add_scenario_test(attribution/relay-faults --call-count 12 EXCLUDE C4)
+listcast_add_scenario_test(stability/relay-link-lossy EXCLUDE C4)
 listcast_add_scenario_test(stability/relay-link-50)
 listcast_add_scenario_test(stability/relay-link-95)
-listcast_add_scenario_test(stability/relay-link-lossy)
-listcast_add_scenario_test(independent/degraded-relays)
+# The file checks C5 during its fallback. Before it, senders probe their uplinks' rates.
+listcast_add_scenario_test(independent/degraded-relays EXCLUDE "C5 offered")
 foreach(seed 3105 3219 3276 7305 7312 7317 7329 7338)
   listcast_add_scenario_test(independent/overload-${seed})
 endforeach()
@@ -39,7 +50,8 @@ endforeach()
 file(GLOB home_link_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/home-links/*.json)
 foreach(home_link_file IN LISTS home_link_files)
   cmake_path(GET home_link_file STEM stem)
-  listcast_add_scenario_test(home-links/${stem})
+  # C4 covers the loss of one site, not of all relays. Each file has its own window for C5's load.
+  listcast_add_scenario_test(home-links/${stem} EXCLUDE C4 "C5 offered")
 endforeach()
 # A known issue (README.md): the first check must fail, and no other one.
 set_tests_properties(scenario.home-links.mixed-call PROPERTIES

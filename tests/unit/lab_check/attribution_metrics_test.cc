@@ -141,6 +141,17 @@ TEST_F(AttributionMetricsTest, CountsVerdictOnStalledRelayUnlessItOverflowedOrLo
   events = without_overflow;
   drop_packets(0, 1, 6, 7);
   EXPECT_EQ(measure_metric(kFalseBlameCount), 0);
+  add_drops({HopKind::kUplink, 0}, 6, 7, 1000);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 1);
+}
+
+TEST_F(AttributionMetricsTest, ParticipantPauseJustifiesVerdictOnlyOnItsDownlink) {
+  add_fault(5, {.action = FaultAction::kPause}, {.target = {.participants = {1}}});
+  add_fault(7, {.action = FaultAction::kResume}, {.target = {.participants = {1}}});
+  add_verdict(8, {HopKind::kDownlink, 1});
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 0);
+  add_verdict(8, {HopKind::kUplink, 1});
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 1);
 }
 
 TEST_F(AttributionMetricsTest, CountsVerdictOnCappedRelayUnlessItsCountersRoseUnderTheCap) {

@@ -88,6 +88,13 @@ TEST_F(FlowMetricsTest, CountsEachKindOfWrongDelivery) {
   EXPECT_EQ(measure_metric(kInvalidDeliveryCount), 4);
 }
 
+TEST_F(FlowMetricsTest, CountsUnreportedGapBeforeTheFirstDelivery) {
+  rewrites.emplace_back([](Transfer& transfer) {
+    if (transfer.matches(0, 1, -4, -3.99)) transfer.records.clear();
+  });
+  EXPECT_EQ(measure_metric(kUnreportedGapCount), 1);
+}
+
 TEST_F(FlowMetricsTest, CountsDeliveriesAfterLeaveUntilNextJoin) {
   add_outcome(11, 1, add_request(10, 1, RequestKind::kSourceLeave, 0), Result::kSaved, 4);
   add_outcome(15.5, 1, add_request(15, 1, RequestKind::kSourceJoin, 0), Result::kSaved, 5);

@@ -1,0 +1,28 @@
+# Both checkers excused too much, and CI never ran the independent one on the product
+
+**Found by** the test audit of 0.4.0.
+
+| Row | Was excused | Test that failed before |
+|---|---|---|
+| 1, #5 | Blame on a slow relay, for a packet that a home link dropped, or of a flow that had left the relay | `CountsVerdictOnStalledRelayUnlessItOverflowedOrLostAPacket`, `blame_stalled_relay_for_uplink_drop`, `blame_stalled_relay_that_the_flow_has_left` |
+| 3.8 | A missing gap report before a flow's first delivery | `CountsUnreportedGapBeforeTheFirstDelivery` |
+| 3.11 | Blame on a paused participant's uplink | `ParticipantPauseJustifiesVerdictOnlyOnItsDownlink` |
+| 3.12 | Blame on any relay that a partition names | `blame_relay_beside_partition` |
+| 3.15 | Every flow's gaps and loss, during a fault of any relay link | `stall_beside_lossy_link_of_other_relays` |
+
+No scenario test failed the narrower rules.
+
+## Row 3.2: the independent checker on the 51 scenario tests
+
+It costs 0.4 to 12 s of CPU per scenario. 35 passed every check, and all passed P1 to P4 and P6. The others:
+
+| Scenarios | Failed check | Reading |
+|---|---|---|
+| `hot-relay`, `full-site`, `all-overloaded` | P7, P8's ratio, P5 | `--relay-speed` caps the relays without a fault in the history |
+| `shared-link-faults`, `link-stall` | P5, P8's ratio, C5's load | The home links are nearly stopped; no relay fails |
+| `one-overloaded`, `overload` | Audio gaps of 1.7 and 1.04 s (0.4.0: 2.4 s in the first) | Every reachable relay has 20% of the CPU that it needs. No promise covers this; it misses Q5. |
+| `relay-faults`, `relay-link-lossy` | C4: 16 against 12, and 3 against 2 requests per second | Noise |
+| Five `fallback-*` | C4: 153 to 371 requests in the second of the return of all relays, against 13 to 17 (`fallback-5mbps`: 323 from 48 clients; 0.4.0: 177) | Not the loss of one site, but a burst: find L1 |
+| `fallback-2mbps`, `degraded-relays` | 1.10 times the uplink in a call's first seconds, with all relays up | The search for the rate, not a fallback |
+
+Each of these leaves out only the named checks. Rows 3.3 and 3.14 are not restored in the independent checker.
