@@ -10,3 +10,8 @@ a bound for 6 s, so the relayed video's burst added to a full window.
 **Test.** `sim.seed_1338`. It now offers 0.88 times the rate.
 
 **Cost.** Relayed video keeps that bound for 2 s after such a fallback.
+
+## Again, with a bound just above the demand (seed 921255)
+
+The search had ended at 1.8 Mbps for a demand of 1.67, so the link did not count as full, and the sender offered 1.04 times its uplink. A bound that a
+search has left below the *sufficient* rate now counts. `DirectLimitTest.LimitOutlastsCopiesThatFillABoundWhichNoSearchHasRaised` shows it; the seed's timing has shifted.

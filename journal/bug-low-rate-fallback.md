@@ -19,3 +19,18 @@ has shown no limit. A search without a pacer ends at the sufficient rate.
 **Open.** The stop is now 3.1 to 3.9 s, and was 5.7 s in one of four runs with 3% loss. `LowRateVideoStartsSoonInAFallback` asks for 2 s and is expected to fail.
 
 **Cost.** One probe can last 200 ms instead of 100.
+
+## Second attempt
+
+The doubling probes used up the search's room just before one would have exceeded the bucket. A first search on a link without any sign of a limit may now send half of what a
+probe has carried, up to 950 kbps, and a probe that fits the bucket lasts 50 ms while the budget is short. After a policer, a probe that exceeds the bucket by less than half is sent once it has waited for a window; before, none was ever sent below about 1 Mbps (B6).
+
+| Simulated stop of the video | Before | With the room | And short probes |
+|---|---|---|---|
+| 3 members, 300 kbps | 3.4 s | 1.9 to 3.4 s | 1.9 to 2.1 s |
+| 3 members, 150 kbps | 3.6 to 4.0 s | 2.0 to 3.1 s | 1.9 to 2.1 s |
+| 6 members, 300 kbps | not run | 3.3 s | 3.2 to 3.4 s |
+| Through a forwarder without media of its own | about 5 s | about 3 s | about 3 s |
+
+In larger calls the audio's copies take that room, so `LowRateVideoStartsSoonInAFallback` now has six members. `FallbackTest.LowRateVideoOfASmallCallWaitsForNoWindowOfTheLimit` has the
+three. The cost: an uplink under 950 kbps with a deep bucket can be exceeded once.

@@ -1,18 +1,33 @@
-# One slow receiver took all video from a sender without a relay (T12-6)
+# One slow receiver took all video from a sender without a relay (T12-6, T18-2)
 
-**Found by** an independent tester on real processes: beside an 800 kbps downlink, the healthy receiver decoded nothing for 40 s.
+**Found by** independent testers on real processes: beside an 800 kbps downlink, the healthy receiver decoded nothing for 40 s.
 
-**Cause.** The search of the uplink's bound padded every direct session, so it ended at the slow receiver's queue.
+**Cause.** All direct paths fed one sequence of samples, so one receiver's queue or loss passed for the uplink's. The search that could refute this padded
+the slow path too.
 
-**Fix.** Receivers that restrict their video get no padding, unless all do.
+**First fix, too narrow.** Receivers with any `declined_tracks` got no padding. Any preference or known capacity sets that mask (T18-2), and a downlink that slows
+during the fallback is not measured by its member.
 
-**Test.** `FallbackTest.SlowReceiverTakesNoVideoFromASenderWithoutARelay`.
+**Fix.** `PathClassifier` measures each direct path by itself. Neither a FIFO nor a fair queue holds back one path while another passes more without delay, so
+such a path has its own bottleneck. It leaves the uplink's samples, gets no padding, and only the video that fits its rate. If only audio runs on the other paths, the
+uplink's rate falls as before, the path comes last, and a first search runs on the others. A forwarder offers no more than its downlink.
 
-**Open.** In calls of five on real processes, the healthy receiver still waited for 8 to 18 s, probably while the slow member was the forwarder. A downlink that slows during the fallback is not measured by its member, and the video's own queue and loss then count as the sender's. Ignoring the worst path
-was not built: a fair queue on the uplink also delays and drops unevenly, so that could break C5. `DownlinkThatSlowsDuringAFallbackTakesNoVideoFromOthers` is expected to fail.
+**Not built.** Only ignoring the worst path: the first copy of each frame can take all tokens of the uplink's policer, so the path must lose its load too.
 
-**Cost.** The other receivers get more of the padding.
+| Simulated, worst healthy receiver over 40 s, 8 seeds | Before | After |
+|---|---|---|
+| Call of 3, `max_layer` set | 0 to 99% | over 92% |
+| Call of 3, the downlink slows or is policed meanwhile | 1 to 97% | over 92% |
+| Call of 5, the forwarder's downlink slows | 1 to 94% | 71 to 100% |
 
-**T18-2 (open).** A second tester set `max_layer` at the receivers, and 11 of 12 healthy ones got no frame for 30 s. Any preference or known capacity sets `declined_tracks`,
-so every session counts as limited, and the slow one is padded again. No fix was tried; the sender needs to know why a receiver declines.
-`SlowReceiverTakesNoFallbackVideoFromOneWithALayerLimit` is expected to fail.
+**Wrong guesses.** Comparing the paths only while the queued datagrams *entered* missed a 300 kbps link, whose whole history is one keyframe's burst. Returning a path to
+full trust at its retry gave it the scarce copy again. An unpadded slow path's audio queue still ended searches, so its delay is ignored during a probe. A later search
+never got a budget beside simulcast video, hence the first search.
+
+**Tests.** `FallbackTest.SlowReceiverTakesNoVideoFromASenderWithoutARelay`, `SlowReceiverTakesNoFallbackVideoFromOneWithALayerLimit`,
+`DownlinkThatSlowsDuringAFallbackTakesNoVideoFromOthers` and `PolicedDownlinkTakesNoFallbackVideoFromOthers`. `UplinkPolicerThatBeginsDuringAFallbackIsNotExceeded` guards C5.
+
+**Open.** A forwarder's path is the only one with video, and looks like a fair queue on the uplink. `ForwarderWhoseDownlinkSlowsTakesNoVideoFromOthers` is expected to fail.
+
+**Cost.** A second controller per direct path. Each retry overloads the slow downlink, which loses up to 6% of its audio (simulated, simulcast). A downlink that
+recovers waits up to 30 s for its video.

@@ -22,6 +22,8 @@ class BoundSearch {
 
   std::optional<ProbeRequest> update_search(TimePoint now, const CapacityBound& bound,
                                             const Input& input);
+  // The last search has ended at another link's rate, so the next is due.
+  void skip_interval() { end_time_ = TimePoint::min(); }
   bool is_searching() const { return search_.has_value(); }
   bool is_probing() const { return search_ && search_->is_running; }
   bool has_completed_search() const { return interval_ > 0ns; }

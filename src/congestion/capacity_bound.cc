@@ -66,6 +66,7 @@ bool CapacityBound::add_loss(const Sample& sample) {
   }
   loss_history_ = loss_history_ << 1 | 1;
   clean_bit_count_ = 0;
+  dropped_bit_count_ += count_bits(sample);
   const int burst_count = std::popcount(loss_history_ & ~(loss_history_ << 1));
   return burst_count >= kMinPolicedBurstCount ||
          std::popcount(loss_history_) >= 3 * kMinPolicedBurstCount;
@@ -76,7 +77,7 @@ void CapacityBound::extend_saturation(const Sample& sample, Duration max_jitter)
       sample.departure_time > saturation_.end_time + kMeasurementInterval / 2) {
     saturation_.start_time =
         sample.is_lost ? sample.entry_time : sample.departure_time - sample.overtaking_duration;
-    saturated_bit_count_ = 0;
+    saturated_bit_count_ = dropped_bit_count_ = 0;
     // What entered before a drop may arrive after it, but has taken its tokens before.
     drop_time_ = sample.is_lost ? sample.entry_time : TimePoint::min();
   }
@@ -85,10 +86,23 @@ void CapacityBound::extend_saturation(const Sample& sample, Duration max_jitter)
   if (saturation_.get_rate() > 0) estimate_ = saturation_.get_rate();
   // A shorter queue may be a receiver's.
   if (saturation_.get_duration() < kMeasurementInterval * (sample.is_lost ? 2 : 5) / 4) return;
-  if (sample.is_lost) policed_rate_ = saturation_.get_rate();
   // An empty bucket may have almost enough tokens for one datagram, and paths reorder by one.
-  raise_rate(saturation_.bit_count - 2 * kMaxDatagramBitCount,
-             saturation_.get_duration() + max_jitter);
+  const double bit_count = saturation_.bit_count - 2 * kMaxDatagramBitCount;
+  const Duration duration = saturation_.get_duration() + max_jitter;
+  if (sample.is_lost) return follow_drops(bit_count, duration);
+  raise_rate(bit_count, duration);
+}
+
+void CapacityBound::follow_drops(double bit_count, Duration duration) {
+  policed_rate_ = saturation_.get_rate();
+  const double expected_bit_count = bits_per_second_ * to_seconds(saturation_.get_duration());
+  // The link was offered more than the bound, and has passed less.
+  if (saturation_.get_duration() >= 2 * kMeasurementInterval &&
+      kFillRatio * (saturation_.bit_count + dropped_bit_count_) > expected_bit_count &&
+      saturation_.bit_count + kMaxDatagramBitCount < expected_bit_count) {
+    bits_per_second_ = lossless_bits_per_second_;
+  }
+  bits_per_second_ = std::max(bits_per_second_, bit_count / to_seconds(duration));
 }
 
 double CapacityBound::get_bucket_bit_count() const {
@@ -116,14 +130,23 @@ void CapacityBound::update_periods(const Sample& sample) {
 }
 
 void CapacityBound::raise_rate(double bit_count, Duration duration) {
-  bits_per_second_ =
-      std::max(bits_per_second_, bit_count / to_seconds(std::max<Duration>(duration, 1ms)));
+  lossless_bits_per_second_ = std::max(lossless_bits_per_second_,
+                                       bit_count / to_seconds(std::max<Duration>(duration, 1ms)));
+  bits_per_second_ = std::max(bits_per_second_, lossless_bits_per_second_);
 }
 
 void CapacityBound::handle_unlimited_flow() {
   if (saturation_.has_drops && last_entry_time_ > saturation_.end_time + 2 * kMaxBucketDuration) {
     forget_policer();
   }
+}
+
+void CapacityBound::forget_saturation(TimePoint time) {
+  loss_history_ = 0;
+  if (saturation_.end_time <= time) return;
+  saturation_ = {};
+  queue_time_ = {};
+  forget_policer();
 }
 
 void CapacityBound::forget_policer() {
@@ -142,6 +165,7 @@ void CapacityBound::handle_capacity(double capacity) {
     drop_time_ = last_entry_time_;
   }
   bits_per_second_ = std::min(bits_per_second_, capacity);
+  lossless_bits_per_second_ = std::min(lossless_bits_per_second_, capacity);
 }
 
 }  // namespace listcast::congestion

@@ -37,6 +37,8 @@ class CapacityBound {
   // Nothing limits the flow. A policer would have led to a limit by now, so earlier drops were
   // random.
   void handle_unlimited_flow();
+  // A saturation that ended after `time` was another link's.
+  void forget_saturation(TimePoint time);
 
   // In bits per second, with IP and UDP headers.
   double get_rate() const { return bits_per_second_; }
@@ -59,11 +61,14 @@ class CapacityBound {
   bool add_delivery(const Sample& sample, Duration min_queue_delay);
   bool add_loss(const Sample& sample);
   void extend_saturation(const Sample& sample, Duration max_jitter);
+  void follow_drops(double bit_count, Duration duration);
   void update_periods(const Sample& sample);
   void forget_policer();
   void raise_rate(double bit_count, Duration duration);
 
   double bits_per_second_ = 0;
+  // The same without the series of drops. Random loss can begin one while a bucket has tokens.
+  double lossless_bits_per_second_ = 0;
   TimePoint last_entry_time_ = TimePoint::min();
   TimePoint last_departure_time_;
   TimePoint queue_time_;
@@ -81,6 +86,7 @@ class CapacityBound {
   std::optional<double> estimate_;
   // Delivered since the start of `saturation_`, and entered after `drop_time_`.
   double saturated_bit_count_ = 0;
+  double dropped_bit_count_ = 0;
   TimePoint drop_time_;
 
   // Each is the time since a bucket was full, for buckets that fill at 1, 2 and 4 times the bound.

@@ -60,10 +60,6 @@ Samples find_lossy_suffix(Samples samples, double random_loss_ratio) {
   return samples.last(best_count);
 }
 
-Duration get_send_duration(Samples samples) {
-  return samples.empty() ? 0ns : samples.back().entry_time - samples.front().entry_time;
-}
-
 // Jitter also delays many datagrams in a row, but by far less than sending at `load_ratio` would.
 bool is_queue_from_probe(Samples queued, Duration initial_queue_delay, double load_ratio) {
   const Duration duration = get_send_duration(queued);

@@ -9,10 +9,6 @@ namespace listcast::congestion {
 namespace {
 
 constexpr Duration kHistoryDuration = 5 * kMeasurementInterval;
-// For a link that has to be limited before it has carried anything.
-constexpr double kInitialBitsPerSecond = 1e6;
-// Above the jitter of Wi-Fi, and above the queue that delay-based flows keep.
-constexpr Duration kStandingQueueDelay = 30ms;
 // More than jitter delays in a row.
 constexpr size_t kMinBurstSampleCount = 16;
 // More than the error of a rate over one measurement interval.
@@ -99,6 +95,13 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
     peak_rates_ = {0, peak_rates_[0]};
   }
   if (get_rate()) peak_rates_[0] = std::max(peak_rates_[0], limit_.bits_per_second);
+}
+
+void CongestionController::exclude_path(TimePoint now, PathId path_id) {
+  merger_.discard_path(path_id);
+  history_.clear();
+  loss_classifier_.reset();
+  if (!get_measured_capacity()) bound_.forget_saturation(now - kMinSearchInterval / 2);
 }
 
 void CongestionController::set_demand(Demand demand) {

@@ -45,6 +45,8 @@ class CongestionController {
   void ignore_loss_until(TimePoint time) { loss_start_time_ = time; }
   // The remote clock or the route has changed.
   void remove_path(PathId path_id) { merger_.remove_path(path_id); }
+  // The recent queue and loss were those of a bottleneck that only `path_id` has.
+  void exclude_path(TimePoint now, PathId path_id);
   bool is_update_due(TimePoint now) const { return now - update_time_ >= kMeasurementInterval / 5; }
   // Call after a group of packets, if it is due. `round_trip_time` is without queues.
   void update_rate(TimePoint now, Duration round_trip_time);
@@ -69,6 +71,7 @@ class CongestionController {
   std::optional<double> get_measured_capacity() const;
   // Only a sender has one.
   const CapacityBound& get_bound() const { return bound_; }
+  Samples get_history() const { return history_; }
   double get_carried_rate() const { return carried_bits_per_second_; }
   double get_random_loss_ratio() const { return loss_classifier_.get_random_loss_ratio(); }
   std::optional<ProbeRequest> poll_probe_request() { return prober_.poll_request(); }

@@ -46,11 +46,19 @@ void FeedbackMerger::add_packet(TimePoint now, PathId path_id, const PacketFeedb
   path->last_entry_time = entry_time;
   pending_samples_.insert(
       std::ranges::upper_bound(pending_samples_, entry_time, {}, &Sample::entry_time),
-      {entry_time, std::min(now, entry_time + queue_delay), packet.size, !packet.arrival_time});
+      {{entry_time, std::min(now, entry_time + queue_delay), packet.size, !packet.arrival_time},
+       path_id});
 }
 
 void FeedbackMerger::remove_path(PathId path_id) {
   std::erase_if(paths_, [&](const Path& path) { return path.id == path_id; });
+}
+
+void FeedbackMerger::discard_path(PathId path_id) {
+  remove_path(path_id);
+  std::erase_if(pending_samples_,
+                [&](const PendingSample& sample) { return sample.path_id == path_id; });
+  last_sample_.departure_time = last_sample_.entry_time;
 }
 
 void FeedbackMerger::add_arrival(TimePoint now, Path& path, const Arrival& arrival) {

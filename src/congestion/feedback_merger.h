@@ -35,6 +35,8 @@ class FeedbackMerger {
 
   void add_packet(TimePoint now, PathId path_id, const PacketFeedback& packet);
   void remove_path(PathId path_id);
+  // Also drops its pending samples, and ends the effect of its queue on later samples.
+  void discard_path(PathId path_id);
   // Appends the samples up to the time that every active path has reported.
   void release_samples(TimePoint now, std::vector<Sample>& samples);
   // Returns the queue delay that most of the bytes have had throughout the last measurement
@@ -48,6 +50,10 @@ class FeedbackMerger {
     Duration time;
     Duration one_way_delay;
     uint32_t size = 0;
+  };
+
+  struct PendingSample : Sample {
+    PathId path_id = 0;
   };
 
   struct Path {
@@ -79,7 +85,7 @@ class FeedbackMerger {
   Side side_;
   std::vector<Path> paths_;
   bool has_single_path_ = true;
-  std::vector<Sample> pending_samples_;
+  std::vector<PendingSample> pending_samples_;
   Sample last_sample_{TimePoint::min(), TimePoint::min()};
 };
 

@@ -12,12 +12,6 @@ Samples trim_lost_samples(Samples samples) {
   return samples;
 }
 
-double sum_delivered_bits(Samples samples) {
-  double bit_count = 0;
-  for (const Sample& sample : samples) bit_count += sample.is_lost ? 0 : 8.0 * sample.size;
-  return bit_count;
-}
-
 double divide_by_duration(double bit_count, Duration duration) {
   return duration > 0ns ? bit_count / to_seconds(duration) : 0;
 }
@@ -29,6 +23,16 @@ Samples get_recent_samples(Samples samples, Duration duration) {
   const TimePoint start_time = samples.back().departure_time - duration;
   return {std::ranges::lower_bound(samples, start_time, {}, &Sample::departure_time),
           samples.end()};
+}
+
+Duration get_send_duration(Samples samples) {
+  return samples.empty() ? 0ns : samples.back().entry_time - samples.front().entry_time;
+}
+
+double sum_delivered_bits(Samples samples) {
+  double bit_count = 0;
+  for (const Sample& sample : samples) bit_count += sample.is_lost ? 0 : 8.0 * sample.size;
+  return bit_count;
 }
 
 double compute_loss_ratio(Samples samples) {

@@ -26,9 +26,13 @@ using Samples = std::span<const Sample>;
 
 // The shortest interval over which a rate or a queue is measured: three video frames.
 inline constexpr Duration kMeasurementInterval = 100ms;
+// Above the jitter of Wi-Fi, and above the queue that delay-based flows keep.
+inline constexpr Duration kStandingQueueDelay = 30ms;
 
 // Audio and the least video.
 inline constexpr double kMinBitsPerSecond = 150e3;
+// For a link that has to be limited before it has carried anything.
+inline constexpr double kInitialBitsPerSecond = 1e6;
 inline constexpr double kMaxDatagramBitCount = 8 * 1500;
 // A token bucket holds at most this much of its rate.
 inline constexpr Duration kMaxBucketDuration = 1s;
@@ -42,6 +46,8 @@ inline constexpr double kFillRatio = 0.9;
 // Returns the samples that departed within `duration` of the last one.
 Samples get_recent_samples(Samples samples, Duration duration);
 
+Duration get_send_duration(Samples samples);
+double sum_delivered_bits(Samples samples);
 double compute_loss_ratio(Samples samples);
 
 // The rates are in bits per second, and 0 if the samples span no time.

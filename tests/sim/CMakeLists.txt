@@ -15,11 +15,9 @@ listcast_add_simulator(listcast-sim)
 add_test(NAME sim.batch COMMAND listcast-sim --count 200)
 # A paused replica stores an address from before a NAT rebinding; a site is cut just after its return.
 # Relayed video follows direct copies that have filled the uplink's bound.
-foreach(seed 13482 58216 1338)
+foreach(seed 13482 58216 1338 921255)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
-# A known issue (README.md): the load at the relays' return exceeds an uplink.
-add_test(NAME sim.seed_921255 COMMAND listcast-sim --seed 921255 --expect-failure C5)
 # A known issue (README.md): a loss verdict outlasts its last drop by over 20 s.
 add_test(NAME sim.seed_930719 COMMAND listcast-sim --seed 930719 --expect-failure P7)
 add_test(NAME sim.replay COMMAND listcast-sim --seed 1000 --count 12 --check-replay)

@@ -22,9 +22,11 @@ void DirectLimit::set_load(TimePoint now, const DirectLoad& load) {
   }
   peak_demand_ = std::max(peak_demand_, load.demand);
   is_fallback_ |= !load.has_relay;
-  // A bound that a whole search has left below the demand is no longer loose.
-  const bool is_link_full = !is_bound_loose() || peak_demand_ > get_max_rate() ||
-                            (search_.has_completed_search() && peak_demand_ > get_proven_rate());
+  // A bound that a whole search has left below the sufficient rate is no longer loose.
+  const bool is_link_full =
+      !is_bound_loose() || peak_demand_ > get_max_rate() ||
+      (search_.has_completed_search() &&
+       std::max(peak_demand_, get_target_rate(kProbeGain)) > get_proven_rate());
   end_time_ = is_link_full ? now + link::MeanRateLimiter::kWindow : TimePoint::min();
 }
 
@@ -75,6 +77,11 @@ double DirectLimit::get_mean_rate() const {
     rate = std::max(rate, std::min(add_headroom(rate), 3 * load_.audio_rate));
   if (search_.is_searching())
     rate = std::max(rate, load_.audio_rate + kMinSharedVideoBitsPerSecond);
+  // That room ends just before the probes exceed a token bucket. More is used only once all of it
+  // has passed without a queue or a drop.
+  if (search_.is_first_search() && std::isinf(get_estimated_rate()))
+    rate = std::max(rate, std::min(uplink_.get_carried_rate() / 2,
+                                   kPacingRatio * congestion::kInitialBitsPerSecond));
   // Relayed video is never withheld, so it would leave no room to refute a false limit.
   // A policer builds no queue that would stop the probes.
   const bool is_policed =

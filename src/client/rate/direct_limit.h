@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/common/peer.h"
 #include "congestion/bound_search.h"
 #include "congestion/congestion_controller.h"
 
@@ -15,6 +16,8 @@ struct DirectLoad {
   bool has_relay = false;
   // False once every receiver is back on a relay.
   bool has_copies = false;
+  // The peers that decline the best layer of some video, perhaps for a slow downlink.
+  PeerMask restricted_peers = 0;
 };
 
 // Direct copies multiply the load at once, so they are sent only within a lower bound of the
@@ -46,6 +49,9 @@ class DirectLimit {
 
   // `spare_byte_count` is what the limit over 2 s allows now.
   std::optional<congestion::ProbeRequest> update_search(TimePoint now, double spare_byte_count);
+  void skip_search_interval() { search_.skip_interval(); }
+  // The next search is a first one again, and so has the room of the direct video.
+  void restart_search() { search_ = {}; }
   bool is_probing() const { return search_.is_probing(); }
 
  private:

@@ -42,8 +42,7 @@ size_t count_outage_losses(RateController::PacketResults results) {
 
 // Ignores the loss of an outage, and of what was sent before `loss_start_time`.
 void add_results(TimePoint now, const link::Session& session, RateController::PacketResults results,
-                 TimePoint loss_start_time, bool is_delay_ignored,
-                 congestion::CongestionController& controller) {
+                 TimePoint loss_start_time, bool is_delay_ignored, auto& controller) {
   uint32_t size = 0;
   for (size_t index = 0; index < results.size(); ++index) {
     if (index == 0 || results[index - 1].arrival_time)
@@ -74,6 +73,7 @@ void send_control(TimePoint now, link::Session& session, const wire::DownlinkCon
 void RateController::handle_established(TimePoint now, link::Session& session) {
   uplink_.remove_path(get_path_id(session));
   downlink_.remove_path(get_path_id(session));
+  path_classifier_.remove_path(get_path_id(session));
   if (session.get_tag() == kRelaySessionTag && downlink_pacing_kbps_ != 0) {
     send_control(now, session, {downlink_pacing_kbps_});
   }
@@ -83,15 +83,47 @@ void RateController::handle_acknowledgements(TimePoint now, const link::Session&
                                              PacketResults results) {
   if (has_host_stalled(now) || is_abandoned_relay(session)) return;
   if (!uplink_.get_rate()) uplink_unlimited_time_ = now;
-  // A relay reports what its outage has lost once it is back.
-  add_results(now, session, results, has_remote_loss(now, session) ? kNever : relay_change_time_,
-              is_beside_relayed_video(session), uplink_);
+  if (session.get_tag() != kRelaySessionTag && !has_relayed_and_direct_load())
+    add_results(now, session, results, relay_change_time_, /*is_delay_ignored=*/false,
+                path_classifier_);
+  if (!path_classifier_.has_own_bottleneck(get_path_id(session))) {
+    // A relay reports what its outage has lost once it is back.
+    add_results(now, session, results, has_remote_loss(now, session) ? kNever : relay_change_time_,
+                is_beside_relayed_video(session) || is_beside_probe(session), uplink_);
+  }
   if (session.get_tag() == kRelaySessionTag && !results.empty())
     relay_acknowledged_time_ = results.back().send_time;
   if (!uplink_.is_update_due(now)) return;
-  if (direct_limit_ && direct_limit_->is_probing()) uplink_.handle_bound_probe(now);
-  uplink_.update_rate(now, get_round_trip_time(now));
+  update_uplink_rate(now);
   update_uplink_pacer(now);
+}
+
+void RateController::update_uplink_rate(TimePoint now) {
+  const Duration round_trip_time = get_round_trip_time(now);
+  for (const congestion::PathId path_id : path_classifier_.classify_paths(now, round_trip_time)) {
+    uplink_.exclude_path(now, path_id);
+    if (direct_limit_) direct_limit_->skip_search_interval();
+  }
+  if (direct_limit_ && direct_limit_->is_probing()) uplink_.handle_bound_probe(now);
+  const double previous_bound = uplink_.get_bound().get_rate();
+  uplink_.update_rate(now, round_trip_time);
+  if (uplink_.get_bound().get_rate() < kFillRatio * previous_bound && direct_limit_ &&
+      path_classifier_.suspect_congested_path(now))
+    direct_limit_->restart_search();
+}
+
+double RateController::get_path_capacity(const Peer& peer) const {
+  constexpr double kUnlimited = std::numeric_limits<double>::infinity();
+  const link::Session* session =
+      peer.route == Route::kDirect ? peer.find_direct_session() : nullptr;
+  return session != nullptr
+             ? path_classifier_.get_capacity(get_path_id(*session)).value_or(kUnlimited)
+             : kUnlimited;
+}
+
+bool RateController::may_have_own_bottleneck(const Peer& peer) const {
+  const link::Session* session = peer.find_direct_session();
+  return session != nullptr && path_classifier_.may_have_own_bottleneck(get_path_id(*session));
 }
 
 void RateController::handle_arrivals(TimePoint now, const link::Session& session,
@@ -149,8 +181,9 @@ Duration RateController::get_backlog(Route route) const {
   for (const link::Session* session : list_media_sessions()) {
     if (route == Route::kRelay && session->get_tag() != kRelaySessionTag) continue;
     // A direct receiver's closed window must not drop the frames of the other receivers.
-    if (!is_beside_relayed_video(*session) || !session->is_window_closed())
-      size += session->get_queue_size();
+    const bool is_separate = is_beside_relayed_video(*session) ||
+                             path_classifier_.has_own_bottleneck(get_path_id(*session));
+    if (!is_separate || !session->is_window_closed()) size += session->get_queue_size();
   }
   // Behind a closed window, an unlimited link collects video at the rate of the sources.
   const double rate =
@@ -275,6 +308,11 @@ bool RateController::is_beside_relayed_video(const link::Session& session) const
   return session.get_tag() != kRelaySessionTag && has_relayed_and_direct_load();
 }
 
+bool RateController::is_beside_probe(const link::Session& session) const {
+  return session.get_tag() != kRelaySessionTag && direct_limit_ && direct_limit_->is_probing() &&
+         std::ranges::count(list_probe_sessions(), &session) == 0;
+}
+
 bool RateController::has_remote_loss(TimePoint now, const link::Session& session) const {
   const link::Session* relay_session = find_relay_session(attachments_.get_plan().media_relay);
   return is_beside_relayed_video(session) && relay_session != nullptr &&
@@ -299,12 +337,19 @@ RateController::Sessions RateController::list_probe_sessions() const {
   if (!sessions.empty() && sessions.front()->get_tag() == kRelaySessionTag)
     return {sessions.front()};
   // A limited downlink would end the search at its own rate.
+  const PeerMask restricted_peers = direct_limit_ ? direct_limit_->get_load().restricted_peers : 0;
   Sessions unlimited_sessions;
   for (const Peer& peer : peers_.list_peers()) {
     link::Session* session = peer.find_direct_session();
-    if (peer.remote_state.declined_tracks() == 0 && std::ranges::count(sessions, session) > 0)
+    if ((restricted_peers & to_bit(peer.slot)) == 0 && !may_have_own_bottleneck(peer) &&
+        std::ranges::count(sessions, session) > 0)
       unlimited_sessions.push_back(session);
   }
+  if (!unlimited_sessions.empty()) return unlimited_sessions;
+  std::ranges::copy_if(sessions, std::back_inserter(unlimited_sessions),
+                       [&](const link::Session* session) {
+                         return !path_classifier_.may_have_own_bottleneck(get_path_id(*session));
+                       });
   return unlimited_sessions.empty() ? sessions : unlimited_sessions;
 }
 

@@ -4,6 +4,7 @@
 #include "client/paths/attachment_set.h"
 #include "client/rate/direct_limit.h"
 #include "congestion/congestion_controller.h"
+#include "congestion/path_classifier.h"
 
 namespace listcast::client {
 
@@ -43,6 +44,9 @@ class RateController {
   // The rates to divide among layers, or nothing for a link without a known limit.
   std::optional<double> get_uplink_capacity() const;
   std::optional<double> get_downlink_capacity() const { return downlink_.get_sustained_rate(); }
+  // The rate of a bottleneck that only the direct path to `peer` has; infinite without one.
+  double get_path_capacity(const Peer& peer) const;
+  bool may_have_own_bottleneck(const Peer& peer) const;
   // The rate for the encoders. It is lower while a queue or the pacer's backlog has to drain.
   std::optional<double> get_encoder_capacity() const;
   // How long the waiting video needs to leave. Direct copies yield to relayed video, so
@@ -88,11 +92,14 @@ class RateController {
   // Whether `session` is direct while video also goes to a relay. That video shows the state of the
   // uplink, so what only `session` suffers is its receiver's.
   bool is_beside_relayed_video(const link::Session& session) const;
+  // The same while only other sessions carry the padding of a probe.
+  bool is_beside_probe(const link::Session& session) const;
   bool has_remote_loss(TimePoint now, const link::Session& session) const;
   // The relay's session comes first.
   Sessions list_media_sessions() const;
   Sessions list_probe_sessions() const;
   Duration get_round_trip_time(TimePoint now) const;
+  void update_uplink_rate(TimePoint now);
   void retry_direct_downlink(TimePoint now, bool is_starved);
   // Also decides whether the relayed video is exempt from `mean_limit`.
   void set_mean_limit(TimePoint now, double mean_limit);
@@ -104,6 +111,8 @@ class RateController {
   const AttachmentSet& attachments_;
   const double max_direct_bits_per_second_;
   congestion::CongestionController uplink_{congestion::Side::kSender};
+  // Of the direct paths, while no relayed video shows the state of the uplink.
+  congestion::PathClassifier path_classifier_;
   std::optional<DirectLimit> direct_limit_;
   congestion::CongestionController downlink_{congestion::Side::kReceiver};
   std::array<double, 3> allocated_capacities_{};

@@ -91,7 +91,7 @@ void allocate_direct_video(const UplinkRequest& request, double budget,
     for (const size_t slot : request.direct_receivers) {
       LayerChoice choice{slot};
       for (const UplinkTrack& track : source) {
-        if ((track.declining_receivers & to_bit(slot)) != 0) continue;
+        if (((track.declining_receivers | track.slow_receivers) & to_bit(slot)) != 0) continue;
         choice.layers.push_back(
             {track.id, track.bits_per_second,
              ++copy_counts[track.id] <= std::popcount<PeerMask>(track.current_receivers & direct)});

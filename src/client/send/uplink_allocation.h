@@ -17,6 +17,8 @@ struct UplinkTrack {
   // The peers that the previous allocation selected, and those that decline the track.
   PeerMask current_receivers = 0;
   PeerMask declining_receivers = 0;
+  // The peers whose direct path cannot carry a copy.
+  PeerMask slow_receivers = 0;
 };
 
 struct UplinkRequest {

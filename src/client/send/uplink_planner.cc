@@ -27,6 +27,12 @@ size_t count_video_copies(const UplinkRequest& request, const UplinkAllocation& 
   return count;
 }
 
+PeerMask find_restricted_peers(const UplinkRequest& request) {
+  PeerMask peers = 0;
+  for (const auto& source : request.video_sources) peers |= source.back().declining_receivers;
+  return peers;
+}
+
 }  // namespace
 
 Demand UplinkPlanner::update_plan(TimePoint now, MemberId member, const Tracks& tracks) {
@@ -46,7 +52,8 @@ Demand UplinkPlanner::update_plan(TimePoint now, MemberId member, const Tracks& 
             .audio_rate = allocation.audio_bits_per_second,
             .relayed_video_rate = has_relay ? allocation.listed_bits_per_second : 0,
             .has_relay = has_relay,
-            .has_copies = !request.direct_receivers.empty() || mode == TransportMode::kDirect});
+            .has_copies = !request.direct_receivers.empty() || mode == TransportMode::kDirect,
+            .restricted_peers = find_restricted_peers(request)});
   if (const auto capacity = rate_controller_.get_uplink_capacity(); capacity != request.capacity) {
     request.capacity = capacity;
     allocation = allocate_uplink(request);
@@ -83,6 +90,10 @@ UplinkRequest UplinkPlanner::build_request(TimePoint now, const Tracks& tracks,
     if (peer->route == Route::kRelay) request.listed_receivers |= to_bit(peer->slot);
     if (peer->route == Route::kDirect) request.direct_receivers.push_back(peer->slot);
   }
+  std::stable_partition(request.direct_receivers.begin(), request.direct_receivers.end(),
+                        [&](size_t slot) {
+                          return !rate_controller_.may_have_own_bottleneck(peers_.get_peer(slot));
+                        });
   // A member that has crashed keeps its session for a while, but no copy that another could get.
   std::stable_partition(
       request.direct_receivers.begin(), request.direct_receivers.end(),
@@ -120,10 +131,16 @@ UplinkTrack UplinkPlanner::describe_track(uint8_t track_id, bool is_video) const
   if (track.bits_per_second == 0) {
     track.bits_per_second = is_video ? kAssumedVideoBitsPerSecond : kAssumedAudioBitsPerSecond;
   }
+  const double min_rate =
+      state.meter.follows_target() && state.sibling_tracks == 0
+          ? std::min(track.bits_per_second, kMinSharedVideoBitsPerSecond / kFillRatio / kFillRatio)
+          : track.bits_per_second;
   for (const Peer& peer : peers_.list_peers()) {
     if (is_video && (peer.remote_state.declined_tracks() & to_bit(track_id)) != 0) {
       track.declining_receivers |= to_bit(peer.slot);
     }
+    if (rate_controller_.get_path_capacity(peer) < min_rate)
+      track.slow_receivers |= to_bit(peer.slot);
   }
   return track;
 }
@@ -148,11 +165,13 @@ void UplinkPlanner::select_forwarder(const UplinkRequest& request,
   UplinkAllocation best_allocation = allocation;
   for (const Peer* peer : ordered_peers) {
     const link::Session* session = peer->find_direct_session();
-    forwarded.forwarder_capacity = peer->remote_state.forwarding_offer_kbps() * 1000.0;
+    forwarded.forwarder_capacity = std::min(peer->remote_state.forwarding_offer_kbps() * 1000.0,
+                                            kFillRatio * rate_controller_.get_path_capacity(*peer));
     if (!session || !session->is_responsive() || *forwarded.forwarder_capacity == 0) continue;
     const UplinkAllocation candidate = allocate_uplink(forwarded);
     const auto get_score = [&](const UplinkAllocation& scored, const Peer* forwarder) {
       return std::tuple(count_video_copies(request, scored), !scored.is_restricted,
+                        !forwarder || !rate_controller_.may_have_own_bottleneck(*forwarder),
                         forwarder && forwarder->member.id == previous);
     };
     if (candidate.listed_bits_per_second > 0 &&
@@ -188,6 +207,9 @@ void UplinkPlanner::select_forwarder(const UplinkRequest& request,
 
 void UplinkPlanner::offer_forwarding(MemberId member, const std::vector<Peer*>& ordered_peers,
                                      double budget) {
+  // Forwarded video crosses the downlink first.
+  budget = std::min(budget,
+                    kFillRatio * rate_controller_.get_downlink_capacity().value_or(kUnlimitedRate));
   double kbps = router_.get_mode() == TransportMode::kMixed ? budget / 1000 : 0;
   // Members that already forward here keep their share. The others all see what is left.
   for (const bool is_served : {true, false}) {
@@ -262,7 +284,10 @@ double UplinkPlanner::find_receiver_limit(const UplinkRequest& request) const {
   std::vector<double> limits;
   for (const Peer& peer : peers_.list_peers()) {
     const double limit = peer.remote_state.video_limit_kbps() * 1000.0;
-    if (peer.is_subscribed) limits.push_back(limit > 0 ? limit : kUnlimitedRate);
+    if (peer.is_subscribed)
+      limits.push_back(
+          std::min(limit > 0 ? limit : kUnlimitedRate,
+                   rate_controller_.get_path_capacity(peer) * kFillRatio * kFillRatio));
   }
   if (limits.empty()) return kUnlimitedRate;
   std::ranges::sort(limits);

@@ -15,6 +15,16 @@ class FallbackTest : public CallFixture {
     run_for(4s);
   }
 
+  // The first of three participants sends directly to both others.
+  void start_sender_without_relay() {
+    add_participants(3, 2);
+    start_senders(1);
+    participants_[0].is_cut_off_from_relays = true;
+    run_for(5s);
+    measure_for(2s);
+    ASSERT_EQ(count_complete_flows(&participants_[0], nullptr, kVideo), 2);
+  }
+
   static void police_link(Participant& participant, std::optional<emulation::Link>& link,
                           double bits_per_second, Duration bucket_duration) {
     link.emplace(emulation::LinkConfig{.bits_per_second = bits_per_second,
@@ -110,6 +120,50 @@ TEST_P(FallbackTest, SlowReceiverTakesNoVideoFromASenderWithoutARelay) {
   EXPECT_EQ(summarize_flow(participants_[0], participants_[1], kVideo).delivery_ratio, 1);
 }
 
+TEST_P(FallbackTest, SlowReceiverTakesNoFallbackVideoFromOneWithALayerLimit) {
+  add_participants(3, 2);
+  participants_[0].keyframe_size_ratio = 3;
+  participants_[2].downlink.bits_per_second = 800e3;
+  join_all();
+  participants_[1].core.set_video_preference(now(), participants_[0].core.get_identity(),
+                                             {.max_layer = 1});
+  participants_[0].start_media({1.5e6});
+  run_for(4s);
+  participants_[0].is_cut_off_from_relays = true;
+  run_for(5s);
+  measure_for(5s);
+  EXPECT_EQ(summarize_flow(participants_[0], participants_[1], kAudio).delivery_ratio, 1);
+  EXPECT_EQ(summarize_flow(participants_[0], participants_[1], kVideo).delivery_ratio, 1);
+}
+
+TEST_P(FallbackTest, DownlinkThatSlowsDuringAFallbackTakesNoVideoFromOthers) {
+  start_sender_without_relay();
+  participants_[2].downlink.bits_per_second = 800e3;
+  measure_for(10s);
+  EXPECT_EQ(summarize_flow(participants_[0], participants_[1], kVideo).delivery_ratio, 1);
+  participants_[2].downlink.bits_per_second = 100e6;
+  run_for(8s);
+  measure_for(1s);
+  EXPECT_EQ(count_complete_flows(&participants_[0], nullptr, kVideo), 2);
+}
+
+TEST_P(FallbackTest, PolicedDownlinkTakesNoFallbackVideoFromOthers) {
+  start_sender_without_relay();
+  police_link(participants_[2], participants_[2].port.downlink, 800e3, 200ms);
+  measure_for(10s);
+  EXPECT_EQ(summarize_flow(participants_[0], participants_[1], kVideo).delivery_ratio, 1);
+}
+
+// The first copy of each frame can take all tokens, so that only the second path has loss.
+TEST_P(FallbackTest, UplinkPolicerThatBeginsDuringAFallbackIsNotExceeded) {
+  start_sender_without_relay();
+  Participant& sender = participants_[0];
+  police_link(sender, sender.port.uplink, 2.4e6, 50ms);
+  const TimePoint start_time = now() + 2s;
+  run_for(20s);
+  EXPECT_LE(sender.uplink.find_peak_load(start_time) * sender.uplink.bits_per_second, 2.4e6);
+}
+
 TEST_P(FallbackTest, TargetBitRateOfAMixedCallFitsAPolicedUplink) {
   add_participants(4, 2);
   Participant& sender = participants_[0];
@@ -165,6 +219,13 @@ TEST_P(FallbackTest, LowRateVideoStartsAfterOneWindowOfTheLimit) {
   // A search that is still running halves the target.
   for (const Participant& participant : participants_)
     EXPECT_GT(participant.target_bit_rate, 600e3);
+}
+
+TEST_P(FallbackTest, LowRateVideoOfASmallCallWaitsForNoWindowOfTheLimit) {
+  add_participants(3, 3);
+  for (Participant& participant : participants_) participant.keyframe_size_ratio = 1;
+  start_call({300e3});
+  expect_video_fallback(2500ms);
 }
 
 TEST_P(FallbackTest, LowRateVideoReachesTheDirectReceiverOfAMixedCall) {

@@ -29,46 +29,37 @@ TEST_P(ClientKnownIssueTest, AudioResumesAfterANatRebindingWithoutRelaysOrDirect
   expect_gap_issue(kAudio, 1s);
 }
 
+TEST_P(ClientKnownIssueTest, ForwarderWhoseDownlinkSlowsTakesNoVideoFromOthers) {
+  add_participants(5, 2);
+  join_all();
+  Participant& sender = participants_[0];
+  sender.start_media({1.5e6});
+  run_for(4s);
+  sender.is_cut_off_from_relays = true;
+  run_for(8s);
+  measure_for(1s);
+  ASSERT_EQ(count_complete_flows(&sender, nullptr, kVideo), 4);
+  Participant& forwarder =
+      *std::ranges::max_element(participants_, {}, [](Participant& participant) {
+        return participant.core.get_statistics().forwarded_packet_count;
+      });
+  forwarder.downlink.bits_per_second = 800e3;
+  measure_for(3s);
+  testing::expect_known_issue(
+      [&] { EXPECT_EQ(count_complete_flows(&sender, nullptr, kVideo), 3); });
+  run_for(10s);
+  measure_for(2s);
+  EXPECT_EQ(count_complete_flows(&sender, nullptr, kVideo), 3);
+}
+
 TEST_P(ClientKnownIssueTest, LowRateVideoStartsSoonInAFallback) {
-  add_participants(3, 3);
+  add_participants(6, 3);
   for (Participant& participant : participants_) participant.keyframe_size_ratio = 1;
   start_call({300e3});
   kill_all_relays();
   measure_for(12s);
   ASSERT_GT(summarize_worst(kVideo).delivery_ratio, 0);
   expect_gap_issue(kVideo, 2s);
-}
-
-TEST_P(ClientKnownIssueTest, DownlinkThatSlowsDuringAFallbackTakesNoVideoFromOthers) {
-  add_participants(3, 2);
-  join_all();
-  participants_[0].start_media({1.5e6});
-  run_for(4s);
-  participants_[0].is_cut_off_from_relays = true;
-  run_for(5s);
-  measure_for(2s);
-  ASSERT_EQ(count_complete_flows(&participants_[0], nullptr, kVideo), 2);
-  participants_[2].downlink.bits_per_second = 800e3;
-  measure_for(10s);
-  const FlowSummary video = summarize_flow(participants_[0], participants_[1], kVideo);
-  testing::expect_known_issue([&] { EXPECT_EQ(video.delivery_ratio, 1); });
-}
-
-TEST_P(ClientKnownIssueTest, SlowReceiverTakesNoFallbackVideoFromOneWithALayerLimit) {
-  add_participants(3, 2);
-  participants_[0].keyframe_size_ratio = 3;
-  participants_[2].downlink.bits_per_second = 800e3;
-  join_all();
-  participants_[1].core.set_video_preference(now(), participants_[0].core.get_identity(),
-                                             {.max_layer = 1});
-  participants_[0].start_media({1.5e6});
-  run_for(4s);
-  participants_[0].is_cut_off_from_relays = true;
-  run_for(5s);
-  measure_for(5s);
-  ASSERT_EQ(summarize_flow(participants_[0], participants_[1], kAudio).delivery_ratio, 1);
-  const FlowSummary video = summarize_flow(participants_[0], participants_[1], kVideo);
-  testing::expect_known_issue([&] { EXPECT_EQ(video.delivery_ratio, 1); });
 }
 
 TEST_P(ClientKnownIssueTest, VideoIsCompleteTwoSecondsAfterHeavyLoss) {

@@ -106,6 +106,18 @@ TEST(CapacityBoundKnownIssueTest, RandomLossInABurstThatTokensPayForProvesNoRate
   testing::expect_known_issue([&] { EXPECT_LE(link.bound.get_rate(), link.capacity); });
 }
 
+TEST(CapacityBoundTest, ALongerSeriesOfDropsRefutesOneThatRandomLossBegan) {
+  Bucket link{.capacity = 2e6, .bucket_size = 64000, .is_policer = true};
+  link.send_at_rate(1e6, 2s);
+  link.loss_period = 6;
+  link.send_at_rate(4e6, 200ms);
+  link.loss_period = 0;
+  link.send_at_rate(1e6, 200ms);
+  link.send_at_rate(1.3 * link.bound.get_rate(), 444ms);
+  EXPECT_LE(link.bound.get_rate(), link.capacity);
+  EXPECT_GE(link.bound.get_rate(), 0.9 * link.capacity);
+}
+
 TEST(CapacityBoundTest, ALowerMeasurementReplacesTheBound) {
   Bucket link;
   link.send_at_rate(6e6, 400ms);
