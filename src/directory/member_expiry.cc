@@ -29,13 +29,13 @@ constexpr Duration kKeyCheckInterval = 10s;
 }  // namespace
 
 MemberExpiry::MemberExpiry(NodeContext& context, PeerNetwork& network, Proposer& proposer,
-                           Presence& presence, DatagramSink& sink)
+                           Presence& presence, DatagramSink& sink, DatagramSink& relay_sink)
     : context_(context),
       network_(network),
       proposer_(proposer),
       presence_(presence),
       sink_(sink),
-      relays_(context, presence, sink),
+      relays_(context, presence, relay_sink),
       reachable_time_(context.now),
       poll_time_(context.now),
       cleanup_time_(context.now),

@@ -15,7 +15,7 @@ namespace listcast::directory {
 class MemberExpiry {
  public:
   MemberExpiry(NodeContext& context, PeerNetwork& network, Proposer& proposer, Presence& presence,
-               DatagramSink& sink);
+               DatagramSink& sink, DatagramSink& relay_sink);
 
   // Records a poll of `member_id`, and expires the members that this witness has not heard either.
   void handle_member_poll(const ClientSession& witness, uint32_t member_id,

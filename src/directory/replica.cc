@@ -104,7 +104,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         archive_(context_, network_, proposer_),
         purger_(context_, store_, network_, acceptor_, proposer_),
         outbox_(context_, network_, proposer_),
-        expiry_(context_, network_, proposer_, presence_, environment.client_sink),
+        expiry_(context_, network_, proposer_, presence_, environment.client_sink,
+                environment.relay_sink),
         watches_(context_, network_, proposer_, presence_, expiry_),
         notifier_(context_, store_, network_, proposer_, watches_, environment.client_sink),
         clients_(context_, network_, archive_, watches_, expiry_, notifier_,
@@ -465,6 +466,10 @@ void Replica::handle_client_datagram(TimePoint now, const SocketAddress& source,
 void Replica::handle_peer_datagram(TimePoint now, const SocketAddress& source,
                                    MutableBytes datagram) {
   implementation_->advance_time(now).network_.handle_datagram(source, datagram);
+}
+
+void Replica::handle_relay_datagram(TimePoint now, ByteView datagram) {
+  implementation_->advance_time(now).expiry_.handle_relay_datagram(datagram);
 }
 
 void Replica::handle_client_overflow(TimePoint now) {

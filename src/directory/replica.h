@@ -34,10 +34,11 @@ struct ReplicaOptions {
 // Records in `next` that the same process has run with `previous`, also if a new Replica gets it.
 void inherit_token_keys(const ReplicaOptions& previous, ReplicaOptions& next);
 
-// All four outlive the replica.
+// All of these outlive the replica.
 struct ReplicaEnvironment {
   DatagramSink& client_sink;  // Sends from the node's client address
   DatagramSink& peer_sink;    // Sends from the node's peer address
+  DatagramSink& relay_sink;   // Sends to the relays' client addresses
   Storage& storage;
   Random& random;
 };
@@ -215,6 +216,8 @@ class Replica {
   void handle_client_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
                               Duration queue_delay = 0s);
   void handle_peer_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  // For a socket that only `relay_sink` uses.
+  void handle_relay_datagram(TimePoint now, ByteView datagram);
   // The kernel has dropped datagrams of clients.
   void handle_client_overflow(TimePoint now);
   // All batches up to `sequence` are durable.

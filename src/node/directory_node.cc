@@ -20,6 +20,7 @@
 #include "io/signal_reader.h"
 #include "node/directory_api.h"
 #include "node/node_socket.h"
+#include "node/relay_query_sink.h"
 #include "node/version_warning.h"
 
 namespace listcast::node {
@@ -90,6 +91,7 @@ class DirectoryNode {
             bind_node_socket(get_own_node(config_).client_address, kClientSocketOptions)),
         peer_socket_(bind_node_socket(get_own_node(config_).peer_address, kPeerSocketOptions)) {
     describe_config();
+    add_relays(*config_.cluster);
     const backend::BackendConfig backend = load_backend_config();
     config_.has_webhook = backend.webhook.has_value();
     webhook_ = create_webhook_sender(backend);
@@ -188,6 +190,17 @@ class DirectoryNode {
     spdlog::info("the backend API listens on {}", backend.api->address.to_string());
   }
 
+  void add_relays(const cluster::ClusterConfig& cluster) {
+    for (const cluster::RelayNode& relay : cluster.relays) {
+      io::UdpSocket* socket = relay_sink_.add_relay(relay.client_address.advertised);
+      if (socket == nullptr) continue;
+      loop_.add_reader(socket->get_descriptor(), [this, socket] {
+        read_socket(*socket, [this](TimePoint now, const SocketAddress&, ByteView datagram,
+                                    Duration) { replica_->handle_relay_datagram(now, datagram); });
+      });
+    }
+  }
+
   // Runs on another thread, except at the start.
   std::shared_ptr<OpenedDatabase> open_database() const {
     auto opened = std::make_shared<OpenedDatabase>();
@@ -228,7 +241,8 @@ class DirectoryNode {
     const auto [now, wall_time] = io::read_clocks();
     replica_ = std::make_unique<directory::Replica>(
         now, wall_time, config_, state,
-        directory::ReplicaEnvironment{client_socket_, peer_socket_, *storage_, random_});
+        directory::ReplicaEnvironment{client_socket_, peer_socket_, relay_sink_, *storage_,
+                                      random_});
   }
 
   void stop_replica(Duration restart_delay) {
@@ -330,6 +344,7 @@ class DirectoryNode {
       const backend::BackendConfig backend = load_backend_config();
       config.has_webhook = backend.webhook.has_value();
       std::unique_ptr<backend::WebhookSender> webhook = create_webhook_sender(backend);
+      add_relays(*config.cluster);
       apply_api_config(backend, config);
       if (webhook_ && replica_) webhook_->cancel_requests(io::read_clock(), *replica_);
       webhook_ = std::move(webhook);
@@ -397,6 +412,7 @@ class DirectoryNode {
   SystemRandom random_;
   io::UdpSocket client_socket_;
   io::UdpSocket peer_socket_;
+  RelayQuerySink relay_sink_{client_socket_, get_own_node(config_).client_address.advertised};
   discovery::ListResponder list_responder_{client_socket_};
   DirectoryNodeStatus status_;
   uint64_t storage_generation_ = 0;

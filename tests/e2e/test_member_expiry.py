@@ -3,8 +3,10 @@
 import subprocess
 import sys
 import time
+from typing import Callable
 
 import listcast
+import pytest
 from harness.local_cluster import Cluster, start_process, wait_until
 
 MAX_CALL_SIZE = 12
@@ -19,11 +21,11 @@ sys.stdin.read()
 """
 
 
-def test_join_of_a_full_call_replaces_a_crashed_member(own_cluster: Cluster) -> None:
-    tokens = [own_cluster.create_token("call", f"m{index}") for index in range(MAX_CALL_SIZE + 1)]
+def check_replacement_of_crashed_member(cluster: Cluster) -> None:
+    tokens = [cluster.create_token("call", f"m{index}") for index in range(MAX_CALL_SIZE + 1)]
     members = start_process(
-        [sys.executable, "-B", "-c", MEMBERS_SCRIPT, str(own_cluster.cluster_file), *tokens[1:]],
-        env={**own_cluster.environment, "PYTHONPATH": ":".join(sys.path)},
+        [sys.executable, "-B", "-c", MEMBERS_SCRIPT, str(cluster.cluster_file), *tokens[1:]],
+        env={**cluster.environment, "PYTHONPATH": ":".join(sys.path)},
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         text=True,
@@ -35,7 +37,7 @@ def test_join_of_a_full_call_replaces_a_crashed_member(own_cluster: Cluster) -> 
         members.communicate()
     time.sleep(EXPIRY_TIMEOUT_S)
 
-    with listcast.Context(own_cluster.cluster_file) as context:
+    with listcast.Context(cluster.cluster_file) as context:
         joiner = listcast.Client(context, tokens[0])
 
         def try_join() -> bool:
@@ -47,3 +49,18 @@ def test_join_of_a_full_call_replaces_a_crashed_member(own_cluster: Cluster) -> 
 
         wait_until(try_join, 40)
         assert len(joiner.get_roster().members) == MAX_CALL_SIZE
+
+
+def test_join_of_a_full_call_replaces_a_crashed_member(own_cluster: Cluster) -> None:
+    check_replacement_of_crashed_member(own_cluster)
+
+
+@pytest.mark.usefixtures("namespace")
+def test_relays_of_another_ip_version_confirm_a_crash(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(site_count=1, replica_count=1)
+    text = cluster.cluster_file.read_text()
+    for port, relay in enumerate(cluster.read_nodes("relay").values(), 7100):
+        text = text.replace(f'"{relay["client_address"]}"', f'"[::1]:{port}"')
+    cluster.cluster_file.write_text(text)
+    cluster.start_all()
+    check_replacement_of_crashed_member(cluster)

@@ -15,7 +15,8 @@ ReplicaProcess::ReplicaProcess(World& world, Network& network, const cluster::Di
 void ReplicaProcess::create_core() {
   core_ = std::make_unique<directory::Replica>(
       read_clock(), read_wall_clock(), options_, disk_.read_state(),
-      directory::ReplicaEnvironment{client_socket_, peer_socket_, *this, get_world().get_random()});
+      directory::ReplicaEnvironment{client_socket_, peer_socket_, client_socket_, *this,
+                                    get_world().get_random()});
 }
 
 void ReplicaProcess::destroy_core() {

@@ -41,7 +41,7 @@ void CallFixture::start_directory() {
                                 cluster_.keys, node.name},
       directory::StoredState{},
       directory::ReplicaEnvironment{*directory_port_, network_.bind(node.peer_address.advertised),
-                                    *this, random_});
+                                    *directory_port_, *this, random_});
   directory_port_->handle_datagram = [this](const SocketAddress& source, MutableBytes datagram) {
     replica_->handle_client_datagram(now(), source, datagram);
   };

@@ -118,7 +118,7 @@ void DirectoryTest::start_node(size_t index, const ReplicaOptions& options) {
   node.options = options;
   node.replica = std::make_unique<Replica>(
       network.now, get_wall_time(), options, node.disk,
-      ReplicaEnvironment{*node.client_port, *node.peer_port, node, random});
+      ReplicaEnvironment{*node.client_port, *node.peer_port, *node.client_port, node, random});
   node.client_port->is_stopped = node.peer_port->is_stopped = false;
 }
 
