@@ -18,10 +18,25 @@ bool is_blank_or_recovered(const DiskClaim& claim) {
   return claim.state() == DiskClaim::BLANK || is_recovered(claim);
 }
 
-// Whether `claim` shows that a disk with `directory_id` and no recovered shard is not of its
-// directory. A disk with data and without an id is a backup from before the id was drawn.
-bool contradicts_id(const DiskClaim& claim, uint64_t directory_id) {
-  return claim.directory_id() != directory_id && (claim.directory_id() != 0 || is_recovered(claim));
+// Whether the id has yet to reach one of the two disks. It is drawn only once every disk with data
+// stores `is_upgrading`, and no disk clears that before every disk stores the id.
+bool is_id_spreading(const DiskClaim& left, const DiskClaim& right) {
+  return (left.directory_id() == 0 || right.directory_id() == 0) && left.is_upgrading() &&
+         right.is_upgrading();
+}
+
+// Whether `claim` shows that the disk of `own_claim`, which has no recovered shard, is not of its
+// directory, or is a backup from before the id was drawn.
+bool contradicts_id(const DiskClaim& claim, const DiskClaim& own_claim) {
+  return claim.directory_id() != own_claim.directory_id() && !is_id_spreading(claim, own_claim) &&
+         (claim.directory_id() != 0 || is_recovered(claim));
+}
+
+NodeIndex find_first_replica(const Placement& placement) {
+  NodeIndex first_node = placement.node_names.size();
+  for (const std::vector<NodeIndex>& nodes : placement.shard_nodes)
+    first_node = std::min(first_node, std::ranges::min(nodes));
+  return first_node;
 }
 
 }  // namespace
@@ -29,17 +44,22 @@ bool contradicts_id(const DiskClaim& claim, uint64_t directory_id) {
 void DiskIdentity::load_identity(const proto::StoredNode& node) {
   directory_id_ = node.directory_id();
   is_blank_ = node.is_blank();
+  is_upgrading_ = node.is_upgrading();
 }
 
-void DiskIdentity::store_identity(proto::StoredNode& node) const {
+void DiskIdentity::store_identity(proto::StoredNode& node) {
+  stored_version_ = version_;
   node.set_directory_id(directory_id_);
   node.set_is_blank(is_blank_);
+  node.set_is_upgrading(is_upgrading_);
 }
 
 DiskClaim DiskIdentity::make_claim() const {
   const auto is_empty = [](const Shard& shard) { return shard.registers.empty(); };
   DiskClaim claim;
   claim.set_directory_id(directory_id_);
+  claim.set_is_upgrading(is_upgrading_);
+  claim.set_has_pending_write(is_upgrading_ && durable_version_ != version_);
   if (is_blank_ ||
       (context_.shards.empty() && std::ranges::all_of(context_.other_shards, is_empty))) {
     claim.set_state(DiskClaim::BLANK);
@@ -57,11 +77,21 @@ bool DiskIdentity::observe_claim(NodeIndex node, const DiskClaim& claim) {
 }
 
 bool DiskIdentity::update_identity() {
+  const uint64_t previous_version = version_;
+  while (apply_claims()) ++version_;
+  return version_ != previous_version;
+}
+
+bool DiskIdentity::apply_claims() {
   const Placement& placement = context_.placement;
   const DiskClaim own_claim = make_claim();
   const bool has_only_copies = context_.options.cluster->directory.replica_count == 1;
-  if (directory_id_ != 0 && own_claim.state() != DiskClaim::UNRECOVERED && !has_only_copies)
+  if (directory_id_ == 0 && is_recovered(own_claim) && !std::exchange(is_upgrading_, true))
+    return true;
+  if (directory_id_ != 0 && own_claim.state() != DiskClaim::UNRECOVERED && !has_only_copies &&
+      !is_upgrading_) {
     return false;
+  }
   std::vector<DiskClaim> claims;
   for (NodeIndex index = 0; index < peers_.size(); ++index) {
     if (index != placement.own_node && index != placement.removed_node &&
@@ -72,7 +102,7 @@ bool DiskIdentity::update_identity() {
   const size_t node_count = peers_.size() - (placement.removed_node ? 1 : 0);
   for (const DiskClaim& witness : claims) {
     const size_t witness_count = std::ranges::count_if(claims, [&](const DiskClaim& other) {
-      return other.directory_id() == witness.directory_id() && contradicts_id(other, directory_id_);
+      return other.directory_id() == witness.directory_id() && contradicts_id(other, own_claim);
     });
     if (witness_count <= node_count / 2) continue;
     if (!has_only_copies) {
@@ -83,10 +113,26 @@ bool DiskIdentity::update_identity() {
       return true;
     }
   }
-  if (directory_id_ != 0 || is_foreign_) return false;
+  if (is_foreign_) return false;
+  const auto has_stored_id = [&](const DiskClaim& claim) {
+    return claim.directory_id() == directory_id_ && !claim.has_pending_write();
+  };
+  const auto has_peer_with_flag = [&](bool is_upgrading) {
+    return std::ranges::any_of(claims, [&](const DiskClaim& claim) {
+      return has_stored_id(claim) && claim.is_upgrading() == is_upgrading;
+    });
+  };
+  if (directory_id_ != 0) {
+    const bool is_upgrade_complete =
+        has_peer_with_flag(false) ||
+        (claims.size() + 1 >= node_count && std::ranges::all_of(claims, has_stored_id));
+    return is_upgrade_complete && has_stored_id(own_claim) && std::exchange(is_upgrading_, false);
+  }
   directory_id_ = select_id(claims, node_count);
-  is_blank_ &= directory_id_ == 0;
-  return directory_id_ != 0;
+  if (directory_id_ == 0) return false;
+  is_blank_ = false;
+  is_upgrading_ |= has_peer_with_flag(true);
+  return true;
 }
 
 uint64_t DiskIdentity::select_id(const std::vector<DiskClaim>& claims, size_t node_count) const {
@@ -94,7 +140,8 @@ uint64_t DiskIdentity::select_id(const std::vector<DiskClaim>& claims, size_t no
   const bool has_all_claims = claims.size() + 1 >= node_count;
   for (const DiskClaim& claim : claims) {
     const uint64_t id = claim.directory_id();
-    if (id == 0) continue;
+    if (id == 0 || claim.has_pending_write()) continue;
+    if (is_id_spreading(claim, own_claim)) return id;
     const auto count_claims = [&](uint64_t directory_id, DiskClaim::State state) -> size_t {
       return std::ranges::count_if(claims, [&](const DiskClaim& other) {
         return other.directory_id() == directory_id && other.state() == state;
@@ -113,10 +160,12 @@ uint64_t DiskIdentity::select_id(const std::vector<DiskClaim>& claims, size_t no
       return id;
     }
   }
-  const Placement& placement = context_.placement;
-  const bool is_first_node = placement.own_node == (placement.removed_node == 0 ? 1 : 0);
-  const auto can_start_directory = [](const DiskClaim& claim) {
-    return claim.directory_id() == 0 && is_blank_or_recovered(claim);
+  const bool is_first_node = context_.placement.own_node == find_first_replica(context_.placement);
+  // A blank node first recovers from the peers that have data.
+  const auto can_start_directory = [&](const DiskClaim& claim) {
+    return claim.directory_id() == 0 && (claim.state() == DiskClaim::BLANK ||
+                                         (is_recovered(own_claim) && is_recovered(claim) &&
+                                          claim.is_upgrading() && !claim.has_pending_write()));
   };
   if (!is_first_node || !has_all_claims || !can_start_directory(own_claim) ||
       !std::ranges::all_of(claims, can_start_directory)) {
@@ -126,14 +175,17 @@ uint64_t DiskIdentity::select_id(const std::vector<DiskClaim>& claims, size_t no
 }
 
 bool DiskIdentity::observe_donor(NodeIndex node) {
-  return peers_[node].claim.state() != DiskClaim::BLANK && std::exchange(is_blank_, false);
+  if (peers_[node].claim.state() == DiskClaim::BLANK || !std::exchange(is_blank_, false))
+    return false;
+  // A blank disk matches only a donor without an id.
+  is_upgrading_ = true;
+  ++version_;
+  return true;
 }
 
 bool DiskIdentity::matches_claim(const DiskClaim& claim) const {
-  if (claim.directory_id() == directory_id_ || claim.state() == DiskClaim::UNKNOWN) return true;
-  // The id is still spreading.
-  return (claim.directory_id() == 0 || directory_id_ == 0) && is_recovered(claim) &&
-         is_recovered(make_claim());
+  return claim.directory_id() == directory_id_ || claim.state() == DiskClaim::UNKNOWN ||
+         is_id_spreading(claim, make_claim());
 }
 
 }  // namespace listcast::directory

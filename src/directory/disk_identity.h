@@ -9,21 +9,24 @@ namespace listcast::directory {
 
 // Which directory a disk belongs to. Nodes exchange data only within one directory.
 //
-// The first node by name draws the directory's id once it hears every node and none has one, so
+// The first replica by name draws the directory's id once it hears every node and none has one, so
 // empty nodes start no directory beside nodes that have another placement. Disks of releases before
-// 0.5.0 get their id that way too, once every node is upgraded.
+// 0.5.0 get their id that way too, once every node is upgraded and has stored that it awaits one.
 class DiskIdentity {
  public:
   explicit DiskIdentity(const NodeContext& context)
       : context_(context), peers_(context.placement.node_names.size()) {}
 
   void load_identity(const proto::StoredNode& node);
-  void store_identity(proto::StoredNode& node) const;
+  // `node` is part of the next batch.
+  void store_identity(proto::StoredNode& node);
+  void complete_batch() { durable_version_ = stored_version_; }
   proto::DiskClaim make_claim() const;
 
   // Handles the claim of a peer with this placement. Returns whether the identity changed.
   bool observe_claim(NodeIndex node, const proto::DiskClaim& claim);
-  // Takes an id, or finds the disk foreign, if the claims allow. Returns whether it took one.
+  // Takes an id, or finds the disk foreign, if the claims allow. Returns whether the identity
+  // changed.
   bool update_identity();
   // This node copies from `node`. Returns whether the identity changed.
   bool observe_donor(NodeIndex node);
@@ -45,6 +48,7 @@ class DiskIdentity {
     TimePoint expiry_time = TimePoint::min();
   };
 
+  bool apply_claims();
   // Returns the id that a disk without one takes, or 0.
   uint64_t select_id(const std::vector<proto::DiskClaim>& claims, size_t node_count) const;
 
@@ -52,6 +56,13 @@ class DiskIdentity {
   uint64_t directory_id_ = 0;
   bool is_blank_ = true;
   bool is_foreign_ = false;
+  // See DiskClaim.
+  bool is_upgrading_ = false;
+  // Counts the identity's changes. The latest batch and the latest completed one have the other
+  // two.
+  uint64_t version_ = 0;
+  uint64_t stored_version_ = 0;
+  uint64_t durable_version_ = 0;
   // Indexed by NodeIndex.
   std::vector<Peer> peers_;
 };

@@ -382,6 +382,7 @@ void RegisterStore::handle_write_completion(uint64_t sequence) {
   completed_sequence_ = started_sequence_;
   batch_duration_ = context_.now - batch_start_time_;
   positions_.complete_batch();
+  identity_.complete_batch();
   while (!waiting_callbacks_.empty() && waiting_callbacks_.front().first <= completed_sequence_) {
     const std::function<void()> callback = std::move(waiting_callbacks_.front().second);
     waiting_callbacks_.pop_front();

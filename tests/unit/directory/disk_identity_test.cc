@@ -1,10 +1,13 @@
 // Disks of another directory, of an earlier release, or of a node's former machine.
+#include "directory/register_store.h"
 #include "directory/replication.pb.h"
 #include "tests/support/known_issue.h"
 #include "tests/unit/directory/placement_fixture.h"
 
 namespace listcast::directory {
 namespace {
+
+constexpr int kCallCount = 32;
 
 class DiskIdentityTest : public PlacementFixture {
  protected:
@@ -55,6 +58,34 @@ class DiskIdentityTest : public PlacementFixture {
     old_node.set_position(node.position());
     if (has_lineage) old_node.set_lineage_id(node.lineage_id());
     disk.entries["node"] = old_node.SerializeAsString();
+  }
+
+  // Saves calls in a cluster with three replicas, and returns its disks as 0.4.0
+  // would have left them. All nodes are stopped.
+  std::vector<StoredState> create_disks_of_earlier_release(uint32_t node_count) {
+    start_cluster(node_count, 3, 16);
+    for (int index = 0; index < kCallCount; ++index) {
+      save_join("alice", std::to_string(index));
+      clients.back().port->is_stopped = true;
+    }
+    std::vector<StoredState> disks;
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      kill_node(node);
+      downgrade_disk(disks.emplace_back(nodes[node].disk));
+    }
+    return disks;
+  }
+
+  void check_all_calls_exist() {
+    ASSERT_NO_FATAL_FAILURE(wait_until_all_available());
+    for (int index = 0; index < kCallCount; ++index) {
+      const std::string name = std::to_string(index);
+      ASSERT_THAT(read_identities(get_node(0, name), name), ElementsAre("alice"));
+    }
+    const uint64_t directory_id = parse_stored_node(nodes[0].disk).directory_id();
+    EXPECT_NE(directory_id, 0);
+    for (const TestNode& node : nodes)
+      EXPECT_EQ(parse_stored_node(node.disk).directory_id(), directory_id);
   }
 
   // Leaves node 0 rolled back with its restart marker, and bob on node 1 alone. All are stopped.
@@ -137,6 +168,76 @@ TEST_F(DiskIdentityTest, DisksOfAnEarlierReleaseOpenWholeAndThenRejectAForeignBa
   const StoredState backup = rebuild_directory();
   for (size_t node = 0; node < nodes.size(); ++node) {
     cut_power(node);
+    downgrade_disk(nodes[node].disk);
+  }
+  for (size_t node = 0; node < nodes.size(); ++node) start_node(node);
+  check_only_new_call_exists();
+  restore_disk(0, backup);
+  check_only_new_call_exists();
+}
+
+TEST_F(DiskIdentityTest, PowerLossWhileTheIdSpreadsAfterAnUpgradeLosesNoCall) {
+  const std::vector<StoredState> disks = create_disks_of_earlier_release(7);
+  // The replicas of one call lose power, with or without the node that draws the id.
+  for (const bool has_first_node : {false, true}) {
+    std::set<size_t> failing_nodes;
+    for (int index = 0; failing_nodes.empty() || failing_nodes.contains(0) != has_first_node;
+         ++index) {
+      ASSERT_LT(index, kCallCount);
+      const std::string name = std::to_string(index);
+      failing_nodes = {get_node(0, name), get_node(1, name), get_node(2, name)};
+    }
+    const auto is_failing = [&](const SocketAddress& address) {
+      return std::ranges::any_of(
+          failing_nodes, [&](size_t node) { return nodes[node].peer_port->address == address; });
+    };
+    for (Duration delay = 10ms; delay <= 100ms; delay += 10ms) {
+      SCOPED_TRACE(::testing::Message() << has_first_node << " " << delay / 1ms << " ms");
+      for (size_t node = 0; node < nodes.size(); ++node) restore_disk(node, disks[node]);
+      run_for(delay);
+      should_drop = [&](const MemoryNetwork::Datagram& datagram) {
+        return is_failing(datagram.source) != is_failing(datagram.destination);
+      };
+      run_for(200ms);
+      for (const size_t node : failing_nodes) cut_power(node);
+      should_drop = nullptr;
+      run_for(2s);
+      // Each hears the other side before it can recover.
+      for (const size_t node : failing_nodes) {
+        start_node(node);
+        run_for(500ms);
+        cut_power(node);
+      }
+      for (const size_t node : failing_nodes) start_node(node);
+      check_all_calls_exist();
+    }
+  }
+}
+
+TEST_F(DiskIdentityTest, UpgradeEndsWithEmptyDisks) {
+  const std::vector<StoredState> disks = create_disks_of_earlier_release(3);
+  for (const Duration delay : {1ms, 50ms}) {
+    network.delay = delay;
+    for (unsigned empty_mask = 1; empty_mask < 7; ++empty_mask) {
+      for (const bool is_current : {false, true}) {
+        SCOPED_TRACE(::testing::Message()
+                     << delay / 1ms << " ms, " << empty_mask << " " << is_current);
+        for (size_t node = 0; node < nodes.size(); ++node) {
+          restore_disk(node, (empty_mask >> node & 1) != 0
+                                 ? StoredState{}
+                                 : StoredState{disks[node].entries, is_current});
+        }
+        check_all_calls_exist();
+      }
+    }
+  }
+}
+
+TEST_F(DiskIdentityTest, UpgradedDirectoryRejectsAForeignBackupOfAnEarlierRelease) {
+  StoredState backup = rebuild_directory();
+  downgrade_disk(backup);
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    kill_node(node);
     downgrade_disk(nodes[node].disk);
   }
   for (size_t node = 0; node < nodes.size(); ++node) start_node(node);

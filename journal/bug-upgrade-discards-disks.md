@@ -1,0 +1,22 @@
+# T20-4, T20-7, T20-8: the directory id at the end of an upgrade
+
+**Found by** an independent tester. The fix of B19 had caused all three.
+
+| ID | Symptom | Cause |
+|---|---|---|
+| T20-8 | Three of seven nodes lost power in the upgrade's last second. They archived their intact disks, and a shard lost its joins and kicks. | A disk that had missed the id looked like a backup from before it. The twin: a minority that already had the id looked foreign to the majority without it. |
+| T20-4, T20-7 | An empty first node never recovered, and archived its database three times per second. | It drew the id before it had recovered, and no peer took an id from such a node. |
+
+**Fix.** The id spreads in two phases. A disk without an id stores `is_upgrading` once it votes, or copies from such a disk. The first replica draws the id only when that flag is durable on every disk with data,
+and only when it has recovered itself. Two disks with the flag are of one directory, also if just one has the id. The flag is cleared once the id is durable everywhere, so that a disk without it is then a backup.
+
+| Other option | Why not |
+|---|---|
+| Draw only on fresh claims | Power can fail between any claim and the id's arrival. |
+| Trust every disk without an id after an upgrade | Reopens B19 for another cluster's 0.4.0 backup. |
+| Limit how many replicas of a shard archive | The others would stay blocked. |
+
+**Tests.** `PowerLossWhileTheIdSpreadsAfterAnUpgradeLosesNoCall` (20 timings) and `UpgradeEndsWithEmptyDisks` (24 combinations) fail without the fix.
+`UpgradedDirectoryRejectsAForeignBackupOfAnEarlierRelease` checks that B19 stays fixed. The tester's three scripts pass. The Spin models take each disk's directory as given, and are unchanged.
+
+**Cost.** One stored flag and two in the challenge. While a node is missing from that last phase, a backup from during another directory's upgrade is trusted.
