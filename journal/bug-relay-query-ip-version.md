@@ -7,4 +7,4 @@
 **Fix.** If the cluster file has such a relay, the node opens a wildcard socket for these queries, on which it accepts only relays' answers.
 Using that socket for all relays would be shorter, but opens a port on every cluster, which firewalls do not expect. Refusing such files would break clusters that work with 0.4.0.
 
-**Test.** `test_relays_of_another_ip_version_confirm_a_crash` fails without the fix. `dual_stack_crashed_call.py` passes in both layouts. **Cost.** One socket in such clusters.
+**Test.** `test_relays_of_another_ip_version_confirm_a_crash` fails without the fix. `dual_stack_crashed_call.py` passes in both layouts, once its network emulator forwards datagrams from ephemeral ports. **Cost.** One socket in such clusters.
