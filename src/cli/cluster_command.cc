@@ -69,7 +69,12 @@ class GenerateCommand final : public Command {
         cluster::read_text_file(hosts_file_), hosts_file_, random, cluster::resolve_host_name);
     std::filesystem::create_directories(directory);
     cluster::save_cluster_keys(keys_file, keys);
-    cluster::save_cluster_config(cluster_file, config);
+    try {
+      cluster::save_cluster_config(cluster_file, config);
+    } catch (const std::system_error&) {
+      std::filesystem::remove(keys_file);
+      throw;
+    }
     print_summary(options_, cluster_file, config);
     return ExitCode::kSuccess;
   }

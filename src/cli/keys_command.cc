@@ -100,14 +100,7 @@ class ExportCommand final : public Command {
 
   ExitCode run_command() override {
     const cluster::ClusterKeys keys = options_.load_keys();
-    if (std::filesystem::exists(output_file_) &&
-        (std::filesystem::equivalent(output_file_, options_.get_keys_file()) ||
-         !is_earlier_export(kRoles.at(role_)))) {
-      throw CommandError(
-          ExitCode::kInvalidInput,
-          fmt::format("{} holds keys that the export would discard; choose another output file",
-                      output_file_));
-    }
+    if (std::filesystem::exists(output_file_)) check_existing_output();
     cluster::require_keys(keys, kRoles.at(role_));
     cluster::save_cluster_keys(output_file_, cluster::select_keys(keys, kRoles.at(role_)));
     options_.print_result({{"role", role_}, {"file", output_file_}},
@@ -116,6 +109,20 @@ class ExportCommand final : public Command {
   }
 
  private:
+  void check_existing_output() const {
+    if (!std::filesystem::is_regular_file(output_file_))
+      throw CommandError(ExitCode::kInvalidInput, output_file_ + " is not a regular file");
+    if (std::filesystem::is_empty(output_file_))
+      return cluster::check_secret_file_mode(output_file_);
+    if (std::filesystem::equivalent(output_file_, options_.get_keys_file()) ||
+        !is_earlier_export(kRoles.at(role_))) {
+      throw CommandError(
+          ExitCode::kInvalidInput,
+          fmt::format("{} holds keys that the export would discard; choose another output file",
+                      output_file_));
+    }
+  }
+
   // Whether the existing output file is an earlier export for `role`.
   bool is_earlier_export(KeyRole role) const {
     const cluster::ClusterKeys keys = cluster::load_cluster_keys(output_file_);

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <csignal>
 #include <map>
+#include <set>
 #include <sstream>
 
 #include "cli/command.h"
@@ -28,6 +29,8 @@ const std::map<std::string, std::string> kGroupDescriptions = {
     {"loss", "Find the hops that drop packets"},
     {"token", "Create access tokens, and print the admin token"},
 };
+
+const std::set<std::string> kIntegerTypeNames = {"COUNT", "INT", "PORT", "UINT"};
 
 void change_hangup_mask(int operation) {
   sigset_t signals;
@@ -78,6 +81,19 @@ CLI::App& add_subcommand(CLI::App& root, const CommandEntry& entry) {
   return *group->add_subcommand(entry.path.substr(separator + 1), entry.description);
 }
 
+// CLI11 would read an integer with a leading zero as octal.
+void strip_leading_zeros(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    const std::string type = option->get_type_name();
+    if (!kIntegerTypeNames.contains(type.substr(0, type.find(':')))) continue;
+    option->transform([](std::string text) {
+      while (text.size() > 1 && text[0] == '0' && text[1] >= '0' && text[1] <= '9')
+        text.erase(0, 1);
+      return text;
+    });
+  }
+}
+
 ExitCode finish_log(ExitCode exit_code) {
   if (!stop_node_log()) std::_Exit(static_cast<int>(exit_code));
   return exit_code;
@@ -104,6 +120,7 @@ ExitCode parse_and_run(int argc, char** argv) {
   for (const CommandEntry& entry : entries) {
     CLI::App& app = add_subcommand(root, entry);
     commands.emplace(&app, entry.create_command()).first->second->add_options(app);
+    strip_leading_zeros(app);
   }
   // Set last, because subcommands inherit the footer.
   root.footer(kFooter);

@@ -42,7 +42,12 @@ class CreateTokenCommand final : public Command {
     cluster::require_keys(keys, cluster::KeyRole::kBackend);
     claims_.issue_time = io::read_wall_clock();
     claims_.expiry = *claims_.issue_time + std::chrono::seconds(lifetime_seconds_);
-    const std::string token = auth::create_token(keys.token.front(), claims_);
+    std::string token;
+    try {
+      token = auth::create_token(keys.token.front(), claims_);
+    } catch (const std::invalid_argument& error) {
+      throw CommandError(ExitCode::kInvalidInput, error.what());
+    }
     options_.print_result({{"token", token},
                            {"call", claims_.call},
                            {"identity", claims_.identity},

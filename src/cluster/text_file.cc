@@ -55,7 +55,11 @@ void check_secret_file_mode(const std::filesystem::path& path) {
 void write_text_file(const std::filesystem::path& path, std::string_view text,
                      std::filesystem::perms new_file_mode) {
   // Resolved, so that a symbolic link survives the rename.
-  const auto target = std::filesystem::weakly_canonical(std::filesystem::absolute(path));
+  auto target = std::filesystem::weakly_canonical(std::filesystem::absolute(path));
+  while (std::filesystem::is_symlink(target)) {  // Its target does not exist yet.
+    target = std::filesystem::weakly_canonical(target.parent_path() /
+                                               std::filesystem::read_symlink(target));
+  }
   std::string temporary_path = target.string() + ".XXXXXX";
   const int descriptor = ::mkostemp(temporary_path.data(), O_CLOEXEC);
   const File file(descriptor < 0 ? nullptr : ::fdopen(descriptor, "w"), std::fclose);

@@ -451,7 +451,9 @@ void ClientService::handle_result(uint64_t client_id, uint64_t request_id, Reque
     response.set_ticket_credential(ticket.credential.data(), ticket.credential.size());
     response.set_ticket_secret(ticket.secret.data(), ticket.secret.size());
   }
-  send_response(context_.now, client, response);
+  if (kind == Request::JOIN || kind == Request::READ)
+    return send_response(context_.now, client, response);
+  send_acknowledgement(context_.now, client, std::move(response));
 }
 
 void ClientService::send_refusal(ClientSession& client, uint64_t request_id, uint32_t attempt,

@@ -15,6 +15,10 @@ constexpr double kMaxBitRate = 4e6;
 constexpr double kMinBitRate = 250e3;
 constexpr Duration kMaxPacingBacklog = 200ms;
 
+bool needs_pacing(const ClientSession& client, size_t response_size) {
+  return response_size > kMaxBurstSize && client.accepts_chunks;
+}
+
 }  // namespace
 
 membership::proto::Response describe_commit(const Commit& commit, uint64_t incarnation,
@@ -53,7 +57,7 @@ void request_reconnection(DatagramSink& sink, const proto::MemberSecret& member)
 void send_response(TimePoint now, ClientSession& client,
                    const membership::proto::Response& response) {
   const std::string bytes = response.SerializeAsString();
-  if (bytes.size() <= kMaxBurstSize || !client.accepts_chunks) {
+  if (!needs_pacing(client, bytes.size())) {
     client.link->send_record(now, membership::kMessageRecordType, as_bytes(bytes));
     return;
   }
@@ -74,6 +78,18 @@ void send_response(TimePoint now, ClientSession& client,
                              link::Payload(as_bytes(chunk.SerializeAsString())),
                              {.is_priority = false});
   }
+}
+
+void send_acknowledgement(TimePoint now, ClientSession& client,
+                          membership::proto::Response response) {
+  const bool is_roster_due = response.roster_version() != client.paced_version &&
+                             now + kMaxPacingBacklog >= client.pacing_end;
+  if (is_roster_due || !needs_pacing(client, response.ByteSizeLong()))
+    return send_response(now, client, response);
+  response.clear_signed_roster();
+  client.link->send_record(now, membership::kMessageRecordType, {},
+                           link::Payload(as_bytes(response.SerializeAsString())),
+                           {.is_priority = false});
 }
 
 }  // namespace listcast::directory

@@ -61,4 +61,9 @@ void request_reconnection(DatagramSink& sink, const proto::MemberSecret& member)
 void send_response(TimePoint now, ClientSession& client,
                    const membership::proto::Response& response);
 
+// Sends the answer to a member's saved change. It omits a roster that was already sent or would
+// have to wait, and follows the rosters that are being paced. The member's watch delivers the rest.
+void send_acknowledgement(TimePoint now, ClientSession& client,
+                          membership::proto::Response response);
+
 }  // namespace listcast::directory

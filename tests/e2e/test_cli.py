@@ -77,6 +77,7 @@ def test_documented_hosts_file_generates_a_valid_cluster(tmp_path):
         (["token", "create", "--call", "", "--identity=a"], 2, "--call"),
         (["token", "create", "--call=a", "--identity=a\nb"], 2, '"a\\nb"'),
         (["token", "create", "--call=a", "--identity=a", "--lifetime=0"], 2, "--lifetime"),
+        (["token", "create", "--call=a\x85", "--identity=a"], 2, "control characters"),
         (["call", "show", "absent"], 4, "absent"),
         (["call", "end", "absent"], 4, "absent"),
         (["cluster", "add-relay", "site-0", "relay.example:7000"], 2, "without a port"),

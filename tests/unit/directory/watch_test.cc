@@ -88,5 +88,29 @@ TEST_F(WatchTest, LargestRosterReachesAJoinerBehindAShallowQueue) {
   }
 }
 
+TEST_F(WatchTest, PacedRostersDelayNoAcknowledgement) {
+  start_cluster();
+  membership::SourceFilter filter;
+  for (char letter = 'a'; letter < 'm'; ++letter) filter.identities.emplace_back(128, letter);
+  for (const std::string& identity : filter.identities) join(identity);
+  for (int round = 0; round < 6; ++round) {
+    const TimePoint start_time = network.now;
+    std::vector<RequestId> ids;
+    for (TestClient& client : clients) {
+      ids.push_back(client.core->set_source_filter(network.now, filter));
+      run_for(10ms);
+    }
+    for (size_t index = 0; index < ids.size(); ++index)
+      EXPECT_EQ(wait_for_result(clients[index], ids[index]).outcome, Outcome::kSaved);
+    EXPECT_LT(network.now - start_time, 500ms) << round;
+    filter.identities.pop_back();
+  }
+  run_for(2s);
+  for (TestClient& client : clients) {
+    for (const membership::Member& member : client.core->get_roster().members)
+      EXPECT_EQ(member.filter.identities.size(), filter.identities.size() + 1);
+  }
+}
+
 }  // namespace
 }  // namespace listcast::directory
