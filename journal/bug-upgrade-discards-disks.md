@@ -17,6 +17,7 @@ and only when it has recovered itself. Two disks with the flag are of one direct
 | Limit how many replicas of a shard archive | The others would stay blocked. |
 
 **Tests.** `PowerLossWhileTheIdSpreadsAfterAnUpgradeLosesNoCall` (20 timings) and `UpgradeEndsWithEmptyDisks` (24 combinations) fail without the fix.
-`UpgradedDirectoryRejectsAForeignBackupOfAnEarlierRelease` checks that B19 stays fixed. The tester's three scripts pass. The Spin models take each disk's directory as given, and are unchanged.
+`UpgradedDirectoryRejectsAForeignBackupOfAnEarlierRelease` checks that B19 stays fixed. `RandomUpgradeTest` crashes, cuts off and erases nodes right after each write of the protocol. It passed with 2,000 seeds, of which CI runs 20.
+Of 200 seeds, 42 fail without the wait for durability, and 2 if disks with the flag can be foreign to each other. The tester's three scripts pass. The Spin models take each disk's directory as given, and are unchanged.
 
 **Cost.** One stored flag and two in the challenge. While a node is missing from that last phase, a backup from during another directory's upgrade is trusted.

@@ -82,10 +82,14 @@ class DiskIdentityTest : public PlacementFixture {
       const std::string name = std::to_string(index);
       ASSERT_THAT(read_identities(get_node(0, name), name), ElementsAre("alice"));
     }
+    for (const TestNode& node : nodes)
+      EXPECT_TRUE(wait_until([&] { return !parse_stored_node(node.disk).is_upgrading(); }, 5s));
     const uint64_t directory_id = parse_stored_node(nodes[0].disk).directory_id();
     EXPECT_NE(directory_id, 0);
-    for (const TestNode& node : nodes)
+    for (const TestNode& node : nodes) {
       EXPECT_EQ(parse_stored_node(node.disk).directory_id(), directory_id);
+      EXPECT_EQ(node.archive_count, 0);
+    }
   }
 
   // Leaves node 0 rolled back with its restart marker, and bob on node 1 alone. All are stopped.
@@ -231,6 +235,50 @@ TEST_F(DiskIdentityTest, UpgradeEndsWithEmptyDisks) {
       }
     }
   }
+}
+
+class RandomUpgradeTest : public DiskIdentityTest, public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomUpgradeTest, ::testing::Range(0, 20));
+
+// Any nodes crash, lose power or are cut off while the id spreads, and one loses its disk
+// repeatedly.
+TEST_P(RandomUpgradeTest, EndsWithOneIdAndEveryDisk) {
+  SeededRandom faults(GetParam());
+  const std::vector<StoredState> disks = create_disks_of_earlier_release(3 + GetParam() % 5);
+  const size_t unreliable_node = faults() % 2 == 0 ? 0 : faults() % nodes.size();
+  network.delay = faults.draw_duration(1ms, 50ms);
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    nodes[node].write_delay = faults.draw_duration(1ms, faults() % 4 == 0 ? 200ms : 5ms);
+    restore_disk(node, disks[node]);
+  }
+  const auto list_identities = [&] {
+    std::vector<std::pair<uint64_t, bool>> identities;
+    for (const TestNode& node : nodes) {
+      const proto::StoredNode stored = parse_stored_node(node.disk);
+      identities.emplace_back(stored.directory_id(), stored.is_upgrading());
+    }
+    return identities;
+  };
+  for (int step = 0; step < 30; ++step) {
+    // The next faults follow the protocol's next write.
+    wait_until([&, previous = list_identities()] { return list_identities() != previous; }, 1s);
+    heal_network();
+    const bool has_faults = faults() % 3 == 0;
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      const uint64_t fault = has_faults ? faults() % 8 : UINT64_MAX;
+      if (fault == 0) kill_node(node);
+      if (fault == 1 || fault == 2) cut_power(node);
+      if (fault == 3) isolate_host(nodes[node].peer_port);
+      if ((fault == 4 || fault == 5) && node == unreliable_node) erase_disk(node);
+      if (!nodes[node].replica && faults() % 3 != 0) start_node(node);
+    }
+  }
+  heal_network();
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    if (!nodes[node].replica) start_node(node);
+  }
+  run_for(3s);
+  check_all_calls_exist();
 }
 
 TEST_F(DiskIdentityTest, UpgradedDirectoryRejectsAForeignBackupOfAnEarlierRelease) {

@@ -95,6 +95,7 @@ void DirectoryTest::create_node(const cluster::DirectoryNode& description) {
     const RestartRequest request = node.replica->get_restart_request();
     if (request == RestartRequest::kNone) return;
     const ReplicaOptions options = node.options;
+    if (request == RestartRequest::kEmptyDisk) ++node.archive_count;
     request == RestartRequest::kEmptyDisk ? erase_disk(index) : kill_node(index);
     start_node(index, options);
   };

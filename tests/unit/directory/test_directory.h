@@ -39,6 +39,8 @@ struct TestNode final : Storage {
   // Those of the latest start.
   ReplicaOptions options;
   StoredState disk;
+  // How often the node has found its disk foreign.
+  size_t archive_count = 0;
   std::deque<Batch> batches;
   MemoryNetwork::Port* client_port = nullptr;
   MemoryNetwork::Port* peer_port = nullptr;
