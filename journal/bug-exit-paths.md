@@ -13,3 +13,6 @@ call, not measured. A signal that interrupts an event handler still defers the l
 
 **T17-2,** from a second tester. A signal handler at the entry of a callback did not count as inside it. The library refused to destroy the context, and Python ignored that
 and removed its exit hook. A refused destruction now stays due. `test_close_in_a_signal_handler_at_a_callbacks_entry_saves_the_leave` fails without the fix. **Cost:** none.
+
+**Two threads in `exit`.** The library caused the second call: the context's destructor woke `main` from `wait_for_request`. In a callback it now wakes nobody.
+`ProcessExit.ExitInACallbackResumesNoWaitingThread` fails without the fix. **Cost:** a later exit handler that joins such a thread waits for that thread's timeout.

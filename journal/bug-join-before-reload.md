@@ -24,6 +24,6 @@ and "the room confirms its join" are new. The tester's script passes.
 
 **Fix.** The page repeats `cancel_join` through its URLs. The gateway sends the directory a cancelling leave with that join's order, dated at its own clock's origin, so that
 another page's member counts as later and stays, unless it is older than the gateway's boot. `disconnect()` still resolves to false, since the first gateway may not have finished.
-The test showed a second fault: a cancelled join's result closed the connection before `left`. The gateway now waits for the leave, for up to 10 s.
+The test showed a second fault, which an independent tester also found (T21-3): a cancelled join's result closed the connection before `left`. The gateway now waits for the leave, for up to 10 s.
 
-**Tests.** `test_another_gateway_cancels_only_the_joins_of_the_same_page`, and "a cancellation that is lost with its connection" in `web/test/membership.test.ts`.
+**Tests.** `test_leave_during_a_join_is_answered_by_left`, `test_another_gateway_cancels_only_the_joins_of_the_same_page`, and "a cancellation that is lost with its connection" in `web/test/membership.test.ts`.

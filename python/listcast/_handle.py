@@ -2,11 +2,27 @@
 
 import itertools
 import os
+import threading
+import time
 from typing import Any, Callable
 
+from ._events import dispatch_state
 from ._interrupts import call_interruptibly
-from ._native import check_status
+from ._native import check_status, library
 from .types import ErrorCode, ListcastError
+
+# How long `close` waits for other threads' calls. The last of them then destroys the object.
+_CLOSE_TIMEOUT_SECONDS = 1
+_POLL_INTERVAL_SECONDS = 0.001
+# These can wait for a running callback, so a callback must not wait for them.
+_WAITING_FUNCTIONS = (
+    library.listcast_process_events,
+    library.listcast_wait_for_request,
+    library.listcast_leave,
+    library.listcast_set_source_filter,
+    library.listcast_leave_source,
+    library.listcast_join_source,
+)
 
 
 class Handle:
@@ -32,30 +48,34 @@ class Handle:
         self._destruction = map(destroy, [pointer])
         self._destroy = destroy
         self.is_destruction_refused = False
-        self._active_calls: set[object] = set()
+        # The thread id and the function of each call.
+        self._active_calls: dict[object, tuple[int, object]] = {}
+        self._active_closes: set[object] = set()
         self._is_closed = False
 
     def call(self, function: Callable[..., int], *arguments: Any) -> None:
         """Calls `function` with the object first, and raises ListcastError for a failure."""
         self.check_process()
+        self._check_open()
         call_key = object()
 
         def call_function() -> int:
             # One bytecode, so a signal that arrives in `function` finds the call ended.
             status, _ = itertools.chain(
                 itertools.starmap(function, [(self._pointer, *arguments)]),
-                map(self._active_calls.discard, [call_key]),
+                map(self._active_calls.__delitem__, [call_key]),
             )
             return status or 0
 
         try:
-            self._active_calls.add(call_key)
-            if self._is_closed:
-                raise ListcastError(ErrorCode.INVALID_STATE, f"the {self._name} is closed")
+            self._active_calls[call_key] = threading.get_ident(), function
+            self._check_open()
             check_status(call_interruptibly(call_function))
         finally:
-            self._active_calls.discard(call_key)
-            self._destroy_if_unused()
+            self._active_calls.pop(call_key, None)
+            # The destruction waits for a callback, which may need a lock of this caller.
+            if self._is_closed and not self._active_closes:
+                self._destroy_if_unused()
 
     def is_in_use(self) -> bool:
         return bool(self._active_calls)
@@ -70,10 +90,32 @@ class Handle:
 
     def close(self) -> None:
         """`on_close` may run more than once."""
-        if os.getpid() == self._process_id:
+        if os.getpid() != self._process_id:
+            return
+        close_key = object()
+        try:
+            self._active_closes.add(close_key)
             self._on_close()
             self._is_closed = True
+            deadline = time.monotonic() + _CLOSE_TIMEOUT_SECONDS
+            while self._has_awaitable_call() and time.monotonic() < deadline:
+                time.sleep(_POLL_INTERVAL_SECONDS)
             self._destroy_if_unused()
+        finally:
+            self._active_closes.discard(close_key)
+            # A call that has ended since the previous attempt has not made its own.
+            self._destroy_if_unused()
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise ListcastError(ErrorCode.INVALID_STATE, f"the {self._name} is closed")
+
+    def _has_awaitable_call(self) -> bool:
+        return any(
+            thread_id != threading.get_ident()
+            and not (dispatch_state.is_in_handler and function in _WAITING_FUNCTIONS)
+            for thread_id, function in self._active_calls.copy().values()
+        )
 
     def _destroy_if_unused(self) -> None:
         if self._is_closed and not self._active_calls:

@@ -100,9 +100,13 @@ void WebhookSender::start_request(directory::EventBatch batch) {
     promise->set_value(error);
     loop.post([] {});
   };
-  client_->post_body(
-      config_.url, std::move(fields), std::move(body), kRequestTimeout,
-      [finish_request] { finish_request(""); }, finish_request);
+  try {
+    client_->post_body(
+        config_.url, std::move(fields), std::move(body), kRequestTimeout,
+        [finish_request] { finish_request(""); }, finish_request);
+  } catch (const std::system_error& error) {
+    finish_request(error.what());
+  }
 }
 
 }  // namespace listcast::backend

@@ -102,8 +102,12 @@ NodeList ListFetcher::fetch_first_list() const {
 
 void ListFetcher::start_fetch(
     uint64_t index, std::function<void(const NodeList&, std::string_view)> handle_list) const {
-  request_list(sources_[index % sources_.size()], std::move(handle_list),
-               [](const std::string&) {});
+  try {
+    request_list(sources_[index % sources_.size()], std::move(handle_list),
+                 [](const std::string&) {});
+  } catch (const std::system_error&) {
+    // Like any other failure, it leaves the list to a later fetch.
+  }
 }
 
 std::vector<http::Url> ListFetcher::list_urls() const {

@@ -85,13 +85,12 @@ class AsyncClient::Implementation {
       : tls_context_(ca_file.empty() ? nullptr : create_client_tls_context(ca_file)) {}
 
   void start_task(awaitable<void> task, ErrorHandler handle_error) {
-    std::unique_lock lock(mutex_);
+    const std::lock_guard lock(mutex_);
     if (is_stopped_) return;
     try {
       if (!thread_.joinable()) start_thread();
-    } catch (const std::runtime_error& error) {
-      lock.unlock();
-      return handle_error(fmt::format("cannot start the HTTP thread: {}", error.what()));
+    } catch (const boost::system::system_error& error) {
+      throw std::system_error(error.code(), "cannot start the HTTP thread");
     }
     asio::co_spawn(*context_, std::move(task),
                    [handle_error = std::move(handle_error)](const std::exception_ptr& exception) {

@@ -12,7 +12,7 @@ namespace listcast::http {
 
 // An HTTP and WebSocket client that never blocks its caller. Thread-safe. All handlers run on its
 // thread, which starts with the first request and blocks all signals. They must not throw. If that
-// thread cannot start, the request calls its error handler at once.
+// thread cannot start, the request throws std::system_error, and runs no handler.
 class AsyncClient {
  public:
   // Gets a description of the failure, without the URL.

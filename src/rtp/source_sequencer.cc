@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "rtp/codec.h"
+
 namespace listcast::rtp {
 
 SourceSequencer::HeldPacket::HeldPacket(TimePoint now, const Packet& original)
@@ -64,14 +66,16 @@ TimePoint SourceSequencer::get_next_deadline() const {
   return std::min(get_reorder_deadline(), get_replacement_deadline());
 }
 
-// Lost packets cannot take the timestamp back. A B-frame can, and a DTMF event, which has another
-// payload type, but not both far and after a gap.
+// Lost packets cannot take the timestamp back. A B-frame can, but no encoder starts with one.
+// A DTMF event can too, but has another payload type.
 bool SourceSequencer::is_restart_ahead(TimePoint now, const Packet& packet, int distance,
                                        int64_t age) const {
   if (distance < 0 || age <= 0 || !reordered_packets_.empty()) return false;
-  if (now >= source_->arrival_time + kSourceTimeout) return distance > 0 || !may_have_b_frames_;
-  const bool is_monotonic = !may_have_b_frames_ && packet.payload_type == source_->payload_type;
-  return (distance > 0 || is_monotonic) && age > to_seconds(kSourceTimeout) * clock_rate_;
+  if (packet.payload_type != source_->payload_type) return false;
+  if (may_have_b_frames_ && classify_h264_payload(packet.payload) != FrameType::kKeyframe)
+    return false;
+  return now >= source_->arrival_time + kSourceTimeout ||
+         age > to_seconds(kSourceTimeout) * clock_rate_;
 }
 
 void SourceSequencer::start_source(TimePoint now, const Packet& packet) {

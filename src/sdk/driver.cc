@@ -21,6 +21,8 @@ constexpr Duration kShutdownTimeout = 1s;
 constexpr Duration kRequestPollInterval = 10ms;
 // After a dispatch has run this long, an answer may wait in a socket whose timer has expired.
 constexpr Duration kMaxEventAge = 2ms;
+// Joining clients read this often during a backlog of timers, so that no handshake expires.
+constexpr Duration kMaxPollInterval = 50ms;
 // For connecting to a gateway, and for its silence afterwards.
 constexpr std::chrono::milliseconds kTunnelTimeout = 5s;
 
@@ -39,6 +41,11 @@ bool wait_until_readable(int descriptor, TimePoint deadline) {
   pollfd entry{.fd = descriptor, .events = POLLIN};
   const timespec timeout = to_timespec(std::max(Duration{}, deadline - io::read_clock()));
   return ppoll(&entry, 1, &timeout, nullptr) > 0;
+}
+
+bool has_state(HostedClient& hosted, MembershipState state) {
+  const auto lock = hosted.acquire_lock();
+  return !hosted.has_failed() && hosted.get_core().get_state() == state;
 }
 
 }  // namespace
@@ -113,7 +120,8 @@ void Driver::shut_down() {
   const auto clients = list_clients();
   for (const auto& hosted : clients) {
     const Access access(*this, *hosted);
-    hosted->cancel_waits();
+    // A thread that resumed during exit() could call exit() too.
+    if (!is_abandoned_) hosted->cancel_waits();
     hosted->ensure_leave(access.get_time());
     if (is_abandoned_ && !hosted->has_failed()) access.get_core().handle_timeout(access.get_time());
   }
@@ -240,8 +248,7 @@ void Driver::refresh_list() {
 
 bool Driver::has_joined_client() {
   return std::ranges::any_of(list_clients(), [](const auto& hosted) {
-    const auto lock = hosted->acquire_lock();
-    return !hosted->has_failed() && hosted->get_core().get_state() == MembershipState::kJoined;
+    return has_state(*hosted, MembershipState::kJoined);
   });
 }
 
@@ -257,15 +264,21 @@ void Driver::open_tunnel(const std::weak_ptr<HostedClient>& client, uint64_t id,
       socket->close();
     }
   };
-  http_client_.open_websocket(
-      url, kTunnelTimeout,
-      [=](const http::HttpRequest&, const std::shared_ptr<http::WebSocket>& socket) {
-        push_event(Kind::kOpened, {}, socket);
-        return http::WebSocketCallbacks{
-            [=](std::string_view message) { push_event(Kind::kMessage, message); },
-            [=] { push_event(Kind::kClosed, "the connection is closed"); }};
-      },
-      [=](const std::string& error) { push_event(Kind::kClosed, error); });
+  try {
+    http_client_.open_websocket(
+        url, kTunnelTimeout,
+        [=](const http::HttpRequest&, const std::shared_ptr<http::WebSocket>& socket) {
+          push_event(Kind::kOpened, {}, socket);
+          return http::WebSocketCallbacks{
+              [=](std::string_view message) { push_event(Kind::kMessage, message); },
+              [=] { push_event(Kind::kClosed, "the connection is closed"); }};
+        },
+        [=](const std::string& error) { push_event(Kind::kClosed, error); });
+  } catch (const std::system_error& error) {
+    // The caller holds the client's lock.
+    client.lock()->get_network().push_event(
+        {id, Kind::kClosed, error.what(), {}, io::read_clock()});
+  }
 }
 
 void Driver::watch_descriptor(int descriptor, HostedClient* hosted) {
@@ -311,18 +324,24 @@ void Driver::dispatch_events(std::span<const epoll_event> events) {
       run_client(*static_cast<HostedClient*>(event.data.ptr), /*is_readable=*/true);
   }
 
-  // Each client runs at most once more, so that a callback that always sends cannot starve others.
+  // Each client is due at most once, so that a callback that always sends cannot starve others.
   lock.lock();
   const TimePoint now = io::read_clock();
-  due_clients_.clear();
   while (deadlines_.get_earliest_deadline() <= now) {
     due_clients_.push_back(&deadlines_.get_earliest_item());
     deadlines_.cancel(*due_clients_.back());
   }
   lock.unlock();
+  TimePoint poll_time = now + kMaxPollInterval;
   for (HostedClient* hosted : due_clients_) {
-    run_client(*hosted, /*is_readable=*/io::read_clock() > event_time + kMaxEventAge);
+    if (hosted == nullptr) continue;
+    const TimePoint start_time = io::read_clock();
+    run_client(*hosted, /*is_readable=*/start_time > event_time + kMaxEventAge);
+    if (start_time < poll_time) continue;
+    run_joining_clients();
+    poll_time = io::read_clock() + kMaxPollInterval;
   }
+  due_clients_.clear();
 
   lock.lock();
   is_dispatching_ = false;
@@ -330,6 +349,15 @@ void Driver::dispatch_events(std::span<const epoll_event> events) {
   // a deadline that has moved later is left alone.
   const TimePoint deadline = deadlines_.get_earliest_deadline();
   if (armed_deadline_ <= now || deadline < armed_deadline_) set_timer(deadline);
+}
+
+void Driver::run_joining_clients() {
+  EventBuffer buffer;
+  for (const epoll_event& event : read_events(buffer, 0)) {
+    auto* hosted = static_cast<HostedClient*>(event.data.ptr);
+    if (hosted != nullptr && has_state(*hosted, MembershipState::kJoining))
+      run_client(*hosted, /*is_readable=*/true);
+  }
 }
 
 void Driver::run_client(HostedClient& hosted, bool is_readable) {
@@ -356,6 +384,7 @@ void Driver::run_client(HostedClient& hosted, bool is_readable) {
     return;
   }
   lock.unlock();
+  std::ranges::replace(due_clients_, &hosted, nullptr);
   const std::lock_guard driver_lock(mutex_);
   deadlines_.cancel(hosted);
   clients_.erase(&hosted);

@@ -92,6 +92,7 @@ class Driver {
   // Waits until `deadline` for events, and dispatches them on the calling thread.
   void run_once(TimePoint deadline);
   void dispatch_events(std::span<const epoll_event> events);
+  void run_joining_clients();
   void run_client(HostedClient& hosted, bool is_readable);
   // The caller holds the lock of `hosted`. An earlier deadline stays if `keeps_earlier_deadline`.
   void schedule_client(HostedClient& hosted, TimePoint deadline, bool keeps_earlier_deadline);
@@ -112,6 +113,7 @@ class Driver {
   // Makes application threads take turns at processing events. No call that a callback may make
   // takes it.
   std::mutex event_loop_mutex_;
+  // A client that has finished during the dispatch is null.
   std::vector<HostedClient*> due_clients_;
 
   // Guards the members below.

@@ -175,8 +175,12 @@ class Meeting(contextlib.ExitStack):
         page.open_url(f"{url}/#token={self.create_token(identity)}")
         page.run_script(OVERRIDE_CONSTRAINTS_SCRIPT, self.video_constraints)
 
-    def join_call(self, page: MeetingPage, identity: str, site: str = "site-0") -> MeetingPage:
+    def join_call(
+        self, page: MeetingPage, identity: str, site: str = "site-0", script: str = ""
+    ) -> MeetingPage:
+        """Runs `script` in the lobby."""
         self.open_lobby(page, identity, site)
+        page.run_script(script)
         page.click_button("#join")
         page.wait_for_text("#grid", f"{identity} (you)")
         return page

@@ -185,6 +185,21 @@ def test_encryption_worker_needs_no_reference_to_its_transformers(meeting: Meeti
         wait_until(lambda: page.read_statistic(sender, "camera", "framesDecoded") > 10, timeout=5)
 
 
+def test_static_canvas_reaches_a_late_receiver(meeting: Meeting) -> None:
+    ann = meeting.join_call(meeting.start_chromium(), "ann")
+    ann.run_script("""
+        const canvas = document.createElement("canvas");
+        const [track] = canvas.captureStream().getTracks();
+        const publication = room.localParticipant.publishTrack(track, { source: "screen" });
+        for (let isSent = false; !isSent; ) {
+            canvas.getContext("2d").fillRect(0, 0, 300, 150);
+            await new Promise((resolve) => setTimeout(resolve, 300));
+            (await publication.getRTCStatsReport())?.forEach((e) => (isSent ||= e.framesSent > 0));
+        }""")
+    bob = meeting.join_call(meeting.start_chromium(), "bob")
+    wait_until(lambda: bob.read_statistic("ann", "screen", "framesDecoded"))
+
+
 def test_chat_arrives_once_and_in_order_while_gateways_fail(meeting: Meeting) -> None:
     cluster = meeting.cluster
     gateways = list(cluster.read_nodes("gateway"))

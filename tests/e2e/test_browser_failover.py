@@ -140,11 +140,18 @@ def test_browser_leaves_a_gateway_that_reaches_nobody_else(
     call.start_ffmpeg("cat", "vp8")
     ann = call.join_call("ann")
     ann.wait_for_media("cat")
-    sockets = namespace.run_command("ss --udp --listening --numeric --processes")
-    [port] = re.findall(rf"0\.0\.0\.0:(\d+) .*pid={call.cluster.processes[GATEWAY].pid},", sockets)
+
+    def list_client_ports() -> list[tuple[str, str]]:
+        # A browser leaves a gateway that the test machine stalls.
+        name = ann.run_script("return room.gateway")
+        sockets = namespace.run_command("ss --udp --listening --numeric --processes")
+        pattern = rf"0\.0\.0\.0:(\d+) .*pid={call.cluster.processes[name].pid},"
+        return [(name, port) for port in re.findall(pattern, sockets)]
+
+    [(gateway, port)] = wait_until(list_client_ports)
     for field in ("sport", "dport"):
         drop_packets(namespace, "input", f"udp {field} {port}")
-    ann.wait_for_script("return room.gateway !== values[0]", GATEWAY)
+    ann.wait_for_script("return room.gateway !== values[0]", gateway)
     ann.wait_for_media("cat")
 
 

@@ -19,16 +19,20 @@ ANN_RELAY, BOB_RELAY = "site-0-relay-0", "site-1-relay-0"
 MAX_ATTRIBUTION_TIME = 15
 # Two polls, a read of the events, the search for their cause and their storage.
 RECORDING_SECONDS = 7
+# A browser would otherwise leave a gateway that the test machine stalls.
+FORBID_OTHER_GATEWAYS_SCRIPT = """
+    const policy = { httpEquiv: "Content-Security-Policy", content: "connect-src 'self'" };
+    document.head.append(Object.assign(document.createElement("meta"), policy));"""
 
 Event = dict[str, Any]
 
 
 @contextlib.contextmanager
-def run_call(cluster: Cluster, bob_site: str) -> Iterator[None]:
+def run_call(cluster: Cluster, bob_site: str, script: str = "") -> Iterator[None]:
     cluster.start_all()
     with Meeting(cluster, CALL) as meeting:
-        ann = meeting.join_call(meeting.start_chromium(), "ann")
-        bob = meeting.join_call(meeting.start_chromium(), "bob", bob_site)
+        ann = meeting.join_call(meeting.start_chromium(), "ann", script=script)
+        bob = meeting.join_call(meeting.start_chromium(), "bob", bob_site, script)
         ann.wait_for_media("bob")
         bob.wait_for_media("ann")
         wait_until(lambda: trace_flows(cluster))
@@ -88,7 +92,7 @@ def test_each_lossy_link_of_a_browser_is_named(
 ) -> None:
     cluster = make_cluster(site_count=2, relays_per_site=1, replica_count=1, gateways_per_site=1)
     nodes = cluster.read_nodes()
-    with run_call(cluster, "site-1"):
+    with run_call(cluster, "site-1", FORBID_OTHER_GATEWAYS_SCRIPT):
         assert list_blamed_links(list_verdicts(cluster)) == set()
         drop_datagrams(namespace, "d", nodes[ANN_GATEWAY]["media_address"])
         drop_datagrams(namespace, "s", nodes[BOB_GATEWAY]["media_address"])

@@ -361,6 +361,18 @@ def test_stalled_confirmation_of_a_join_is_requested_again(cluster: Cluster) -> 
     assert ann.read_message("state_applied")["version"] == 7
 
 
+def test_leave_during_a_join_is_answered_by_left(cluster: Cluster) -> None:
+    cluster.processes[DIRECTORY].send_signal(signal.SIGSTOP)
+    ann = join_call(cluster, "ann")
+    ann.read_message("heartbeat")
+    ann.send_message("leave")
+    for _ in range(2):
+        ann.read_message("heartbeat")
+    cluster.processes[DIRECTORY].send_signal(signal.SIGCONT)
+    ann.read_message("left")
+    assert "signaling_errors_total{" not in cluster.fetch_text(FIRST, "/metrics")
+
+
 def test_another_gateway_cancels_only_the_joins_of_the_same_page(cluster: Cluster) -> None:
     join_call(cluster, "bob", SECOND).read_message("joined")
     token = cluster.create_token("demo", "ann")

@@ -6,13 +6,16 @@ import itertools
 import os
 import subprocess
 import sys
+import threading
+import time
 import weakref
 from types import FrameType
 from typing import Any, Iterator
 
 import listcast
 import pytest
-from listcast import Gap, GapReason, Packet, TrackKind, _event_queue
+from listcast import Gap, GapReason, Packet, TrackKind, _event_queue, _events
+from listcast._handle import Handle
 
 from harness.local_cluster import SOURCE_DIRECTORY, TIMEOUT_SECONDS, Cluster, wait_until
 
@@ -328,6 +331,30 @@ def test_close_in_a_signal_handler_that_interrupts_a_wait_saves_the_leave(cluste
 
 def test_close_in_a_signal_handler_at_a_callbacks_entry_saves_the_leave(cluster: Cluster) -> None:
     run_script(cluster, CLOSE_AT_CALLBACK_ENTRY_SCRIPT, "entry")
+
+
+@pytest.mark.parametrize("is_in_handler", [False, True])
+def test_close_leaves_no_destruction_to_another_threads_call(
+    is_in_handler: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_events.dispatch_state, "is_in_handler", is_in_handler)
+    monkeypatch.setattr("listcast._handle._CLOSE_TIMEOUT_SECONDS", TIMEOUT_SECONDS, raising=False)
+    is_calling, is_closing = threading.Event(), threading.Event()
+    thread_ids: list[int] = []
+    handle = Handle(
+        "client", None, lambda _: thread_ids.append(threading.get_ident()), is_closing.set
+    )
+
+    def run_call(_: None) -> int:
+        is_calling.set()
+        is_closing.wait()
+        time.sleep(0.05)
+        return 0
+
+    threading.Thread(target=handle.call, args=[run_call]).start()
+    is_calling.wait()
+    handle.close()
+    assert thread_ids == [threading.get_ident()]
 
 
 @pytest.mark.xfail(reason="the context keeps every open client", raises=AssertionError)

@@ -368,3 +368,34 @@ def test_refused_token_refresh(context: listcast.Context, mint_token: MintToken)
     assert get_error_code(request.wait) == ErrorCode.INVALID_TOKEN
     client.leave().wait(TIMEOUT_SECONDS)
     client.join().wait(TIMEOUT_SECONDS)
+
+
+DESCRIPTOR_LIMIT_SCRIPT = """
+import resource, sys, listcast
+context = listcast.Context(sys.argv[1])
+client = listcast.Client(context, sys.argv[2])
+resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
+for operation in (client.join().wait, lambda: listcast.Context(urls=sys.argv[3])):
+    try:
+        operation()
+    except listcast.ListcastError as error:
+        print(error.code.name)
+"""
+
+
+def test_tunnel_and_url_requests_fail_at_the_descriptor_limit(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    # No node runs, so the client tries a tunnel.
+    cluster = make_cluster(gateways_per_site=1)
+    url = cluster.get_gateway_url("site-0-gateway-0")
+    arguments = [cluster.cluster_file, cluster.create_token("call", "ann"), url]
+    result = subprocess.run(
+        [sys.executable, "-c", DESCRIPTOR_LIMIT_SCRIPT, *arguments],
+        env={**os.environ, "PYTHONPATH": str(SOURCE_DIRECTORY / "python")},
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+    )
+    assert result.stdout.split() == ["DIRECTORY_UNAVAILABLE", "SYSTEM_ERROR"]
+    assert "cannot start the HTTP thread" in result.stderr

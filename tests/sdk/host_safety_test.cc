@@ -9,7 +9,6 @@
 
 #include "base/time.h"
 #include "member.h"
-#include "tests/support/known_issue.h"
 
 namespace {
 
@@ -255,7 +254,7 @@ TEST(HostSafety, JoinCompletesDuringABacklogOfOtherClientsTimers) {
   // An idle client's leave completes in its next timer, without a datagram.
   for (Client& client : idle_clients) client.leave();
   EXPECT_EQ(ann.client->wait_for_request(request_id, kTestTimeout).outcome, RequestOutcome::kSaved);
-  testing::expect_known_issue([&] { EXPECT_LT(listener.count_before_join, kBacklogSize / 2); });
+  EXPECT_LT(listener.count_before_join, kBacklogSize / 2);
   EXPECT_TRUE(wait_until([&] {
     context.process_events(1ms);
     return listener.completed_count == kBacklogSize;

@@ -74,5 +74,27 @@ TEST(ProcessExit, ExitInACallbackLeavesTheCallOfAStaticContext) {
   }
 }
 
+// A thread that resumed would run beside exit(), and return from main into a second one.
+[[noreturn]] void exit_in_callback_during_wait() {
+  struct ExitListener final : Listener {
+    void on_request_completed(const RequestResult&) override { std::exit(3); }
+  } listener;
+  // Runs after the destructor of `context`.
+  const auto finish_exit = [] {
+    std::this_thread::sleep_for(200ms);
+    _exit(0);
+  };
+  if (std::atexit(finish_exit) != 0) _exit(2);
+  static Context context(make_options());
+  Client client(context, {.token = get_shared_cluster().create_token("waiting")}, listener);
+  client.wait_for_request(client.join(), kTestTimeout);
+  _exit(1);
+}
+
+TEST(ProcessExit, ExitInACallbackResumesNoWaitingThread) {
+  get_shared_cluster();
+  EXPECT_EXIT(exit_in_callback_during_wait(), testing::ExitedWithCode(0), "");
+}
+
 }  // namespace
 }  // namespace listcast::sdk

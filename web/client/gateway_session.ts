@@ -74,6 +74,8 @@ export class GatewaySession {
   private policy = new FailoverPolicy();
   private isolation = new Isolation();
   private partitionSearch?: PartitionSearch;
+  // A new connection to this gateway replaces the active one as soon as it has media.
+  private targetUrl?: string;
   // The latest join whose connection has failed before the gateway's final answer.
   private abandonedJoin?: JoinParameters;
   // The session has joined once it has one.
@@ -229,13 +231,15 @@ export class GatewaySession {
     const { nowMs } = this.ticker;
     if (!active || !this.record) return;
     if (!this.partitionSearch?.isOngoing(nowMs)) this.partitionSearch = undefined;
-    const targetUrl = this.partitionSearch?.targetUrl;
+    this.targetUrl ??= this.partitionSearch?.takeTargetUrl();
+    if (active.media.takeRenewalRequest()) this.targetUrl ??= active.url;
+    const { targetUrl } = this;
     const action = this.policy.selectAction(nowMs, active.liveness, standby?.liveness);
     if (action === "use_standby") {
       active.reportFailure("media_unreachable", "no media arrives, while another connection works");
     } else if (action === "replace_standby") {
       if (standby) this.gateways.addFailure(standby.url);
-      this.partitionSearch = undefined;
+      this.targetUrl = undefined;
       this.closeStandby();
       this.failureCount = this.retryTimeMs = 0;
       // The cause is probably at this end, and the gateway that has worked is the nearest.
@@ -249,7 +253,7 @@ export class GatewaySession {
     ) {
       active.reportFailure("draining", "it has asked the browser to move");
     } else if (standby?.url === active.url && this.policy.suspicionTimeMs === undefined) {
-      this.closeStandby();
+      if (!targetUrl) this.closeStandby();
     }
   }
 
@@ -390,8 +394,7 @@ export class GatewaySession {
       if (connection.isJoined && connection.liveness.isEstablished) this.failureCount = 0;
       return this.handleActiveFailure(connection.url, error);
     }
-    this.standby = undefined;
-    if (this.partitionSearch) this.partitionSearch.targetUrl = undefined;
+    this.standby = this.targetUrl = undefined;
     ++this.failureCount;
     this.scheduleRetry();
   }
@@ -402,7 +405,7 @@ export class GatewaySession {
     this.earlyMessages = [];
     this.isDraining = false;
     this.isolation.handleMove();
-    this.partitionSearch = undefined;
+    this.partitionSearch = this.targetUrl = undefined;
     this.policy = new FailoverPolicy();
     this.lastError = error;
     this.isRemoved = ["removed", "replaced"].includes(error.code);

@@ -1,4 +1,7 @@
+import { IdleSourceDetector, repeatLatestFrame } from "./idle_source.js";
+import type { LayerStatistics } from "./idle_source.js";
 import type { LocalTrackPublication } from "./local_track.js";
+import { LIMITS } from "./protocol.js";
 import type { BrowserMessage } from "./protocol.js";
 import type { RemoteTrack } from "./remote_participant.js";
 
@@ -7,6 +10,8 @@ export const MAX_RECEIVERS_PER_KIND = 24;
 
 // No member has this id, so a subscription to it is negotiated and stays silent.
 const NO_MEMBER_ID = 0;
+// Firefox retains stopped transceivers, and each adds about 1 ms to every later negotiation.
+const MAX_STOPPED_TRANSCEIVER_COUNT = 400;
 const VIDEO_CODECS = ["vp8", "h264"];
 
 export interface MediaOptions {
@@ -73,6 +78,8 @@ export class MediaConnection {
   isSending = false;
   private readonly silentReceivers: RTCRtpTransceiver[];
   private readonly appliedBitrates = new WeakMap<RTCRtpSender, number | undefined>();
+  private readonly idleDetectors = new WeakMap<RTCRtpSender, IdleSourceDetector>();
+  private stoppedTransceiverCount = 0;
   private hasNewReceivers = false;
   // Since the last offer. Their sections are free for other tracks only after the next one's answer.
   private readonly stoppedTracks: RemoteTrack[] = [];
@@ -99,10 +106,14 @@ export class MediaConnection {
     const { host, senders, receivers } = this;
     const publications = host.listPublications();
     const tracks = host.listRemoteTracks();
-    let isChanged = stopOthers(senders, publications).length > 0;
+    const stoppedPublications = stopOthers(senders, publications);
+    let isChanged = stoppedPublications.length > 0;
     this.stopUnusedReceivers();
     const stoppedTracks = this.stoppedTracks.splice(0);
+    this.stoppedTransceiverCount += stoppedPublications.length + stoppedTracks.length;
     for (const publication of publications.filter((candidate) => !senders.has(candidate))) {
+      // The section of a stopped sender is free only after the next answer.
+      if (senders.size + stoppedPublications.length >= LIMITS.layers) break;
       senders.set(publication, this.addSender(publication));
       isChanged = true;
     }
@@ -117,6 +128,13 @@ export class MediaConnection {
       isChanged = this.hasNewReceivers = true;
     }
     return isChanged || stoppedTracks.length > 0;
+  }
+
+  /** Returns whether a new connection should replace this one, and then restarts the count. */
+  takeRenewalRequest(): boolean {
+    if (this.stoppedTransceiverCount < MAX_STOPPED_TRANSCEIVER_COUNT) return false;
+    this.stoppedTransceiverCount = 0;
+    return this.isFirefox();
   }
 
   /** Applies the publications' current tracks and bit rate limits, which needs no offer. */
@@ -161,8 +179,7 @@ export class MediaConnection {
   async applyAnswer(answer: RTCSessionDescriptionInit): Promise<void> {
     const { peerConnection } = this;
     await peerConnection.setRemoteDescription(answer);
-    if (!this.hasNewReceivers || !peerConnection.localDescription?.sdp.includes("o=mozilla"))
-      return;
+    if (!this.hasNewReceivers || !this.isFirefox()) return;
     // The next local description would not match `answer`, and another answer follows.
     if (this.stoppedTracks.length > 0) return;
     this.hasNewReceivers = false;
@@ -187,7 +204,9 @@ export class MediaConnection {
     this.byteCounts = new Map();
     // It rejects if the connection closes meanwhile.
     const report = await this.peerConnection.getStats().catch(() => undefined);
-    report?.forEach((entry: RTCIceCandidatePairStats) => {
+    const layers: LayerStatistics[] = [];
+    report?.forEach((entry: RTCIceCandidatePairStats & LayerStatistics) => {
+      if (entry.type === "outbound-rtp") layers.push(entry);
       // Firefox counts a datagram that the kernel has refused only for its stream.
       if (entry.type !== "candidate-pair" && entry.type !== "outbound-rtp") return;
       const counts = { received: entry.bytesReceived ?? 0, sent: entry.bytesSent ?? 0 };
@@ -196,7 +215,16 @@ export class MediaConnection {
       activity.uplinkEstimate = entry.availableOutgoingBitrate ?? activity.uplinkEstimate;
       this.byteCounts.set(entry.id, counts);
     });
+    for (const { mid, sender } of this.senders.values()) {
+      if (sender.track?.kind !== "video") continue;
+      const senderLayers = layers.filter((layer) => layer.mid === mid);
+      if (this.idleDetectors.get(sender)?.addSample(senderLayers)) repeatLatestFrame(sender.track);
+    }
     return activity;
+  }
+
+  private isFirefox(): boolean {
+    return this.peerConnection.localDescription?.sdp.includes("o=mozilla") ?? false;
   }
 
   private async updateSender(
@@ -226,6 +254,7 @@ export class MediaConnection {
       sendEncodings: publication.listEncodings(),
     });
     this.appliedBitrates.set(transceiver.sender, publication.maxBitrate);
+    this.idleDetectors.set(transceiver.sender, new IdleSourceDetector());
     this.host.options.configureSender?.(transceiver.sender, publication);
     return selectCodecs(transceiver, this.listCodecs([videoCodec]));
   }

@@ -30,8 +30,7 @@ async function probeCluster(url: string, record: string): Promise<boolean | unde
  * its partition from an outage of the other nodes, in which a move would end the media that works.
  */
 export class PartitionSearch {
-  /** The gateway to move to, once the search has found one. */
-  targetUrl?: string;
+  private targetUrl?: string;
   private reportTimeMs: number;
   private roundTimeMs = 0;
   private isProbing = false;
@@ -49,10 +48,17 @@ export class PartitionSearch {
     return nowMs - this.reportTimeMs < REPORT_TIMEOUT_MS;
   }
 
+  /** Returns the gateway to move to, once. If that move fails, the search continues. */
+  takeTargetUrl(): string | undefined {
+    const { targetUrl } = this;
+    this.targetUrl = undefined;
+    return targetUrl;
+  }
+
   /** `urls` are all gateways, in the order of preference. */
   addReport(nowMs: number, urls: string[], record: string): void {
     this.reportTimeMs = nowMs;
-    if (this.targetUrl || this.isProbing || nowMs < this.roundTimeMs) return;
+    if (this.isProbing || nowMs < this.roundTimeMs) return;
     this.roundTimeMs = nowMs + Math.min((nowMs - this.startTimeMs) / 10, MAX_ROUND_INTERVAL_MS);
     const otherUrls = urls.filter((url) => url !== this.activeUrl);
     if (otherUrls.every((url) => this.probedUrls.has(url))) this.probedUrls.clear();

@@ -62,9 +62,10 @@ export function createTrack(kind: string): MediaStreamTrack {
 }
 
 export class FakePeerConnection {
+  static sdp = "";
   connectionState = "new";
   onconnectionstatechange?: () => void;
-  readonly localDescription = { sdp: "" };
+  readonly localDescription = { sdp: FakePeerConnection.sdp };
   private byteCount = 0;
   private transceiverCount = 0;
 
@@ -104,6 +105,7 @@ export class FakePeerConnection {
 /** Installs the interfaces, and returns the window's event target. */
 export function installBrowser(findPeer: (url: string) => SocketPeer): EventTarget {
   const events = new EventTarget();
+  FakePeerConnection.sdp = "";
   // The client opens each peer connection directly after its WebSocket or probe.
   let lastPeer: SocketPeer;
   const sendBeacon = (url: string, text: string): void => new FakeSocket(findPeer(url)).send(text);

@@ -251,6 +251,33 @@ TEST(Translator, ContinuesAfterARestartWithALaterSequenceNumberAndAnEarlierTimes
   }
 }
 
+TEST(Translator, OnlyAKeyframeRestartsASourceWithBFrames) {
+  const Bytes keyframe = {0x65, 0x88};
+  const Bytes delta_frame = {0x01, 0x9e};
+  for (const Duration silence : {200ms, 500ms}) {
+    Chain chain("h264");
+    chain.send_frame(100, 0, 1, keyframe);
+    chain.send_frame(101, 90'000, 1, delta_frame);
+    chain.advance_time(silence);
+    for (const uint16_t sequence : {103, 102}) chain.send_frame(sequence, 45'000, 1, delta_frame);
+    chain.advance_time(1s);
+    chain.send_frame(500, 0, 1, keyframe);
+    EXPECT_THAT(chain.list_values(&Packet::sequence), ElementsAre(100, 101, 102, 103, 104));
+    EXPECT_THAT(chain.list_values(&Packet::timestamp),
+                ElementsAre(0, 90'000, 45'000, 45'000, testing::Gt(90'000)));
+  }
+}
+
+TEST(Translator, LongDtmfEventAfterALossIsNoRestart) {
+  Chain chain("opus");
+  chain.send_frame(100, 96'000);
+  chain.send_frame(102, 48'000, 1, {1, 10, 0, 160}, 101);
+  chain.send_frame(103, 97'920);
+  chain.advance_time(100ms);
+  EXPECT_THAT(chain.list_values(&Packet::sequence), ElementsAre(100, 102));
+  EXPECT_THAT(chain.list_values(&Packet::timestamp), ElementsAre(96'000, 97'920));
+}
+
 TEST(Translator, DuplicatesBeforeOrDuringAPauseAreNoRestart) {
   Chain chain("opus");
   for (const uint16_t sequence : {0, 1, 2, 3, 1, 2, 3}) chain.send_frame(sequence, sequence * 960);
