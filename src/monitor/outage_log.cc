@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "telemetry/interface_send_loss.h"
+
 namespace listcast::monitor {
 namespace {
 
@@ -297,7 +299,9 @@ Cause OutageLog::explain_disruption(double time, bool is_loss) {
     const bool may_drop = slowdown.has_kernel_drops || slowdown.max_delay_s >= kSampleSeconds;
     if ((may_drop || !is_loss) && is_within(time, slowdown.period)) return Cause::kRelay;
   }
-  return settled_at_ > time + kToleranceSeconds ? Cause::kOther : Cause::kUndecided;
+  const double report_delay_s =
+      is_loss ? to_seconds(telemetry::InterfaceSendLoss::kComparisonDuration) : 0;
+  return settled_at_ > time + report_delay_s + kToleranceSeconds ? Cause::kOther : Cause::kUndecided;
 }
 
 const Outage* OutageLog::find_current_outage() const {

@@ -173,8 +173,7 @@ LinkIncrement Attribution::measure_link(TimePoint now, const Hop& hop, const Lin
   counters.drop_counts[to_integer(DropReason::kInterfaceReceiveOverflow)] +=
       loss.interface_receive_count;
   counters.drop_counts[to_integer(DropReason::kInterfaceSendOverflow)] += loss.interface_send_count;
-  for (const LossWindow* window : {&meter.get_overflow_loss(), &meter.get_send_loss()}) {
-    const LossCount sum = window->get_sum(now);
+  for (const LossCount& sum : {meter.get_overflow_loss().get_sum(now), meter.get_send_loss(now)}) {
     overflow_loss_count_ += sum.lost;
     has_significant_overflow_loss_ |= is_significant(sum, kHopLossRatio);
   }

@@ -1,6 +1,5 @@
 #include "telemetry/link_meter.h"
 
-#include <cmath>
 #include <utility>
 
 #include "base/datagram_sink.h"
@@ -61,14 +60,6 @@ uint64_t count_batch_datagrams(uint64_t previous_batch_count, uint64_t batch_cou
   return kMaxBatchDatagramCount * subtract_saturating(batch_count, previous_batch_count);
 }
 
-// Whether a link that has had `link_loss` may have lost `sample` too: up to four standard
-// deviations above the mean of a Poisson distribution.
-bool is_usual_loss(const LossCount& link_loss, const LossCount& sample) {
-  const double mean_count = link_loss.get_ratio() * static_cast<double>(sample.sent);
-  return is_significant(link_loss, kHopLossRatio) &&
-         static_cast<double>(sample.lost) <= mean_count + 4 * std::sqrt(mean_count);
-}
-
 }  // namespace
 
 void LinkMeter::DirectionMeter::discard_gaps(const link::DirectionCounters& counters) {
@@ -88,12 +79,17 @@ LossCount LinkMeter::DirectionMeter::add_counters(TimePoint now, uint64_t sent_c
   }
   // A discarded gap that has not settled by now was filled, or its session has closed.
   baseline = std::max(settling_sample_count > 0 ? baseline : 0, current.lost_count);
-  if (count_missing(current) > count_missing(previous)) gap_time = now;
+  if (const uint64_t gap_count = subtract_saturating(count_missing(current), count_missing(previous));
+      gap_count > 0) {
+    gap_time = now;
+    paused_gap_time = previous.expected_count + gap_count <= pause_counter ? pause_time : kNever;
+  }
   // A gap settles only with later datagrams, for which a standby waits for seconds.
   const TimePoint loss_time =
       lost_count == 0 ? now : std::min(now, gap_time + 2 * link::LossCounter::kReorderAllowance);
   loss.raw.add(now, sent_count, 0);
-  loss.raw.add(loss_time, 0, lost_count);
+  // A drop that may precede a pause must not prolong a verdict by that pause.
+  loss.raw.add(std::min(loss_time, paused_gap_time), 0, lost_count);
 
   LossCount residual{
       subtract_saturating(current.expected_record_count, previous.expected_record_count)};
@@ -111,6 +107,10 @@ LossCount LinkMeter::DirectionMeter::add_counters(TimePoint now, uint64_t sent_c
 void LinkMeter::discard_stale_gaps(TimePoint now) {
   if (now > inbound_.progress_time + kMaxDatagramInterval) inbound_.discard_gaps(previous_.inbound);
   if (now <= outbound_.progress_time + kMaxDatagramInterval) return;
+  if (previous_.outbound.expected_count >= outbound_.pause_counter) {
+    outbound_.pause_counter = previous_.sent_datagram_count;
+    outbound_.pause_time = outbound_.progress_time;
+  }
   // Only the feedback of the last round trip can have arrived without a report.
   const uint64_t unreported_count = 2 + get_rtt() / link::kMaxFeedbackInterval;
   link::DirectionCounters outbound = previous_.outbound;
@@ -118,6 +118,11 @@ void LinkMeter::discard_stale_gaps(TimePoint now) {
       std::max(outbound.expected_count,
                subtract_saturating(previous_.sent_datagram_count, unreported_count));
   outbound_.discard_gaps(outbound);
+}
+
+LossCount LinkMeter::get_send_loss(TimePoint now) const {
+  return send_failure_loss_.get_sum(now) +
+         LossCount{0, interface_send_loss_.count_own_loss(now, outbound_.loss.raw)};
 }
 
 void LinkMeter::add_host_drops(TimePoint now, const link::SessionStatistics& previous,
@@ -160,6 +165,7 @@ LinkIncrement LinkMeter::add_sample(TimePoint now, const LinkSample& sample,
   if (is_restart || !previous_time) {
     previous = statistics;
     allowances_ = {};
+    outbound_.pause_counter = 0;
   }
   add_host_drops(now, previous, statistics, receive_drops);
   const bool is_comparable = previous_time && !is_restart && !sample.is_idle &&
@@ -210,14 +216,12 @@ LinkIncrement LinkMeter::add_sample(TimePoint now, const LinkSample& sample,
   const uint64_t inbound_count = inbound_counter - previous.inbound.expected_count;
   const uint64_t outbound_count = statistics.sent_datagram_count - previous.sent_datagram_count;
   overflow_loss_.add(now, inbound_count, increment.host_loss.count_inbound());
-  // The interface's drops may be another process's, so gaps at the link's own rate blame no hop.
-  const HostLoss& host_loss = increment.host_loss;
-  const bool is_ambiguous =
-      host_loss.interface_send_count > 0 &&
-      is_usual_loss(outbound_.loss.raw.get_sum(now),
-                    {outbound_.previous_sent_count, host_loss.interface_send_count});
-  send_loss_.add(now, outbound_count,
-                 is_ambiguous ? host_loss.send_failure_count : host_loss.count_outbound());
+  send_failure_loss_.add(now, outbound_count, increment.host_loss.send_failure_count);
+  interface_send_loss_.add_sample(
+      now, {outbound_.previous_sent_count, increment.host_loss.interface_send_count},
+      statistics.own_send_drops.unidentified_batch_count >
+          previous.own_send_drops.unidentified_batch_count,
+      outbound_.loss.raw);
   if (!is_comparable) return increment;
 
   increment.queue_drop_count =

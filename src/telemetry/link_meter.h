@@ -5,6 +5,7 @@
 #include "base/socket_address.h"
 #include "link/types.h"
 #include "telemetry/drop_allowance.h"
+#include "telemetry/interface_send_loss.h"
 #include "telemetry/loss_period.h"
 
 namespace listcast::telemetry {
@@ -82,8 +83,8 @@ class LinkMeter {
   const LinkLoss& get_outbound() const { return outbound_.loss; }
   // The inbound datagrams that this node has dropped itself.
   const LossWindow& get_overflow_loss() const { return overflow_loss_; }
-  // The same for outbound datagrams.
-  const LossWindow& get_send_loss() const { return send_loss_; }
+  // The same for the outbound datagrams of the loss window.
+  LossCount get_send_loss(TimePoint now) const;
   uint32_t get_restart_count() const { return restart_count_; }
   Duration get_rtt() const { return previous_.smoothed_rtt; }
 
@@ -103,6 +104,11 @@ class LinkMeter {
     TimePoint progress_time;
     // Of the last sample with a new gap.
     TimePoint gap_time;
+    // The counters below `pause_counter` were sent by `pause_time`, and reported after a pause.
+    uint64_t pause_counter = 0;
+    TimePoint pause_time;
+    // kNever, unless the gaps of `gap_time` may all be from before a pause that began then.
+    TimePoint paused_gap_time = kNever;
     LinkLoss loss;
   };
 
@@ -129,7 +135,8 @@ class LinkMeter {
   DirectionMeter inbound_;
   DirectionMeter outbound_;
   LossWindow overflow_loss_;
-  LossWindow send_loss_;
+  LossWindow send_failure_loss_;
+  InterfaceSendLoss interface_send_loss_;
 };
 
 }  // namespace listcast::telemetry

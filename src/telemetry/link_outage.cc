@@ -15,7 +15,7 @@ bool LinkOutageDetector::add_sample(TimePoint now, const Sample& sample) {
                sample.follows_own_stall, /*is_initial=*/!responsive_time_};
   } else {
     outage_->input += sample.input;
-    if (sample.has_two_way_traffic) outage_->two_way_time = now;
+    if (sample.has_two_way_traffic) outage_->start_time = now;
     // Another thread may report the stall only after the first failed sample.
     outage_->follows_own_stall |= sample.follows_own_stall &&
                                   now - outage_->start_time < kMinOutageDuration + kSampleInterval;

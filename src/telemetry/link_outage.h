@@ -40,10 +40,9 @@ class LinkOutageDetector {
       return inbound_time &&
              now - *inbound_time <= 3 * get_outage_notice_interval(now - start_time);
     }
-    bool replaces_loss(TimePoint now) const {
-      return now - std::max(start_time, two_way_time) > kMaxBlackoutDuration;
-    }
+    bool replaces_loss(TimePoint now) const { return now - start_time > kMaxBlackoutDuration; }
 
+    // The latest sample that showed both directions working.
     TimePoint start_time;
     bool follows_own_stall = false;
     // The link has not worked since it was first sampled.
@@ -51,8 +50,6 @@ class LinkOutageDetector {
     LossCount input;
     // The latest sample that showed the direction from the peer working.
     std::optional<TimePoint> inbound_time;
-    // The same for both directions, apart from the first sample.
-    TimePoint two_way_time = TimePoint::min();
   };
 
   // Two samples in a row.

@@ -37,7 +37,7 @@ class LossWindow {
     Bucket& bucket = buckets_[second % kWindowSeconds];
     bucket.sent = add_saturating(bucket.sent, sent_count);
     bucket.lost = add_saturating(bucket.lost, lost_count);
-    if (lost_count > 0) last_loss_time_ = now;
+    if (lost_count > 0) last_loss_time_ = std::max(last_loss_time_, now);
   }
 
   // Returns the time since loss was last added, at most the length of the window.

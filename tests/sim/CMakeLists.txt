@@ -18,8 +18,9 @@ add_test(NAME sim.batch COMMAND listcast-sim --count 200)
 foreach(seed 13482 58216 1338 921255)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
-# A known issue (README.md): a loss verdict outlasts its last drop by over 20 s.
-add_test(NAME sim.seed_930719 COMMAND listcast-sim --seed 930719 --expect-failure P7)
+# A downlink's drop from before a pause is reported after it.
+add_test(NAME sim.seed_930719 COMMAND listcast-sim --seed 930719)
+add_test(NAME sim.seed_930669 COMMAND listcast-sim --seed 930669)
 add_test(NAME sim.replay COMMAND listcast-sim --seed 1000 --count 12 --check-replay)
 
 # Each planted bug must make some seed fail with the promise that it breaks.

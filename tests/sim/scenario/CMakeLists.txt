@@ -57,8 +57,7 @@ endforeach()
 set_tests_properties(scenario.home-links.mixed-call PROPERTIES
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
   FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]")
-# A known issue (README.md): a false `unreachable` verdict on a joiner's downlink.
+# A queue on a joiner's downlink fails its session with a distant standby, whose datagrams arrive.
 add_test(NAME scenario.independent.degraded-relays.seed_3 COMMAND listcast-sim
   --scenario ${PROJECT_SOURCE_DIR}/scenarios/independent/degraded-relays.json --seed 3)
-set_tests_properties(scenario.independent.degraded-relays.seed_3 PROPERTIES LABELS scenario
-  PASS_REGULAR_EXPRESSION "fail +P7 +false_verdict_count +[0-9]+ +unreachable downlink")
+set_tests_properties(scenario.independent.degraded-relays.seed_3 PROPERTIES LABELS scenario)

@@ -180,6 +180,14 @@ TEST_F(OutageLogTest, OnlyALongStallOrKernelDropsExplainLossOnALink) {
   EXPECT_EQ(log.explain_loss(93), Cause::kRelay);
 }
 
+TEST_F(OutageLogTest, LossOnALinkAwaitsTheVerdictOnABurstOfInterfaceDrops) {
+  const double loss_at = now;
+  answer_polls(6);
+  EXPECT_EQ(log.explain_loss(loss_at), Cause::kUndecided);
+  answer_polls(4);
+  EXPECT_EQ(log.explain_loss(loss_at), Cause::kOther);
+}
+
 TEST_F(OutageLogTest, LearnsFromANeighborOfACrashBeforeTheFirstPoll) {
   silence_all_links({30, 50.5});
   EXPECT_EQ(explain_silence({30, 50.5}), Cause::kRelay);

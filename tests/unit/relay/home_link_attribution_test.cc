@@ -103,6 +103,18 @@ TEST(LinkMeterTest, GapThatSettlesAtAStandbysNextCheckKeepsItsDate) {
   EXPECT_GE(loss.raw.get_loss_age(gap_time + 3s), 2s);
 }
 
+TEST(LinkOutageDetectorTest, OutageBeginsAfterTheLastTwoWayTraffic) {
+  telemetry::LinkOutageDetector detector;
+  TimePoint now(100s);
+  detector.add_sample(now, {.is_responsive = true});
+  for (const bool has_traffic : {true, true, true, false}) {
+    detector.add_sample(now += telemetry::kSampleInterval, {.has_two_way_traffic = has_traffic});
+    EXPECT_FALSE(detector.get_outage(now));
+  }
+  detector.add_sample(now += telemetry::kSampleInterval, {});
+  EXPECT_TRUE(detector.get_outage(now));
+}
+
 // No verdict can precede the second drop, so this is the earliest time for bursty loss.
 TEST_F(AttributionTest, NamesAnAudioUplinkWithinTwoSecondsOfItsFirstBurst) {
   send_audio(14s);

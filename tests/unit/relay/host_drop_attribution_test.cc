@@ -1,5 +1,4 @@
 // Drops in a relay's host are the relay's, and hide no loss of a link.
-#include "tests/support/known_issue.h"
 #include "tests/unit/relay/attribution_fixture.h"
 
 namespace listcast::relay {
@@ -153,7 +152,22 @@ TEST_F(HostDropTest, LossThatBeginsWithTheSilentDropsOfAnotherProcessBlamesNoRel
     if (elapsed == 500ms) get_relay(2).get_attribution().add_interface_drops(network.now, 0, 250);
   });
   ASSERT_THAT(list_hops(), Contains(get_home_hop(HopType::kDownlink, *receiver)));
-  listcast::testing::expect_known_issue([&] { EXPECT_EQ(list_hops().size(), 1); });
+  EXPECT_EQ(list_hops().size(), 1);
+}
+
+TEST_F(HostDropTest, SingleBurstOfSilentDropsIsTheRelays) {
+  bool is_dropping = false;
+  network.filter = [&](const Datagram& datagram) {
+    if (!is_dropping || datagram.destination != receiver->port.address) return true;
+    get_relay(2).get_attribution().add_interface_drops(network.now, 0, 1);
+    return false;
+  };
+  const TimePoint burst_time = network.now + 3s;
+  send_audio(10s, [&](Duration elapsed) { is_dropping = elapsed >= 3s && elapsed < 3100ms; });
+  ASSERT_THAT(list_hops(), ElementsAre(get_relay_hop(2)));
+  const auto verdict = get_relay(2).core->get_telemetry().list_verdicts(network.now).at(0);
+  EXPECT_LE(abs(verdict.period.start - burst_time), 1s);
+  EXPECT_THAT(verdict.detail.calls, ElementsAre(kCall));
 }
 
 TEST_F(AttributionTest, StallListsACallThatHasHadNoProbeYet) {
