@@ -2,8 +2,11 @@
 
 **Found by** seed 3 of `scenarios/independent/degraded-relays.json`, on simulated time, during the joins.
 
-**Cause.** Not traced. Probably all videos start at once on a 1.5 Mbps downlink, and its session fails until the receiver has declined them.
+**Cause.** The joiner's queue added 200 ms to a standby's round trip of 350 ms. That session missed its first echo, and needed two samples to recover.
+Both showed traffic in both directions, which kept only loss from being discarded, and did not end the outage.
 
-**Open.** No fix was tried.
+**Fix.** An outage begins at its latest sample with two-way traffic, on relay links too. This replaces `two_way_time`.
 
-**Test.** `scenario.independent.degraded-relays.seed_3` is expected to fail.
+**Tests.** `scenario.independent.degraded-relays.seed_3`, an expected failure before, and `LinkOutageDetectorTest.OutageBeginsAfterTheLastTwoWayTraffic`.
+
+**Cost.** None.

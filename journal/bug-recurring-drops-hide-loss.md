@@ -1,4 +1,4 @@
-# K14: a relay's recurring drops hid its lossy links (partly open)
+# K14: a relay's recurring drops hid its lossy links
 
 **Found by** an earlier check of this project. Recurring overflows, failed sends or slow rounds suppressed link verdicts for good.
 
@@ -37,5 +37,15 @@ beside `downlink` in 4 of 4 runs. It now begins after 3 s behind the bridge.
 **Tests.** `FirstSilentDropsOfAnotherProcessBlameNoRelayForTheLossOfItsLink` fails without the fix. `LossyDownlinkTest` names a relay that drops 2, 5 or 25% beside a link's 10% within 14 s.
 **Cost.** A relay whose every link is lossy can be named up to 12 s later for silent drops.
 
-**Open.** Loss that begins in that same second has the same counters as the relay's own drops. Only confirming every send would separate them.
-`LossThatBeginsWithTheSilentDropsOfAnotherProcessBlamesNoRelay` is expected to fail.
+## Loss that begins in that second
+
+It has the same counters as the relay's own drops, but only at first: the link goes on losing.
+
+| Option | Outcome |
+|---|---|
+| Blame the relay only if two sessions have gaps | Rejected: `fq_codel` drops one flow, and a site's link hits several sessions at once. |
+| **Wait 5 s, and compare with the link's rate since** | Chosen. Drops that last 2 s need no wait, because sends are confirmed by then. |
+
+**Tests.** `LossThatBeginsWithTheSilentDropsOfAnotherProcessBlamesNoRelay`, an expected failure before. `SingleBurstOfSilentDropsIsTheRelays` shows that real drops keep their verdict, date and calls.
+**Cost.** A node's single burst of silent drops is named 5 s later. A monitor waits for that verdict before it blames a `gateway_link`, whose loss it therefore lists up to 5 s later.
+**Limit.** A link that loses fewer than two more datagrams in those 5 s cannot be told from the relay.

@@ -8,5 +8,5 @@
 
 **Tests.** `UplinkBlackoutTest.CountsEveryDropOfABlackoutUnderTwoSeconds`. The first case now passes. The tests were not run without the fix.
 
-**Open.** The first case failed in 1 of 3 later runs. The rows were right, but the trace showed 0% after repair for blackouts of 1.4 s. The stream had probably
-resumed on another relay, which [sees no gap](bug-understated-uplink-outage.md).
+**The trace.** The first case failed in 1 of 3 later runs, with 0% after repair for blackouts of 1.4 s. A relay on which the stream resumes sees no gap, so
+[the sender now counts](bug-understated-uplink-outage.md). `UplinkOutageTest.BlackoutCountsOnTheRelayOnWhichTheTrackResumes` shows it.

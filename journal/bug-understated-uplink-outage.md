@@ -10,8 +10,37 @@
 
 **Cost.** The false row returned for any pause of a stream, until [the session had to fail too](bug-paused-stream-taken-for-blackout.md).
 
-**Open.** 27 of the 60 calls had no `degraded` row, as had 15 and 30 before the bound. From reading: a relay compares no probes that are over 4.5 s apart, and sees no gap if the stream resumes on another relay.
-No fix was tried; both issues need the receiver's own count. `UplinkOutageDegradesItsReceiver` is expected to fail.
+## No row at all
 
-Heavy random loss has the same effect, because probes are not repaired (`UplinkLossThatTakesMostProbesDegradesItsReceiver`, expected to fail). Comparing probes across any interval
-was rejected without a trial: it would charge the uplink with every packet of a failover from which the client returns.
+27 of the 60 calls still had no `degraded` row. A relay compared no probes that were over 4.5 s apart, and saw no gap if the stream resumed on another relay.
+
+| Option | Outcome |
+|---|---|
+| Compare probes across any interval, or count gaps at the egress | Rejected: a relay cannot tell an outage from a fallback that delivered everything. The rule above already gave such calls a false row. |
+| The receiver reports its count | Rejected: it is exact, but names no hop. A relay's crash would be charged to any slightly lossy uplink. |
+| **The sender reports its outages in its probes** | Chosen. It counts a track's packets after 0.8 s without an echo on any session, if the next feedback reports mostly loss. This replaces the rule above and its test. |
+
+Heavy random loss had three causes of its own, all fixed at the relay: it compared no distant probes and none with the stream's start; duplicates cancelled losses;
+and audio repairs counted although the receivers had stopped waiting. Counting those late repairs gave two-path audio false rows of up to 16%, so a probe now states its track's path count.
+
+Simulated with the real cores, 8 seeds each. Percentages are of a 12 s window; rows have the worst window.
+
+| Fault of the sender | The receiver misses | Rows before | Rows now |
+|---|---|---|---|
+| Uplink down for 0.9 s | 8% | 3, of 1% | 8, of 8% |
+| Both directions, 1.4 s | 12% | 0 | 8, of 13% |
+| Uplink, 5 s | 42% | 0 | 8, of 44 to 45% |
+| Downlink, 0.6 to 15 s | 0 | 0 | 0 |
+| No relays for 0.9 or 1.4 s, with a fallback | 0 | 14 of 16, up to 3% | 1 of 16, of 1% |
+| 40% loss | 2 to 7% | 0 | 8, of 1 to 7% |
+| The same at a round trip of 176 ms | 18 to 24% | 0 | 8, of 14 to 29% |
+| 90% loss | 80% | 0 | 8, of 22 to 66% |
+
+**Tests.** `UplinkOutageTest` has these cases with a real client, and takes over two tests of `DegradedFlowTest` whose client sends no report.
+`UplinkLossThatTakesMostProbesDegradesItsReceiver` was an expected failure.
+
+**Cost.** 9 bytes per probe for 12 s after an outage, which a 0.4.0 relay ignores. About 50 bytes per stream at a relay; the CPU cost was not measured.
+The outages of a 0.4.0 sender get no `degraded` row.
+
+**Open.** After an outage of 0.6 to 0.8 s the receiver can miss 5% without a row. A lower threshold would count outages that repair has covered.
+From reading, late repairs on a downlink or relay link are not counted either. `OutageUnderTheRepairTimeoutDegradesADistantSendersReceiver` is expected to fail.

@@ -332,6 +332,7 @@ void MediaSession::handle_feedback(TimePoint now, link::Session& session,
                                    const link::FeedbackSample& sample) {
   if (DirectSessions::is_retained(session)) return;
   if (!sample.rtt) return;
+  sender_.handle_echo(now, sample);
   attachments_.compare_silent_paths(now, session, sample.outbound_send_time);
   if (session.get_tag() == kRelaySessionTag) {
     attachments_.handle_answer(now, session, sample);

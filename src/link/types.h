@@ -150,6 +150,8 @@ struct FeedbackSample {
   TimePoint outbound_send_time;
   // The peer has been behind its socket, so delays may include its own queue.
   bool is_peer_backlogged = false;
+  // The peer misses most of the datagrams that it reports for the first time.
+  bool reports_mostly_loss = false;
 };
 
 }  // namespace listcast::link

@@ -301,7 +301,8 @@ Cause OutageLog::explain_disruption(double time, bool is_loss) {
   }
   const double report_delay_s =
       is_loss ? to_seconds(telemetry::InterfaceSendLoss::kComparisonDuration) : 0;
-  return settled_at_ > time + report_delay_s + kToleranceSeconds ? Cause::kOther : Cause::kUndecided;
+  return settled_at_ > time + report_delay_s + kToleranceSeconds ? Cause::kOther
+                                                                 : Cause::kUndecided;
 }
 
 const Outage* OutageLog::find_current_outage() const {

@@ -123,7 +123,7 @@ void RelayCore::forward_run(TimePoint now, const PacketRun& run) {
   if (stream != nullptr && run.from.is_client()) {
     for (const Packet& packet : run.packets) {
       stream->uplink.add_packet(run.arrival_time, packet.sequence, packet.ingress_counts,
-                                packet.is_late || header.is_resent);
+                                packet.is_late || header.is_resent, header.media_class);
     }
   }
   if (has_expired) {
@@ -223,8 +223,8 @@ void RelayCore::send_branch(TimePoint now, const PacketRun& run, const Branch& b
 
 void RelayCore::forward_probe(TimePoint now, const PacketRun& run) {
   const wire::MediaHeader& header = run.header;
-  const std::optional<telemetry::ReceivedProbe> probe =
-      telemetry_.receive_probe(now, get_stream_id(header), run.from, run.packets[0].get_payload());
+  const std::optional<telemetry::ReceivedProbe> probe = telemetry_.receive_probe(
+      now, get_stream_id(header), run.from, run.packets[0].get_payload(), run.header.sequence);
   if (!probe) return;
   Network network{*this, now, header.call};
   const ListSplit split(header.receivers, self_, network, SuspectPolicy::kSwitch, run.from.relay);

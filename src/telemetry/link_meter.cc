@@ -79,7 +79,8 @@ LossCount LinkMeter::DirectionMeter::add_counters(TimePoint now, uint64_t sent_c
   }
   // A discarded gap that has not settled by now was filled, or its session has closed.
   baseline = std::max(settling_sample_count > 0 ? baseline : 0, current.lost_count);
-  if (const uint64_t gap_count = subtract_saturating(count_missing(current), count_missing(previous));
+  if (const uint64_t gap_count =
+          subtract_saturating(count_missing(current), count_missing(previous));
       gap_count > 0) {
     gap_time = now;
     paused_gap_time = previous.expected_count + gap_count <= pause_counter ? pause_time : kNever;

@@ -85,6 +85,10 @@ class LinkMeter {
   const LossWindow& get_overflow_loss() const { return overflow_loss_; }
   // The same for the outbound datagrams of the loss window.
   LossCount get_send_loss(TimePoint now) const;
+  // Includes the gaps of outages, which are no loss.
+  bool has_inbound_gaps() const {
+    return previous_.inbound.received_count < previous_.inbound.expected_count;
+  }
   uint32_t get_restart_count() const { return restart_count_; }
   Duration get_rtt() const { return previous_.smoothed_rtt; }
 

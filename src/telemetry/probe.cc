@@ -7,6 +7,7 @@ constexpr uint8_t kCountedFlag = 1;
 constexpr uint8_t kCongestionFlag = 4;
 constexpr Duration kDelayUnit = 50us;
 constexpr Duration kAgeUnit = 100ms;
+constexpr size_t kOutageLossSize = 9;
 
 void write_loss_count(ByteWriter& writer, const LossCount& count) {
   writer.write(static_cast<uint32_t>(std::min<uint64_t>(count.sent, UINT32_MAX)));
@@ -17,7 +18,27 @@ LossCount read_loss_count(ByteReader& reader) {
   return {reader.read<uint32_t>(), reader.read<uint32_t>()};
 }
 
+void write_age(ByteWriter& writer, Duration age) {
+  writer.write(static_cast<uint8_t>(std::clamp<int64_t>(age / kAgeUnit, 0, UINT8_MAX)));
+}
+
 }  // namespace
+
+Bytes encode_outage_loss(const OutageLoss& loss) {
+  if (loss.count.lost == 0) return {};
+  Bytes payload(kOutageLossSize);
+  ByteWriter writer(payload);
+  write_loss_count(writer, loss.count);
+  write_age(writer, loss.age);
+  return payload;
+}
+
+std::optional<OutageLoss> parse_outage_loss(ByteView payload) {
+  if (payload.size() != kOutageLossSize) return std::nullopt;
+  ByteReader reader(payload);
+  const OutageLoss loss{read_loss_count(reader), reader.read<uint8_t>() * kAgeUnit};
+  return loss.count.lost <= loss.count.sent ? std::optional(loss) : std::nullopt;
+}
 
 ByteView encode_probe(const BranchCounters& branch, std::span<const ProbeBlock> blocks,
                       ProbeBuffer& buffer) {
@@ -33,8 +54,7 @@ ByteView encode_probe(const BranchCounters& branch, std::span<const ProbeBlock> 
         static_cast<uint16_t>(std::clamp<int64_t>(block.link_delay / kDelayUnit, 0, UINT16_MAX)));
     write_loss_count(writer, block.inside_relay);
     write_loss_count(writer, block.link_residual);
-    writer.write(
-        static_cast<uint8_t>(std::clamp<int64_t>(block.loss_age / kAgeUnit, 0, UINT8_MAX)));
+    write_age(writer, block.loss_age);
   }
   return writer.get_written();
 }

@@ -1,7 +1,8 @@
 // The payload of a media record with the probe flag (docs/monitoring.md).
 //
-// A client sends a probe with an empty payload, with the class, track and receiver list of the
-// track's media. Each relay appends one block, and the egress relay keeps the result.
+// A client sends a probe with an OutageLoss or no payload, with the class, track and receiver list
+// of the track's media. Its sequence field says on how many relays the client always sends that
+// media, or is 0. Each relay appends one block, and the egress relay keeps the result.
 #pragma once
 
 #include <optional>
@@ -17,6 +18,17 @@ namespace listcast::telemetry {
 constexpr Duration get_probe_interval(bool is_video) {
   return is_video ? 1s : 2s;
 }
+
+// A track's packets over the loss window, and those that its sender has lost in uplink outages.
+struct OutageLoss {
+  LossCount count;
+  // The time since the end of the latest outage.
+  Duration age{};
+};
+
+// Returns an empty payload if `loss` has no lost packet.
+Bytes encode_outage_loss(const OutageLoss& loss);
+std::optional<OutageLoss> parse_outage_loss(ByteView payload);
 
 // What one relay measured for the stream over the loss window.
 struct ProbeBlock {

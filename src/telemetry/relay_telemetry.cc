@@ -20,6 +20,14 @@ constexpr double kDegradedLossRatio = 0.01;
 constexpr size_t kMaxActiveEpisodeCount = 4096;
 constexpr size_t kMaxEndedEpisodeCount = 1024;
 
+// The relay's own ratio applies to the packets between the outages.
+void add_outage_loss(const OutageLoss& loss, ProbeBlock& block) {
+  const auto [sent_count, lost_count] = loss.count;
+  const double other_lost_count = block.link_residual.get_ratio() * double(sent_count - lost_count);
+  block.link_residual = {sent_count, lost_count + static_cast<uint64_t>(other_lost_count)};
+  block.loss_age = std::min(block.loss_age, loss.age);
+}
+
 }  // namespace
 
 RelayTelemetry::RelayTelemetry(const TelemetryOptions& options)
@@ -45,7 +53,8 @@ void RelayTelemetry::note_downlink_loss(TimePoint now, const StreamId& id, Membe
 }
 
 std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const StreamId& id,
-                                                           const Hop& from, ByteView payload) {
+                                                           const Hop& from, ByteView payload,
+                                                           uint64_t sender_path_count) {
   if (!options_.is_enabled) return std::nullopt;
   ++counters_.probe_count;
   const std::optional<ProbePayload> upstream =
@@ -63,19 +72,29 @@ std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const 
   StreamPath& path = *entry->second;
   const ReceivedProbe probe{now, id, streams_.find_or_insert(id), &path};
   // The stream has been elsewhere, so drops since its last probe here are not recent.
-  if (now - path.probe_time > kMaxProbeGap) {
+  if (now - path.probe_time > kMaxProbeGap && !has_lost_probes(now, entry->first)) {
     path.previous.reset();
     path.pending_packet_count = 0;
   }
   path.probe_time = now;
   path.receivers.clear();
   path.blocks.assign(upstream->blocks.begin(), upstream->blocks.begin() + upstream->block_count);
-  path.blocks.push_back(measure_stream(probe, from, upstream->branch));
+  path.blocks.push_back(measure_stream(probe, from, upstream->branch, parse_outage_loss(payload),
+                                       sender_path_count == 1));
   return probe;
 }
 
+bool RelayTelemetry::has_lost_probes(TimePoint now, const PathKey& key) const {
+  const auto& [stream, neighbor] = key;
+  const UplinkCounter* uplink =
+      neighbor == kNoRelay ? streams_.find_uplink_counter(stream) : nullptr;
+  return uplink != nullptr && uplink->get_gap_time() >= now - kMaxProbeGap;
+}
+
 ProbeBlock RelayTelemetry::measure_stream(const ReceivedProbe& probe, const Hop& from,
-                                          const BranchCounters& upstream) {
+                                          const BranchCounters& upstream,
+                                          const std::optional<OutageLoss>& outage_loss,
+                                          bool is_only_path) {
   const std::lock_guard lock(shared_->mutex);
   const TimePoint now = probe.time;
   StreamPath& path = *probe.path;
@@ -83,13 +102,22 @@ ProbeBlock RelayTelemetry::measure_stream(const ReceivedProbe& probe, const Hop&
   if (StreamCounters* stream = probe.counters) {
     const UplinkCounter& uplink = stream->uplink;
     const bool is_uplink = from.is_client();
-    path.add_reading(now, {is_uplink ? BranchCounters{.sent_count = uplink.get_expected_count(),
-                                                      .is_counted = true}
-                                     : upstream,
-                           meter.get_restart_count(), stream->generation,
-                           is_uplink ? uplink.get_received_count()
-                                     : stream->get_link_counter(from.relay, Direction::kInbound),
-                           stream->received_count, stream->dropped_count, is_uplink});
+    // The uplink has lost all earlier probes, so its counts since the first packet are new.
+    if (!path.previous && has_lost_probes(now, {probe.stream, from.relay})) {
+      path.previous = {.upstream = {.is_counted = true},
+                       .link_restart_count = meter.get_restart_count(),
+                       .generation = stream->generation,
+                       .received_count = stream->received_count,
+                       .dropped_count = stream->dropped_count};
+    }
+    path.add_reading(
+        now,
+        {is_uplink ? BranchCounters{.sent_count = uplink.get_expected_count(), .is_counted = true}
+                   : upstream,
+         meter.get_restart_count(), stream->generation,
+         is_uplink ? uplink.get_received_count()
+                   : stream->get_link_counter(from.relay, Direction::kInbound),
+         stream->received_count, stream->dropped_count, is_uplink, uplink.get_overdue_count()});
   }
 
   ProbeBlock block{
@@ -100,13 +128,15 @@ ProbeBlock RelayTelemetry::measure_stream(const ReceivedProbe& probe, const Hop&
       .link_residual = path.link.get_sum(now),
       .loss_age = std::min(path.link.get_loss_age(now), path.inside_relay.get_loss_age(now))};
   if (from.is_client()) {
+    const uint64_t overdue_count = is_only_path ? path.link_repairs.get_sum(now).lost : 0;
     // UplinkCounter's count is an upper bound if the sender has skipped sequence numbers.
-    const bool has_blackout =
-        probe.counters != nullptr &&
-        probe.counters->uplink.get_blackout_time() > now - kResidualLossTimeout;
-    block.link_residual.lost =
-        std::min(block.link_residual.lost,
-                 has_blackout ? block.link.lost : meter.get_inbound().residual.get_sum(now).lost);
+    block.link_residual.lost = std::min(
+        block.link_residual.lost, meter.get_inbound().residual.get_sum(now).lost + overdue_count);
+    // To the sender, this relay's overflow looks like an outage.
+    if (outage_loss && meter.has_inbound_gaps() &&
+        meter.get_overflow_loss().get_sum(now).lost == 0) {
+      add_outage_loss(*outage_loss, block);
+    }
     // Without a stream count from a trusted upstream, the stream's share of the attachment's
     // overflow loss stands in for its own.
     const double overflow_ratio = meter.get_overflow_loss().get_sum(now).get_ratio();
@@ -317,8 +347,9 @@ void RelayTelemetry::handle_timeout(TimePoint now) {
   next_sweep_time_ = now + kPathTimeout;
   absl::erase_if(downlink_loss_times_,
                  [&](const auto& entry) { return now - entry.second > kResidualLossTimeout; });
-  absl::erase_if(paths_,
-                 [&](const auto& entry) { return now - entry.second->probe_time > kPathTimeout; });
+  absl::erase_if(paths_, [&](const auto& entry) {
+    return now - entry.second->probe_time > kPathTimeout && !has_lost_probes(now, entry.first);
+  });
 }
 
 bool RelayTelemetry::is_link_lossy(RelayId neighbor) const {

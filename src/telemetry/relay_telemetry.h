@@ -130,10 +130,10 @@ class RelayTelemetry {
   // The queue to `receiver` has given up a record of stream `id`.
   void note_downlink_loss(TimePoint now, const StreamId& id, MemberId receiver);
 
-  // Takes the place of count_received for a probe. A client's payload is ignored. Returns nothing
-  // if the probe is to be discarded.
+  // Takes the place of count_received for a probe. Returns nothing if the probe is to be discarded.
+  // `sender_path_count` is its sequence field, see probe.h.
   std::optional<ReceivedProbe> receive_probe(TimePoint now, const StreamId& id, const Hop& from,
-                                             ByteView payload);
+                                             ByteView payload, uint64_t sender_path_count = 0);
   // Returns the payload for the branch to neighbor `to`, valid until the next call. Queue it with
   // the priority of the probe's class, so that it keeps its position in the stream.
   ByteView extend_probe(const ReceivedProbe& probe, RelayId to);
@@ -188,13 +188,17 @@ class RelayTelemetry {
   std::vector<Trace> list_traces(TimePoint now, CallId call) const;
 
  private:
+  using PathKey = std::pair<StreamId, RelayId>;
   using PathHops = absl::InlinedVector<HopMeasurement, 2 * kMaxProbeBlockCount + 1>;
 
   void report_counts(TimePoint now);
   void report_dropped_calls(TimePoint now);
   void report_link_congestion();
+  // Whether the stream keeps arriving on a lossy uplink, which does not repair probes.
+  bool has_lost_probes(TimePoint now, const PathKey& key) const;
   ProbeBlock measure_stream(const ReceivedProbe& probe, const Hop& from,
-                            const BranchCounters& upstream);
+                            const BranchCounters& upstream,
+                            const std::optional<OutageLoss>& outage_loss, bool is_only_path);
   PathHops list_path_hops(TimePoint now, const StreamId& stream, const StreamPath& path,
                           MemberId receiver) const;
 
@@ -204,7 +208,7 @@ class RelayTelemetry {
   // Since report_link_congestion.
   std::map<RelayId, Attribution::LinkCongestion> link_congestion_;
   StreamTable streams_;
-  absl::flat_hash_map<std::pair<StreamId, RelayId>, std::unique_ptr<StreamPath>> paths_;
+  absl::flat_hash_map<PathKey, std::unique_ptr<StreamPath>> paths_;
   // The latest note_downlink_loss of each flow.
   absl::flat_hash_map<std::pair<StreamId, MemberId>, TimePoint> downlink_loss_times_;
   TimePoint next_sweep_time_;

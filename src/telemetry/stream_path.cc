@@ -30,7 +30,8 @@ void StreamPath::add_reading(TimePoint now, const ProbeReading& reading) {
       std::clamp<int64_t>(open_count, 0, early_detour_count + detour_count);
   early_detour_count =
       std::min<int64_t>(detour_count, early_detour_count + detour_count - rerouted_count);
-  link_repairs.add(now, 0, rerouted_count);
+  link_repairs.add(
+      now, 0, reading.is_uplink ? reading.overdue_count - before->overdue_count : rerouted_count);
   const int64_t lost_count =
       std::max<int64_t>(0, std::min(pending_packet_count, open_count - rerouted_count));
   pending_packet_count = open_count - rerouted_count - lost_count;

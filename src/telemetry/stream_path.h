@@ -20,6 +20,8 @@ struct ProbeReading {
   uint32_t dropped_count = 0;
   // `upstream` comes from the sequence numbers of the arrivals, so no packet can overtake it.
   bool is_uplink = false;
+  // See UplinkCounter.
+  uint32_t overdue_count = 0;
 };
 
 // One stream as it arrives at this relay over one hop, according to its probes.

@@ -63,6 +63,12 @@ class StreamTable {
     return &entry->second;
   }
 
+  // Unlike find_stream, it does not keep the stream from becoming idle.
+  const UplinkCounter* find_uplink_counter(const StreamId& id) const {
+    const auto entry = streams_.find(id);
+    return entry == streams_.end() ? nullptr : &entry->second.uplink;
+  }
+
   // Returns null if there is no room. An insertion or a removal invalidates every earlier result.
   StreamCounters* find_or_insert(const StreamId& id) {
     StreamCounters* stream = find_stream(id);

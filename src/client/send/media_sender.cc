@@ -139,6 +139,7 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
   if (track.listed == 0) {
     if (track.awaiting_keyframe != 0 && track.sibling_tracks == 0) {
       ++statistics_.withheld_packet_count;
+      track.outage_counter.count_packet(now);
     }
     return header.sequence;
   }
@@ -152,10 +153,13 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
                               header.sequence,
                               flags};
   track.history.add_packet(now, packet);
+  track.outage_counter.count_packet(now);
   router_.send_packet(now, packet);
   if (sends_probes_ && now >= track.probe_time) {
     track.probe_time = now + telemetry::get_probe_interval(is_video);
-    router_.send_packet(now, {media_class, true, TrackId{track_id}, track.listed, {}});
+    const Bytes report = telemetry::encode_outage_loss(track.outage_counter.get_loss(now));
+    router_.send_packet(now, {media_class, true, TrackId{track_id}, track.listed,
+                              link::Payload(report), router_.count_relay_paths(media_class)});
   }
   return header.sequence;
 }

@@ -1,5 +1,4 @@
 // A flow is degraded if, and only if, its own receiver misses its packets.
-#include "tests/support/known_issue.h"
 #include "tests/unit/relay/attribution_fixture.h"
 
 namespace listcast::relay {
@@ -87,16 +86,6 @@ TEST_F(DegradedFlowTest, PacketsOfALongDetourAreNotLostOnALossyUplink) {
   EXPECT_THAT(list_degradations(2), IsEmpty());
 }
 
-TEST_F(DegradedFlowTest, UplinkOutageDegradesItsReceiver) {
-  bool is_down = false;
-  network.filter = [&](const Datagram& datagram) {
-    return !is_down || datagram.source != sender->port.address;
-  };
-  send_audio(25s, [&](Duration elapsed) { is_down = elapsed > 5s && elapsed < 10s; });
-  ASSERT_LT(get_delivery_ratio(), 0.9);
-  listcast::testing::expect_known_issue([&] { EXPECT_EQ(list_degradations(2).size(), 1); });
-}
-
 TEST_F(DegradedFlowTest, UplinkLossThatTakesMostProbesDegradesItsReceiver) {
   drop_video([&](const Datagram& datagram) { return datagram.source == sender->port.address; });
   sender->payload_size = 1100;
@@ -107,24 +96,26 @@ TEST_F(DegradedFlowTest, UplinkLossThatTakesMostProbesDegradesItsReceiver) {
     network.run_for(kPacketInterval);
   }
   ASSERT_LT(get_delivery_ratio(), 0.9);
-  listcast::testing::expect_known_issue([&] { EXPECT_FALSE(list_degradations(2).empty()); });
+  EXPECT_FALSE(list_degradations(2).empty());
 }
 
-TEST(UplinkCounterTest, CountsThePacketsOfABlackoutThatHaveNoRecordId) {
+TEST(UplinkCounterTest, DuplicateHidesNoLoss) {
   telemetry::UplinkCounter counter;
-  counter.add_packet({}, /*sequence=*/0, {}, /*is_late=*/false);
-  counter.add_packet(TimePoint(1500ms), /*sequence=*/76,
-                     {.skipped_record_count = 8, .failure_count = 1},
-                     /*is_late=*/false);
-  EXPECT_EQ(counter.get_expected_count() - counter.get_received_count(), 75);
-  EXPECT_EQ(counter.get_blackout_time(), TimePoint(1500ms));
+  counter.add_packet({}, /*sequence=*/0, {}, /*is_late=*/false, wire::MediaClass::kAudio);
+  for (const uint64_t sequence : {3, 1, 1, 3}) {
+    counter.add_packet({}, sequence, {.skipped_record_count = 2}, /*is_late=*/false,
+                       wire::MediaClass::kAudio);
+  }
+  EXPECT_EQ(counter.get_expected_count() - counter.get_received_count(), 1);
 }
 
 TEST(UplinkCounterTest, CountsAGapThatOpenedBeforeThePreviousPacketWasRepaired) {
   telemetry::UplinkCounter counter;
-  counter.add_packet({}, /*sequence=*/0, {}, /*is_late=*/false);
-  counter.add_packet({}, /*sequence=*/1, {.skipped_record_count = 3}, /*is_late=*/true);
-  counter.add_packet({}, /*sequence=*/4, {.skipped_record_count = 3}, /*is_late=*/false);
+  counter.add_packet({}, /*sequence=*/0, {}, /*is_late=*/false, wire::MediaClass::kAudio);
+  counter.add_packet({}, /*sequence=*/1, {.skipped_record_count = 3}, /*is_late=*/true,
+                     wire::MediaClass::kAudio);
+  counter.add_packet({}, /*sequence=*/4, {.skipped_record_count = 3}, /*is_late=*/false,
+                     wire::MediaClass::kAudio);
   EXPECT_EQ(counter.get_expected_count() - counter.get_received_count(), 2);
 }
 
@@ -157,15 +148,6 @@ TEST_F(DegradedFlowTest, PacketsThatTheBackupRelayDeliversAreNotLost) {
   send_audio(60s, [&](Duration elapsed) { is_down = elapsed % 9100ms > 8100ms; });
   ASSERT_GT(get_delivery_ratio(), 0.995);
   EXPECT_THAT(list_degradations(2), IsEmpty());
-}
-
-TEST_F(DegradedFlowTest, RepairsAfterALongUplinkBlackoutComeTooLate) {
-  bool is_down = false;
-  network.filter = [&](const Datagram& datagram) {
-    return !is_down || datagram.source != sender->port.address;
-  };
-  send_audio(24s, [&](Duration elapsed) { is_down = elapsed % 4s < 900ms && elapsed > 1s; });
-  EXPECT_NEAR(get_residual_loss_ratio(TrackId{0}), 0.9 / 4, 0.05);
 }
 
 }  // namespace
