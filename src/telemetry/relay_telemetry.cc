@@ -9,8 +9,6 @@ namespace {
 
 // A path or a degradation outlives two lost audio probes.
 constexpr Duration kPathTimeout = 6500ms;
-// Spans one lost audio probe.
-constexpr Duration kMaxProbeGap = 4500ms;
 // Senders list a failed primary until they learn the new locator; pauses in that are one failover.
 constexpr Duration kFailoverTimeout = 5s;
 // A packet counts as lost for good up to kMaxResultAge after its loss, and then for one window.
@@ -76,11 +74,11 @@ std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const 
     path.previous.reset();
     path.pending_packet_count = 0;
   }
-  path.probe_time = now;
   path.receivers.clear();
   path.blocks.assign(upstream->blocks.begin(), upstream->blocks.begin() + upstream->block_count);
   path.blocks.push_back(measure_stream(probe, from, upstream->branch, parse_outage_loss(payload),
                                        sender_path_count == 1));
+  path.probe_time = now;
   return probe;
 }
 

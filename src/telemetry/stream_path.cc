@@ -32,6 +32,8 @@ void StreamPath::add_reading(TimePoint now, const ProbeReading& reading) {
       std::min<int64_t>(detour_count, early_detour_count + detour_count - rerouted_count);
   link_repairs.add(
       now, 0, reading.is_uplink ? reading.overdue_count - before->overdue_count : rerouted_count);
+  // The uplink may lose the next probes too.
+  if (reading.is_uplink && now - probe_time > kMaxProbeGap) pending_packet_count = open_count;
   const int64_t lost_count =
       std::max<int64_t>(0, std::min(pending_packet_count, open_count - rerouted_count));
   pending_packet_count = open_count - rerouted_count - lost_count;

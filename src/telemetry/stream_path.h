@@ -10,6 +10,9 @@
 
 namespace listcast::telemetry {
 
+// Spans one lost audio probe.
+inline constexpr Duration kMaxProbeGap = 4500ms;
+
 // The counters that one probe compares, upstream's and this relay's.
 struct ProbeReading {
   BranchCounters upstream;
@@ -26,7 +29,7 @@ struct ProbeReading {
 
 // One stream as it arrives at this relay over one hop, according to its probes.
 struct StreamPath {
-  // Adds the difference from the previous reading to the windows.
+  // Adds the difference from the previous reading, that of `probe_time`, to the windows.
   void add_reading(TimePoint now, const ProbeReading& reading);
 
   TimePoint probe_time;
