@@ -24,3 +24,15 @@ delivery rate stops growing, or fill the new connection with padding before the 
 It is not kept: in `ChannelTest` it delays audio on a slow link by 1.7 to 3.2 s. So the channel's own start causes most of the loss. A safe version has to take the window
 over from the previous tunnel, which the new gateway can learn only from a new message.
 Taking it over at the client alone was tried too, and is not enough: 8 to 40 / 0 to 40 packets at 200 ms (four runs), and 308 to 462 / 0 to 48 at 300 ms.
+
+## T21-7 (open): periodic loss under BBR
+
+An independent tester lost 15 to 35% of 2 s of video every 10 s at round trips of 200 to 300 ms. BBR's ProbeRTT state limits TCP to four segments for 200 ms and a round trip,
+so that video cannot arrive in time over this connection. Another congestion control was tried, as percent delivered per 2 s at 300 ms (one run each):
+
+| | Up | Down |
+|---|---|---|
+| BBR | 85, then 100, but 84 at 12 s and 98 at 22 to 26 s | 52, 28, then 100 |
+| Reno | 32, 58, 56, 56, then 100 | 19, 0, 0, 88, then 100 |
+
+Reno removes the periodic loss, and makes the start much worse, so `TCP_CONGESTION` is not set. The start (T3-8) has to be fixed first. `RoundTripProbeOfBbrCostsNoVideo` is expected to fail.

@@ -110,9 +110,10 @@ void ClientNetwork::observe_core(TimePoint now, const client::ClientCore& core) 
                 : nullptr;
   // On UDP the core finds the other sites' relays by itself.
   const bool is_isolated = primary != nullptr && is_tunneled() && core.is_primary_isolated();
-  selector_.set_is_cut_off(
-      now, core.get_state() != MembershipState::kIdle && (!has_relay || is_isolated),
-      is_isolated ? std::string_view(primary->site) : "");
+  const bool is_idle = core.get_state() == MembershipState::kIdle;
+  selector_.set_is_idle(now, is_idle);
+  selector_.set_is_cut_off(now, !is_idle && (!has_relay || is_isolated),
+                           is_isolated ? std::string_view(primary->site) : "");
   selector_.set_awaits_directory(core.get_state() == MembershipState::kJoining ||
                                  core.get_state() == MembershipState::kLeaving);
   if (site_.empty() && primary != nullptr) site_ = primary->site;

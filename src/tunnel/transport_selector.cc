@@ -56,6 +56,18 @@ void TransportSelector::set_cluster(std::shared_ptr<const cluster::ClusterConfig
   nodes_ = std::move(nodes);
 }
 
+void TransportSelector::set_is_idle(TimePoint now, bool is_idle) {
+  if (std::exchange(is_idle_, is_idle) == is_idle) return;
+  if (is_idle) {
+    is_cut_off_ = false;
+    search_.reset();
+    handshake_requests_.clear();
+    check_time_ = kNever;
+  } else if (is_tunneled() && tunnels_.at(current_id_).notice) {
+    start_search(now);
+  }
+}
+
 void TransportSelector::set_is_cut_off(TimePoint now, bool is_cut_off,
                                        std::string_view isolated_site) {
   isolated_site_ = isolated_site;
@@ -301,7 +313,7 @@ void TransportSelector::check_transports(TimePoint now) {
 }
 
 void TransportSelector::start_search(TimePoint now) {
-  if (search_) return;
+  if (search_ || is_idle_) return;
   std::vector<http::Url> urls = owner_.list_gateway_urls();
   if (urls.empty()) return;
   if (is_tunneled()) {

@@ -42,6 +42,9 @@ class TransportSelector {
   // `nodes` are those of `config`. Call it before the other methods.
   void set_cluster(std::shared_ptr<const cluster::ClusterConfig> config,
                    std::shared_ptr<const NodeSet> nodes);
+  // Whether the client is in no call and joins none. It then opens no tunnel, but completes those
+  // that are connecting, for its next join. Call it before set_is_cut_off.
+  void set_is_idle(TimePoint now, bool is_idle);
   // Whether the client needs nodes, and has no working relay. `isolated_site` is that of relays
   // which answer it, but have lost the overlay.
   void set_is_cut_off(TimePoint now, bool is_cut_off, std::string_view isolated_site = {});
@@ -123,6 +126,7 @@ class TransportSelector {
   // sessions continue, because a relay's answer tells the gateway whose tunnel it is.
   std::vector<std::pair<SocketAddress, Bytes>> ticket_proofs_;
 
+  bool is_idle_ = false;
   bool is_cut_off_ = false;
   std::string isolated_site_;
   bool awaits_directory_ = false;

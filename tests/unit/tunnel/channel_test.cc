@@ -163,6 +163,21 @@ TEST_P(LongPathChannelTest, ARunningVideoThatMovesToANewConnectionLosesNothing) 
       [&] { EXPECT_EQ(client.video.received_count, client.video.sent_count); });
 }
 
+TEST_P(LongPathChannelTest, RoundTripProbeOfBbrCostsNoVideo) {
+  run_for(7s);
+  run_for(1s, /*has_media=*/false);
+  client.video = {};
+  run_for(1s);
+  // BBR's ProbeRTT state: four segments per round trip, for 200 ms and one round trip.
+  const double link_rate =
+      std::exchange(client.socket->bits_per_second, 8 * 4 * 1460 / to_seconds(2 * delay));
+  run_for(200ms + 2 * delay);
+  client.socket->bits_per_second = link_rate;
+  run_for(5s, /*has_media=*/false);
+  listcast::testing::expect_known_issue(
+      [&] { EXPECT_EQ(client.video.received_count, client.video.sent_count); });
+}
+
 INSTANTIATE_TEST_SUITE_P(Delays, LongPathChannelTest, ::testing::Values(150));
 INSTANTIATE_TEST_SUITE_P(Delays, ChannelTest, ::testing::Values(1, 15, 75));
 

@@ -140,6 +140,28 @@ TEST_F(TransportSelectorTest, TunnelsThroughTheFirstGatewayAndClosesTheOthers) {
   EXPECT_THAT(reports, testing::ElementsAre(testing::EndsWith("tunnels through https://a")));
 }
 
+TEST_F(TransportSelectorTest, ATunnelThatConnectsAfterARefusedJoinServesTheNextOne) {
+  selector.set_is_cut_off(now, true);
+  run_for(700ms);
+  selector.set_is_idle(now, true);
+  selector.set_is_cut_off(now, false);
+  run_for(1s);
+  EXPECT_TRUE(selector.is_tunneled());
+  EXPECT_EQ(connections.size(), 1);
+}
+
+TEST_F(TransportSelectorTest, AnIdleClientReplacesNoTunnel) {
+  wait_for_transport(true);
+  selector.set_is_idle(now, true);
+  const size_t connection_count = connections.size();
+  selector.handle_close(now, connections.front().id, "closed");
+  run_for(10s);
+  EXPECT_EQ(connections.size(), connection_count);
+  EXPECT_EQ(selector.get_next_deadline(), kNever);
+  selector.set_is_idle(now, false);
+  EXPECT_LT(wait_for_transport(true), 1100ms);
+}
+
 TEST_F(TransportSelectorTest, SkipsGatewaysThatAreSilentOrRefuse) {
   silent_hosts = {"a"};
   refusing_hosts = {"b"};
