@@ -27,3 +27,9 @@ counts only with three separate runs of losses, and the script misses none. The 
 One of the 96 combinations then shows only half of its slides: 220 kB on a 2 Mbps policer.
 A steady flow also passed for an isolated burst once its earlier samples had left the history, which `NadaFollowsRandomLinks` showed. The later samples now count too.
 Counting only those after the last loss still limited steadily policed flows, and `fallback-policer` failed.
+
+## A camera hid the overflow (T19-4)
+
+That change compared only the part of a burst *before* its first loss with the rest of the flow, and a camera's 300 ms exceed a small bucket. An independent tester
+found no complete slide in 13 of 60 calls. The losses of the next 50 ms now belong to the burst, and the script's 20 calls get their slide within 2.1 s (one run).
+The test is `BurstOverflowTest.ABurstCountsIfItExceedsTheFlowBesideIt`. In a simulated call with a 16 or 32 kB bucket, 1 of 20 seeds still needs over 5 s, instead of 4: a search overestimates the link.

@@ -30,3 +30,9 @@ The first fix ignored a direct path once its smoothed round trip showed a queue.
 ## Cost
 
 Each retry overloads a downlink that really is slow until the video is declined again.
+
+## A static screen prevented the retry
+
+An independent tester saw 11 of 128 direct receivers without the camera for 15 s or more. A slide had overflowed the sender's policer, which passed for a downlink of 1.6 Mbps. The static
+screen still fitted, so the limit was never raised. A limit that declines video and is half unused is now doubled once per retry.
+The test is `FallbackTest.ThinVideoKeepsNoFalseDownlinkLimitOfADirectReceiver`. The camera still stops for the 5 s until that retry.

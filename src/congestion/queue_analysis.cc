@@ -113,12 +113,14 @@ std::optional<BurstOverflow> find_burst_overflow(Samples samples) {
   if (lost_count < kMinOverflowLossCount || compute_loss_ratio(lossy) < kMinOverflowLossRatio)
     return std::nullopt;
   // The samples before an older burst are gone, and the later ones show the flow's rate instead.
-  double later_bit_count = 0;
+  // Behind a small bucket most of the burst follows its first loss.
+  double burst_bit_count = head_bit_count, later_bit_count = 0;
   for (const Sample& sample : Samples(first_loss, samples.end())) {
-    if (!sample.is_lost && sample.entry_time > first_loss->entry_time + kMeasurementInterval)
-      later_bit_count += 8.0 * sample.size;
+    const Duration age = sample.entry_time - first_loss->entry_time;
+    if (sample.is_lost && age < kMeasurementInterval / 2) burst_bit_count += kMaxDatagramBitCount;
+    if (!sample.is_lost && age > kMeasurementInterval) later_bit_count += 8.0 * sample.size;
   }
-  if (head_bit_count <= earlier_bit_count + later_bit_count) return std::nullopt;
+  if (burst_bit_count <= earlier_bit_count + later_bit_count) return std::nullopt;
   int run_count = 1;
   for (size_t index = 1; index < lossy.size(); ++index)
     run_count += lossy[index].is_lost && !lossy[index - 1].is_lost ? 1 : 0;

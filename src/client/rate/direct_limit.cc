@@ -86,7 +86,9 @@ double DirectLimit::get_mean_rate() const {
   // A policer builds no queue that would stop the probes.
   const bool is_policed =
       uplink_.get_bound().get_bucket_bit_count() > congestion::CapacityBound::kMaxBucketBitCount;
-  if (search_.is_searching() && load_.relayed_video_rate > 0 && !is_policed) {
+  // At the end of a fallback the other members return to their relays within a window.
+  if (search_.is_searching() && load_.relayed_video_rate > 0 && !is_policed &&
+      exemption_time_ == TimePoint::min()) {
     rate = std::max(rate, kProbeGain * get_base_rate());
     // Half of a low rate is too little for a probe that exceeds a token bucket.
     if (is_bound_loose()) rate = std::max(rate, get_base_rate() + kMinSharedVideoBitsPerSecond);

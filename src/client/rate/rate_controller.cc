@@ -164,6 +164,10 @@ std::optional<double> RateController::get_burst_capacity() const {
   return direct_limit_ ? limit_rate(rate, direct_limit_->get_burst_capacity()) : rate;
 }
 
+std::optional<double> RateController::get_relay_burst_capacity() const {
+  return relay_exemption_ == Exemption::kFull ? uplink_.get_rate() : get_burst_capacity();
+}
+
 std::optional<double> RateController::get_encoder_capacity() const {
   std::optional<double> rate = uplink_.get_rate();
   if (direct_limit_) rate = limit_rate(rate, direct_limit_->get_encoder_capacity());
@@ -186,9 +190,8 @@ Duration RateController::get_backlog(Route route) const {
     if (!is_separate || !session->is_window_closed()) size += session->get_queue_size();
   }
   // Behind a closed window, an unlimited link collects video at the rate of the sources.
-  const double rate =
-      (route == Route::kRelay && is_relay_exempt() ? uplink_.get_rate() : get_burst_capacity())
-          .value_or(uplink_demand_);
+  const double rate = (route == Route::kRelay ? get_relay_burst_capacity() : get_burst_capacity())
+                          .value_or(uplink_demand_);
   return rate > 0 ? from_seconds(8.0 * size / (rate * congestion::kPacingRatio)) : 0ns;
 }
 
@@ -265,18 +268,24 @@ void RateController::set_demand(TimePoint now, Demand uplink, Demand downlink) {
   uplink_.set_demand(direct_limit_ ? Demand{} : uplink);
   downlink_demand_ = downlink.bits_per_second;
   downlink_.set_demand(downlink);
-  retry_direct_downlink(now, downlink.is_starved);
+  retry_direct_downlink(now, downlink);
   allocated_capacities_ = get_capacities();
 }
 
 // The limit may be a sender's, and without video nothing can refute it. A retry overloads a slow
 // downlink for a moment, so the retries become rarer as the fallback lasts.
-void RateController::retry_direct_downlink(TimePoint now, bool is_starved) {
+void RateController::retry_direct_downlink(TimePoint now, Demand demand) {
   if (!is_downlink_estimate_direct_) starvation_time_ = kNever;
-  if (is_downlink_estimate_direct_ && is_starved) {
+  // A thin video, such as a static screen, tests the limit no more than audio does.
+  const bool is_limit_untested =
+      demand.is_starved ||
+      (demand.is_restricted &&
+       2 * congestion::compute_delivery_rate(downlink_.get_history()) < downlink_.get_rate());
+  if (is_downlink_estimate_direct_ && is_limit_untested) {
     starvation_time_ = std::min(starvation_time_, now);
-    if (now >= downlink_retry_time_) downlink_.double_limit();
-    return;
+    if (now < downlink_retry_time_) return;
+    downlink_.double_limit();
+    if (demand.is_starved) return;
   }
   downlink_retry_time_ =
       now + std::max<Duration>(kTiming.hold_down_time, (now - std::min(now, starvation_time_)) / 2);
@@ -368,13 +377,18 @@ void RateController::set_mean_limit(TimePoint now, double mean_limit) {
   };
   const double audio_rate =
       direct_limit_ ? direct_limit_->get_load().audio_rate : kAssumedAudioBitsPerSecond;
-  const bool was_exempt = std::exchange(is_relay_exempt_, false);
+  const Exemption previous = std::exchange(relay_exemption_, Exemption::kNone);
   if (direct_limit_ && direct_limit_->exempts_relayed_video()) {
     reserve_rate(audio_rate + direct_limit_->get_load().relayed_video_rate);
-    // The exemption releases the relay's queue at once, so it starts only when that fits the limit.
-    is_relay_exempt_ = was_exempt || fits_relay_queue_in_mean_limit(now);
+    if (previous != Exemption::kNone || fits_relay_queue_in_mean_limit(now)) {
+      const bool has_drained =
+          previous == Exemption::kFull || get_backlog(Route::kRelay) <= kBurstDuration;
+      // A change of relay brings a replay and repairs.
+      const bool has_same_relay = now >= relay_change_time_ + kTiming.convergence_time;
+      relay_exemption_ = has_drained && has_same_relay ? Exemption::kFull : Exemption::kDraining;
+    }
   }
-  if (!is_relay_exempt_) reserve_rate(audio_rate);
+  if (!is_relay_exempt()) reserve_rate(audio_rate);
 }
 
 void RateController::update_uplink_pacer(TimePoint now) {
@@ -395,7 +409,8 @@ void RateController::update_uplink_pacer(TimePoint now) {
   }
   set_mean_limit(now, mean_limit);
   std::optional<double> relay_rate;
-  if (is_relay_exempt()) relay_rate = uplink_.get_rate().value_or(0) * congestion::kPacingRatio;
+  if (is_relay_exempt())
+    relay_rate = get_relay_burst_capacity().value_or(0) * congestion::kPacingRatio;
   for (const RelayPath& path : attachments_.get_paths()) {
     // A former relay's session may still hold a queue.
     const bool carries_video = path.get_relay() == attachments_.get_plan().media_relay;

@@ -74,6 +74,9 @@ class RateController {
 
  private:
   using Sessions = absl::InlinedVector<link::Session*, kMaxPeerCount + 1>;
+  // Of relayed video from the direct limit. Its earlier backlog first drains at that limit's rate,
+  // because a policer would drop most of one burst, and the repairs would exceed the uplink.
+  enum class Exemption : uint8_t { kNone, kDraining, kFull };
 
   // Delays and losses around a stall of this host measure the stall, not the link.
   bool has_host_stalled(TimePoint now) const {
@@ -81,10 +84,11 @@ class RateController {
   }
   // The rate for the pacer, before its margin.
   std::optional<double> get_burst_capacity() const;
+  std::optional<double> get_relay_burst_capacity() const;
   bool has_relayed_and_direct_load() const {
     return direct_limit_ && direct_limit_->get_load().relayed_video_rate > 0;
   }
-  bool is_relay_exempt() const { return direct_limit_ && is_relay_exempt_; }
+  bool is_relay_exempt() const { return direct_limit_ && relay_exemption_ != Exemption::kNone; }
   bool fits_relay_queue_in_mean_limit(TimePoint now) const;
   std::array<double, 3> get_capacities() const;
   link::Session* find_relay_session(RelayId relay) const;
@@ -100,7 +104,7 @@ class RateController {
   Sessions list_probe_sessions() const;
   Duration get_round_trip_time(TimePoint now) const;
   void update_uplink_rate(TimePoint now);
-  void retry_direct_downlink(TimePoint now, bool is_starved);
+  void retry_direct_downlink(TimePoint now, Demand demand);
   // Also decides whether the relayed video is exempt from `mean_limit`.
   void set_mean_limit(TimePoint now, double mean_limit);
   void update_uplink_pacer(TimePoint now);
@@ -122,7 +126,7 @@ class RateController {
   TimePoint relay_acknowledged_time_;
   double uplink_demand_ = 0;
   bool has_paused_video_ = false;
-  bool is_relay_exempt_ = false;
+  Exemption relay_exemption_ = Exemption::kNone;
   double downlink_demand_ = 0;
   // 0 without a limit.
   double uplink_pacing_rate_ = 0;

@@ -108,6 +108,27 @@ TEST_P(FallbackTest, SimulcastSenderThatRegainsItsRelayStaysWithinTheMaximum) {
             kDefaultMaxDirectBitRate);
 }
 
+TEST_P(FallbackTest, BacklogOfRelayedVideoLeavesInNoBurstAfterAFallback) {
+  add_participants(6, 2);
+  Participant& sender = participants_[0];
+  sender.keyframe_size_ratio = 1;
+  police_link(sender, sender.port.uplink, 8e6, 60ms);
+  start_senders(1);
+  for (const size_t index : {0, 3, 4, 5}) participants_[index].is_cut_off_from_relays = true;
+  run_for(5s);
+  sender.is_cut_off_from_relays = false;
+  while (sender.transport.mode != TransportMode::kMixed && now() < start_time_ + 20s) run_for(10ms);
+  run_for(1900ms);
+  const TimePoint burst_time = now();
+  for (size_t index = 1; index <= 150; ++index)
+    sender.send_packet(kVideo, 1200, {.is_end_of_frame = index == 150});
+  run_for(250ms);
+  size_t offered_size = 0;
+  for (const auto& [time, size] : sender.uplink.offered)
+    offered_size += time >= burst_time ? size : 0;
+  EXPECT_LT(offered_size, 150 * 1200);
+}
+
 TEST_P(FallbackTest, SlowReceiverTakesNoVideoFromASenderWithoutARelay) {
   add_participants(3, 2);
   participants_[0].keyframe_size_ratio = 3;
@@ -311,6 +332,21 @@ TEST_P(FallbackTest, RelayedVideoRecoversFromALowCapacityBesideADirectReceiver) 
   }
   measure_for(3s);
   EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+}
+
+TEST_P(FallbackTest, ThinVideoKeepsNoFalseDownlinkLimitOfADirectReceiver) {
+  add_participants(3, 2);
+  start_senders(1);
+  Participant& receiver = participants_[2];
+  participants_[1].start_media({100e3});
+  receiver.is_cut_off_from_relays = true;
+  run_for(5s);
+  for (const double bits_per_second : {1.2e6, 100e6}) {
+    receiver.downlink.bits_per_second = bits_per_second;
+    run_for(bits_per_second < 2e6 ? 2s : 12s);
+  }
+  measure_for(2s);
+  EXPECT_EQ(summarize_flow(participants_[0], receiver, kVideo).delivery_ratio, 1);
 }
 
 TEST_P(FallbackTest, SlowDirectReceiverTakesNoVideoFromRelayedReceivers) {

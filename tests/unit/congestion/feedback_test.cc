@@ -90,5 +90,23 @@ TEST(CongestionControllerTest, ArbitraryFeedbackGivesFiniteRatesAndBoundedProbes
   }
 }
 
+// A camera of 1.7 Mbps, and at 20 ms a frame whose first 12 datagrams pass.
+std::vector<Sample> make_burst_beside_camera(int lost_count) {
+  std::vector<Sample> samples;
+  for (int frame = 0; frame < 15; ++frame) {
+    const TimePoint time = kStartTime + frame * 33ms;
+    samples.insert(samples.end(), 6, {time, time, 1200});
+    if (frame > 0) continue;
+    samples.insert(samples.end(), 12, {time + 20ms, time + 20ms, 1200});
+    samples.insert(samples.end(), lost_count, {time + 20ms, time + 20ms, 1200, true});
+  }
+  return samples;
+}
+
+TEST(BurstOverflowTest, ABurstCountsIfItExceedsTheFlowBesideIt) {
+  EXPECT_TRUE(find_burst_overflow(make_burst_beside_camera(70)));
+  EXPECT_FALSE(find_burst_overflow(make_burst_beside_camera(10)));
+}
+
 }  // namespace
 }  // namespace listcast::congestion
