@@ -19,6 +19,18 @@ fail without the fix. `SilentSiteDelaysNoReplacementOfMembersThatMeasuredAnother
 
 ## Open: members that crash with their site
 
-A site's power failure and its partition look the same to the directory: no poll, no witness, no answer from the site, and "not attached" from the others. Any rule that frees the call
-in the first case removes live members in the second, which is K4. A shorter timeout only moves that error, because the members' tickets last 24 h. Members that join again replace
-themselves and then witness the others' silence, and the backend can end the call. `JoinOfAFullCallReplacesAMemberThatCrashedWithItsSite` is expected to fail.
+**Claim.** With at most 12 members per call, no rule both keeps every live member (P1, P8) and admits a join to a call whose 12 members crashed with their site.
+
+**Proof.** All 12 members are in site S. At time t, S and the members lose power in history 1, and lose all links to the outside in history 2, where the call goes on through the relays of S. In both, no datagram leaves S after t.
+So every node outside S receives the same input in both, and acts alike. If they admit a thirteenth member or end the call in history 1, they do so in history 2, where that removes a live member or exceeds the limit.
+This holds for any timeout, so the directory waits for the 24 h after which the members' tickets have expired. 0.4.0 chose the other side, which was K4.
+
+| Attempt | Finding |
+|---|---|
+| Admit the joiner, and suspend a silent member instead of removing it | When the partition ends there are 13 live members, and one has to go. |
+| Take ICMP "port unreachable" from the site's relays as an answer | A dead machine sends none, a rejecting firewall sends one in history 2, and anyone can forge it. |
+| Ask a directory node or gateway of that site | They fail with it. If they answer, the relays and members can still be behind one failed switch. |
+| Need only the home site's answer | A member that has lost its home site continues at its third relay, in the other one. |
+
+Members that join again replace themselves and then witness the others' silence. The backend can kick them or end the call, and removing the site from the cluster file frees it too.
+`JoinOfAFullCallReplacesAMemberThatCrashedWithItsSite` is expected to fail.

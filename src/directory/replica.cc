@@ -207,7 +207,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     ReplicaStatus status{
         .shard_count = context_.shards.size(),
         .is_safe_to_restart = true,
-        .is_removed = context_.placement.removed_node == context_.placement.own_node,
+        .is_removed = context_.placement.removed_node == context_.placement.own_node &&
+                      store_.is_placement_durable(),
         .has_outdated_keys = network_.has_outdated_keys(),
         .is_admin_token_refused = network_.is_admin_token_refused(),
         .is_isolated = network_.is_isolated(),

@@ -9,6 +9,7 @@
 #include "base/token_bucket.h"
 #include "cluster/cluster_file.h"
 #include "cluster/directory_step.h"
+#include "cluster/edit.h"
 #include "cluster/find_node.h"
 #include "cluster/key_roles.h"
 #include "cluster/keys_file.h"
@@ -331,12 +332,23 @@ class DirectoryNode {
     }
   }
 
+  void check_next_cluster(const cluster::ClusterConfig& next) const {
+    // A removed node has taken that step without its file.
+    if (replica_ && replica_->get_status().is_removed &&
+        next.directory.generation > config_.cluster->directory.generation) {
+      cluster::ClusterConfig current = *config_.cluster;
+      cluster::remove_directory(current, options_.name);
+      return cluster::check_directory_reload(current, next);
+    }
+    cluster::check_directory_reload(*config_.cluster, next);
+    // While writes fail, the disk may be a step behind the file.
+    cluster::check_directory_step(*stored_cluster_, next);
+  }
+
   void reload_config() {
     api_->run_reload([this] {
       directory::ReplicaOptions config = load_config(options_);
-      cluster::check_directory_reload(*config_.cluster, *config.cluster);
-      // While writes fail, the disk may be a step behind the file.
-      cluster::check_directory_step(*stored_cluster_, *config.cluster);
+      check_next_cluster(*config.cluster);
       get_own_node(config);
       directory::inherit_token_keys(config_, config);
       cluster::check_start_settings(*config_.cluster, *config.cluster, options_.name);

@@ -63,6 +63,27 @@ def test_removed_node_hands_over_the_joins_of_a_lost_disk(
             assert [member["identity"] for member in members] == ["ann"]
 
 
+def test_removed_node_that_keeps_running_is_added_again_by_a_reload(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(replica_count=4)
+    cluster.start_all()
+    name = "site-1-directory-0"
+    host, port = cluster.read_nodes()[name]["client_address"].split(":")
+    with listcast.Context(cluster.cluster_file) as context:
+        clients = [listcast.Client(context, cluster.create_token(call, "ann")) for call in CALLS]
+        for client in clients:
+            client.join().wait()
+        cluster.run_command("cluster", "remove-directory", name)
+        cluster.run_command("reload")
+        cluster.wait_until_ready()
+        wait_until(lambda: "have removed this one" in cluster.get_log_file(name).read_text())
+        cluster.run_command("cluster", "add-directory", "site-1", host, "--first-port", port)
+        cluster.run_command("reload")
+        cluster.wait_until_ready()
+        assert [call["name"] for call in cluster.run_json("call", "list")["calls"]] == sorted(CALLS)
+
+
 def test_reload_reaches_gateways_after_the_relays(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(site_count=1, gateways_per_site=1)
     cluster.start_all()
