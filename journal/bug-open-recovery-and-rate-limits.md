@@ -6,7 +6,7 @@ An independent tester found B112. The others were documented limits. None is fix
 |---|---|---|
 | K24 | After 8 s of 40% loss, some receivers keep a downlink limit of 0.3 to 0.9 Mbps for over 3 s, until a search lifts it. Each declined video then needs a keyframe. All 30 flows are complete after 5 to 6 s. | `VideoIsCompleteTwoSecondsAfterHeavyLoss` |
 | K35 | A burst with random loss that a deep bucket pays for gives the same samples as a policer with a small bucket. Subtracting 64 KiB from each series of drops would be safe, but by calculation leaves 77% of a 5 Mbps policer's rate, less than two copies need. It was not built. | `RandomLossInABurstThatTokensPayForProvesNoRate` |
-| K36 | Without relays and a directory majority, no node sees the new port. Peers whose NATs filter by port drop its datagrams, and can open their NAT only for a port that they know. Only guessing ports could help there. A peer that does not filter could pass the address on; that was not built. | `AudioResumesAfterANatRebindingWithoutRelaysOrDirectory` |
+| K36 | Without relays and a directory majority, no node sees the new port. Peers whose NATs filter by port drop its datagrams, and can open their NAT only for a port that they know. Only guessing ports could help there. A peer that does not filter now [passes the address on](bug-rebinding-without-relays.md). | `AudioResumesAfterANatRebindingWithoutRelaysOrDirectory` |
 | K37 | One cause is [fixed](bug-inflated-capacity.md). The failing seeds change with any shift of timing, so none is marked. | None |
 | B112 | Not reproduced. Three relays with 6 calls of 6, capped at 5 to 60% for 18 s, delivered all video from 1 s after the cap in 8 of 8 runs. With relay backlogs of up to 400 ms, video was complete within 1 s. The cause may lie in the kernel's throttling, which was not tried. | None |
 

@@ -93,7 +93,6 @@ void MediaSession::apply_ticket(TimePoint now) {
 
 void MediaSession::publish_new_address(TimePoint now) {
   if (attachments_.has_relay()) return;
-  attachments_.clear_reflexive_address();
   locator_publisher_.request_address_update(now);
   handle_address_change(now);
 }
@@ -356,6 +355,10 @@ void MediaSession::handle_arrivals(TimePoint now, link::Session& session,
 
 void MediaSession::handle_local_migration(TimePoint now, link::Session& session) {
   if (!DirectSessions::is_retained(session)) handle_address_change(now);
+}
+
+void MediaSession::handle_peer_migration(TimePoint now, link::Session& /*session*/) {
+  request_update(now);
 }
 
 void MediaSession::handle_address_change(TimePoint now) {

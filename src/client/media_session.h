@@ -121,6 +121,7 @@ class MediaSession final : private link::EndpointHandler {
                                std::span<const link::PacketResult> results) override;
   void handle_arrivals(TimePoint now, link::Session& session,
                        std::span<const link::PacketResult> results) override;
+  void handle_peer_migration(TimePoint now, link::Session& session) override;
   void handle_local_migration(TimePoint now, link::Session& session) override;
 
   uint64_t get_first_sequence() const {

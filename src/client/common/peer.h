@@ -83,6 +83,7 @@ struct Peer {
   TrackMask withheld_tracks = 0;
   TrackMask declined_tracks = 0;
   google::protobuf::RepeatedPtrField<proto::TrackPause> pauses;
+  google::protobuf::RepeatedPtrField<proto::ObservedAddress> observed_addresses;
   // When all of the peer's video was last declined or withheld.
   TimePoint video_start_time = TimePoint::min();
   uint32_t video_limit_kbps = 0;

@@ -133,6 +133,7 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
     state.set_withheld_tracks(peer.withheld_tracks);
     state.set_declined_tracks(peer.declined_tracks);
     *state.mutable_pauses() = peer.pauses;
+    *state.mutable_observed_addresses() = peer.observed_addresses;
     state.set_video_limit_kbps(peer.video_limit_kbps);
     state.set_forwarding_offer_kbps(peer.forwarding_offer_kbps);
     // A peer that knows a track gets its next packet, so it learns of none until it is listed. The

@@ -11,13 +11,15 @@ void LocatorPublisher::set_saved_locators(const membership::Locators& locators) 
 
 bool LocatorPublisher::reveals_address_change(const SocketAddress& address) {
   // A handshake, unlike a migration, does not reveal that the address has changed.
-  return !std::exchange(is_address_confirmed_, true) && locators_.reflexive_address &&
-         locators_.reflexive_address != address;
+  const auto& known = locators_.reflexive_address ? locators_.reflexive_address : previous_address_;
+  return !std::exchange(is_address_confirmed_, true) && known && known != address;
 }
 
 void LocatorPublisher::request_address_update(TimePoint now) {
   // The directory completes locators without an address with the request's source address.
-  locators_.reflexive_address.reset();
+  attachments_.clear_reflexive_address();
+  if (locators_.reflexive_address)
+    previous_address_ = std::exchange(locators_.reflexive_address, {});
   ++locators_.version;
   directory_.set_locators(now, locators_);
   directory_.expedite_locator_update(now);
@@ -31,6 +33,7 @@ bool LocatorPublisher::update_locators(TimePoint now, const membership::Member& 
   has_used_directory |= keep_saved_relay(now, member);
   has_used_directory |= directory_.set_has_relay(now, attachments_.has_relay());
   has_used_directory |= send_keepalive(now);
+  has_used_directory |= republish_address(now, member);
   return has_used_directory;
 }
 
@@ -109,6 +112,28 @@ bool LocatorPublisher::send_keepalive(TimePoint now) {
   });
   if (!is_heard) directory_.send_keepalive(now);
   return !is_heard;
+}
+
+// A keepalive reveals no new address if its replica is down or has lost the session. A request is
+// repeated until it is saved.
+bool LocatorPublisher::republish_address(TimePoint now, const membership::Member& member) {
+  PeerMask unreachable_peers = 0;
+  if (!attachments_.has_relay() && member.grants.can_share_address) {
+    for (const Peer& peer : peers_.list_peers()) {
+      const link::Session* session = peer.find_direct_session();
+      if (peer.member.grants.can_share_address && (session == nullptr || !session->is_responsive()))
+        unreachable_peers |= to_bit(peer.slot);
+    }
+  }
+  unreachable_peers_ &= unreachable_peers;
+  republication_time_ = unreachable_peers != unreachable_peers_
+                            ? std::min(republication_time_, now + 2 * kTiming.convergence_time)
+                            : kNever;
+  if (now < republication_time_) return false;
+  republication_time_ = kNever;
+  unreachable_peers_ = unreachable_peers;
+  request_address_update(now);
+  return true;
 }
 
 }  // namespace listcast::client

@@ -32,7 +32,7 @@ class LocatorPublisher {
   // Returns whether it has used the directory client.
   bool update_locators(TimePoint now, const membership::Member& member, bool has_no_tracks);
   TimePoint get_next_deadline() const {
-    return std::min({publication_time_, introduction_time_, keepalive_time_});
+    return std::min({publication_time_, introduction_time_, keepalive_time_, republication_time_});
   }
 
  private:
@@ -40,11 +40,14 @@ class LocatorPublisher {
   bool request_introduction(TimePoint now, const membership::Member& member);
   bool keep_saved_relay(TimePoint now, const membership::Member& member);
   bool send_keepalive(TimePoint now);
+  bool republish_address(TimePoint now, const membership::Member& member);
 
   AttachmentSet& attachments_;
   const PeerTable& peers_;
   membership::DirectoryClient& directory_;
   membership::Locators locators_;
+  // The address that request_address_update has removed from `locators_`.
+  std::optional<SocketAddress> previous_address_;
   // Whether a relay has reported the address since the client was last without one.
   bool is_address_confirmed_ = false;
   // The locator version that was last sent early because no saved relay was attached.
@@ -52,6 +55,9 @@ class LocatorPublisher {
   TimePoint publication_time_ = kNever;
   TimePoint introduction_time_ = kNever;
   TimePoint keepalive_time_ = kNever;
+  // The peers that have been unreachable since the last republish_address.
+  PeerMask unreachable_peers_ = 0;
+  TimePoint republication_time_ = kNever;
 };
 
 }  // namespace listcast::client

@@ -119,10 +119,10 @@ void DirectSessions::update_sessions(TimePoint now, bool needs_sessions, bool ha
     if (peer.session) next_deadline_ = std::min(next_deadline_, peer.close_time);
   }
   for (Peer& peer : peers_.list_peers()) {
-    const std::optional<SocketAddress>& address = peer.member.locators.reflexive_address;
+    report_observed_addresses(peer);
     if (!may_share_addresses(peer)) {
       close_sessions(now, peer);
-    } else if (address) {
+    } else if (const std::optional<SocketAddress> address = select_address(now, peer)) {
       update_session(now, peer, *address,
                      needs_sessions || peer.overlay_check.needs_direct_session());
       refresh_pinhole(now, paths_[peer.slot], *address, has_tracks);
@@ -164,6 +164,69 @@ void DirectSessions::set_retained_session(TimePoint now, RemovedPeer& peer,
 
 link::Session*& DirectSessions::get_session_slot(Peer& peer, bool is_initiated_here) const {
   return peer.direct_sessions[(member_id_ < peer.member.id) == is_initiated_here ? 0 : 1];
+}
+
+// Without relays and the directory, only a peer whose NAT does not filter sees a NAT rebinding.
+void DirectSessions::report_observed_addresses(Peer& receiver) const {
+  receiver.observed_addresses.Clear();
+  if (!may_share_addresses(receiver)) return;
+  for (const Peer& peer : peers_.list_peers()) {
+    const link::Session* session = peer.find_direct_session();
+    if (&peer == &receiver || session == nullptr || !session->is_responsive()) continue;
+    const SocketAddress& address = session->get_peer_address();
+    if (address == peer.member.locators.reflexive_address) continue;
+    proto::ObservedAddress& observed = *receiver.observed_addresses.Add();
+    observed.set_member_id(to_integer(peer.member.id));
+    observed.set_ip(std::string(as_text(address.ip)));
+    observed.set_port(address.port);
+  }
+}
+
+std::optional<SocketAddress> DirectSessions::find_reported_address(const Peer& peer) const {
+  std::optional<SocketAddress> address;
+  // The state of a reporter that has failed is outdated.
+  TimePoint receive_time = TimePoint::min();
+  for (const Peer& reporter : peers_.list_peers()) {
+    for (const proto::ObservedAddress& observed : reporter.remote_state.observed_addresses()) {
+      SocketAddress candidate{.port = static_cast<uint16_t>(observed.port())};
+      if (observed.member_id() != to_integer(peer.member.id) ||
+          observed.ip().size() != candidate.ip.size() ||
+          reporter.last_receive_time < receive_time + kTiming.convergence_time) {
+        continue;
+      }
+      std::ranges::copy(observed.ip(), candidate.ip.begin());
+      address = candidate;
+      receive_time = reporter.last_receive_time;
+    }
+  }
+  return address;
+}
+
+std::optional<SocketAddress> DirectSessions::select_address(TimePoint now, const Peer& peer) {
+  const std::optional<SocketAddress>& locator_address = peer.member.locators.reflexive_address;
+  const std::optional<SocketAddress> address = find_reported_address(peer);
+  std::optional<AddressReport>& report = paths_[peer.slot].report;
+  if (!address) {
+    report.reset();
+    return locator_address;
+  }
+  const link::Session* session = peer.find_direct_session();
+  const TimePoint switch_time = now + 2 * kTiming.convergence_time;
+  if (!report || report->address != address)
+    report = AddressReport{*address, now, session != nullptr, switch_time};
+  if (session != nullptr && session->is_responsive()) {
+    // A report can arrive before the session has timed out.
+    if (session->get_last_receive_time() > report->time + kTiming.max_round_trip)
+      report->is_selected = session->get_peer_address() == address;
+    report->switch_time = kNever;
+  } else if (now >= report->switch_time) {
+    report->is_selected = !report->is_selected;
+    report->switch_time = switch_time;
+  } else {
+    report->switch_time = std::min(report->switch_time, switch_time);
+  }
+  next_deadline_ = std::min(next_deadline_, report->switch_time);
+  return report->is_selected ? address : locator_address;
 }
 
 void DirectSessions::update_session(TimePoint now, Peer& peer, const SocketAddress& address,

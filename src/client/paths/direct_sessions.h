@@ -58,11 +58,20 @@ class DirectSessions {
     TimePoint close_time;
   };
 
+  // Another member's report of the peer's address. It is tried in turn with that of the locators.
+  struct AddressReport {
+    SocketAddress address;
+    TimePoint time;
+    bool is_selected = false;
+    TimePoint switch_time;
+  };
+
   struct DirectPath {
     std::variant<Closed, Opening, Open, Closing> state;
     std::optional<Key> shared_secret;
     std::optional<SocketAddress> pinhole_address;
     TimePoint punch_time;
+    std::optional<AddressReport> report;
   };
 
   struct RemovedPeer {
@@ -81,6 +90,9 @@ class DirectSessions {
   // Closes the previous session of `peer`. `session` may be null.
   void set_retained_session(TimePoint now, RemovedPeer& peer, link::Session* session);
   link::Session*& get_session_slot(Peer& peer, bool is_initiated_here) const;
+  void report_observed_addresses(Peer& receiver) const;
+  std::optional<SocketAddress> find_reported_address(const Peer& peer) const;
+  std::optional<SocketAddress> select_address(TimePoint now, const Peer& peer);
   void update_session(TimePoint now, Peer& peer, const SocketAddress& address, bool is_needed);
   void open_session(TimePoint now, Peer& peer, const SocketAddress& address);
   void refresh_pinhole(TimePoint now, DirectPath& path, const SocketAddress& address,

@@ -238,10 +238,9 @@ void CallFixture::route_datagram(const testing::MemoryNetwork::Datagram& datagra
 void CallFixture::receive_at_home(Participant& participant, const SocketAddress& source,
                                   ByteView datagram) {
   const auto permission = participant.nat_permissions.find(source);
-  if (permission == participant.nat_permissions.end() || now() - permission->second > 30s ||
-      is_blocked(participant, source)) {
-    return;
-  }
+  const bool has_permission =
+      permission != participant.nat_permissions.end() && now() - permission->second <= 30s;
+  if ((participant.has_filtering_nat && !has_permission) || is_blocked(participant, source)) return;
   if (const auto queue_delay = participant.downlink.transmit(now(), datagram.size(), random_)) {
     participant.timers.emplace(
         now() + *queue_delay + kHomeDelay,

@@ -80,6 +80,7 @@ struct Participant final : Listener {
   LinkDirection downlink;
   // The NAT admits a source for 30 s after a datagram to it.
   std::map<SocketAddress, TimePoint> nat_permissions;
+  bool has_filtering_nat = true;
   bool is_cut_off_from_relays = false;
   bool is_cut_off_from_directory = false;
   // The encoder spreads a frame at 2.5 times its rate instead of submitting it at once.

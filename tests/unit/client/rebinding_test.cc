@@ -1,0 +1,51 @@
+// A member's NAT changes its address while no relay is reachable.
+#include "membership/protocol.h"
+#include "tests/unit/client/call_fixture.h"
+
+namespace listcast::client {
+namespace {
+
+class RebindingTest : public CallFixture {
+ protected:
+  void start_fallback() {
+    start_call({});
+    kill_all_relays();
+    run_for(3s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RebindingTest, ::testing::Range(1, get_seed_count() + 1));
+
+TEST_P(RebindingTest, AudioResumesWhenTheDirectoryReturnsWithANewSession) {
+  add_participants(3, 2);
+  start_fallback();
+  directory_port_->is_stopped = true;
+  run_for(membership::kSilenceTimeout + 30s);
+  rebind_nat(participants_[0]);
+  run_for(3s);
+  directory_port_->is_stopped = false;
+  run_for(3s);
+  measure_for(2s);
+  EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+}
+
+TEST_P(RebindingTest, PeerWithoutAFilterPassesTheAddressOnWithoutTheDirectory) {
+  add_participants(4, 2);
+  participants_[1].has_filtering_nat = false;
+  start_fallback();
+  directory_port_->is_stopped = true;
+  for (int index = 0; index < 2; ++index) {
+    rebind_nat(participants_[0]);
+    measure_for(5s);
+    EXPECT_LT(summarize_worst(kAudio).longest_gap, 1s);
+  }
+  rebind_nat(participants_[2]);
+  measure_for(5s);
+  EXPECT_LT(summarize_worst(kAudio).longest_gap, 1s);
+  for (const size_t index : {0, 3}) rebind_nat(participants_[index]);
+  measure_for(40s);
+  EXPECT_LT(summarize_worst(kAudio).longest_gap, 1s);
+}
+
+}  // namespace
+}  // namespace listcast::client
