@@ -292,6 +292,7 @@ void MediaSession::handle_record(TimePoint now, link::Session& session, uint8_t 
       if (locator_publisher_.reveals_address_change(status->reflexive_address))
         handle_address_change(now);
       attachments_.handle_status(now, session, *status);
+      direct_sessions_.add_own_address(status->reflexive_address);
     }
   }
 }
@@ -423,6 +424,7 @@ void MediaSession::update_state(TimePoint now) {
   }
   sender_.update_tracks(now);
   proto::PeerState state = describe_local_state();
+  direct_sessions_.announce_addresses(locator_publisher_.get_locators().reflexive_address, state);
   direct_sessions_.update_sessions(
       now, attachments_.expects_relay_loss(now) || attachments_.has_lost_standbys(),
       has_track(/*includes_muted=*/true));

@@ -17,6 +17,10 @@ bool ArrivalTracker::add_arrival(TimePoint now, const Arrival& arrival) {
       successor_interval_ = std::max(std::min(now - newest_time_, kMaxFeedbackInterval),
                                      successor_interval_ - successor_interval_ / 512);
     }
+    if (collects_results_ && arrival.counter > counters_.get_end() &&
+        arrival.result.send_time - kActiveSilenceTimeout > loss_result_.send_time) {
+      outage_end_ = arrival.counter;
+    }
     newest_time_ = now;
     tail_deadline_ = arrival.has_successor ? now + successor_interval_ + kTimerGranularity : kNever;
   } else if (const SequenceSet::Gap* gap = counters_.find_gap(arrival.counter)) {
@@ -74,6 +78,7 @@ void ArrivalTracker::settle_gaps(TimePoint now) {
     }
     reorder_window_ -= reorder_window_ / 16;
     lost_end_ = gap.end;
+    if (gap.end == outage_end_) continue;
     const uint64_t lost_count = std::min(gap.end - gap.begin, max_lost_count);
     max_lost_count -= lost_count;
     results_.insert(results_.end(), lost_count, loss_result_);

@@ -48,7 +48,8 @@ class ArrivalTracker {
   // Makes another acknowledgement due at `time`, unless one is built earlier.
   void repeat_report(TimePoint time) { repetition_time_ = time; }
 
-  // The arrivals and losses since the caller last cleared them.
+  // The arrivals and losses since the caller last cleared them. It omits the losses of an outage,
+  // which say nothing about the capacity.
   std::vector<PacketResult>& get_results() { return results_; }
 
  private:
@@ -78,6 +79,8 @@ class ArrivalTracker {
   bool collects_results_;
   std::vector<PacketResult> results_;
   PacketResult loss_result_;
+  // The counter that followed the last outage.
+  uint64_t outage_end_ = 0;
 };
 
 }  // namespace listcast::link

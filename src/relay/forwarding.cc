@@ -43,12 +43,12 @@ telemetry::StreamId get_stream_id(const wire::MediaHeader& header) {
 struct RelayCore::Network {
   RelayCore& core;
   TimePoint now;
-  CallId call;
+  const wire::MediaHeader& header;
 
   Route find_route(RelayId relay) const { return core.neighbors_.find_route(relay); }
 
   LocalDelivery check_attachment(MemberId member) const {
-    const Attachments::Downlink* downlink = core.attachments_.find_downlink(call, member);
+    const Attachments::Downlink* downlink = core.attachments_.find_downlink(header.call, member);
     if (downlink == nullptr) return LocalDelivery::kImpossible;
     // A short silence is most likely the home link's, which the backup's path shares.
     return downlink->session->is_responsive() ? LocalDelivery::kConfirmed
@@ -56,7 +56,9 @@ struct RelayCore::Network {
   }
 
   void handle_failover(RelayId primary, RelayId backup) const {
-    core.telemetry_.record_failover(now, call, primary, backup);
+    // Control messages also go to standbys, which carry none of the call's media.
+    if (header.media_class != wire::MediaClass::kControl)
+      core.telemetry_.record_failover(now, header.call, primary, backup);
   }
 };
 
@@ -130,7 +132,7 @@ void RelayCore::forward_run(TimePoint now, const PacketRun& run) {
     if (!run.is_drop_notice) telemetry_.count_dropped(stream, DropReason::kExpired, packet_count);
     return;
   }
-  Network network{*this, now, header.call};
+  Network network{*this, now, header};
   const ListSplit split(header.receivers, self_, network,
                         run.is_bulk() ? SuspectPolicy::kSwitch : SuspectPolicy::kDuplicate,
                         run.from.relay);
@@ -150,7 +152,7 @@ void RelayCore::count_undeliverable(TimePoint now, const PacketRun& run, const L
     const bool is_local = receiver.primary == self_;
     telemetry_.count_dropped(stream, is_local ? DropReason::kNoAttachment : DropReason::kNoRoute,
                              run.packets.size());
-    if (!is_local) telemetry_.record_failover(now, run.header.call, receiver.primary, kNoRelay);
+    if (!is_local) Network{*this, now, run.header}.handle_failover(receiver.primary, kNoRelay);
   }
 }
 
@@ -226,7 +228,7 @@ void RelayCore::forward_probe(TimePoint now, const PacketRun& run) {
   const std::optional<telemetry::ReceivedProbe> probe = telemetry_.receive_probe(
       now, get_stream_id(header), run.from, run.packets[0].get_payload(), run.header.sequence);
   if (!probe) return;
-  Network network{*this, now, header.call};
+  Network network{*this, now, header};
   const ListSplit split(header.receivers, self_, network, SuspectPolicy::kSwitch, run.from.relay);
   for (const wire::Receiver& receiver : split.get_local()) {
     telemetry_.consume_probe(*probe, receiver.member);
@@ -252,7 +254,7 @@ void RelayCore::reroute_waiting_video(TimePoint now, RelayId neighbor) {
   if (link == congested_links_.end()) return;
   for (const PacketRun& run :
        link->second.get_scheduler().take_items([](const PacketRun&) { return true; })) {
-    Network network{*this, now, run.header.call};
+    Network network{*this, now, run.header};
     const ListSplit split(run.header.receivers, self_, network);
     telemetry::StreamCounters* stream = telemetry_.find_stream(run.get_stream_id());
     send_copies(now, run, split, stream);
@@ -278,7 +280,7 @@ void RelayCore::handle_path_suspect(TimePoint now, const Hop& to, link::Session&
     }
     const PacketRun run(std::min(now, record.options.expiry_time - kRecordLifetime),
                         Hop::for_relay(self_), *media);
-    Network network{*this, now, header.call};
+    Network network{*this, now, header};
     const ListSplit split(header.receivers, self_, network, SuspectPolicy::kReplay);
     telemetry::StreamCounters* stream =
         run.is_drop_notice ? nullptr : telemetry_.find_stream(get_stream_id(header));

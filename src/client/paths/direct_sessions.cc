@@ -21,12 +21,30 @@ std::optional<Key> derive_session_key(const crypto::KeyPair& key_pair, const Key
   return crypto::derive_key(*secret, "listcast direct session", credential);
 }
 
+proto::ObservedAddress encode_address(MemberId member, const SocketAddress& address) {
+  proto::ObservedAddress observed;
+  observed.set_member_id(to_integer(member));
+  observed.set_ip(std::string(as_text(address.ip)));
+  observed.set_port(address.port);
+  return observed;
+}
+
+std::optional<SocketAddress> decode_address(const proto::ObservedAddress& observed) {
+  SocketAddress address{.port = static_cast<uint16_t>(observed.port())};
+  if (observed.ip().size() != address.ip.size()) return std::nullopt;
+  std::ranges::copy(observed.ip(), address.ip.begin());
+  return address;
+}
+
 }  // namespace
 
 void DirectSessions::set_member(CallId call, const membership::Member& member) {
   call_ = call;
   member_id_ = member.id;
   can_share_address_ = member.grants.can_share_address;
+  const std::optional<SocketAddress>& address = member.locators.reflexive_address;
+  is_saved_address_ipv4_ = address && address->is_ipv4();
+  if (address && !own_addresses_[is_saved_address_ipv4_ ? 1 : 0]) add_own_address(*address);
 }
 
 std::optional<Key> DirectSessions::find_handshake_key(ByteView credential) {
@@ -166,6 +184,27 @@ link::Session*& DirectSessions::get_session_slot(Peer& peer, bool is_initiated_h
   return peer.direct_sessions[(member_id_ < peer.member.id) == is_initiated_here ? 0 : 1];
 }
 
+void DirectSessions::announce_addresses(const std::optional<SocketAddress>& address,
+                                        proto::PeerState& state) {
+  // Without one, the peers use the roster's, and the alternate address may be outdated.
+  uses_ipv4_ = address ? address->is_ipv4() : is_saved_address_ipv4_;
+  const std::optional<SocketAddress>& alternate = own_addresses_[uses_ipv4_ ? 0 : 1];
+  has_alternate_address_ = address && alternate;
+  if (address && alternate)
+    *state.mutable_alternate_address() = encode_address(member_id_, *alternate);
+}
+
+// Two members open pinholes for each other only if they use the same IP version. If both can use
+// the other's, the one with the higher id does.
+std::optional<SocketAddress> DirectSessions::find_announced_address(const Peer& peer) const {
+  const std::optional<SocketAddress>& address = peer.member.locators.reflexive_address;
+  if (!address || address->is_ipv4() == uses_ipv4_ ||
+      (has_alternate_address_ && member_id_ > peer.member.id))
+    return address;
+  const auto alternate = decode_address(peer.remote_state.alternate_address());
+  return alternate && alternate->is_ipv4() == uses_ipv4_ ? alternate : address;
+}
+
 // Without relays and the directory, only a peer whose NAT does not filter sees a NAT rebinding.
 void DirectSessions::report_observed_addresses(Peer& receiver) const {
   receiver.observed_addresses.Clear();
@@ -175,10 +214,7 @@ void DirectSessions::report_observed_addresses(Peer& receiver) const {
     if (&peer == &receiver || session == nullptr || !session->is_responsive()) continue;
     const SocketAddress& address = session->get_peer_address();
     if (address == peer.member.locators.reflexive_address) continue;
-    proto::ObservedAddress& observed = *receiver.observed_addresses.Add();
-    observed.set_member_id(to_integer(peer.member.id));
-    observed.set_ip(std::string(as_text(address.ip)));
-    observed.set_port(address.port);
+    *receiver.observed_addresses.Add() = encode_address(peer.member.id, address);
   }
 }
 
@@ -188,13 +224,11 @@ std::optional<SocketAddress> DirectSessions::find_reported_address(const Peer& p
   TimePoint receive_time = TimePoint::min();
   for (const Peer& reporter : peers_.list_peers()) {
     for (const proto::ObservedAddress& observed : reporter.remote_state.observed_addresses()) {
-      SocketAddress candidate{.port = static_cast<uint16_t>(observed.port())};
-      if (observed.member_id() != to_integer(peer.member.id) ||
-          observed.ip().size() != candidate.ip.size() ||
+      const std::optional<SocketAddress> candidate = decode_address(observed);
+      if (observed.member_id() != to_integer(peer.member.id) || !candidate ||
           reporter.last_receive_time < receive_time + kTiming.convergence_time) {
         continue;
       }
-      std::ranges::copy(observed.ip(), candidate.ip.begin());
       address = candidate;
       receive_time = reporter.last_receive_time;
     }
@@ -203,12 +237,12 @@ std::optional<SocketAddress> DirectSessions::find_reported_address(const Peer& p
 }
 
 std::optional<SocketAddress> DirectSessions::select_address(TimePoint now, const Peer& peer) {
-  const std::optional<SocketAddress>& locator_address = peer.member.locators.reflexive_address;
+  const std::optional<SocketAddress> announced_address = find_announced_address(peer);
   const std::optional<SocketAddress> address = find_reported_address(peer);
   std::optional<AddressReport>& report = paths_[peer.slot].report;
   if (!address) {
     report.reset();
-    return locator_address;
+    return announced_address;
   }
   const link::Session* session = peer.find_direct_session();
   const TimePoint switch_time = now + 2 * kTiming.convergence_time;
@@ -226,7 +260,7 @@ std::optional<SocketAddress> DirectSessions::select_address(TimePoint now, const
     report->switch_time = std::min(report->switch_time, switch_time);
   }
   next_deadline_ = std::min(next_deadline_, report->switch_time);
-  return report->is_selected ? address : locator_address;
+  return report->is_selected ? address : announced_address;
 }
 
 void DirectSessions::update_session(TimePoint now, Peer& peer, const SocketAddress& address,

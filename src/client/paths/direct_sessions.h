@@ -33,6 +33,12 @@ class DirectSessions {
   link::Session* find_retained_session(MemberId member) const;
   static bool is_retained(const link::Session& session);
 
+  // A node sees this member at `address`.
+  void add_own_address(const SocketAddress& address) {
+    own_addresses_[address.is_ipv4() ? 1 : 0] = address;
+  }
+  // Adds the alternate address to `state`. `address` is that of this member's locators.
+  void announce_addresses(const std::optional<SocketAddress>& address, proto::PeerState& state);
   // Reopens every pinhole at the next update, because the local NAT mapping has changed.
   void expire_pinholes();
 
@@ -90,6 +96,7 @@ class DirectSessions {
   // Closes the previous session of `peer`. `session` may be null.
   void set_retained_session(TimePoint now, RemovedPeer& peer, link::Session* session);
   link::Session*& get_session_slot(Peer& peer, bool is_initiated_here) const;
+  std::optional<SocketAddress> find_announced_address(const Peer& peer) const;
   void report_observed_addresses(Peer& receiver) const;
   std::optional<SocketAddress> find_reported_address(const Peer& peer) const;
   std::optional<SocketAddress> select_address(TimePoint now, const Peer& peer);
@@ -107,6 +114,12 @@ class DirectSessions {
   CallId call_{};
   MemberId member_id_{};
   bool can_share_address_ = false;
+  // IPv6, then IPv4.
+  std::array<std::optional<SocketAddress>, 2> own_addresses_;
+  bool is_saved_address_ipv4_ = false;
+  // As the peers see this member.
+  bool uses_ipv4_ = false;
+  bool has_alternate_address_ = false;
   TimePoint next_deadline_ = kNever;
 };
 

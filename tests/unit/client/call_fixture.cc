@@ -7,15 +7,31 @@ constexpr WallTime kWallTime{1'800'000'000s};
 constexpr uint32_t kFirstNodeHost = 0x0a000001;
 constexpr uint32_t kFirstParticipantHost = 0x0b000001;
 
+SocketAddress to_ipv6(SocketAddress address) {
+  address.ip[0] = 0x20;
+  return address;
+}
+
+SocketAddress to_ipv4(SocketAddress address) {
+  address.ip[0] = 0;
+  return address;
+}
+
 }  // namespace
 
-CallFixture::CallFixture(size_t site_count, uint32_t first_site_relay_count) {
+CallFixture::CallFixture(size_t site_count, uint32_t first_site_relay_count,
+                         size_t first_ipv6_relay) {
   std::vector<cluster::SiteSpec> sites{
       {"a", "east", first_site_relay_count, 0}, {"b", "east", 2, 0}, {"c", "west", 2, 1}};
   while (sites.size() < site_count) sites.push_back({std::to_string(sites.size()), "south"});
   cluster_ =
       cluster::generate_cluster({.sites = sites, .directory = {.shard_count = 1}},
                                 cluster::make_host_per_node_allocator(kFirstNodeHost), random_);
+  for (size_t index = first_ipv6_relay; index < cluster_.config.relays.size(); ++index) {
+    cluster::RelayNode& node = cluster_.config.relays[index];
+    for (auto* address : {&node.client_address, &node.peer_address})
+      address->advertised = to_ipv6(address->advertised);
+  }
   topology_ = std::make_shared<topology::Topology>(cluster_.config);
   network_.filter = [this](const testing::MemoryNetwork::Datagram& datagram) {
     route_datagram(datagram);
@@ -213,9 +229,9 @@ size_t CallFixture::count_complete_flows(const Participant* sender, const Partic
   return count;
 }
 
-void CallFixture::route_datagram(const testing::MemoryNetwork::Datagram& datagram) {
+void CallFixture::route_datagram(testing::MemoryNetwork::Datagram datagram) {
   Participant* sender = find_participant(datagram.source);
-  const Participant* receiver = find_participant(datagram.destination);
+  const Participant* receiver = find_participant(to_ipv4(datagram.destination));
   const Relay* source_relay = find_relay(datagram.source);
   const Relay* destination_relay = find_relay(datagram.destination);
   if (source_relay && destination_relay &&
@@ -232,7 +248,9 @@ void CallFixture::route_datagram(const testing::MemoryNetwork::Datagram& datagra
     if (!queue_delay || is_blocked(*sender, datagram.destination)) return;
     delay += *queue_delay + kHomeDelay + (destination_relay ? destination_relay->backlog : 0ms);
   }
-  network_.deliver_after(delay, datagram);
+  if (sender && !datagram.destination.is_ipv4()) datagram.source = to_ipv6(datagram.source);
+  if (receiver) datagram.destination = receiver->port.address;
+  network_.deliver_after(delay, std::move(datagram));
 }
 
 void CallFixture::receive_at_home(Participant& participant, const SocketAddress& source,

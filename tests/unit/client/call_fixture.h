@@ -45,7 +45,9 @@ class CallFixture : public ::testing::TestWithParam<int>, private directory::Sto
     Duration backlog{};
   };
 
-  explicit CallFixture(size_t site_count = 3, uint32_t first_site_relay_count = 2);
+  // The relays from index `first_ipv6_relay` on have IPv6 addresses. Participants have both kinds.
+  explicit CallFixture(size_t site_count = 3, uint32_t first_site_relay_count = 2,
+                       size_t first_ipv6_relay = SIZE_MAX);
 
   // An empty `call_name` stands for the fixture's own call, here and below.
   std::string create_token(const std::string& identity, auth::Grants grants = {},
@@ -104,7 +106,7 @@ class CallFixture : public ::testing::TestWithParam<int>, private directory::Sto
     written_sequence_ = sequence;
   }
   void start_directory();
-  void route_datagram(const testing::MemoryNetwork::Datagram& datagram);
+  void route_datagram(testing::MemoryNetwork::Datagram datagram);
   void receive_at_home(Participant& participant, const SocketAddress& source, ByteView datagram);
   Participant* find_participant(const SocketAddress& address);
   const Relay* find_relay(const SocketAddress& address) const;

@@ -234,6 +234,24 @@ TEST_P(KeyframeTest, LastFramesAreLostInAnOutageOfTheViewer) {
   expect_current_picture(get_viewer());
 }
 
+TEST_P(KeyframeTest, OutageOfTheViewerSetsNoDownlinkLimit) {
+  site_delay_ = 10ms;
+  const uint8_t audio = get_presenter().core.publish_track(now(), {TrackKind::kAudio}).track_id;
+  for (Duration delay = 0s; delay < 120s; delay += 20ms)
+    get_presenter().timers.emplace(now() + delay, [&] { get_presenter().send_packet(audio, 80); });
+  run_source(6s);
+  for (const Duration duration : {9s, 12s, 15s, 18s, 24s}) {
+    get_viewer().uplink.loss_ratio = get_viewer().downlink.loss_ratio = 1;
+    run_source(2s);
+    send_frame(false);
+    run_source(duration - 2s);
+    get_viewer().uplink.loss_ratio = get_viewer().downlink.loss_ratio = 0;
+    run_source(6s);
+    EXPECT_EQ(get_viewer().core.get_statistics().downlink_estimate_bps, std::nullopt);
+  }
+  expect_current_picture(get_viewer());
+}
+
 TEST_P(KeyframeTest, RequestsAreLostInAnOutageOfTheViewersUplink) {
   get_viewer().uplink.mtu = 0;
   get_viewer().downlink.mtu = 1000;

@@ -31,6 +31,21 @@ TEST_F(FailoverTest, SilentEgressIsReplacedByTheBackupAndReturns) {
   EXPECT_EQ(get_delivering_relay(), 3);
 }
 
+TEST_F(FailoverTest, OnlyMediaStartsAFailoverEpisode) {
+  const auto count_episodes = [&] {
+    return get_relay(1).core->get_telemetry().take_snapshot(network.now).failovers.size();
+  };
+  network.run_for(2s);
+  for (const int relay : {3, 4}) {
+    get_relay(relay).set_stopped(true);
+    for (int index = 0; index < 30; ++index, network.run_for(100ms))
+      sender->send({receiver}, wire::MediaClass::kControl);
+    EXPECT_EQ(count_episodes(), 0);
+  }
+  run_stream(1s);
+  EXPECT_GT(count_episodes(), 0);
+}
+
 TEST_F(FailoverTest, RestartedEgressLosesLittle) {
   get_relay(3).restart();
   EXPECT_LT(run_stream(3s), 150ms);
