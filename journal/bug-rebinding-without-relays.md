@@ -22,7 +22,7 @@ that of the locators in turn, for 2 s each. Replacing the locators' address woul
 
 ## Tests
 
-Both cases of `RebindingTest` failed before. The scenario passes, and is now a test.
+Both cases of `RebindingTest` failed before. The scenario passes.
 
 ## Open
 

@@ -213,7 +213,9 @@ void DirectSessions::report_observed_addresses(Peer& receiver) const {
     const link::Session* session = peer.find_direct_session();
     if (&peer == &receiver || session == nullptr || !session->is_responsive()) continue;
     const SocketAddress& address = session->get_peer_address();
-    if (address == peer.member.locators.reflexive_address) continue;
+    if (address == peer.member.locators.reflexive_address ||
+        address == decode_address(peer.remote_state.alternate_address()))
+      continue;
     *receiver.observed_addresses.Add() = encode_address(peer.member.id, address);
   }
 }

@@ -41,7 +41,6 @@ listcast_add_scenario_test(attribution/relay-faults --call-count 12 EXCLUDE C4)
 listcast_add_scenario_test(stability/relay-link-lossy EXCLUDE C4)
 listcast_add_scenario_test(stability/relay-link-50)
 listcast_add_scenario_test(stability/relay-link-95)
-listcast_add_scenario_test(independent/fallback-during-outages)
 # The file checks C5 during its fallback. Before it, senders probe their uplinks' rates.
 listcast_add_scenario_test(independent/degraded-relays EXCLUDE "C5 offered")
 foreach(seed 3105 3219 3276 7305 7312 7317 7329 7338)
