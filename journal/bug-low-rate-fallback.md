@@ -34,3 +34,5 @@ probe has carried, up to 950 kbps, and a probe that fits the bucket lasts 50 ms 
 
 In larger calls the audio's copies take that room, so `LowRateVideoStartsSoonInAFallback` now has six members. `FallbackTest.LowRateVideoOfASmallCallWaitsForNoWindowOfTheLimit` has the
 three. The cost: an uplink under 950 kbps with a deep bucket can be exceeded once.
+
+Seed 1016073 then offered 1.006 times a 1 Mbps uplink, so the room is 900 kbps. Calls of three and the forwarder keep the figures above, but 300 kbps with keyframes of 8 frames need over 3 s in 7 of 10 seeds instead of 3.

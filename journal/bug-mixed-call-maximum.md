@@ -55,3 +55,25 @@ copy. A fall now counts only if the rate without keyframes has fallen (`RateMete
 |---|---|---|
 | Counting at most 500 ms of a keyframe that starts a receiver | 92 to 95% at 250 to 300 kB | A flag and a constant for little |
 | Raising the maximum to what a keyframe's own burst proves | With the row above, at 420 kB: 67 to 87% on 500 Mbps, 69 to 74% on 50, none on 20 | The total exceeds the configured maximum |
+
+## Second attempt
+
+**Keyframes.** The bound also tracks the least rate of a policer with a bucket of 1 s. As far as 95% of that exceeds the maximum, the relayed video no longer counts against it.
+No padding is sent for this proof: a large keyframe supplies it. Raising only the limit over 2 s gave 64 to 100%, because the allocation still withdrew the copy
+after each keyframe.
+
+| Direct receiver, simulated, 10 seeds | Before | After |
+|---|---|---|
+| 420 kB on 500 Mbps | 40 to 79% | 95 to 100% |
+| 420 kB on 50 Mbps | 38 to 100% | 95 to 100% |
+| 340 kB on 500 Mbps | 47 to 100% | 94 to 100% |
+| 420 kB on 20 Mbps, where the burst lasts too long to prove much | 22 to 87% | 37 to 87% |
+
+Behind a 5 Mbps policer with a bucket of 1 s, those keyframes give peaks of up to 5.1 Mbps, before and after. The test is `FallbackTest.DirectReceiverOfAMixedCallGetsLargeKeyframes`,
+and its variant on 20 Mbps is expected to fail.
+
+**Two direct receivers.** The target bit rate now falls so that all copies fit, if each keeps 1 Mbps. An encoder that follows reaches both receivers with 99% from 5 s after the
+fault (`TwoDirectReceiversGetEveryVideoThatFollowsItsTarget`). The allocation counts such a source at its target; with the meter's rate, 8 s from 4 s after the fault delivered 76 to 97%.
+The scenario's sources are fixed, and it also caps each sender at 5 Mbps, so it still fails.
+
+**Cost.** Relayed receivers then get about 1.2 Mbps beside two direct ones, and 0.9 beside three. On a proven uplink the total can exceed the maximum by the relayed video.

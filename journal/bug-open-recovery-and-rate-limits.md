@@ -18,3 +18,6 @@ An independent tester found B112. The others were documented limits. None is fix
 | K24 | The search starts 2 s after the last lowering and takes 1.5 s, and a keyframe follows. Restoring the old limit when loss ends was not built: flows that share a policer would all do so at once. | As above |
 | K37 | Simulator seed 921255 offers 1.01 to 1.04 times a 2 Mbps uplink at the relays' return, with and without the other fixes. It was not traced. `JoinerOnNarrowLinkStaysWithinItsUplink` fails 2 of 80 seeds. | `sim.seed_921255` |
 | K35 | Seed 930254 offers 1.035 times a lossy 1 Mbps policer, with and without the other fixes. It was not traced. | None of its own |
+
+Both seeds have since been traced and fixed ([921255](bug-limit-ends-with-copies.md), [930254](bug-drops-inflate-bound.md)). For K24, ending a loss test early once its samples
+are clean changed none of 8 seeds (4.0 to 5.3 s). The search and the keyframe alone need about 2 s.

@@ -18,7 +18,7 @@ uplink's rate falls as before, the path comes last, and a first search runs on t
 |---|---|---|
 | Call of 3, `max_layer` set | 0 to 99% | over 92% |
 | Call of 3, the downlink slows or is policed meanwhile | 1 to 97% | over 92% |
-| Call of 5, the forwarder's downlink slows | 1 to 94% | 71 to 100% |
+| Call of 5, the forwarder's downlink slows | 1 to 94% | 71 to 100%; 81 to 100% (4 seeds) once that search ignored the slow path's estimate |
 
 **Wrong guesses.** Comparing the paths only while the queued datagrams *entered* missed a 300 kbps link, whose whole history is one keyframe's burst. Returning a path to
 full trust at its retry gave it the scarce copy again. An unpadded slow path's audio queue still ended searches, so its delay is ignored during a probe. A later search

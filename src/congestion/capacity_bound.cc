@@ -109,14 +109,23 @@ double CapacityBound::get_bucket_bit_count() const {
   return policed_rate_ ? get_policer_bit_count(bits_per_second_) : kMaxBucketBitCount;
 }
 
+void CapacityBound::Period::add_sample(const Sample& sample, double fill_rate) {
+  if (bit_count == 0 || bit_count < fill_rate * to_seconds(sample.entry_time - start_time))
+    *this = {sample.entry_time};
+  bit_count += count_bits(sample);
+}
+
 void CapacityBound::update_periods(const Sample& sample) {
+  // A period that a steady flow keeps open would dilute the next burst.
+  policer_period_.add_sample(sample, std::max(2 * min_policer_bits_per_second_, kMinBitsPerSecond));
+  min_policer_bits_per_second_ = std::max(
+      min_policer_bits_per_second_,
+      policer_period_.bit_count / to_seconds(sample.departure_time - policer_period_.start_time +
+                                             2 * mean_jitter_ + kMaxBucketDuration));
   const double bucket_bit_count = get_bucket_bit_count();
   double fill_rate = std::max(bits_per_second_, kMinBitsPerSecond / 2);
   for (Period& period : periods_) {
-    if (period.bit_count == 0 ||
-        period.bit_count < fill_rate * to_seconds(sample.entry_time - period.start_time))
-      period = {sample.entry_time};
-    period.bit_count += count_bits(sample);
+    period.add_sample(sample, fill_rate);
     const Duration duration = sample.departure_time - period.start_time + 2 * mean_jitter_;
     raise_rate(period.bit_count - bucket_bit_count, duration);
     // No policer of that rate passes this much, so the loss was random or the link has changed.
@@ -160,11 +169,13 @@ void CapacityBound::handle_capacity(double capacity) {
     capacity *= kFillRatio;
     estimate_ = capacity;
     periods_ = {};
+    policer_period_ = {};
     saturation_ = {last_entry_time_, last_entry_time_};
     saturated_bit_count_ = 0;
     drop_time_ = last_entry_time_;
   }
   bits_per_second_ = std::min(bits_per_second_, capacity);
+  min_policer_bits_per_second_ = std::min(min_policer_bits_per_second_, capacity);
   lossless_bits_per_second_ = std::min(lossless_bits_per_second_, capacity);
 }
 

@@ -42,6 +42,8 @@ class CapacityBound {
 
   // In bits per second, with IP and UDP headers.
   double get_rate() const { return bits_per_second_; }
+  // The same for a policer with the deepest bucket, which gives no signal before it is exceeded.
+  double get_min_policer_rate() const { return min_policer_bits_per_second_; }
   // The deepest bucket that the link may have. A burst proves a rate only with its excess.
   double get_bucket_bit_count() const;
   const Saturation& get_saturation() const { return saturation_; }
@@ -53,6 +55,9 @@ class CapacityBound {
 
  private:
   struct Period {
+    // Restarts the period if a bucket that fills at `fill_rate` was full.
+    void add_sample(const Sample& sample, double fill_rate);
+
     TimePoint start_time;
     double bit_count = 0;
   };
@@ -91,6 +96,8 @@ class CapacityBound {
 
   // Each is the time since a bucket was full, for buckets that fill at 1, 2 and 4 times the bound.
   std::array<Period, 3> periods_;
+  Period policer_period_;
+  double min_policer_bits_per_second_ = 0;
 };
 
 }  // namespace listcast::congestion

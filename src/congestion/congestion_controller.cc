@@ -101,7 +101,7 @@ void CongestionController::exclude_path(TimePoint now, PathId path_id) {
   merger_.discard_path(path_id);
   history_.clear();
   loss_classifier_.reset();
-  if (!get_measured_capacity()) bound_.forget_saturation(now - kMinSearchInterval / 2);
+  if (!get_measured_capacity()) forget_saturation(now);
 }
 
 void CongestionController::set_demand(Demand demand) {

@@ -15,14 +15,12 @@ listcast_add_simulator(listcast-sim)
 add_test(NAME sim.batch COMMAND listcast-sim --count 200)
 # A paused replica stores an address from before a NAT rebinding; a site is cut just after its return.
 # Relayed video follows direct copies that have filled the uplink's bound.
-foreach(seed 13482 58216 1338 921255 1007942)
+foreach(seed 13482 58216 1338 921255 1007942 1016073)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # A downlink's drop from before a pause is reported after it.
 add_test(NAME sim.seed_930719 COMMAND listcast-sim --seed 930719)
 add_test(NAME sim.seed_930669 COMMAND listcast-sim --seed 930669)
-# A known issue (README.md): the start of a fallback exceeds an uplink.
-add_test(NAME sim.seed_1016073 COMMAND listcast-sim --seed 1016073 --expect-failure C5)
 add_test(NAME sim.replay COMMAND listcast-sim --seed 1000 --count 12 --check-replay)
 
 # Each planted bug must make some seed fail with the promise that it breaks.

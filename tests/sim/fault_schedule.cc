@@ -36,9 +36,9 @@ FaultSchedule::FaultSchedule(Cluster& cluster, Faults& faults, Plan& plan)
                             {.duplication_chance = 0.05, .max_delay = 500ms}, 1h);
   }
   for (const Process* client : clients_) {
-    for (const SimTime time : {SimTime{}, plan.fault_end, plan.get_uplink_limit_end()}) {
-      world_.schedule_at(time, [=, this] {
-        cluster_.network.set_home_link_limits(client->get_host(), time == 0s);
+    for (const bool is_limited : {true, false}) {
+      world_.schedule_at(is_limited ? 0s : plan.fault_end, [=, this] {
+        cluster_.network.set_home_link_limits(client->get_host(), is_limited);
       });
     }
   }

@@ -44,8 +44,9 @@ void FaultyNetwork::set_home_link_limits(size_t host, bool is_limited) {
                                           direction)
                    : emulation::LinkConfig();
     emulation::Link& link = hosts_[host].home_links[static_cast<size_t>(direction)].link;
-    const bool keeps_rate = direction == Direction::kUp && world_.get_time() >= plan_.fault_end &&
-                            world_.get_time() < plan_.get_uplink_limit_end();
+    // C5 judges a fallback's uplinks until the end of the run.
+    const bool keeps_rate =
+        !is_limited && direction == Direction::kUp && plan_.profile == Profile::kFallback;
     if (!keeps_rate) link.set_rate(read_clock(), config.bits_per_second);
     link.set_loss(config.loss_percent, config.mean_burst_packets);
     run_home_link(host, direction, nullptr);

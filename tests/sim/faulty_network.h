@@ -43,7 +43,8 @@ class FaultyNetwork final : public Network {
   void set_rewrite(std::function<void(Bytes&)> rewrite) { rewrite_ = std::move(rewrite); }
   size_t add_host(Process& process) override;
   void add_home_links(size_t host, size_t class_index);
-  // Home links have the rate and loss of their class only while they are limited.
+  // Home links have the rate and loss of their class only while they are limited. The uplinks of
+  // the fallback profile always have their rate.
   void set_home_link_limits(size_t host, bool is_limited);
   RuleHandle add_rule(const NetworkRule& rule) { return rules_.insert(rules_.end(), rule); }
   void remove_rule(RuleHandle rule) { rules_.erase(rule); }

@@ -69,11 +69,6 @@ struct Plan {
 
   // Also moves the later times.
   void set_fault_end(SimTime time);
-  // Uplinks keep their rates while C5 judges the return from a fallback. A fixed video that exceeds
-  // its uplink needs the remaining time to recover.
-  SimTime get_uplink_limit_end() const {
-    return fault_end + (profile == Profile::kFallback ? 3s : 0s);
-  }
 };
 
 // Its home links have only a delay, and nobody is muted.

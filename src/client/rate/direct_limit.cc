@@ -30,9 +30,15 @@ void DirectLimit::set_load(TimePoint now, const DirectLoad& load) {
   end_time_ = is_link_full ? now + link::MeanRateLimiter::kWindow : TimePoint::min();
 }
 
+// Relayed video takes nothing from the copies' maximum, as far as no policer can be that slow.
+double DirectLimit::get_max_media_rate() const {
+  return std::clamp(kPacingRatio * uplink_.get_bound().get_min_policer_rate(), max_bits_per_second_,
+                    max_bits_per_second_ + load_.relayed_video_rate);
+}
+
 // The maximum holds back only the copies, and not the relayed video or its keyframes.
 double DirectLimit::get_max_rate() const {
-  return std::max(max_bits_per_second_,
+  return std::max(get_max_media_rate(),
                   load_.relayed_video_rate > 0 ? kProbeGain * get_base_rate() : 0);
 }
 
@@ -81,7 +87,7 @@ double DirectLimit::get_mean_rate() const {
   // has passed without a queue or a drop.
   if (search_.is_first_search() && std::isinf(get_estimated_rate()))
     rate = std::max(rate, std::min(uplink_.get_carried_rate() / 2,
-                                   kPacingRatio * congestion::kInitialBitsPerSecond));
+                                   kFillRatio * congestion::kInitialBitsPerSecond));
   // Relayed video is never withheld, so it would leave no room to refute a false limit.
   // A policer builds no queue that would stop the probes.
   const bool is_policed =
@@ -113,7 +119,7 @@ double DirectLimit::get_layer_capacity() const {
   // The first search needs the room that direct video would take.
   if (search_.is_first_search() && peak_demand_ > get_proven_rate())
     return base_rate / kPacingRatio;
-  return std::min(get_proven_rate(), std::max(max_bits_per_second_, base_rate)) / kPacingRatio;
+  return std::min(get_proven_rate(), std::max(get_max_media_rate(), base_rate)) / kPacingRatio;
 }
 
 double DirectLimit::get_encoder_capacity() const {

@@ -56,6 +56,7 @@ class DirectLimit {
 
  private:
   double get_base_rate() const { return load_.audio_rate + load_.relayed_video_rate; }
+  double get_max_media_rate() const;
   double get_max_rate() const;
   double get_target_rate(double demand_ratio) const;
   // The usable share of the lowest estimate of the capacity; infinite without one.

@@ -108,8 +108,10 @@ void RateController::update_uplink_rate(TimePoint now) {
   const double previous_bound = uplink_.get_bound().get_rate();
   uplink_.update_rate(now, round_trip_time);
   if (uplink_.get_bound().get_rate() < kFillRatio * previous_bound && direct_limit_ &&
-      path_classifier_.suspect_congested_path(now))
+      path_classifier_.suspect_congested_path(now)) {
+    uplink_.forget_saturation(now);
     direct_limit_->restart_search();
+  }
 }
 
 double RateController::get_path_capacity(const Peer& peer) const {

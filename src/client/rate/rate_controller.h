@@ -47,6 +47,10 @@ class RateController {
   // The rate of a bottleneck that only the direct path to `peer` has; infinite without one.
   double get_path_capacity(const Peer& peer) const;
   bool may_have_own_bottleneck(const Peer& peer) const;
+  // Whether the copies of a mixed call are held back by their maximum alone, if at all.
+  bool is_direct_bound_sufficient() const {
+    return direct_limit_ && direct_limit_->exempts_relayed_video();
+  }
   // The rate for the encoders. It is lower while a queue or the pacer's backlog has to drain.
   std::optional<double> get_encoder_capacity() const;
   // How long the waiting video needs to leave. Direct copies yield to relayed video, so

@@ -86,6 +86,18 @@ TEST_P(FallbackTest, DirectReceiversCostRelayedReceiversNoLargeKeyframe) {
   }
 }
 
+TEST_P(FallbackTest, DirectReceiverOfAMixedCallGetsLargeKeyframes) {
+  add_participants(3, 2);
+  participants_[0].keyframe_size_ratio = 150;
+  join_all();
+  participants_[0].start_media({1.5e6});
+  participants_[2].is_cut_off_from_relays = true;
+  run_for(4s);
+  measure_for(20s);
+  const FlowSummary video = summarize_flow(participants_[0], participants_[2], kVideo);
+  EXPECT_EQ(video.delivery_ratio, 1);
+}
+
 TEST_P(FallbackTest, SimulcastSenderThatRegainsItsRelayStaysWithinTheMaximum) {
   site_delay_ = 50ms;
   add_participants(12, 3);
@@ -208,6 +220,25 @@ TEST_P(FallbackTest, TwoDirectReceiversGetEveryVideoWithinAHigherMaximum) {
   run_for(3s);
   measure_for(8s);
   EXPECT_GE(summarize_worst(kVideo).delivery_ratio, 0.99);
+}
+
+TEST_P(FallbackTest, TwoDirectReceiversGetEveryVideoThatFollowsItsTarget) {
+  add_participants(6, 3);
+  for (Participant& participant : participants_) {
+    participant.uplink = {.bits_per_second = 20e6, .max_jitter = 2ms};
+    participant.follows_target = true;
+  }
+  start_senders(4);
+  const TimePoint start_time = now();
+  for (const size_t index : {4, 5}) participants_[index].is_cut_off_from_relays = true;
+  run_for(5s);
+  measure_for(8s);
+  EXPECT_GE(summarize_worst(kVideo).delivery_ratio, 0.99);
+  for (const size_t index : {0, 1, 2, 3}) {
+    const Participant& participant = participants_[index];
+    EXPECT_GT(participant.target_bit_rate, 1.1e6);
+    EXPECT_LE(participant.uplink.find_peak_load(start_time) * 20e6, 5e6);
+  }
 }
 
 TEST_P(FallbackTest, RelayedVideoAboveTheMaximumIsNotLimited) {

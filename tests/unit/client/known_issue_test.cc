@@ -75,9 +75,10 @@ TEST_P(ClientKnownIssueTest, VideoIsCompleteTwoSecondsAfterHeavyLoss) {
   testing::expect_known_issue([&] { EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1); });
 }
 
-TEST_P(ClientKnownIssueTest, DirectReceiverOfAMixedCallGetsLargeKeyframes) {
+TEST_P(ClientKnownIssueTest, DirectReceiverOfAMixedCallGetsLargeKeyframesFromAHomeUplink) {
   add_participants(3, 2);
   participants_[0].keyframe_size_ratio = 150;
+  participants_[0].uplink.bits_per_second = 20e6;
   join_all();
   participants_[0].start_media({1.5e6});
   participants_[2].is_cut_off_from_relays = true;

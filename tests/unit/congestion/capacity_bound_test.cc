@@ -86,6 +86,16 @@ TEST(CapacityBoundTest, ABurstProvesARateOnlyBeyondTheDeepestBucket) {
   EXPECT_NEAR(link.bound.get_rate(), 4.7e6, 0.3e6);
 }
 
+TEST(CapacityBoundTest, NoBurstProvesMoreThanThePolicerWithTheDeepestBucket) {
+  for (const double bits_per_second : {8e6, 20e6, 500e6}) {
+    Bucket link{.capacity = 5e6, .bucket_size = 5e6 / 8, .is_policer = true};
+    link.send_at_rate(1.5e6, 2s);
+    link.send_at_rate(bits_per_second, from_seconds(15e6 / bits_per_second));
+    EXPECT_LE(link.bound.get_min_policer_rate(), link.capacity);
+    EXPECT_GE(link.bound.get_min_policer_rate(), 0.75 * link.capacity);
+  }
+}
+
 TEST(CapacityBoundTest, APolicerIsForgottenOnceTheLinkCarriesMore) {
   Bucket link{.capacity = 2e6, .is_policer = true};
   link.send_at_rate(3e6, 400ms);
