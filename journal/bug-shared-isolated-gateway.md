@@ -26,4 +26,5 @@ in `web/test/failover.test.ts` check the rest. With the tester's scripts (one ru
 and all three forms of T17-1 lack video in 0 of 56 samples.
 
 **Cost.** A directory read every 10 s for a browser with a lost peer. While it is partitioned, four short WebSockets per round, at intervals from 1 s to 30 s. A room that moves
-loses a member that cannot leave the cut-off site. Rooms that hear all their members stay, and so miss a later join on the other side.
+loses a browser that cannot leave the cut-off site. A room that hears an SDK member stays, since that member cannot follow
+(`test_member_that_hears_an_sdk_member_is_told_of_no_partition`). Rooms that hear all their members stay, and so miss a later join on the other side.

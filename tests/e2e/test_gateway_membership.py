@@ -188,6 +188,21 @@ def test_members_that_hear_each_other_are_not_isolated_in_an_outage(cluster: Clu
     wait_for_qualities(ann, "excellent", "lost", "excellent")
 
 
+def test_member_that_hears_an_sdk_member_is_told_of_no_partition(cluster: Cluster) -> None:
+    join_call(cluster, "bob", SECOND).read_message("resumption")
+    with listcast.Context(cluster.cluster_file) as context:
+        cat = listcast.Client(context, cluster.create_token("demo", "cat"))
+        cat.join().wait(TIMEOUT_SECONDS)
+        ann = join_call(cluster, "ann")
+        wait_for_qualities(ann, "excellent", "excellent", "excellent")
+        for name in (SECOND, DIRECTORY):
+            cluster.stop_node(name, signal.SIGKILL)
+        wait_for_qualities(ann, "excellent", "lost", "excellent")
+        for _ in range(4):
+            ann.read_message("quality")
+            assert json.loads(ann.socket.recv())["type"] != "partitioned"
+
+
 def test_lone_member_of_an_isolated_site_is_told_of_the_partition(cluster: Cluster) -> None:
     ann = join_call(cluster, "ann", SECOND)
     wait_for_qualities(ann, "excellent")
@@ -210,6 +225,10 @@ def test_members_that_share_a_partitioned_gateway_are_warned(
     for identity, gateway in (("ann", FIRST), ("bob", SECOND), ("cat", FIRST)):
         members.append(join_call(cluster, identity, gateway))
         members[-1].read_message("resumption")
+    # Their states show that they are browsers.
+    members[0].send_state(3)
+    members[2].send_state(1, "hello")
+    assert members[0].read_texts() == ["hello"]
     sockets = namespace.run_command("ss --udp --listening --numeric --processes")
     pattern = rf"0\.0\.0\.0:(\d+) .*pid={cluster.processes[FIRST].pid},"
     ports = ", ".join(re.findall(pattern, sockets))
@@ -220,6 +239,7 @@ def test_members_that_share_a_partitioned_gateway_are_warned(
         namespace.run_command(f"nft add rule ip test input {match} drop")
     for _ in range(8):
         members[0].read_message("quality")
+        members[2].send_message("heartbeat")
     _, bob, cat = members[0].read_message("quality")["members"]
     assert (bob["quality"], cat["quality"]) == ("lost", "excellent")
     assert json.loads(members[0].socket.recv())["type"] == "partitioned"

@@ -29,6 +29,7 @@ listcast_add_scenario_test(relays/hot-relay --call-count 40 --relay-speed 0.2 EX
 listcast_add_scenario_test(relays/full-site --call-count 32 --relay-speed 0.2 EXCLUDE P7 "P8 99.9%")
 listcast_add_scenario_test(relays/all-overloaded --call-count 9 --relay-speed 0.06
   EXCLUDE P5 P7 "P8 99.9%")
+listcast_add_scenario_test(relays/all-throttled)
 listcast_add_scenario_test(attribution/hidden-loss)
 listcast_add_scenario_test(attribution/small-losses)
 # Each simulated relay is sized for its load before the stall, which this churn can double at 10 calls.
