@@ -26,3 +26,8 @@ It costs 0.4 to 12 s of CPU per scenario. 35 passed every check, and all passed 
 | `fallback-2mbps`, `degraded-relays` | 1.10 times the uplink in a call's first seconds, with all relays up | The search for the rate, not a fallback |
 
 Each of these leaves out only the named checks. Rows 3.3 and 3.14 are not restored in the independent checker.
+
+## Two faults of the harnesses
+
+- Seed 2005790 threw from `std::bitset<64>`. The first guess, the relay's new uplink counter, was wrong: a seed of 20 sites had over 64 hosts for the simulator's `HostSet`.
+- `test_clean_path_is_traced_and_not_blamed` failed once at a load average of 45: the trace showed both members on one relay, presumably after a failover. It now waits for a path with two relays.

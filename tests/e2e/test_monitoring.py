@@ -147,8 +147,9 @@ def test_data_requires_the_admin_token(cluster, browser):
 
 
 def test_clean_path_is_traced_and_not_blamed(cluster):
+    # After a stall of the machine, both members can be on one relay for a few seconds.
     flows = wait_until(lambda: [flow for flow in trace_flows(cluster, "m0", "m1")
-                                if flow["hops"][2]["sent"] > 0])
+                                if len(flow["hops"]) > 3 and flow["hops"][2]["sent"] > 0])
     assert flows[0]["hops"][2]["hop"] == LOSSY_HOP
     assert [hop["hop"]["type"] for hop in flows[0]["hops"]] == [
         "uplink", "relay", "relay_link", "relay", "downlink"]

@@ -13,7 +13,7 @@
 
 namespace listcast::sim {
 
-using HostSet = std::bitset<64>;
+using HostSet = std::bitset<128>;
 
 // Applies to datagrams from any of `sources` to any of `destinations`. Each chance is per datagram.
 struct NetworkRule {
