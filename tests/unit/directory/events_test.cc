@@ -471,5 +471,41 @@ TEST_P(RandomEventsTest, EventsMatchTheMembersWhateverFails) {
             saved_count);
 }
 
+// Values reach only a minority, and are copied and dated again. poll_nodes compares all copies.
+TEST_P(RandomEventsTest, CopiesAreIdenticalAcrossPartitionsAndCrashes) {
+  SeededRandom faults(GetParam());
+  purge_interval = 20s;
+  network.delay = faults.draw_duration(1ms, 50ms);
+  start_cluster(GetParam() % 2 == 0 ? 3 : 5);
+  std::set<std::pair<SocketAddress, SocketAddress>> cut_links;
+  should_drop = [&](const auto& datagram) {
+    return cut_links.contains({datagram.source, datagram.destination});
+  };
+  for (int step = 0; step < 30; ++step) {
+    start_join(make_token(std::to_string(faults.draw_below(6))));
+    run_for(faults.draw_duration(0s, 8 * network.delay));
+    cut_links.clear();
+    for (const TestNode& source : nodes) {
+      for (const TestNode& destination : nodes) {
+        if (faults.draw_below(10) < (step % 2 == 0 ? 7 : 1))
+          cut_links.emplace(source.peer_port->address, destination.peer_port->address);
+      }
+    }
+    run_for(faults.draw_duration(0s, 200ms));
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      const uint64_t fault = faults.draw_below(16);
+      if (fault < 3) kill_node(node);
+      if (fault == 3) node == get_node(0) ? erase_disk(node) : cut_power(node);
+      if (!nodes[node].replica) start_node(node);
+    }
+    run_for(faults.draw_duration(0s, 6s));
+  }
+  should_drop = nullptr;
+  run_for(30s);
+  run_admin_request(0, {AdminRequest::Action::kEnd, "call"});
+  run_for(10s);
+  check_ended_calls();
+}
+
 }  // namespace
 }  // namespace listcast::directory
