@@ -16,3 +16,6 @@ A node all of whose keys are retired is refused, as the holder of a leaked file 
 
 **Tests.** `test_node_whose_admin_token_is_refused_fails_its_health_check` and `test_node_that_starts_with_retired_keys_fails_its_health_check` fail without the fix.
 `test_node_with_a_retired_admin_token_lists_calls` fails without the second token.
+
+**T22-4.** The next tester stopped one of three nodes. The other two tied, so each kept its own token, and lists failed. A tie now selects the second token too
+(`test_node_with_a_retired_admin_token_lists_calls_beside_a_dead_node` fails without that).

@@ -21,3 +21,15 @@ and only when it has recovered itself. Two disks with the flag are of one direct
 Of 200 seeds, 42 fail without the wait for durability, and 2 if disks with the flag can be foreign to each other. The tester's three scripts pass. The Spin models take each disk's directory as given, and are unchanged.
 
 **Cost.** One stored flag and two in the challenge. While a node is missing from that last phase, a backup from during another directory's upgrade is trusted.
+
+## What the next tester found
+
+**T22-1, caused by the fix.** With one replica per shard, an empty first node has no donor, so it never recovered and nobody drew the id. An empty disk now also joins a directory without an id when it hears
+every node, and one has data. `UpgradeOfSingleReplicasEndsWithAnEmptyFirstNode` fails without that.
+
+**T22-2.** All nodes were restored from backups of both releases, and up to 10 of 60 kicks were lost that every backup held. Whichever side formed a majority first made the other side's disks foreign, also a shard's last copy.
+Now a disk without an id is archived only if each of its shards has a replica with the id whose disk did not start empty. Otherwise it takes the id. The same condition in the other direction would let two disks
+archive in reliance on each other, so disks without an id no longer make any disk foreign. They take its id if they may have been restored themselves, and otherwise exchange no data with it.
+`RestoreOfBackupsFromBothReleasesLosesNoCall` failed with 5 of 20 seeds, and passes with 400.
+
+**Cost.** One more stored flag. A foreign backup on the last node of an upgrade is no longer archived automatically: that node waits for an empty data directory.

@@ -37,3 +37,7 @@ The first change of an older value draws a random suffix for the call's event id
 `RecoveryOfSingleReplicasChangesNoEventIdOrMemberId` bounds the effect.
 
 **Cost.** Five optional fields. Nothing is recorded while a replica of the shard runs 0.4.0. `sequence` still repeats, and a member whose leave was lost expires with a second `member.left`: the backups do not have those facts.
+
+**T22-3.** Another tester repeated a lost kick, as the manual says. It revoked nothing, because the backups lacked the member too. A shard now also stores the time of such a recovery, unless the disk began empty,
+and for 24 hours a kick revokes any identity. Doing so always would be simpler, but 0.4.0 documents that a stranger's kick revokes nothing. `KickRevokesAnIdentityThatARestoreHasLost` fails without the fix.
+**Cost.** The same applies after a power loss on a majority.

@@ -77,6 +77,7 @@ void BackendServer::reload_config(const ApiConfig& config, directory::ReplicaOpt
 
 void BackendServer::set_replica_status(const directory::ReplicaStatus& status) {
   is_admin_token_refused_ = status.is_admin_token_refused;
+  is_admin_token_disputed_ = status.is_admin_token_disputed;
   is_isolated_ = status.is_isolated;
 }
 
@@ -101,8 +102,8 @@ std::string BackendServer::authorize_request(const HttpRequest& request,
 DirectoryAdmin BackendServer::get_directory() const {
   const std::lock_guard lock(mutex_);
   return {node_.cluster,
-          is_admin_token_refused_ ? cluster::derive_peer_token(node_.keys.directory_link.front())
-                                  : node_.keys.admin.front(),
+          is_admin_token_disputed_ ? cluster::derive_peer_token(node_.keys.directory_link.front())
+                                   : node_.keys.admin.front(),
           node_.node_name};
 }
 

@@ -42,6 +42,7 @@ class BackendServer {
   directory::ReplicaOptions node_;
   std::counting_semaphore<kMaxConcurrentListCount> list_permits_{kMaxConcurrentListCount};
   std::atomic<bool> is_admin_token_refused_ = false;
+  std::atomic<bool> is_admin_token_disputed_ = false;
   std::atomic<bool> is_isolated_ = false;
   http::Server server_;
 };

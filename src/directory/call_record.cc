@@ -360,7 +360,7 @@ OperationResult CallRecord::apply_removal(const Operation& operation) {
   }
   if (selected.empty()) {
     return {Status::kRefused, RefusalReason::kNotMember,
-            operation.kind == Kind::kKick && revoke_former_member(operation.member.identity)};
+            operation.kind == Kind::kKick && revoke_former_member(operation)};
   }
   const RemovalReason reason = operation.kind == Kind::kKick  ? RemovalReason::kKicked
                                : operation.kind == Kind::kEnd ? RemovalReason::kCallEnded
@@ -377,9 +377,10 @@ OperationResult CallRecord::apply_removal(const Operation& operation) {
 }
 
 // A member could otherwise escape its kick by leaving, and join again with the same token.
-bool CallRecord::revoke_former_member(const std::string& identity) {
-  const uint64_t identity_hash = hash_identity(identity);
-  if (!is_former_member(get_value(), get_unrecorded_age(), static_cast<uint32_t>(identity_hash)))
+bool CallRecord::revoke_former_member(const Operation& kick) {
+  const uint64_t identity_hash = hash_identity(kick.member.identity);
+  if (!kick.may_be_lost &&
+      !is_former_member(get_value(), get_unrecorded_age(), static_cast<uint32_t>(identity_hash)))
     return false;
   begin_change();
   revoke_tokens(value_, identity_hash,

@@ -53,8 +53,8 @@ class CallRecord {
   OperationResult apply_refresh(const Operation& operation);
   OperationResult apply_removal(const Operation& operation);
 
-  // Returns false unless is_former_member holds for `identity`.
-  bool revoke_former_member(const std::string& identity);
+  // Returns false unless the identity of `kick` is a former member, or may be a lost one.
+  bool revoke_former_member(const Operation& kick);
   void remove_member(MemberId id, membership::RemovalReason reason, uint64_t request_nonce);
   // Returns the time of the event. `member` is null for the end of the call.
   int64_t add_event(CallEvent::Type type, const membership::Member* member, int64_t start_ms);

@@ -28,8 +28,8 @@ bool is_id_spreading(const DiskClaim& left, const DiskClaim& right) {
 // Whether `claim` shows that the disk of `own_claim`, which has no recovered shard, is not of its
 // directory, or is a backup from before the id was drawn.
 bool contradicts_id(const DiskClaim& claim, const DiskClaim& own_claim) {
-  return claim.directory_id() != own_claim.directory_id() && !is_id_spreading(claim, own_claim) &&
-         (claim.directory_id() != 0 || is_recovered(claim));
+  return claim.directory_id() != 0 && claim.directory_id() != own_claim.directory_id() &&
+         !is_id_spreading(claim, own_claim);
 }
 
 NodeIndex find_first_replica(const Placement& placement) {
@@ -45,6 +45,7 @@ void DiskIdentity::load_identity(const proto::StoredNode& node) {
   directory_id_ = node.directory_id();
   is_blank_ = node.is_blank();
   is_upgrading_ = node.is_upgrading();
+  is_incomplete_ = node.is_incomplete();
 }
 
 void DiskIdentity::store_identity(proto::StoredNode& node) {
@@ -52,6 +53,8 @@ void DiskIdentity::store_identity(proto::StoredNode& node) {
   node.set_directory_id(directory_id_);
   node.set_is_blank(is_blank_);
   node.set_is_upgrading(is_upgrading_);
+  is_incomplete_ &= !std::ranges::all_of(context_.shards, &Shard::is_recovered);
+  node.set_is_incomplete(is_incomplete_);
 }
 
 DiskClaim DiskIdentity::make_claim() const {
@@ -59,6 +62,7 @@ DiskClaim DiskIdentity::make_claim() const {
   DiskClaim claim;
   claim.set_directory_id(directory_id_);
   claim.set_is_upgrading(is_upgrading_);
+  claim.set_is_incomplete(is_incomplete_);
   claim.set_has_pending_write(is_upgrading_ && durable_version_ != version_);
   if (is_blank_ ||
       (context_.shards.empty() && std::ranges::all_of(context_.other_shards, is_empty))) {
@@ -106,8 +110,10 @@ bool DiskIdentity::apply_claims() {
     });
     if (witness_count <= node_count / 2) continue;
     if (!has_only_copies) {
-      is_foreign_ |= own_claim.state() == DiskClaim::UNRECOVERED;
-    } else if (!is_blank_ && witness.directory_id() != 0) {
+      // A disk without an id may be this directory's last copy of a shard.
+      is_foreign_ |= own_claim.state() == DiskClaim::UNRECOVERED &&
+                     (directory_id_ != 0 || is_replaceable(witness.directory_id()));
+    } else if (!is_blank_) {
       // No peer could replace this disk's data, and none can receive it.
       directory_id_ = witness.directory_id();
       return true;
@@ -128,11 +134,28 @@ bool DiskIdentity::apply_claims() {
         (claims.size() + 1 >= node_count && std::ranges::all_of(claims, has_stored_id));
     return is_upgrade_complete && has_stored_id(own_claim) && std::exchange(is_upgrading_, false);
   }
+  const auto has_data = [](const DiskClaim& claim) { return claim.state() != DiskClaim::BLANK; };
+  // The directory has no id yet, and this disk may share no shard with a donor.
+  if (is_blank_ && claims.size() + 1 >= node_count && std::ranges::any_of(claims, has_data) &&
+      std::ranges::none_of(claims, &DiskClaim::directory_id)) {
+    is_blank_ = false;
+    return is_upgrading_ = true;
+  }
   directory_id_ = select_id(claims, node_count);
   if (directory_id_ == 0) return false;
   is_blank_ = false;
   is_upgrading_ |= has_peer_with_flag(true);
   return true;
+}
+
+bool DiskIdentity::is_replaceable(uint64_t directory_id) const {
+  return std::ranges::all_of(context_.shards, [&](const Shard& shard) {
+    return std::ranges::any_of(shard.nodes, [&](NodeIndex node) {
+      const Peer& peer = peers_[node];
+      return context_.now < peer.expiry_time && peer.claim.directory_id() == directory_id &&
+             !peer.claim.is_incomplete();
+    });
+  });
 }
 
 uint64_t DiskIdentity::select_id(const std::vector<DiskClaim>& claims, size_t node_count) const {
@@ -142,21 +165,23 @@ uint64_t DiskIdentity::select_id(const std::vector<DiskClaim>& claims, size_t no
     const uint64_t id = claim.directory_id();
     if (id == 0 || claim.has_pending_write()) continue;
     if (is_id_spreading(claim, own_claim)) return id;
-    const auto count_claims = [&](uint64_t directory_id, DiskClaim::State state) -> size_t {
-      return std::ranges::count_if(claims, [&](const DiskClaim& other) {
-        return other.directory_id() == directory_id && other.state() == state;
-      });
-    };
     const size_t holder_count = std::ranges::count(claims, id, &DiskClaim::directory_id);
-    const size_t blank_count = count_claims(0, DiskClaim::BLANK);
+    const size_t blank_count = std::ranges::count_if(claims, [](const DiskClaim& other) {
+      return other.directory_id() == 0 && other.state() == DiskClaim::BLANK;
+    });
     if (is_blank_or_recovered(own_claim) && (is_recovered(claim) || holder_count > node_count / 2))
       return id;
-    // No disk is known to be current, as when power fails while the id spreads.
-    const bool is_undisputed =
-        holder_count + blank_count + count_claims(0, DiskClaim::UNRECOVERED) == claims.size();
-    const bool could_be_foreign = holder_count + blank_count > node_count / 2;
-    if (has_all_claims && is_undisputed && !is_recovered(own_claim) &&
-        (own_claim.state() == DiskClaim::BLANK || !could_be_foreign)) {
+    // No disk with the id is known to be current, as after a restore of all nodes.
+    const bool is_undisputed = std::ranges::all_of(claims, [&](const DiskClaim& other) {
+      return other.state() != DiskClaim::UNKNOWN &&
+             (other.directory_id() == id || other.directory_id() == 0);
+    });
+    const bool could_be_foreign = holder_count + blank_count > node_count / 2 && is_replaceable(id);
+    // A disk that has never needed all its peers is current, so the other one is the backup.
+    if (is_recovered(own_claim) && std::ranges::none_of(context_.shards, &Shard::restore_time_ms))
+      continue;
+    if (has_all_claims && is_undisputed &&
+        (is_blank_or_recovered(own_claim) || !could_be_foreign)) {
       return id;
     }
   }

@@ -55,6 +55,8 @@ struct Operation {
   // The fields that the kind sets or, for kKick and a kLeave that cancels a join, the identity.
   membership::Member member;
   SocketAddress source_address;
+  // kKick: a recent restore may have lost the identity's join or departure.
+  bool may_be_lost = false;
   // kSetGrants.
   uint32_t token_sequence = 0;
   // kJoin and kSetGrants: a refusal must also bind the attempts that other replicas may hold.

@@ -224,13 +224,12 @@ bool PeerNetwork::has_restarted_without_key(const Shard& shard, uint32_t fingerp
           2 * restarted_count > context_.options.cluster->directories.size());
 }
 
-bool PeerNetwork::is_admin_token_refused() const {
-  // Acceptances, including this node's, minus refusals.
+int PeerNetwork::get_admin_token_balance() const {
   int balance = 1;
   for (NodeIndex node = 0; node < peers_.size(); ++node) {
     if (is_reachable(node)) balance += peers_[node].accepts_admin_token ? 1 : -1;
   }
-  return balance < 0;
+  return balance;
 }
 
 bool PeerNetwork::is_isolated() const {

@@ -102,8 +102,8 @@ class PeerNetwork final : private link::EndpointHandler {
   bool has_outdated_keys() const { return has_outdated_keys_; }
   // See are_keys_disputed.
   bool has_disputed_keys() const { return has_disputed_keys_; }
-  // Whether most reachable nodes refuse the admin token that this node uses.
-  bool is_admin_token_refused() const;
+  // Returns the reachable nodes that accept this node's admin token, with itself, minus the others.
+  int get_admin_token_balance() const;
   // Whether a majority needs a peer and none is reachable, as with a retired directory_link key.
   bool is_isolated() const;
 

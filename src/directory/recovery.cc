@@ -234,8 +234,10 @@ void Recovery::record_possible_restore(Shard& shard) {
   const bool has_old_replica = std::ranges::any_of(shard.nodes, [&](NodeIndex node) {
     return node != context_.placement.own_node && !store_.get_identity().has_claim(node);
   });
-  if (!has_old_replica && !shard.registers.empty())
-    store_.raise_restore_counter(shard, store_.get_counter());
+  store_.observe_restore(
+      shard, has_old_replica || shard.registers.empty() ? 0 : store_.get_counter(),
+      store_.get_identity().is_incomplete() ? 0
+                                            : context_.get_wall_time().time_since_epoch() / 1ms);
 }
 
 }  // namespace listcast::directory

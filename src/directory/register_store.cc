@@ -124,6 +124,7 @@ bool RegisterStore::load_shards(const StoredState& state,
     }
     shard->purge_floor = stored.purge_floor();
     shard->restore_counter = stored.restore_counter();
+    shard->restore_time_ms = stored.restore_time_ms();
     shard->is_recovered = stored.is_recovered();
     shard->recovering_names = {stored.recovering_names().begin(), stored.recovering_names().end()};
     shard->handover = stored.handover();
@@ -252,9 +253,10 @@ void RegisterStore::raise_purge_floor(Shard& shard, uint64_t purge_floor) {
   }
 }
 
-void RegisterStore::raise_restore_counter(Shard& shard, uint64_t restore_counter) {
-  if (restore_counter <= shard.restore_counter) return;
-  shard.restore_counter = restore_counter;
+void RegisterStore::observe_restore(Shard& shard, uint64_t counter, int64_t time_ms) {
+  if (counter <= shard.restore_counter && time_ms <= shard.restore_time_ms) return;
+  shard.restore_counter = std::max(shard.restore_counter, counter);
+  shard.restore_time_ms = std::max(shard.restore_time_ms, time_ms);
   mark_shard_dirty(shard);
 }
 
@@ -354,6 +356,7 @@ void RegisterStore::start_batch() {
     proto::StoredShard stored;
     stored.set_purge_floor(shard.purge_floor);
     stored.set_restore_counter(shard.restore_counter);
+    stored.set_restore_time_ms(shard.restore_time_ms);
     stored.set_is_recovered(is_stored_as_recovered_[index]);
     for (const std::string& name : shard.recovering_names) stored.add_recovering_names(name);
     *stored.mutable_handover() = shard.handover;

@@ -45,7 +45,8 @@ class RegisterStore {
                       uint64_t uncommitted_version);
   // Erases the values that `purge_floor` makes void.
   void raise_purge_floor(Shard& shard, uint64_t purge_floor);
-  void raise_restore_counter(Shard& shard, uint64_t restore_counter);
+  // Raises the shard's `restore_counter` and `restore_time_ms`.
+  void observe_restore(Shard& shard, uint64_t counter, int64_t time_ms);
   // Sets shard.is_recovered, then calls `handle_recovered`, once all adopted state is durable.
   void mark_recovered(Shard& shard, std::function<void()> handle_recovered);
   // That replica votes on the shard. After the last added one, a former replica erases the shard.

@@ -15,6 +15,7 @@
 #include "directory/handover.h"
 #include "directory/purger.h"
 #include "directory/recovery.h"
+#include "directory/revocation.h"
 #include "membership/roster_codec.h"
 
 namespace listcast::directory {
@@ -194,10 +195,13 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         request.action == AdminRequest::Action::kKick  ? Operation::Kind::kKick
         : request.action == AdminRequest::Action::kEnd ? Operation::Kind::kEnd
                                                        : Operation::Kind::kRead;
+    const bool follows_restore =
+        context_.get_wall_time() < WallTime(1ms * shard->restore_time_ms) + kMinRevocationLifetime;
     archive_.submit_operation(*shard, request.call_name,
                               {.kind = kind,
                                .requester = context_.random() | 1,
-                               .member = {.identity = std::move(request.identity)}},
+                               .member = {.identity = std::move(request.identity)},
+                               .may_be_lost = follows_restore},
                               [kind, callback = std::move(handle_result)](const auto& result) {
                                 callback(make_admin_result(kind, result));
                               });
@@ -210,7 +214,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         .is_removed = context_.placement.removed_node == context_.placement.own_node &&
                       store_.is_placement_durable(),
         .has_outdated_keys = network_.has_outdated_keys(),
-        .is_admin_token_refused = network_.is_admin_token_refused(),
+        .is_admin_token_refused = network_.get_admin_token_balance() < 0,
+        .is_admin_token_disputed = network_.get_admin_token_balance() <= 0,
         .is_isolated = network_.is_isolated(),
         .write_delay = store_.get_write_delay(),
         .is_disk_stalled = store_.is_disk_stalled(),

@@ -175,8 +175,10 @@ struct ReplicaStatus {
   bool is_removed = false;
   // See PeerNetwork. The node then serves no client.
   bool has_outdated_keys = false;
-  // See PeerNetwork for both.
+  // Whether most reachable nodes refuse this node's admin token, and whether at least half do.
   bool is_admin_token_refused = false;
+  bool is_admin_token_disputed = false;
+  // See PeerNetwork.
   bool is_isolated = false;
   // See RegisterStore for both.
   Duration write_delay{};

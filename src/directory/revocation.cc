@@ -8,8 +8,6 @@
 namespace listcast::directory {
 namespace {
 
-// Covers the tokens that the directory has never seen, up to this lifetime.
-constexpr Duration kMinRevocationLifetime = 24h;
 constexpr int kMaxRevocationCount = 64;
 // At this count they move to the archive, which leaves time for the kicks that follow.
 constexpr int kArchiveThreshold = kMaxRevocationCount / 2;

@@ -8,6 +8,9 @@
 
 namespace listcast::directory {
 
+// Covers the tokens that the directory has never seen, up to this lifetime.
+inline constexpr Duration kMinRevocationLifetime = 24h;
+
 // Never returns 0.
 uint64_t hash_identity(std::string_view identity);
 

@@ -104,6 +104,8 @@ struct Shard {
   // Durable: the counter of the latest recovery in which most disks may have been old. A value of
   // this version or below may have had later versions, which are lost.
   uint64_t restore_counter = 0;
+  // Durable: the Unix time of the latest such recovery of a disk that was not empty.
+  int64_t restore_time_ms = 0;
   // Ordered, so that a copy can resume after a name.
   std::map<std::string, Register> registers;
   // Finds a register in two cache misses instead of twenty. The keys point into `registers`.

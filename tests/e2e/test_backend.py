@@ -256,6 +256,23 @@ def test_node_with_a_retired_admin_token_lists_calls(outdated_deployment: Deploy
     assert outdated_deployment.send_request("GET", "/v1/calls")[0] == 200
 
 
+def test_node_with_a_retired_admin_token_lists_calls_beside_a_dead_node(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster()
+    deployment = Deployment(cluster)
+    deployment.receiver.shutdown()
+    deployment.start_nodes(*NODES[:3])
+    cluster.stop_node(NODES[2], signal.SIGKILL)
+    wait_until(lambda: not cluster.fetch_json(NODES[0], "/v1/status")["peers"][1]["reachable"])
+    for stage in (["add", "--only", "admin"], ["promote"], ["retire"]):
+        cluster.run_command("keys", "rotate", *stage)
+    cluster.processes[NODES[1]].send_signal(signal.SIGHUP)
+    cluster.wait_until_ready(NODES[1])
+    for node in NODES[:2]:
+        wait_until(lambda: deployment.send_request("GET", "/v1/calls", node=node)[0] == 200, 5)
+
+
 def test_node_that_starts_with_retired_keys_fails_its_health_check(deployment: Deployment) -> None:
     cluster = deployment.cluster
     deployment.start_nodes(*NODES)

@@ -60,10 +60,11 @@ class DiskIdentityTest : public PlacementFixture {
     disk.entries["node"] = old_node.SerializeAsString();
   }
 
-  // Saves calls in a cluster with three replicas, and returns its disks as 0.4.0
+  // Saves calls in a new cluster, and returns its disks as 0.4.0
   // would have left them. All nodes are stopped.
-  std::vector<StoredState> create_disks_of_earlier_release(uint32_t node_count) {
-    start_cluster(node_count, 3, 16);
+  std::vector<StoredState> create_disks_of_earlier_release(uint32_t node_count,
+                                                           uint32_t replica_count = 3) {
+    start_cluster(node_count, replica_count, 16);
     for (int index = 0; index < kCallCount; ++index) {
       save_join("alice", std::to_string(index));
       clients.back().port->is_stopped = true;
@@ -76,7 +77,7 @@ class DiskIdentityTest : public PlacementFixture {
     return disks;
   }
 
-  void check_all_calls_exist() {
+  void check_all_calls_exist(bool allows_archives = false) {
     ASSERT_NO_FATAL_FAILURE(wait_until_all_available());
     for (int index = 0; index < kCallCount; ++index) {
       const std::string name = std::to_string(index);
@@ -88,7 +89,7 @@ class DiskIdentityTest : public PlacementFixture {
     EXPECT_NE(directory_id, 0);
     for (const TestNode& node : nodes) {
       EXPECT_EQ(parse_stored_node(node.disk).directory_id(), directory_id);
-      EXPECT_EQ(node.archive_count, 0);
+      EXPECT_TRUE(allows_archives || node.archive_count == 0);
     }
   }
 
@@ -237,6 +238,13 @@ TEST_F(DiskIdentityTest, UpgradeEndsWithEmptyDisks) {
   }
 }
 
+TEST_F(DiskIdentityTest, UpgradeOfSingleReplicasEndsWithAnEmptyFirstNode) {
+  std::vector<StoredState> disks = create_disks_of_earlier_release(3, 1);
+  disks[0] = {};
+  for (size_t node = 0; node < nodes.size(); ++node) restore_disk(node, disks[node]);
+  wait_until_all_available();
+}
+
 class RandomUpgradeTest : public DiskIdentityTest, public ::testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomUpgradeTest, ::testing::Range(0, 20));
 
@@ -279,6 +287,39 @@ TEST_P(RandomUpgradeTest, EndsWithOneIdAndEveryDisk) {
   }
   run_for(3s);
   check_all_calls_exist();
+}
+
+TEST_P(RandomUpgradeTest, RestoreOfBackupsFromBothReleasesLosesNoCall) {
+  SeededRandom faults(GetParam());
+  const std::vector<StoredState> old_disks = create_disks_of_earlier_release(5 + GetParam() % 3);
+  std::vector<StoredState> backups = copy_disks();
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    if (faults() % 2 == 0) backups[node].entries = old_disks[node].entries;
+  }
+  for (uint64_t empty_count = faults() % 3; empty_count > 0; --empty_count)
+    backups[faults() % nodes.size()] = {};
+  network.delay = faults.draw_duration(1ms, 50ms);
+  const Duration max_start_interval = faults() % 2 == 0 ? 10ms : 1000ms;
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    restore_disk(node, backups[node]);
+    run_for(faults.draw_duration(0ms, max_start_interval));
+  }
+  run_for(3s);
+  check_all_calls_exist(/*allows_archives=*/true);
+}
+
+TEST_F(DiskIdentityTest, ForeignBackupOnTheLastNodeOfAnUpgradeIsNotMerged) {
+  const StoredState backup = rebuild_directory();
+  restore_disk(0, backup);
+  for (const size_t node : {1, 2}) {
+    kill_node(node);
+    downgrade_disk(nodes[node].disk);
+    start_node(node);
+  }
+  run_for(10s);
+  EXPECT_FALSE(is_available(0));
+  restore_disk(0, {});
+  check_only_new_call_exists();
 }
 
 TEST_F(DiskIdentityTest, UpgradedDirectoryRejectsAForeignBackupOfAnEarlierRelease) {

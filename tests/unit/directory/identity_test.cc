@@ -145,6 +145,23 @@ TEST_F(IdentityTest, KickRevokesAMemberOfAnEarlierCallOfTheNameOnlyForTenMinutes
   EXPECT_EQ(try_join(bob_token), RefusalReason::kNone);
 }
 
+TEST_F(IdentityTest, KickRevokesAnIdentityThatARestoreHasLost) {
+  start_cluster();
+  const std::vector<StoredState> backups = copy_disks();
+  const std::string eve_token = make_token("eve");
+  const std::string bob_token = make_token("bob", "call", 48h);
+  ASSERT_EQ(try_join(eve_token), RefusalReason::kNone);
+  kick_member("eve");
+  restore_disks(backups);
+  run_admin_request(0, {AdminRequest::Action::kKick, "call", "eve"});
+  EXPECT_EQ(try_join(eve_token), RefusalReason::kInvalidToken);
+
+  for (TestNode& node : nodes) node.replica->set_wall_time(network.now, get_wall_time() + 25h);
+  run_for(2s);
+  run_admin_request(0, {AdminRequest::Action::kKick, "call", "bob"});
+  EXPECT_EQ(try_join(bob_token), RefusalReason::kNone);
+}
+
 TEST_F(IdentityTest, KickRevokesAPostdatedOrLongLivedTokenThatTheMemberUsedBeforeALeave) {
   start_cluster();
   for (const bool rejoins : {false, true}) {
