@@ -36,3 +36,8 @@ so that video cannot arrive in time over this connection. Another congestion con
 | Reno | 32, 58, 56, 56, then 100 | 19, 0, 0, 88, then 100 |
 
 Reno removes the periodic loss, and makes the start much worse, so `TCP_CONGESTION` is not set. The start (T3-8) has to be fixed first. `RoundTripProbeOfBbrCostsNoVideo` is expected to fail.
+
+## T3-8: padding before the move
+
+Before it left a draining gateway, a prototype sent 114 kB of padding on the new connection, which that gateway echoed, and both ends raised their windows by 228 kB.
+At 200 and 300 ms, on a busy machine, 3 of 6 drains still lost video (the worst 2 s delivered 15%), against 5 of 6 without it (0%). It is not kept: it needs a new message, and does not end the loss.
