@@ -9,3 +9,5 @@ Until then the path has lost nothing, so P6 asks for no verdict and P7 forbids o
 The script still exits with 1.
 
 **Test.** `AttributionTest.NamesAnAudioUplinkWithinTwoSecondsOfItsFirstBurst`.
+
+**Measured again.** In the script's own 12 links, the first bursts came after 0.3 to 38.5 s. Eleven verdicts followed within 1.1 to 2.0 s; the run ended 1.5 s after the twelfth link's burst.

@@ -12,3 +12,10 @@
 **Test.** `RemovedRelayTest.CrashAfterTheLastPollIsStoredWithItsCalls` fails without the fix.
 
 **Cost.** A reload that removes nodes waits for one concurrent poll of each: 2 s if a host has just fallen silent. A node that is already `unreachable` is not polled.
+
+## A stall
+
+A relay that hung failed only that one poll, and one timeout proves nothing. It is now polled until it answers or has failed twice, and then lists its calls without
+its neighbors' verdicts. With the second poll alone, the tester's script still found no row for the call.
+
+**Test.** `StallAfterTheLastPollIsStored`, an expected failure before. **Cost.** Such a reload takes 4 s instead of 2.

@@ -12,3 +12,6 @@ The tester's 32 calls now have no row. T15-2's script gives rows as before: 32 o
 **Test.** `DegradedFlowTest.PacketsOfALongDetourAreNotLostOnALossyUplink`, which was an expected failure before.
 
 **Cost.** Two bytes per packet in a relay's memory; not measured.
+
+**T20-1.** Another tester found that a failure of 250 ms during the pause brought the row back. [The sender's own count](bug-understated-uplink-outage.md) replaced the rule,
+and that script passes. `UplinkOutageTest.OutageOfATrackWithoutReceiversIsNoLoss` has the case.

@@ -103,8 +103,10 @@ class CallHistoryCommand final : public Command {
                                           {"until", format_unix_seconds(period.until)},
                                           {"merge", "1"},
                                           {"limit", std::to_string(kMaxEventCount)}};
-    const auto [responses, failures] = query_monitors(options_, monitor_name_, "/v1/history", query,
-                                                      /*max_count=*/SIZE_MAX, kAnswerTimeout);
+    const cluster::ClusterConfig config = options_.load_config();
+    const auto [responses, failures] = query_monitors(
+        options_, config, monitor_name_, "/v1/history", query, [](const json&) { return false; },
+        kAnswerTimeout);
     json response = merge_responses(responses);
     auto& events = response.at("events").get_ref<json::array_t&>();
     std::ranges::stable_sort(events, {},
@@ -113,7 +115,7 @@ class CallHistoryCommand final : public Command {
     const std::string failure_text = "not every monitor answered" + failures;
     if (!failures.empty() && events.empty()) response.emplace("incomplete_reason", failure_text);
     const std::string incomplete_reason = response.value("incomplete_reason", "");
-    std::string text = options_.load_config().relay.telemetry ? "" : kNoTelemetryText;
+    std::string text = config.relay.telemetry ? "" : kNoTelemetryText;
     if (!events.empty()) {
       text += format_event_table(events);
       if (!failures.empty()) text += "There may be further rows: " + failure_text + "\n";

@@ -31,7 +31,6 @@ class LossListCommand final : public Command {
   }
 
   ExitCode run_command() override {
-    has_telemetry_ = options_.load_config().relay.telemetry;
     std::set<std::string> printed_keys = print_verdicts(fetch_verdicts());
     for (bool has_failed = false; is_watching_;) {
       std::this_thread::sleep_for(kWatchInterval);
@@ -51,14 +50,23 @@ class LossListCommand final : public Command {
   }
 
  private:
-  json fetch_verdicts() const {
+  static size_t count_unread_relays(const json& response) {
+    return response.value("unread_relay_count", size_t{0});
+  }
+
+  json fetch_verdicts() {
+    const cluster::ClusterConfig config = options_.load_config();
+    has_telemetry_ = config.relay.telemetry;
     const admin::QueryParameters query = {{"limit", std::to_string(limit_)}};
     if (relay_name_.empty()) {
-      return query_monitors(options_, monitor_name_, "/v1/verdicts", query, /*max_count=*/1)
-          .responses.front()
+      const MonitorResponses answers =
+          query_monitors(options_, config, monitor_name_, "/v1/verdicts", query,
+                         [](const json& response) { return count_unread_relays(response) == 0; });
+      return std::ranges::min(
+                 answers.responses, {},
+                 [](const MonitorResponse& response) { return count_unread_relays(response.body); })
           .body;
     }
-    const cluster::ClusterConfig config = options_.load_config();
     return make_admin_client(get_node(config.relays, "relay", relay_name_).admin_address.advertised,
                              options_.load_admin_token())
         .get_json("/v1/verdicts", query);
@@ -80,6 +88,10 @@ class LossListCommand final : public Command {
     if (text.empty()) text = "No hop is losing packets\n";
     const size_t omitted_count = response.at("total_count").get<size_t>() - verdicts.size();
     if (omitted_count > 0) text += fmt::format("{} more; see --limit and --relay\n", omitted_count);
+    if (const size_t count = count_unread_relays(response); count > 0) {
+      text += fmt::format(
+          "Verdicts may be missing: the monitor cannot poll {} of the running relays\n", count);
+    }
     options_.print_result(response, text);
     return list_keys(response);
   }

@@ -5,11 +5,12 @@
 
 namespace listcast::cli {
 
-MonitorResponses query_monitors(const CommonOptions& options, const std::string& monitor_name,
-                                const std::string& path, const admin::QueryParameters& query,
-                                size_t max_count,
+MonitorResponses query_monitors(const CommonOptions& options, const cluster::ClusterConfig& config,
+                                const std::string& monitor_name, const std::string& path,
+                                const admin::QueryParameters& query,
+                                const std::function<bool(const nlohmann::json&)>& is_sufficient,
                                 std::optional<std::chrono::milliseconds> answer_timeout) {
-  std::vector<cluster::MonitorNode> monitors = options.load_config().monitors;
+  std::vector<cluster::MonitorNode> monitors = config.monitors;
   if (!monitor_name.empty()) monitors = {get_node(monitors, "monitor", monitor_name)};
   const std::string token = options.load_admin_token();
   std::string failures;
@@ -25,7 +26,7 @@ MonitorResponses query_monitors(const CommonOptions& options, const std::string&
         client.timeout = *answer_timeout;
       }
       responses.push_back({client.get_json(path, query), monitor::read_unix_seconds()});
-      if (responses.size() == max_count) break;
+      if (is_sufficient(responses.back().body)) break;
     } catch (const admin::HttpError& error) {
       if (error.get_status() == 404) {
         // Its history may be younger than another monitor's.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "admin/http.h"
@@ -18,12 +19,13 @@ struct MonitorResponses {
   std::string failures;
 };
 
-// Returns at least one answer and at most `max_count`, in the order of the cluster file, or only
-// that of the monitor `monitor_name` unless that is empty. Throws admin::HttpError or CommandError.
-// `answer_timeout` is for a request that makes the monitor wait for other nodes.
-MonitorResponses query_monitors(const CommonOptions& options, const std::string& monitor_name,
-                                const std::string& path, const admin::QueryParameters& query,
-                                size_t max_count,
+// Returns at least one answer, up to the first that `is_sufficient`, in the order of the cluster
+// file, or only that of the monitor `monitor_name` unless that is empty. Throws admin::HttpError or
+// CommandError. `answer_timeout` is for a request that makes the monitor wait for other nodes.
+MonitorResponses query_monitors(const CommonOptions& options, const cluster::ClusterConfig& config,
+                                const std::string& monitor_name, const std::string& path,
+                                const admin::QueryParameters& query,
+                                const std::function<bool(const nlohmann::json&)>& is_sufficient,
                                 std::optional<std::chrono::milliseconds> answer_timeout = {});
 
 }  // namespace listcast::cli

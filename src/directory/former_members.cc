@@ -20,12 +20,21 @@ void FormerMembers::add_departed_members(const proto::CallValue& previous,
     const MemberKey key(roster->call_id, member.id);
     if (identities_.insert_or_assign(key, std::move(member.identity)).second) {
       insertion_order_.push_back(key);
+      call_names_.try_emplace(roster->call_id, roster->call_name);
     }
     if (insertion_order_.size() > kCapacity) {
+      const CallId call = insertion_order_.front().first;
       identities_.erase(insertion_order_.front());
       insertion_order_.pop_front();
+      const auto remaining = identities_.lower_bound({call, MemberId{}});
+      if (remaining == identities_.end() || remaining->first.first != call) call_names_.erase(call);
     }
   }
+}
+
+const std::string* FormerMembers::find_call_name(CallId call) const {
+  const auto entry = call_names_.find(call);
+  return entry == call_names_.end() ? nullptr : &entry->second;
 }
 
 std::map<MemberId, std::string> FormerMembers::list_identities(CallId call) const {

@@ -18,11 +18,14 @@ class FormerMembers {
   // Adds the members of `previous` that `next`, which replaces it, does not have.
   void add_departed_members(const proto::CallValue& previous, const proto::CallValue& next);
   std::map<MemberId, std::string> list_identities(CallId call) const;
+  // Returns null unless `call` has a former member.
+  const std::string* find_call_name(CallId call) const;
 
  private:
   using MemberKey = std::pair<CallId, MemberId>;
 
   std::map<MemberKey, std::string> identities_;
+  std::map<CallId, std::string> call_names_;
   std::deque<MemberKey> insertion_order_;
 };
 

@@ -554,7 +554,7 @@ void Replica::finish_events(TimePoint now, const EventBatch& batch, bool is_deli
 }
 
 std::vector<CallInstance> Replica::find_instances(const std::vector<CallId>& call_ids) const {
-  const absl::flat_hash_set<CallId> selected(call_ids.begin(), call_ids.end());
+  absl::flat_hash_set<CallId> selected(call_ids.begin(), call_ids.end());
   const NodeContext& context = implementation_->context_;
   std::vector<CallInstance> instances;
   for (const Shard& shard : context.shards) {
@@ -569,6 +569,16 @@ std::vector<CallInstance> Replica::find_instances(const std::vector<CallId>& cal
             context.now - entry.value_time + 1ms * departure.age_ms());
       }
     }
+  }
+  for (const CallInstance& instance : instances) selected.erase(instance.roster.call_id);
+  // Their records have been purged, or hold the next call of the name.
+  for (const CallId call : selected) {
+    const std::string* name = context.former_members.find_call_name(call);
+    if (name == nullptr) continue;
+    CallInstance& instance = instances.emplace_back();
+    instance.roster.call_id = call;
+    instance.roster.call_name = *name;
+    instance.former_identities = context.former_members.list_identities(call);
   }
   return instances;
 }

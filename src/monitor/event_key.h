@@ -6,11 +6,16 @@
 
 namespace listcast::monitor {
 
-// The fields of an event on its way to the history, which stores neither.
+// The fields of an event on its way to the history, which stores none.
 // The name of the node whose poll gave the event.
 inline constexpr auto kReporterField = "reporter";
 // The node drained, or only the monitor lost it, so its outage has no calls and caused no failover.
 inline constexpr auto kRefutedField = "is_refuted";
+// The refuted outage contains a shorter failure, whose failovers stay.
+inline constexpr auto kHasNestedFailureField = "has_nested_failure";
+
+// A stored field: the outage lies within one of only the monitor's path, but has its own row.
+inline constexpr auto kNestedField = "nested";
 
 // By node name: the Unix time before which every event that ended has been decided.
 using ReadPositions = std::map<std::string, double>;
@@ -28,6 +33,7 @@ inline std::string make_event_key(const nlohmann::json& event) {
   }
   json hop = event.at("hop");
   hop.erase("address");
+  if (event.contains(kNestedField)) return json({kind, hop, kNestedField}).dump();
   if (kind != "failover") return json({kind, hop}).dump();
   return json({kind, hop, event.at("backup_relay"), event.at("calls")}).dump();
 }

@@ -237,6 +237,20 @@ std::set<std::pair<std::string, std::string>> Fleet::list_dead_links() const {
   return links;
 }
 
+std::vector<std::string> Fleet::list_unread_relays(double until) const {
+  const bool is_isolated = std::ranges::all_of(access_.config.relays, [&](const auto& relay) {
+    return get_poller(relay.name).get_report().is_unreachable;
+  });
+  std::vector<std::string> names;
+  for (const cluster::RelayNode& relay : access_.config.relays) {
+    const RelayReport report = get_poller(relay.name).get_report();
+    if ((is_isolated || report.is_heard) && !report.has_failed && report.events_read_at <= until) {
+      names.push_back(relay.name);
+    }
+  }
+  return names;
+}
+
 size_t Fleet::count_omitted_verdicts() const {
   size_t count = 0;
   for (const auto& [name, node] : nodes_) count += node->poller.get_report().omitted_verdict_count;

@@ -30,6 +30,9 @@ class Fleet {
   // Returns the sender and the receiver of each link that list_verdicts names as `unreachable`.
   std::set<std::pair<std::string, std::string>> list_dead_links() const;
   // Returns how many home-link verdicts list_verdicts leaves out, the mildest of each relay.
+  // Returns the relays that seem to run, but whose events up to `until` this monitor cannot read:
+  // those that a neighbor hears, and all but the failed ones if none answers.
+  std::vector<std::string> list_unread_relays(double until) const;
   size_t count_omitted_verdicts() const;
   // Returns the events to store since the previous call. Only one thread calls it.
   nlohmann::json take_events();

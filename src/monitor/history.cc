@@ -241,6 +241,7 @@ void History::record_events(const json& events) {
 void History::record_event(json event) {
   event.erase(kReporterField);
   const bool is_refuted = event.erase(kRefutedField) > 0;
+  const bool has_nested_failure = event.erase(kHasNestedFailureField) > 0;
   const std::string key = make_event_key(event);
   const double started_at = event.at("started_at");
   const double last_seen_at = event.at("last_seen_at");
@@ -267,8 +268,8 @@ void History::record_event(json event) {
                       started_at, last_seen_at, loss_percent, body);
     id = database_->getLastInsertRowid();
   }
-  if (is_refuted) {
-    execute_statement(*database_, "DELETE FROM event_calls WHERE event = ?", id);
+  if (is_refuted) execute_statement(*database_, "DELETE FROM event_calls WHERE event = ?", id);
+  if (is_refuted && !has_nested_failure) {
     execute_statement(
         *database_,
         "DELETE FROM events WHERE last_seen_at >= ?1 AND started_at BETWEEN ?1 AND ?2 "

@@ -18,6 +18,7 @@ constexpr double kTimeToleranceSeconds = 3;
 std::string make_nameless_key(json event) {
   for (const char* field : {"identity", "call_name"}) event.at("hop").erase(field);
   event["calls"] = json::array();
+  event.erase(kNestedField);
   return make_event_key(event);
 }
 

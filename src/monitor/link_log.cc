@@ -11,10 +11,12 @@ constexpr size_t kMaxNodeDrainCount = 64;
 constexpr size_t kFailedPollLimit = 2;
 
 // Returns whether one of `silences` covers the start of `outage`, and adds it to `evidence`.
-bool match_silences(const std::deque<Period>& silences, const Period& outage,
+// `responsive_link_uptime` is the time in which a link that works at its end has been observed.
+bool match_silences(const std::deque<Silence>& silences, const Period& outage,
+                    const std::optional<Period>& responsive_link_uptime,
                     NeighborEvidence& evidence) {
   bool is_silent = false;
-  for (const Period& silence : silences) {
+  for (const Silence& silence : silences) {
     if (silence.end < outage.start - kToleranceSeconds ||
         silence.start >
             std::min(outage.start + kReconnectSeconds, outage.end + kToleranceSeconds)) {
@@ -25,6 +27,11 @@ bool match_silences(const std::deque<Period>& silences, const Period& outage,
     if (silence.start < outage.start - 2 * kToleranceSeconds) continue;
     const Period earlier = evidence.silence.value_or(silence);
     evidence.silence = {std::min(earlier.start, silence.start), std::min(earlier.end, silence.end)};
+    evidence.has_exact_start |= !silence.calls.empty();
+    if (responsive_link_uptime && responsive_link_uptime->start <= silence.start &&
+        responsive_link_uptime->end > silence.end) {
+      evidence.returned_at = std::min(evidence.returned_at.value_or(silence.end), silence.end);
+    }
   }
   return is_silent;
 }
@@ -67,16 +74,16 @@ void LinkLog::record_failure(const std::string& reporter) {
 }
 
 void LinkLog::record_silence(const std::string& reporter, const std::string& node,
-                             const Period& silence) {
+                             const Period& silence, const std::vector<CallId>& calls) {
   const std::lock_guard lock(mutex_);
-  std::deque<Period>& silences = reporters_[reporter].silences[node];
-  for (Period& known : silences) {
+  std::deque<Silence>& silences = reporters_[reporter].silences[node];
+  for (Silence& known : silences) {
     if (std::abs(known.start - silence.start) > kToleranceSeconds) continue;
     known.end = std::max(known.end, silence.end);
     return;
   }
   if (silences.size() == kMaxLinkSilenceCount) silences.pop_front();
-  silences.push_back(silence);
+  silences.push_back({silence, {calls.begin(), calls.end()}});
 }
 
 void LinkLog::record_drain(const std::string& node, double time) {
@@ -106,18 +113,19 @@ NeighborEvidence LinkLog::assess_outage(const std::string& node, const Period& o
   bool is_heard = false;
   const std::lock_guard lock(mutex_);
   for (const auto& [name, reporter] : reporters_) {
+    const auto link = reporter.links.find(node);
+    std::optional<Period> uptime;
+    if (reporter.read_at && link != reporter.links.end() && link->second.is_responsive) {
+      uptime = {link->second.observed_since, *reporter.read_at};
+    }
     if (const auto silences = reporter.silences.find(node);
         name == node || (silences != reporter.silences.end() &&
-                         match_silences(silences->second, outage, evidence))) {
+                         match_silences(silences->second, outage, uptime, evidence))) {
       continue;
     }
     if (reporter.read_at) {
-      const auto link = reporter.links.find(node);
-      if (link == reporter.links.end() || !link->second.is_responsive ||
-          link->second.observed_since > outage.start) {
-        continue;
-      }
-      is_heard |= *reporter.read_at > report_deadline;
+      if (!uptime || uptime->start > outage.start) continue;
+      is_heard |= uptime->end > report_deadline;
     }
     if (reporter.remaining_poll_count > 0) evidence.reachability = Reachability::kUndecided;
   }
@@ -125,8 +133,8 @@ NeighborEvidence LinkLog::assess_outage(const std::string& node, const Period& o
   return evidence;
 }
 
-std::vector<Period> LinkLog::list_silences(const std::string& node) const {
-  std::vector<Period> result;
+std::vector<Silence> LinkLog::list_silences(const std::string& node) const {
+  std::vector<Silence> result;
   const std::lock_guard lock(mutex_);
   for (const auto& [name, reporter] : reporters_) {
     if (const auto silences = reporter.silences.find(node); silences != reporter.silences.end()) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -42,6 +43,14 @@ struct NeighborEvidence {
   Reachability reachability = Reachability::kUnheard;
   // The earliest start and the earliest end of the silences that began with the outage.
   std::optional<Period> silence;
+  // One of them interrupted media, so it began at once.
+  bool has_exact_start = false;
+  // When one of their reporters heard the node again.
+  std::optional<double> returned_at;
+};
+
+struct Silence : Period {
+  std::set<CallId> calls;  // Whose media crossed the link
 };
 
 // What each relay has reported about the links from its neighbors. Thread-safe.
@@ -56,14 +65,15 @@ class LinkLog {
                     const std::vector<InboundLink>& links);
   void record_failure(const std::string& reporter);
   // Takes an `unreachable` verdict on a link from `node`.
-  void record_silence(const std::string& reporter, const std::string& node, const Period& silence);
+  void record_silence(const std::string& reporter, const std::string& node, const Period& silence,
+                      const std::vector<CallId>& calls = {});
   // A neighbor heard `node` advertise its drain at `time`, or slightly earlier.
   void record_drain(const std::string& node, double time);
 
   bool has_drain(const std::string& node, const Period& period) const;
   // Returns what the neighbors of `node` observed at the start of `outage`.
   NeighborEvidence assess_outage(const std::string& node, const Period& outage) const;
-  std::vector<Period> list_silences(const std::string& node) const;
+  std::vector<Silence> list_silences(const std::string& node) const;
 
  private:
   struct Link {
@@ -75,7 +85,7 @@ class LinkLog {
     // The reporter counts as unreachable after this many further failed polls.
     size_t remaining_poll_count = 0;
     std::map<std::string, Link> links;
-    std::map<std::string, std::deque<Period>> silences;
+    std::map<std::string, std::deque<Silence>> silences;
   };
 
   mutable std::mutex mutex_;

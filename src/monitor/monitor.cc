@@ -199,6 +199,7 @@ json Monitor::list_verdicts(const HttpRequest& request) const {
           {"total_count", total_count},
           {"omitted_count", omitted_count},
           {"matching_count", matching_count},
+          {"unread_relay_count", fleet->list_unread_relays(read_unix_seconds()).size()},
           {"verdicts", std::move(verdicts)}};
 }
 
@@ -212,6 +213,12 @@ json Monitor::list_history(const HttpRequest& request) const {
   const bool is_for_merge = request.get_integer_parameter("merge", 1, 0) == 1;
   query.keeps_active_field = is_for_merge;
   json page = history_.list_events(query);
+  if (const auto relays = get_fleet()->list_unread_relays(query.until); !relays.empty()) {
+    page.emplace(
+        "incomplete_reason",
+        fmt::format("{} cannot poll {}{}", name_, relays[0],
+                    relays.size() > 1 ? fmt::format(" and {} more", relays.size() - 1) : ""));
+  }
   // The name may be among what is missing.
   if (query.call_name && !page.contains("incomplete_reason")) check_call_name(*query.call_name);
   if (is_for_merge) page["time"] = read_unix_seconds();

@@ -1,6 +1,7 @@
 #include "monitor/outage_log.h"
 
 #include <cmath>
+#include <functional>
 #include <utility>
 
 #include "telemetry/interface_send_loss.h"
@@ -35,6 +36,15 @@ bool is_quick_restart(const Outage& outage, double failed_at) {
 // A drain ends after the relay's last media, so only a failure causes a failover at its start.
 bool is_failover_at_start(const Outage& outage, double time) {
   return std::abs(time - outage.started_at) <= kToleranceSeconds;
+}
+
+// Whether the polls also failed while the neighbors heard the relay, before or after their silence.
+bool has_nested_failure(const Outage& outage, const NeighborEvidence& evidence) {
+  if (!evidence.silence || outage.failed_poll_count < 2) return false;
+  return (evidence.has_exact_start &&
+          evidence.silence->start > outage.started_at + 2 * kToleranceSeconds) ||
+         (evidence.returned_at &&
+          outage.last_failed_poll_at > *evidence.returned_at + kSettlingSeconds);
 }
 
 Cause explain_by_failure(double failure_ended_at, Period& silence) {
@@ -99,6 +109,7 @@ void OutageLog::record_answer(PollAnswer answer) {
 void OutageLog::record_failure(double request_at, const std::string& error, bool is_port_closed) {
   Outage& outage = open_outage(request_at);
   outage.error = error;
+  outage.last_failed_poll_at = request_at;
   // The first poll may have been under way when the process ended.
   if (++outage.failed_poll_count <= 2) outage.is_port_closed |= is_port_closed;
   review_outage(outage);
@@ -132,6 +143,7 @@ bool OutageLog::is_settled(const Outage& outage) const {
 }
 
 bool OutageLog::has_failed(const Outage& outage, const NeighborEvidence& evidence) const {
+  if (outage.has_nested_failure) return false;
   if (std::ranges::any_of(slowdowns_, [&](const Slowdown& slowdown) {
         return slowdown.max_delay_s >= kToleranceSeconds &&
                is_within(outage.started_at, slowdown.period);
@@ -146,7 +158,9 @@ bool OutageLog::has_failed(const Outage& outage, const NeighborEvidence& evidenc
     if (outage.failed_poll_count < 2 ? !outage.is_removal : !last_answer_->has_neighbors) {
       return true;
     }
-    if (is_quick_restart(outage, outage.started_at)) return evidence.silence.has_value();
+    // Its neighbors close their links at a removal, before they have a verdict.
+    if (is_quick_restart(outage, outage.started_at))
+      return evidence.silence || (outage.is_removal && outage.failed_poll_count >= 2);
   }
   if (evidence.reachability == Reachability::kUndecided ||
       (outage.ended_at && !is_settled(outage))) {
@@ -155,12 +169,19 @@ bool OutageLog::has_failed(const Outage& outage, const NeighborEvidence& evidenc
   return evidence.silence || (outage.is_port_closed && !outage.ended_at);
 }
 
-void OutageLog::review_outage(Outage& outage) const {
+void OutageLog::review_outage(Outage& outage) {
   const NeighborEvidence evidence =
       links_.assess_outage(name_, {outage.started_at, get_end(outage)});
   outage.is_heard |= evidence.reachability == Reachability::kHeard &&
                      !(outage.is_restart && outage.is_confirmed) &&
                      !is_quick_restart(outage, outage.started_at);
+  if (!outage.is_heard && has_nested_failure(outage, evidence)) {
+    outage.is_heard = outage.has_nested_failure = true;
+    for (Period silence : links_.list_silences(name_)) {
+      if (is_within(silence.start, get_possible_period(outage)))
+        explain_unobserved_silence(outage, silence);
+    }
+  }
   const bool is_confirmed = has_failed(outage, evidence);
   if (is_confirmed != outage.is_confirmed) {
     outage.is_refuted = !is_confirmed;
@@ -184,11 +205,29 @@ void OutageLog::review_outage(Outage& outage) const {
 
 void OutageLog::review_outages() {
   for (Outage& outage : outages_) {
-    if (settled_at_ <= get_end(outage) + 2 * kReconnectSeconds) review_outage(outage);
+    if (settled_at_ <=
+        std::max(get_end(outage), outage.last_failed_poll_at) + 2 * kReconnectSeconds)
+      review_outage(outage);
+  }
+  for (Outage& outage : inferred_outages_) {
+    if (outage.is_nested && !outage.is_start_observed) add_nested_calls(outage);
   }
 }
 
-void OutageLog::add_inferred_outage(const Period& period) {
+void OutageLog::add_nested_calls(Outage& outage) const {
+  if (std::ranges::none_of(failover_times_,
+                           std::bind_front(is_failover_at_start, std::cref(outage))))
+    return;
+  std::set<CallId> calls;
+  for (Silence& silence : links_.list_silences(name_)) {
+    if (std::abs(silence.start - outage.started_at) <= kToleranceSeconds)
+      calls.merge(silence.calls);
+  }
+  outage.calls.assign(calls.begin(), calls.end());
+  outage.is_start_observed = outage.has_changed = true;
+}
+
+void OutageLog::add_inferred_outage(const Period& period, const Outage& poll_outage) {
   for (Outage& outage : inferred_outages_) {
     if (!is_within(period.start, {outage.started_at, get_end(outage)})) continue;
     outage.has_changed |= period.start < outage.started_at - kSampleSeconds ||
@@ -198,10 +237,20 @@ void OutageLog::add_inferred_outage(const Period& period) {
     return;
   }
   if (inferred_outages_.size() == kMaxEntryCount) inferred_outages_.pop_front();
-  inferred_outages_.push_back({.started_at = period.start,
-                               .ended_at = period.end,
-                               .error = "its neighbors lost it",
-                               .is_confirmed = true});
+  Outage& outage = inferred_outages_.emplace_back(Outage{.started_at = period.start,
+                                                         .ended_at = period.end,
+                                                         .error = "its neighbors lost it",
+                                                         .is_confirmed = true});
+  const double start_delay_s = period.start - poll_outage.started_at;
+  outage.is_nested =
+      poll_outage.failed_poll_count >= 2 &&
+      (poll_outage.is_heard || (!poll_outage.is_confirmed && start_delay_s > kReconnectSeconds));
+  if (outage.is_nested && poll_outage.may_interrupt_calls() &&
+      start_delay_s <= 2 * kToleranceSeconds &&
+      !links_.has_drain(name_, {poll_outage.last_answer_at, period.start + kToleranceSeconds})) {
+    outage.is_start_observed = true;
+    outage.calls = poll_outage.calls;
+  }
 }
 
 Cause OutageLog::explain_unobserved_silence(Outage& outage, Period& silence) {
@@ -227,7 +276,7 @@ Cause OutageLog::explain_unobserved_silence(Outage& outage, Period& silence) {
   }
   const Period common_silence = evidence.silence.value_or(silence);
   const Period failure{common_silence.start, std::min(common_silence.end, get_end(outage))};
-  if (failure.start < failure.end) add_inferred_outage(failure);
+  if (failure.start < failure.end) add_inferred_outage(failure, outage);
   return explain_by_failure(failure.end, silence);
 }
 
@@ -270,7 +319,7 @@ Cause OutageLog::explain_unobserved_failover(const Outage& outage, double time) 
     // The restart took less than a silence.
     if (outage.is_restart && time < get_end(outage) &&
         time >= get_end(outage) - kToleranceSeconds) {
-      add_inferred_outage({time, get_end(outage)});
+      add_inferred_outage({time, get_end(outage)}, outage);
     }
   }
   const auto is_cause = [&](const Outage& failure) {
@@ -284,9 +333,20 @@ Cause OutageLog::explain_unobserved_failover(const Outage& outage, double time) 
                                                                       : Cause::kUndecided;
 }
 
+Cause OutageLog::explain_failover(double time) {
+  failover_times_.insert(std::round(time));
+  if (failover_times_.size() > kMaxEntryCount) failover_times_.erase(failover_times_.begin());
+  return explain_disruption(time, /*is_loss=*/false);
+}
+
 Cause OutageLog::explain_disruption(double time, bool is_loss) {
   for (const Outage& outage : outages_) {
-    if (outage.is_planned || !is_within(time, get_possible_period(outage))) continue;
+    if (!is_within(time, get_possible_period(outage))) continue;
+    // A relay that has been heard since its drain can fail again.
+    if (outage.is_planned &&
+        (!outage.is_heard ||
+         links_.has_drain(name_, {time - kSettlingSeconds, time + kToleranceSeconds})))
+      continue;
     if (outage.interrupts_calls()) return Cause::kRelay;
     if (outage.is_restart && outage.is_confirmed && outage.failed_poll_count > 0 &&
         is_failover_at_start(outage, time)) {

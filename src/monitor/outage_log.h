@@ -36,6 +36,7 @@ struct Outage {
   std::vector<CallId> calls;  // Of the last answer
   std::string error;
   size_t failed_poll_count = 0;
+  double last_failed_poll_at = 0;
   // One of its first polls was refused, by the host or by a firewall.
   bool is_port_closed = false;
   // Another process answered after it.
@@ -48,6 +49,10 @@ struct Outage {
   bool is_confirmed = false;
   // It has been taken as a failure, and the relay's return or its drain has since disproved that.
   bool is_refuted = false;
+  // The relay failed for only a part of it, which is another outage.
+  bool has_nested_failure = false;
+  // Only the neighbors observed it, within an outage of the monitor's path.
+  bool is_nested = false;
   bool has_changed = true;
 
   // One failed poll may be this monitor's own pause.
@@ -82,7 +87,7 @@ class OutageLog {
   // kOther and moves its start to the end of the failure.
   Cause explain_silence(Period& silence);
   // Explains why a neighbor began to send the relay's packets elsewhere at `time`.
-  Cause explain_failover(double time) { return explain_disruption(time, /*is_loss=*/false); }
+  Cause explain_failover(double time);
   // The same for missing datagrams on a gateway's link, which a short delay does not explain.
   Cause explain_loss(double time) { return explain_disruption(time, /*is_loss=*/true); }
 
@@ -106,14 +111,15 @@ class OutageLog {
   // Whether the polls after its end can no longer change what `outage` was.
   bool is_settled(const Outage& outage) const;
   bool has_failed(const Outage& outage, const NeighborEvidence& evidence) const;
-  void review_outage(Outage& outage) const;
+  void review_outage(Outage& outage);
+  void add_nested_calls(Outage& outage) const;
   void review_outages();
   // Both explain an event in a time in which the monitor could not poll the relay. They return
   // kOther if `outage` does not explain it.
   Cause explain_unobserved_silence(Outage& outage, Period& silence);
   Cause explain_unobserved_failover(const Outage& outage, double time);
   Cause explain_disruption(double time, bool is_loss);
-  void add_inferred_outage(const Period& period);
+  void add_inferred_outage(const Period& period, const Outage& poll_outage);
 
   std::string name_;
   const LinkLog& links_;
@@ -125,6 +131,8 @@ class OutageLog {
   // The failures that only the neighbors observed.
   std::deque<Outage> inferred_outages_;
   std::deque<Slowdown> slowdowns_;
+  // In whole seconds.
+  std::set<double> failover_times_;
 };
 
 }  // namespace listcast::monitor

@@ -22,6 +22,14 @@ constexpr double kOverloadEffectSeconds = 12;
 // Bounds memory while the history cannot keep up.
 constexpr size_t kMaxPendingEventCount = 20'000;
 
+std::vector<CallId> list_event_calls(const json& event) {
+  std::vector<CallId> calls;
+  for (const json& call : event.at("calls")) {
+    calls.push_back(telemetry::parse_call_id(call.at("call_id").get_ref<const std::string&>()));
+  }
+  return calls;
+}
+
 bool has_kernel_drops(const json& event) {
   const json drops = event.value("/evidence/drops"_json_pointer, json::object());
   for (size_t index = 0; telemetry::is_kernel_drop(telemetry::DropReason(index)); ++index) {
@@ -53,7 +61,11 @@ PollSettings RelayPoller::get_settings() const {
 }
 
 void RelayPoller::record_removal() {
-  if (!get_report().is_unreachable) poll_relay();
+  const double last_answer_at = get_report().last_answer_at;
+  for (int poll = 0; poll < 2; ++poll) {
+    const RelayReport report = get_report();
+    if (!report.is_unreachable && report.last_answer_at == last_answer_at) poll_relay();
+  }
   shared_->links.remove_reporter(name_);
   const std::lock_guard lock(mutex_);
   outages_.record_removal(read_unix_seconds());
@@ -76,7 +88,8 @@ json RelayPoller::fetch_events(const std::string& key, const admin::QueryParamet
     }
     if (is_link_silence(event)) {
       shared_->links.record_silence(name_, event["hop"]["from"],
-                                    {event["started_at"], event["last_seen_at"]});
+                                    {event["started_at"], event["last_seen_at"]},
+                                    list_event_calls(event));
     }
     const bool is_gateway_loss =
         event.at("kind") == "loss" && event.at("hop").at("type") == "gateway";
@@ -199,6 +212,7 @@ RelayReport RelayPoller::get_report() const {
   const Outage* outage = outages_.find_current_outage();
   report.is_unreachable = outage != nullptr;
   report.is_heard = outage != nullptr && outage->is_heard;
+  report.has_failed = outage != nullptr && outage->is_confirmed;
   const TimePoint now = io::read_clock();
   report.is_current = status_time_ &&
                       now - *status_time_ <= settings_.detail_interval + kVerdictLifetime &&
@@ -255,6 +269,8 @@ json RelayPoller::take_events() {
   for (const Outage& outage : outages_.take_outages()) {
     json event = format_outage(outage);
     if (outage.is_refuted) event[kRefutedField] = true;
+    if (outage.has_nested_failure) event[kHasNestedFailureField] = true;
+    if (outage.is_nested) event[kNestedField] = true;
     // Browsers leave a silent gateway before any relay could confirm its failure.
     if (is_gateway_ && outage.may_interrupt_calls() && event["calls"].empty()) {
       for (const std::string& call : shared_->browsers.list_moved_calls(name_, outage.started_at)) {

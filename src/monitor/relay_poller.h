@@ -23,6 +23,8 @@ struct RelayReport {
   bool is_unreachable = false;
   // It is unreachable, but a neighbor still hears it.
   bool is_heard = false;
+  // It is unreachable, and known to have failed.
+  bool has_failed = false;
   // Neither the relay's verdicts nor its status are overdue.
   bool is_current = false;
   std::string cluster_fingerprint;
@@ -56,8 +58,8 @@ class RelayPoller {
               Duration detail_phase, std::shared_ptr<SharedObservations> shared);
 
   void apply_settings(const PollSettings& settings);
-  // For a node that has left the cluster file. Polls it once more, because it may have failed since
-  // the last poll_relay. Its outages still explain its neighbors' reports.
+  // For a node that has left the cluster file. Polls it until it answers or is unreachable, because
+  // it may have failed since the last poll_relay. Its outages still explain its neighbors' reports.
   void record_removal();
   void poll_relay();
   void set_verdict_limit(size_t limit) { verdict_limit_ = limit; }

@@ -211,3 +211,18 @@ def test_drain_that_the_monitor_missed_lists_no_call(
         while time.monotonic() < deadline:
             assert [row for row in list_rows(cluster, "unreachable") if row["calls"]] == []
             time.sleep(0.5)
+
+
+def test_monitor_that_polls_no_relay_reports_no_clean_history(
+    namespace: NetworkNamespace, make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(site_count=1, relays_per_site=1, replica_count=1)
+    cluster.start_all()
+    with start_load(cluster, 1, sites=["site-0", "site-0"], has_backups=False):
+        host = cluster.read_nodes()[RELAY]["admin_address"].split(":")[0]
+        namespace.run_command(
+            "nft add table ip test ; add chain ip test input { type filter hook input priority 0"
+            f" ; }} ; add rule ip test input ip daddr {host} meta l4proto tcp drop")
+        wait_until(lambda: "cannot poll 1 of" in cluster.run_command("loss", "list").stdout)
+        result = cluster.run_command("call", "history", CALL, exit_code=3)
+        assert f"monitor-0 cannot poll {RELAY}" in result.stderr

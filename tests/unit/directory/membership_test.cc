@@ -175,6 +175,19 @@ TEST_F(MembershipTest, BulkReadGetsOnlyLiveCallsAndOnlyTheCommitThatItNames) {
   EXPECT_TRUE(nodes[get_node(0)].replica->find_committed_roster("call", next_version));
 }
 
+TEST_F(MembershipTest, NamesAnEndedCallWhoseNameIsUsedAgain) {
+  start_cluster();
+  const CallId call = join("alice").core->get_roster().call_id;
+  ASSERT_EQ(run_admin_request(2, {Action::kEnd, "call"}).status, AdminResult::Status::kSaved);
+  run_for(2s);
+  ASSERT_THAT(join("bob").list_identities(), ElementsAre("bob"));
+  const std::vector<CallInstance> instances = nodes[2].replica->find_instances({call});
+  ASSERT_EQ(instances.size(), 1);
+  EXPECT_EQ(instances[0].roster.call_name, "call");
+  EXPECT_TRUE(instances[0].roster.members.empty());
+  EXPECT_EQ(instances[0].former_identities.size(), 1);
+}
+
 TEST_F(MembershipTest, BackendShowsKicksAndEnds) {
   start_cluster();
   TestClient& alice = join("alice");

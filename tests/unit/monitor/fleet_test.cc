@@ -9,7 +9,6 @@
 #include "monitor/fleet_summary.h"
 #include "monitor/wall_clock.h"
 #include "telemetry/published_verdict.h"
-#include "tests/support/known_issue.h"
 
 namespace listcast::monitor {
 namespace {
@@ -175,11 +174,21 @@ TEST(RemovedRelayTest, StallAfterTheLastPollIsStored) {
   ASSERT_TRUE(wait_until([&] { return fleet.get_poller("stalled").get_report().is_current; }));
   stalled_relay.is_stalled = true;
   Fleet next_fleet({{.relays = {remaining_relay.get_node()}}, "token"}, 1h, &fleet);
-  listcast::testing::expect_known_issue([&] {
-    EXPECT_TRUE(std::ranges::any_of(next_fleet.take_events(), [](const json& event) {
-      return event["kind"] == "unreachable";
-    }));
-  });
+  EXPECT_TRUE(std::ranges::any_of(next_fleet.take_events(), [](const json& event) {
+    return event["kind"] == "unreachable" && event["calls"].size() == 1;
+  }));
+}
+
+TEST(IsolatedFleetTest, ListsTheRelaysWhoseEventsItCannotRead) {
+  FakeRelay relay("relay", "other", "loss");
+  const double start_at = read_unix_seconds();
+  Fleet fleet({{.relays = {relay.get_node()}}, "token"}, 20ms);
+  ASSERT_TRUE(wait_until([&] { return !fleet.take_events().empty(); }));
+  EXPECT_TRUE(fleet.list_unread_relays(read_unix_seconds()).empty());
+  relay.is_stalled = true;
+  EXPECT_TRUE(
+      wait_until([&] { return fleet.list_unread_relays(read_unix_seconds()).size() == 1; }));
+  EXPECT_TRUE(fleet.list_unread_relays(start_at - 1).empty());
 }
 
 TEST_F(FleetTest, StoresNoLinkFromARelayThatItDoesNotPoll) {

@@ -227,6 +227,22 @@ TEST_F(HistoryTest, RefutedOutageLosesItsCallsAndFailovers) {
   EXPECT_EQ(history.list_events({}), json({later_failover, outage}));
 }
 
+TEST_F(HistoryTest, NestedFailureKeepsItsOwnRowAndItsFailovers) {
+  json outage = make_event(100, 150, 0);
+  outage.update({{"kind", "unreachable"}, {"hop", {{"type", "relay"}, {"relay", "a"}}}});
+  json failure = outage;
+  failure.update({{"last_seen_at", 105}, {kNestedField, true}});
+  json failover = outage;
+  failover.update({{"last_seen_at", 100}, {"kind", "failover"}, {"backup_relay", "b"}});
+  History history(file, {});
+  history.record_events({outage, failover});
+  outage["calls"] = json::array();
+  json refutation = outage;
+  refutation[kRefutedField] = refutation[kHasNestedFailureField] = true;
+  history.record_events({failure, refutation});
+  EXPECT_EQ(history.list_events({}), json({outage, failure, failover}));
+}
+
 json make_recent_events(int count) {
   json events;
   const double now = read_unix_seconds();

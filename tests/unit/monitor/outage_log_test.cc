@@ -255,6 +255,53 @@ TEST_F(OutageLogTest, DeadLinkBeforeARestartIsNoCrash) {
   EXPECT_THAT(log.take_outages(), IsEmpty());
 }
 
+class MonitorCutTest : public OutageLogTest {
+ protected:
+  static constexpr CallId kLaterCall{8};
+
+  // The relay is down for 5 s, and the polls fail for 20 s more.
+  void crash_relay() {
+    const double crash_at = now;
+    for (int second = 1; second <= 5; ++second) {
+      fail_polls(1);
+      for (const char* neighbor : {"a", "b"}) {
+        links.record_silence(neighbor, "relay", {crash_at, now}, {kLaterCall});
+      }
+      explain_silence({crash_at, now});
+    }
+    EXPECT_EQ(log.explain_failover(crash_at), Cause::kRelay);
+    fail_polls(20);
+  }
+
+  void expect_failure(double started_at, CallId call) {
+    const std::vector<Outage> outages = log.take_outages();
+    ASSERT_EQ(outages.size(), 2);
+    EXPECT_TRUE(outages[0].is_nested && outages[0].interrupts_calls());
+    EXPECT_EQ(outages[0].started_at, started_at);
+    EXPECT_EQ(outages[0].ended_at, started_at + 5);
+    EXPECT_THAT(outages[0].calls, ElementsAre(call));
+    EXPECT_FALSE(outages[1].interrupts_calls());
+  }
+};
+
+TEST_F(MonitorCutTest, CrashAtItsStartEndsWhenTheNeighborsHearTheRelay) {
+  crash_relay();
+  expect_failure(100, kCall);
+}
+
+TEST_F(MonitorCutTest, LaterCrashListsTheCallsOfItsOwnTime) {
+  fail_polls(9);
+  crash_relay();
+  expect_failure(109, kLaterCall);
+}
+
+TEST_F(MonitorCutTest, DrainHidesNoLaterCrash) {
+  links.record_drain("relay", 100);
+  fail_polls(30);
+  crash_relay();
+  expect_failure(130, kLaterCall);
+}
+
 TEST_F(OutageLogTest, KeepsDecidingAfterItsClockHasSteppedBack) {
   now = 70;
   answer_polls(1);
