@@ -54,8 +54,12 @@ std::optional<std::string> SimulatedCluster::find_unready_node() {
 std::vector<uint64_t> SimulatedCluster::read_relay_drop_counts() const {
   std::vector<uint64_t> counts;
   counts.reserve(relays_.size());
-  for (const SimulatedRelay& relay : relays_) counts.push_back(relay.count_drops());
+  for (const SimulatedRelay& relay : relays_) counts.push_back(relay.process.get_overflow_count());
   return counts;
+}
+
+std::optional<uint64_t> SimulatedCluster::fetch_discard_count(lab::EndpointIndex relay) const {
+  return relays_[relay].process.get_shed_count();
 }
 
 std::optional<std::vector<telemetry::PublishedVerdict>> SimulatedCluster::fetch_verdicts() const {

@@ -19,6 +19,7 @@ class SimulatedCluster final : public lab::Cluster {
   std::optional<std::string> find_unready_node() override;
   std::vector<std::string> detect_crashes() override { return {}; }
   std::vector<uint64_t> read_relay_drop_counts() const override;
+  std::optional<uint64_t> fetch_discard_count(lab::EndpointIndex relay) const override;
   std::optional<std::vector<telemetry::PublishedVerdict>> fetch_verdicts() const override;
   std::vector<history::FinalCall> read_final_calls(
       const std::vector<const lab::PlannedCall*>& calls, TimePoint deadline) override;

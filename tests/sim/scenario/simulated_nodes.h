@@ -40,29 +40,17 @@ class SimulatedRelay final : public SimulatedNode<RelayProcess> {
     set_cpu_limit({});
   }
   void set_cpu_limit(std::optional<double> core_count) override {
-    capped_shed_count_ = count_capped_sheds();
-    cap_start_shed_count_ = core_count ? std::optional(process.get_shed_count()) : std::nullopt;
     process.set_cpu_capacity(
         std::clamp(core_count.value_or(machine_core_count_), kMinCoreCount, machine_core_count_));
   }
   std::optional<Duration> read_cpu_time() const override {
     return has_process() ? std::optional(process.get_cpu_time()) : std::nullopt;
   }
-  // A replay through another relay can hide from every flow what a capped relay has shed.
-  uint64_t count_drops() const { return process.get_overflow_count() + count_capped_sheds(); }
 
  private:
   static constexpr double kMinCoreCount = 1e-4;
 
-  uint64_t count_capped_sheds() const {
-    return capped_shed_count_ + process.get_shed_count() -
-           cap_start_shed_count_.value_or(process.get_shed_count());
-  }
-
   double machine_core_count_ = 1;
-  // Under earlier caps.
-  uint64_t capped_shed_count_ = 0;
-  std::optional<uint64_t> cap_start_shed_count_;
 };
 
 class SimulatedReplica final : public SimulatedNode<ReplicaProcess> {
