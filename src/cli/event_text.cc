@@ -35,6 +35,8 @@ std::string describe_calls(const json& calls) {
 
 std::string describe_evidence(const json& event) {
   if (event.contains("backup_relay")) {
+    if (event.at("packet_count") == 0)
+      return "a sender moved to " + get_text(event, "backup_relay");
     return fmt::format("{} packets {}", event.at("packet_count").dump(),
                        event["backup_relay"].is_null()
                            ? "had no route"

@@ -19,6 +19,8 @@ constexpr Duration kVerdictLifetime = 4s;
 constexpr size_t kEventLimitFactor = 8;
 // The verdicts that a node's overload causes on its links end within this time after it.
 constexpr double kOverloadEffectSeconds = 12;
+// A relay that has lost a member for this long after its failover has caused it.
+constexpr double kMinSilenceSeconds = 2;
 // Bounds memory while the history cannot keep up.
 constexpr size_t kMaxPendingEventCount = 20'000;
 
@@ -289,10 +291,35 @@ void RelayPoller::take_new_calls(std::vector<CallId>& calls) {
   std::ranges::copy(std::exchange(new_calls_, {}), std::back_inserter(calls));
 }
 
+// A member whose own link has been down reaches all its relays again within seconds.
+Cause RelayPoller::explain_client_failover(const json& event) const {
+  const double failover_at = event.at("started_at");
+  const double decided_at = event.at("last_seen_at").get<double>() + kMinSilenceSeconds;
+  for (const json& verdict : verdicts_) {
+    const json& hop = verdict.at("hop");
+    if (verdict.at("kind") == "unreachable" &&
+        hop.value("member", json()) == event["reporting_member"] &&
+        hop.at("call_id") == event.at("calls").at(0).at("call_id") &&
+        verdict["started_at"] <= failover_at + kToleranceSeconds &&
+        verdict["last_seen_at"] >= decided_at) {
+      return Cause::kRelay;
+    }
+  }
+  return outages_.find_current_outage() != nullptr ||
+                 report_.last_answer_at > decided_at + kToleranceSeconds
+             ? Cause::kOther
+             : Cause::kUndecided;
+}
+
 Cause RelayPoller::explain_event(json& event) {
   Period period{event.at("started_at"), event.at("last_seen_at")};
   const std::lock_guard lock(mutex_);
-  if (event.at("kind") == "failover") return outages_.explain_failover(period.start);
+  if (event.at("kind") == "failover") {
+    const Cause cause = outages_.explain_failover(period.start);
+    return cause == Cause::kOther && event.contains("reporting_member")
+               ? explain_client_failover(event)
+               : cause;
+  }
   const Cause cause = outages_.explain_silence(period);
   if (cause == Cause::kOther) event["started_at"] = period.start;
   return cause;

@@ -91,6 +91,7 @@ class RelayPoller {
   void poll_details(TimePoint now);
   void poll_status(TimePoint now, double read_at);
   PollSettings get_settings() const;
+  Cause explain_client_failover(const nlohmann::json& event) const;
   nlohmann::json format_outage(const Outage& outage) const;
 
   std::string name_;

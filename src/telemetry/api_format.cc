@@ -160,6 +160,8 @@ json ApiFormat::format_event(const Failover& failover) const {
   event["backup_relay"] =
       backup == kNoRelay ? json() : json(get_relay_name(backup, failover.period.end));
   event["packet_count"] = failover.detail.packet_count;
+  if (const auto member = failover.detail.reporting_member)
+    event["reporting_member"] = to_integer(*member);
   return event;
 }
 

@@ -7,7 +7,9 @@ constexpr uint8_t kCountedFlag = 1;
 constexpr uint8_t kCongestionFlag = 4;
 constexpr Duration kDelayUnit = 50us;
 constexpr Duration kAgeUnit = 100ms;
+// The size of a SenderReport shows which parts it has.
 constexpr size_t kOutageLossSize = 9;
+constexpr size_t kClientFailoverSize = 5;
 
 void write_loss_count(ByteWriter& writer, const LossCount& count) {
   writer.write(static_cast<uint32_t>(std::min<uint64_t>(count.sent, UINT32_MAX)));
@@ -24,20 +26,34 @@ void write_age(ByteWriter& writer, Duration age) {
 
 }  // namespace
 
-Bytes encode_outage_loss(const OutageLoss& loss) {
-  if (loss.count.lost == 0) return {};
-  Bytes payload(kOutageLossSize);
+Bytes encode_sender_report(const SenderReport& report) {
+  Bytes payload((report.outage_loss ? kOutageLossSize : 0) +
+                (report.failover ? kClientFailoverSize : 0));
   ByteWriter writer(payload);
-  write_loss_count(writer, loss.count);
-  write_age(writer, loss.age);
+  if (report.outage_loss) {
+    write_loss_count(writer, report.outage_loss->count);
+    write_age(writer, report.outage_loss->age);
+  }
+  if (report.failover) {
+    writer.write(report.failover->from);
+    writer.write(report.failover->to);
+    write_age(writer, report.failover->age);
+  }
   return payload;
 }
 
-std::optional<OutageLoss> parse_outage_loss(ByteView payload) {
-  if (payload.size() != kOutageLossSize) return std::nullopt;
+SenderReport parse_sender_report(ByteView payload) {
   ByteReader reader(payload);
-  const OutageLoss loss{read_loss_count(reader), reader.read<uint8_t>() * kAgeUnit};
-  return loss.count.lost <= loss.count.sent ? std::optional(loss) : std::nullopt;
+  SenderReport report;
+  if (reader.get_remaining_size() >= kOutageLossSize) {
+    report.outage_loss = {read_loss_count(reader), reader.read<uint8_t>() * kAgeUnit};
+    if (report.outage_loss->count.lost > report.outage_loss->count.sent) return {};
+  }
+  if (reader.get_remaining_size() >= kClientFailoverSize) {
+    report.failover = {reader.read<RelayId>(), reader.read<RelayId>(),
+                       reader.read<uint8_t>() * kAgeUnit};
+  }
+  return reader.get_remaining_size() == 0 ? report : SenderReport{};
 }
 
 ByteView encode_probe(const BranchCounters& branch, std::span<const ProbeBlock> blocks,

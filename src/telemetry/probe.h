@@ -1,6 +1,6 @@
 // The payload of a media record with the probe flag (docs/monitoring.md).
 //
-// A client sends a probe with an OutageLoss or no payload, with the class, track and receiver list
+// A client sends a probe with a SenderReport, with the class, track and receiver list
 // of the track's media. Its sequence field says on how many relays the client always sends that
 // media, or is 0. Each relay appends one block, and the egress relay keeps the result.
 #pragma once
@@ -26,9 +26,22 @@ struct OutageLoss {
   Duration age{};
 };
 
-// Returns an empty payload if `loss` has no lost packet.
-Bytes encode_outage_loss(const OutageLoss& loss);
-std::optional<OutageLoss> parse_outage_loss(ByteView payload);
+// The sender has replaced its failed primary relay `from` by `to`, which answered `age` ago.
+struct ClientFailover {
+  RelayId from = kNoRelay;
+  RelayId to = kNoRelay;
+  Duration age{};
+};
+
+// The payload of a client's probe, which is usually empty.
+struct SenderReport {
+  std::optional<OutageLoss> outage_loss;
+  std::optional<ClientFailover> failover;
+};
+
+Bytes encode_sender_report(const SenderReport& report);
+// Returns an empty report if `payload` is malformed.
+SenderReport parse_sender_report(ByteView payload);
 
 // What one relay measured for the stream over the loss window.
 struct ProbeBlock {

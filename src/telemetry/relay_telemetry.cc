@@ -62,6 +62,15 @@ std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const 
     return std::nullopt;
   }
 
+  const SenderReport report = from.is_client() ? parse_sender_report(payload) : SenderReport{};
+  if (const auto& failover = report.failover;
+      failover && failover->to == options_.relay && failover->from != failover->to) {
+    if (FailoverDetail* detail =
+            extend_failover(now, {id.call, failover->from, failover->to}, now - failover->age)) {
+      detail->reporting_member = id.sender;
+    }
+  }
+
   auto entry = paths_.find({id, from.relay});
   if (entry == paths_.end()) {
     if (paths_.size() >= options_.stream_capacity) return std::nullopt;
@@ -76,8 +85,8 @@ std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const 
   }
   path.receivers.clear();
   path.blocks.assign(upstream->blocks.begin(), upstream->blocks.begin() + upstream->block_count);
-  path.blocks.push_back(measure_stream(probe, from, upstream->branch, parse_outage_loss(payload),
-                                       sender_path_count == 1));
+  path.blocks.push_back(
+      measure_stream(probe, from, upstream->branch, report.outage_loss, sender_path_count == 1));
   path.probe_time = now;
   return probe;
 }
@@ -319,15 +328,18 @@ void RelayTelemetry::report_link_congestion() {
 void RelayTelemetry::record_failover(TimePoint now, CallId call, RelayId primary, RelayId backup) {
   if (backup != kNoRelay) ++counters_.failover_record_count;
   if (!options_.is_enabled) return;
-  // A client may list any relay id, so only neighbors start an episode.
-  if (primary != options_.relay &&
-      (to_integer(primary) > kMaxRelayId || !shared_->is_neighbor[to_integer(primary)])) {
-    return;
-  }
-  if (FailoverDetail* detail =
-          failovers_.extend_episode(now, {call, primary, backup}, {now, now})) {
+  if (FailoverDetail* detail = extend_failover(now, {call, primary, backup}, now))
     ++detail->packet_count;
+}
+
+FailoverDetail* RelayTelemetry::extend_failover(TimePoint now, const FailoverKey& key,
+                                                TimePoint time) {
+  // A client may list any relay id, so only neighbors start an episode.
+  if (key.primary != options_.relay &&
+      (to_integer(key.primary) > kMaxRelayId || !shared_->is_neighbor[to_integer(key.primary)])) {
+    return nullptr;
   }
+  return failovers_.extend_episode(now, key, {time, time});
 }
 
 void RelayTelemetry::handle_timeout(TimePoint now) {

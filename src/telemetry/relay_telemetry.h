@@ -194,6 +194,8 @@ class RelayTelemetry {
   void report_counts(TimePoint now);
   void report_dropped_calls(TimePoint now);
   void report_link_congestion();
+  // Returns null if no episode can start.
+  FailoverDetail* extend_failover(TimePoint now, const FailoverKey& key, TimePoint time);
   // Whether the stream keeps arriving on a lossy uplink, which does not repair probes.
   bool has_lost_probes(TimePoint now, const PathKey& key) const;
   ProbeBlock measure_stream(const ReceivedProbe& probe, const Hop& from,

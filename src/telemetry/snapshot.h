@@ -81,6 +81,8 @@ struct FailoverKey {
 
 struct FailoverDetail {
   uint64_t packet_count = 0;
+  // The latest sender that has reported it as its own ClientFailover.
+  std::optional<MemberId> reporting_member;
 };
 using Failover = Episode<FailoverKey, FailoverDetail>;
 

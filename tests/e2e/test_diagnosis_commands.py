@@ -159,7 +159,6 @@ def test_leave_whose_close_is_lost_is_no_dead_link(make_cluster: Callable[..., C
         assert list_silences("monitor-0", "/v1/history", "events") == []
 
 
-@pytest.mark.xfail(reason="the history has only the members' dead uplinks", raises=AssertionError)
 def test_failover_that_clients_start_names_their_relay(
     make_cluster: Callable[..., Cluster]
 ) -> None:

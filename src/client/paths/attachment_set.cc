@@ -459,7 +459,17 @@ void AttachmentSet::count_failover() {
   const bool has_failed =
       reachability >= Reachability::kStalled || path->get_service() == Service::kIsolated;
   failover_count_ += has_failed ? 1 : 0;
+  if (has_failed && failed_relay_ == kNoRelay) failed_relay_ = abandoned_relay_;
   if (has_failed || reachability <= Reachability::kResponsive) abandoned_relay_ = kNoRelay;
+}
+
+std::optional<telemetry::ClientFailover> AttachmentSet::find_recent_failover(TimePoint now) const {
+  const auto [from, to, age] = last_failover_;
+  // Outlasts one lost probe.
+  if (from == to ||
+      last_failover_time_ < now - 2 * telemetry::get_probe_interval(/*is_video=*/false))
+    return std::nullopt;
+  return telemetry::ClientFailover{from, to, now - last_failover_time_};
 }
 
 ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
@@ -492,6 +502,10 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
   }
   count_failover();
   is_primary_unconfirmed_ &= get_primary().get_reachability() != Reachability::kResponsive;
+  if (failed_relay_ != kNoRelay && !is_primary_unconfirmed_) {
+    last_failover_ = {std::exchange(failed_relay_, kNoRelay), plan.relays[0]};
+    last_failover_time_ = now;
+  }
   has_video_moved_ |= plan.media_relay != previous.media_relay;
   // A relay that recovers would otherwise get video that has been replayed since.
   for (const RelayPath& path : paths_) {

@@ -10,6 +10,7 @@
 #include "link/endpoint.h"
 #include "listcast/types.h"
 #include "membership/roster.h"
+#include "telemetry/probe.h"
 
 namespace listcast::client {
 
@@ -114,6 +115,7 @@ class AttachmentSet {
   }
   Duration get_keepalive_interval() const;
   uint64_t get_failover_count() const { return failover_count_; }
+  std::optional<telemetry::ClientFailover> find_recent_failover(TimePoint now) const;
 
  private:
   topology::SiteIndex get_home_site() const;
@@ -188,6 +190,10 @@ class AttachmentSet {
   // The former primary, until it has answered or is known to have failed.
   RelayId abandoned_relay_ = kNoRelay;
   uint64_t failover_count_ = 0;
+  // The first primary that has failed since a primary was last responsive.
+  RelayId failed_relay_ = kNoRelay;
+  telemetry::ClientFailover last_failover_;
+  TimePoint last_failover_time_ = TimePoint::min();
   // The first relay in the roster that works, unless the plan has one of those.
   RelayId saved_relay_ = kNoRelay;
 };

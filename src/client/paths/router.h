@@ -28,6 +28,9 @@ class Router {
 
   // Returns the bytes that sending `packet` puts on the uplink, approximately.
   size_t estimate_wire_size(const OutgoingPacket& packet) const;
+  std::optional<telemetry::ClientFailover> find_recent_failover(TimePoint now) const {
+    return attachments_.find_recent_failover(now);
+  }
   // Returns on how many relays it always sends a packet of `media_class`.
   uint64_t count_relay_paths(wire::MediaClass media_class) const {
     return media_class == wire::MediaClass::kAudio && attachments_.always_duplicates_audio() ? 2

@@ -157,7 +157,8 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
   router_.send_packet(now, packet);
   if (sends_probes_ && now >= track.probe_time) {
     track.probe_time = now + telemetry::get_probe_interval(is_video);
-    const Bytes report = telemetry::encode_outage_loss(track.outage_counter.get_loss(now));
+    const Bytes report = telemetry::encode_sender_report(
+        {track.outage_counter.find_loss(now), router_.find_recent_failover(now)});
     router_.send_packet(now, {media_class, true, TrackId{track_id}, track.listed,
                               link::Payload(report), router_.count_relay_paths(media_class)});
   }

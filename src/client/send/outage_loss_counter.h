@@ -24,8 +24,10 @@ class OutageLossCounter {
     unconfirmed_count_ = 0;
   }
 
-  telemetry::OutageLoss get_loss(TimePoint now) const {
-    return {window_.get_sum(now), window_.get_loss_age(now)};
+  std::optional<telemetry::OutageLoss> find_loss(TimePoint now) const {
+    const telemetry::LossCount count = window_.get_sum(now);
+    if (count.lost == 0) return std::nullopt;
+    return telemetry::OutageLoss{count, window_.get_loss_age(now)};
   }
 
  private:

@@ -28,6 +28,7 @@ function Evidence({ event }: { event: Event }) {
   const { evidence, flow, recent, backup_relay: backupRelay } = event;
   const packets = formatQuantity(event.packet_count ?? 0, "packet");
   if (backupRelay === null) return <>{packets} had no route</>;
+  if (backupRelay && !event.packet_count) return <>a sender moved to <RelayLink name={backupRelay} /></>;
   if (backupRelay) return <>{packets} went to <RelayLink name={backupRelay} /></>;
   if (event.kind === "slow") return <>delays of up to {formatCount(event.delay_ms ?? 0)} ms</>;
   if (!evidence) return <>{event.error || "no answer"}</>;

@@ -179,6 +179,28 @@ TEST(RemovedRelayTest, StallAfterTheLastPollIsStored) {
   }));
 }
 
+TEST(ClientFailoverTest, NamesARelayOnlyIfThatMemberStaysSilentThere) {
+  const FakeRelay relay("relay", "other", "unreachable",
+                        {{"type", "uplink"}, {"call_id", "07"}, {"member", 1}});
+  RelayPoller poller("relay", /*is_gateway=*/false,
+                     {ClusterAccess{{}, "token"}.make_client(relay.get_node().admin_address)}, {},
+                     std::make_shared<SharedObservations>());
+  const auto explain_failover = [&](int member, double age_s) {
+    poller.poll_relay();
+    const double time = read_unix_seconds() - age_s;
+    json event = {{"kind", "failover"},
+                  {"started_at", time},
+                  {"last_seen_at", time},
+                  {"reporting_member", member},
+                  {"calls", json::array({{{"call_id", "07"}}})}};
+    return poller.explain_event(event);
+  };
+  EXPECT_TRUE(wait_until([&] { return explain_failover(1, 4) == Cause::kRelay; }));
+  EXPECT_NE(explain_failover(2, 4), Cause::kRelay);
+  EXPECT_NE(explain_failover(1, 1.9), Cause::kRelay);
+  EXPECT_EQ(explain_failover(1, 30), Cause::kOther);
+}
+
 TEST(IsolatedFleetTest, ListsTheRelaysWhoseEventsItCannotRead) {
   FakeRelay relay("relay", "other", "loss");
   const double start_at = read_unix_seconds();
