@@ -11,3 +11,4 @@ The script still exits with 1.
 **Test.** `AttributionTest.NamesAnAudioUplinkWithinTwoSecondsOfItsFirstBurst`.
 
 **Measured again.** In the script's own 12 links, the first bursts came after 0.3 to 38.5 s. Eleven verdicts followed within 1.1 to 2.0 s; the run ended 1.5 s after the twelfth link's burst.
+`site-flapping.json` reports 19.7 s for the same reason: that uplink lost 3 of about 1,050 datagrams in its first 18 s, and was named within 2 s of its first burst.

@@ -42,5 +42,8 @@ Simulated with the real cores, 8 seeds each. Percentages are of a 12 s window; r
 **Cost.** 9 bytes per probe for 12 s after an outage, which a 0.4.0 relay ignores. About 50 bytes per stream at a relay; the CPU cost was not measured.
 The outages of a 0.4.0 sender get no `degraded` row.
 
+**Two faults of this fix.** B71's script still failed once, because a late echo of an earlier datagram split the outage (`EchoOfAnEarlierDatagramEndsNoOutage`).
+And an independent tester saw rows for members that subscribed after it (T24-2, `OutageDegradesNoLaterReceiver`). The report now ends with the first probe after a new receiver, so `trace` then stops showing the outage early.
+
 **Open.** After an outage of 0.6 to 0.8 s the receiver can miss 5% without a row. A lower threshold would count outages that repair has covered.
 From reading, late repairs on a downlink or relay link are not counted either. `OutageUnderTheRepairTimeoutDegradesADistantSendersReceiver` is expected to fail.

@@ -5,8 +5,6 @@ import time
 from pathlib import Path
 from typing import Any, Callable
 
-import pytest
-
 import listcast
 from dashboard_page import start_dashboard_browser
 from harness.local_cluster import Cluster, wait_until

@@ -106,6 +106,7 @@ void MediaSender::remove_receiver(size_t slot) {
     track.interested &= ~to_bit(slot);
     track.skipped_ranges[slot] = {};
     track.history.remove_receivers(to_bit(slot));
+    track.outage_counter.remove_receivers(to_bit(slot));
   }
 }
 
@@ -139,7 +140,7 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
   if (track.listed == 0) {
     if (track.awaiting_keyframe != 0 && track.sibling_tracks == 0) {
       ++statistics_.withheld_packet_count;
-      track.outage_counter.count_packet(now);
+      track.outage_counter.count_packet(now, track.awaiting_keyframe);
     }
     return header.sequence;
   }
@@ -153,13 +154,14 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
                               header.sequence,
                               flags};
   track.history.add_packet(now, packet);
-  track.outage_counter.count_packet(now);
+  track.outage_counter.count_packet(now, track.listed);
   router_.send_packet(now, packet);
   if (sends_probes_ && now >= track.probe_time) {
     track.probe_time = now + telemetry::get_probe_interval(is_video);
+    PeerMask receivers = track.listed;
     const Bytes report = telemetry::encode_sender_report(
-        {track.outage_counter.find_loss(now), router_.find_recent_failover(now)});
-    router_.send_packet(now, {media_class, true, TrackId{track_id}, track.listed,
+        {track.outage_counter.report_loss(now, receivers), router_.find_recent_failover(now)});
+    router_.send_packet(now, {media_class, true, TrackId{track_id}, receivers,
                               link::Payload(report), router_.count_relay_paths(media_class)});
   }
   return header.sequence;

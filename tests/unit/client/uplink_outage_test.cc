@@ -1,4 +1,5 @@
 // A sender's uplink degrades its receiver if, and only if, the receiver misses packets.
+#include "client/send/outage_loss_counter.h"
 #include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
@@ -123,6 +124,37 @@ TEST_P(UplinkOutageTest, OutageOfATrackWithoutReceiversIsNoLoss) {
   run_for(1s);
   receiver_->core.join_source(now(), sender_->core.get_identity());
   expect_no_loss();
+}
+
+TEST(OutageLossCounterTest, EchoOfAnEarlierDatagramEndsNoOutage) {
+  OutageLossCounter counter;
+  PeerMask receivers = 1;
+  const TimePoint start(100s);
+  counter.count_packet(start, receivers);
+  counter.handle_echo(start + 1s, {.rtt = 10ms, .outbound_send_time = start - 50ms});
+  counter.count_packet(start + 1s, receivers);
+  counter.handle_echo(
+      start + 1400ms,
+      {.rtt = 10ms, .outbound_send_time = start + 1390ms, .reports_mostly_loss = true});
+  EXPECT_EQ(counter.report_loss(start + 2s, receivers).value_or(telemetry::OutageLoss{}).count.lost,
+            2);
+}
+
+TEST_P(UplinkOutageTest, OutageDegradesNoLaterReceiver) {
+  Participant& later_receiver = add_participant(1);
+  start_flow();
+  later_receiver.core.leave_source(now(), sender_->core.get_identity());
+  run_for(1s);
+  interrupt_links({&sender_->uplink}, 3s);
+  later_receiver.core.join_source(now(), sender_->core.get_identity());
+  run_for(8s);
+  std::vector<uint32_t> members;
+  for (const Relay& relay : relays_) {
+    for (const auto& row : relay.core->get_telemetry().take_snapshot(now(), {}).degradations) {
+      members.push_back(to_integer(row.key.member));
+    }
+  }
+  EXPECT_EQ(members, std::vector{receiver_->member_id});
 }
 
 TEST_P(UplinkOutageTest, LateRepairsDegradeTheReceiver) {
