@@ -150,7 +150,10 @@ void ScenarioRun::execute_run() {
   if (layout_.monitor_machine == options_.machines.own_index) {
     poller_.emplace(platform_, *nodes_, generator_.get_addresses(), history_directory_, origin_);
   }
-  if (std::ranges::count(scenario_.faults, FaultAction::kRelayOverload, &Fault::action) > 0) {
+  if (std::ranges::any_of(scenario_.faults, [](const Fault& fault) {
+        return fault.action == FaultAction::kRelayOverload ||
+               fault.action == FaultAction::kHostStall;
+      })) {
     discard_poller_.emplace(platform_, layout_, *nodes_, history_directory_, get_machine_name(),
                             origin_);
   }

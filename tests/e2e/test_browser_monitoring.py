@@ -64,6 +64,19 @@ def list_blamed_links(events: list[Event]) -> set[str]:
             if event["kind"] == "loss" and event["hop"]["type"] not in ("relay", "gateway")}
 
 
+def check_node_verdicts(cluster: Cluster, events: list[Event]) -> None:
+    """Checks that each blamed relay or gateway has counted drops of the reasons that it gives."""
+    for event in events:
+        hop = event["hop"]
+        if event["kind"] != "loss" or hop["type"] not in ("relay", "gateway"):
+            continue
+        reasons = event["evidence"].get("drops", {})
+        assert sum(reasons.values()) > 0, event
+        if hop["type"] == "relay":
+            counts = cluster.fetch_json(hop["relay"], "/v1/status")["drops"]
+            assert all(counts[reason] > 0 for reason in reasons), (event, counts)
+
+
 def wait_for_blame(cluster: Cluster, links: set[str]) -> None:
     deadline = time.monotonic() + MAX_ATTRIBUTION_TIME
     while not list_blamed_links(list_verdicts(cluster)) >= links:
@@ -120,6 +133,7 @@ def test_each_lossy_link_of_a_browser_is_named(
         # Bob's gateway may send through the same relay.
         assert list_blamed_links(list_history(cluster)) <= links | {
             f"gateway_link {BOB_GATEWAY} {ANN_RELAY}"}
+        check_node_verdicts(cluster, list_history(cluster))
 
         with start_browser() as dashboard:
             dashboard.get(cluster.get_url("monitor-0", "/"))
@@ -158,6 +172,7 @@ def test_overloaded_gateway_is_named_instead_of_its_links(
         assert ("slow", f"gateway {ANN_GATEWAY}") in [
             (event["kind"], describe_hop(event["hop"])) for event in events]
         assert {event["hop"]["type"] for event in events} <= {"gateway", "relay"}, events
+        check_node_verdicts(cluster, events)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
@@ -175,6 +190,7 @@ def test_failed_gateway_is_recorded_for_its_calls(
             hops = {describe_hop(row["hop"]) for row in events if row["kind"] == "unreachable"}
             assert hops == {f"gateway {gateway}"}, events
             assert list_blamed_links(events) == set(), events
+            check_node_verdicts(cluster, events)
 
 
 def test_drained_gateway_is_recorded_for_no_call(make_cluster: Callable[..., Cluster]) -> None:

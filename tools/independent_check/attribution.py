@@ -58,7 +58,8 @@ def get_relay_loss_periods(history: History, timeline: Timeline, flows: list[Flo
     """Returns when `relay` was down, was capped while its drop counters rose, or was slow while a
     flow through it lost packets that no home link dropped."""
     periods = list(timeline.downtime[relay])
-    caps = [(fault.start, fault.end) for fault in timeline.get_faults("relay_overload")
+    caps = [(fault.start, fault.end)
+            for fault in timeline.get_faults("relay_overload", "host_stall")
             if relay in fault.targets]
     periods += [(sample["from_ns"] / 1e9, sample["time"])
                 for sample in history.events["discard_sample"] if sample["relay"] == relay

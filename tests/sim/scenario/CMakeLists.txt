@@ -32,6 +32,8 @@ listcast_add_scenario_test(relays/all-overloaded --call-count 9 --relay-speed 0.
 listcast_add_scenario_test(relays/all-throttled)
 listcast_add_scenario_test(attribution/hidden-loss)
 listcast_add_scenario_test(attribution/small-losses)
+listcast_add_scenario_test(attribution/many-faults)
+listcast_add_scenario_test(independent/lossy-feedback)
 # Each simulated relay is sized for its load before the stall, which this churn can double at 10 calls.
 listcast_add_scenario_test(stability/host-stall --call-count 30)
 # No relay with room is reachable, so audio is shed too.
