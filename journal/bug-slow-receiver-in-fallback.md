@@ -29,5 +29,21 @@ never got a budget beside simulcast video, hence the first search.
 
 **Open.** A forwarder's path is the only one with video, and looks like a fair queue on the uplink. `ForwarderWhoseDownlinkSlowsTakesNoVideoFromOthers` is expected to fail.
 
-**Cost.** A second controller per direct path. Each retry overloads the slow downlink, which loses up to 6% of its audio (simulated, simulcast). A downlink that
+**Cost.** A second controller per direct path. Each retry overloads the slow downlink, which loses up to 13% of its audio (simulated, with a source that adapts). A downlink that
 recovers waits up to 30 s for its video.
+
+## The first classifier took mild faults for bottlenecks
+
+A simulated sweep of harmless faults found regressions. Each path's own controller had supplied its rate, but its loss test assumes a pacer that follows.
+
+| Video delivered over 30 s, 8 seeds | Without the classifier | First version | Now |
+|---|---|---|---|
+| The downlink stalls for 300 ms every 3 s | 100% | 13 to 68% | 100% |
+| It loses 40% for 500 ms | 100% | 87 to 100% | 100% |
+| The uplink has a 5 Mbps policer | 99 to 100% | 86 to 100% | 99 to 100% |
+
+A path's rate now needs a queue of 200 ms, or over 25% loss that lasts, and loss counts only while no other path has any. `FallbackTest.StallsOfADownlinkAreNoBottleneckOfItsPath` shows the
+first row. A receiver that reports a small share of its downlink gets no padding either.
+
+Lowering the uplink's bound whenever loss set a path's rate helped in no case, and cost healthy receivers up to 15%. An uplink policer of about 3 Mbps that *begins* during a fallback
+is still first taken for a receiver's, which can cost about 4 s more of video.

@@ -98,7 +98,7 @@ struct ClientOptions {
   AudioDuplication audio_duplication = AudioDuplication::kOnSuspicion;
   // While it or a receiver has no relay, the client withholds direct video to send at most this
   // many bits per second over any 2 s, headers included. Audio and the video for its relay are
-  // never withheld for it. Must not be 0.
+  // never withheld for it, and can add to it. Must not be 0.
   std::uint64_t max_direct_bit_rate = kDefaultMaxDirectBitRate;
 };
 

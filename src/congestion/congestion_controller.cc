@@ -97,7 +97,7 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
   if (get_rate()) peak_rates_[0] = std::max(peak_rates_[0], limit_.bits_per_second);
 }
 
-void CongestionController::exclude_path(TimePoint now, PathId path_id) {
+void CongestionController::handle_path_change(TimePoint now, PathId path_id) {
   merger_.discard_path(path_id);
   history_.clear();
   loss_classifier_.reset();

@@ -45,9 +45,9 @@ class CongestionController {
   void ignore_loss_until(TimePoint time) { loss_start_time_ = time; }
   // The remote clock or the route has changed.
   void remove_path(PathId path_id) { merger_.remove_path(path_id); }
-  // The recent queue and loss were those of a bottleneck that only `path_id` has.
-  void exclude_path(TimePoint now, PathId path_id);
-  // They may have been, so they must not set the rate of the next probe.
+  // The samples of `path_id` end or resume, so the recent queue and loss give no rate of this link.
+  void handle_path_change(TimePoint now, PathId path_id);
+  // They may have been another link's, so they must not set the rate of the next probe.
   void forget_saturation(TimePoint now) { bound_.forget_saturation(now - kMinSearchInterval / 2); }
   bool is_update_due(TimePoint now) const { return now - update_time_ >= kMeasurementInterval / 5; }
   // Call after a group of packets, if it is due. `round_trip_time` is without queues.

@@ -15,8 +15,6 @@ constexpr double kLossMargin = 1.5;
 constexpr double kSignificantLossCount = 7;
 // The number of samples over which the random loss is averaged.
 constexpr double kAveragingSampleCount = 2000;
-// More loss than this is never taken for random.
-constexpr double kMaxRandomLossRatio = 0.25;
 // Thin traffic could keep a test open, and no probe runs meanwhile. One with loss gets twice this.
 constexpr Duration kTestTimeout = 2s;
 

@@ -6,6 +6,9 @@
 
 namespace listcast::congestion {
 
+// More loss than this is never taken for random.
+inline constexpr double kMaxRandomLossRatio = 0.25;
+
 // Tells a policer or a shallow queue from random loss. When loss exceeds the link's random loss,
 // and occurs mostly where the flow is ahead of its mean rate, the rate falls to the delivered rate
 // as a test. If the loss does not fall with it, it is random after all, and the rate is restored.

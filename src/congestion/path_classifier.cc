@@ -12,6 +12,8 @@ constexpr int kMinSampleCount = 6;
 constexpr Duration kMinCongestionDuration = kMeasurementInterval / 2;
 // Paths through one bottleneck differ by less than this factor in their delay and their loss.
 constexpr int kMinCongestionRatio = 4;
+// A bottleneck that has shown no rate after this time has passed.
+constexpr Duration kMeasurementTimeout = 500ms;
 constexpr Duration kMinRetryInterval = 5s;
 
 Samples select_by_entry_time(Samples samples, TimePoint start_time, TimePoint end_time) {
@@ -26,6 +28,23 @@ Duration compute_mean_queue_delay(Samples samples) {
     size += sample.size;
   }
   return from_seconds(weighted_seconds / std::max(size, 1.0));
+}
+
+bool has_significant_loss(Samples samples) {
+  return std::ranges::count(samples, true, &Sample::is_lost) >= kMinSampleCount;
+}
+
+// Random loss is lighter, a burst's loss is shorter, and an outage delivers nothing.
+bool has_policer_loss(Samples samples) {
+  if (get_send_duration(samples) < kMeasurementInterval) return false;
+  const TimePoint middle_time = samples.front().entry_time + get_send_duration(samples) / 2;
+  return std::ranges::all_of(
+      std::array{select_by_entry_time(samples, TimePoint::min(), middle_time),
+                 select_by_entry_time(samples, middle_time, kNever)},
+      [](Samples half) {
+        const double loss_ratio = compute_loss_ratio(half);
+        return loss_ratio > kMaxRandomLossRatio && loss_ratio < 1;
+      });
 }
 
 // Datagrams that entered the same bottleneck between both times would have had delay or loss too.
@@ -46,10 +65,10 @@ std::optional<Congestion> find_congestion(Samples history, TimePoint end_time) {
         std::min(end_time, queued.back().departure_time - kStandingQueueDelay), true};
     if (congestion.end_time >= congestion.start_time + kMinCongestionDuration) return congestion;
   }
-  if (std::ranges::count(samples, true, &Sample::is_lost) < kMinSampleCount) return std::nullopt;
+  if (!has_significant_loss(samples)) return std::nullopt;
   while (!samples.front().is_lost) samples = samples.subspan(1);
   while (!samples.back().is_lost) samples = samples.first(samples.size() - 1);
-  if (get_send_duration(samples) < kMinCongestionDuration) return std::nullopt;
+  if (!has_policer_loss(samples)) return std::nullopt;
   return Congestion{samples, samples.front().entry_time, samples.back().entry_time};
 }
 
@@ -95,12 +114,10 @@ std::vector<PathId> PathClassifier::classify_paths(TimePoint now, Duration round
   TimePoint end_time = kNever;
   std::vector<Samples> histories;
   for (auto& [id, path] : paths_) {
-    if (path.bottleneck != Bottleneck::kShared && now >= path.expiry_time)
-      set_bottleneck(
-          now, path.bottleneck == Bottleneck::kOwn ? Bottleneck::kSuspected : Bottleneck::kShared,
-          path);
-    if (path.bottleneck != Bottleneck::kOwn) path.controller.remove_limit();
+    // No pacer follows a limit.
+    path.controller.remove_limit();
     path.controller.update_rate(now, round_trip_time);
+    path.update_bottleneck(now);
     if (!path.shows_uplink(now)) continue;
     const Samples history = path.controller.get_history();
     histories.push_back(history);
@@ -108,11 +125,22 @@ std::vector<PathId> PathClassifier::classify_paths(TimePoint now, Duration round
   }
   std::vector<PathId> path_ids;
   for (auto& [id, path] : paths_) {
-    if (path.bottleneck == Bottleneck::kOwn) continue;
-    const std::optional<Congestion> congestion =
-        find_congestion(path.controller.get_history(), end_time);
+    // The uplink's policer can begin with the last copy of each frame, until repairs spread its
+    // loss.
+    const Samples history = path.controller.get_history();
+    const bool is_loss_shared =
+        path.controller.get_queue_delay() < kStandingQueueDelay &&
+        std::ranges::any_of(histories, [&](Samples other) {
+          return other.data() != history.data() && has_significant_loss(other);
+        });
+    if (is_loss_shared && path.bottleneck == Bottleneck::kOwn && !path.capacity) {
+      path.set_bottleneck(now, Bottleneck::kShared);
+      path_ids.push_back(id);
+    }
+    if (is_loss_shared || path.bottleneck == Bottleneck::kOwn) continue;
+    const std::optional<Congestion> congestion = find_congestion(history, end_time);
     if (!congestion || !is_congestion_separate(*congestion, histories)) continue;
-    set_bottleneck(now, Bottleneck::kOwn, path);
+    path.set_bottleneck(now, Bottleneck::kOwn);
     path_ids.push_back(id);
   }
   return path_ids;
@@ -133,23 +161,40 @@ bool PathClassifier::suspect_congested_path(TimePoint now) {
   if (!has_clean_path || congested_paths.size() != 1 ||
       congested_paths.front()->bottleneck != Bottleneck::kShared)
     return false;
-  set_bottleneck(now, Bottleneck::kSuspected, *congested_paths.front());
+  congested_paths.front()->set_bottleneck(now, Bottleneck::kSuspected);
   return true;
 }
 
-bool PathClassifier::Path::shows_uplink(TimePoint now) const {
-  return bottleneck != Bottleneck::kOwn && !controller.get_history().empty() &&
-         now <= feedback_time + 2 * kMeasurementInterval;
+bool PathClassifier::Path::is_active(TimePoint now) const {
+  return !controller.get_history().empty() && now <= feedback_time + 2 * kMeasurementInterval;
 }
 
-void PathClassifier::set_bottleneck(TimePoint now, Bottleneck bottleneck, Path& path) {
-  if (bottleneck == Bottleneck::kOwn) {
-    path.retry_interval =
-        std::clamp(path.bottleneck == Bottleneck::kSuspected ? 2 * path.retry_interval : 0ns,
-                   kMinRetryInterval, kRateMemory);
+void PathClassifier::Path::update_bottleneck(TimePoint now) {
+  if (bottleneck == Bottleneck::kOwn && is_active(now)) {
+    const Samples history = controller.get_history();
+    const Samples queued = find_last_queued_samples(history, kStandingQueueDelay);
+    if (is_own_queue(queued, 2 * kMeasurementInterval)) {
+      set_capacity(now, compute_delivery_rate(queued));
+    } else if (!capacity && now >= expiry_time && has_policer_loss(history)) {
+      set_capacity(now, compute_delivery_rate(history));
+    }
   }
-  path.expiry_time = now + (bottleneck == Bottleneck::kOwn ? path.retry_interval : kRateMemory);
-  path.bottleneck = bottleneck;
+  if (bottleneck != Bottleneck::kShared && now >= expiry_time)
+    set_bottleneck(now,
+                   bottleneck == Bottleneck::kOwn ? Bottleneck::kSuspected : Bottleneck::kShared);
+}
+
+void PathClassifier::Path::set_capacity(TimePoint now, double bits_per_second) {
+  if (std::exchange(capacity, bits_per_second)) return;
+  retry_interval = std::clamp(2 * retry_interval, kMinRetryInterval, kRateMemory);
+  expiry_time = now + retry_interval;
+}
+
+void PathClassifier::Path::set_bottleneck(TimePoint now, Bottleneck new_bottleneck) {
+  bottleneck = new_bottleneck;
+  capacity.reset();
+  expiry_time = now + (bottleneck == Bottleneck::kOwn ? kMeasurementTimeout : kRateMemory);
+  if (bottleneck == Bottleneck::kShared) retry_interval = 0ns;
 }
 
 bool PathClassifier::has_own_bottleneck(PathId path_id) const {
@@ -164,7 +209,7 @@ bool PathClassifier::may_have_own_bottleneck(PathId path_id) const {
 
 std::optional<double> PathClassifier::get_capacity(PathId path_id) const {
   if (!has_own_bottleneck(path_id)) return std::nullopt;
-  return paths_.at(path_id).controller.get_measured_capacity();
+  return paths_.at(path_id).capacity;
 }
 
 }  // namespace listcast::congestion

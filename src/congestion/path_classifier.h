@@ -13,7 +13,7 @@ class PathClassifier {
  public:
   void add_packet(TimePoint now, PathId path_id, const PacketFeedback& packet);
   void remove_path(PathId path_id) { paths_.erase(path_id); }
-  // Returns the paths that have just shown a bottleneck of their own.
+  // Returns the paths whose own bottleneck has just been found or refuted.
   std::vector<PathId> classify_paths(TimePoint now, Duration round_trip_time);
   // The uplink's capacity was lowered. If one path alone is congested, its own bottleneck may be
   // the cause, although no other path had enough load to show that. Returns whether that suspicion
@@ -30,18 +30,22 @@ class PathClassifier {
   enum class Bottleneck : uint8_t { kShared, kSuspected, kOwn };
 
   struct Path {
-    bool shows_uplink(TimePoint now) const;
+    bool is_active(TimePoint now) const;
+    bool shows_uplink(TimePoint now) const {
+      return bottleneck != Bottleneck::kOwn && is_active(now);
+    }
+    void update_bottleneck(TimePoint now);
+    void set_bottleneck(TimePoint now, Bottleneck new_bottleneck);
+    void set_capacity(TimePoint now, double bits_per_second);
 
-    // Only measures the path; no pacer follows its rate.
     CongestionController controller{Side::kSender};
     TimePoint feedback_time;
     Bottleneck bottleneck = Bottleneck::kShared;
+    std::optional<double> capacity;
     TimePoint expiry_time;
     // No probe tests a path's own bottleneck. After this time, its load does.
     Duration retry_interval{};
   };
-
-  static void set_bottleneck(TimePoint now, Bottleneck bottleneck, Path& path);
 
   std::map<PathId, Path> paths_;
 };

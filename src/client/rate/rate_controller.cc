@@ -101,13 +101,14 @@ void RateController::handle_acknowledgements(TimePoint now, const link::Session&
 void RateController::update_uplink_rate(TimePoint now) {
   const Duration round_trip_time = get_round_trip_time(now);
   for (const congestion::PathId path_id : path_classifier_.classify_paths(now, round_trip_time)) {
-    uplink_.exclude_path(now, path_id);
+    uplink_.handle_path_change(now, path_id);
     if (direct_limit_) direct_limit_->skip_search_interval();
   }
   if (direct_limit_ && direct_limit_->is_probing()) uplink_.handle_bound_probe(now);
   const double previous_bound = uplink_.get_bound().get_rate();
   uplink_.update_rate(now, round_trip_time);
   if (uplink_.get_bound().get_rate() < kFillRatio * previous_bound && direct_limit_ &&
+      uplink_.get_bound().get_rate() < uplink_demand_ &&
       path_classifier_.suspect_congested_path(now)) {
     uplink_.forget_saturation(now);
     direct_limit_->restart_search();
@@ -352,7 +353,10 @@ RateController::Sessions RateController::list_probe_sessions() const {
   Sessions unlimited_sessions;
   for (const Peer& peer : peers_.list_peers()) {
     link::Session* session = peer.find_direct_session();
-    if ((restricted_peers & to_bit(peer.slot)) == 0 && !may_have_own_bottleneck(peer) &&
+    const double video_limit = peer.remote_state.video_limit_kbps() * 1000.0;
+    const bool is_restricted = (restricted_peers & to_bit(peer.slot)) != 0 ||
+                               (video_limit > 0 && video_limit < max_direct_bits_per_second_);
+    if (!is_restricted && !may_have_own_bottleneck(peer) &&
         std::ranges::count(sessions, session) > 0)
       unlimited_sessions.push_back(session);
   }

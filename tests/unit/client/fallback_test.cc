@@ -187,6 +187,16 @@ TEST_P(FallbackTest, PolicedDownlinkTakesNoFallbackVideoFromOthers) {
   EXPECT_EQ(summarize_flow(participants_[0], participants_[1], kVideo).delivery_ratio, 1);
 }
 
+TEST_P(FallbackTest, StallsOfADownlinkAreNoBottleneckOfItsPath) {
+  start_sender_without_relay();
+  for (int stall = 0; stall < 4; ++stall) {
+    // Its queue overflows after 200 ms.
+    participants_[2].downlink.free_time = now() + 300ms;
+    measure_for(2s);
+    EXPECT_EQ(count_complete_flows(&participants_[0], nullptr, kVideo), 2);
+  }
+}
+
 // The first copy of each frame can take all tokens, so that only the second path has loss.
 TEST_P(FallbackTest, UplinkPolicerThatBeginsDuringAFallbackIsNotExceeded) {
   start_sender_without_relay();
