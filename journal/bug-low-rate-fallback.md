@@ -20,19 +20,17 @@ has shown no limit. A search without a pacer ends at the sufficient rate.
 
 **Cost.** One probe can last 200 ms instead of 100.
 
-## Second attempt
+## Second attempt, undone (T24-3)
 
-The doubling probes used up the search's room just before one would have exceeded the bucket. A first search on a link without any sign of a limit may now send half of what a
-probe has carried, up to 950 kbps, and a probe that fits the bucket lasts 50 ms while the budget is short. After a policer, a probe that exceeds the bucket by less than half is sent once it has waited for a window; before, none was ever sent below about 1 Mbps (B6).
+The doubling probes use up the search's room just before one would exceed the bucket. The first search was allowed half of what a probe had carried, up to 950 kbps, and
+probes that fit the bucket were halved.
 
-| Simulated stop of the video | Before | With the room | And short probes |
-|---|---|---|---|
-| 3 members, 300 kbps | 3.4 s | 1.9 to 3.4 s | 1.9 to 2.1 s |
-| 3 members, 150 kbps | 3.6 to 4.0 s | 2.0 to 3.1 s | 1.9 to 2.1 s |
-| 6 members, 300 kbps | not run | 3.3 s | 3.2 to 3.4 s |
-| Through a forwarder without media of its own | about 5 s | about 3 s | about 3 s |
+| Simulated stop of the video | Before | More room | Short probes | Both |
+|---|---|---|---|---|
+| 3 members, 300 kbps | 3.4 s | 1.9 to 3.4 s | 3.5 s | 1.9 to 2.1 s |
+| 3 members, 150 kbps | 3.6 to 4.0 s | 2.0 to 3.1 s | 2.1 to 3.5 s | 1.9 to 2.1 s |
 
-In larger calls the audio's copies take that room, so `LowRateVideoStartsSoonInAFallback` now has six members. `FallbackTest.LowRateVideoOfASmallCallWaitsForNoWindowOfTheLimit` has the
-three. The cost: an uplink under 950 kbps with a deep bucket can be exceeded once.
+A bucket inflates the carried rate, so that broke C5: an independent tester measured up to 1.29 times shaped uplinks of 700 and 800 kbps, and `sim.seed_1016073` failed. Both
+changes are gone, and 0 of 36 senders of that script exceed their uplink. A start within 2 s needs more than such a link's rate before anything tells it from a fast one.
 
-Seed 1016073 then offered 1.006 times a 1 Mbps uplink, so the room is 900 kbps. Calls of three and the forwarder keep the figures above, but 300 kbps with keyframes of 8 frames need over 3 s in 7 of 10 seeds instead of 3.
+One change stays: after a policer, a probe that exceeds the bucket by less than half is sent once it has waited for a window. Before, none was ever sent below about 1 Mbps (B6).

@@ -30,7 +30,7 @@ never got a budget beside simulcast video, hence the first search.
 **Open.** A forwarder's path is the only one with video, and looks like a fair queue on the uplink. `ForwarderWhoseDownlinkSlowsTakesNoVideoFromOthers` is expected to fail.
 
 **Cost.** A second controller per direct path. Each retry overloads the slow downlink, which loses up to 13% of its audio (simulated, with a source that adapts). A downlink that
-recovers waits up to 30 s for its video.
+recovers waits up to 10 s for its video.
 
 ## The first classifier took mild faults for bottlenecks
 

@@ -68,13 +68,6 @@ std::optional<ProbeRequest> BoundSearch::update_search(TimePoint now, const Capa
   if (search.has_passed_max_rate && now > search.time + kMinSearchInterval)
     min_duration = from_seconds(to_seconds(proof_duration) / kProbeGain);
   if (max_duration < min_duration) return std::nullopt;
-  // A probe that fits the bucket only looks for a queue, and leaves the budget to one that does
-  // not.
-  if (is_first_search() && !bound.get_estimate() &&
-      bound.get_queue_time() < now - kMinSearchInterval / 2 &&
-      probe.duration == kMeasurementInterval && kProbeGain * probe.duration < proof_duration &&
-      max_duration < 2 * proof_duration)
-    probe.duration /= 2;
   probe.duration = std::min(probe.duration, max_duration);
   search.is_running = true;
   search.time = now;

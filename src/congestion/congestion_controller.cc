@@ -9,6 +9,8 @@ namespace listcast::congestion {
 namespace {
 
 constexpr Duration kHistoryDuration = 5 * kMeasurementInterval;
+// For a link that has to be limited before it has carried anything.
+constexpr double kInitialBitsPerSecond = 1e6;
 // More than jitter delays in a row.
 constexpr size_t kMinBurstSampleCount = 16;
 // More than the error of a rate over one measurement interval.

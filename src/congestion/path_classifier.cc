@@ -186,7 +186,7 @@ void PathClassifier::Path::update_bottleneck(TimePoint now) {
 
 void PathClassifier::Path::set_capacity(TimePoint now, double bits_per_second) {
   if (std::exchange(capacity, bits_per_second)) return;
-  retry_interval = std::clamp(2 * retry_interval, kMinRetryInterval, kRateMemory);
+  retry_interval = std::clamp(2 * retry_interval, kMinRetryInterval, 2 * kMinRetryInterval);
   expiry_time = now + retry_interval;
 }
 

@@ -31,8 +31,6 @@ inline constexpr Duration kStandingQueueDelay = 30ms;
 
 // Audio and the least video.
 inline constexpr double kMinBitsPerSecond = 150e3;
-// For a link that has to be limited before it has carried anything.
-inline constexpr double kInitialBitsPerSecond = 1e6;
 inline constexpr double kMaxDatagramBitCount = 8 * 1500;
 // A token bucket holds at most this much of its rate.
 inline constexpr Duration kMaxBucketDuration = 1s;

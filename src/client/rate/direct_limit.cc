@@ -83,11 +83,6 @@ double DirectLimit::get_mean_rate() const {
     rate = std::max(rate, std::min(add_headroom(rate), 3 * load_.audio_rate));
   if (search_.is_searching())
     rate = std::max(rate, load_.audio_rate + kMinSharedVideoBitsPerSecond);
-  // That room ends just before the probes exceed a token bucket. More is used only once all of it
-  // has passed without a queue or a drop.
-  if (search_.is_first_search() && std::isinf(get_estimated_rate()))
-    rate = std::max(rate, std::min(uplink_.get_carried_rate() / 2,
-                                   kFillRatio * congestion::kInitialBitsPerSecond));
   // Relayed video is never withheld, so it would leave no room to refute a false limit.
   // A policer builds no queue that would stop the probes.
   const bool is_policed =

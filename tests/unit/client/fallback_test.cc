@@ -283,13 +283,6 @@ TEST_P(FallbackTest, LowRateVideoStartsAfterOneWindowOfTheLimit) {
     EXPECT_GT(participant.target_bit_rate, 600e3);
 }
 
-TEST_P(FallbackTest, LowRateVideoOfASmallCallWaitsForNoWindowOfTheLimit) {
-  add_participants(3, 3);
-  for (Participant& participant : participants_) participant.keyframe_size_ratio = 1;
-  start_call({300e3});
-  expect_video_fallback(2500ms);
-}
-
 TEST_P(FallbackTest, LowRateVideoReachesTheDirectReceiverOfAMixedCall) {
   add_participants(3, 2);
   join_all();

@@ -53,7 +53,7 @@ TEST_P(ClientKnownIssueTest, ForwarderWhoseDownlinkSlowsTakesNoVideoFromOthers) 
 }
 
 TEST_P(ClientKnownIssueTest, LowRateVideoStartsSoonInAFallback) {
-  add_participants(6, 3);
+  add_participants(3, 3);
   for (Participant& participant : participants_) participant.keyframe_size_ratio = 1;
   start_call({300e3});
   kill_all_relays();
