@@ -47,3 +47,6 @@ And an independent tester saw rows for members that subscribed after it (T24-2, 
 
 **Open.** After an outage of 0.6 to 0.8 s the receiver can miss 5% without a row. A lower threshold would count outages that repair has covered.
 From reading, late repairs on a downlink or relay link are not counted either. `OutageUnderTheRepairTimeoutDegradesADistantSendersReceiver` is expected to fail.
+
+**T24-6, open.** A sender that gets no feedback drops its video. Reporting that as an outage would blame an uplink that dropped nothing, and a probe has no block for the sender's downlink.
+No fix was tried. `VideoThatASendersDeadDownlinkStopsDegradesItsReceiver` is expected to fail.

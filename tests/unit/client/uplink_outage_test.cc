@@ -8,12 +8,12 @@ namespace {
 
 class UplinkOutageTest : public CallFixture {
  protected:
-  void start_flow(Duration added_delay = 0ms) {
+  void start_flow(Duration added_delay = 0ms, const std::vector<double>& video_rates = {}) {
     sender_ = &add_participant(0);
     receiver_ = &add_participant(1);
     sender_->uplink.added_delay = sender_->downlink.added_delay = added_delay;
     join_all();
-    sender_->start_media({});
+    sender_->start_media(video_rates);
     run_for(13s + GetParam() * 130ms);
   }
 
@@ -172,6 +172,16 @@ TEST_P(UplinkOutageTest, LateRepairsOfAudioWithASecondPathAreNoLoss) {
   sender_->uplink.loss_ratio = 0.1;
   run_for(12s);
   expect_no_loss();
+}
+
+TEST_P(UplinkOutageTest, VideoThatASendersDeadDownlinkStopsDegradesItsReceiver) {
+  start_flow(0ms, {1.5e6});
+  sender_->downlink.loss_ratio = 1;
+  measure_for(4s);
+  sender_->downlink.loss_ratio = 0;
+  run_for(5s);
+  ASSERT_LT(summarize_flow(*sender_, *receiver_, kVideo).delivery_ratio, 0.5);
+  testing::expect_known_issue([&] { EXPECT_GT(get_degraded_ratio(), 0.1); });
 }
 
 TEST_P(UplinkOutageTest, OutageUnderTheRepairTimeoutDegradesADistantSendersReceiver) {
