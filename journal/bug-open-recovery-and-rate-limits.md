@@ -21,3 +21,11 @@ An independent tester found B112. The others were documented limits. None is fix
 
 Both seeds have since been traced and fixed ([921255](bug-limit-ends-with-copies.md), [930254](bug-drops-inflate-bound.md)). For K24, ending a loss test early once its samples
 are clean changed none of 8 seeds (4.0 to 5.3 s). The search and the keyframe alone need about 2 s.
+
+Three more seeds are expected to fail. No fix was tried.
+
+| Seed | What is known |
+|---|---|
+| 1204151 | 1.10 times a 2 Mbps policer, also before this round's last fixes. The trace shows a new rate controller within the fallback, as after a rejoin. Its search ignores what the old one had sent. |
+| 1204403 | 1.000 times a 1 Mbps policer at the relays' return. The bound was 990 kbps, which probably left too little for the handshakes. It passed while the simulator lifted the rate at that return. |
+| 799 | Loss sets a 5 Mbps policer's capacity to 199 kbps as a video starts, although the bound then shows 787. Only a fallback raises the capacity to the bound. |

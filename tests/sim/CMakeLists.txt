@@ -21,6 +21,11 @@ endforeach()
 # A downlink's drop from before a pause is reported after it.
 add_test(NAME sim.seed_930719 COMMAND listcast-sim --seed 930719)
 add_test(NAME sim.seed_930669 COMMAND listcast-sim --seed 930669)
+# Known issues (README.md) of rate control behind policers.
+foreach(seed 1204151 1204403)
+  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure C5)
+endforeach()
+add_test(NAME sim.seed_799 COMMAND listcast-sim --seed 799 --expect-failure P5)
 add_test(NAME sim.replay COMMAND listcast-sim --seed 1000 --count 12 --check-replay)
 
 # Each planted bug must make some seed fail with the promise that it breaks.
