@@ -16,7 +16,8 @@ A join that is delayed between a gateway and the directory is still one of two h
 **Tests.** `test_stalled_join_from_before_a_reload_replaces_nobody` was expected to fail. It now stalls for 200 ms, TCP's minimum. `test_stalled_confirmation_of_a_join_is_requested_again`
 and "the room confirms its join" are new. The tester's script passes.
 
-**Cost.** One more round trip for a join above 100 ms, and two above 400 ms. It needs this release in the page and the gateway. A reload and join within the limit is not covered.
+**Cost.** One more round trip for a join above 100 ms, and two above 400 ms. An independent tester measured `connect` (T23-1): 0.9 s instead of 0.68 s at 150 ms, and 4.0 s instead of 2.6 s at 650 ms.
+It needs this release in the page and the gateway. A reload and join within the limit is not covered.
 
 ## A cancellation was sent only once
 
