@@ -22,3 +22,6 @@ Faster pushes were tried. Simulated, late changes of 1,000, with one replica and
 | Repeated every 50 ms | 0 | 10 | 4,025 |
 
 That doubles the pushes to healthy members, multiplies those to members that are cut off by 16, and still misses the limit. It was dropped.
+
+Faster repetition between peers was considered too. At 90% loss, 200 timely changes in a row need about 90 transmissions of each for a 99% chance, by calculation.
+That breaks the rule that loss never makes a hop send more, so it was not built.

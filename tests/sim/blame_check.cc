@@ -9,19 +9,36 @@ using telemetry::HopType;
 
 constexpr Duration kPollInterval = 1s;
 
-bool has_hop_drop(const Cluster& cluster, const RelayProcess& relay,
+const Process& find_peer(const Cluster& cluster, RelayId self, const telemetry::Verdict& verdict) {
+  const telemetry::PathHop& hop = verdict.key.hop;
+  if (hop.type == HopType::kRelayLink)
+    return *std::ranges::find(cluster.relays, hop.relay == self ? hop.peer.relay : hop.relay,
+                              &RelayProcess::get_id);
+  return *std::ranges::find(cluster.clients, FaultyNetwork::get_host(verdict.detail.client_address),
+                            &Process::get_host);
+}
+
+// A `loss` verdict needs a drop in its own direction. A silence or a delay of a link may come from
+// either direction, or from either end.
+bool is_justified(const Cluster& cluster, const RelayProcess& relay,
                   const telemetry::Verdict& verdict) {
   const SimTime since = cluster.world.get_time() - Duration(lab::check::kBlameMemoryNs);
-  const telemetry::PathHop& hop = verdict.key.hop;
-  if (hop.type == HopType::kRelay) return relay.has_drop(since);
-  if (hop.type == HopType::kRelayLink) {
-    const auto sender = std::ranges::find(cluster.relays, hop.peer.relay, &RelayProcess::get_id);
-    return cluster.network.has_drop(sender->get_host(), relay.get_host(), since);
+  const bool is_loss = verdict.key.kind == telemetry::VerdictKind::kLoss;
+  const HopType type = verdict.key.hop.type;
+  if (!is_loss && !relay.has_run_since(since)) return true;
+  const FaultyNetwork& network = cluster.network;
+  // A rule for all of a relay's traffic stands for its host.
+  if (type == HopType::kRelay) {
+    return relay.has_drop(since) ||
+           (!is_loss && network.has_rule(relay.get_host(), relay.get_host(), since));
   }
-  const size_t client_host = FaultyNetwork::get_host(verdict.detail.client_address);
-  return hop.type == HopType::kUplink
-             ? cluster.network.has_drop(client_host, relay.get_host(), since)
-             : cluster.network.has_drop(relay.get_host(), client_host, since);
+  const Process& peer = find_peer(cluster, relay.get_id(), verdict);
+  size_t from = peer.get_host();
+  size_t to = relay.get_host();
+  if (type == HopType::kDownlink) std::swap(from, to);
+  return network.has_drop(from, to, since) ||
+         (!is_loss && (network.has_drop(to, from, since) || !peer.has_run_since(since) ||
+                       network.has_rule(from, to, since) || network.has_rule(to, from, since)));
 }
 
 }  // namespace
@@ -31,15 +48,15 @@ void schedule_blame_checks(Cluster& cluster, SimTime end_time) {
     if (!relay.is_running()) continue;
     for (const telemetry::Verdict& verdict :
          relay.get_telemetry().list_verdicts(relay.read_clock())) {
-      if (verdict.key.kind != telemetry::VerdictKind::kLoss ||
-          has_hop_drop(cluster, relay, verdict))
-        continue;
+      if (is_justified(cluster, relay, verdict)) continue;
       const telemetry::PathHop& hop = verdict.key.hop;
       return cluster.world.add_failure(
-          fmt::format("P7: {} blames the {} of relay {}, member {} at {:.1f} s for {} lost packets",
-                      relay.get_name(), telemetry::kHopTypeNames[to_integer(hop.type)],
-                      to_integer(hop.peer.relay), to_integer(hop.peer.member),
-                      to_seconds(cluster.world.get_time()), verdict.detail.current.count.lost));
+          fmt::format("P7: {} has a {} verdict on the {} of relay {}, member {} at {:.1f} s for {} "
+                      "lost packets",
+                      relay.get_name(), telemetry::kVerdictKindNames[to_integer(verdict.key.kind)],
+                      telemetry::kHopTypeNames[to_integer(hop.type)], to_integer(hop.peer.relay),
+                      to_integer(hop.peer.member), to_seconds(cluster.world.get_time()),
+                      verdict.detail.current.count.lost));
     }
   }
   if (cluster.world.get_time() + kPollInterval > end_time) return;

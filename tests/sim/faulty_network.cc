@@ -142,6 +142,18 @@ void FaultyNetwork::record_drop(const SocketAddress& source, size_t to) {
   drop_times_[{get_host(source), to}] = world_.get_time();
 }
 
+bool FaultyNetwork::has_rule(size_t from, size_t to, SimTime time) const {
+  const auto applies = [&](const NetworkRule& rule) {
+    return rule.sources[from] && rule.destinations[to] &&
+           (rule.duplication_chance == 0 ||
+            rule.loss_chance + rule.corruption_chance + rule.delay_chance > 0);
+  };
+  return std::ranges::any_of(rules_, applies) ||
+         std::ranges::any_of(removed_rules_, [&](const auto& entry) {
+           return entry.first >= time && applies(entry.second);
+         });
+}
+
 bool FaultyNetwork::has_drop(size_t from, size_t to, SimTime time) const {
   const auto entry = drop_times_.find({from, to});
   return entry != drop_times_.end() && entry->second >= time;

@@ -47,7 +47,13 @@ class FaultyNetwork final : public Network {
   // the fallback profile always have their rate.
   void set_home_link_limits(size_t host, bool is_limited);
   RuleHandle add_rule(const NetworkRule& rule) { return rules_.insert(rules_.end(), rule); }
-  void remove_rule(RuleHandle rule) { rules_.erase(rule); }
+  void remove_rule(RuleHandle rule) {
+    removed_rules_.emplace_back(world_.get_time(), *rule);
+    rules_.erase(rule);
+  }
+  // Whether a rule that does more than duplicate datagrams from host `from` to host `to` has
+  // existed at or after `time`.
+  bool has_rule(size_t from, size_t to, SimTime time) const;
 
   void send_datagram(size_t host, uint16_t port, const SocketAddress& destination,
                      ByteView bytes) override;
@@ -103,6 +109,7 @@ class FaultyNetwork final : public Network {
   std::function<void(Bytes&)> rewrite_;
   std::vector<Host> hosts_;
   std::list<NetworkRule> rules_;
+  std::vector<std::pair<SimTime, NetworkRule>> removed_rules_;
   // The latest drop, by source and destination host.
   std::map<std::pair<size_t, size_t>, SimTime> drop_times_;
   // When the latest datagram leaves a bottleneck, by the same key.

@@ -48,6 +48,25 @@ SimulationResult run_seed(const Options& options, uint64_t seed) {
   return result;
 }
 
+struct CheckCounts {
+  size_t seed_count = 0;
+  size_t exercised_count = 0;
+};
+
+// A check with nothing to measure passes. Returns how many had that in most of their seeds.
+size_t report_unexercised_checks(const std::map<std::string, CheckCounts>& check_counts) {
+  constexpr size_t kMinSeedCount = 10;
+  size_t count = 0;
+  for (const auto& [name, counts] : check_counts) {
+    if (counts.seed_count < kMinSeedCount || 2 * counts.exercised_count > counts.seed_count)
+      continue;
+    fmt::print("{} was measured in only {} of {} seeds\n", name, counts.exercised_count,
+               counts.seed_count);
+    ++count;
+  }
+  return count;
+}
+
 int run_batch(const Options& options) {
   std::mutex mutex;
   std::atomic<bool> has_expected_failure = false;
@@ -57,6 +76,7 @@ int run_batch(const Options& options) {
   size_t request_count = 0;
   std::map<Profile, std::vector<double>> gaps_ms;
   std::vector<double> load_ratios;
+  std::map<std::string, CheckCounts> check_counts;
   history::run_in_parallel(options.job_count, options.seed_count, [&](size_t index) {
     if (has_expected_failure) return;
     const uint64_t seed = options.first.seed + index;
@@ -65,6 +85,10 @@ int run_batch(const Options& options) {
     const SimulationResult result = run_seed(options, seed);
     const std::lock_guard lock(mutex);
     ++run_count;
+    for (const auto& [name, is_exercised] : result.exercised_checks) {
+      ++check_counts[name].seed_count;
+      check_counts[name].exercised_count += is_exercised ? 1 : 0;
+    }
     failure_count += result.failures.empty() ? 0 : 1;
     fault_count += result.fault_count;
     request_count += result.request_count;
@@ -105,7 +129,7 @@ int run_batch(const Options& options) {
              run_count, options.first.seed, fault_count, request_count);
   if (!options.expected_failure.empty()) return has_expected_failure ? 0 : 1;
   if (failure_count > 0) fmt::print("replay one with: listcast-sim --seed N --trace\n");
-  return failure_count > 0 ? 1 : 0;
+  return report_unexercised_checks(check_counts) + failure_count > 0 ? 1 : 0;
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ Process::Process(World& world, Network& network, std::string name, size_t site)
 void Process::start_process() {
   world_.print_trace("{} starts", name_);
   state_ = State::kRunning;
-  ++start_count_;
+  if (start_count_++ > 0) run_start_time_ = world_.get_time();
   create_core();
   update_timer();
 }
@@ -50,6 +50,7 @@ void Process::pause_process() {
 void Process::resume_process() {
   world_.print_trace("{} resumes", name_);
   state_ = State::kRunning;
+  run_start_time_ = world_.get_time();
   if (world_.draw_chance(0.5)) handle_timeout();
   for (const auto& input : std::exchange(paused_inputs_, {})) input();
   update_timer();

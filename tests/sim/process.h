@@ -27,6 +27,7 @@ class Process {
   size_t get_host() const { return host_; }
   size_t get_site() const { return site_; }
   bool is_running() const { return state_ == State::kRunning; }
+  bool has_run_since(SimTime time) const { return is_running() && run_start_time_ < time; }
   bool is_paused() const { return state_ == State::kPaused; }
   TimePoint read_clock() const { return boot_time_ + world_.get_time(); }
   // Adds it to the target of a recorded fault.
@@ -84,6 +85,8 @@ class Process {
   size_t site_;
   size_t host_;
   State state_ = State::kDead;
+  // Of a restart or a resumption.
+  SimTime run_start_time_ = SimTime::min();
   uint64_t start_count_ = 0;
   TimePoint boot_time_;
   WallTime wall_clock_origin_;

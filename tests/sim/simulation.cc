@@ -76,7 +76,8 @@ void add_expectations(Plan& plan) {
   expect.push_back({"P8", kRefusedJoinAppliedCount, Comparison::kEqual, 0});
   const lab::Window settled{to_seconds(plan.settle_end), to_seconds(plan.media_end)};
   expect.push_back({"recovery", kDeliveryRatio, Comparison::kAtLeast, 1, settled});
-  add_roster_delay_expectation(plan);
+  // That profile makes no request.
+  if (plan.profile != Profile::kDisturbance) add_roster_delay_expectation(plan);
   if (plan.profile == Profile::kMixedFaults) return;
 
   const lab::Window run{0, settled.to_s};
@@ -105,6 +106,12 @@ void add_expectations(Plan& plan) {
     const double recovery_s = to_seconds(plan.single_fault_end + kDisturbanceRecoveryTime);
     expect.push_back(
         {"Q5", kDeliveryRatio, Comparison::kAtLeast, 1, lab::Window{recovery_s, settled.to_s}});
+    expect.push_back({"Q5 audio",
+                      kDeliveryRatio,
+                      Comparison::kAtLeast,
+                      1,
+                      lab::Window{to_seconds(plan.single_fault_end + 2s), settled.to_s},
+                      {.stream = lab::Stream::kAudio}});
   } else if (plan.profile == Profile::kDirectoryFaults) {
     expect.push_back({"P8", kDeliveryRatio, Comparison::kAtLeast, 1, run});
   }
@@ -171,13 +178,19 @@ void check_promises(Cluster& cluster, const Plan& plan, SimulationResult& result
   check_source_leaves(model, world);
   if (plan.profile == Profile::kFallback)
     result.max_uplink_load_ratio = check_fallback_traffic(cluster, plan);
-  if (plan.profile == Profile::kDisturbance) check_disturbance_traffic(cluster, plan);
+  if (plan.profile == Profile::kDisturbance) {
+    // A stall can start a fallback.
+    check_fallback_traffic(cluster, plan);
+    check_disturbance_traffic(cluster, plan);
+  }
   for (const auto& check :
        lab::check::check_history(plan.scenario, world.get_history(), 1).checks) {
     if (check.metric == kDeliveryGapMaxMs && check.value > result.max_gap_ms) {
       result.max_gap_ms = check.value.value_or(0);
       result.max_gap_evidence = check.evidence;
     }
+    result.exercised_checks[fmt::format("{} {}", check.promise, get_name(check.metric))] |=
+        check.status == lab::check::Status::kPass || check.status == lab::check::Status::kFail;
     if (check.status != lab::check::Status::kFail) continue;
     world.add_failure(fmt::format("{} {}: {:g}; {}", check.promise, get_name(check.metric),
                                   check.value.value_or(0), check.evidence));

@@ -26,6 +26,8 @@ struct SimulationResult {
   Profile profile = Profile::kMixedFaults;
   std::vector<std::string> failures;  // Each starts with the promise that it breaks.
   uint64_t traffic_hash = 0;          // Equal for equal options.
+  // By promise and metric: whether any of its checks had something to measure.
+  std::map<std::string, bool> exercised_checks;
   size_t fault_count = 0;
   size_t request_count = 0;
   double max_gap_ms = 0;  // With the profiles that limit it.

@@ -79,7 +79,7 @@ double check_fallback_traffic(Cluster& cluster, const Plan& plan) {
     const Peak peak = find_peak(cluster.network, {&client}, start_time, plan.media_end);
     const double ratio = 8e-6 * peak.byte_count / (link.up_mbps * to_seconds(kPeriod));
     max_ratio = std::max(max_ratio, ratio);
-    check_mean_load(cluster, plan, client, link);
+    if (plan.profile == Profile::kFallback) check_mean_load(cluster, plan, client, link);
     if (ratio <= 1) continue;
     cluster.world.add_failure(
         fmt::format("C5: {} offered {:.3f} times its uplink of {} Mbps in the 2 s before {:.2f} s; "

@@ -4,6 +4,7 @@
 
 #include "tests/sim/faults.h"
 #include "tests/sim/simulation.h"
+#include "tests/support/known_issue.h"
 
 namespace listcast::sim {
 namespace {
@@ -27,7 +28,7 @@ void run_script(Profile profile, uint64_t seed_count, const std::function<void(P
     };
     const SimulationResult result = run_simulation(
         {.seed = seed, .edit_plan = prepare_plan, .schedule_faults = schedule_faults});
-    EXPECT_THAT(result.failures, testing::IsEmpty()) << "seed " << seed;
+    EXPECT_THAT(result.failures, ::testing::IsEmpty()) << "seed " << seed;
   }
 }
 
@@ -120,6 +121,27 @@ TEST(ScriptedTest, MembersMeetOnOneRelayWhenTheOnlyTwoSitesAreCut) {
                                false, 10s);
     });
   });
+}
+
+TEST(ScriptedTest, KnownIssueCutBetweenDistantSitesIsBypassedWithinOneSecond) {
+  const auto edit_plan = [](Plan& plan) {
+    use_two_sites(plan, 170, 2, 2);
+    plan.scenario.sites.push_back({"s2", "region", 2});
+    plan.scenario.inter_site_one_way_delay_ms = {
+        {0.25, 170, 170}, {170, 0.25, 170}, {170, 170, 0.25}};
+  };
+  const auto schedule_cuts = [](Cluster& cluster, Faults& faults) {
+    for (const auto& [time, duration] : {std::pair(2s, 480ms), std::pair(5s, 4000ms)}) {
+      cluster.world.schedule_at(time, [&, cut_duration = duration] {
+        faults.partition_network({&get_relay(cluster, 1), &get_relay(cluster, 2)},
+                                 {&get_relay(cluster, 3), &get_relay(cluster, 4)}, false,
+                                 cut_duration);
+      });
+    }
+  };
+  run_script(Profile::kSiteFaults, 3, edit_plan, schedule_cuts);
+  testing::expect_known_issue(
+      [&] { run_script(Profile::kRelayFaults, 3, edit_plan, schedule_cuts); });
 }
 
 TEST(ScriptedTest, FailoverPassesDistantStandbyThatDiedUnnoticed) {
