@@ -3,6 +3,16 @@
 #include "client/common/timing_profile.h"
 
 namespace listcast::client {
+namespace {
+
+bool has_one_ip_version(const cluster::ClusterConfig& cluster) {
+  const auto is_ipv4 = [](const auto& node) { return node.client_address.advertised.is_ipv4(); };
+  const size_t ipv4_count = std::ranges::count_if(cluster.relays, is_ipv4) +
+                            std::ranges::count_if(cluster.directories, is_ipv4);
+  return ipv4_count == 0 || ipv4_count == cluster.relays.size() + cluster.directories.size();
+}
+
+}  // namespace
 
 void LocatorPublisher::set_saved_locators(const membership::Locators& locators) {
   locators_ = locators;
@@ -132,6 +142,8 @@ bool LocatorPublisher::republish_address(TimePoint now, const membership::Member
   if (now < republication_time_) return false;
   republication_time_ = kNever;
   unreachable_peers_ = unreachable_peers;
+  // The directory's IP version might replace one in which other peers are reachable.
+  if (!has_one_ip_version(attachments_.get_cluster())) return false;
   request_address_update(now);
   return true;
 }

@@ -81,6 +81,7 @@ class AttachmentSet {
   TimePoint get_next_deadline() const { return next_deadline_; }
 
   const membership::Locators& get_locators() const { return locators_; }
+  const cluster::ClusterConfig& get_cluster() const { return topology_->get_config(); }
   const PathPlan& get_plan() const { return plan_; }
   // While no relay is reachable, the session of the last primary. Null before the first ticket.
   link::Session* get_primary_session() const { return get_primary().find_session(); }

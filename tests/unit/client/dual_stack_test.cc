@@ -25,5 +25,24 @@ TEST_P(DualStackTest, MembersWhoseRelaysHaveDifferentIpVersionsFallBack) {
   }
 }
 
+TEST_P(DualStackTest, UnreachableMemberChangesNoOtherPairsIpVersion) {
+  for (const size_t site : {4, 4, 4}) add_participant(site);
+  kill_site(0);
+  start_call({});
+  rebind_nat(participants_[1]);
+  run_for(5s);
+  Participant& stranded = participants_[0];
+  stranded.is_cut_off_from_relays = true;
+  run_for(3s);
+  participants_[2].port.is_stopped = true;
+  run_for(5s);
+  for (const double loss_ratio : {1, 0}) {
+    stranded.uplink.loss_ratio = stranded.downlink.loss_ratio = loss_ratio;
+    run_for(500ms);
+  }
+  measure_for(3s);
+  EXPECT_EQ(summarize_flow(participants_[1], stranded, kAudio).delivery_ratio, 1);
+}
+
 }  // namespace
 }  // namespace listcast::client
