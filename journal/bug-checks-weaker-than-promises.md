@@ -9,11 +9,10 @@
   before any relay failed; that is the exemption above. Seed 1338: 1.039 times a 2 Mbps uplink in the 2 s around the relays' return.
 - **Tests.** `MeasuresMemberThatReachesOnlyAnUpdatedMember`, `MeasuresGapThatNeverEndsAndSkipsSlowVideo`, `sim.batch`.
 
-## Rows 2.1, 2.7, 3.1 and 3.9
+## Rows 2.1, 3.1 and 3.9
 
 | Row | Now | What it found |
 |---|---|---|
 | 2.1 | `disturbance` seeds check C5's peak, and that no audio is lost from 2 s after the end. Video still has 6 s. | Nothing in 348 seeds |
-| 2.7 | Simulated relays report their discards as `discard_sample`, which counts only under a scenario's cap. | Nothing in the scenario tests |
 | 3.1 | The seeds judge every kind of verdict. One that is no `loss` needs a drop, a network fault or a stopped end on that hop. | Nothing in 1,000 seeds |
 | 3.9 | A batch fails if a check measured nothing in half of its seeds. | `disturbance` seeds make no request, so their P2 check could not fail. It is removed. |

@@ -28,6 +28,7 @@ class QueueDelayLimit {
   absl::flat_hash_map<std::pair<MemberId, TrackId>, FrameSizes> frame_sizes_;
   // The sum of FrameSizes::largest, since requested keyframes arrive together.
   size_t burst_size_ = 0;
+  bool has_oversized_frame_ = false;
   Duration limit_ = link::kDefaultMaxQueueDelay;
 };
 

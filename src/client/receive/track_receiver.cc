@@ -16,6 +16,9 @@ constexpr Duration kPauseMargin = kMaxRepairDuration / 4;
 // After its first attempts, a receiver with a stale picture asks a paused source this rarely,
 // because each request costs all receivers a keyframe.
 constexpr Duration kMinRetryDelay = 3s;
+constexpr Duration kMaxRetryDelay = 15s;
+// Keeps the packets that are sent in vain at about 300 kbps.
+constexpr Duration kRetryDelayPerPacket = 30ms;
 // Keyframes that never arrive whole take at most the inverse of this share of the path's time.
 constexpr int kRetryDelayFrameRatio = 5;
 
@@ -94,6 +97,7 @@ void TrackReceiver::handle_timeout(TimePoint now, std::vector<RepairMessage>& re
     }
   }
   if (now < get_keyframe_deadline()) return;
+  if (estimate_frame_duration() > kMaxRepairDuration) slow_frame_time_ = now;
   if (spare_request_count_ > 0) {
     --spare_request_count_;
     ++used_request_count_;
@@ -122,11 +126,26 @@ void TrackReceiver::measure_frame_interval(TimePoint now, const PacketHeader& he
     // A longer interval is a pause of the track, and does not predict the next one.
     frame_interval_ += (std::min(now - arrival_time_, kAudioRepairDuration) - frame_interval_) / 8;
   }
-  if (is_frame_complete_ || now - kPauseMargin > arrival_time_) frame_start_time_ = now;
+  if (is_frame_complete_ || now - kPauseMargin > arrival_time_) {
+    frame_start_time_ = now;
+    frame_start_sequence_ = header.sequence;
+  }
   if (now - frame_start_time_ > kMaxRepairDuration) slow_frame_time_ = now;
   end_sequence_ = header.sequence + 1;
   is_frame_complete_ = header.flags.is_end_of_frame;
   arrival_time_ = now;
+}
+
+int64_t TrackReceiver::count_missing_tail() const {
+  return std::min(pause_sequence_ - std::min(pause_sequence_, end_sequence_),
+                  kMaxRepairPacketCount);
+}
+
+Duration TrackReceiver::estimate_frame_duration() const {
+  if (!has_started()) return 0ns;
+  const uint64_t count = end_sequence_ - frame_start_sequence_;
+  return from_seconds(to_seconds(arrival_time_ - frame_start_time_) *
+                      (count + count_missing_tail()) / count);
 }
 
 // A silence before the first held packet was an outage if many packets are missing, and a pause of
@@ -180,10 +199,12 @@ TimePoint TrackReceiver::get_keyframe_deadline() const {
     return arrival_time_;
   if (!needs_keyframe_ && end_sequence_ >= pause_sequence_) return kNever;
   TimePoint repeat_time = keyframe_repeat_time_;
-  if (spare_request_count_ == 0) {
+  if (spare_request_count_ == 0 ||
+      (used_request_count_ > 0 && estimate_frame_duration() > kMinRetryDelay)) {
     if (pause_sequence_ == 0) return kNever;
-    repeat_time +=
-        std::max(kMinRetryDelay, kRetryDelayFrameRatio * (arrival_time_ - frame_start_time_));
+    repeat_time += std::clamp(std::max(kRetryDelayFrameRatio * estimate_frame_duration(),
+                                       count_missing_tail() * kRetryDelayPerPacket),
+                              kMinRetryDelay, kMaxRetryDelay);
   }
   return std::max(repeat_time, std::max(pause_time_, arrival_time_) + kPauseMargin);
 }

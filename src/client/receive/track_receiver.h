@@ -51,6 +51,10 @@ class TrackReceiver final : private ReorderBuffer::Output {
   }
   void detect_longer_path(TimePoint now, uint64_t sequence);
   void measure_frame_interval(TimePoint now, const PacketHeader& header);
+  // The packets between the newest one and the pause.
+  int64_t count_missing_tail() const;
+  // How long the newest frame would have taken with them.
+  Duration estimate_frame_duration() const;
   // When the first missing packet should have arrived.
   TimePoint estimate_due_time() const;
   Duration get_resumption_wait(TimePoint arrival_time) const;
@@ -79,6 +83,7 @@ class TrackReceiver final : private ReorderBuffer::Output {
   bool is_frame_complete_ = false;
   // When the newest frame began to arrive.
   TimePoint frame_start_time_;
+  uint64_t frame_start_sequence_ = 0;
   TimePoint slow_frame_time_ = TimePoint::min();
   Duration frame_interval_{};
   // When an arriving packet last advanced the delivery.

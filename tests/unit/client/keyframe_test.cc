@@ -1,4 +1,5 @@
 // Whatever makes a video undecodable leads to a keyframe request, also with a static source.
+#include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -126,6 +127,27 @@ TEST_P(KeyframeTest, RequestsAreRareIfAKeyframeExceedsTheLongestQueueDelay) {
   send_frame(true, keyframe_packet_count_);
   run_source(30s);
   EXPECT_LE(get_presenter().keyframe_request_count, 2 * link::kAttemptCount);
+}
+
+TEST_P(KeyframeTest, KeyframeThatCannotFitOccupiesTheDownlinkOnlyBriefly) {
+  get_viewer().downlink = {.bits_per_second = 1.5e6, .queue_limit = 100ms};
+  keyframe_packet_count_ = 550;
+  send_frame(true, keyframe_packet_count_);
+  run_source(30s);
+  for (const auto& delivery : get_viewer().get_flow(get_presenter(), kScreen).deliveries)
+    ASSERT_LT(delivery.receive_time - delivery.send_time, 2s);
+}
+
+TEST_P(KeyframeTest, KnownIssueLargeSlidesReachAVerySlowDownlink) {
+  get_viewer().downlink = {.bits_per_second = 0.5e6, .queue_limit = 100ms};
+  testing::expect_known_issue([&] {
+    for (const size_t packet_count : {62, 100, 100, 100}) {
+      keyframe_packet_count_ = packet_count;
+      send_frame(true, packet_count);
+      run_source(20s);
+      expect_current_picture(get_viewer());
+    }
+  });
 }
 
 TEST_P(KeyframeTest, KeyframeTakesTwoSecondsOnTheDownlink) {
