@@ -30,3 +30,18 @@ One byte to each peer every 25 s: in a call of five, 16 more datagrams in 100 s 
 The check of the primary now replaces a keepalive, which lowers the total from 113 to 103. Under 100 is impossible for every call size: P2 after a NAT rebinding needs over 50
 keepalives, each relay expects a check every 10 s (20 for the standbys), the directory 7 polls, and a mapping timeout of 30 s at least 3.3 per peer. That is 114 in a call of
 twelve. A pinhole cannot be refreshed from the other side, since a filtering NAT drops what it has no mapping for.
+
+## Standby checks as keepalives: dropped
+
+An answered check of a standby cancelled a keepalive. The checks followed the primary's in turn, each a round trip early, so that a dead or distant standby delayed no keepalive.
+
+| Datagrams in 100 s, simulated | Call of 3 | 5 | 9 | 12 |
+|---|---|---|---|---|
+| Checks in turn | 80 | 88 | 103 | 115 |
+| Checks at their old times | 94 | 103 | 118 | 131 |
+
+The second form also broke P2 once in a sweep of rebindings, probably because a standby's new handshake hid the new address. The first still left large calls above 100.
+It lowered the usual count from which `IdleMembersSendLittleMoreAfterASiteLossAndMeetAJoiner` takes its limit, which then failed 18 of 199 seeds instead of 3. Two cases of `HomeLinkTest`
+failed with it too, and were not traced. That is too much risk for a few datagrams.
+
+`AudioOnTwoPathsHasNoGap` fails 2 of 199 seeds with and without it: a keyframe that is lost in the failover is repaired too slowly.
