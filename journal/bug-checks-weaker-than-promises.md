@@ -14,5 +14,5 @@
 | Row | Now | What it found |
 |---|---|---|
 | 2.1 | `disturbance` seeds check C5's peak, and that no audio is lost from 2 s after the end. Video still has 6 s. | Nothing in 348 seeds |
-| 3.1 | The seeds judge every kind of verdict. One that is no `loss` needs a drop, a network fault or a stopped end on that hop. | Nothing in 1,000 seeds |
+| 3.1 | The seeds judge every kind of verdict. One that is no `loss` needs a drop, a network fault or a stopped end on that hop. | Of 2,500 seeds, 1240346 (`congestion` on a downlink without drops) and 1240620 (`slow` behind a shared bottleneck). Both are open, with no fix tried. |
 | 3.9 | A batch fails if a check measured nothing in half of its seeds. | `disturbance` seeds make no request, so their P2 check could not fail. It is removed. |

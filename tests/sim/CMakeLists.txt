@@ -26,6 +26,10 @@ foreach(seed 1204151 1204403)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure C5)
 endforeach()
 add_test(NAME sim.seed_799 COMMAND listcast-sim --seed 799 --expect-failure P5)
+# A known issue (README.md): a false `congestion` and a false `slow` verdict.
+foreach(seed 1240346 1240620)
+  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure P7)
+endforeach()
 add_test(NAME sim.replay COMMAND listcast-sim --seed 1000 --count 12 --check-replay)
 
 # Each planted bug must make some seed fail with the promise that it breaks.
