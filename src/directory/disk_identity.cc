@@ -25,11 +25,12 @@ bool is_id_spreading(const DiskClaim& left, const DiskClaim& right) {
          right.is_upgrading();
 }
 
-// Whether `claim` shows that the disk of `own_claim`, which has no recovered shard, is not of its
-// directory, or is a backup from before the id was drawn.
+// Whether `claim` indicates that the disk of `own_claim`, which has no recovered shard, is not of
+// its directory, or is a backup from before the id was drawn.
 bool contradicts_id(const DiskClaim& claim, const DiskClaim& own_claim) {
-  return claim.directory_id() != 0 && claim.directory_id() != own_claim.directory_id() &&
-         !is_id_spreading(claim, own_claim);
+  return claim.directory_id() != own_claim.directory_id() && !is_id_spreading(claim, own_claim) &&
+         (claim.directory_id() != 0 || is_recovered(claim) ||
+          claim.state() == DiskClaim::UNRECOVERED);
 }
 
 NodeIndex find_first_replica(const Placement& placement) {
@@ -62,7 +63,6 @@ DiskClaim DiskIdentity::make_claim() const {
   DiskClaim claim;
   claim.set_directory_id(directory_id_);
   claim.set_is_upgrading(is_upgrading_);
-  claim.set_is_incomplete(is_incomplete_);
   claim.set_has_pending_write(is_upgrading_ && durable_version_ != version_);
   if (is_blank_ ||
       (context_.shards.empty() && std::ranges::all_of(context_.other_shards, is_empty))) {
@@ -105,15 +105,15 @@ bool DiskIdentity::apply_claims() {
   }
   const size_t node_count = peers_.size() - (placement.removed_node ? 1 : 0);
   for (const DiskClaim& witness : claims) {
+    // Unless one of them votes, the disks without an id may all be backups of this directory.
+    if (witness.directory_id() == 0 && !is_recovered(witness)) continue;
     const size_t witness_count = std::ranges::count_if(claims, [&](const DiskClaim& other) {
       return other.directory_id() == witness.directory_id() && contradicts_id(other, own_claim);
     });
     if (witness_count <= node_count / 2) continue;
     if (!has_only_copies) {
-      // A disk without an id may be this directory's last copy of a shard.
-      is_foreign_ |= own_claim.state() == DiskClaim::UNRECOVERED &&
-                     (directory_id_ != 0 || is_replaceable(witness.directory_id()));
-    } else if (!is_blank_) {
+      is_foreign_ |= own_claim.state() == DiskClaim::UNRECOVERED;
+    } else if (!is_blank_ && witness.directory_id() != 0) {
       // No peer could replace this disk's data, and none can receive it.
       directory_id_ = witness.directory_id();
       return true;
@@ -134,9 +134,9 @@ bool DiskIdentity::apply_claims() {
         (claims.size() + 1 >= node_count && std::ranges::all_of(claims, has_stored_id));
     return is_upgrade_complete && has_stored_id(own_claim) && std::exchange(is_upgrading_, false);
   }
-  const auto has_data = [](const DiskClaim& claim) { return claim.state() != DiskClaim::BLANK; };
+  const auto is_used = [](const DiskClaim& claim) { return claim.state() != DiskClaim::BLANK; };
   // The directory has no id yet, and this disk may share no shard with a donor.
-  if (is_blank_ && claims.size() + 1 >= node_count && std::ranges::any_of(claims, has_data) &&
+  if (is_blank_ && claims.size() + 1 >= node_count && std::ranges::any_of(claims, is_used) &&
       std::ranges::none_of(claims, &DiskClaim::directory_id)) {
     is_blank_ = false;
     return is_upgrading_ = true;
@@ -148,16 +148,6 @@ bool DiskIdentity::apply_claims() {
   return true;
 }
 
-bool DiskIdentity::is_replaceable(uint64_t directory_id) const {
-  return std::ranges::all_of(context_.shards, [&](const Shard& shard) {
-    return std::ranges::any_of(shard.nodes, [&](NodeIndex node) {
-      const Peer& peer = peers_[node];
-      return context_.now < peer.expiry_time && peer.claim.directory_id() == directory_id &&
-             !peer.claim.is_incomplete();
-    });
-  });
-}
-
 uint64_t DiskIdentity::select_id(const std::vector<DiskClaim>& claims, size_t node_count) const {
   const DiskClaim own_claim = make_claim();
   const bool has_all_claims = claims.size() + 1 >= node_count;
@@ -165,23 +155,21 @@ uint64_t DiskIdentity::select_id(const std::vector<DiskClaim>& claims, size_t no
     const uint64_t id = claim.directory_id();
     if (id == 0 || claim.has_pending_write()) continue;
     if (is_id_spreading(claim, own_claim)) return id;
+    const auto count_claims = [&](uint64_t directory_id, DiskClaim::State state) -> size_t {
+      return std::ranges::count_if(claims, [&](const DiskClaim& other) {
+        return other.directory_id() == directory_id && other.state() == state;
+      });
+    };
     const size_t holder_count = std::ranges::count(claims, id, &DiskClaim::directory_id);
-    const size_t blank_count = std::ranges::count_if(claims, [](const DiskClaim& other) {
-      return other.directory_id() == 0 && other.state() == DiskClaim::BLANK;
-    });
+    const size_t blank_count = count_claims(0, DiskClaim::BLANK);
     if (is_blank_or_recovered(own_claim) && (is_recovered(claim) || holder_count > node_count / 2))
       return id;
-    // No disk with the id is known to be current, as after a restore of all nodes.
-    const bool is_undisputed = std::ranges::all_of(claims, [&](const DiskClaim& other) {
-      return other.state() != DiskClaim::UNKNOWN &&
-             (other.directory_id() == id || other.directory_id() == 0);
-    });
-    const bool could_be_foreign = holder_count + blank_count > node_count / 2 && is_replaceable(id);
-    // A disk that has never needed all its peers is current, so the other one is the backup.
-    if (is_recovered(own_claim) && std::ranges::none_of(context_.shards, &Shard::restore_time_ms))
-      continue;
-    if (has_all_claims && is_undisputed &&
-        (is_blank_or_recovered(own_claim) || !could_be_foreign)) {
+    // No disk is known to be current, as when power fails while the id spreads.
+    const bool is_undisputed =
+        holder_count + blank_count + count_claims(0, DiskClaim::UNRECOVERED) == claims.size();
+    const bool could_be_foreign = holder_count + blank_count > node_count / 2;
+    if (has_all_claims && is_undisputed && !is_recovered(own_claim) &&
+        (own_claim.state() == DiskClaim::BLANK || !could_be_foreign)) {
       return id;
     }
   }

@@ -32,7 +32,7 @@ class DiskIdentity {
   bool observe_donor(NodeIndex node);
   // Whether no directory has used the disk.
   bool is_blank() const { return is_blank_; }
-  // See DiskClaim.
+  // Whether the disk was blank, and has yet to recover some of its shards.
   bool is_incomplete() const { return is_incomplete_; }
   // False for a peer that has not been heard, or runs a release before 0.5.0.
   bool has_claim(NodeIndex node) const {
@@ -51,18 +51,16 @@ class DiskIdentity {
   };
 
   bool apply_claims();
-  // Whether each local shard has another replica with data of that directory.
-  bool is_replaceable(uint64_t directory_id) const;
   // Returns the id that a disk without one takes, or 0.
   uint64_t select_id(const std::vector<proto::DiskClaim>& claims, size_t node_count) const;
 
   const NodeContext& context_;
   uint64_t directory_id_ = 0;
   bool is_blank_ = true;
+  bool is_incomplete_ = true;
   bool is_foreign_ = false;
   // See DiskClaim.
   bool is_upgrading_ = false;
-  bool is_incomplete_ = true;
   // Counts the identity's changes. The latest batch and the latest completed one have the other
   // two.
   uint64_t version_ = 0;

@@ -60,6 +60,13 @@ class DiskIdentityTest : public PlacementFixture {
     disk.entries["node"] = old_node.SerializeAsString();
   }
 
+  // As if the node had run 0.4.0 until now.
+  void restart_without_id(size_t node) {
+    kill_node(node);
+    downgrade_disk(nodes[node].disk);
+    start_node(node);
+  }
+
   // Saves calls in a new cluster, and returns its disks as 0.4.0
   // would have left them. All nodes are stopped.
   std::vector<StoredState> create_disks_of_earlier_release(uint32_t node_count,
@@ -77,20 +84,33 @@ class DiskIdentityTest : public PlacementFixture {
     return disks;
   }
 
-  void check_all_calls_exist(bool allows_archives = false) {
+  int count_existing_calls() {
+    int call_count = 0;
+    for (int index = 0; index < kCallCount; ++index) {
+      const std::string name = std::to_string(index);
+      const auto result = run_admin_request(get_node(0, name), {AdminRequest::Action::kShow, name});
+      call_count += result.roster.members.empty() ? 0 : 1;
+    }
+    return call_count;
+  }
+
+  void check_all_disks_have_one_id() {
+    for (const TestNode& node : nodes)
+      EXPECT_TRUE(wait_until([&] { return !parse_stored_node(node.disk).is_upgrading(); }, 5s));
+    const uint64_t directory_id = parse_stored_node(nodes[0].disk).directory_id();
+    EXPECT_NE(directory_id, 0);
+    for (const TestNode& node : nodes)
+      EXPECT_EQ(parse_stored_node(node.disk).directory_id(), directory_id);
+  }
+
+  void check_all_calls_exist() {
     ASSERT_NO_FATAL_FAILURE(wait_until_all_available());
     for (int index = 0; index < kCallCount; ++index) {
       const std::string name = std::to_string(index);
       ASSERT_THAT(read_identities(get_node(0, name), name), ElementsAre("alice"));
     }
-    for (const TestNode& node : nodes)
-      EXPECT_TRUE(wait_until([&] { return !parse_stored_node(node.disk).is_upgrading(); }, 5s));
-    const uint64_t directory_id = parse_stored_node(nodes[0].disk).directory_id();
-    EXPECT_NE(directory_id, 0);
-    for (const TestNode& node : nodes) {
-      EXPECT_EQ(parse_stored_node(node.disk).directory_id(), directory_id);
-      EXPECT_TRUE(allows_archives || node.archive_count == 0);
-    }
+    check_all_disks_have_one_id();
+    for (const TestNode& node : nodes) EXPECT_EQ(node.archive_count, 0);
   }
 
   // Leaves node 0 rolled back with its restart marker, and bob on node 1 alone. All are stopped.
@@ -289,7 +309,7 @@ TEST_P(RandomUpgradeTest, EndsWithOneIdAndEveryDisk) {
   check_all_calls_exist();
 }
 
-TEST_P(RandomUpgradeTest, RestoreOfBackupsFromBothReleasesLosesNoCall) {
+TEST_P(RandomUpgradeTest, RestoreOfBackupsFromBothReleasesBlocksNoNode) {
   SeededRandom faults(GetParam());
   const std::vector<StoredState> old_disks = create_disks_of_earlier_release(5 + GetParam() % 3);
   std::vector<StoredState> backups = copy_disks();
@@ -305,21 +325,152 @@ TEST_P(RandomUpgradeTest, RestoreOfBackupsFromBothReleasesLosesNoCall) {
     run_for(faults.draw_duration(0ms, max_start_interval));
   }
   run_for(3s);
-  check_all_calls_exist(/*allows_archives=*/true);
+  ASSERT_NO_FATAL_FAILURE(wait_until_all_available());
+  check_all_disks_have_one_id();
+  for (int index = 0; index < kCallCount; ++index) {
+    const std::string name = std::to_string(index);
+    for (const size_t rank : {0, 1, 2}) {
+      const size_t node = get_node(rank, name);
+      // The next test shows the loss of a call whose replicas are all archived or empty.
+      if (nodes[node].archive_count > 0 || backups[node].entries.empty()) continue;
+      EXPECT_THAT(read_identities(node, name), ElementsAre("alice"));
+    }
+  }
+}
+
+TEST_F(DiskIdentityTest, KnownIssueRestoreOfBackupsFromBothReleasesLosesCalls) {
+  const std::vector<StoredState> old_disks = create_disks_of_earlier_release(7);
+  std::vector<StoredState> backups = copy_disks();
+  for (const size_t rank : {0, 1, 2})
+    backups[get_node(rank, "0")].entries = old_disks[get_node(rank, "0")].entries;
+  // Each node hears the majority with the id before it can recover.
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    if (parse_stored_node(backups[node]).directory_id() != 0) restore_disk(node, backups[node]);
+  }
+  for (const size_t rank : {0, 1, 2}) {
+    restore_disk(get_node(rank, "0"), backups[get_node(rank, "0")]);
+    run_for(1s);
+  }
+  ASSERT_NO_FATAL_FAILURE(wait_until_all_available());
+  const int call_count = count_existing_calls();
+  testing::expect_known_issue([&] { EXPECT_EQ(call_count, kCallCount); });
+}
+
+// Neither half of the nodes can show that the other half has foreign disks.
+TEST_F(DiskIdentityTest, KnownIssueRestoreOfEquallyManyBackupsFromBothReleasesBlocksNodes) {
+  const std::vector<StoredState> old_disks = create_disks_of_earlier_release(6);
+  const std::vector<StoredState> backups = copy_disks();
+  std::vector<size_t> blocked_nodes;
+  for (int index = 0; index < kCallCount && blocked_nodes.empty(); ++index) {
+    for (size_t node = 0; node < nodes.size(); ++node) kill_node(node);
+    for (const size_t rank : {0, 1, 2}) {
+      const size_t node = get_node(rank, std::to_string(index));
+      restore_disk(node, {old_disks[node].entries, false});
+    }
+    run_for(1s);
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      if (!nodes[node].replica) restore_disk(node, backups[node]);
+    }
+    run_for(8s);
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      if (!is_available(node) && parse_stored_node(nodes[node].disk).directory_id() != 0)
+        blocked_nodes.push_back(node);
+    }
+  }
+  testing::expect_known_issue([&] { EXPECT_THAT(blocked_nodes, ::testing::IsEmpty()); });
+  for (const size_t node : blocked_nodes) restore_disk(node, {});
+  check_all_calls_exist();
+}
+
+TEST_F(DiskIdentityTest, TwoBackupsOfAnEarlierReleaseDoNotOutvoteARebootedNode) {
+  start_cluster();
+  std::vector<StoredState> backups = copy_disks();
+  save_join("new");
+  run_for(1s);
+  for (size_t node = 0; node < nodes.size(); ++node) cut_power(node);
+  for (const size_t node : {1, 2}) {
+    downgrade_disk(backups[node]);
+    restore_disk(node, backups[node]);
+  }
+  start_node(0);
+  check_only_new_call_exists();
 }
 
 TEST_F(DiskIdentityTest, ForeignBackupOnTheLastNodeOfAnUpgradeIsNotMerged) {
-  const StoredState backup = rebuild_directory();
-  restore_disk(0, backup);
-  for (const size_t node : {1, 2}) {
-    kill_node(node);
-    downgrade_disk(nodes[node].disk);
-    start_node(node);
-  }
-  run_for(10s);
-  EXPECT_FALSE(is_available(0));
-  restore_disk(0, {});
+  restore_disk(0, rebuild_directory());
+  for (const size_t node : {1, 2}) restart_without_id(node);
   check_only_new_call_exists();
+}
+
+TEST_F(DiskIdentityTest, ForeignBackupIsNotMergedAfterAPowerLossInTheUpgrade) {
+  const StoredState backup = rebuild_directory();
+  restore_disks(copy_disks());
+  kill_node(0);
+  for (const size_t node : {1, 2}) restart_without_id(node);
+  run_for(2s);
+  restore_disk(0, backup);
+  check_only_new_call_exists();
+}
+
+// The other nodes have no id or have one, and all but one of them may reboot.
+TEST_P(RandomUpgradeTest, OneForeignBackupIsArchived) {
+  SeededRandom faults(GetParam());
+  const std::vector<StoredState> old_disks = create_disks_of_earlier_release(3 + GetParam() % 5);
+  const size_t foreign_node = faults() % nodes.size();
+  const bool is_upgrade = faults() % 2 == 0;
+  StoredState backup = copy_disks()[foreign_node];
+  if (!is_upgrade && faults() % 2 == 0) backup.entries = old_disks[foreign_node].entries;
+  restore_disks(std::vector<StoredState>(nodes.size()));
+  if (faults() % 2 == 0) restore_disks(copy_disks());
+  run_for(1s);
+  for (size_t node = 0; node < nodes.size(); ++node) kill_node(node);
+  network.delay = faults.draw_duration(1ms, 50ms);
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    if (is_upgrade) downgrade_disk(nodes[node].disk);
+    if (node != (foreign_node + 1) % nodes.size() && faults() % 3 == 0) cut_power(node);
+    if (node == foreign_node) nodes[node].disk = backup;
+    start_node(node);
+    run_for(faults.draw_duration(0ms, 500ms));
+  }
+  run_for(3s);
+  ASSERT_NO_FATAL_FAILURE(wait_until_all_available());
+  check_all_disks_have_one_id();
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    EXPECT_EQ(get_status(node).call_count, 0);
+    EXPECT_EQ(nodes[node].archive_count, node == foreign_node ? 1 : 0);
+  }
+}
+
+TEST_F(DiskIdentityTest, NodeThatMissedADowngradeAndTheNextUpgradeRecovers) {
+  start_cluster();
+  cut_power(2);
+  for (const size_t node : {0, 1}) restart_without_id(node);
+  save_join("new");
+  start_node(2);
+  check_only_new_call_exists();
+}
+
+TEST_F(DiskIdentityTest, ForeignBackupOfAnEarlierReleaseIsNotMergedBesideTwoEmptyDisks) {
+  const std::vector<StoredState> backups = create_disks_of_earlier_release(5);
+  for (size_t node = 0; node < nodes.size(); ++node) restore_disk(node, {});
+  wait_until_all_available();
+  run_for(2s);
+  for (const size_t rank : {0, 1}) restore_disk(get_node(rank), {});
+  restore_disk(get_node(2), {backups[get_node(2)].entries, false});
+  wait_until_all_available();
+  run_for(5s);
+  for (size_t node = 0; node < nodes.size(); ++node) EXPECT_EQ(get_status(node).call_count, 0);
+}
+
+// The claims equal those in TwoBackupsOfAnEarlierReleaseDoNotOutvoteARebootedNode.
+TEST_F(DiskIdentityTest, KnownIssueForeignBackupIsMergedWhenAllMachinesRebootInAnUpgrade) {
+  const StoredState backup = rebuild_directory();
+  for (size_t node = 0; node < nodes.size(); ++node) cut_power(node);
+  for (const size_t node : {1, 2}) restart_without_id(node);
+  restore_disk(0, backup);
+  wait_until_all_available();
+  const std::vector<std::string> identities = read_identities(1);
+  testing::expect_known_issue([&] { EXPECT_THAT(identities, ElementsAre("new")); });
 }
 
 TEST_F(DiskIdentityTest, UpgradedDirectoryRejectsAForeignBackupOfAnEarlierRelease) {

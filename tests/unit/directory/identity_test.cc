@@ -1,4 +1,5 @@
 // Kicks, limits and joins from several hosts, which all apply to an identity.
+#include "tests/support/known_issue.h"
 #include "tests/unit/directory/test_directory.h"
 
 namespace listcast::directory {
@@ -160,6 +161,18 @@ TEST_F(IdentityTest, KickRevokesAnIdentityThatARestoreHasLost) {
   run_for(2s);
   run_admin_request(0, {AdminRequest::Action::kKick, "call", "bob"});
   EXPECT_EQ(try_join(bob_token), RefusalReason::kNone);
+}
+
+// Empty disks look like a first start, after which a kick of an unknown identity revokes nothing.
+TEST_F(IdentityTest, KnownIssueRepeatedKickRevokesNothingAfterARestartFromEmptyDisks) {
+  start_cluster();
+  const std::string eve_token = make_token("eve");
+  ASSERT_EQ(try_join(eve_token), RefusalReason::kNone);
+  kick_member("eve");
+  restore_disks(std::vector<StoredState>(nodes.size()));
+  run_admin_request(0, {AdminRequest::Action::kKick, "call", "eve"});
+  const RefusalReason reason = try_join(eve_token);
+  testing::expect_known_issue([&] { EXPECT_EQ(reason, RefusalReason::kInvalidToken); });
 }
 
 TEST_F(IdentityTest, KickRevokesAPostdatedOrLongLivedTokenThatTheMemberUsedBeforeALeave) {
