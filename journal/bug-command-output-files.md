@@ -11,3 +11,6 @@
 | A C1 character in a token's name exited with 1 | An unmapped exception | Exit status 2 |
 
 Not changed: CLI11 reserves the argument `++`, so a call of that name needs `--` before it. **Cost:** none.
+
+**T25-6.** A second tester hung the new loop with a link to `missing/../` itself, kept the secrets behind a linked `keys.toml`, and got 8 from `+010`. The loop has the system's limit
+on links, the link's target is removed, and a sign is skipped. The last two cases were seen failing in the tests; the first only with the tester's script.

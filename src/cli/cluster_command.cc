@@ -72,7 +72,7 @@ class GenerateCommand final : public Command {
     try {
       cluster::save_cluster_config(cluster_file, config);
     } catch (const std::system_error&) {
-      std::filesystem::remove(keys_file);
+      std::filesystem::remove(std::filesystem::canonical(keys_file));
       throw;
     }
     print_summary(options_, cluster_file, config);

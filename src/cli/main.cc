@@ -87,8 +87,11 @@ void strip_leading_zeros(CLI::App& app) {
     const std::string type = option->get_type_name();
     if (!kIntegerTypeNames.contains(type.substr(0, type.find(':')))) continue;
     option->transform([](std::string text) {
-      while (text.size() > 1 && text[0] == '0' && text[1] >= '0' && text[1] <= '9')
-        text.erase(0, 1);
+      const size_t start = text.find_first_not_of(" \t+-");
+      while (start != std::string::npos && text[start] == '0' && text[start + 1] >= '0' &&
+             text[start + 1] <= '9') {
+        text.erase(start, 1);
+      }
       return text;
     });
   }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <sys/param.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -56,7 +57,10 @@ void write_text_file(const std::filesystem::path& path, std::string_view text,
                      std::filesystem::perms new_file_mode) {
   // Resolved, so that a symbolic link survives the rename.
   auto target = std::filesystem::weakly_canonical(std::filesystem::absolute(path));
-  while (std::filesystem::is_symlink(target)) {  // Its target does not exist yet.
+  // weakly_canonical stops at a link whose target does not exist yet.
+  for (int link_count = 0; std::filesystem::is_symlink(target); ++link_count) {
+    if (link_count == MAXSYMLINKS)
+      throw std::system_error(ELOOP, std::generic_category(), "cannot write " + path.string());
     target = std::filesystem::weakly_canonical(target.parent_path() /
                                                std::filesystem::read_symlink(target));
   }

@@ -451,7 +451,7 @@ void ClientService::handle_result(uint64_t client_id, uint64_t request_id, Reque
     response.set_ticket_credential(ticket.credential.data(), ticket.credential.size());
     response.set_ticket_secret(ticket.secret.data(), ticket.secret.size());
   }
-  if (kind == Request::JOIN || kind == Request::READ)
+  if (kind == Request::JOIN || kind == Request::READ || response.has_removal())
     return send_response(context_.now, client, response);
   send_acknowledgement(context_.now, client, std::move(response));
 }

@@ -248,5 +248,30 @@ TEST_P(RemovalTest, MemberOnALossyLinkAppliesEveryChangeWithinTwoSeconds) {
   testing::expect_known_issue([&] { EXPECT_EQ(late_count, 0); });
 }
 
+TEST_P(RemovalTest, BurstOfTheLargestRostersAppliesWithinTwoSecondsOnSlowLinks) {
+  add_participants(12, 3);
+  start_call({});
+  for (Participant& participant : participants_) {
+    participant.uplink.bits_per_second = 1e6;
+    participant.downlink.bits_per_second = 2e6;
+  }
+  SourceFilter filter;
+  for (char letter = 'a'; letter < 'm'; ++letter) {
+    run_for(500ms);
+    filter.identities.emplace_back(128, letter);
+    for (Participant& participant : participants_)
+      participant.core.set_source_filter(now(), filter);
+  }
+  run_for(1s);
+  uint64_t saved_version = 0;
+  for (const Participant& participant : participants_)
+    saved_version = std::max<uint64_t>(saved_version, participant.roster_version);
+  run_for(2s);
+  const auto late_count = std::ranges::count_if(participants_, [&](const Participant& participant) {
+    return participant.roster_version < saved_version;
+  });
+  testing::expect_known_issue([&] { EXPECT_EQ(late_count, 0); });
+}
+
 }  // namespace
 }  // namespace listcast::client
