@@ -13,6 +13,6 @@ A second tester noted that a leave's answer could lose the roster that proves th
 
 ## T25-5 (open): gossip of large rosters saturates slow links
 
-The same load on links of 1 Mbps up and 2 down applied changes after up to 14 s (0.4.0: 5.9 s in two runs). In `BurstOfTheLargestRostersAppliesWithinTwoSecondsOnSlowLinks`, which is
+The same load on links of 1 Mbps up and 2 down applied changes after up to 14 s (0.4.0: 5.9 s in two runs). In a lighter draft of `BurstOfTheLargestRostersAppliesWithinTwoSecondsOnSlowLinks`, which is
 expected to fail, the members agree after 4.5 s; after 3 s with the old push timer; and after 1 s with gossip disabled. So the cause is that each of 11 peers sends the whole roster,
-unpaced, to every peer that lags. Left to try: one sender per lagging peer at a time, or deltas. A fixed delay per sender would break P2 for a member that reaches only the last one.
+unpaced, to every peer that lags. The change of the push timer is undone, since T19-6 does not need it. Left to try: one sender per lagging peer at a time, or deltas. A fixed delay per sender would break P2 for a member that reaches only the last one.

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <CLI/App.hpp>
 #include <nlohmann/json.hpp>
@@ -30,6 +31,8 @@ class DirectoryCommand final : public Command {
   bool is_node() const override { return true; }
 
   ExitCode run_command() override {
+    // With an arena of its own, each HTTP worker would retain the memory of its largest answer.
+    ::mallopt(M_ARENA_MAX, 2);
     node::run_directory(options_.get_node_options(/*needs_data_directory=*/true),
                         directory_options_);
     return ExitCode::kSuccess;

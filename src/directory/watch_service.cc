@@ -229,8 +229,8 @@ void WatchService::push_commit(ClientSession& client, const Commit& commit, bool
 
   const Duration rtt = client.link->get_statistics().smoothed_rtt;
   client.push_count = is_poll_answer ? 1 : std::min(client.push_count + 1, 8);
-  schedule_push(client, std::max(context_.now, client.pacing_end) +
-                            std::min(rtt + kPushMargin * client.push_count, kMaxPushInterval));
+  schedule_push(client,
+                context_.now + std::min(rtt + kPushMargin * client.push_count, kMaxPushInterval));
 }
 
 void WatchService::schedule_push(ClientSession& client, TimePoint time) {

@@ -256,20 +256,21 @@ TEST_P(RemovalTest, BurstOfTheLargestRostersAppliesWithinTwoSecondsOnSlowLinks) 
     participant.downlink.bits_per_second = 2e6;
   }
   SourceFilter filter;
-  for (char letter = 'a'; letter < 'm'; ++letter) {
+  for (char letter = 'a'; letter < 'm'; ++letter) filter.identities.emplace_back(128, letter);
+  // The highest version at any member, after each step of 500 ms.
+  std::vector<uint64_t> versions;
+  size_t late_count = 0;
+  for (size_t step = 0; step < 18; ++step) {
+    filter.identities.front().pop_back();
+    for (Participant& participant : participants_) {
+      if (step < 12) participant.core.set_source_filter(now(), filter);
+    }
     run_for(500ms);
-    filter.identities.emplace_back(128, letter);
-    for (Participant& participant : participants_)
-      participant.core.set_source_filter(now(), filter);
+    const auto [oldest, newest] =
+        std::ranges::minmax_element(participants_, {}, &Participant::roster_version);
+    versions.push_back(newest->roster_version);
+    if (step >= 4 && oldest->roster_version < versions[step - 4]) ++late_count;
   }
-  run_for(1s);
-  uint64_t saved_version = 0;
-  for (const Participant& participant : participants_)
-    saved_version = std::max<uint64_t>(saved_version, participant.roster_version);
-  run_for(2s);
-  const auto late_count = std::ranges::count_if(participants_, [&](const Participant& participant) {
-    return participant.roster_version < saved_version;
-  });
   testing::expect_known_issue([&] { EXPECT_EQ(late_count, 0); });
 }
 
