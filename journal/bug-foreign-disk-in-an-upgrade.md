@@ -27,3 +27,6 @@ The testers' scripts for T20-4, T20-7, T20-8, T22-1, T25-1 and T25-2 pass. That 
 - T22-2: a restore of all nodes from backups of both releases can archive every copy of a shard. Its seeded test, now `RestoreOfBackupsFromBothReleasesBlocksNoNode`, requires only the calls that have a kept copy.
 - That test fails with 5 of 1,000 seeds (295, 328, 925, 946, 961), each with three disks on either side. A rule that breaks the tie would also let two foreign disks of four take over.
 - If all nodes reboot in an upgrade and one has a foreign backup, it is merged, as in 0.4.0. See the last option above.
+
+**T25-7, open.** After two of three nodes return to 0.4.0, one that reboots into 0.5.0 has a single witness of the id, and waits for a second.
+No document promises a downgrade, and taking the id from one witness would also admit a foreign 0.4.0 backup. `KnownIssueRebootIntoASecondUpgradeWaitsForADowngradedPeer` shows it.

@@ -1,4 +1,6 @@
 // Disks of another directory, of an earlier release, or of a node's former machine.
+#include "directory/disk_identity.h"
+
 #include "directory/register_store.h"
 #include "directory/replication.pb.h"
 #include "tests/support/known_issue.h"
@@ -471,6 +473,23 @@ TEST_F(DiskIdentityTest, KnownIssueForeignBackupIsMergedWhenAllMachinesRebootInA
   wait_until_all_available();
   const std::vector<std::string> identities = read_identities(1);
   testing::expect_known_issue([&] { EXPECT_THAT(identities, ElementsAre("new")); });
+}
+
+// Nodes 0 and 1 have returned to 0.4.0, which sends no claim, and node 0 reboots into 0.5.0.
+TEST_F(DiskIdentityTest, KnownIssueRebootIntoASecondUpgradeWaitsForADowngradedPeer) {
+  start_cluster();
+  const NodeContext context(network.now, make_options(0), 0, random);
+  DiskIdentity identity(context);
+  identity.load_identity({});
+  proto::DiskClaim claim;
+  claim.set_directory_id(1);
+  claim.set_state(proto::DiskClaim::RECOVERED);
+  identity.observe_claim(1, {});
+  identity.observe_claim(2, claim);
+  const auto can_recover = [&] { return identity.is_foreign() || identity.matches_peer(2); };
+  testing::expect_known_issue([&] { EXPECT_TRUE(can_recover()); });
+  identity.observe_claim(1, claim);
+  EXPECT_TRUE(can_recover());
 }
 
 TEST_F(DiskIdentityTest, UpgradedDirectoryRejectsAForeignBackupOfAnEarlierRelease) {
