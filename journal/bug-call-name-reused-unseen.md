@@ -7,6 +7,6 @@
 **Fix.** A node keeps a call's name as long as one of its former members, which also covers a purged record.
 Reporting every nameless row as a gap was rejected: all queries would fail for seven days.
 
-**Test.** `MembershipTest.NamesAnEndedCallWhoseNameIsUsedAgain`, not run on the old code. The tester's script passes.
+**Test.** `MembershipTest.NamesAnEndedCallWhoseNameIsUsedAgain` fails with the lookup of former names disabled. The tester's script passes.
 
 **Cost.** Up to 16,384 names in each directory node's memory. **Limit.** They are lost when all replicas of the call restart.

@@ -13,6 +13,7 @@
 | **Require both** | Chosen. A sender's probes tell its new relay. The monitor stores the row if the old relay failed, or still misses that member 2 s after the new one has answered it. |
 
 **Tests.** `test_failover_that_clients_start_names_their_relay`, an expected failure before, and `ClientFailoverTest`.
+The first fails if relays ignore the sender's report, and the second without `explain_client_failover`.
 
 **Cost.** 5 bytes per probe for 4 s, which a 0.4.0 relay ignores. **Limit.** A member that sends nothing has no probes, and reports nothing.
 

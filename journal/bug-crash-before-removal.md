@@ -18,4 +18,7 @@
 A relay that hung failed only that one poll, and one timeout proves nothing. It is now polled until it answers or has failed twice, and then lists its calls without
 its neighbors' verdicts. With the second poll alone, the tester's script still found no row for the call.
 
-**Test.** `StallAfterTheLastPollIsStored`, an expected failure before. **Cost.** Such a reload takes 4 s instead of 2.
+**Tests.** `StallAfterTheLastPollIsStored`, an expected failure before, fails without the second poll, but passes if the neighbors' verdicts are required again.
+`TwoTimeoutsAtARemovalAreAFailureWithoutASilentLink` was added for that, and then fails.
+
+**Cost.** Such a reload takes 4 s instead of 2.

@@ -11,7 +11,9 @@
 
 Such a row lists the calls of the neighbors' silences once a failover shows that it was no drain.
 
-**Tests.** `MonitorCutTest` and `HistoryTest.NestedFailureKeepsItsOwnRowAndItsFailovers`. They use the new fields, so they were not run on the old code.
+**Tests.** `MonitorCutTest` and `HistoryTest.NestedFailureKeepsItsOwnRowAndItsFailovers`. They use the new fields, so the fix was disabled in parts instead of reverted.
+All three of `MonitorCutTest` fail without the detection of nested failures, and `DrainHidesNoLaterCrash` also without the rule for drains.
+The history's test fails without the separate key, and if a refutation deletes the failovers.
 Seven variants of the first tester's script failed before and pass now, as do three of the second's.
 
 **Cost.** The row's field `nested`. **Limit.** A later crash lists no call whose media stayed within that relay.

@@ -7,6 +7,7 @@
 **Fix.** A relay is unread if a neighbor hears it while its polls fail, or if no relay answers and it is not known to have failed. The history is then incomplete, and `loss list` asks further monitors.
 Counting every silent relay was rejected: one machine that is switched off would make each query fail. Both commands now read the cluster file once per request (T20-6).
 
-**Tests.** `IsolatedFleetTest` and `test_monitor_that_polls_no_relay_reports_no_clean_history`; neither was run on the old code. Both forms of the tester's script pass, and only that script covers the choice between two monitors.
+**Tests.** `IsolatedFleetTest` and `test_monitor_that_polls_no_relay_reports_no_clean_history`. Both fail if no relay counts as unread,
+and the second also without the history's `incomplete_reason` alone. Both forms of the tester's script pass, and only that script covers the choice between two monitors.
 
 **Cost.** The field `unread_relay_count`, and status 3 during such a cut.

@@ -8,5 +8,6 @@ Both showed traffic in both directions, which kept only loss from being discarde
 **Fix.** An outage begins at its latest sample with two-way traffic, on relay links too. This replaces `two_way_time`.
 
 **Tests.** `scenario.independent.degraded-relays.seed_3`, an expected failure before, and `LinkOutageDetectorTest.OutageBeginsAfterTheLastTwoWayTraffic`.
+Both fail if two-way traffic does not move the outage's start; the scenario then has two false verdicts.
 
 **Cost.** None.

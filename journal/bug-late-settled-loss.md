@@ -18,5 +18,8 @@ plus the feedback of one round trip. With three, 912306 still failed.
 
 **Cost.** Loss in about the last second before a session pauses is not counted.
 
-**Open.** Of 4,500 further seeds, 930669 and 930719 list a verdict for one lost datagram just as late. Both passed before this and other changes, and neither was traced.
-`sim.seed_930719` is expected to fail.
+**The remainder.** Of 4,500 further seeds, 930669 and 930719 listed a verdict for one lost datagram just as late. Both passed before this and other changes.
+A downlink's drop from before a pause can be reported after it, and is now dated at the pause's start.
+
+**Tests.** `sim.seed_930719`, an expected failure before, fails without that dating. `sim.seed_930669` passes without it, so it is no evidence for this fix.
+`LinkMeterTest.GapThatIsReportedAfterAPauseIsDatedBeforeIt` was added, depends on no seed, and fails without it.

@@ -14,4 +14,5 @@ The tester's 32 calls now have no row. T15-2's script gives rows as before: 32 o
 **Cost.** Two bytes per packet in a relay's memory; not measured.
 
 **T20-1.** Another tester found that a failure of 250 ms during the pause brought the row back. [The sender's own count](bug-understated-uplink-outage.md) replaced the rule,
-and that script passes. `UplinkOutageTest.OutageOfATrackWithoutReceiversIsNoLoss` has the case.
+and that script passes. `UplinkOutageTest.OutageOfATrackWithoutReceiversIsNoLoss`, with an outage of 1.5 s, also passes with the old rule written back in place of that count.
+`ShortBlackoutOfATrackWithoutReceiversIsNoLoss` was added, with 300 ms in both directions, and then fails in both seeds.

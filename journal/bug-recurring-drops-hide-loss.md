@@ -47,5 +47,7 @@ It has the same counters as the relay's own drops, but only at first: the link g
 | **Wait 5 s, and compare with the link's rate since** | Chosen. Drops that last 2 s need no wait, because sends are confirmed by then. |
 
 **Tests.** `LossThatBeginsWithTheSilentDropsOfAnotherProcessBlamesNoRelay`, an expected failure before. `SingleBurstOfSilentDropsIsTheRelays` shows that real drops keep their verdict, date and calls.
+The first fails without the wait and the comparison. The second guards against too broad a fix, and fails if a single burst is never charged to the relay.
+`LossOnALinkAwaitsTheVerdictOnABurstOfInterfaceDrops` fails without the monitor's wait.
 **Cost.** A node's single burst of silent drops is named 5 s later. A monitor waits for that verdict before it blames a `gateway_link`, whose loss it therefore lists up to 5 s later.
 **Limit.** A link that loses fewer than two more datagrams in those 5 s cannot be told from the relay.

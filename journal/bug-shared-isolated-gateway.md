@@ -27,4 +27,8 @@ and all three forms of T17-1 lack video in 0 of 56 samples.
 
 **Cost.** A directory read every 10 s for a browser with a lost peer. While it is partitioned, four short WebSockets per round, at intervals from 1 s to 30 s. A room that moves
 loses a browser that cannot leave the cut-off site. A room that hears an SDK member stays, since that member cannot follow
-(`test_member_that_hears_an_sdk_member_is_told_of_no_partition`). Rooms that hear all their members stay, and so miss a later join on the other side.
+(`test_member_that_hears_an_sdk_member_is_told_of_no_partition`).
+
+**Open.** Rooms that hear all their members stay, and so miss a later join on the other side: the gateway checks the directory only for a lone member or after it has lost one.
+`test_members_that_all_share_an_isolated_site_learn_of_a_later_join` is expected to fail. It passes with an experimental gateway that checks whenever its primary relay is isolated.
+No other test was run with that change, and it was not kept.

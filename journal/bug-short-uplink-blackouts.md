@@ -9,4 +9,4 @@
 **Tests.** `UplinkBlackoutTest.CountsEveryDropOfABlackoutUnderTwoSeconds`. The first case now passes. The tests were not run without the fix.
 
 **The trace.** The first case failed in 1 of 3 later runs, with 0% after repair for blackouts of 1.4 s. A relay on which the stream resumes sees no gap, so
-[the sender now counts](bug-understated-uplink-outage.md). `UplinkOutageTest.BlackoutCountsOnTheRelayOnWhichTheTrackResumes` shows it.
+[the sender now counts](bug-understated-uplink-outage.md). `UplinkOutageTest.BlackoutCountsOnTheRelayOnWhichTheTrackResumes` fails in both seeds without the sender's report.

@@ -45,6 +45,22 @@ The outages of a 0.4.0 sender get no `degraded` row.
 **Two faults of this fix.** B71's script still failed once, because a late echo of an earlier datagram split the outage (`EchoOfAnEarlierDatagramEndsNoOutage`).
 And an independent tester saw rows for members that subscribed after it (T24-2, `OutageDegradesNoLaterReceiver`). The report now ends with the first probe after a new receiver, so `trace` then stops showing the outage early.
 
+Each part was disabled in turn. The tests of `UplinkOutageTest` failed in both seeds.
+
+| Disabled | Failing tests |
+|---|---|
+| The sender's report | `UplinkOutageDegradesItsReceiver`, `BlackoutCountsOnTheRelayOnWhichTheTrackResumes`, `RepairsAfterALongUplinkBlackoutComeTooLate` (which passes with the old rule), and those of the next two rows |
+| Ignoring a late echo | `EchoOfAnEarlierDatagramEndsNoOutage` |
+| Limiting the report to the affected receivers | `OutageDegradesNoLaterReceiver` |
+| Requiring feedback of mostly loss | `OutageOfTheSendersDownlinkIsNoLoss` |
+| Echoes of direct sessions | `PacketsOfAFallbackAreNotLost` |
+| Counting late repairs | `LateRepairsDegradeTheReceiver` |
+| The path count | `LateRepairsOfAudioWithASecondPathAreNoLoss` |
+| Ignoring duplicates | `DuplicateHidesNoLoss` |
+| Comparing distant probes, or counting their loss at the first one | `UplinkLossThatTakesMostProbesDegradesItsReceiver` |
+
+None of these fails `OutageOfATrackWithoutReceiversIsNoLoss`, so [T20-1 has another test](bug-paused-stream-taken-for-blackout.md).
+
 **Open.** After an outage of 0.6 to 0.8 s the receiver can miss 5% without a row. A lower threshold would count outages that repair has covered.
 From reading, late repairs on a downlink or relay link are not counted either. `OutageUnderTheRepairTimeoutDegradesADistantSendersReceiver` is expected to fail.
 

@@ -47,6 +47,35 @@ def wait_for_qualities(connection: Connection, *expected_qualities: str) -> None
     wait_until(lambda: read_qualities() == expected_qualities)
 
 
+def publish_video(connection: Connection) -> None:
+    sdp = "v=0\r\no=- 1 2 IN IP4 127.0.0.1\r\ns=-\r\nt=0 0\r\na=fingerprint:sha-256 0a:0b\r\n"
+    sdp += "m=video 9 UDP/TLS/RTP/SAVPF 96\r\na=mid:0\r\na=rtpmap:96 VP8/90000\r\n"
+    publications = [{"mid": "0", "label": ""}]
+    connection.send_message("offer", sdp=sdp, publications=publications, subscriptions=[])
+
+
+def list_wildcard_ports(namespace: NetworkNamespace, pid: int) -> list[str]:
+    sockets = namespace.run_command("ss --udp --listening --numeric --processes")
+    return re.findall(rf"0\.0\.0\.0:(\d+) .*pid={pid},", sockets)
+
+
+def isolate_site(namespace: NetworkNamespace, cluster: Cluster, site: str) -> None:
+    """Drops each UDP datagram that has exactly one endpoint in `site`."""
+    hosts, ports = set(), []
+    for name, node in cluster.read_nodes().items():
+        if name.startswith(site):
+            hosts.add(parse_address(node["admin_address"])[0])
+            ports += list_wildcard_ports(namespace, cluster.processes[name].pid)
+    namespace.run_command("nft add table ip test")
+    namespace.run_command("nft add chain ip test input { type filter hook input priority 0 ; }")
+    rule = "nft add rule ip test input"
+    for address_field, port_field, bit in (("saddr", "sport", 1), ("daddr", "dport", 2)):
+        action = f"meta mark set meta mark or {bit}"
+        namespace.run_command(f"{rule} ip {address_field} {{ {', '.join(hosts)} }} {action}")
+        namespace.run_command(f"{rule} udp {port_field} {{ {', '.join(ports)} }} {action}")
+    namespace.run_command(f"{rule} meta l4proto udp meta mark {{ 1, 2 }} drop")
+
+
 def test_offer_is_parsed_only_for_a_member(cluster: Cluster) -> None:
     error = Connection(cluster, FIRST, "offer", sdp="v=").read_message("error")
     assert (error["code"], error["message"]) == ("invalid_message", "expected join or resume first")
@@ -206,9 +235,7 @@ def test_member_that_hears_an_sdk_member_is_told_of_no_partition(cluster: Cluste
 def test_lone_member_of_an_isolated_site_is_told_of_the_partition(cluster: Cluster) -> None:
     ann = join_call(cluster, "ann", SECOND)
     wait_for_qualities(ann, "excellent")
-    sdp = "v=0\r\no=- 1 2 IN IP4 127.0.0.1\r\ns=-\r\nt=0 0\r\na=fingerprint:sha-256 0a:0b\r\n"
-    sdp += "m=video 9 UDP/TLS/RTP/SAVPF 96\r\na=mid:0\r\na=rtpmap:96 VP8/90000\r\n"
-    ann.send_message("offer", sdp=sdp, publications=[{"mid": "0", "label": ""}], subscriptions=[])
+    publish_video(ann)
     for name in [name for name in cluster.processes if name.startswith("site-0")]:
         cluster.stop_node(name, signal.SIGKILL)
     ann.read_message("partitioned")
@@ -229,9 +256,7 @@ def test_members_that_share_a_partitioned_gateway_are_warned(
     members[0].send_state(3)
     members[2].send_state(1, "hello")
     assert members[0].read_texts() == ["hello"]
-    sockets = namespace.run_command("ss --udp --listening --numeric --processes")
-    pattern = rf"0\.0\.0\.0:(\d+) .*pid={cluster.processes[FIRST].pid},"
-    ports = ", ".join(re.findall(pattern, sockets))
+    ports = ", ".join(list_wildcard_ports(namespace, cluster.processes[FIRST].pid))
     namespace.run_command("nft add table ip test")
     namespace.run_command("nft add chain ip test input { type filter hook input priority 0 ; }")
     for inner, outer in (("sport", "dport"), ("dport", "sport")):
@@ -243,6 +268,35 @@ def test_members_that_share_a_partitioned_gateway_are_warned(
     _, bob, cat = members[0].read_message("quality")["members"]
     assert (bob["quality"], cat["quality"]) == ("lost", "excellent")
     assert json.loads(members[0].socket.recv())["type"] == "partitioned"
+
+
+@pytest.mark.xfail(reason="no lost member shows the partition", raises=pytest.fail.Exception)
+def test_members_that_all_share_an_isolated_site_learn_of_a_later_join(
+    namespace: NetworkNamespace, make_cluster: Any
+) -> None:
+    cluster = make_cluster(**CLUSTER_OPTIONS)
+    cluster.start_all()
+    ann, cat = (join_call(cluster, identity, SECOND) for identity in ("ann", "cat"))
+    ann_id, cat_id = (member.read_message("joined")["member_id"] for member in (ann, cat))
+    publish_video(ann)
+    # Their states show that they are browsers.
+    ann.send_state(cat_id)
+    cat.send_state(ann_id, "hello")
+    assert ann.read_texts() == ["hello"]
+    isolate_site(namespace, cluster, "site-1")
+    join_call(cluster, "bob").read_message("joined")
+    deadline = time.monotonic() + 12
+    while time.monotonic() < deadline:
+        message = json.loads(ann.socket.recv())
+        identities = [member["identity"] for member in message.get("participants", [])]
+        # A room answers `partitioned` with a move to a gateway that reaches the directory.
+        if message["type"] == "partitioned" or "bob" in identities:
+            return
+        if message["type"] == "quality":
+            assert message["members"][1]["quality"] != "lost"
+            for member in (ann, cat):
+                member.send_message("heartbeat")
+    pytest.fail("ann got neither `partitioned` nor bob's join")
 
 
 @pytest.mark.parametrize("kind", ["relay", "directory"])
@@ -364,8 +418,9 @@ def test_stalled_join_from_before_a_reload_replaces_nobody(cluster: Cluster) -> 
     Connection(cluster, SECOND, "join", page_id=2, **fields).read_message("resumption")
     time.sleep(0.2)  # TCP's minimum retransmission timeout.
     abandoned.send_message("join", page_id=1, **fields)
-    message_types = (json.loads(text)["type"] for text in iter(abandoned.socket.recv, ""))
-    assert next(name for name in message_types if name in ("joined", "error")) == "error"
+    messages = map(json.loads, iter(abandoned.socket.recv, ""))
+    result = next(message for message in messages if message["type"] in ("joined", "error"))
+    assert (result["type"], result.get("code")) == ("error", "timeout")
 
 
 def test_stalled_confirmation_of_a_join_is_requested_again(cluster: Cluster) -> None:

@@ -126,6 +126,17 @@ TEST_P(UplinkOutageTest, OutageOfATrackWithoutReceiversIsNoLoss) {
   expect_no_loss();
 }
 
+TEST_P(UplinkOutageTest, ShortBlackoutOfATrackWithoutReceiversIsNoLoss) {
+  start_flow();
+  sender_->uplink.loss_ratio = 0.02;
+  receiver_->core.leave_source(now(), sender_->core.get_identity());
+  run_for(1s);
+  interrupt_links({&sender_->uplink, &sender_->downlink}, 300ms);
+  run_for(1s);
+  receiver_->core.join_source(now(), sender_->core.get_identity());
+  expect_no_loss();
+}
+
 TEST(OutageLossCounterTest, EchoOfAnEarlierDatagramEndsNoOutage) {
   OutageLossCounter counter;
   PeerMask receivers = 1;

@@ -129,6 +129,12 @@ TEST_F(OutageLogTest, OneTimeoutAtARemovalIsAFailureOnlyWithASilentLink) {
   EXPECT_THAT(take_interrupted_calls(), ElementsAre(kCall));
 }
 
+TEST_F(OutageLogTest, TwoTimeoutsAtARemovalAreAFailureWithoutASilentLink) {
+  fail_polls(2);
+  log.record_removal(104);
+  EXPECT_THAT(take_interrupted_calls(), ElementsAre(kCall));
+}
+
 TEST_F(OutageLogTest, NoticesARestartBetweenTwoPolls) {
   process_started_at = 99.8;
   answer_polls(1);

@@ -103,6 +103,25 @@ TEST(LinkMeterTest, GapThatSettlesAtAStandbysNextCheckKeepsItsDate) {
   EXPECT_GE(loss.raw.get_loss_age(gap_time + 3s), 2s);
 }
 
+TEST(LinkMeterTest, GapThatIsReportedAfterAPauseIsDatedBeforeIt) {
+  telemetry::LinkMeter meter;
+  link::SessionStatistics statistics;
+  const TimePoint pause_time(100s);
+  meter.add_sample(pause_time - 500ms, {statistics}, {}, pause_time - 500ms);
+  statistics.sent_datagram_count = 100;
+  statistics.outbound.expected_count = statistics.outbound.received_count = 99;
+  for (TimePoint now = pause_time; now <= pause_time + 9s; now += telemetry::kSampleInterval) {
+    meter.discard_stale_gaps(now);
+    if (now == pause_time + 8s) {
+      statistics.sent_datagram_count = statistics.outbound.expected_count = 101;
+      statistics.outbound.received_count = 100;
+    }
+    if (now == pause_time + 9s) statistics.outbound.lost_count = 1;
+    meter.add_sample(now, {statistics}, {}, now);
+  }
+  EXPECT_EQ(meter.get_outbound().raw.get_loss_age(pause_time + 9s), 9s);
+}
+
 TEST(LinkOutageDetectorTest, OutageBeginsAfterTheLastTwoWayTraffic) {
   telemetry::LinkOutageDetector detector;
   TimePoint now(100s);
