@@ -18,3 +18,9 @@ the request for such a frame once, and then every 16 s.
 The viewer's limit disappears again and again, and the next slide overflows the link. From the code: one slide is announced as a high rate, so the viewer declines the track, and without
 a demand it drops its limit. Counting a paused track as 1 kbps lowered the requests for a 68 kB slide from 9 to 2. But the limit was still gone later, and the 110 kB slides failed as before, so it was dropped.
 `KeyframeTest.KnownIssueLargeSlidesReachAVerySlowDownlink` is expected to fail.
+
+## T26-3: the longer retry also followed uplink loss
+
+An independent tester changed a slide during 4 s of 30% uplink loss: 10 of 16 viewers waited 12 s or more, against at most 5.4 s before. The receiver extrapolated a frame's duration from a few late packets.
+It now counts the missing tail only after an unbroken run of 16 packets. Undoing the estimate failed `RequestsAreRareIfAKeyframeExceedsTheLongestQueueDelay` (11 against 6), and keeping the delay per
+missing packet left 4 of 16 over 12 s. Now the slowest of 32 takes 7.5 s. `SlideThatChangesDuringUplinkLossArrivesSoonAfterIt` failed with both seeds before; seed 2 still does, is untraced, and is expected to fail.

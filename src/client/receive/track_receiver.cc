@@ -21,6 +21,7 @@ constexpr Duration kMaxRetryDelay = 15s;
 constexpr Duration kRetryDelayPerPacket = 30ms;
 // Keyframes that never arrive whole take at most the inverse of this share of the path's time.
 constexpr int kRetryDelayFrameRatio = 5;
+constexpr uint64_t kMinRateSampleCount = 16;
 
 }  // namespace
 
@@ -129,7 +130,9 @@ void TrackReceiver::measure_frame_interval(TimePoint now, const PacketHeader& he
   if (is_frame_complete_ || now - kPauseMargin > arrival_time_) {
     frame_start_time_ = now;
     frame_start_sequence_ = header.sequence;
+    frame_arrival_count_ = 0;
   }
+  ++frame_arrival_count_;
   if (now - frame_start_time_ > kMaxRepairDuration) slow_frame_time_ = now;
   end_sequence_ = header.sequence + 1;
   is_frame_complete_ = header.flags.is_end_of_frame;
@@ -137,6 +140,8 @@ void TrackReceiver::measure_frame_interval(TimePoint now, const PacketHeader& he
 }
 
 int64_t TrackReceiver::count_missing_tail() const {
+  if (frame_arrival_count_ < std::max(end_sequence_ - frame_start_sequence_, kMinRateSampleCount))
+    return 0;
   return std::min(pause_sequence_ - std::min(pause_sequence_, end_sequence_),
                   kMaxRepairPacketCount);
 }

@@ -51,7 +51,8 @@ class TrackReceiver final : private ReorderBuffer::Output {
   }
   void detect_longer_path(TimePoint now, uint64_t sequence);
   void measure_frame_interval(TimePoint now, const PacketHeader& header);
-  // The packets between the newest one and the pause.
+  // The packets between the newest one and the pause, if a rate limit has cut them off: that
+  // leaves an unbroken run of packets, which loss does not.
   int64_t count_missing_tail() const;
   // How long the newest frame would have taken with them.
   Duration estimate_frame_duration() const;
@@ -84,6 +85,8 @@ class TrackReceiver final : private ReorderBuffer::Output {
   // When the newest frame began to arrive.
   TimePoint frame_start_time_;
   uint64_t frame_start_sequence_ = 0;
+  // Its packets that arrived in order.
+  uint64_t frame_arrival_count_ = 0;
   TimePoint slow_frame_time_ = TimePoint::min();
   Duration frame_interval_{};
   // When an arriving packet last advanced the delivery.

@@ -11,7 +11,6 @@ constexpr double kMaxOfferKbps = 20'000;
 // The payload's share of a full video packet with a list.
 constexpr double kPayloadRatio = 0.9;
 constexpr double kMinTargetBitRate = 100e3;
-constexpr double kMinMixedCallVideoRate = 1e6;
 constexpr double kTargetChangeThreshold = 0.05;
 constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
 
@@ -32,26 +31,6 @@ PeerMask find_restricted_peers(const UplinkRequest& request) {
   PeerMask peers = 0;
   for (const auto& source : request.video_sources) peers |= source.back().declining_receivers;
   return peers;
-}
-
-bool has_layers(const UplinkRequest& request) {
-  return std::ranges::any_of(request.video_sources,
-                             [](const auto& source) { return source.size() > 1; });
-}
-
-// Returns the video rate at which every direct receiver of a mixed call gets a copy, or no limit if
-// that would cost the other receivers too much quality.
-double find_mixed_call_limit(const UplinkRequest& request, const UplinkAllocation& allocation) {
-  if (!request.capacity || has_layers(request)) return kUnlimitedRate;
-  const PeerMask restricted_peers = find_restricted_peers(request);
-  const auto copy_count = std::ranges::count_if(request.direct_receivers, [&](size_t slot) {
-    return (restricted_peers & to_bit(slot)) == 0;
-  });
-  const double rate = (*request.capacity * kFillRatio - allocation.audio_bits_per_second -
-                       request.forwarded_bits_per_second) /
-                      static_cast<double>(copy_count + 1);
-  return copy_count > 0 && rate >= kMinMixedCallVideoRate ? congestion::kPacingRatio * rate
-                                                          : kUnlimitedRate;
 }
 
 }  // namespace
@@ -152,9 +131,6 @@ UplinkTrack UplinkPlanner::describe_track(uint8_t track_id, bool is_video) const
   if (track.bits_per_second == 0) {
     track.bits_per_second = is_video ? kAssumedVideoBitsPerSecond : kAssumedAudioBitsPerSecond;
   }
-  // The meter needs many seconds to show that a source has followed that limit.
-  if (is_video && state.meter.follows_target())
-    track.bits_per_second = std::min(track.bits_per_second, mixed_call_limit_);
   const double min_rate =
       state.meter.follows_target() && state.sibling_tracks == 0
           ? std::min(track.bits_per_second, kMinSharedVideoBitsPerSecond / kFillRatio / kFillRatio)
@@ -303,7 +279,8 @@ void UplinkPlanner::list_withheld_tracks(TimePoint now, const UplinkRequest& req
 
 double UplinkPlanner::find_receiver_limit(const UplinkRequest& request) const {
   // A lower layer serves such a receiver at no cost to the others.
-  if (has_layers(request)) return kUnlimitedRate;
+  const auto has_layers = [](const auto& source) { return source.size() > 1; };
+  if (std::ranges::any_of(request.video_sources, has_layers)) return kUnlimitedRate;
   std::vector<double> limits;
   for (const Peer& peer : peers_.list_peers()) {
     const double limit = peer.remote_state.video_limit_kbps() * 1000.0;
@@ -320,12 +297,8 @@ double UplinkPlanner::find_receiver_limit(const UplinkRequest& request) const {
 void UplinkPlanner::update_target_bit_rate(const UplinkRequest& request,
                                            const UplinkAllocation& allocation) {
   double rate = find_receiver_limit(request);
-  mixed_call_limit_ = rate_controller_.is_direct_bound_sufficient()
-                          ? find_mixed_call_limit(request, allocation)
-                          : kUnlimitedRate;
-  rate = std::min(rate, mixed_call_limit_);
   if (const auto capacity = rate_controller_.get_encoder_capacity()) {
-    // On a full uplink the direct copies of a mixed call must not lower the others' quality.
+    // In a mixed call the direct copies must not lower the quality that the other members get.
     const bool is_direct = router_.get_mode() == TransportMode::kDirect;
     const size_t copy_count =
         is_direct && !forwarder_ ? std::max<size_t>(request.direct_receivers.size(), 1) : 1;

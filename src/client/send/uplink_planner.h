@@ -52,7 +52,6 @@ class UplinkPlanner {
   std::optional<MemberId> forwarder_;
   uint32_t forwarded_kbps_ = 0;
   std::vector<WithheldTrack> withheld_tracks_;
-  double mixed_call_limit_ = std::numeric_limits<double>::infinity();
   uint64_t target_bit_rate_ = kUnlimitedBitRate;
 };
 

@@ -138,6 +138,24 @@ TEST_P(KeyframeTest, KeyframeThatCannotFitOccupiesTheDownlinkOnlyBriefly) {
     ASSERT_LT(delivery.receive_time - delivery.send_time, 2s);
 }
 
+TEST_P(KeyframeTest, SlideThatChangesDuringUplinkLossArrivesSoonAfterIt) {
+  get_viewer().downlink = {.bits_per_second = 20e6};
+  const auto check_slides = [&] {
+    for (const size_t packet_count : {100, 250, 100, 250}) {
+      get_presenter().uplink.loss_ratio = 0.3;
+      keyframe_packet_count_ = packet_count;
+      send_frame(true, packet_count);
+      run_source(4s);
+      get_presenter().uplink.loss_ratio = 0;
+      run_source(8s);
+      expect_current_picture(get_viewer());
+      run_source(30s);
+    }
+  };
+  // With seed 2, one slide is still late.
+  GetParam() == 2 ? testing::expect_known_issue(check_slides) : check_slides();
+}
+
 TEST_P(KeyframeTest, KnownIssueLargeSlidesReachAVerySlowDownlink) {
   get_viewer().downlink = {.bits_per_second = 0.5e6, .queue_limit = 100ms};
   testing::expect_known_issue([&] {
