@@ -92,7 +92,8 @@ The tester's guess, and the first undo, was the keyframe rule. On real processes
 So the planner's part is undone, with its cost. Probably it took a fixed source for one that follows its target, and admitted a second copy at that target's rate.
 `TwoDirectReceiversGetEveryVideoThatFollowsItsTarget` is expected to fail. In `OneOfTwoDirectReceiversGetsAVideoWithLargeKeyframes` the better receiver got 38 and 62%, and now 78 and 89%; its limit of 70% was chosen afterwards.
 
-## T26-4 (open)
+## T26-4
 
 Behind a 5 Mbps policer with a 64 kB bucket, such a sender offers 1.1 to 1.85 times its uplink 30 to 38 s after the join, in all three builds (0.4.0: 0.97). The timing suggests that the limit expires after
-`kRateMemory`, and the next keyframe leaves unpaced. No fix was tried. `MixedCallWithLargeKeyframesStaysWithinAShallowUplink` is expected to fail; it uses a 15 ms queue for the policer.
+`kRateMemory`, and the next keyframe leaves unpaced. A limit now does not expire while there are direct copies: 0 of 12 real calls exceed the uplink (at most 0.97).
+`MixedCallWithLargeKeyframesStaysWithinAShallowUplink` failed before. **Cost:** if such an uplink becomes faster, keyframes stay paced until a probe finds that, or until 30 s after the direct copies end.

@@ -261,7 +261,7 @@ void CongestionController::update_overflow(const Observation& observation, bool 
 void CongestionController::probe_capacity(const Observation& observation) {
   const double rate = limit_.bits_per_second;
   if (rate == kUnlimited) {
-    limit_expiry_time_ = observation.time + kRateMemory;
+    retain_limit(observation.time);
     return prober_.cancel_search(observation.time);
   }
   if (const auto capacity =
@@ -286,8 +286,7 @@ void CongestionController::probe_capacity(const Observation& observation) {
       std::min(limit_.capacity, kMaxUnusedRateRatio * observation.delivered_bits_per_second);
   // An encoder that follows the rate hides its demand.
   const bool is_rate_needed = demand_.is_restricted || 3 * demand_.bits_per_second > 2 * rate;
-  if (is_rate_needed || queue_delay_ >= kStandingQueueDelay)
-    limit_expiry_time_ = observation.time + kRateMemory;
+  if (is_rate_needed || queue_delay_ >= kStandingQueueDelay) retain_limit(observation.time);
   // No probe tests a limit that only delays keyframes. The next keyframe shows whether it holds.
   if (observation.time >= limit_expiry_time_) return remove_limit();
   const bool is_queue_short =

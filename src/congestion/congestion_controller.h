@@ -49,6 +49,8 @@ class CongestionController {
   void handle_path_change(TimePoint now, PathId path_id);
   // They may have been another link's, so they must not set the rate of the next probe.
   void forget_saturation(TimePoint now) { bound_.forget_saturation(now - kMinSearchInterval / 2); }
+  // Restarts the time after which a limit that no demand reaches is removed.
+  void retain_limit(TimePoint now) { limit_expiry_time_ = now + kRateMemory; }
   bool is_update_due(TimePoint now) const { return now - update_time_ >= kMeasurementInterval / 5; }
   // Call after a group of packets, if it is due. `round_trip_time` is without queues.
   void update_rate(TimePoint now, Duration round_trip_time);

@@ -105,6 +105,8 @@ void RateController::update_uplink_rate(TimePoint now) {
     if (direct_limit_) direct_limit_->skip_search_interval();
   }
   if (direct_limit_ && direct_limit_->is_probing()) uplink_.handle_bound_probe(now);
+  // An unpaced keyframe and its repairs would come on top of the direct copies.
+  if (direct_limit_) uplink_.retain_limit(now);
   const double previous_bound = uplink_.get_bound().get_rate();
   uplink_.update_rate(now, round_trip_time);
   if (uplink_.get_bound().get_rate() < kFillRatio * previous_bound && direct_limit_ &&

@@ -89,19 +89,5 @@ TEST_P(ClientKnownIssueTest, DirectReceiverOfAMixedCallGetsLargeKeyframesFromAHo
   testing::expect_known_issue([&] { EXPECT_EQ(video.delivery_ratio, 1); });
 }
 
-TEST_P(ClientKnownIssueTest, MixedCallWithLargeKeyframesStaysWithinAShallowUplink) {
-  add_participants(4, 2);
-  Participant& sender = participants_[0];
-  sender.keyframe_size_ratio = 50;
-  sender.uplink = {.bits_per_second = 5e6, .queue_limit = 15ms};
-  join_all();
-  sender.start_media({1.5e6});
-  for (const size_t index : {2, 3}) participants_[index].is_cut_off_from_relays = true;
-  run_for(20s);
-  const TimePoint start_time = now();
-  run_for(25s);
-  testing::expect_known_issue([&] { EXPECT_LE(sender.uplink.find_peak_load(start_time), 1); });
-}
-
 }  // namespace
 }  // namespace listcast::client
