@@ -17,4 +17,4 @@ P1, P3 and P4 held. The same file, simulated with 1,000 silent calls, a fortieth
 | No fault | 10,486; 4,141 | 12,179; 4,172 |
 | The site's loss and restart | 10,633; 3,797 | 14,637; 4,519 |
 
-So the pinholes of B8 add about 16%, and the site's loss adds another 20%, where it added 1%. That second part is not traced, and has no test of its own. No fix was tried.
+So the pinholes of B8 add about 16%, and the site's loss adds another 20%, where it added 1%. 035b6ae has the same figures with the fault. That second part is not traced, and has no test of its own. No fix was tried.
