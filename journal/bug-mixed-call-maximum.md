@@ -96,4 +96,10 @@ So the planner's part is undone, with its cost. Probably it took a fixed source 
 
 Behind a 5 Mbps policer with a 64 kB bucket, such a sender offers 1.1 to 1.85 times its uplink 30 to 38 s after the join, in all three builds (0.4.0: 0.97). The timing suggests that the limit expires after
 `kRateMemory`, and the next keyframe leaves unpaced. A limit now does not expire while there are direct copies: 0 of 12 real calls exceed the uplink (at most 0.97).
-`MixedCallWithLargeKeyframesStaysWithinAShallowUplink` failed before. **Cost:** if such an uplink becomes faster, keyframes stay paced until a probe finds that, or until 30 s after the direct copies end.
+`MixedCallWithLargeKeyframesStaysWithinAShallowUplink` failed before. **Cost:** T27-1.
+
+## T27-1 (open): that limit has no other way out
+
+An independent tester slowed a 50 Mbps uplink to 2 Mbps for 5 s. With direct copies only the bound is searched, and only up to the maximum or twice the demand, so 40 s later a relayed receiver
+decoded 10 to 20% of a screen with 275 to 550 kB keyframes in 2 of 4 calls. The fix of T26-4 stays, because that bug broke C5 on a steady link. Left to try: let a limit expire once the bound's
+search has raised it without saturating the link. `RelayedVideoOfAMixedCallRecoversFromAnUplinkDip` is expected to fail.
