@@ -24,3 +24,6 @@ a demand it drops its limit. Counting a paused track as 1 kbps lowered the reque
 An independent tester changed a slide during 4 s of 30% uplink loss: 10 of 16 viewers waited 12 s or more, against at most 5.4 s before. The receiver extrapolated a frame's duration from a few late packets.
 It now counts the missing tail only after an unbroken run of 16 packets. Undoing the estimate failed `RequestsAreRareIfAKeyframeExceedsTheLongestQueueDelay` (11 against 6), and keeping the delay per
 missing packet left 4 of 16 over 12 s. Now the slowest of 32 takes 7.5 s. `SlideThatChangesDuringUplinkLossArrivesSoonAfterIt` failed with both seeds before; seed 2 still does, is untraced, and is expected to fail.
+
+**T27-3 (open), the cost of that fix.** One missing packet among hundreds ends the unbroken run, so an oversized slide gets 5.9 requests in 40 s instead of 2.9. A loss ratio might separate
+both cases; it was not tried. `KnownIssueRequestsForAnOversizedKeyframeAreRareBesideLoss` is expected to fail.

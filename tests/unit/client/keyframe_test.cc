@@ -129,6 +129,15 @@ TEST_P(KeyframeTest, RequestsAreRareIfAKeyframeExceedsTheLongestQueueDelay) {
   EXPECT_LE(get_presenter().keyframe_request_count, 2 * link::kAttemptCount);
 }
 
+TEST_P(KeyframeTest, KnownIssueRequestsForAnOversizedKeyframeAreRareBesideLoss) {
+  get_viewer().downlink = {.bits_per_second = 1.5e6, .loss_ratio = 0.01, .queue_limit = 100ms};
+  keyframe_packet_count_ = 550;
+  send_frame(true, keyframe_packet_count_);
+  run_source(60s);
+  testing::expect_known_issue(
+      [&] { EXPECT_LE(get_presenter().keyframe_request_count, 2 * link::kAttemptCount); });
+}
+
 TEST_P(KeyframeTest, KeyframeThatCannotFitOccupiesTheDownlinkOnlyBriefly) {
   get_viewer().downlink = {.bits_per_second = 1.5e6, .queue_limit = 100ms};
   keyframe_packet_count_ = 550;
