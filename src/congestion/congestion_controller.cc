@@ -126,12 +126,15 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
                                 compute_loss_ratio(rest.first(kMinBurstSampleCount / 4)) > 0.5;
     const Samples measured =
         has_overflowed && queued.size() < kMinBurstSampleCount ? burst : queued;
+    // Jitter delays a thin flow without spreading it, so a low rate counts only for a burst.
+    const double delivery_rate = compute_delivery_rate(measured);
     if ((has_overflowed || queued.size() >= kMinBurstSampleCount) &&
-        compute_delivery_rate(measured) >= kInitialBitsPerSecond &&
+        (delivery_rate >= kInitialBitsPerSecond ||
+         (has_overflowed && compute_send_rate(measured) > 2 * delivery_rate)) &&
         is_own_queue(measured, kStandingQueueDelay / (has_overflowed ? 2 : 1))) {
       // Jitter can inflate so short a delivery rate, but not this lower bound. A search follows.
       set_capacity(std::max({compute_carried_rate(burst, 0ns),
-                             std::min(carried_bits_per_second_, compute_delivery_rate(measured)),
+                             std::min(carried_bits_per_second_, delivery_rate),
                              get_rate_floor(excess_jitter)}));
     }
     return false;

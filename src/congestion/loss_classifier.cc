@@ -18,6 +18,10 @@ constexpr double kAveragingSampleCount = 2000;
 // Thin traffic could keep a test open, and no probe runs meanwhile. One with loss gets twice this.
 constexpr Duration kTestTimeout = 2s;
 
+// The few losses of a slower flow often look like a policer's by chance, and a test at its mean
+// rate stops its video for seconds. Its test therefore needs a second finding.
+constexpr double kMaxThinFlowBitsPerSecond = 500e3;
+
 // In standard errors.
 constexpr double kSignificantScore = 2.5;
 
@@ -108,6 +112,13 @@ LossClassifier::Verdict LossClassifier::detect_loss_increase(const Observation& 
       return Verdict::kNone;
     }
   }
+  if (compute_send_rate(lossy) < kMaxThinFlowBitsPerSecond &&
+      std::ranges::count(lossy, true, &Sample::is_lost) < 4 * kSignificantLossCount &&
+      observation.allowed_bits_per_second > 2 * suspected_capacity_ &&
+      std::exchange(suspicion_time_, observation.time) < observation.time - kRateMemory) {
+    reset();
+    return Verdict::kNone;
+  }
   const Test test{observation.time + observation.control_delay, compute_loss_ratio(lossy)};
   reset();
   test_ = test;
@@ -141,6 +152,7 @@ LossClassifier::Verdict LossClassifier::evaluate_test(const Observation& observa
 
 void LossClassifier::accept_as_random() {
   random_sample_count_ = 0;
+  suspicion_time_ = TimePoint::min();
   tested_loss_ratio_ = compute_loss_ratio(samples_);
   count_random_loss();
 }

@@ -49,6 +49,8 @@ class LossClassifier {
   size_t onset_index_ = 0;
   std::optional<Test> test_;
   double suspected_capacity_ = 0;
+  // When a thin flow's loss last suggested a limit. The loss that follows has to confirm it.
+  TimePoint suspicion_time_ = TimePoint::min();
 };
 
 }  // namespace listcast::congestion

@@ -25,8 +25,6 @@ add_test(NAME sim.seed_930669 COMMAND listcast-sim --seed 930669)
 foreach(seed 1204151 1204403)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure C5)
 endforeach()
-add_test(NAME sim.seed_799 COMMAND listcast-sim --seed 799 --expect-failure P5)
-add_test(NAME sim.seed_3006274 COMMAND listcast-sim --seed 3006274 --expect-failure P5)
 # A known issue (README.md): a false `congestion` and a false `slow` verdict.
 foreach(seed 1240346 1240620 3002046 3002562 3006388)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure P7)

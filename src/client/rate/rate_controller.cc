@@ -269,9 +269,11 @@ void RateController::set_demand(TimePoint now, Demand uplink, Demand downlink) {
   if (std::exchange(uplink_demand_, uplink.bits_per_second) == 0) video_start_time_ = now;
   has_paused_video_ = uplink.has_paused_video;
   update_uplink_pacer(now);
+  // A source's mean rate does not show that an outdated limit cuts its large frames.
+  uplink.is_restricted |= is_overloaded(Route::kRelay);
   // The search of the bound replaces that of the controller.
   uplink_.set_demand(direct_limit_ ? Demand{} : uplink);
-  downlink_demand_ = downlink.bits_per_second;
+  has_downlink_video_ = downlink.bits_per_second > 0 || downlink.has_paused_video;
   downlink_.set_demand(downlink);
   retry_direct_downlink(now, downlink);
   allocated_capacities_ = get_capacities();
@@ -441,7 +443,7 @@ void RateController::update_uplink_pacer(TimePoint now) {
 }
 
 void RateController::update_downlink_pacers(TimePoint now) {
-  if (downlink_demand_ == 0) downlink_.remove_limit();
+  if (!has_downlink_video_) downlink_.remove_limit();
   const auto kbps = static_cast<uint32_t>(downlink_.get_rate().value_or(0) / 1000);
   if (differs_significantly(kbps, downlink_pacing_kbps_)) {
     downlink_pacing_kbps_ = kbps;

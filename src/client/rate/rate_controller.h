@@ -131,7 +131,7 @@ class RateController {
   double uplink_demand_ = 0;
   bool has_paused_video_ = false;
   Exemption relay_exemption_ = Exemption::kNone;
-  double downlink_demand_ = 0;
+  bool has_downlink_video_ = false;
   // 0 without a limit.
   double uplink_pacing_rate_ = 0;
   RelayId uplink_relay_ = kNoRelay;

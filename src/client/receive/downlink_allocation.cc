@@ -115,6 +115,7 @@ Demand allocate_downlink(TimePoint now, TimePoint receive_time, const PeerTable&
         demand.bits_per_second += track.rate_kbps() * 1000.0;
       }
       if (preference.is_enabled) {
+        demand.has_paused_video |= !peer->remote_state.pauses().empty();
         append_choices(*peer, preference, capacity.has_value(), is_silent(*peer, receive_time),
                        choices_by_priority[preference.priority]);
       }

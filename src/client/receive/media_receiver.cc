@@ -118,6 +118,10 @@ void MediaReceiver::handle_timeout(TimePoint now, TimePoint pending_repair_time)
       next_deadline_ = std::min(next_deadline_, track.get_next_deadline());
     }
     for (const RepairMessage& request : requests) {
+      // The keyframe would go only to the others. Accepting the track again causes one.
+      if (request.kind == RepairMessage::Kind::kKeyframeRequest &&
+          (peer.declined_tracks & to_bit(request.track_id)) != 0)
+        continue;
       router_.send_packet(now, make_repair_packet(peer, request));
     }
   }

@@ -127,7 +127,7 @@ void TrackReceiver::measure_frame_interval(TimePoint now, const PacketHeader& he
     // A longer interval is a pause of the track, and does not predict the next one.
     frame_interval_ += (std::min(now - arrival_time_, kAudioRepairDuration) - frame_interval_) / 8;
   }
-  if (is_frame_complete_ || now - kPauseMargin > arrival_time_) {
+  if (is_frame_complete_ || header.starts_independent_frame || now - kPauseMargin > arrival_time_) {
     frame_start_time_ = now;
     frame_start_sequence_ = header.sequence;
     frame_arrival_count_ = 0;
@@ -140,8 +140,8 @@ void TrackReceiver::measure_frame_interval(TimePoint now, const PacketHeader& he
 }
 
 int64_t TrackReceiver::count_missing_tail() const {
-  if (frame_arrival_count_ < std::max(end_sequence_ - frame_start_sequence_, kMinRateSampleCount))
-    return 0;
+  const uint64_t count = end_sequence_ - frame_start_sequence_;
+  if (frame_arrival_count_ < std::max(count * 7 / 8, kMinRateSampleCount)) return 0;
   return std::min(pause_sequence_ - std::min(pause_sequence_, end_sequence_),
                   kMaxRepairPacketCount);
 }

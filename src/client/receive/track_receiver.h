@@ -52,7 +52,7 @@ class TrackReceiver final : private ReorderBuffer::Output {
   void detect_longer_path(TimePoint now, uint64_t sequence);
   void measure_frame_interval(TimePoint now, const PacketHeader& header);
   // The packets between the newest one and the pause, if a rate limit has cut them off: that
-  // leaves an unbroken run of packets, which loss does not.
+  // leaves a nearly complete run of packets, which heavy loss does not.
   int64_t count_missing_tail() const;
   // How long the newest frame would have taken with them.
   Duration estimate_frame_duration() const;

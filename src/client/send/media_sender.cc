@@ -341,8 +341,13 @@ bool MediaSender::handle_timeout(TimePoint now) {
     Track& track = tracks_[id];
     has_paused |= detect_pause(now, id);
     if (!track.needs_keyframe) continue;
-    if (now < track.keyframe_request_time) {
-      next_deadline_ = std::min(next_deadline_, track.keyframe_request_time);
+    // An overload would drop the keyframe, and a static source sends no frame that requests
+    // another.
+    const TimePoint request_time = rate_controller_.is_overloaded(Route::kRelay)
+                                       ? now + kPauseTimeout / 3
+                                       : track.keyframe_request_time;
+    if (now < request_time) {
+      next_deadline_ = std::min(next_deadline_, request_time);
       continue;
     }
     track.needs_keyframe = false;

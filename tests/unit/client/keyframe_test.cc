@@ -1,5 +1,4 @@
 // Whatever makes a video undecodable leads to a keyframe request, also with a static source.
-#include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -129,13 +128,12 @@ TEST_P(KeyframeTest, RequestsAreRareIfAKeyframeExceedsTheLongestQueueDelay) {
   EXPECT_LE(get_presenter().keyframe_request_count, 2 * link::kAttemptCount);
 }
 
-TEST_P(KeyframeTest, KnownIssueRequestsForAnOversizedKeyframeAreRareBesideLoss) {
+TEST_P(KeyframeTest, RequestsForAnOversizedKeyframeAreRareBesideLoss) {
   get_viewer().downlink = {.bits_per_second = 1.5e6, .loss_ratio = 0.01, .queue_limit = 100ms};
   keyframe_packet_count_ = 550;
   send_frame(true, keyframe_packet_count_);
   run_source(60s);
-  testing::expect_known_issue(
-      [&] { EXPECT_LE(get_presenter().keyframe_request_count, 2 * link::kAttemptCount); });
+  EXPECT_LE(get_presenter().keyframe_request_count, 2 * link::kAttemptCount);
 }
 
 TEST_P(KeyframeTest, KeyframeThatCannotFitOccupiesTheDownlinkOnlyBriefly) {
@@ -149,32 +147,26 @@ TEST_P(KeyframeTest, KeyframeThatCannotFitOccupiesTheDownlinkOnlyBriefly) {
 
 TEST_P(KeyframeTest, SlideThatChangesDuringUplinkLossArrivesSoonAfterIt) {
   get_viewer().downlink = {.bits_per_second = 20e6};
-  const auto check_slides = [&] {
-    for (const size_t packet_count : {100, 250, 100, 250}) {
-      get_presenter().uplink.loss_ratio = 0.3;
-      keyframe_packet_count_ = packet_count;
-      send_frame(true, packet_count);
-      run_source(4s);
-      get_presenter().uplink.loss_ratio = 0;
-      run_source(8s);
-      expect_current_picture(get_viewer());
-      run_source(30s);
-    }
-  };
-  // With seed 2, one slide is still late.
-  GetParam() == 2 ? testing::expect_known_issue(check_slides) : check_slides();
+  for (const size_t packet_count : {100, 250, 100, 250}) {
+    get_presenter().uplink.loss_ratio = 0.3;
+    keyframe_packet_count_ = packet_count;
+    send_frame(true, packet_count);
+    run_source(4s);
+    get_presenter().uplink.loss_ratio = 0;
+    run_source(8s);
+    expect_current_picture(get_viewer());
+    run_source(30s);
+  }
 }
 
-TEST_P(KeyframeTest, KnownIssueLargeSlidesReachAVerySlowDownlink) {
+TEST_P(KeyframeTest, LargeSlidesReachAVerySlowDownlink) {
   get_viewer().downlink = {.bits_per_second = 0.5e6, .queue_limit = 100ms};
-  testing::expect_known_issue([&] {
-    for (const size_t packet_count : {62, 100, 100, 100}) {
-      keyframe_packet_count_ = packet_count;
-      send_frame(true, packet_count);
-      run_source(20s);
-      expect_current_picture(get_viewer());
-    }
-  });
+  for (const size_t packet_count : {62, 100, 100, 100}) {
+    keyframe_packet_count_ = packet_count;
+    send_frame(true, packet_count);
+    run_source(20s);
+    expect_current_picture(get_viewer());
+  }
 }
 
 TEST_P(KeyframeTest, KeyframeTakesTwoSecondsOnTheDownlink) {
