@@ -30,3 +30,5 @@ The testers' scripts for T20-4, T20-7, T20-8, T22-1, T25-1 and T25-2 pass. That 
 
 **T25-7, open.** After two of three nodes return to 0.4.0, one that reboots into 0.5.0 has a single witness of the id, and waits for a second.
 No document promises a downgrade, and taking the id from one witness would also admit a foreign 0.4.0 backup. `KnownIssueRebootIntoASecondUpgradeWaitsForADowngradedPeer` shows it.
+
+All four were [fixed later](bug-mixed-backups.md).

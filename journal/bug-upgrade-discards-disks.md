@@ -28,6 +28,6 @@ Of 200 seeds, 42 fail without the wait for durability, and 2 if disks with the f
 every node, and one has data. `UpgradeOfSingleReplicasEndsWithAnEmptyFirstNode` fails without that.
 
 **T22-2.** All nodes were restored from backups of both releases, and up to 10 of 60 kicks were lost that every backup held. Whichever side formed a majority first made the other side's disks foreign, also a shard's last copy.
-It is open. One attempt failed: a disk without an id was archived only if each of its shards had a replica with the id whose disk did not start empty, and otherwise took the id.
+It was [fixed later](bug-mixed-backups.md). The first attempt failed: a disk without an id was archived only if each of its shards had a replica with the id whose disk did not start empty, and otherwise took the id.
 The same condition in the other direction would let two disks archive in reliance on each other, so disks without an id made no disk foreign, and took its id if they might have been restored themselves.
 That passed 400 seeded restores, but [merged foreign disks and blocked nodes](bug-foreign-disk-in-an-upgrade.md), and was undone.

@@ -416,7 +416,7 @@ void PeerNetwork::complete_challenge(NodeIndex destination, proto::Challenge& ch
   challenge.set_is_disk_stalled(store_.is_disk_stalled());
   challenge.set_has_webhook(context_.options.has_webhook);
   challenge.set_previous_placement_hash(store_.get_previous_placement_hash());
-  *challenge.mutable_disk() = store_.get_identity().make_claim();
+  *challenge.mutable_disk() = store_.get_identity().make_claim(destination);
   *challenge.mutable_keys() = key_summary_;
   if (context_.now >= context_.start_time + kTokenRefreshTimeout)
     challenge.mutable_loaded_token_keys()->Assign(loaded_token_keys_.begin(),

@@ -105,6 +105,11 @@ void Recovery::handle_copy_chunk(NodeIndex sender, Shard& shard, const proto::Co
       transfer->nonce != chunk.nonce() || transfer->after_name != chunk.after_name()) {
     return;
   }
+  // Only the donor's next claim shows the origin of what it has copied since its last.
+  if ((!chunk.entries().empty() || chunk.purge_floor() != 0) &&
+      store_.get_identity().is_peer_blank(sender)) {
+    return;
+  }
 
   // Promising the donor's whole counter range covers each of its promises.
   store_.observe_counter(chunk.counter());

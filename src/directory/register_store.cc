@@ -348,8 +348,8 @@ void RegisterStore::start_batch() {
   node.set_counter_ceiling(ceiling_);
   if (const std::optional<WallTime> epoch = context_.clock.get_majority_epoch())
     node.set_clock_epoch_ms(epoch->time_since_epoch() / 1ms);
-  identity_.store_identity(node);
   positions_.start_batch(!dirty_registers_.empty(), node);
+  identity_.store_identity(node, std::ranges::count(is_stored_as_recovered_, true) > 0);
   writes.push_back({std::string(kNodeKey), node.SerializeAsString()});
   for (const uint32_t index : std::exchange(dirty_shards_, {})) {
     const Shard& shard = *context_.shard_table[index];

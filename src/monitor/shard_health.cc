@@ -82,7 +82,8 @@ std::optional<ShardBlocker> diagnose_node(const cluster::ClusterConfig& config,
   if (view.has_directory_mismatch && !view.is_reached &&
       status.value("recovered_shard_count", 0) == 0) {
     return make_blocker("its disk and its peers' disks are of different directories",
-                        "Restart the node that got a wrong backup with an empty data directory.");
+                        "Restart the node that got a wrong backup with an empty data directory. "
+                        "If no backup is wrong, see 'Restore a directory node' in operations.md.");
   }
   if (reports[index].state == "unreachable" && !view.is_reached) {
     return make_blocker(

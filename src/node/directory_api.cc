@@ -333,7 +333,8 @@ HttpResponse run_admin_request(const DirectoryAccess& access, const AdminRequest
 
 std::string_view describe_peer_problem(const directory::PeerStatus& peer) {
   if (peer.has_placement_mismatch) return "has another shard placement";
-  if (peer.has_directory_mismatch) return "has the disk of another directory";
+  if (peer.has_directory_mismatch)
+    return "has the disk of another directory, or a backup too old to prove its origin";
   return peer.is_disk_stalled ? "has a stalled disk" : "is unreachable";
 }
 

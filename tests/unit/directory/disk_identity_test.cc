@@ -333,14 +333,13 @@ TEST_P(RandomUpgradeTest, RestoreOfBackupsFromBothReleasesBlocksNoNode) {
     const std::string name = std::to_string(index);
     for (const size_t rank : {0, 1, 2}) {
       const size_t node = get_node(rank, name);
-      // The next test shows the loss of a call whose replicas are all archived or empty.
-      if (nodes[node].archive_count > 0 || backups[node].entries.empty()) continue;
+      if (backups[node].entries.empty()) continue;
       EXPECT_THAT(read_identities(node, name), ElementsAre("alice"));
     }
   }
 }
 
-TEST_F(DiskIdentityTest, KnownIssueRestoreOfBackupsFromBothReleasesLosesCalls) {
+TEST_F(DiskIdentityTest, RestoreOfBackupsFromBothReleasesLosesNoCall) {
   const std::vector<StoredState> old_disks = create_disks_of_earlier_release(7);
   std::vector<StoredState> backups = copy_disks();
   for (const size_t rank : {0, 1, 2})
@@ -354,12 +353,11 @@ TEST_F(DiskIdentityTest, KnownIssueRestoreOfBackupsFromBothReleasesLosesCalls) {
     run_for(1s);
   }
   ASSERT_NO_FATAL_FAILURE(wait_until_all_available());
-  const int call_count = count_existing_calls();
-  testing::expect_known_issue([&] { EXPECT_EQ(call_count, kCallCount); });
+  EXPECT_EQ(count_existing_calls(), kCallCount);
 }
 
 // Neither half of the nodes can show that the other half has foreign disks.
-TEST_F(DiskIdentityTest, KnownIssueRestoreOfEquallyManyBackupsFromBothReleasesBlocksNodes) {
+TEST_F(DiskIdentityTest, RestoreOfEquallyManyBackupsFromBothReleasesBlocksNoNode) {
   const std::vector<StoredState> old_disks = create_disks_of_earlier_release(6);
   const std::vector<StoredState> backups = copy_disks();
   std::vector<size_t> blocked_nodes;
@@ -379,8 +377,7 @@ TEST_F(DiskIdentityTest, KnownIssueRestoreOfEquallyManyBackupsFromBothReleasesBl
         blocked_nodes.push_back(node);
     }
   }
-  testing::expect_known_issue([&] { EXPECT_THAT(blocked_nodes, ::testing::IsEmpty()); });
-  for (const size_t node : blocked_nodes) restore_disk(node, {});
+  EXPECT_THAT(blocked_nodes, IsEmpty());
   check_all_calls_exist();
 }
 
@@ -464,32 +461,39 @@ TEST_F(DiskIdentityTest, ForeignBackupOfAnEarlierReleaseIsNotMergedBesideTwoEmpt
   for (size_t node = 0; node < nodes.size(); ++node) EXPECT_EQ(get_status(node).call_count, 0);
 }
 
-// The claims equal those in TwoBackupsOfAnEarlierReleaseDoNotOutvoteARebootedNode.
-TEST_F(DiskIdentityTest, KnownIssueForeignBackupIsMergedWhenAllMachinesRebootInAnUpgrade) {
+// Only the origins differ from those in TwoBackupsOfAnEarlierReleaseDoNotOutvoteARebootedNode.
+TEST_F(DiskIdentityTest, ForeignBackupIsNotMergedWhenAllMachinesRebootInAnUpgrade) {
   const StoredState backup = rebuild_directory();
   for (size_t node = 0; node < nodes.size(); ++node) cut_power(node);
   for (const size_t node : {1, 2}) restart_without_id(node);
   restore_disk(0, backup);
-  wait_until_all_available();
-  const std::vector<std::string> identities = read_identities(1);
-  testing::expect_known_issue([&] { EXPECT_THAT(identities, ElementsAre("new")); });
+  check_only_new_call_exists();
 }
 
 // Nodes 0 and 1 have returned to 0.4.0, which sends no claim, and node 0 reboots into 0.5.0.
-TEST_F(DiskIdentityTest, KnownIssueRebootIntoASecondUpgradeWaitsForADowngradedPeer) {
+TEST_F(DiskIdentityTest, RebootIntoASecondUpgradeNeedsOnlyOnePeerWithTheId) {
   start_cluster();
+  const NodeContext peer_context(network.now, make_options(2), 0, random);
+  DiskIdentity peer(peer_context);
+  peer.load_identity(parse_stored_node(nodes[2].disk));
   const NodeContext context(network.now, make_options(0), 0, random);
   DiskIdentity identity(context);
-  identity.load_identity({});
-  proto::DiskClaim claim;
-  claim.set_directory_id(1);
-  claim.set_state(proto::DiskClaim::RECOVERED);
+  downgrade_disk(nodes[0].disk);
+  identity.load_identity(parse_stored_node(nodes[0].disk));
   identity.observe_claim(1, {});
-  identity.observe_claim(2, claim);
-  const auto can_recover = [&] { return identity.is_foreign() || identity.matches_peer(2); };
-  testing::expect_known_issue([&] { EXPECT_TRUE(can_recover()); });
-  identity.observe_claim(1, claim);
-  EXPECT_TRUE(can_recover());
+  identity.observe_claim(2, peer.make_claim(0));
+  EXPECT_TRUE(identity.matches_peer(2));
+  EXPECT_FALSE(identity.is_foreign());
+}
+
+TEST_F(DiskIdentityTest, TwoReplicasThatRebootIntoASecondUpgradeKeepWhatTheThirdLacks) {
+  start_cluster(5, 3, 16);
+  kill_node(get_node(2));
+  save_join("alice");
+  for (const size_t rank : {0, 1}) cut_power(get_node(rank));
+  start_node(get_node(2));
+  for (const size_t rank : {0, 1}) restart_without_id(get_node(rank));
+  EXPECT_THAT(read_identities(get_node(2)), ElementsAre("alice"));
 }
 
 TEST_F(DiskIdentityTest, UpgradedDirectoryRejectsAForeignBackupOfAnEarlierRelease) {
