@@ -423,7 +423,7 @@ void MediaSession::update_state(TimePoint now) {
         peer.is_permitted && (peer.member.id < member_->id || !peer.remote_state.relays().empty());
   }
   sender_.update_tracks(now);
-  proto::PeerState state = describe_local_state();
+  proto::PeerState state = describe_local_state(now);
   direct_sessions_.announce_addresses(locator_publisher_.get_locators().reflexive_address, state);
   direct_sessions_.update_sessions(
       now, attachments_.expects_relay_loss(now) || attachments_.has_lost_standbys(),
@@ -506,7 +506,7 @@ bool MediaSession::has_track(bool includes_muted) const {
   });
 }
 
-proto::PeerState MediaSession::describe_local_state() const {
+proto::PeerState MediaSession::describe_local_state(TimePoint now) const {
   proto::PeerState state;
   encode_locators(locator_publisher_.get_locators(), state);
   if (has_track(/*includes_muted=*/false))
@@ -525,7 +525,7 @@ proto::PeerState MediaSession::describe_local_state() const {
     track.set_simulcast_group(entry->config.simulcast_group);
     track.set_layer(entry->config.layer);
     track.set_is_muted(entry->is_muted);
-    track.set_rate_kbps(sender_.get_track(id).meter.get_announced_kbps());
+    track.set_rate_kbps(sender_.get_announced_kbps(now, id));
     track.set_follows_target(sender_.get_track(id).meter.follows_target());
   }
   return state;

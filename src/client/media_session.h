@@ -136,7 +136,7 @@ class MediaSession final : private link::EndpointHandler {
   TimePoint find_last_receive_time() const;
   // Whether any member of the call has one.
   bool has_track(bool includes_muted) const;
-  proto::PeerState describe_local_state() const;
+  proto::PeerState describe_local_state(TimePoint now) const;
   std::vector<membership::HeardMember> list_heard_members();
   void report_events();
 

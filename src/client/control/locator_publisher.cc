@@ -142,8 +142,12 @@ bool LocatorPublisher::republish_address(TimePoint now, const membership::Member
   if (now < republication_time_) return false;
   republication_time_ = kNever;
   unreachable_peers_ = unreachable_peers;
-  // The directory's IP version might replace one in which other peers are reachable.
-  if (!has_one_ip_version(attachments_.get_cluster())) return false;
+  // The directory's IP version might replace one in which another peer is reachable.
+  const bool reaches_peer = std::ranges::any_of(peers_.list_peers(), [](const Peer& peer) {
+    const link::Session* session = peer.find_direct_session();
+    return session != nullptr && session->is_responsive();
+  });
+  if (reaches_peer && !has_one_ip_version(attachments_.get_cluster())) return false;
   request_address_update(now);
   return true;
 }

@@ -138,11 +138,11 @@ void DirectSessions::update_sessions(TimePoint now, bool needs_sessions, bool ha
   }
   for (Peer& peer : peers_.list_peers()) {
     report_observed_addresses(peer);
+    const bool is_needed = needs_sessions || peer.overlay_check.needs_direct_session();
     if (!may_share_addresses(peer)) {
       close_sessions(now, peer);
-    } else if (const std::optional<SocketAddress> address = select_address(now, peer)) {
-      update_session(now, peer, *address,
-                     needs_sessions || peer.overlay_check.needs_direct_session());
+    } else if (const std::optional<SocketAddress> address = select_address(now, peer, is_needed)) {
+      update_session(now, peer, *address, is_needed);
       refresh_pinhole(now, paths_[peer.slot], *address, has_tracks);
     }
   }
@@ -238,10 +238,23 @@ std::optional<SocketAddress> DirectSessions::find_reported_address(const Peer& p
   return address;
 }
 
-std::optional<SocketAddress> DirectSessions::select_address(TimePoint now, const Peer& peer) {
+std::optional<SocketAddress> DirectSessions::select_address(TimePoint now, const Peer& peer,
+                                                            bool is_needed) {
+  DirectPath& path = paths_[peer.slot];
   const std::optional<SocketAddress> announced_address = find_announced_address(peer);
-  const std::optional<SocketAddress> address = find_reported_address(peer);
-  std::optional<AddressReport>& report = paths_[peer.slot].report;
+  std::optional<SocketAddress> address = find_reported_address(peer);
+  std::optional<AddressReport>& report = path.report;
+  const bool is_reported = address.has_value();
+  if (announced_address) {
+    const size_t index = announced_address->is_ipv4() ? 1 : 0;
+    const bool is_new =
+        std::exchange(path.announced_addresses[index], announced_address) != announced_address;
+    // The directory publishes an address in its own IP version, which may not work for this pair.
+    if (!is_reported && (is_needed || peer.remote_state.has_no_relay())) {
+      address = path.announced_addresses[1 - index];
+      if (is_new) report.reset();
+    }
+  }
   if (!address) {
     report.reset();
     return announced_address;
@@ -249,7 +262,7 @@ std::optional<SocketAddress> DirectSessions::select_address(TimePoint now, const
   const link::Session* session = peer.find_direct_session();
   const TimePoint switch_time = now + 2 * kTiming.convergence_time;
   if (!report || report->address != address)
-    report = AddressReport{*address, now, session != nullptr, switch_time};
+    report = AddressReport{*address, now, is_reported && session != nullptr, switch_time};
   if (session != nullptr && session->is_responsive()) {
     // A report can arrive before the session has timed out.
     if (session->get_last_receive_time() > report->time + kTiming.max_round_trip)

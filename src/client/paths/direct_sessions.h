@@ -64,7 +64,8 @@ class DirectSessions {
     TimePoint close_time;
   };
 
-  // Another member's report of the peer's address. It is tried in turn with that of the locators.
+  // Another member's report of the peer's address, or its last address of the other IP version. It
+  // is tried in turn with that of the locators.
   struct AddressReport {
     SocketAddress address;
     TimePoint time;
@@ -78,6 +79,8 @@ class DirectSessions {
     std::optional<SocketAddress> pinhole_address;
     TimePoint punch_time;
     std::optional<AddressReport> report;
+    // The last ones of IPv6 and of IPv4.
+    std::array<std::optional<SocketAddress>, 2> announced_addresses;
   };
 
   struct RemovedPeer {
@@ -99,7 +102,7 @@ class DirectSessions {
   std::optional<SocketAddress> find_announced_address(const Peer& peer) const;
   void report_observed_addresses(Peer& receiver) const;
   std::optional<SocketAddress> find_reported_address(const Peer& peer) const;
-  std::optional<SocketAddress> select_address(TimePoint now, const Peer& peer);
+  std::optional<SocketAddress> select_address(TimePoint now, const Peer& peer, bool is_needed);
   void update_session(TimePoint now, Peer& peer, const SocketAddress& address, bool is_needed);
   void open_session(TimePoint now, Peer& peer, const SocketAddress& address);
   void refresh_pinhole(TimePoint now, DirectPath& path, const SocketAddress& address,

@@ -14,6 +14,8 @@ constexpr Duration kMinKeyframeRequestInterval = 300ms;
 
 // A video without a packet for this long has paused.
 constexpr Duration kPauseTimeout = 300ms;
+// The rate around an isolated or requested frame does not last, so no receiver should decline it.
+constexpr uint32_t kMaxStaticKbps = 100;
 
 }  // namespace
 
@@ -77,6 +79,14 @@ bool MediaSender::is_paused(TimePoint now, uint8_t track_id) const {
   return has_paused;
 }
 
+uint32_t MediaSender::get_announced_kbps(TimePoint now, uint8_t track_id) const {
+  const Track& track = tracks_[track_id];
+  // A receiver that declines a layer still gets a lower one.
+  const bool is_static = is_video_track(track_id) && track.sibling_tracks == 0 &&
+                         track.motion_time < now - kActivityTimeout;
+  return std::min(track.meter.get_announced_kbps(), is_static ? kMaxStaticKbps : UINT32_MAX);
+}
+
 void MediaSender::activate_track(TimePoint now, uint8_t track_id) {
   update_tracks(now);
   Track& track = tracks_[track_id];
@@ -124,9 +134,12 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
   track.is_keyframe = flags.is_keyframe;
   if (is_video) next_deadline_ = std::min(next_deadline_, now + kPauseTimeout);
   if (now - kMaxRepairDuration / 2 > track.last_send_time) track.pause_end_time = now;
+  if (now - kPauseTimeout > track.pause_end_time) track.motion_time = now;
   track.last_send_time = now;
-  if (!flags.is_keyframe || now - kActivityTimeout > track.keyframe_request_time)
+  if (!flags.is_keyframe || now - kActivityTimeout > track.keyframe_request_time) {
+    if (starts_frame && now - kActivityTimeout < track.last_change_time) track.motion_time = now;
     track.last_change_time = now;
+  }
   track.meter.count_packet(now, payload.size() + kPacketOverhead, flags.is_keyframe);
   if (flags.is_keyframe)
     track.keyframe_size =

@@ -45,6 +45,8 @@ class MediaSender {
     TimePoint last_send_time = TimePoint::min();
     // The same without requested keyframes, which show no change of the source.
     TimePoint last_change_time = TimePoint::min();
+    // When the source last sent more than an isolated or requested frame.
+    TimePoint motion_time = TimePoint::min();
     // When a layer of its source last ended the source's inactivity.
     TimePoint activation_time = TimePoint::min();
     TimePoint pause_end_time;
@@ -81,6 +83,8 @@ class MediaSender {
   bool is_active(TimePoint now, uint8_t track_id) const;
   // Whether the track was active when its source, with all layers, became inactive.
   bool is_paused(TimePoint now, uint8_t track_id) const;
+  // The rate that receivers budget for the track, or 0 if it is not measured yet.
+  uint32_t get_announced_kbps(TimePoint now, uint8_t track_id) const;
   // Makes a track active ahead of its first packet, so that it gets receivers. The other layers of
   // a paused source resume with it.
   void activate_track(TimePoint now, uint8_t track_id);

@@ -1,4 +1,5 @@
 // Members with IPv4 and IPv6, in a cluster where only the first site's relays have IPv4.
+#include "membership/protocol.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -42,6 +43,41 @@ TEST_P(DualStackTest, UnreachableMemberChangesNoOtherPairsIpVersion) {
   }
   measure_for(3s);
   EXPECT_EQ(summarize_flow(participants_[1], stranded, kAudio).delivery_ratio, 1);
+}
+
+TEST_P(DualStackTest, RebindingThatNoReplicaSawIsPublished) {
+  for (const size_t site : {1, 0, 4}) add_participant(site);
+  start_call({});
+  kill_all_relays();
+  for (Participant& participant : participants_) {
+    directory_port_->is_stopped = true;
+    run_for(membership::kSilenceTimeout + 30s);
+    rebind_nat(participant);
+    run_for(3s);
+    directory_port_->is_stopped = false;
+    run_for(5s);
+    measure_for(2s);
+    EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+  }
+}
+
+TEST_P(DualStackTest, PairReturnsToItsIpVersionIfTheAlternateAddressIsOutdated) {
+  for (const size_t site : {4, 4}) add_participant(site);
+  kill_site(0);
+  start_call({});
+  rebind_nat(participants_[1]);
+  run_for(5s);
+  Participant& stranded = participants_[0];
+  stranded.is_cut_off_from_relays = true;
+  run_for(3s);
+  for (const Duration outage_duration : {5s, 40s, 1s, 40s}) {
+    stranded.uplink.loss_ratio = stranded.downlink.loss_ratio = 1;
+    run_for(outage_duration);
+    stranded.uplink.loss_ratio = stranded.downlink.loss_ratio = 0;
+    run_for(outage_duration > 1s ? 4s : 500ms);
+    measure_for(5s);
+    EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+  }
 }
 
 }  // namespace

@@ -38,6 +38,7 @@ class KeyframeTest : public CallFixture {
       } else {
         send_frame(false, frame_packet_count);
       }
+      if (audio_track_id_) get_presenter().send_packet(*audio_track_id_, 100, {false, true});
     }
   }
 
@@ -94,6 +95,7 @@ class KeyframeTest : public CallFixture {
   }
 
   size_t keyframe_packet_count_ = 10;
+  std::optional<uint8_t> audio_track_id_;
   uint64_t last_sequence_ = 0;
   size_t answered_request_count_ = 0;
 };
@@ -162,6 +164,17 @@ TEST_P(KeyframeTest, SlideThatChangesDuringUplinkLossArrivesSoonAfterIt) {
 TEST_P(KeyframeTest, LargeSlidesReachAVerySlowDownlink) {
   get_viewer().downlink = {.bits_per_second = 0.5e6, .queue_limit = 100ms};
   for (const size_t packet_count : {62, 100, 100, 100}) {
+    keyframe_packet_count_ = packet_count;
+    send_frame(true, packet_count);
+    run_source(20s);
+    expect_current_picture(get_viewer());
+  }
+}
+
+TEST_P(KeyframeTest, LargeSlidesOfASpeakerReachAVerySlowDownlink) {
+  audio_track_id_ = get_presenter().core.publish_track(now(), {TrackKind::kAudio}).track_id;
+  get_viewer().downlink = {.bits_per_second = 0.5e6, .queue_limit = 100ms};
+  for (const size_t packet_count : {100, 62, 100}) {
     keyframe_packet_count_ = packet_count;
     send_frame(true, packet_count);
     run_source(20s);
