@@ -1,4 +1,4 @@
-# Slides that do not fit a downlink (T24-5; T24-4 is open)
+# Slides that do not fit a downlink (T24-5)
 
 **Found by** an independent tester on real processes, after [the longer queue limit](bug-downlink-pacer-cuts-frames.md).
 
@@ -27,3 +27,5 @@ missing packet left 4 of 16 over 12 s. Now the slowest of 32 takes 7.5 s. `Slide
 
 **T27-3 (open), the cost of that fix.** One missing packet among hundreds ends the unbroken run, so an oversized slide gets 5.9 requests in 40 s instead of 2.9. A loss ratio might separate
 both cases; it was not tried. `KnownIssueRequestsForAnOversizedKeyframeAreRareBesideLoss` is expected to fail.
+
+T24-4, T27-3 and the rest of T26-3 have since been [fixed](bug-slides-on-slow-links.md).

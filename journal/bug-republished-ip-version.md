@@ -9,3 +9,4 @@
 **Test.** `DualStackTest.UnreachableMemberChangesNoOtherPairsIpVersion`.
 
 **Cost.** In a cluster with both versions, a new address is published only after a replica's challenge, as in 0.4.0.
+That cost has since been [removed](bug-dual-stack-rebinding.md).
