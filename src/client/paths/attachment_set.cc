@@ -90,7 +90,7 @@ void AttachmentSet::set_denied_senders(TimePoint now, const std::vector<MemberId
   }
 }
 
-bool AttachmentSet::set_saved_relays(const std::array<RelayId, 3>& relays) {
+bool AttachmentSet::set_saved_relays(TimePoint now, const std::array<RelayId, 3>& relays) {
   const auto is_usable = [&](RelayId relay) {
     const RelayPath* path = find_path(relay);
     return path != nullptr && path->find_session() != nullptr && !path->is_down() &&
@@ -100,7 +100,10 @@ bool AttachmentSet::set_saved_relays(const std::array<RelayId, 3>& relays) {
     return std::ranges::count(relays, relay) > 0 && is_usable(relay);
   });
   const auto usable = std::ranges::find_if(relays, is_usable);
-  saved_relay_ = is_planned || usable == relays.end() ? kNoRelay : *usable;
+  std::array<RelayId, 3> retained_relays = relays;
+  if (usable != relays.end() && get_path(*usable).get_reachability() != Reachability::kConnecting)
+    retained_relays.fill(is_planned ? kNoRelay : *usable);
+  if (std::exchange(retained_relays_, retained_relays) != retained_relays) schedule_update(now);
   return usable != relays.end();
 }
 
@@ -426,6 +429,9 @@ std::vector<PathSummary> AttachmentSet::summarize_paths(TimePoint now) {
 
 void AttachmentSet::update_sessions(TimePoint now) {
   const std::vector<RelayId> required_relays = list_required_relays(summarize_paths(now));
+  for (const RelayId relay : retained_relays_) {
+    if (has_relay() && topology_->find_relay(relay) != nullptr) connect_path(now, get_path(relay));
+  }
   for (RelayPath& path : paths_) {
     if (path.get_relay() == plan_.relays[0] ||
         std::ranges::count(required_relays, path.get_relay()) > 0) {
@@ -433,7 +439,8 @@ void AttachmentSet::update_sessions(TimePoint now) {
       path.set_close_time(kNever);
     } else if (path.get_close_time() == kNever ||
                std::ranges::count(plan_.relays, path.get_relay()) > 0 ||
-               (now >= path.get_close_time() && path.get_relay() == saved_relay_)) {
+               (now >= path.get_close_time() &&
+                std::ranges::count(retained_relays_, path.get_relay()) > 0)) {
       // It stays open until every sender has the locators without it.
       path.set_close_time(now + kTiming.hold_down_time);
     } else if (now >= path.get_close_time()) {

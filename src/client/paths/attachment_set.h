@@ -52,7 +52,7 @@ class AttachmentSet {
   void set_directory_round_trip(TimePoint now, Duration round_trip_time);
   // `relays` are those in the roster, at which a joiner looks for this member. One of them stays
   // attached. Returns false if none is.
-  bool set_saved_relays(const std::array<RelayId, 3>& relays);
+  bool set_saved_relays(TimePoint now, const std::array<RelayId, 3>& relays);
   // Whether any member of the call has a track, muted or not.
   void set_has_tracks(bool has_tracks) { has_tracks_ = has_tracks; }
   void close_sessions(TimePoint now);
@@ -195,8 +195,9 @@ class AttachmentSet {
   RelayId failed_relay_ = kNoRelay;
   telemetry::ClientFailover last_failover_;
   TimePoint last_failover_time_ = TimePoint::min();
-  // The first relay in the roster that works, unless the plan has one of those.
-  RelayId saved_relay_ = kNoRelay;
+  // The first relay in the roster that works, unless the plan has one of those. All of them while
+  // none works.
+  std::array<RelayId, 3> retained_relays_{};
 };
 
 }  // namespace listcast::client

@@ -205,6 +205,28 @@ TEST_P(DirectoryOutageTest, SenderThatMeasuredItsSiteLearnsOfAJoinInAnySite) {
   EXPECT_EQ(stale_count, 0);
 }
 
+TEST_P(DirectoryOutageTest, MemberThatMeasuredItsSiteLearnsOfAJoinAfterRelayRestarts) {
+  site_delay_ = 20ms;
+  constexpr size_t kCallCount = 20;
+  for (size_t index = 0; index < kCallCount; ++index) {
+    add_participant(index % 5, {}, /*has_site_hint=*/false, "meeting" + std::to_string(index))
+        .core.join(now());
+  }
+  run_for(7s);
+  cut_all_from_directory();
+  for (Relay& relay : relays_) {
+    kill_relay(relay);
+    run_for(20s);
+    start_relay(relay);
+  }
+  run_for(5s);
+  for (size_t index = 0; index < kCallCount; ++index)
+    add_participant((index + 1) % 5, {}, true, "meeting" + std::to_string(index)).core.join(now());
+  run_for(2500ms);
+  for (size_t index = 0; index < kCallCount; ++index)
+    EXPECT_THAT(participants_[index].core.get_roster().members, SizeIs(2)) << index;
+}
+
 TEST_P(DirectoryOutageTest, FilterIsAppliedExactlyIfItIsNotRefused) {
   add_participants(2, 1);
   join_all();
