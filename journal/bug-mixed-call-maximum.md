@@ -98,12 +98,14 @@ Behind a 5 Mbps policer with a 64 kB bucket, such a sender offers 1.1 to 1.85 ti
 `kRateMemory`, and the next keyframe leaves unpaced. A limit now does not expire while there are direct copies: 0 of 12 real calls exceed the uplink (at most 0.97).
 `MixedCallWithLargeKeyframesStaysWithinAShallowUplink` failed before. **Cost:** T27-1.
 
-## T27-1 (open): that limit has no other way out
+## T27-1: that limit has no other way out
 
 An independent tester slowed a 50 Mbps uplink to 2 Mbps for 5 s. With direct copies only the bound is searched, and only up to the maximum or twice the demand, so 40 s later a relayed receiver
 decoded 10 to 20% of a screen with 275 to 550 kB keyframes in 2 of 4 calls. The fix of T26-4 stays, because that bug broke C5 on a steady link. Left to try: let a limit expire once the bound's
 search has raised it without saturating the link. `RelayedVideoOfAMixedCallRecoversFromAnUplinkDip` is expected to fail.
 
-## T27-2 (open): the keyframe issue is worse on real processes
+## T27-2: the keyframe issue is worse on real processes
 
 The only direct receiver decodes 0 to 15% with keyframes of 220 to 264 kB from 10 to 20 Mbps (0.4.0: 100%). By the tester's reading, each lost keyframe causes a request, whose relayed copy takes the next one's budget.
+
+Both are fixed in [bug-mixed-call-dip.md](bug-mixed-call-dip.md).

@@ -163,6 +163,8 @@ SendResult ClientCore::send(TimePoint now, std::uint8_t track_id,
   if (payload.empty()) return {ErrorCode::kInvalidArgument};
   if (payload.size() > kMaxPayloadBytes) return {ErrorCode::kPayloadTooLarge};
   implementation_->settings.started_tracks |= to_bit(track_id);
+  if (media_session != nullptr && (track->is_muted || !media_session->can_publish()))
+    media_session->handle_refused_packet(now, track_id);
   if (track->is_muted) return {ErrorCode::kTrackMuted};
   if (media_session == nullptr) return {ErrorCode::kNotJoined};
   if (!media_session->can_publish()) return {ErrorCode::kPermissionDenied};

@@ -422,6 +422,7 @@ void MediaSession::update_state(TimePoint now) {
     peer.is_subscribed =
         peer.is_permitted && (peer.member.id < member_->id || !peer.remote_state.relays().empty());
   }
+  sender_.set_publish_permission(can_publish());
   sender_.update_tracks(now);
   proto::PeerState state = describe_local_state(now);
   direct_sessions_.announce_addresses(locator_publisher_.get_locators().reflexive_address, state);

@@ -54,6 +54,9 @@ class MediaSession final : private link::EndpointHandler {
   const membership::Locators& get_locators() const { return attachments_.get_locators(); }
   const PeerTable& get_peers() const { return peers_; }
   bool can_publish() const { return member_ && member_->grants.can_publish; }
+  void handle_refused_packet(TimePoint now, uint8_t track_id) {
+    sender_.handle_refused_packet(now, track_id);
+  }
 
   // Both read the directory client, whose join is saved. The first apply_roster starts the media.
   void apply_roster(TimePoint now);

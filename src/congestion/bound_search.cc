@@ -7,6 +7,8 @@ namespace {
 
 // A policer drops too few datagrams of a slower probe to tell them from random loss.
 constexpr double kGain = 1.3;
+// As many as double one measurement interval to kMaxBucketDuration.
+constexpr int kMaxIneffectiveProbeCount = 4;
 
 // Returns a probe that queues for 67 ms at `capacity`, which gives a bound within about 4% of it.
 // A policer shows only from its fourth drop on, but delays nothing, so its probe is twice as long.
@@ -67,9 +69,13 @@ std::optional<ProbeRequest> BoundSearch::update_search(TimePoint now, const Capa
   // The budget grows for one window, and a shorter probe may still exceed the bucket.
   if (search.has_passed_max_rate && now > search.time + kMinSearchInterval)
     min_duration = from_seconds(to_seconds(proof_duration) / kProbeGain);
-  if (max_duration < min_duration) return std::nullopt;
+  if (max_duration < min_duration) {
+    search.budget_wait = std::max(search.budget_wait, now - search.time);
+    return std::nullopt;
+  }
   probe.duration = std::min(probe.duration, max_duration);
   search.is_running = true;
+  search.previous_bits_per_second = bound.get_rate();
   search.time = now;
   return probe;
 }
@@ -98,6 +104,11 @@ bool BoundSearch::select_next_probe(TimePoint now, const CapacityBound& bound, d
   if (!is_saturated) {
     ProbeRequest& probe = search.probe;
     if (search.has_passed_max_rate) {
+      // The budget may shorten every probe to the same duration.
+      if (kFillRatio * bound.get_rate() <= search.previous_bits_per_second &&
+          ++search.ineffective_probe_count == kMaxIneffectiveProbeCount) {
+        return false;
+      }
       probe.duration *= 2;
     } else if (search.saturation_count == 0 || is_queued) {
       // Otherwise the bucket has refilled, and the next probe needs this duration to empty it.

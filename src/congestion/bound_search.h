@@ -26,6 +26,8 @@ class BoundSearch {
   void skip_interval() { end_time_ = TimePoint::min(); }
   bool is_searching() const { return search_.has_value(); }
   bool is_probing() const { return search_ && search_->is_running; }
+  // The longest time that a probe of the running search has waited for the budget.
+  Duration get_budget_wait() const { return search_ ? search_->budget_wait : 0ns; }
   bool has_completed_search() const { return interval_ > 0ns; }
   bool is_first_search() const { return search_ && interval_ == 0ns; }
 
@@ -34,12 +36,17 @@ class BoundSearch {
     // The next probe, or the running one.
     ProbeRequest probe;
     bool is_running = false;
+    Duration budget_wait{};
     // The previous probe had the highest rate, and did not saturate the link.
     bool has_passed_max_rate = false;
     // When that probe was selected or started.
     TimePoint time;
     double initial_bits_per_second = 0;
     int saturation_count = 0;
+    // The bound when the last probe started.
+    double previous_bits_per_second = 0;
+    // Of probes at the highest rate that have passed without raising the bound.
+    int ineffective_probe_count = 0;
   };
 
   void start_search(TimePoint now, const CapacityBound& bound, const Input& input);

@@ -117,11 +117,14 @@ void CapacityBound::Period::add_sample(const Sample& sample, double fill_rate) {
 
 void CapacityBound::update_periods(const Sample& sample) {
   // A period that a steady flow keeps open would dilute the next burst.
-  policer_period_.add_sample(sample, std::max(2 * min_policer_bits_per_second_, kMinBitsPerSecond));
-  min_policer_bits_per_second_ = std::max(
-      min_policer_bits_per_second_,
-      policer_period_.bit_count / to_seconds(sample.departure_time - policer_period_.start_time +
-                                             2 * mean_jitter_ + kMaxBucketDuration));
+  for (double fill_rate = std::max(min_policer_bits_per_second_, kMinBitsPerSecond / 2);
+       Period & period : policer_periods_) {
+    period.add_sample(sample, fill_rate);
+    const Duration duration = sample.departure_time - period.start_time + 2 * mean_jitter_;
+    min_policer_bits_per_second_ = std::max(
+        min_policer_bits_per_second_, period.bit_count / to_seconds(duration + kMaxBucketDuration));
+    fill_rate *= 2;
+  }
   const double bucket_bit_count = get_bucket_bit_count();
   double fill_rate = std::max(bits_per_second_, kMinBitsPerSecond / 2);
   for (Period& period : periods_) {
@@ -169,7 +172,7 @@ void CapacityBound::handle_capacity(double capacity) {
     capacity *= kFillRatio;
     estimate_ = capacity;
     periods_ = {};
-    policer_period_ = {};
+    policer_periods_ = {};
     saturation_ = {last_entry_time_, last_entry_time_};
     saturated_bit_count_ = 0;
     drop_time_ = last_entry_time_;

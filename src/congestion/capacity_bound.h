@@ -40,6 +40,10 @@ class CapacityBound {
   // A saturation that ended after `time` was another link's.
   void forget_saturation(TimePoint time);
 
+  // Forgets the estimate too.
+  void forget_policer();
+  void assume_policer(double bits_per_second) { policed_rate_ = bits_per_second; }
+
   // In bits per second, with IP and UDP headers.
   double get_rate() const { return bits_per_second_; }
   // The same for a policer with the deepest bucket, which gives no signal before it is exceeded.
@@ -68,7 +72,6 @@ class CapacityBound {
   void extend_saturation(const Sample& sample, Duration max_jitter);
   void follow_drops(double bit_count, Duration duration);
   void update_periods(const Sample& sample);
-  void forget_policer();
   void raise_rate(double bit_count, Duration duration);
 
   double bits_per_second_ = 0;
@@ -96,7 +99,8 @@ class CapacityBound {
 
   // Each is the time since a bucket was full, for buckets that fill at 1, 2 and 4 times the bound.
   std::array<Period, 3> periods_;
-  Period policer_period_;
+  // The same for 1 and 2 times the least rate of a policer.
+  std::array<Period, 2> policer_periods_;
   double min_policer_bits_per_second_ = 0;
 };
 

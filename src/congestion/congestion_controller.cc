@@ -15,6 +15,10 @@ constexpr double kInitialBitsPerSecond = 1e6;
 constexpr size_t kMinBurstSampleCount = 16;
 // More than the error of a rate over one measurement interval.
 constexpr double kRefutingRateRatio = 1.3;
+// No error of measurement puts a capacity below this share of a proven rate.
+constexpr double kFallenRateRatio = 0.8;
+// Heavy loss lowers the capacity in several steps.
+constexpr Duration kMaxFallDuration = 5s;
 // With more random loss than this, a single loss is no sign of an overflow.
 constexpr double kMaxCleanLossRatio = 0.005;
 // A link needs no pacing if it is this fast, where a keyframe queues for about 30 ms, and has this
@@ -91,6 +95,7 @@ void CongestionController::update_rate(TimePoint now, Duration round_trip_time) 
                is_loss_overflow && loss_ratio > 0 && loss_ratio <= 0.5);
   if (side_ == Side::kSender) update_overflow(observation, is_queue_own);
   probe_capacity(observation);
+  detect_recovery();
 
   if (now >= peak_period_end_time_) {
     peak_period_end_time_ = now + kRateRecoveryDuration;
@@ -208,6 +213,7 @@ void CongestionController::limit_bursts() {
 
 void CongestionController::set_capacity(double capacity) {
   overflow_time_ = update_time_;
+  detect_fall(capacity);
   bound_.handle_capacity(capacity);
   if (capacity < kFillRatio * limit_.bits_per_second) prober_.cancel_search(update_time_);
   capacity =
@@ -305,7 +311,46 @@ void CongestionController::probe_capacity(const Observation& observation) {
   }
 }
 
+void CongestionController::detect_fall(double capacity) {
+  const double proven_rate = bound_.get_min_policer_rate();
+  if (!former_link_.has_fallen && capacity < limit_.capacity &&
+      update_time_ > former_link_.time + kMaxFallDuration) {
+    former_link_ = {update_time_, proven_rate, limit_.capacity,
+                    get_measured_capacity() &&
+                        bound_.get_bucket_bit_count() > CapacityBound::kMaxBucketBitCount};
+  }
+  former_link_.proven_rate = std::max(former_link_.proven_rate, proven_rate);
+  former_link_.has_fallen |= capacity < kFallenRateRatio * former_link_.proven_rate;
+}
+
+// The link is saturated at about its former rate, or this controller searches it again.
+void CongestionController::detect_recovery() {
+  if (!former_link_.has_fallen) return;
+  former_link_.time = update_time_;
+  const double min_rate = kFillRatio * former_link_.proven_rate;
+  const double estimate = bound_.get_estimate().value_or(0);
+  const bool is_measured =
+      estimate >= min_rate &&
+      bound_.get_rate() >= std::min(kFillRatio * estimate, get_recovery_rate());
+  if (bound_.get_rate() >= min_rate && (is_measured || demand_.bits_per_second > 0))
+    former_link_.has_fallen = false;
+}
+
+// At twice the proven rate, the largest earlier burst needs about half of kMaxBucketDuration.
+double CongestionController::get_recovery_rate() const {
+  return former_link_.has_fallen
+             ? std::min(2 * former_link_.proven_rate, kPacingRatio * former_link_.capacity)
+             : 0;
+}
+
 void CongestionController::raise_to_bound() {
+  if (former_link_.has_fallen && bound_.get_rate() >= get_recovery_rate()) {
+    if (bound_.get_estimate() < kFallenRateRatio * former_link_.proven_rate)
+      bound_.forget_policer();
+    set_capacity(former_link_.capacity);
+    if (former_link_.is_policed) bound_.assume_policer(former_link_.capacity);
+    former_link_.has_fallen = false;
+  }
   // The pacer's margin is for the error of an estimate, which a bound does not have.
   if (bound_.get_rate() > limit_.capacity) set_capacity(bound_.get_rate() / kPacingRatio);
 }

@@ -42,6 +42,10 @@ class CongestionController {
     loss_classifier_.reset();
     bound_probe_time_ = now;
   }
+  // See FeedbackMerger::expect_feedback.
+  void expect_feedback(TimePoint now, PathId path_id, TimePoint end_time) {
+    merger_.expect_feedback(now, path_id, end_time);
+  }
   void ignore_loss_until(TimePoint time) { loss_start_time_ = time; }
   // The remote clock or the route has changed.
   void remove_path(PathId path_id) { merger_.remove_path(path_id); }
@@ -63,7 +67,7 @@ class CongestionController {
   void double_limit() {
     if (get_rate()) set_capacity(2 * limit_.bits_per_second);
   }
-  // Corrects a capacity that the bound has refuted.
+  // Corrects a capacity that the bound has refuted, or that the link has recovered from.
   void raise_to_bound();
 
   // In bits per second, with IP and UDP headers. Absent without a limit.
@@ -73,6 +77,9 @@ class CongestionController {
   std::optional<double> get_sustained_rate() const;
   // Absent unless a queue or loss has shown it.
   std::optional<double> get_measured_capacity() const;
+  // While a sender's link is slower than it has provably been, the bound at which its former limit
+  // returns. Otherwise 0.
+  double get_recovery_rate() const;
   // Only a sender has one.
   const CapacityBound& get_bound() const { return bound_; }
   Samples get_history() const { return history_; }
@@ -91,10 +98,24 @@ class CongestionController {
     double bits_per_second = kUnlimited;
   };
 
+  // The link before the last decrease of its capacity.
+  struct FormerLink {
+    // When the decrease began, or when the link recovered.
+    TimePoint time = TimePoint::min();
+    // Holds for the deepest bucket, so a constant link never has a lower capacity.
+    double proven_rate = 0;
+    double capacity = kUnlimited;
+    bool is_policed = false;
+    // From a capacity far below `proven_rate` until the link has recovered.
+    bool has_fallen = false;
+  };
+
   // Reads the capacity from the last queue. Returns whether that stands and holds only this flow.
   bool measure_capacity(Duration excess_jitter);
   void correct_capacity(Duration excess_jitter);
   void limit_bursts();
+  void detect_fall(double capacity);
+  void detect_recovery();
   void set_capacity(double capacity);
   void follow_loss(const Observation& observation);
   void follow_delay(const Observation& observation, bool is_queue_shared, bool has_overflowed);
@@ -115,6 +136,7 @@ class CongestionController {
   Demand demand_;
   // An encoder that follows the rate hides its demand.
   double peak_demand_ = 0;
+  FormerLink former_link_;
   Limit limit_;
   Limit limit_before_loss_test_;
   // The highest rates of the current period and of the previous one.

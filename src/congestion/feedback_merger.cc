@@ -50,6 +50,13 @@ void FeedbackMerger::add_packet(TimePoint now, PathId path_id, const PacketFeedb
        path_id});
 }
 
+void FeedbackMerger::expect_feedback(TimePoint now, PathId path_id, TimePoint end_time) {
+  const auto path = std::ranges::find(paths_, path_id, &Path::id);
+  if (path == paths_.end()) return;
+  path->expected_feedback_time = end_time;
+  if (now - path->feedback_time > kMaxFeedbackAge) path->last_entry_time = now;
+}
+
 void FeedbackMerger::remove_path(PathId path_id) {
   std::erase_if(paths_, [&](const Path& path) { return path.id == path_id; });
 }
@@ -78,6 +85,7 @@ void FeedbackMerger::release_samples(TimePoint now, std::vector<Sample>& samples
   TimePoint end_time = kNever;
   double total_size = 0, largest_size = 0;
   for (Path& path : paths_) {
+    if (now < path.expected_feedback_time) end_time = std::min(end_time, path.last_entry_time);
     // After a keepalive, no further feedback is to be expected.
     if (now - path.feedback_time <= kMaxFeedbackAge && path.recent_arrivals.size() > 3) {
       end_time = std::min(end_time, path.last_entry_time);

@@ -34,6 +34,8 @@ class FeedbackMerger {
   explicit FeedbackMerger(Side side) : side_(side) {}
 
   void add_packet(TimePoint now, PathId path_id, const PacketFeedback& packet);
+  // The path carries a probe, whose feedback begins by `end_time`. Until then it counts as active.
+  void expect_feedback(TimePoint now, PathId path_id, TimePoint end_time);
   void remove_path(PathId path_id);
   // Also drops its pending samples, and ends the effect of its queue on later samples.
   void discard_path(PathId path_id);
@@ -67,6 +69,7 @@ class FeedbackMerger {
     TimePoint period_start_time;
     TimePoint feedback_time;
     TimePoint last_entry_time;
+    TimePoint expected_feedback_time = TimePoint::min();
     std::vector<Arrival> recent_arrivals;
     bool has_new_arrival = false;
     bool is_delay_ignored = false;

@@ -47,6 +47,15 @@ double DirectLimit::get_target_rate(double demand_ratio) const {
   return std::min((1 + kPacingRatio) / 2 * max_bits_per_second_, demand_ratio * peak_demand_);
 }
 
+double DirectLimit::get_recovery_rate() const {
+  return load_.relayed_video_rate > 0 ? uplink_.get_recovery_rate() : 0;
+}
+
+bool DirectLimit::is_search_starved() const {
+  return search_.get_budget_wait() > congestion::kMeasurementInterval &&
+         uplink_.get_recovery_rate() > 0;
+}
+
 double DirectLimit::get_estimated_rate() const {
   constexpr double kUnlimited = std::numeric_limits<double>::infinity();
   return kFillRatio * std::min(uplink_.get_bound().get_estimate().value_or(kUnlimited),
@@ -83,16 +92,22 @@ double DirectLimit::get_mean_rate() const {
     rate = std::max(rate, std::min(add_headroom(rate), 3 * load_.audio_rate));
   if (search_.is_searching())
     rate = std::max(rate, load_.audio_rate + kMinSharedVideoBitsPerSecond);
+  // A probe has to exceed a whole bucket beside the least video.
+  if (is_search_starved())
+    rate = std::max(rate, load_.audio_rate + kProbeGain * kMinSharedVideoBitsPerSecond);
   // Relayed video is never withheld, so it would leave no room to refute a false limit.
   // A policer builds no queue that would stop the probes.
   const bool is_policed =
       uplink_.get_bound().get_bucket_bit_count() > congestion::CapacityBound::kMaxBucketBitCount;
   // At the end of a fallback the other members return to their relays within a window.
   if (search_.is_searching() && load_.relayed_video_rate > 0 && !is_policed &&
+      (get_recovery_rate() == 0 || get_base_rate() < get_proven_rate()) &&
       exemption_time_ == TimePoint::min()) {
-    rate = std::max(rate, kProbeGain * get_base_rate());
+    // The pacer keeps a faster source within the bound.
+    const double sent_rate = std::min(get_base_rate(), get_proven_rate());
+    rate = std::max(rate, kProbeGain * sent_rate);
     // Half of a low rate is too little for a probe that exceeds a token bucket.
-    if (is_bound_loose()) rate = std::max(rate, get_base_rate() + kMinSharedVideoBitsPerSecond);
+    if (is_bound_loose()) rate = std::max(rate, sent_rate + kMinSharedVideoBitsPerSecond);
   }
   return std::min(rate, get_max_rate());
 }
@@ -114,10 +129,16 @@ double DirectLimit::get_layer_capacity() const {
   // The first search needs the room that direct video would take.
   if (search_.is_first_search() && peak_demand_ > get_proven_rate())
     return base_rate / kPacingRatio;
+  // So does a search for which even the lowest quality of the copies leaves too little.
+  if (is_search_starved() && search_.get_budget_wait() > link::MeanRateLimiter::kWindow &&
+      2 * load_.demand < peak_demand_) {
+    return base_rate / kPacingRatio;
+  }
   return std::min(get_proven_rate(), std::max(get_max_media_rate(), base_rate)) / kPacingRatio;
 }
 
 double DirectLimit::get_encoder_capacity() const {
+  if (is_search_starved()) return get_proven_rate() / 4;
   if (exempts_relayed_video()) return std::numeric_limits<double>::infinity();
   // The limit rises with the relayed video up to this rate.
   if (!is_fallback_) return std::max(uplink_.get_bound().get_rate(), get_estimated_rate());
@@ -131,12 +152,20 @@ std::optional<congestion::ProbeRequest> DirectLimit::update_search(TimePoint now
   if (!load_.has_copies) return std::nullopt;
   // Without a pacer no probe is sent, so a search for more than the sufficient rate would not end.
   const double target_ratio = std::isinf(get_burst_capacity()) ? kProbeGain : 2;
-  return search_.update_search(now, uplink_.get_bound(),
-                               {.sufficient_bits_per_second = get_target_rate(kProbeGain),
-                                .target_bits_per_second = get_target_rate(target_ratio),
-                                .carried_bits_per_second = uplink_.get_carried_rate(),
-                                .sent_bits_per_second = get_base_rate(),
-                                .spare_bit_count = 8 * spare_byte_count});
+  const auto probe = search_.update_search(
+      now, uplink_.get_bound(),
+      {.sufficient_bits_per_second = std::max(get_target_rate(kProbeGain), get_recovery_rate()),
+       .target_bits_per_second = std::max(get_target_rate(target_ratio), get_recovery_rate()),
+       .carried_bits_per_second = uplink_.get_carried_rate(),
+       .sent_bits_per_second = std::min(get_base_rate(), get_proven_rate()),
+       .spare_bit_count = 8 * spare_byte_count});
+  if (search_.is_searching()) {
+    is_recovery_search_ |= get_recovery_rate() > 0;
+  } else if (std::exchange(is_recovery_search_, false)) {
+    // Exempt video would come on top of the last probes.
+    exemption_time_ = now + link::MeanRateLimiter::kWindow;
+  }
+  return probe;
 }
 
 }  // namespace listcast::client

@@ -40,6 +40,8 @@ class DirectLimit {
   // Whether the bound needs no search. The limits then hold back only the copies, which get what
   // the relayed video leaves.
   bool exempts_relayed_video() const;
+  // Whether video has to make room for the search of a link whose capacity has fallen.
+  bool is_search_starved() const;
   // The limit over any 2 s, probes included, or 0 without one.
   double get_mean_rate() const;
   // These replace the congestion controller's rate where they are lower.
@@ -59,6 +61,8 @@ class DirectLimit {
   double get_max_media_rate() const;
   double get_max_rate() const;
   double get_target_rate(double demand_ratio) const;
+  // The rate up to which a link whose capacity has fallen is searched; otherwise 0.
+  double get_recovery_rate() const;
   // The usable share of the lowest estimate of the capacity; infinite without one.
   double get_estimated_rate() const;
   // Returns half as much again as `rate`, unless the measured capacity is lower.
@@ -73,6 +77,8 @@ class DirectLimit {
   TimePoint exemption_time_ = TimePoint::min();
   double peak_demand_ = 0;
   bool is_fallback_ = false;
+  // Whether the running search has followed a fall of the capacity.
+  bool is_recovery_search_ = false;
   congestion::BoundSearch search_;
 };
 

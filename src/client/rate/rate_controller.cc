@@ -186,9 +186,12 @@ std::optional<double> RateController::get_encoder_capacity() const {
 }
 
 Duration RateController::get_backlog(Route route) const {
+  // Exempt video has a pacer of its own.
+  const bool is_relay_separate = route != Route::kRelay && is_relay_exempt();
   size_t size = 0;
   for (const link::Session* session : list_media_sessions()) {
     if (route == Route::kRelay && session->get_tag() != kRelaySessionTag) continue;
+    if (is_relay_separate && session->get_tag() == kRelaySessionTag) continue;
     // A direct receiver's closed window must not drop the frames of the other receivers.
     const bool is_separate = is_beside_relayed_video(*session) ||
                              path_classifier_.has_own_bottleneck(get_path_id(*session));
@@ -197,7 +200,8 @@ Duration RateController::get_backlog(Route route) const {
   // Behind a closed window, an unlimited link collects video at the rate of the sources.
   const double rate = (route == Route::kRelay ? get_relay_burst_capacity() : get_burst_capacity())
                           .value_or(uplink_demand_);
-  return rate > 0 ? from_seconds(8.0 * size / (rate * congestion::kPacingRatio)) : 0ns;
+  return std::max(rate > 0 ? from_seconds(8.0 * size / (rate * congestion::kPacingRatio)) : 0ns,
+                  is_relay_separate ? get_backlog(Route::kRelay) : 0ns);
 }
 
 bool RateController::is_overloaded(Route route) const {
@@ -206,7 +210,7 @@ bool RateController::is_overloaded(Route route) const {
   // A longer queue than a probe's means that the capacity has fallen.
   const bool has_capacity_fallen =
       !uplink_.is_competing() && queue_delay > congestion::kMeasurementInterval;
-  return backlog > kMaxVideoBacklog / (has_capacity_fallen ? 2 : 1);
+  return is_video_suspended_ || backlog > kMaxVideoBacklog / (has_capacity_fallen ? 2 : 1);
 }
 
 void RateController::discard_backlog(TimePoint now) {
@@ -239,7 +243,7 @@ bool RateController::fits_relay_queue_in_mean_limit(TimePoint now) const {
 bool RateController::can_send_keyframe_for_direct_receiver(TimePoint now,
                                                            size_t keyframe_size) const {
   return !has_relayed_and_direct_load() ||
-         endpoint_.get_mean_allowance(now) >= static_cast<double>(keyframe_size);
+         endpoint_.get_mean_allowance(now) >= 2 * static_cast<double>(keyframe_size);
 }
 
 void RateController::set_direct_load(TimePoint now, const DirectLoad& load) {
@@ -284,11 +288,15 @@ void RateController::set_demand(TimePoint now, Demand uplink, Demand downlink) {
 void RateController::retry_direct_downlink(TimePoint now, Demand demand) {
   if (!is_downlink_estimate_direct_) starvation_time_ = kNever;
   // A thin video, such as a static screen, tests the limit no more than audio does.
+  // Nor does a source that follows it.
+  const std::optional<double> rate = downlink_.get_rate();
   const bool is_limit_untested =
       demand.is_starved ||
-      (demand.is_restricted &&
-       2 * congestion::compute_delivery_rate(downlink_.get_history()) < downlink_.get_rate());
+      (demand.is_restricted ? 2 * congestion::compute_delivery_rate(downlink_.get_history()) < rate
+                            : rate && 2 * demand.bits_per_second > *rate);
   if (is_downlink_estimate_direct_ && is_limit_untested) {
+    if (now > std::exchange(last_starvation_time_, now) + congestion::kRateMemory)
+      starvation_time_ = kNever;
     starvation_time_ = std::min(starvation_time_, now);
     if (now < downlink_retry_time_) return;
     downlink_.double_limit();
@@ -401,7 +409,7 @@ void RateController::set_mean_limit(TimePoint now, double mean_limit) {
   if (!is_relay_exempt()) reserve_rate(audio_rate);
 }
 
-void RateController::update_uplink_pacer(TimePoint now) {
+void RateController::apply_uplink_limits(TimePoint now) {
   // Without video nothing probes a link, so a limit would outlast its cause. A starting fallback
   // has no demand only until its first direct session.
   // A paused video keeps a limit that is high enough for its next frame.
@@ -418,6 +426,8 @@ void RateController::update_uplink_pacer(TimePoint now) {
     mean_limit = uplink_.get_measured_capacity().value_or(0) * (1 + congestion::kPacingRatio) / 2;
   }
   set_mean_limit(now, mean_limit);
+  is_video_suspended_ =
+      direct_limit_ && direct_limit_->is_search_starved() && is_overloaded(Route::kRelay);
   std::optional<double> relay_rate;
   if (is_relay_exempt())
     relay_rate = get_relay_burst_capacity().value_or(0) * congestion::kPacingRatio;
@@ -433,13 +443,23 @@ void RateController::update_uplink_pacer(TimePoint now) {
   if (std::exchange(uplink_pacing_rate_, rate) != rate) {
     endpoint_.set_pacing_rate(now, rate, kBurstDuration);
   }
+}
+
+void RateController::update_uplink_pacer(TimePoint now) {
+  apply_uplink_limits(now);
   std::optional<congestion::ProbeRequest> probe = uplink_.poll_probe_request();
   if (direct_limit_ && !list_media_sessions().empty()) {
     probe = direct_limit_->update_search(now, endpoint_.get_mean_allowance(now));
   }
-  if (!probe || rate == 0) return;
-  for (link::Session* session : list_probe_sessions())
+  if (!probe || uplink_pacing_rate_ == 0) return;
+  // The search has ended the exemption, with which its probe would bypass the limit over 2 s.
+  if (is_relay_exempt()) apply_uplink_limits(now);
+  for (link::Session* session : list_probe_sessions()) {
     session->start_capacity_probe(now, probe->bits_per_second, probe->duration);
+    uplink_.expect_feedback(
+        now, get_path_id(*session),
+        now + session->get_health(now).min_rtt + congestion::kMeasurementInterval);
+  }
 }
 
 void RateController::update_downlink_pacers(TimePoint now) {

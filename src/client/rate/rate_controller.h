@@ -54,7 +54,8 @@ class RateController {
   // The rate for the encoders. It is lower while a queue or the pacer's backlog has to drain.
   std::optional<double> get_encoder_capacity() const;
   // How long the waiting video needs to leave. Direct copies yield to relayed video, so
-  // Route::kRelay counts only the relay's queue, and Route::kDirect every queue.
+  // Route::kRelay counts only the relay's queue, and Route::kDirect every queue, or the longer of
+  // both kinds while relayed video is exempt.
   Duration get_backlog(Route route) const;
   bool has_long_backlog(Route route) const { return get_backlog(route) > kMaxVideoBacklog / 3; }
   // Whether a new frame would wait too long, here and in a queue that this client has built.
@@ -111,6 +112,8 @@ class RateController {
   void retry_direct_downlink(TimePoint now, Demand demand);
   // Also decides whether the relayed video is exempt from `mean_limit`.
   void set_mean_limit(TimePoint now, double mean_limit);
+  void apply_uplink_limits(TimePoint now);
+  // Also starts the probe that is due.
   void update_uplink_pacer(TimePoint now);
   void update_downlink_pacers(TimePoint now);
 
@@ -130,6 +133,9 @@ class RateController {
   TimePoint relay_acknowledged_time_;
   double uplink_demand_ = 0;
   bool has_paused_video_ = false;
+  // Video that overloads the limit anyway stays dropped while a search waits for the budget. Its
+  // keyframes would take that budget again and again.
+  bool is_video_suspended_ = false;
   Exemption relay_exemption_ = Exemption::kNone;
   bool has_downlink_video_ = false;
   // 0 without a limit.
@@ -139,8 +145,9 @@ class RateController {
   RelayId downlink_relay_ = kNoRelay;
   TimePoint downlink_unlimited_time_;  // When the downlink last had no limit
   bool is_downlink_estimate_direct_ = false;
-  // When that estimate first admitted no video.
+  // When that estimate first and last held back video without being tested.
   TimePoint starvation_time_ = kNever;
+  TimePoint last_starvation_time_;
   TimePoint downlink_retry_time_;
   uint32_t downlink_pacing_kbps_ = 0;
 };

@@ -51,6 +51,7 @@ void MediaSender::update_tracks(TimePoint now) {
     }
     if (is_active(now, id)) track.meter.close_interval(now, target_rate_);
     update_interest(now, id);
+    if (track.needs_keyframe) request_keyframe(now, id);
     track.sibling_tracks = 0;
     for (size_t other_id = 0; other_id < tracks_.size(); ++other_id) {
       const TrackCatalog::Entry* other = catalog_.find_track(other_id);
@@ -312,17 +313,28 @@ bool MediaSender::is_video_track(uint8_t track_id) const {
   return entry != nullptr && entry->config.kind == TrackKind::kVideo;
 }
 
+bool MediaSender::can_send_track(uint8_t track_id) const {
+  const TrackCatalog::Entry* entry = catalog_.find_track(track_id);
+  return can_publish_ && entry != nullptr && !entry->is_muted;
+}
+
 void MediaSender::request_keyframe(TimePoint now, uint8_t track_id) {
-  if (!is_video_track(track_id) || catalog_.find_track(track_id)->is_muted) return;
+  if (!is_video_track(track_id) || track_id >= tracks_.size()) return;
   Track& track = tracks_[track_id];
   track.needs_keyframe = true;
+  if (!can_send_track(track_id)) return;
   next_deadline_ = std::min(next_deadline_, std::max(now, track.keyframe_request_time));
 }
 
 void MediaSender::request_keyframe_within_budget(TimePoint now, uint8_t track_id, PeerMask peers) {
+  const Track& track = tracks_[track_id];
+  // A requested keyframe must not take the budget of the next periodic one.
+  const Duration wait = track.periodic_keyframe_time + track.keyframe_interval - now;
+  const bool is_keyframe_due =
+      wait > -kMinKeyframeRequestInterval && wait < link::MeanRateLimiter::kWindow;
   if ((peers & ~router_.get_direct_peers()) != 0 ||
-      rate_controller_.can_send_keyframe_for_direct_receiver(now,
-                                                             tracks_[track_id].keyframe_size)) {
+      rate_controller_.can_send_keyframe_for_direct_receiver(
+          now, track.keyframe_size * (is_keyframe_due ? 2 : 1))) {
     request_keyframe(now, track_id);
   }
 }
@@ -353,7 +365,7 @@ bool MediaSender::handle_timeout(TimePoint now) {
   for (size_t id = 0; id < tracks_.size(); ++id) {
     Track& track = tracks_[id];
     has_paused |= detect_pause(now, id);
-    if (!track.needs_keyframe) continue;
+    if (!track.needs_keyframe || !can_send_track(id)) continue;
     // An overload would drop the keyframe, and a static source sends no frame that requests
     // another.
     const TimePoint request_time = rate_controller_.is_overloaded(Route::kRelay)
@@ -364,6 +376,7 @@ bool MediaSender::handle_timeout(TimePoint now) {
       continue;
     }
     track.needs_keyframe = false;
+    track.is_keyframe_requested = true;
     track.keyframe_request_time = now + kMinKeyframeRequestInterval;
     events_.push_event(KeyframeRequest{static_cast<uint8_t>(id)});
   }
@@ -373,6 +386,12 @@ bool MediaSender::handle_timeout(TimePoint now) {
 void MediaSender::begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe) {
   Track& track = tracks_[track_id];
   if (is_keyframe) track.keyframe_sequence = track.next_sequence;
+  if (is_keyframe && !std::exchange(track.is_keyframe_requested, false)) {
+    const Duration interval = now - std::exchange(track.periodic_keyframe_time, now);
+    // One periodic keyframe may have answered a request.
+    if (std::chrono::abs(interval - 2 * track.keyframe_interval) > kMinKeyframeRequestInterval)
+      track.keyframe_interval = interval;
+  }
   PeerMask selected = track.selected;
   if (rate_controller_.is_overloaded(Route::kDirect)) {
     const PeerMask dropped_peers =

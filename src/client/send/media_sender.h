@@ -55,6 +55,11 @@ class MediaSender {
     TimePoint probe_time = TimePoint::min();
     OutageLossCounter outage_counter;
     bool needs_keyframe = false;
+    // Whether the source has yet to answer a request.
+    bool is_keyframe_requested = false;
+    // Of the keyframes without a request.
+    TimePoint periodic_keyframe_time;
+    Duration keyframe_interval{};
     TimePoint keyframe_request_time = TimePoint::min();
   };
 
@@ -74,6 +79,9 @@ class MediaSender {
   // The application submitted packets of `tracks` before this membership, so their keyframes are
   // gone.
   void set_started_tracks(TrackMask tracks) { started_tracks_ = tracks; }
+  void set_publish_permission(bool can_publish) { can_publish_ = can_publish; }
+  // Later frames depend on the refused packet.
+  void handle_refused_packet(TimePoint now, uint8_t track_id) { request_keyframe(now, track_id); }
   // What the application was told to send, with headers.
   void set_target_rate(double bits_per_second) { target_rate_ = bits_per_second; }
   // Follows the catalog and advances the rate meters. The other methods see tracks after this.
@@ -127,6 +135,8 @@ class MediaSender {
   void update_interest(TimePoint now, uint8_t track_id);
   // Returns the peers that may still know the previous track with this id.
   PeerMask find_outdated_peers(uint8_t track_id) const;
+  // A keyframe request waits until this holds.
+  bool can_send_track(uint8_t track_id) const;
   bool is_video_track(uint8_t track_id) const;
   void begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe);
   static void set_listed(Track& track, PeerMask listed);
@@ -141,6 +151,7 @@ class MediaSender {
   ClientStatistics& statistics_;
   const bool sends_probes_;
   TrackMask started_tracks_ = 0;
+  bool can_publish_ = false;
   uint64_t first_sequence_ = 0;
   std::vector<Track> tracks_;  // Indexed by track id
   // When the newest keyframe of any track was queued.

@@ -284,9 +284,14 @@ double UplinkPlanner::find_receiver_limit(const UplinkRequest& request) const {
   std::vector<double> limits;
   for (const Peer& peer : peers_.list_peers()) {
     const double limit = peer.remote_state.video_limit_kbps() * 1000.0;
+    // A receiver whose copy would not fit at its limit either gets no video that could raise it.
+    const bool is_limit_useless =
+        peer.route == Route::kDirect && request.listed_receivers != 0 &&
+        peer.withheld_tracks != 0 &&
+        2 * limit > kFillRatio * request.capacity.value_or(kUnlimitedRate);
     if (peer.is_subscribed)
       limits.push_back(
-          std::min(limit > 0 ? limit : kUnlimitedRate,
+          std::min(limit > 0 && !is_limit_useless ? limit : kUnlimitedRate,
                    rate_controller_.get_path_capacity(peer) * kFillRatio * kFillRatio));
   }
   if (limits.empty()) return kUnlimitedRate;

@@ -333,6 +333,20 @@ TEST_P(FallbackTest, VideoStartsWhileAllAudioIsMuted) {
   expect_video_fallback(2500ms);
 }
 
+TEST_P(FallbackTest, LowRateVideoOfAMutedSenderStartsOnLongPaths) {
+  site_delay_ = 100ms;
+  add_participants(6, 3);
+  join_all();
+  Participant& sender = participants_[0];
+  sender.start_media({120e3});
+  sender.core.set_track_muted(now(), kAudio, true);
+  run_for(5s);
+  sender.is_cut_off_from_relays = true;
+  run_for(10s);
+  measure_for(3s);
+  EXPECT_EQ(count_complete_flows(&sender, nullptr, kVideo), 5);
+}
+
 TEST_P(FallbackTest, FirstTrackIsHeardAfterTheNatMappingTimeout) {
   add_participants(3, 2);
   join_all();
@@ -396,6 +410,24 @@ TEST_P(FallbackTest, RelayedVideoRecoversFromALowCapacityBesideADirectReceiver) 
   }
   measure_for(3s);
   EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+}
+
+TEST_P(FallbackTest, RelayedVideoOfAMixedCallRecoversFromAnUplinkDip) {
+  add_participants(3, 2);
+  Participant& sender = participants_[0];
+  sender.keyframe_size_ratio = 150;
+  sender.uplink.bits_per_second = 50e6;
+  join_all();
+  sender.start_media({1.5e6});
+  participants_[2].is_cut_off_from_relays = true;
+  run_for(5s);
+  sender.uplink.bits_per_second = 2e6;
+  run_for(5s);
+  sender.uplink.bits_per_second = 50e6;
+  run_for(40s);
+  measure_for(20s);
+  const FlowSummary video = summarize_flow(sender, participants_[1], kVideo);
+  EXPECT_EQ(video.delivery_ratio, 1);
 }
 
 TEST_P(FallbackTest, ThinVideoKeepsNoFalseDownlinkLimitOfADirectReceiver) {

@@ -147,6 +147,42 @@ TEST_P(KeyframeTest, KeyframeThatCannotFitOccupiesTheDownlinkOnlyBriefly) {
     ASSERT_LT(delivery.receive_time - delivery.send_time, 2s);
 }
 
+TEST_P(KeyframeTest, KeyframeThatAMuteRefusedIsRequestedAfterIt) {
+  Participant& presenter = get_presenter();
+  const size_t request_count = presenter.keyframe_request_count;
+  const uint8_t track_id = presenter.core.publish_track(now(), {TrackKind::kVideo}).track_id;
+  presenter.core.set_track_muted(now(), track_id, true);
+  ASSERT_EQ(presenter.send_packet(track_id, 100, {true, true}).error, ErrorCode::kTrackMuted);
+  run_for(1s);
+  EXPECT_EQ(presenter.keyframe_request_count, request_count);
+  presenter.core.set_track_muted(now(), track_id, false);
+  run_for(1s);
+  EXPECT_EQ(presenter.keyframe_request_count, request_count + 1);
+}
+
+TEST_P(KeyframeTest, KeyframeWithoutPermissionIsRequestedAfterTheGrant) {
+  Participant& listener = add_participant(0, {.can_publish = false});
+  listener.core.join(now());
+  run_source(2s);
+  const uint8_t track_id = listener.core.publish_track(now(), {TrackKind::kVideo}).track_id;
+  ASSERT_EQ(listener.send_packet(track_id, 100, {true, true}).error, ErrorCode::kPermissionDenied);
+  run_for(1s);
+  EXPECT_EQ(listener.keyframe_request_count, 0);
+  listener.core.refresh_token(now(), create_token(listener.core.get_identity()));
+  run_for(1s);
+  EXPECT_EQ(listener.keyframe_request_count, 1);
+}
+
+TEST_P(KeyframeTest, MemberThatJoinsDuringAMuteGetsAStaticScreenAfterIt) {
+  get_presenter().core.set_track_muted(now(), kScreen, true);
+  Participant& joiner = add_participant(0);
+  joiner.core.join(now());
+  run_source(3s);
+  get_presenter().core.set_track_muted(now(), kScreen, false);
+  run_source(1s);
+  expect_current_picture(joiner);
+}
+
 TEST_P(KeyframeTest, SlideThatChangesDuringUplinkLossArrivesSoonAfterIt) {
   get_viewer().downlink = {.bits_per_second = 20e6};
   for (const size_t packet_count : {100, 250, 100, 250}) {

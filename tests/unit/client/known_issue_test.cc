@@ -89,23 +89,5 @@ TEST_P(ClientKnownIssueTest, DirectReceiverOfAMixedCallGetsLargeKeyframesFromAHo
   testing::expect_known_issue([&] { EXPECT_EQ(video.delivery_ratio, 1); });
 }
 
-TEST_P(ClientKnownIssueTest, RelayedVideoOfAMixedCallRecoversFromAnUplinkDip) {
-  add_participants(3, 2);
-  Participant& sender = participants_[0];
-  sender.keyframe_size_ratio = 150;
-  sender.uplink.bits_per_second = 50e6;
-  join_all();
-  sender.start_media({1.5e6});
-  participants_[2].is_cut_off_from_relays = true;
-  run_for(5s);
-  sender.uplink.bits_per_second = 2e6;
-  run_for(5s);
-  sender.uplink.bits_per_second = 50e6;
-  run_for(40s);
-  measure_for(20s);
-  const FlowSummary video = summarize_flow(sender, participants_[1], kVideo);
-  testing::expect_known_issue([&] { EXPECT_EQ(video.delivery_ratio, 1); });
-}
-
 }  // namespace
 }  // namespace listcast::client

@@ -20,9 +20,9 @@ std::optional<Duration> LinkDirection::transmit(TimePoint now, size_t size, Rand
       std::bernoulli_distribution(loss_ratio)(random)) {
     return std::nullopt;
   }
-  free_time = std::max(free_time, now) + from_seconds(size * 8 / bits_per_second);
-  last_exit_time =
-      std::max(last_exit_time, free_time + added_delay + random.draw_duration(0ms, max_jitter));
+  free_time = std::max(free_time, now - bucket_duration) + from_seconds(size * 8 / bits_per_second);
+  last_exit_time = std::max(last_exit_time, std::max(free_time, now) + added_delay +
+                                                random.draw_duration(0ms, max_jitter));
   return last_exit_time - now;
 }
 

@@ -22,6 +22,8 @@ struct LinkDirection {
   Duration added_delay = 0ms;
   size_t mtu = 1500;
   Duration queue_limit = 200ms;
+  // The depth of a token bucket. With a `queue_limit` of 0 the link is a policer.
+  Duration bucket_duration = 0ms;
   TimePoint free_time;
   TimePoint last_exit_time;
   std::vector<std::pair<TimePoint, size_t>> offered;
