@@ -12,6 +12,10 @@ using proto::DiskClaim;
 // A peer sends ten claims per second.
 constexpr Duration kClaimLifetime = 1s;
 
+bool is_unsettled(const Shard& shard) {
+  return !shard.handover.is_settled();
+}
+
 bool is_recovered(const DiskClaim& claim) {
   return claim.state() == DiskClaim::RECOVERED;
 }
@@ -82,7 +86,7 @@ void DiskIdentity::store_identity(proto::StoredNode& node, bool has_recovered_sh
   node.set_is_blank(is_blank_);
   node.set_is_upgrading(is_upgrading_);
   is_incomplete_ &= !std::ranges::all_of(context_.shards, &Shard::is_recovered);
-  node.set_is_incomplete(is_incomplete_);
+  node.set_is_incomplete(is_incomplete_ && std::ranges::any_of(context_.shards, is_unsettled));
 }
 
 void DiskIdentity::record_lineages(const proto::StoredNode& node) {
@@ -110,8 +114,8 @@ DiskClaim DiskIdentity::make_full_claim() const {
   claim.set_is_upgrading(is_upgrading_);
   claim.set_has_pending_write(is_upgrading_ && durable_version_ != version_);
   *claim.mutable_origin() = origin_;
-  claim.set_has_unsettled_shard(std::ranges::any_of(
-      context_.shards, [](const Shard& shard) { return !shard.handover.is_settled(); }));
+  claim.set_has_unsettled_shard(std::ranges::any_of(context_.shards, is_unsettled));
+  claim.set_is_incomplete(is_incomplete_);
   if (is_blank_ ||
       (context_.shards.empty() && std::ranges::all_of(context_.other_shards, is_empty))) {
     claim.set_state(DiskClaim::BLANK);
@@ -131,6 +135,15 @@ bool DiskIdentity::observe_claim(NodeIndex node, const DiskClaim& claim) {
   if ((directory_id_ == 0 || claim.directory_id() == 0) &&
       compare_origins(origin_, claim.origin()) == OriginRelation::kSame) {
     merge_origin(origin_, claim.origin());
+  }
+  const auto is_shared = [&](const Shard& shard) {
+    return std::ranges::count(shard.nodes, node) > 0;
+  };
+  // At a first start, a complete disk is recovered, and none of its shards has a blank replica.
+  if (has_claim(node) && !claim.is_incomplete() &&
+      (claim.state() == DiskClaim::UNRECOVERED ||
+       (is_blank_ && std::ranges::any_of(context_.shards, is_shared)))) {
+    is_incomplete_ = false;
   }
   return update_identity();
 }

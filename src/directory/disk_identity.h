@@ -33,7 +33,8 @@ class DiskIdentity {
   bool observe_donor(NodeIndex node);
   // Whether no directory has used the disk.
   bool is_blank() const { return is_blank_; }
-  // Whether the disk was blank, and has yet to recover some of its shards.
+  // Whether the disk was blank, has yet to recover some of its shards, and may be part of the
+  // directory's first start.
   bool is_incomplete() const { return is_incomplete_; }
   // False for a peer that has not been heard, or runs a release before 0.5.0.
   bool has_claim(NodeIndex node) const {

@@ -163,6 +163,52 @@ TEST_F(IdentityTest, KickRevokesAnIdentityThatARestoreHasLost) {
   EXPECT_EQ(try_join(bob_token), RefusalReason::kNone);
 }
 
+TEST_F(IdentityTest, RepeatedKickRevokesAfterARestoreWithSomeEmptyDisks) {
+  start_cluster(5, 3, 16);
+  const std::vector<StoredState> backups = copy_disks();
+  const std::string token = make_token("eve");
+  for (unsigned backup_mask = 1; backup_mask < 1U << nodes.size(); ++backup_mask) {
+    for (size_t node = 0; node < nodes.size(); ++node) erase_disk(node);
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      if ((backup_mask >> node & 1) != 0) nodes[node].disk = backups[node];
+      start_node(node);
+      run_for(230ms);
+    }
+    run_for(2s);
+    run_admin_request(get_node(0), {AdminRequest::Action::kKick, "call", "eve"});
+    EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken) << backup_mask;
+    clients.back().port->is_stopped = true;
+  }
+}
+
+TEST_F(IdentityTest, KickOfAStrangerRevokesNothingAfterAFirstStartWithSlowDisks) {
+  start_cluster(7, 3, 4);
+  const std::string token = make_token("eve");
+  for (int round = 0; round < 20; ++round) {
+    network.delay = random.draw_duration(1ms, 100ms);
+    for (TestNode& node : nodes) node.write_delay = random.draw_duration(1ms, 200ms);
+    restore_disks(std::vector<StoredState>(nodes.size()));
+    run_admin_request(get_node(0), {AdminRequest::Action::kKick, "call", "eve"});
+    EXPECT_EQ(try_join(token), RefusalReason::kNone) << round;
+    clients.back().port->is_stopped = true;
+  }
+}
+
+// The token's expiry was lost with the member.
+TEST_F(IdentityTest, KnownIssueRepeatedKickEndsBeforeALongLivedToken) {
+  start_cluster();
+  const std::vector<StoredState> backups = copy_disks();
+  const std::string token = make_token("eve", "call", 48h);
+  ASSERT_EQ(try_join(token), RefusalReason::kNone);
+  restore_disks(backups);
+  run_admin_request(0, {AdminRequest::Action::kKick, "call", "eve"});
+  for (TestNode& node : nodes) node.replica->set_wall_time(network.now, get_wall_time() + 25h);
+  run_for(2s);
+  ASSERT_EQ(try_join(make_token("carol", "call", 48h)), RefusalReason::kNone);
+  const RefusalReason reason = try_join(token);
+  testing::expect_known_issue([&] { EXPECT_EQ(reason, RefusalReason::kInvalidToken); });
+}
+
 // Empty disks look like a first start, after which a kick of an unknown identity revokes nothing.
 TEST_F(IdentityTest, KnownIssueRepeatedKickRevokesNothingAfterARestartFromEmptyDisks) {
   start_cluster();
