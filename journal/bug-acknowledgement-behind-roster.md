@@ -11,7 +11,7 @@
 
 A second tester noted that a leave's answer could lose the roster that proves the removal. Such an answer now keeps it.
 
-## T25-5 (open): gossip of large rosters saturates slow links
+## T25-5 ([fixed later](bug-roster-gossip-overload.md)): gossip of large rosters saturates slow links
 
 The same load on links of 1 Mbps up and 2 down applied changes after up to 14 s (0.4.0: 5.9 s in two runs). In a lighter draft of `BurstOfTheLargestRostersAppliesWithinTwoSecondsOnSlowLinks`, which is
 expected to fail, the members agree after 4.5 s; after 3 s with the old push timer; and after 1 s with gossip disabled. So the cause is that each of 11 peers sends the whole roster,

@@ -104,6 +104,7 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
       acknowledged_version_ < failover_state_version_;
   transmission.needs_roster = peer_roster_version_ < roster_version_ &&
                               now >= roster_lag_time_ + kTiming.max_round_trip + local_delay;
+  transmission.is_peer_silent = now - unanswered_time_ >= kMaxRetransmissionTimeout + local_delay;
   const bool ends_gap = acknowledged_version_ < failover_state_version_;
   send_time_ =
       now + advance_backoff(ends_gap ? 0ns : round_trip_time_, attempt_count_) + 2 * local_delay;

@@ -29,6 +29,8 @@ class ControlChannel {
     bool is_for_all_locators = false;
     // The peer has not got this member's roster from the directory in time.
     bool needs_roster = false;
+    // The peer may receive, but be unable to answer.
+    bool is_peer_silent = false;
   };
 
   void set_first_version(uint64_t version) { state_version_ = version; }

@@ -80,13 +80,7 @@ bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes
     ++statistics_.malformed_record_count;
     return false;
   }
-  // The sender need not be known: the roster may be the one that introduces it.
-  if (message.has_roster_chunk() && message.roster_version() > directory_.get_roster().version) {
-    if (const auto roster =
-            roster_assembler_.add_chunk(sender, message.roster_version(), message.roster_chunk())) {
-      directory_.accept_signed_roster(now, as_bytes(*roster));
-    }
-  }
+  roster_gossip_.handle_message(now, sender, message);
   Peer* peer = peers_.find_peer(sender);
   if (peer == nullptr) {
     membership::Locators* locators = removed_members_.find_locators(sender);
@@ -126,6 +120,7 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
   const bool reports_failover =
       published_primary_.value_or(state.relays(0)) != state.relays(0) && !attachments_.is_idle(now);
   published_primary_ = state.relays(0);
+  state.set_requests_large_rosters(true);
   state.set_needs_leave_notice(peer_data_.is_enabled());
   if (first_version_ != 0) introduction_state_ = state.SerializeAsString();
   for (Peer& peer : peers_.list_peers()) {
@@ -205,6 +200,7 @@ void ControlPlane::handle_stray_record(TimePoint now, MemberId sender, bool is_m
 
 void ControlPlane::handle_timeout(TimePoint now, Duration local_delay) {
   peer_data_.handle_timeout(now);
+  roster_gossip_.handle_timeout(now);
   if (now >= removed_members_.get_next_deadline()) {
     for (const RemovedMembers::Notice& notice : removed_members_.take_due_notices(now)) {
       router_.send_control(now, notice.receiver,
@@ -216,15 +212,9 @@ void ControlPlane::handle_timeout(TimePoint now, Duration local_delay) {
   if (now < next_deadline_) return;
   next_deadline_ = kNever;
   for (Peer& peer : peers_.list_peers()) {
-    if (const auto transmission = peer.channel.poll_transmission(now, local_delay)) {
-      link::Session* direct_session = peer.find_direct_session();
-      // An earlier member cannot answer this one without the roster, and so cannot tell it which of
-      // the roster's relays it is still attached to.
-      if (transmission->needs_roster) {
-        send_roster(now, peer.member, direct_session,
-                    peer.member.id < directory_.get_member_id() && !peer.channel.has_peer_state());
-      }
-      router_.send_control(now, peer.member, direct_session,
+    if (auto transmission = peer.channel.poll_transmission(now, local_delay)) {
+      if (transmission->needs_roster) roster_gossip_.share_roster(now, peer, *transmission);
+      router_.send_control(now, peer.member, peer.find_direct_session(),
                            as_bytes(transmission->message.SerializeAsString()),
                            transmission->is_for_all_locators);
     }
@@ -271,17 +261,6 @@ void ControlPlane::compare_tracks(const Peer& peer, const proto::PeerState& stat
       track_events_.emplace_back(known ? TrackEvent::kMuteChanged : TrackEvent::kPublished,
                                  describe_track(peer, track));
     }
-  }
-}
-
-void ControlPlane::send_roster(TimePoint now, const membership::Member& receiver,
-                               link::Session* direct_session, bool is_for_all_locators) const {
-  proto::ControlMessage message;
-  message.set_roster_version(directory_.get_roster().version);
-  for (proto::RosterChunk& chunk : split_roster(directory_.get_signed_roster())) {
-    *message.mutable_roster_chunk() = std::move(chunk);
-    router_.send_control(now, receiver, direct_session, as_bytes(message.SerializeAsString()),
-                         is_for_all_locators);
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include "client/control/peer_data_exchange.h"
 #include "client/control/removed_members.h"
-#include "client/control/roster_chunks.h"
+#include "client/control/roster_gossip.h"
 #include "client/paths/direct_sessions.h"
 #include "client/paths/router.h"
 #include "membership/directory_client.h"
@@ -51,8 +51,8 @@ class ControlPlane {
 
   void handle_timeout(TimePoint now, Duration local_delay);
   TimePoint get_next_deadline() const {
-    return std::min(
-        {next_deadline_, removed_members_.get_next_deadline(), peer_data_.get_next_deadline()});
+    return std::min({next_deadline_, removed_members_.get_next_deadline(),
+                     peer_data_.get_next_deadline(), roster_gossip_.get_next_deadline()});
   }
 
   // Returns and forgets the changes of remote tracks, oldest first.
@@ -64,8 +64,6 @@ class ControlPlane {
   void apply_state(TimePoint now, Peer& peer, proto::PeerState state);
   void answer_unlisted_member(TimePoint now, const membership::Member& member);
   void compare_tracks(const Peer& peer, const proto::PeerState& state);
-  void send_roster(TimePoint now, const membership::Member& receiver, link::Session* direct_session,
-                   bool is_for_all_locators) const;
 
   PeerTable& peers_;
   AttachmentSet& attachments_;
@@ -73,7 +71,7 @@ class ControlPlane {
   const Router& router_;
   membership::DirectoryClient& directory_;
   ClientStatistics& statistics_;
-  RosterAssembler roster_assembler_;
+  RosterGossip roster_gossip_{peers_, router_, directory_};
   std::optional<uint32_t> published_primary_;
   RemovedMembers removed_members_;
   PeerDataExchange peer_data_{peers_, router_};

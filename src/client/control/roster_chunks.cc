@@ -50,4 +50,15 @@ std::optional<std::string> RosterAssembler::add_chunk(MemberId sender, uint64_t 
   return roster;
 }
 
+proto::RosterRequest RosterAssembler::make_request(MemberId sender) const {
+  proto::RosterRequest request;
+  const auto assembly = std::ranges::find(assemblies_, sender, &Assembly::sender);
+  if (assembly == assemblies_.end()) return request;
+  request.set_version(assembly->roster_version);
+  for (size_t index = 0; index < assembly->chunks.size(); ++index) {
+    if (!assembly->chunks[index].empty()) request.add_received_indexes(index);
+  }
+  return request;
+}
+
 }  // namespace listcast::client

@@ -19,6 +19,8 @@ class RosterAssembler {
   // Returns the roster, not yet verified, once `chunk` completes it.
   std::optional<std::string> add_chunk(MemberId sender, uint64_t roster_version,
                                        const proto::RosterChunk& chunk);
+  // Returns the request for the chunks that are missing from `sender`.
+  proto::RosterRequest make_request(MemberId sender) const;
 
  private:
   struct Assembly {

@@ -271,6 +271,48 @@ TEST_P(RemovalTest, BurstOfTheLargestRostersAppliesWithinTwoSecondsOnSlowLinks) 
     versions.push_back(newest->roster_version);
     if (step >= 4 && oldest->roster_version < versions[step - 4]) ++late_count;
   }
+  EXPECT_EQ(late_count, 0);
+}
+
+class LargeRosterTest : public CallFixture {
+ protected:
+  // Returns how many members lack a change of the largest roster 2 s after it was saved.
+  size_t count_late_members(size_t cut_off_count, double loss_ratio) {
+    add_participants(12, 3);
+    start_call({});
+    SourceFilter filter;
+    for (char letter = 'a'; letter < 'm'; ++letter) filter.identities.emplace_back(128, letter);
+    for (Participant& participant : participants_)
+      participant.core.set_source_filter(now(), filter);
+    run_for(5s);
+    for (size_t index = 0; index < participants_.size(); ++index) {
+      Participant& participant = participants_[index];
+      participant.uplink.bits_per_second = 1e6;
+      participant.downlink.bits_per_second = 2e6;
+      participant.is_cut_off_from_directory = index < cut_off_count;
+      if (index < cut_off_count) participant.downlink.loss_ratio = loss_ratio;
+    }
+    Participant& changer = participants_.back();
+    const size_t result_count = changer.results.size();
+    filter.identities.front().pop_back();
+    changer.core.set_source_filter(now(), filter);
+    while (changer.results.size() == result_count) run_for(10ms);
+    EXPECT_EQ(changer.results.back().outcome, RequestOutcome::kSaved);
+    run_for(2s);
+    return std::ranges::count_if(participants_, [&](const Participant& participant) {
+      return participant.roster_version < changer.results.back().roster_version;
+    });
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeRosterTest, ::testing::Values(1));
+
+TEST_P(LargeRosterTest, ReachesAMemberWithoutDirectoryOnASlowLossyLink) {
+  EXPECT_EQ(count_late_members(1, 0.1), 0);
+}
+
+TEST_P(LargeRosterTest, KnownIssueLargestRosterSpreadsSlowlyFromOneSlowUplink) {
+  const size_t late_count = count_late_members(11, 0);
   testing::expect_known_issue([&] { EXPECT_EQ(late_count, 0); });
 }
 
