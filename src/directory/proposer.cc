@@ -29,6 +29,8 @@ constexpr Duration kProgressCheckInterval = 200ms;
 constexpr int kMaxDeferralFactor = 4;
 // Whatever the round trip, that leaves its requests time for a conflict and a prepare.
 constexpr Duration kMaxDeferral = kRefusalTimeout / 2;
+// Exceeds the ballots that all nodes use while a prepare is in transit.
+constexpr uint64_t kCounterLead = 1 << 12;
 constexpr int kMaxMinorityRetransmissionCount = 1;
 
 bool is_read_only(Kind kind) {
@@ -202,6 +204,9 @@ void Proposer::try_start_round(Call& call) {
   if (!is_read && defers_to_other_proposer(call, entry)) return record_competition(call);
 
   call.deferral_start = kNever;
+  // The counter of a distant node lags, so a busy proposer would outbid each of its prepares.
+  if (std::exchange(call.was_prepare_rejected, false) && lead_limiter_.try_consume(context_.now))
+    store_.observe_counter(store_.get_counter() + kCounterLead);
   window_.add_round();
   Round& round = call.round.emplace(
       Round{is_read ? proto::READ : proto::PREPARE, store_.make_ballot(), context_.now});
@@ -279,7 +284,10 @@ void Proposer::handle_vote(size_t sender_slot, const proto::Vote& vote) {
   if (!call.round || call.shard->index != vote.shard()) return;
   Round& round = *call.round;
   if (vote.phase() != round.phase || Ballot::decode(vote.ballot()) != round.ballot) return;
-  if (vote.is_rejection()) return abort_round(call);
+  if (vote.is_rejection()) {
+    call.was_prepare_rejected = round.phase == proto::PREPARE;
+    return abort_round(call);
+  }
 
   round.tally.add_vote(*call.shard, sender_slot, vote);
   if (round.phase == proto::ACCEPT) {

@@ -90,6 +90,7 @@ class Proposer {
     // A read round has shown that this commit is outdated.
     Ballot outdated_commit;
     bool is_waiting_for_slot = false;
+    bool was_prepare_rejected = false;
   };
 
   static Priority get_priority(Operation::Kind kind);
@@ -127,6 +128,8 @@ class Proposer {
   // Limits what the versions that clients report add to the ballot counter: the effect of 4,096
   // restarts, and of one more per second. The counter then stays below 2^53 for centuries.
   TokenBucket counter_limiter_{0x1p20, 0x1p32};
+  // Limits what rejected prepares add to it, to an eighth of that rate.
+  TokenBucket lead_limiter_{/*tokens_per_second=*/32, /*capacity=*/32};
 };
 
 }  // namespace listcast::directory

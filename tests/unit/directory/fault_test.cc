@@ -697,6 +697,30 @@ TEST_F(FaultTest, ClientReturnsToThePreferredReplica) {
   EXPECT_EQ(get_status(get_node(2)).client_session_count, 0);
 }
 
+TEST_F(FaultTest, DistantProposerFinishesBesideABusyOne) {
+  network.delay = 5ms;
+  start_cluster();
+  MemoryNetwork::Port& port = *nodes[get_node(2)].peer_port;
+  port.uplink.emplace(emulation::LinkConfig{.delay = 145ms}, 1);
+  port.downlink.emplace(emulation::LinkConfig{.delay = 145ms}, 1);
+  TestClient& alice = join("alice");
+  run_for(2s);
+  for (int index = 0; index < 20; ++index) {
+    const std::string identity = std::to_string(index);
+    join(identity);
+    auto status = std::make_shared<AdminResult::Status>(AdminResult::Status::kUnknown);
+    for (int step = 0; step < 15; ++step) {
+      alice.core->set_source_filter(network.now, {.identities = {std::to_string(step)}});
+      run_for(random.draw_duration(150ms, 200ms));
+      if (step != 2) continue;
+      nodes[get_node(2)].replica->submit_admin_request(
+          network.now, {AdminRequest::Action::kKick, "call", identity},
+          [status](const AdminResult& result) { *status = result.status; });
+    }
+    EXPECT_EQ(*status, AdminResult::Status::kSaved) << index;
+  }
+}
+
 TEST_F(FaultTest, CompetingProposersBothFinish) {
   network.delay = 170ms;
   start_cluster();
