@@ -20,8 +20,14 @@ Simulated, the slowest application in ms. "Cut" members reach no directory. A bu
 
 The limits on the sender would break P2 on fast links: with the budget, 11 cut members at 40 ms per access link took 2,400 ms, against 1,100.
 
-**Tests.** `BurstOfTheLargestRostersAppliesWithinTwoSecondsOnSlowLinks` and `LargeRosterTest.ReachesAMemberWithoutDirectoryOnASlowLossyLink`.
+A peer says in its reply to an offer that it accepts offers. A flag in every peer state worked too, but added three bytes in all calls.
 
-**Cost.** Three optional fields, and one more round trip for a large roster. At 30% loss on a fast link it takes 1,660 ms instead of 980, since no other peer's copy helps. Peers on 0.4.0 push and are pushed to as before.
+**A second cause.** With eight seeds, a burst still took up to 3,160 ms, and 4,200 ms at 40 ms per access link. The directory lowered its pacing rate only when it repeated a version, and raised it with each new one.
+In a burst it therefore stayed at 4 Mbps. It now raises the rate when a roster is confirmed, and lowers it when that is overdue: at most 1,180 and 1,480 ms. At 90 ms per access link, two of eight seeds still take up to 2,270 ms.
+
+**Tests.** `BurstOfTheLargestRostersAppliesWithinTwoSecondsOnSlowLinks` and `LargeRosterTest.ReachesAMemberWithoutDirectoryOnASlowLossyLink`.
+The tester's `maxima_light_media.py` applies every change within 1.2 s of its invocation.
+
+**Cost.** Three optional fields, and one more round trip for a large roster. At 30% loss on a fast link it takes 1,060 to 1,660 ms instead of 980, since no other peer's copy helps. Peers on 0.4.0 push and are pushed to as before.
 
 **Open.** With many cut members on slow uplinks, their first requests all go to the same peer: `KnownIssueLargestRosterSpreadsSlowlyFromOneSlowUplink`.

@@ -19,6 +19,18 @@ bool needs_pacing(const ClientSession& client, size_t response_size) {
   return response_size > kMaxBurstSize && client.accepts_chunks;
 }
 
+// Judges the rate by one roster at a time. Returns whether that roster's outcome is known.
+bool update_pacing_rate(TimePoint now, ClientSession& client, bool is_repetition) {
+  const bool is_confirmed = !is_repetition && client.roster_version >= client.probe_version;
+  // In a burst of changes, a roster whose tail was dropped is replaced instead of repeated.
+  if (!is_confirmed && !is_repetition && now < client.probe_deadline) return false;
+  client.bits_per_second = client.bits_per_second == 0
+                               ? kMaxBitRate
+                               : std::clamp(client.bits_per_second * (is_confirmed ? 1.25 : 0.25),
+                                            kMinBitRate, kMaxBitRate);
+  return true;
+}
+
 }  // namespace
 
 membership::proto::Response describe_commit(const Commit& commit, uint64_t incarnation,
@@ -64,14 +76,15 @@ void send_response(TimePoint now, ClientSession& client,
   const bool is_repetition = response.roster_version() == client.paced_version;
   if (now + (is_repetition ? 0s : kMaxPacingBacklog) < client.pacing_end) return;
   client.paced_version = response.roster_version();
-  // A repetition shows that the link may have dropped the tail. A new version tries a higher rate.
-  client.bits_per_second = std::clamp(client.bits_per_second == 0
-                                          ? kMaxBitRate
-                                          : client.bits_per_second * (is_repetition ? 0.25 : 1.25),
-                                      kMinBitRate, kMaxBitRate);
+  const bool starts_probe = update_pacing_rate(now, client, is_repetition);
   client.pacing_end =
       std::max(client.pacing_end, now) +
       std::chrono::duration_cast<Duration>(1.0s * (8.0 * bytes.size() / client.bits_per_second));
+  if (starts_probe) {
+    client.probe_version = client.paced_version;
+    client.probe_deadline =
+        client.pacing_end + client.link->get_statistics().smoothed_rtt + kMaxPacingBacklog;
+  }
   client.link->set_pacing_rate(now, client.bits_per_second);
   for (const auto& chunk : membership::split_response(bytes)) {
     client.link->send_record(now, membership::kChunkRecordType, {},

@@ -46,6 +46,9 @@ struct ClientSession {
   // The pacing rate of large responses, the roster version of the latest, and when it has left.
   double bits_per_second = 0;
   uint64_t paced_version = 0;
+  // The rate falls unless the client has confirmed this version by then.
+  uint64_t probe_version = 0;
+  TimePoint probe_deadline;
   TimePoint pacing_end;
 };
 

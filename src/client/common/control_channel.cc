@@ -68,10 +68,13 @@ bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& 
   if (message.has_send_time_ms()) peer_send_time_ms_ = message.send_time_ms();
   unanswered_time_ = kNever;
   if (message.needs_reply()) reply_time_ = now;
+  has_unanswered_offer_ |= message.offers_roster();
+  peer_accepts_offers_ |= message.accepts_offers() || message.offers_roster();
   if (!message.has_state() || message.state_version() <= peer_state_version_) return false;
   // A peer that has resumed elsewhere lacks what it has acknowledged.
   if (message.state_version() >> kEpochShift > peer_state_version_ >> kEpochShift) {
     peer_roster_version_ = message.roster_version();
+    peer_accepts_offers_ = false;
     resend_state(now);
   }
   peer_state_version_ = message.state_version();
@@ -86,6 +89,7 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
   proto::ControlMessage& message = transmission.message;
   message.set_roster_version(roster_version_);
   message.set_acknowledged_version(peer_state_version_);
+  message.set_accepts_offers(std::exchange(has_unanswered_offer_, false));
   if (const auto time = std::exchange(peer_send_time_ms_, std::nullopt))
     message.set_echoed_time_ms(*time);
   if (is_synchronized() || now < send_time_) return transmission;
@@ -102,9 +106,11 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
   transmission.is_for_all_locators =
       now - unanswered_time_ >= 2 * (round_trip_time_ + local_delay + kMinRetransmissionTimeout) ||
       acknowledged_version_ < failover_state_version_;
-  transmission.needs_roster = peer_roster_version_ < roster_version_ &&
+  transmission.is_roster_unconfirmed = peer_roster_version_ < roster_version_;
+  transmission.needs_roster = transmission.is_roster_unconfirmed &&
                               now >= roster_lag_time_ + kTiming.max_round_trip + local_delay;
-  transmission.is_peer_silent = now - unanswered_time_ >= kMaxRetransmissionTimeout + local_delay;
+  transmission.can_peer_request_roster =
+      peer_accepts_offers_ && now - unanswered_time_ < kMaxRetransmissionTimeout + local_delay;
   const bool ends_gap = acknowledged_version_ < failover_state_version_;
   send_time_ =
       now + advance_backoff(ends_gap ? 0ns : round_trip_time_, attempt_count_) + 2 * local_delay;

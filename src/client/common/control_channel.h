@@ -29,8 +29,9 @@ class ControlChannel {
     bool is_for_all_locators = false;
     // The peer has not got this member's roster from the directory in time.
     bool needs_roster = false;
-    // The peer may receive, but be unable to answer.
-    bool is_peer_silent = false;
+    bool is_roster_unconfirmed = false;
+    // The peer accepts offers of a roster, and still answers.
+    bool can_peer_request_roster = false;
   };
 
   void set_first_version(uint64_t version) { state_version_ = version; }
@@ -71,6 +72,8 @@ class ControlChannel {
   uint64_t peer_state_version_ = 0;
   uint64_t roster_version_ = 0;
   uint64_t peer_roster_version_ = 0;
+  bool has_unanswered_offer_ = false;
+  bool peer_accepts_offers_ = false;
   // Since when the peer's roster is not known to be as new as this member's.
   TimePoint roster_lag_time_;
   // When the oldest message that the peer has not answered was sent.

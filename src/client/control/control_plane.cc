@@ -120,7 +120,6 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
   const bool reports_failover =
       published_primary_.value_or(state.relays(0)) != state.relays(0) && !attachments_.is_idle(now);
   published_primary_ = state.relays(0);
-  state.set_requests_large_rosters(true);
   state.set_needs_leave_notice(peer_data_.is_enabled());
   if (first_version_ != 0) introduction_state_ = state.SerializeAsString();
   for (Peer& peer : peers_.list_peers()) {
@@ -213,7 +212,7 @@ void ControlPlane::handle_timeout(TimePoint now, Duration local_delay) {
   next_deadline_ = kNever;
   for (Peer& peer : peers_.list_peers()) {
     if (auto transmission = peer.channel.poll_transmission(now, local_delay)) {
-      if (transmission->needs_roster) roster_gossip_.share_roster(now, peer, *transmission);
+      roster_gossip_.share_roster(now, peer, *transmission);
       router_.send_control(now, peer.member, peer.find_direct_session(),
                            as_bytes(transmission->message.SerializeAsString()),
                            transmission->is_for_all_locators);

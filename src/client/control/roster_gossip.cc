@@ -13,10 +13,14 @@ constexpr uint32_t kMaxAttemptCount = 3;
 
 void RosterGossip::share_roster(TimePoint now, const Peer& peer,
                                 ControlChannel::Transmission& transmission) {
-  if (directory_.get_signed_roster().size() > kMaxPushedRosterSize &&
-      peer.remote_state.requests_large_rosters() && !transmission.is_peer_silent) {
-    return transmission.message.set_offers_roster(true);
+  if (transmission.is_roster_unconfirmed &&
+      directory_.get_signed_roster().size() > kMaxPushedRosterSize) {
+    // An early offer only asks whether the peer accepts offers.
+    transmission.message.set_offers_roster(transmission.needs_roster ||
+                                           !transmission.can_peer_request_roster);
+    if (transmission.can_peer_request_roster) return;
   }
+  if (!transmission.needs_roster) return;
   for (const proto::RosterChunk& chunk : split_roster(directory_.get_signed_roster()))
     send_chunk(now, peer, directory_.get_roster().version, chunk);
 }

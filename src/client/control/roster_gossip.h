@@ -17,7 +17,7 @@ class RosterGossip {
   RosterGossip(const PeerTable& peers, const Router& router, membership::DirectoryClient& directory)
       : peers_(peers), router_(router), directory_(directory) {}
 
-  // Pushes the roster to `peer`, or adds an offer to `transmission`.
+  // Pushes the roster to `peer`, or adds an offer to `transmission`, if the peer may lack it.
   void share_roster(TimePoint now, const Peer& peer, ControlChannel::Transmission& transmission);
   void handle_message(TimePoint now, MemberId sender, const proto::ControlMessage& message);
   void handle_timeout(TimePoint now);
