@@ -50,8 +50,8 @@ class LossListCommand final : public Command {
   }
 
  private:
-  static size_t count_unread_relays(const json& response) {
-    return response.value("unread_relay_count", size_t{0});
+  static size_t count_unread_nodes(const json& response) {
+    return response.value("unread_node_count", size_t{0});
   }
 
   json fetch_verdicts() {
@@ -59,12 +59,20 @@ class LossListCommand final : public Command {
     has_telemetry_ = config.relay.telemetry;
     const admin::QueryParameters query = {{"limit", std::to_string(limit_)}};
     if (relay_name_.empty()) {
-      const MonitorResponses answers =
-          query_monitors(options_, config, monitor_name_, "/v1/verdicts", query,
-                         [](const json& response) { return count_unread_relays(response) == 0; });
-      return std::ranges::min(
-                 answers.responses, {},
-                 [](const MonitorResponse& response) { return count_unread_relays(response.body); })
+      const size_t node_count = config.relays.size() + config.gateways.size();
+      // A monitor of release 0.4.0 reports no count.
+      const auto count_polled_nodes = [](const json& response) {
+        return response.value("polled_node_count", size_t{0});
+      };
+      const MonitorResponses answers = query_monitors(
+          options_, config, monitor_name_, "/v1/verdicts", query, [&](const json& response) {
+            return count_polled_nodes(response) >= node_count && count_unread_nodes(response) == 0;
+          });
+      return std::ranges::max(answers.responses, {},
+                              [&](const MonitorResponse& response) {
+                                return std::pair(count_polled_nodes(response.body),
+                                                 count_unread_nodes(response.body) == 0);
+                              })
           .body;
     }
     return make_admin_client(get_node(config.relays, "relay", relay_name_).admin_address.advertised,
@@ -88,9 +96,10 @@ class LossListCommand final : public Command {
     if (text.empty()) text = "No hop is losing packets\n";
     const size_t omitted_count = response.at("total_count").get<size_t>() - verdicts.size();
     if (omitted_count > 0) text += fmt::format("{} more; see --limit and --relay\n", omitted_count);
-    if (const size_t count = count_unread_relays(response); count > 0) {
+    if (const size_t count = count_unread_nodes(response); count > 0) {
       text += fmt::format(
-          "Verdicts may be missing: the monitor cannot poll {} of the running relays\n", count);
+          "Verdicts may be missing: the monitor cannot poll {} of the relays and gateways\n",
+          count);
     }
     options_.print_result(response, text);
     return list_keys(response);

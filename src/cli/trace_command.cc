@@ -80,6 +80,11 @@ class TraceCommand final : public Command {
         text += escape_text(fmt::format("{} {}: {}", kind, error.key(), message)) + "\n";
       }
     }
+    if (has_flows && !trace["gateway_errors"].empty()) {
+      text +=
+          "The path may be incomplete: it lacks the hops and the loss of any browser on such a "
+          "gateway.\n";
+    }
     options_.print_result(trace, text);
     if (has_flows) return ExitCode::kSuccess;
     return is_complete ? ExitCode::kCheckFailed : ExitCode::kUnavailable;

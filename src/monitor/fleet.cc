@@ -237,18 +237,39 @@ std::set<std::pair<std::string, std::string>> Fleet::list_dead_links() const {
   return links;
 }
 
-std::vector<std::string> Fleet::list_unread_relays(double until) const {
+std::vector<std::string> Fleet::list_unread_nodes(double until) const {
   const bool is_isolated = std::ranges::all_of(access_.config.relays, [&](const auto& relay) {
     return get_poller(relay.name).get_report().is_unreachable;
   });
+  const std::map<std::string, double> heard_times = shared_->links.list_heard_nodes();
   std::vector<std::string> names;
-  for (const cluster::RelayNode& relay : access_.config.relays) {
-    const RelayReport report = get_poller(relay.name).get_report();
-    if ((is_isolated || report.is_heard) && !report.has_failed && report.events_read_at <= until) {
-      names.push_back(relay.name);
+  for (const auto& [name, node] : nodes_) {
+    const RelayReport report = node->poller.get_report();
+    if (!(report.is_unreachable || report.rejects_polls) || report.events_read_at > until) continue;
+    const bool lacks_witness = is_isolated || cluster::find_node(access_.config.gateways, name);
+    // The relay may have started, or started again, since the polls began to fail.
+    const auto heard_time = heard_times.find(name);
+    const bool is_running = heard_time != heard_times.end() &&
+                            heard_time->second > report.unreachable_since + kReconnectSeconds;
+    if (is_running || ((lacks_witness || report.is_heard) && !report.has_failed)) {
+      names.push_back(name);
     }
   }
+  for (const auto& [name, time] : heard_times) {
+    if (find_poller(name) == nullptr) names.push_back(name);
+  }
   return names;
+}
+
+std::map<std::string, Period> Fleet::list_answer_periods() const {
+  std::map<std::string, Period> periods;
+  for (const auto& [name, node] : nodes_) {
+    const RelayReport report = node->poller.get_report();
+    if (report.last_answer_at > 0 && !report.is_unreachable && !report.rejects_polls) {
+      periods[name] = {report.answering_since, report.last_answer_at};
+    }
+  }
+  return periods;
 }
 
 size_t Fleet::count_omitted_verdicts() const {

@@ -30,10 +30,13 @@ class Fleet {
   // Returns the sender and the receiver of each link that list_verdicts names as `unreachable`.
   std::set<std::pair<std::string, std::string>> list_dead_links() const;
   // Returns how many home-link verdicts list_verdicts leaves out, the mildest of each relay.
-  // Returns the relays that seem to run, but whose events up to `until` this monitor cannot read:
-  // those that a neighbor hears, and all but the failed ones if none answers.
-  std::vector<std::string> list_unread_relays(double until) const;
   size_t count_omitted_verdicts() const;
+  // Returns the nodes that may run, but whose events up to `until` this monitor cannot read: the
+  // relays that a neighbor hears, also if the cluster file lacks them, and the gateways that have
+  // not failed. If no relay answers, they count like gateways.
+  std::vector<std::string> list_unread_nodes(double until) const;
+  // Returns, for each node that answers, the period in which it has done so without a pause.
+  std::map<std::string, Period> list_answer_periods() const;
   // Returns the events to store since the previous call. Only one thread calls it.
   nlohmann::json take_events();
   // Describes the events that take_events has returned. The same thread calls it.

@@ -26,6 +26,7 @@ constexpr double kEpisodeGapSeconds = 2;
 // An event that was last seen longer ago is not extended any more.
 constexpr double kRecentSeconds = 20;
 constexpr uint64_t kMaxLogSizeBytes = 4 * 1024 * 1024;
+constexpr int kRetentionStepRowCount = 1000;
 
 constexpr auto kSchema = R"sql(
   PRAGMA journal_mode = WAL;
@@ -165,6 +166,11 @@ bool is_damage(const std::exception& error) {
     return failure->getErrorCode() == SQLITE_CORRUPT || failure->getErrorCode() == SQLITE_NOTADB;
   }
   return dynamic_cast<const json::parse_error*>(&error) != nullptr;
+}
+
+bool is_read_only_error(const std::exception& error) {
+  const auto* failure = dynamic_cast<const SQLite::Exception*>(&error);
+  return failure != nullptr && failure->getErrorCode() == SQLITE_READONLY;
 }
 
 History::History(const std::filesystem::path& file, const Retention& retention)
@@ -406,35 +412,64 @@ json History::list_events(const HistoryQuery& query,
   return events;
 }
 
-void History::apply_retention(double now) {
-  const std::lock_guard lock(mutex_);
-  const auto delete_unreferenced_calls = [&](Duration min_age) {
+int History::delete_oldest_rows(const char* table, const char* key, double max_time, int max_count,
+                                const std::function<void()>& pause) {
+  const std::string sql = fmt::format(
+      "DELETE FROM {0} WHERE {1} IN "
+      "(SELECT {1} FROM {0} WHERE last_seen_at < ? ORDER BY last_seen_at LIMIT ?)",
+      table, key);
+  for (int deleted_count = 0;; pause()) {
+    const std::lock_guard lock(mutex_);
+    execute_statement(*database_, sql.c_str(), max_time,
+                      std::min(max_count - deleted_count, kRetentionStepRowCount));
+    deleted_count += database_->getChanges();
+    if (database_->getChanges() < kRetentionStepRowCount) return deleted_count;
+  }
+}
+
+void History::delete_unreferenced_calls(double max_time, const std::function<void()>& pause) {
+  for (double start_time = 0; start_time < max_time; pause()) {
+    const std::lock_guard lock(mutex_);
+    SQLite::Statement select(*database_,
+                             "SELECT updated_at FROM calls WHERE updated_at > ? AND updated_at < ? "
+                             "ORDER BY updated_at LIMIT 1 OFFSET ?");
+    SQLite::bind(select, start_time, max_time, kRetentionStepRowCount);
+    const double end_time = select.executeStep() ? select.getColumn(0).getDouble() : max_time;
+    select.reset();
     execute_statement(*database_,
-                      "DELETE FROM calls WHERE updated_at < ? AND NOT EXISTS "
+                      "DELETE FROM calls WHERE updated_at >= ? AND updated_at < ? AND NOT EXISTS "
                       "(SELECT 1 FROM event_calls WHERE event_calls.call_id = calls.call_id)",
-                      now - to_seconds(min_age));
+                      std::exchange(start_time, end_time), end_time);
+  }
+}
+
+void History::apply_retention(double now, const std::function<void()>& pause) {
+  const auto tables = {std::pair("events", "id"), std::pair("call_names", "name")};
+  const double expiry_time = now - to_seconds(retention_.max_age);
+  for (const auto& [table, key] : tables)
+    delete_oldest_rows(table, key, expiry_time, INT_MAX, pause);
+  std::unique_lock lock(mutex_);
+  execute_statement(*database_, "DELETE FROM gaps WHERE ended_at < ?", expiry_time);
+  lock.unlock();
+  const auto count_rows = [&](const char* table) {
+    const std::lock_guard count_lock(mutex_);
+    return database_->execAndGet(fmt::format("SELECT count(*) FROM {}", table)).getInt();
   };
-  execute_statement(*database_, "DELETE FROM events WHERE last_seen_at < ?",
-                    now - to_seconds(retention_.max_age));
-  execute_statement(*database_, "DELETE FROM call_names WHERE last_seen_at < ?",
-                    now - to_seconds(retention_.max_age));
-  execute_statement(*database_, "DELETE FROM gaps WHERE ended_at < ?",
-                    now - to_seconds(retention_.max_age));
   // A call may get its first event at its end, after which the directory may no longer know its id.
   constexpr Duration kMaxCallDuration = 24h;
   // Names may arrive just before their call's first event is stored.
   constexpr Duration kMinNameAge = 60s;
   delete_unreferenced_calls(
-      std::clamp<Duration>(retention_.max_age, kMinNameAge, kMaxCallDuration));
-  if (exceeds_size_limit()) delete_unreferenced_calls(kMinNameAge);
+      now - to_seconds(std::clamp<Duration>(retention_.max_age, kMinNameAge, kMaxCallDuration)),
+      pause);
+  if (exceeds_size_limit()) delete_unreferenced_calls(now - to_seconds(kMinNameAge), pause);
   while (exceeds_size_limit()) {
-    int deleted_count = database_->exec(
-        "DELETE FROM events WHERE id IN (SELECT id FROM events ORDER BY last_seen_at "
-        "LIMIT (SELECT (count(*) + 19) / 20 FROM events))");
-    deleted_count += database_->exec(
-        "DELETE FROM call_names WHERE name IN (SELECT name FROM call_names ORDER BY last_seen_at "
-        "LIMIT (SELECT (count(*) + 19) / 20 FROM call_names))");
-    delete_unreferenced_calls(kMinNameAge);
+    int deleted_count = 0;
+    for (const auto& [table, key] : tables) {
+      deleted_count += delete_oldest_rows(table, key, HistoryQuery().until,
+                                          (count_rows(table) + 19) / 20, pause);
+    }
+    delete_unreferenced_calls(now - to_seconds(kMinNameAge), pause);
     if (deleted_count == 0) break;
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -45,6 +46,8 @@ struct HistoryGap {
 
 // Whether `error` of a History says that its file is damaged.
 bool is_damage(const std::exception& error);
+// Whether it says that the file was read-only when it was opened, which lasts until it is reopened.
+bool is_read_only_error(const std::exception& error);
 
 // Times are Unix seconds. An event matches if it overlaps [since, until].
 struct HistoryQuery {
@@ -89,7 +92,9 @@ class History {
   nlohmann::json list_events(const HistoryQuery& query,
                              std::optional<HistoryCursor>* next_cursor = nullptr) const;
 
-  void apply_retention(double now);
+  // Works in steps of a bounded number of rows. After each it calls `pause`, without a lock.
+  void apply_retention(
+      double now, const std::function<void()>& pause = [] {});
   // Returns the free pages to the file system if the file exceeds the size limit.
   void shrink_file();
   bool exceeds_size_limit() const;
@@ -98,6 +103,10 @@ class History {
 
  private:
   void record_event(nlohmann::json event);
+  // Deletes up to `max_count` of the oldest rows from before `max_time`, and returns their count.
+  int delete_oldest_rows(const char* table, const char* key, double max_time, int max_count,
+                         const std::function<void()>& pause);
+  void delete_unreferenced_calls(double max_time, const std::function<void()>& pause);
   void copy_readable_rows(const std::filesystem::path& damaged_file);
   // Appends up to one event more than `query.limit` allows, each with its own position.
   void select_events(const HistoryQuery& query, const HistoryCursor& cursor,

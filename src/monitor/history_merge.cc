@@ -97,12 +97,35 @@ void merge_events(const json& source, double offset_s, json::array_t& events) {
   std::erase(events, nullptr);
 }
 
+double get_offset_s(const json& page) {
+  return std::round(page.value(kClockOffsetField, 0.0));
+}
+
+// The clock of `page` is ahead of that of `event` by `offset_s`, or was not when `event` was
+// stored.
+bool refutes_outage(const json& page, const json& event, double offset_s) {
+  if (!event.contains("error") || !page.contains(kAnswerPeriodsField)) return false;
+  const json& hop = event.at("hop");
+  const json period =
+      page[kAnswerPeriodsField].value(hop.value("relay", hop.value("gateway", "")), json());
+  const double started_at = event.at("started_at");
+  const double ended_at = std::max(started_at + kTimeToleranceSeconds,
+                                   event.at("last_seen_at").get<double>() - kTimeToleranceSeconds);
+  return !period.is_null() && period.at(0) < started_at + std::min(offset_s, 0.0) &&
+         period.at(1) > ended_at + offset_s;
+}
+
 }  // namespace
 
 json merge_history_pages(std::vector<json> pages) {
-  const auto get_offset_s = [](const json& page) {
-    return std::round(page.value(kClockOffsetField, 0.0));
-  };
+  for (json& page : pages) {
+    std::erase_if(page.at("events").get_ref<json::array_t&>(), [&](const json& event) {
+      return std::ranges::any_of(pages, [&](const json& other) {
+        return &other != &page &&
+               refutes_outage(other, event, get_offset_s(other) - get_offset_s(page));
+      });
+    });
+  }
   std::ranges::stable_sort(pages, {}, [&](const json& page) {
     return std::pair(page.contains("incomplete_reason"),
                      std::abs(get_offset_s(page)) > kTimeToleranceSeconds);
@@ -118,7 +141,7 @@ json merge_history_pages(std::vector<json> pages) {
       result.emplace("incomplete_reason", page["incomplete_reason"]);
     }
   }
-  result.erase(kClockOffsetField);
+  for (const char* field : {kClockOffsetField, kAnswerPeriodsField}) result.erase(field);
   return result;
 }
 

@@ -139,7 +139,8 @@ json HistoryStore::list_events(const HistoryQuery& query) const {
 }
 
 void HistoryStore::open_history() {
-  if (history_ && (is_damaged_ || !std::filesystem::exists(file_))) history_.reset();
+  if (std::exchange(is_read_only_, false) || is_damaged_ || !std::filesystem::exists(file_))
+    history_.reset();
   if (history_) return;
   // The history holds identities and client addresses.
   if (std::filesystem::create_directories(file_.parent_path())) {
@@ -153,21 +154,28 @@ void HistoryStore::open_history() {
   history_.emplace(file_, retention_);
 }
 
-void HistoryStore::apply_retention() {
+void HistoryStore::apply_retention(std::unique_lock<std::timed_mutex>& history_lock) {
   const TimePoint now = io::read_clock();
   const bool is_due = now >= next_retention_time_;
   if (!is_due && !history_->exceeds_size_limit()) return;
   next_retention_time_ = now + kRetentionInterval;
-  history_->apply_retention(read_unix_seconds());
+  history_->apply_retention(read_unix_seconds(), [&] {
+    history_lock.unlock();
+    // The mutex is not fair, so a waiting reader needs time to take it.
+    std::this_thread::sleep_for(1ms);
+    history_lock.lock();
+    const std::lock_guard lock(mutex_);
+    write_start_time_ = io::read_clock();
+  });
   if (is_due) history_->shrink_file();
 }
 
 void HistoryStore::write_batch(const Batch& batch) {
-  const std::lock_guard lock(history_mutex_);
+  std::unique_lock lock(history_mutex_);
   open_history();
   if (!initial_positions_) initial_positions_ = history_->list_read_positions(read_unix_seconds());
   // Retention comes first, because it frees the pages that a full disk cannot supply.
-  apply_retention();
+  apply_retention(lock);
   json calls = json::array();
   for (const auto& [call_id, call] : batch.calls) calls.push_back(call);
   history_->record_calls(calls, read_unix_seconds());
@@ -201,6 +209,7 @@ void HistoryStore::write_queue() {
     if (queue_.events.empty()) unwritten_since_ = HistoryQuery().until;
   } catch (const std::exception& error) {
     if (is_damage(error)) is_damaged_ = true;
+    is_read_only_ = is_read_only_error(error);
     if (!lock) lock.lock();
     count_error(fmt::format("{}: {}", file_.string(), error.what()));
     // Writing a report twice changes nothing.

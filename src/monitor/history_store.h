@@ -55,7 +55,7 @@ class HistoryStore {
   auto read_history(const auto& read) const;
   void open_history();
   void write_batch(const Batch& batch);
-  void apply_retention();
+  void apply_retention(std::unique_lock<std::timed_mutex>& history_lock);
   void write_queue();
   void count_error(const std::string& error);
 
@@ -64,6 +64,7 @@ class HistoryStore {
   std::atomic<uint64_t> error_count_ = 0;
   std::atomic<uint64_t> size_bytes_ = 0;
   mutable std::atomic<bool> is_damaged_ = false;
+  bool is_read_only_ = false;  // Only the writing thread uses it.
 
   mutable std::timed_mutex history_mutex_;  // Held during disk I/O. Guards the next four.
   std::optional<History> history_;

@@ -144,4 +144,18 @@ std::vector<Silence> LinkLog::list_silences(const std::string& node) const {
   return result;
 }
 
+std::map<std::string, double> LinkLog::list_heard_nodes() const {
+  std::map<std::string, double> times;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [name, reporter] : reporters_) {
+    if (reporter.remaining_poll_count == 0) continue;
+    for (const auto& [neighbor, link] : reporter.links) {
+      if (!link.is_responsive) continue;
+      double& time = times[neighbor];
+      time = std::max(time, reporter.read_at.value_or(0));
+    }
+  }
+  return times;
+}
+
 }  // namespace listcast::monitor

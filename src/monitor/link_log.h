@@ -74,6 +74,8 @@ class LinkLog {
   // Returns what the neighbors of `node` observed at the start of `outage`.
   NeighborEvidence assess_outage(const std::string& node, const Period& outage) const;
   std::vector<Silence> list_silences(const std::string& node) const;
+  // Returns each node that an answering reporter hears, with the time of the latest such report.
+  std::map<std::string, double> list_heard_nodes() const;
 
  private:
   struct Link {

@@ -11,6 +11,7 @@
 #include "monitor/call_trace.h"
 #include "monitor/dashboard.h"
 #include "monitor/fleet_summary.h"
+#include "monitor/history_merge.h"
 #include "monitor/node_poller.h"
 #include "monitor/wall_clock.h"
 
@@ -57,6 +58,13 @@ json list_calls(const ClusterAccess& access, const HttpRequest& request) {
   if (page.next_after) response["next_after"] = *page.next_after;
   if (page.error) response["incomplete_reason"] = page.error->what();
   return response;
+}
+
+// A relay that runs but cannot be polled shows that a failed poll may be this monitor's fault.
+bool has_path_fault(const Fleet& fleet) {
+  return std::ranges::any_of(fleet.list_unread_nodes(read_unix_seconds()), [&](const auto& name) {
+    return cluster::find_node(fleet.get_access().config.relays, name) != nullptr;
+  });
 }
 
 }  // namespace
@@ -167,7 +175,7 @@ json Monitor::get_status(const HttpRequest&) const {
 json Monitor::get_health(const HttpRequest&) const {
   const std::shared_ptr<Fleet> fleet = get_fleet();
   json health = count_fleet_states(*fleet);
-  health.update(get_nodes()->summarize_health());
+  health.update(get_nodes()->summarize_health(has_path_fault(*fleet)));
   health.update({{"cluster", fleet->get_access().config.name},
                  {"has_telemetry", fleet->get_access().config.relay.telemetry},
                  {"is_history_failing", history_.find_problem().has_value()}});
@@ -199,7 +207,8 @@ json Monitor::list_verdicts(const HttpRequest& request) const {
           {"total_count", total_count},
           {"omitted_count", omitted_count},
           {"matching_count", matching_count},
-          {"unread_relay_count", fleet->list_unread_relays(read_unix_seconds()).size()},
+          {"polled_node_count", fleet->list_answer_periods().size()},
+          {"unread_node_count", fleet->list_unread_nodes(read_unix_seconds()).size()},
           {"verdicts", std::move(verdicts)}};
 }
 
@@ -213,15 +222,20 @@ json Monitor::list_history(const HttpRequest& request) const {
   const bool is_for_merge = request.get_integer_parameter("merge", 1, 0) == 1;
   query.keeps_active_field = is_for_merge;
   json page = history_.list_events(query);
-  if (const auto relays = get_fleet()->list_unread_relays(query.until); !relays.empty()) {
+  const std::shared_ptr<Fleet> fleet = get_fleet();
+  if (const auto nodes = fleet->list_unread_nodes(query.until); !nodes.empty()) {
     page.emplace(
         "incomplete_reason",
-        fmt::format("{} cannot poll {}{}", name_, relays[0],
-                    relays.size() > 1 ? fmt::format(" and {} more", relays.size() - 1) : ""));
+        fmt::format("{} cannot poll {}{}", name_, nodes[0],
+                    nodes.size() > 1 ? fmt::format(" and {} more", nodes.size() - 1) : ""));
   }
   // The name may be among what is missing.
   if (query.call_name && !page.contains("incomplete_reason")) check_call_name(*query.call_name);
-  if (is_for_merge) page["time"] = read_unix_seconds();
+  if (!is_for_merge) return page;
+  page["time"] = read_unix_seconds();
+  for (const auto& [name, period] : fleet->list_answer_periods()) {
+    page[kAnswerPeriodsField][name] = {period.start, period.end};
+  }
   return page;
 }
 
@@ -248,7 +262,7 @@ json Monitor::get_relay_status(const HttpRequest& request) const {
 
 void Monitor::write_metrics(admin::MetricsWriter& writer) const {
   write_fleet_metrics(*get_fleet(), writer);
-  get_nodes()->write_metrics(writer);
+  get_nodes()->write_metrics(has_path_fault(*get_fleet()), writer);
   writer.add_counter("listcast_monitor_history_errors_total", "Failed writes to the history.",
                      history_.get_error_count());
   writer.add_gauge("listcast_monitor_history_bytes", "Used size of the history file.",

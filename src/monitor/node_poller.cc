@@ -60,11 +60,13 @@ std::vector<NodeReport> NodePoller::list_reports() const {
   return reports;
 }
 
-ShardHealth NodePoller::assess_directory(const std::vector<NodeReport>& reports) const {
-  return assess_shards(config_, std::span(reports).first(config_.directories.size()));
+ShardHealth NodePoller::assess_directory(const std::vector<NodeReport>& reports,
+                                         bool has_path_fault) const {
+  return assess_shards(config_, std::span(reports).first(config_.directories.size()),
+                       has_path_fault);
 }
 
-json NodePoller::summarize_health() const {
+json NodePoller::summarize_health(bool has_path_fault) const {
   const std::vector<NodeReport> reports = list_reports();
   json nodes = json::array();
   for (size_t index = 0; index < nodes_.size(); ++index) {
@@ -74,13 +76,14 @@ json NodePoller::summarize_health() const {
                      {"state", reports[index].state},
                      {"detail", reports[index].detail}});
   }
-  return {{"nodes", std::move(nodes)}, {"shards", assess_directory(reports)}};
+  return {{"nodes", std::move(nodes)}, {"shards", assess_directory(reports, has_path_fault)}};
 }
 
-void NodePoller::write_metrics(admin::MetricsWriter& writer) const {
-  const ShardHealth health = assess_directory(list_reports());
+void NodePoller::write_metrics(bool has_path_fault, admin::MetricsWriter& writer) const {
+  const ShardHealth health = assess_directory(list_reports(), has_path_fault);
   for (const cluster::DirectoryNode& node : config_.directories) {
     const auto entry = std::ranges::find(health.blockers, node.name, &ShardBlocker::node);
+    if (entry == health.blockers.end() && health.unknown_count > 0) continue;
     const ShardBlocker blocker = entry == health.blockers.end() ? ShardBlocker() : *entry;
     writer.add_gauge("listcast_monitor_blocked_shards",
                      "Shards that refuse joins until this directory node works.",

@@ -20,15 +20,15 @@ class NodePoller {
              Duration poll_interval, const NodePoller* previous = nullptr);
   ~NodePoller();
 
-  // Returns `nodes` and `shards` of GET /v1/health.
-  nlohmann::json summarize_health() const;
-  void write_metrics(admin::MetricsWriter& writer) const;
+  // Returns `nodes` and `shards` of GET /v1/health. For `has_path_fault`, see assess_shards.
+  nlohmann::json summarize_health(bool has_path_fault) const;
+  void write_metrics(bool has_path_fault, admin::MetricsWriter& writer) const;
 
  private:
   void poll_node(size_t index);
   // In the order of nodes_, so the directory nodes come first.
   std::vector<NodeReport> list_reports() const;
-  ShardHealth assess_directory(const std::vector<NodeReport>& reports) const;
+  ShardHealth assess_directory(const std::vector<NodeReport>& reports, bool has_path_fault) const;
 
   cluster::ClusterConfig config_;
   LocalFiles files_;

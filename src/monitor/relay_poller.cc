@@ -125,7 +125,12 @@ void RelayPoller::poll_verdicts() {
   report_.omitted_verdict_count = report_.total_verdict_count - response["verdicts"].size();
   verdicts_.swap(response["verdicts"]);
   verdict_time_ = request_time;
+  if (std::abs(answer.request.end - report_.last_answer_at) > to_seconds(kVerdictLifetime) ||
+      answer.process_started_at > report_.last_answer_at) {
+    report_.answering_since = answer.request.end;
+  }
   report_.last_answer_at = answer.request.end;
+  report_.rejects_polls = false;
   if (new_calls_.size() < kMaxPendingEventCount) {
     std::ranges::set_difference(answer.calls,
                                 outages_.get_last_answer().value_or(PollAnswer{}).calls,
@@ -197,10 +202,9 @@ void RelayPoller::poll_relay() {
     report_.total_verdict_count = report_.omitted_verdict_count = 0;
     const auto* http_error = dynamic_cast<const admin::HttpError*>(&error);
     // The gateway runs, but has another key, or is of release 0.3.0 and has no verdicts.
-    if (is_gateway_ && http_error != nullptr &&
-        (http_error->get_status() == 401 || http_error->get_status() == 404)) {
-      return outages_.record_rejection(read_unix_seconds());
-    }
+    report_.rejects_polls = is_gateway_ && http_error != nullptr &&
+                            (http_error->get_status() == 401 || http_error->get_status() == 404);
+    if (report_.rejects_polls) return outages_.record_rejection(read_unix_seconds());
     if (!is_gateway_) shared_->links.record_failure(name_);
     outages_.record_failure(
         request_at, error.what(),
@@ -213,6 +217,7 @@ RelayReport RelayPoller::get_report() const {
   RelayReport report = report_;
   const Outage* outage = outages_.find_current_outage();
   report.is_unreachable = outage != nullptr;
+  report.unreachable_since = outage != nullptr ? outage->started_at : 0;
   report.is_heard = outage != nullptr && outage->is_heard;
   report.has_failed = outage != nullptr && outage->is_confirmed;
   const TimePoint now = io::read_clock();

@@ -18,9 +18,14 @@ namespace listcast::monitor {
 // What a monitor last learned from one relay. Times are Unix seconds on the monitor's clock.
 struct RelayReport {
   double last_answer_at = 0;  // 0 before any answer
+  // Since then, one process has answered without a pause.
+  double answering_since = 0;
   // Of the latest events that take_events has returned.
   double events_read_at = 0;
   bool is_unreachable = false;
+  double unreachable_since = 0;
+  // It is a gateway that answers without its verdicts.
+  bool rejects_polls = false;
   // It is unreachable, but a neighbor still hears it.
   bool is_heard = false;
   // It is unreachable, and known to have failed.

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "cluster/find_node.h"
 #include "cluster/reload.h"
@@ -128,24 +129,31 @@ bool has_majority_without(const cluster::ClusterConfig& config, std::span<const 
   return true;
 }
 
-ShardHealth assess_shards(const cluster::ClusterConfig& config,
-                          std::span<const NodeReport> reports) {
+ShardHealth assess_shards(const cluster::ClusterConfig& config, std::span<const NodeReport> reports,
+                          bool has_path_fault) {
+  std::set<size_t> unobserved_nodes;
+  for (size_t node = 0; node < reports.size(); ++node) {
+    if (!reports[node].status.is_null()) continue;
+    const PeerView view = collect_peer_view(reports, config.directories[node].name);
+    if (reports[node].state != "unreachable" || view.is_reached ||
+        (has_path_fault && view.disconnected_peers.empty())) {
+      unobserved_nodes.insert(node);
+    }
+  }
   ShardHealth health;
   std::map<size_t, size_t> blocked_shard_counts;
   for (uint32_t shard = 0; shard < config.directory.shard_count; ++shard) {
     const std::vector<size_t> nodes = membership::get_shard_nodes(config, shard);
-    const auto count_replicas = [&](const auto& predicate) -> size_t {
-      return std::ranges::count_if(nodes, [&](size_t node) { return predicate(reports[node]); });
-    };
-    if (count_replicas([&](const auto& report) { return is_shard_available(report, shard); }) > 0) {
+    const size_t unobserved_count =
+        std::ranges::count_if(nodes, [&](size_t node) { return unobserved_nodes.contains(node); });
+    if (std::ranges::any_of(
+            nodes, [&](size_t node) { return is_shard_available(reports[node], shard); })) {
       ++health.available_count;
-    } else if (count_replicas([](const auto& report) { return !report.status.is_null(); }) > 0 ||
-               count_replicas([](const auto& report) { return report.state == "unreachable"; }) >
-                   nodes.size() / 2) {
+    } else if (unobserved_count > nodes.size() / 2) {
+      ++health.unknown_count;
+    } else {
       ++health.blocked_count;
       for (const size_t node : nodes) ++blocked_shard_counts[node];
-    } else {
-      ++health.unknown_count;
     }
   }
   for (const auto& [name, shard_count] : count_required_nodes(reports)) {

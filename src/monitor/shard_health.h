@@ -24,7 +24,7 @@ struct ShardHealth {
   size_t available_count = 0;
   // Shards that refuse joins. One without a blocker is recovering, and needs no operator.
   size_t blocked_count = 0;
-  // Shards of which no replica has reported yet, or accepts the admin token.
+  // Shards of which most replicas may run, but have not reported.
   size_t unknown_count = 0;
   std::vector<ShardBlocker> blockers;
 };
@@ -37,7 +37,8 @@ bool has_majority_without(const cluster::ClusterConfig& config, std::span<const 
 
 // Combines the views of all replicas, because one that is cut off blames its healthy peers.
 // `reports` has one element per element of `config.directories`.
-ShardHealth assess_shards(const cluster::ClusterConfig& config,
-                          std::span<const NodeReport> reports);
+// With `has_path_fault`, a node that does not answer counts as down only if a peer has lost it too.
+ShardHealth assess_shards(const cluster::ClusterConfig& config, std::span<const NodeReport> reports,
+                          bool has_path_fault = false);
 
 }  // namespace listcast::monitor

@@ -62,3 +62,10 @@ tests:
           - {labels: '{alertname="ListcastDirectoryOverloaded", instance="bad"}', value: 1}
           - {labels: '{alertname="ListcastDirectoryStorageFailing", instance="bad"}', value: 1}
           - {labels: '{alertname="ListcastHistoryFailing", instance="bad"}', value: 1}
+  # The first monitor is in a cut-off site.
+  - interval: 15s
+    input_series:
+      - {series: 'listcast_monitor_blocked_shards{instance="m0", node="good", cause="c", action="a"}', values: 64x60}
+      - {series: 'listcast_monitor_blocked_shards{instance="m1", node="good"}', values: 0x60}
+    alert_rule_test:
+      - {alertname: ListcastReplicaBlocksShards, eval_time: 15m, exp_alerts: []}

@@ -223,3 +223,30 @@ def test_monitor_that_polls_no_relay_reports_no_clean_history(
         wait_until(lambda: "cannot poll 1 of" in cluster.run_command("loss", "list").stdout)
         result = cluster.run_command("call", "history", CALL, exit_code=3)
         assert f"monitor-0 cannot poll {RELAY}" in result.stderr
+
+
+def test_loss_list_uses_the_monitor_that_polls_the_most_nodes(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(site_count=1, relays_per_site=2, replica_count=1)
+    nodes = cluster.read_nodes()
+    monitor_host = nodes["monitor-0"]["admin_address"].split(":")[0]
+    text = (cluster.cluster_file.read_text()
+            + f'\n[[monitors]]\nname = "monitor-1"\nadmin_address = "{monitor_host}:7999"\n')
+    cluster.cluster_file.write_text(text)
+    # The first monitor polls a closed port in place of the relay.
+    stale_file = cluster.cluster_file.with_name("stale.toml")
+    stale_file.write_text(text.replace(nodes[RELAY]["admin_address"], f"{monitor_host}:7998"))
+    cluster.start_node("monitor-0", "--cluster", stale_file)
+    other_names = [name for name in cluster.read_nodes() if name != "monitor-0"]
+    for name in other_names:
+        cluster.start_node(name)
+    cluster.wait_until_ready(*other_names)
+    wait_until(lambda: "stale" in cluster.run_command("status", "monitor-0", exit_code=None).stdout)
+
+    def count_polled_nodes(*arguments: str) -> int:
+        return int(cluster.run_json("loss", "list", *arguments)["polled_node_count"])
+
+    wait_until(lambda: count_polled_nodes("--monitor", "monitor-1") == 2)
+    wait_until(lambda: count_polled_nodes("--monitor", "monitor-0") == 1)
+    assert count_polled_nodes() == 2

@@ -56,7 +56,7 @@ class FakeRelay {
       return admin::make_json_response({{"draining", false},
                                         {"attachment_count", 3},
                                         {"counters", {{"received_record_count", 0}}},
-                                        {"links", json::array({link})}});
+                                        {"links", has_link ? json::array({link}) : json::array()}});
     });
     server_.start();
   }
@@ -70,6 +70,7 @@ class FakeRelay {
   void refuse_requests() { server_.set_tokens({}); }
 
   std::atomic<bool> is_stalled = false;
+  std::atomic<bool> has_link = true;
   std::atomic<bool> is_status_failing = false;
   std::atomic<uint64_t> total_count = 1;
   std::atomic<uint64_t> requested_limit = 0;
@@ -202,15 +203,14 @@ TEST(ClientFailoverTest, NamesARelayOnlyIfThatMemberStaysSilentThere) {
 }
 
 TEST(IsolatedFleetTest, ListsTheRelaysWhoseEventsItCannotRead) {
-  FakeRelay relay("relay", "other", "loss");
+  FakeRelay relay("relay", "relay", "loss");
   const double start_at = read_unix_seconds();
   Fleet fleet({{.relays = {relay.get_node()}}, "token"}, 20ms);
   ASSERT_TRUE(wait_until([&] { return !fleet.take_events().empty(); }));
-  EXPECT_TRUE(fleet.list_unread_relays(read_unix_seconds()).empty());
+  EXPECT_TRUE(fleet.list_unread_nodes(read_unix_seconds()).empty());
   relay.is_stalled = true;
-  EXPECT_TRUE(
-      wait_until([&] { return fleet.list_unread_relays(read_unix_seconds()).size() == 1; }));
-  EXPECT_TRUE(fleet.list_unread_relays(start_at - 1).empty());
+  EXPECT_TRUE(wait_until([&] { return fleet.list_unread_nodes(read_unix_seconds()).size() == 1; }));
+  EXPECT_TRUE(fleet.list_unread_nodes(start_at - 1).empty());
 }
 
 TEST_F(FleetTest, StoresNoLinkFromARelayThatItDoesNotPoll) {
@@ -312,6 +312,47 @@ TEST(LargeFleetTest, RaisesTheLimitOfARelayWithManyVerdicts) {
   lossy_relay.total_count = 600;
   EXPECT_TRUE(wait_until([&] { return lossy_relay.requested_limit >= 600; }));
   EXPECT_EQ(other_relay.requested_limit, 101);
+}
+
+bool wait_for_unread_nodes(const Fleet& fleet, const std::vector<std::string>& expected_names) {
+  return wait_until([&] { return fleet.list_unread_nodes(read_unix_seconds()) == expected_names; });
+}
+
+TEST(UnreadNodeTest, RelayThatOnlyItsNeighborKnowsIsUnread) {
+  const FakeRelay relay("relay", "added", "loss");
+  EXPECT_TRUE(
+      wait_for_unread_nodes(Fleet({{.relays = {relay.get_node()}}, "token"}, 20ms), {"added"}));
+}
+
+TEST(UnreadNodeTest, RelayThatStartsAfterItsFirstFailedPollIsUnread) {
+  FakeRelay relay("relay", "added", "loss");
+  FakeRelay added_relay("added", "relay", "loss");
+  relay.has_link = false;
+  added_relay.is_stalled = true;
+  const Fleet fleet({{.relays = {relay.get_node(), added_relay.get_node()}}, "token"}, 20ms);
+  ASSERT_TRUE(wait_until([&] {
+    return fleet.get_poller("relay").get_report().is_current &&
+           fleet.get_poller("added").get_report().is_unreachable;
+  }));
+  EXPECT_TRUE(fleet.list_unread_nodes(read_unix_seconds()).empty());
+  EXPECT_THAT(fleet.list_answer_periods(), ::testing::ElementsAre(::testing::Key("relay")));
+  relay.has_link = true;
+  EXPECT_TRUE(wait_for_unread_nodes(fleet, {"added"}));
+}
+
+TEST(UnreadNodeTest, GatewayIsUnreadWhileItRefusesTheKeyOrFailsItsPolls) {
+  const FakeRelay relay("relay", "relay", "loss");
+  FakeRelay gateway("gateway", "relay", "loss");
+  const Fleet fleet(
+      {{.relays = {relay.get_node()},
+        .gateways = {{.name = "gateway", .admin_address = gateway.get_node().admin_address}}},
+       "token"},
+      20ms);
+  EXPECT_TRUE(wait_for_unread_nodes(fleet, {"gateway"}));
+  gateway.accept_gateway_key();
+  EXPECT_TRUE(wait_for_unread_nodes(fleet, {}));
+  gateway.is_stalled = true;
+  EXPECT_TRUE(wait_for_unread_nodes(fleet, {"gateway"}));
 }
 
 }  // namespace

@@ -98,5 +98,28 @@ TEST(HistoryMergeTest, IsIncompleteOnlyIfEveryPageIs) {
   EXPECT_EQ(merge_history_pages({incomplete_page, incomplete_page}), incomplete_page);
 }
 
+TEST(HistoryMergeTest, RelayThatAnsweredAnotherMonitorThroughoutHadNoOutage) {
+  const json outage = {{"kind", "unreachable"},
+                       {"hop", {{"type", "relay"}, {"relay", "r0"}}},
+                       {"started_at", 100},
+                       {"last_seen_at", 130},
+                       {"error", "timeout"}};
+  const auto count_rows = [&](const char* relay, double first_answer_at, double last_answer_at,
+                              double clock_offset_s = 0) {
+    json page = make_page({});
+    page[kAnswerPeriodsField][relay] = {first_answer_at, last_answer_at};
+    page[kClockOffsetField] = clock_offset_s;
+    return merge_history_pages({make_page({outage, make_uplink_loss(100)}), page})
+        .at("events")
+        .size();
+  };
+  EXPECT_EQ(count_rows("r0", 50, 129), 1);
+  EXPECT_EQ(count_rows("r1", 50, 129), 2);
+  EXPECT_EQ(count_rows("r0", 50, 100), 2);
+  EXPECT_EQ(count_rows("r0", 105, 129), 2);
+  EXPECT_EQ(count_rows("r0", 50, 220, /*clock_offset_s=*/120), 2);
+  EXPECT_EQ(count_rows("r0", 50, 200, /*clock_offset_s=*/-80), 2);
+}
+
 }  // namespace
 }  // namespace listcast::monitor

@@ -292,5 +292,44 @@ TEST_F(HistoryTest, RestartIgnoresTheEventsThatTheEarlierProcessHasDecided) {
   EXPECT_EQ(History(file, {}).list_events({}), json({events[1], events[2]}));
 }
 
+TEST_F(HistoryTest, RetentionPausesAfterEachThousandRows) {
+  constexpr size_t kEventCount = 3500;
+  History history(file, {.max_age = 1000s});
+  json events;
+  for (size_t index = 0; index < kEventCount; ++index) {
+    const std::string call_id = std::to_string(index);
+    events.push_back(make_event(index, index, 1, call_id));
+    history.record_calls(json::array({make_call(call_id, call_id, 1, "alice")}), index);
+  }
+  history.record_events(events);
+  SQLite::Database reader(file.string());
+  const auto count_rows = [&] {
+    return reader.execAndGet("SELECT (SELECT count(*) FROM events) + (SELECT count(*) FROM calls)")
+        .getInt();
+  };
+  int row_count = count_rows();
+  history.apply_retention(5000, [&] {
+    const int previous_count = std::exchange(row_count, count_rows());
+    EXPECT_LE(previous_count - row_count, 1001);
+  });
+  EXPECT_EQ(row_count, 0);
+}
+
+TEST_F(HistoryTest, FileThatWasReadOnlyAtTheStartIsWrittenAfterItsRepair) {
+  History(file, {}).record_gap({0, 1, "creates the file"});
+  // Unlike the file's mode, an unknown write version in its header also binds root.
+  const auto set_write_version = [&](char version) {
+    std::fstream(file, std::ios::in | std::ios::out | std::ios::binary).seekp(18).put(version);
+  };
+  set_write_version(3);
+  std::optional<HistoryStore> store(std::in_place, directory, Retention{}, 10ms);
+  while (!store->find_problem() && store->get_size_bytes() == 0) std::this_thread::sleep_for(10ms);
+  ASSERT_THAT(store->find_problem().value_or(""), testing::HasSubstr("readonly"));
+  store->add_events(make_recent_events(1), {});
+  set_write_version(2);
+  store.reset();
+  EXPECT_EQ(History(file, {}).list_events({}).size(), 1);
+}
+
 }  // namespace
 }  // namespace listcast::monitor

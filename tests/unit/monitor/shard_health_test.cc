@@ -85,5 +85,20 @@ TEST_F(ShardHealthTest, ShardsAreUnknownIfNoReplicaAcceptsTheToken) {
   EXPECT_TRUE(health.blockers.empty());
 }
 
+TEST_F(ShardHealthTest, ShardsAreUnknownIfOnlyAPeerReachesMostReplicas) {
+  reports[1] = reports[2] = {"unreachable"};
+  EXPECT_EQ(assess_shards(config, reports).unknown_count, 64);
+  for (const size_t peer : {1, 2}) update_peer(0, peer, {{"reachable", false}});
+  EXPECT_EQ(assess_shards(config, reports, /*has_path_fault=*/true).blocked_count, 64);
+}
+
+TEST_F(ShardHealthTest, FailedPollsOverAFaultyPathBlockNoShard) {
+  std::ranges::fill(reports, NodeReport{"unreachable"});
+  EXPECT_EQ(assess_shards(config, reports).blocked_count, 64);
+  const ShardHealth health = assess_shards(config, reports, /*has_path_fault=*/true);
+  EXPECT_EQ(health.unknown_count, 64);
+  EXPECT_TRUE(health.blockers.empty());
+}
+
 }  // namespace
 }  // namespace listcast::monitor

@@ -1,0 +1,33 @@
+# A monitor that saw a part of the cluster answered for all of it (T29-1 to T29-5)
+
+## How it showed
+
+An independent tester found all five on real processes. They are also in 0.4.0.
+
+| ID | Fault | Wrong answer | Cause |
+|---|---|---|---|
+| T29-1 | A firewall hides added relays from the monitor | "No loss", status 0 | Only a link that was older than the failed polls proved that a relay runs |
+| T29-2 | The first monitor has missed a cluster file | "No hop is losing packets" | It counted only the relays of its own file |
+| T29-3 | A gateway refuses or misses the polls | The same | Gateways were not counted |
+| T29-4 | The first monitor's site is cut off | Eight working relays are `unreachable`, and real loss is hidden | A relay that seems to have failed was not "unread", so both monitors tied |
+| T29-5 | Only the monitor's own path fails | "Joins are refused", and a critical alert | Failed polls of most replicas counted as a blocked shard |
+
+## Fix
+
+- A relay is unread if any neighbor hears it now, whatever the monitor's file says. That also covers a relay that crashed and returned with another token. A gateway is unread unless it answers or is known to have failed.
+- `loss list` takes the monitor with the most answering nodes. `call history` drops an outage of a node that answered another monitor throughout.
+- A replica that a peer reaches is not down. While the monitor misses a running relay, a replica is down only if a peer has lost it. A monitor that knows all shards to be available vetoes the alert.
+- `trace` says that the path may lack a browser's hops if a gateway did not answer.
+
+The first form of the history's rule needed 3 s of answers before the outage, and so missed the tester's cut right after the start.
+
+## Tests
+
+`UnreadNodeTest`, `ShardHealthTest.ShardsAreUnknownIfOnlyAPeerReachesMostReplicas` and `FailedPollsOverAFaultyPathBlockNoShard`, `HistoryMergeTest.RelayThatAnsweredAnotherMonitorThroughoutHadNoOutage`,
+`test_loss_list_uses_the_monitor_that_polls_the_most_nodes` (which also covers T20-2) and `alerts_test.yml`. The line of `trace` has no test.
+
+## Cost and limits
+
+While any node is down, `loss list` asks every monitor. `call history` exits with 3 while a gateway's machine is silent and no relay has confirmed its failure, as with one that had no browsers.
+The dashboard and the metric of a monitor in a cut-off site still show that site's view, in which joins are refused. So `monitor_in_cut_site.py --case=site`, which reads that metric, still reports it.
+A monitor cannot notice an added gateway that its file lacks.
