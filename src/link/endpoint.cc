@@ -37,9 +37,10 @@ Endpoint::Endpoint(const EndpointOptions& options, EndpointHandler& handler, Dat
 Endpoint::~Endpoint() = default;
 
 Session& Endpoint::connect(TimePoint now, const SocketAddress& address, ByteView credential,
-                           const Key& key, uint8_t slot) {
+                           const Key& key, uint8_t slot, uint16_t responder_id) {
   Session& session = add_session(generate_session_id(slot), address, /*is_initiator=*/true);
   initiated_sessions_.push_back(&session);
+  session.responder_id_ = responder_id;
   session.set_credential(credential, key);
   session.begin_attempt(now);
   return session;
@@ -89,8 +90,8 @@ void Endpoint::transfer_sessions(TimePoint now, const std::bitset<256>& slots, E
   }
 }
 
-HandshakeParameters Endpoint::get_handshake_parameters() const {
-  return {options_.max_record_size, options_.reports_packet_results};
+HandshakeParameters Endpoint::get_handshake_parameters(uint16_t responder_id) const {
+  return {options_.max_record_size, options_.reports_packet_results, responder_id};
 }
 
 void Endpoint::close(TimePoint now, Session& session) {
@@ -232,6 +233,10 @@ void Endpoint::accept_handshake(TimePoint now, const SocketAddress& source, Byte
   auto responder =
       key ? HandshakeResponder::authenticate(options_.pattern, *request, *key) : std::nullopt;
   if (responder || (key && is_anonymous)) handshake_limiter_.consume(now, 1);
+  if (const uint16_t requested_id = responder ? responder->get_peer_parameters().responder_id : 0;
+      requested_id != 0 && requested_id != options_.responder_id) {
+    responder.reset();
+  }
 
   const uint32_t id = responder ? generate_session_id(get_slot(request->session_id)) : 0;
   Bytes response;

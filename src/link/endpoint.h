@@ -112,6 +112,9 @@ struct EndpointOptions {
   bool shares_budget = false;
   // A record without priority expires after waiting this long for the window or the pacer.
   Duration max_queue_delay = kDefaultMaxQueueDelay;
+  // It refuses a handshake that is meant for another id, such as that of its address's former
+  // owner.
+  uint16_t responder_id = 0;
 };
 
 // Dropped datagrams and other events, cumulative.
@@ -139,8 +142,9 @@ class Endpoint {
   // Opens a session that keeps itself connected, with backoff, until close(). `key` is the
   // pre-shared key, or with kServerKey the responder's public key. `credential` has at most
   // kMaxCredentialSize bytes and travels in the clear. Both ends put `slot` at kSlotOffset.
+  // Unless `responder_id` is 0, an endpoint with another one does not answer.
   Session& connect(TimePoint now, const SocketAddress& address, ByteView credential, const Key& key,
-                   uint8_t slot = 0);
+                   uint8_t slot = 0, uint16_t responder_id = 0);
 
   // Makes the initiator at `address` test its session, or repeat its handshake, without waiting for
   // its timer.
@@ -225,7 +229,7 @@ class Endpoint {
   bool has_stalled(TimePoint now) const {
     return stall_time_ > now - kRetryInterval || local_delay_ >= kActiveSilenceTimeout * 2 / 3;
   }
-  HandshakeParameters get_handshake_parameters() const;
+  HandshakeParameters get_handshake_parameters(uint16_t responder_id = 0) const;
   bool has_pacing_turn(const Session& session) const {
     return paced_sessions_.empty() || paced_sessions_[0] == &session;
   }

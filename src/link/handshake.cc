@@ -12,13 +12,20 @@ namespace {
 using HandshakePayload = std::array<uint8_t, 16>;
 
 // A parameter is its id (varint) and its value (varint).
-enum ParameterId : uint8_t { kEndOfParameters, kMaxRecordSizeId, kRequestsArrivalTimesId };
+enum ParameterId : uint8_t {
+  kEndOfParameters,
+  kMaxRecordSizeId,
+  kRequestsArrivalTimesId,
+  kResponderId
+};
 
 void write_parameters(const HandshakeParameters& parameters, ByteWriter& writer) {
   writer.write_varint(kMaxRecordSizeId);
   writer.write_varint(std::min(parameters.max_record_size, kMaxRecordSize));
   writer.write_varint(kRequestsArrivalTimesId);
   writer.write_varint(parameters.requests_arrival_times ? 1 : 0);
+  writer.write_varint(kResponderId);
+  writer.write_varint(parameters.responder_id);
 }
 
 std::optional<HandshakeParameters> parse_parameters(ByteReader& reader) {
@@ -29,6 +36,7 @@ std::optional<HandshakeParameters> parse_parameters(ByteReader& reader) {
     const uint64_t value = reader.read_varint();
     if (id == kMaxRecordSizeId) parameters.max_record_size = value;
     if (id == kRequestsArrivalTimesId) parameters.requests_arrival_times = value != 0;
+    if (id == kResponderId) parameters.responder_id = value;
   }
   return reader.is_valid() ? std::optional(parameters) : std::nullopt;
 }

@@ -10,6 +10,8 @@ namespace listcast::link {
 struct HandshakeParameters {
   size_t max_record_size = kMaxRecordSize;
   bool requests_arrival_times = false;
+  // In a request, the only responder that may answer it, or 0 for any.
+  uint16_t responder_id = 0;
 };
 
 struct HandshakeResult {
@@ -55,6 +57,8 @@ class HandshakeResponder {
   static std::optional<HandshakeResponder> authenticate(HandshakePattern pattern,
                                                         const HandshakeRequest& request,
                                                         const Key& key);
+
+  const HandshakeParameters& get_peer_parameters() const { return peer_parameters_; }
 
   // Fills `response`, which is no larger than the request.
   std::optional<HandshakeResult> write_response(Channel channel, uint32_t session_id,

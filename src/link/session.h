@@ -310,6 +310,7 @@ class Session {
   std::unique_ptr<PathChallenge> challenge_;
   Bytes credential_;
   Key key_{};
+  uint16_t responder_id_ = 0;
 };
 
 }  // namespace listcast::link

@@ -18,11 +18,11 @@ void Session::set_credential(ByteView credential, const Key& key) {
 
 void Session::begin_attempt(TimePoint send_time) {
   const EndpointOptions& options = endpoint_->options_;
-  attempt_ =
-      std::make_unique<Attempt>(Attempt{{options.channel, options.pattern, credential_, key_, id_,
-                                         endpoint_->random_, endpoint_->get_handshake_parameters()},
-                                        TimePoint::min(),
-                                        send_time});
+  attempt_ = std::make_unique<Attempt>(
+      Attempt{{options.channel, options.pattern, credential_, key_, id_, endpoint_->random_,
+               endpoint_->get_handshake_parameters(responder_id_)},
+              TimePoint::min(),
+              send_time});
   advance_timer(send_time);
 }
 

@@ -24,15 +24,16 @@ static_assert(UplinkPolicer::kDecayInterval == telemetry::kSampleInterval);
 
 }  // namespace
 
-Attachments::Attachments(const RelayConfig& config, std::function<WallTime()> read_wall_clock,
-                         MediaHandler& media_handler, telemetry::RelayTelemetry& telemetry,
-                         DatagramSink& sink, Random& random)
+Attachments::Attachments(RelayId self, const RelayConfig& config,
+                         std::function<WallTime()> read_wall_clock, MediaHandler& media_handler,
+                         telemetry::RelayTelemetry& telemetry, DatagramSink& sink, Random& random)
     : ticket_keys_(config.keys.ticket),
       gateway_keys_(cluster::list_gateway_keys(config.keys)),
       read_wall_clock_(std::move(read_wall_clock)),
       media_handler_(media_handler),
       telemetry_(telemetry),
-      endpoint_({.max_queue_size = 1024 * 1024}, *this, sink, random) {}
+      endpoint_({.max_queue_size = 1024 * 1024, .responder_id = to_integer(self)}, *this, sink,
+                random) {}
 
 void Attachments::apply_config(const RelayConfig& config) {
   ticket_keys_ = config.keys.ticket;

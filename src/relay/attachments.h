@@ -62,7 +62,7 @@ class Attachments final : private link::EndpointHandler {
     }
   };
 
-  Attachments(const RelayConfig& config, std::function<WallTime()> read_wall_clock,
+  Attachments(RelayId self, const RelayConfig& config, std::function<WallTime()> read_wall_clock,
               MediaHandler& media_handler, telemetry::RelayTelemetry& telemetry, DatagramSink& sink,
               Random& random);
 

@@ -31,7 +31,8 @@ RelayCore::RelayCore(TimePoint now, const RelayOptions& options, const RelayConf
                   .is_enabled = settings_.telemetry,
                   .shared = group_->get_attribution(),
                   .is_primary = index_ == 0}),
-      attachments_(config, options.read_wall_clock, *this, telemetry_, client_sink, random),
+      attachments_(options.relay, config, options.read_wall_clock, *this, telemetry_, client_sink,
+                   random),
       neighbors_(now, options.relay, *group_, index_, config, *this, telemetry_, peer_sink, random),
       ledger_(group_->get_ledger()),
       sample_time_(now + telemetry::kSampleInterval) {

@@ -293,8 +293,8 @@ void AttachmentSet::connect_path(TimePoint now, RelayPath& path) {
   if (path.find_session() || !ticket_) return;
   const auto address = topology_->find_client_address(path.get_relay());
   if (!address) return;
-  link::Session& session =
-      endpoint_.connect(now, *address, ticket_->credential, ticket_->secret, slot_);
+  link::Session& session = endpoint_.connect(now, *address, ticket_->credential, ticket_->secret,
+                                             slot_, to_integer(path.get_relay()));
   session.set_tag(kRelaySessionTag);
   path.attach_session(now, session);
 }

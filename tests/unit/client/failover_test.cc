@@ -143,6 +143,28 @@ TEST_P(FailoverTest, NewClusterFileMovesClientsWithoutLoss) {
   expect_no_loss(1s);
 }
 
+TEST_P(FailoverTest, ClientWithAnOldFileDoesNotUseNewRelaysAtTheAddressesOfRemovedOnes) {
+  for (const size_t site : {0, 1}) add_participant(site, {.can_share_address = false});
+  start_call({});
+  std::vector<Relay*> replaced_relays;
+  for (const RelayId id : topology_->get_site_relays(0))
+    replaced_relays.push_back(&get_relay(to_integer(id)));
+  for (Relay* replaced : replaced_relays) {
+    kill_relay(*replaced);
+    RelayId& id =
+        std::ranges::find(cluster_.config.relays, replaced->id, &cluster::RelayNode::id)->id;
+    replaced->id = id = static_cast<RelayId>(to_integer(id) + 100);
+    topology_ = std::make_shared<topology::Topology>(cluster_.config);
+    start_relay(*replaced);
+    for (Relay& relay : relays_) relay.core->apply_config(now(), {topology_, cluster_.keys});
+    run_for(30s);
+    measure_for(2s);
+    EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+    const RelayId primary{participants_[0].core.get_relays().primary.value_or(0)};
+    EXPECT_NE(topology_->find_relay(primary), nullptr);
+  }
+}
+
 TEST_P(FailoverTest, ReceiveOnlyClientSurvivesNatRebindingAndThenRelayFailure) {
   add_participants(2, 2);
   join_all();
