@@ -170,6 +170,9 @@ class RemoveSiteCommand final : public EditCommand {
     for (const cluster::RelayNode& relay : config.relays) {
       if (relay.site == site_) edit.node_names.push_back(relay.name);
     }
+    for (const cluster::GatewayNode& gateway : config.gateways) {
+      if (gateway.site == site_) edit.node_names.push_back(gateway.name);
+    }
     cluster::remove_site(config, site_);
     return edit;
   }

@@ -100,6 +100,11 @@ void check_start_settings(const ClusterConfig& previous, const ClusterConfig& ne
   for (const NodePort& port : list_ports(next)) {
     const auto entry = old_addresses.find({port.node_name, port.kind});
     if (entry == old_addresses.end()) continue;
+    // No process reloads the move of a directory node to another machine.
+    if (node_name.empty() && find_node(next.directories, port.node_name) != nullptr &&
+        entry->second.advertised.ip != port.address.advertised.ip) {
+      continue;
+    }
     check_setting(port.node_name, entry->second.get_listen_address().to_string(),
                   port.address.get_listen_address().to_string());
     // Its browsers have that address as their ICE candidate.

@@ -24,6 +24,7 @@ void write_parameters(const HandshakeParameters& parameters, ByteWriter& writer)
   writer.write_varint(std::min(parameters.max_record_size, kMaxRecordSize));
   writer.write_varint(kRequestsArrivalTimesId);
   writer.write_varint(parameters.requests_arrival_times ? 1 : 0);
+  if (parameters.responder_id == 0) return;
   writer.write_varint(kResponderId);
   writer.write_varint(parameters.responder_id);
 }

@@ -5,6 +5,7 @@
 
 #include "cluster/find_node.h"
 #include "io/clock.h"
+#include "monitor/wall_clock.h"
 #include "telemetry/api_format.h"
 
 namespace listcast::monitor {
@@ -246,11 +247,14 @@ std::vector<std::string> Fleet::list_unread_nodes(double until) const {
   for (const auto& [name, node] : nodes_) {
     const RelayReport report = node->poller.get_report();
     if (!(report.is_unreachable || report.rejects_polls) || report.events_read_at > until) continue;
-    const bool lacks_witness = is_isolated || cluster::find_node(access_.config.gateways, name);
-    // The relay may have started, or started again, since the polls began to fail.
+    // By then the relays have noticed a node's failure.
+    const double decided_at = report.unreachable_since + kReconnectSeconds;
+    const bool lacks_witness =
+        is_isolated || (cluster::find_node(access_.config.gateways, name) != nullptr &&
+                        read_unix_seconds() > decided_at);
+    // A relay may have started, or started again, since the polls began to fail.
     const auto heard_time = heard_times.find(name);
-    const bool is_running = heard_time != heard_times.end() &&
-                            heard_time->second > report.unreachable_since + kReconnectSeconds;
+    const bool is_running = heard_time != heard_times.end() && heard_time->second > decided_at;
     if (is_running || ((lacks_witness || report.is_heard) && !report.has_failed)) {
       names.push_back(name);
     }

@@ -139,8 +139,13 @@ json HistoryStore::list_events(const HistoryQuery& query) const {
 }
 
 void HistoryStore::open_history() {
-  if (std::exchange(is_read_only_, false) || is_damaged_ || !std::filesystem::exists(file_))
+  if (history_ && !std::filesystem::exists(file_)) {
     history_.reset();
+    spdlog::error("the history {} was deleted", file_.string());
+    const std::lock_guard lock(mutex_);
+    queue_.add_gap({0, read_unix_seconds(), "the history file was deleted"});
+  }
+  if (std::exchange(is_read_only_, false) || is_damaged_) history_.reset();
   if (history_) return;
   // The history holds identities and client addresses.
   if (std::filesystem::create_directories(file_.parent_path())) {

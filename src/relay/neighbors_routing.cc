@@ -165,6 +165,9 @@ void Neighbors::handle_advertisement(TimePoint now, RelayId neighbor,
   if (advertisement.is_draining) telemetry_.note_neighbor_drain(now, neighbor);
   peer.session->set_idle_interval(now, std::clamp<Duration>(advertisement.idle_interval_ms * 1ms,
                                                             kMinIdleInterval, peer.idle_interval));
+  if (routes_.find_link(neighbor)->is_draining != advertisement.is_draining) {
+    routes_.modify_link(neighbor).is_draining = advertisement.is_draining;
+  }
   std::ranges::sort(advertisement.neighbors);
   if (routes_.find_link(neighbor)->advertised_relays != advertisement.neighbors) {
     routes_.modify_link(neighbor).advertised_relays = std::move(advertisement.neighbors);

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 
 namespace listcast::relay {
@@ -68,6 +69,13 @@ RelayId RouteTable::select_detour(RelayId destination, Predicate is_candidate) c
 
 void RouteTable::update_route(RelayId destination) {
   Route route = compute_route(destination);
+  // A draining neighbor is a detour only if no other link leaves this site.
+  if (route.next_hop == kNoRelay && destination != kNoRelay &&
+      std::ranges::none_of(links_, [&](const LinkState& link) {
+        return link.is_responsive && !link.is_draining && is_remote(link.neighbor);
+      })) {
+    route.next_hop = select_detour(destination, std::mem_fn(&LinkState::is_draining));
+  }
   route.is_suspect = route.next_hop != kNoRelay && find_link(route.next_hop)->is_degraded();
   cache_.resize(std::max<size_t>(cache_.size(), to_integer(destination) + 1));
   cache_[to_integer(destination)] = {route, generation_};

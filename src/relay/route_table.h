@@ -38,6 +38,8 @@ struct LinkState {
   bool is_unverified = false;
   // The topology no longer has the link. It stays until its media ends.
   bool is_obsolete = false;
+  // The neighbor advertises no link, but still forwards.
+  bool is_draining = false;
   Duration rtt{};
   // The neighbor's own usable links, ascending.
   std::vector<RelayId> advertised_relays;

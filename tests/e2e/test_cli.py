@@ -117,6 +117,22 @@ def test_validate_names_a_change_that_needs_a_restart(make_cluster: Any, setting
     assert "needs a restart" in result.stderr
 
 
+def test_validate_accepts_a_moved_directory_node(make_cluster: Any) -> None:
+    cluster = make_cluster()
+    previous_file = cluster.directory / "previous.toml"
+    previous_file.write_text(cluster.cluster_file.read_text())
+    cluster.run_command(
+        "cluster", "move-directory", "site-0-directory-0", *cluster.allocate_hosts(1))
+    cluster.run_command("cluster", "validate", "--previous", previous_file)
+
+
+def test_remove_site_lists_its_gateways(make_cluster: Any) -> None:
+    cluster = make_cluster()
+    names = [name for command in ("add-site", "add-gateway") for name in
+             cluster.run_json("cluster", command, "new", *cluster.allocate_hosts(1))["added"]]
+    assert cluster.run_json("cluster", "remove-site", "new")["removed"] == names
+
+
 def test_retirement_records_a_leak_of_the_token_key(make_cluster: Any) -> None:
     cluster = make_cluster()
     for stage in (["add", "--only=token"], ["promote"], ["retire", "--leaked"]):

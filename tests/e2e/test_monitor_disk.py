@@ -56,3 +56,21 @@ def test_crash_during_a_disk_fault_is_listed_and_stored_afterwards(
     cluster.wait_until_ready()
     wait_until(
         lambda: OUTAGE in list_rows(cluster.run_json("call", "history", "load-0")["events"]))
+
+
+def test_deleted_history_is_reported_as_incomplete(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(site_count=1, relays_per_site=1, replica_count=1)
+    cluster.start_all()
+    (cluster.get_data_directory(MONITOR) / "history.sqlite").unlink()
+    wait_until(lambda: "deleted" in cluster.run_command(
+        "call", "history", "load-0", exit_code=None).stderr, timeout=10)
+    cluster.wait_until_ready()
+
+
+@pytest.mark.xfail(reason="SQLite maps the index of its log", raises=AssertionError)
+def test_monitor_survives_the_truncation_of_its_files(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(site_count=1, relays_per_site=1, replica_count=1)
+    cluster.start_all()
+    (cluster.get_data_directory(MONITOR) / "history.sqlite-shm").write_bytes(b"")
+    cluster.run_command("call", "history", "load-0", exit_code=None)
+    assert cluster.stop_node(MONITOR) == 0

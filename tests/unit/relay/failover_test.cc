@@ -103,6 +103,17 @@ TEST_F(FailoverTest, DrainEndsSoonAfterTheLastMedia) {
   EXPECT_TRUE(get_relay(3).core->is_drained(network.now));
 }
 
+TEST_F(FailoverTest, LastWorkingNeighborForwardsDuringItsDrain) {
+  cut_links([](int source, int destination) {
+    return (source == 1 || destination == 1) && source != 5 && destination != 5;
+  });
+  run_stream(10s);
+  get_relay(5).core->start_drain(network.now);
+  const size_t delivery_count = receiver->deliveries.size();
+  EXPECT_LE(run_stream(5s), 20ms);
+  EXPECT_GT(receiver->deliveries.size() - delivery_count, 240);
+}
+
 TEST_F(FailoverTest, DrainTellsClientsForwardsMeanwhileAndMeetsItsDeadline) {
   get_relay(3).core->start_drain(network.now);
   EXPECT_LE(run_stream(9s), 20ms);
