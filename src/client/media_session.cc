@@ -451,6 +451,7 @@ void MediaSession::update_state(TimePoint now) {
   rate_controller_.set_demand(now, uplink_demand, downlink_demand_);
   sender_.replay_history(now, TrackKind::kAudio, replay.audio_start_time, ~rerouted_peers);
   sender_.replay_history(now, TrackKind::kVideo, replay.video_start_time, ~rerouted_peers);
+  sender_.refresh_static_video(now, replay.video_start_time, ~rerouted_peers);
   for (Peer& peer : peers_.list_peers()) {
     follow_relay_changes(now, peer);
     receiver_.follow_pauses(now, peer);

@@ -80,12 +80,15 @@ bool MediaSender::is_paused(TimePoint now, uint8_t track_id) const {
   return has_paused;
 }
 
+bool MediaSender::is_static_video(TimePoint now, uint8_t track_id) const {
+  return is_video_track(track_id) && tracks_[track_id].motion_time < now - kActivityTimeout;
+}
+
 uint32_t MediaSender::get_announced_kbps(TimePoint now, uint8_t track_id) const {
   const Track& track = tracks_[track_id];
   // A receiver that declines a layer still gets a lower one.
-  const bool is_static = is_video_track(track_id) && track.sibling_tracks == 0 &&
-                         track.motion_time < now - kActivityTimeout;
-  return std::min(track.meter.get_announced_kbps(), is_static ? kMaxStaticKbps : UINT32_MAX);
+  const bool is_capped = is_static_video(now, track_id) && track.sibling_tracks == 0;
+  return std::min(track.meter.get_announced_kbps(), is_capped ? kMaxStaticKbps : UINT32_MAX);
 }
 
 void MediaSender::activate_track(TimePoint now, uint8_t track_id) {
@@ -133,7 +136,6 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
   }
   track.is_frame_open = !flags.is_end_of_frame;
   track.is_keyframe = flags.is_keyframe;
-  if (is_video) next_deadline_ = std::min(next_deadline_, now + kPauseTimeout);
   if (now - kMaxRepairDuration / 2 > track.last_send_time) track.pause_end_time = now;
   if (now - kPauseTimeout > track.pause_end_time) track.motion_time = now;
   track.last_send_time = now;
@@ -141,6 +143,7 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
     if (starts_frame && now - kActivityTimeout < track.last_change_time) track.motion_time = now;
     track.last_change_time = now;
   }
+  if (is_video) next_deadline_ = std::min(next_deadline_, get_pause_time(now, track_id));
   track.meter.count_packet(now, payload.size() + kPacketOverhead, flags.is_keyframe);
   if (flags.is_keyframe)
     track.keyframe_size =
@@ -222,6 +225,14 @@ void MediaSender::replay_history(TimePoint now, TrackKind kind, TimePoint since,
   }
 }
 
+void MediaSender::refresh_static_video(TimePoint now, TimePoint since, PeerMask receivers) {
+  for (size_t id = 0; id < tracks_.size(); ++id) {
+    if (is_static_video(now, id) && tracks_[id].last_send_time >= since &&
+        (tracks_[id].listed & receivers & ~router_.get_direct_peers()) != 0)
+      request_keyframe(now, id);
+  }
+}
+
 void MediaSender::discard_video(size_t slot) {
   for (size_t id = 0; id < tracks_.size(); ++id) {
     if (is_video_track(id)) tracks_[id].history.remove_receivers(to_bit(slot));
@@ -235,7 +246,9 @@ void MediaSender::handle_repair_request(TimePoint now, const Peer& peer,
   if (track_id >= tracks_.size() || !peer.is_subscribed) return;
   Track& track = tracks_[track_id];
   if (kind == kKeyframeRequest) {
-    if (!has_recent_keyframe(now, track, to_bit(peer.slot), range.begin))
+    // A request that follows the announcement of a pause has not crossed the last keyframe.
+    if (now - peer.channel.get_round_trip_time() > get_pause_time(now, track_id) ||
+        !has_recent_keyframe(now, track, to_bit(peer.slot), range.begin))
       request_keyframe_within_budget(now, track_id, to_bit(peer.slot));
     return;
   }
@@ -339,13 +352,19 @@ void MediaSender::request_keyframe_within_budget(TimePoint now, uint8_t track_id
   }
 }
 
+// Only the announcement of the pause reveals the loss of a whole isolated frame.
+TimePoint MediaSender::get_pause_time(TimePoint now, uint8_t track_id) const {
+  return tracks_[track_id].last_send_time +
+         kPauseTimeout / (is_static_video(now, track_id) ? 3 : 1);
+}
+
 bool MediaSender::detect_pause(TimePoint now, uint8_t track_id) {
   Track& track = tracks_[track_id];
   if (!is_video_track(track_id) || track.last_send_time == TimePoint::min() ||
       track.pause_sequence == track.next_sequence) {
     return false;
   }
-  TimePoint pause_time = track.last_send_time + kPauseTimeout;
+  TimePoint pause_time = get_pause_time(now, track_id);
   // The announcement would overtake queued packets.
   if (now >= pause_time && is_active(now, track_id) &&
       rate_controller_.get_backlog(Route::kDirect) > kPauseTimeout / 3)

@@ -110,6 +110,9 @@ class MediaSender {
   // Resends the packets of `kind` that were first sent at `since` or later.
   void replay_history(TimePoint now, TrackKind kind, TimePoint since, PeerMask receivers,
                       bool is_first_transmission = false);
+  // A relay may have lost what `receivers` were sent from `since` on. A static video has too little
+  // traffic to pay for its replay or to reveal the loss, so it gets a keyframe request.
+  void refresh_static_video(TimePoint now, TimePoint since, PeerMask receivers);
   // Video that was sent as one copy for the relay would cost one per receiver on direct sessions.
   void discard_video(size_t slot);
   void handle_repair_request(TimePoint now, const Peer& peer, const RepairMessage& request);
@@ -138,6 +141,9 @@ class MediaSender {
   // A keyframe request waits until this holds.
   bool can_send_track(uint8_t track_id) const;
   bool is_video_track(uint8_t track_id) const;
+  // Whether its source has lately sent only isolated or requested frames.
+  bool is_static_video(TimePoint now, uint8_t track_id) const;
+  TimePoint get_pause_time(TimePoint now, uint8_t track_id) const;
   void begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe);
   static void set_listed(Track& track, PeerMask listed);
   ByteView encode_header(const Track& track, const PacketHeader& header,

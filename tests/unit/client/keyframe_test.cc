@@ -218,6 +218,43 @@ TEST_P(KeyframeTest, LargeSlidesOfASpeakerReachAVerySlowDownlink) {
   }
 }
 
+TEST_P(KeyframeTest, LostKeyframeOfAStaticSourceIsReplacedAtTheFirstRequest) {
+  run_source(5s);
+  network_.filter = [this, end_time = now() + 350ms,
+                     route_datagram = network_.filter](const auto& datagram) {
+    const bool is_lost = now() < end_time && datagram.bytes.size() > 500 &&
+                         datagram.destination == get_viewer().port.address;
+    return !is_lost && route_datagram(datagram);
+  };
+  send_frame(true);
+  run_source(800ms);
+  expect_current_picture(get_viewer());
+}
+
+class DistantKeyframeTest : public KeyframeTest {
+ protected:
+  DistantKeyframeTest() {
+    site_delay_ = 100ms;
+    run_for(40s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DistantKeyframeTest, ::testing::Values(1));
+
+TEST_P(DistantKeyframeTest, SlideThatFollowsARelayFailureArrivesWithinOneSecond) {
+  for (Participant& participant : participants_) {
+    run_source(8s);
+    kill_relay(get_relay(participant.core.get_statistics().relays.primary));
+    const auto& deliveries = get_viewer().get_flow(get_presenter(), kScreen).deliveries;
+    const size_t delivery_count = deliveries.size();
+    send_frame(true);
+    run_source(950ms);
+    EXPECT_GE(deliveries.size(), delivery_count + keyframe_packet_count_);
+    run_source(500ms);
+    expect_current_picture(get_viewer());
+  }
+}
+
 TEST_P(KeyframeTest, KeyframeTakesTwoSecondsOnTheDownlink) {
   get_viewer().downlink = {.bits_per_second = 1e6, .queue_limit = 100ms};
   keyframe_packet_count_ = 200;
