@@ -12,6 +12,7 @@
 | The mean rate was far below a stale uplink limit, so nothing probed it while it cut every slide | An overload counts as a restriction | 0 |
 | One slide was announced as a high rate, which stayed while the source paused. The viewer declined it for good, or accepted it in turns, each with a keyframe | A source with only isolated or requested frames announces at most 100 kbps | With audio: 20 to 0 |
 
+An overload can also begin between a request and its frame (2 of 20 seeds after a change of timing), so a pause after a dropped frame requests a keyframe too.
 The last cause showed only on real processes at first: the tests' presenter had no audio, so it counted as silent, with a rate of 0.
 
 **Tests** in `KeyframeTest`: `LargeSlidesReachAVerySlowDownlink`, `LargeSlidesOfASpeakerReachAVerySlowDownlink`, `RequestsForAnOversizedKeyframeAreRareBesideLoss`, `SlideThatChangesDuringUplinkLossArrivesSoonAfterIt`.

@@ -374,6 +374,9 @@ bool MediaSender::detect_pause(TimePoint now, uint8_t track_id) {
     return false;
   }
   track.pause_sequence = track.next_sequence;
+  // An overload has dropped the last frame, and no later one requests the keyframe.
+  if ((track.selected & track.awaiting_keyframe & ~track.listed & ~router_.get_direct_peers()) != 0)
+    request_keyframe(now, track_id);
   return true;
 }
 
