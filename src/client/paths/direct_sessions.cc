@@ -143,6 +143,7 @@ void DirectSessions::update_sessions(TimePoint now, bool needs_sessions, bool ha
       close_sessions(now, peer);
     } else if (const std::optional<SocketAddress> address = select_address(now, peer, is_needed)) {
       update_session(now, peer, *address, is_needed);
+      if (needs_sessions && has_tracks) expedite_handshake(now, peer);
       refresh_pinhole(now, paths_[peer.slot], *address, has_tracks);
     }
   }
@@ -304,6 +305,19 @@ void DirectSessions::update_session(TimePoint now, Peer& peer, const SocketAddre
   }
   next_deadline_ = std::min(next_deadline_, opening->repetition_time);
   if (opening->remaining_repetition_count == 0) state = Open{};
+}
+
+// The link layer's backoff would exceed the 2 s of P2 after an outage.
+void DirectSessions::expedite_handshake(TimePoint now, Peer& peer) {
+  link::Session* session = get_session_slot(peer, true);
+  TimePoint& time = paths_[peer.slot].handshake_time;
+  if (session == nullptr || peer.find_direct_session() != nullptr) {
+    time = kNever;
+    return;
+  }
+  if (now >= time) session->probe_peer(now);
+  if (now >= time || time == kNever) time = now + kTiming.keepalive_interval;
+  next_deadline_ = std::min(next_deadline_, time);
 }
 
 void DirectSessions::open_session(TimePoint now, Peer& peer, const SocketAddress& address) {

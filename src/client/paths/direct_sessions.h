@@ -78,6 +78,7 @@ class DirectSessions {
     std::optional<Key> shared_secret;
     std::optional<SocketAddress> pinhole_address;
     TimePoint punch_time;
+    TimePoint handshake_time = kNever;
     std::optional<AddressReport> report;
     // The last ones of IPv6 and of IPv4.
     std::array<std::optional<SocketAddress>, 2> announced_addresses;
@@ -104,6 +105,7 @@ class DirectSessions {
   std::optional<SocketAddress> find_reported_address(const Peer& peer) const;
   std::optional<SocketAddress> select_address(TimePoint now, const Peer& peer, bool is_needed);
   void update_session(TimePoint now, Peer& peer, const SocketAddress& address, bool is_needed);
+  void expedite_handshake(TimePoint now, Peer& peer);
   void open_session(TimePoint now, Peer& peer, const SocketAddress& address);
   void refresh_pinhole(TimePoint now, DirectPath& path, const SocketAddress& address,
                        bool has_tracks);

@@ -31,6 +31,31 @@ class DirectoryOutageTest : public CallFixture {
     return site;
   }
 
+  // A member misses a join during an outage, after which it reaches no node.
+  void check_return_to_peers(bool has_tracks) {
+    for (int index = 0; index < 12; ++index) {
+      const auto add_member = [&]() -> Participant& {
+        Participant& member = add_participant(0, {}, true, "meeting" + std::to_string(index));
+        if (has_tracks) {
+          member.core.publish_track(now(), {TrackKind::kAudio});
+          member.core.set_track_muted(now(), kAudio, true);
+        }
+        member.core.join(now());
+        run_for(2s);
+        return member;
+      };
+      Participant& first = add_member();
+      add_member();
+      first.is_cut_off_from_relays = first.is_cut_off_from_directory = true;
+      first.uplink.loss_ratio = first.downlink.loss_ratio = 1;
+      run_for(5s + index * 700ms);
+      add_member();
+      first.uplink.loss_ratio = first.downlink.loss_ratio = 0;
+      run_for(2s);
+      EXPECT_THAT(first.core.get_roster().members, SizeIs(3)) << index;
+    }
+  }
+
   MembershipState join_after_crash_of_all(size_t joiner_site) {
     for (Participant& participant : participants_) participant.port.is_stopped = true;
     run_for(100s);
@@ -225,6 +250,14 @@ TEST_P(DirectoryOutageTest, MemberThatMeasuredItsSiteLearnsOfAJoinAfterRelayRest
   run_for(2500ms);
   for (size_t index = 0; index < kCallCount; ++index)
     EXPECT_THAT(participants_[index].core.get_roster().members, SizeIs(2)) << index;
+}
+
+TEST_P(DirectoryOutageTest, MemberThatRegainsOnlyItsPeerLearnsOfAJoinWithinTwoSeconds) {
+  check_return_to_peers(/*has_tracks=*/true);
+}
+
+TEST_P(DirectoryOutageTest, KnownIssueMemberWithoutTracksThatRegainsOnlyItsPeerLearnsOfAJoin) {
+  testing::expect_known_issue([&] { check_return_to_peers(/*has_tracks=*/false); });
 }
 
 TEST_P(DirectoryOutageTest, FilterIsAppliedExactlyIfItIsNotRefused) {
