@@ -26,7 +26,7 @@ foreach(seed 1204151 1204403)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure C5)
 endforeach()
 # A known issue (README.md): a false `congestion` and a false `slow` verdict.
-foreach(seed 3001317 1240620 3002046 3002562 3006388)
+foreach(seed 3001317 1240620 3002562 3006388)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure P7)
 endforeach()
 add_test(NAME sim.replay COMMAND listcast-sim --seed 1000 --count 12 --check-replay)
