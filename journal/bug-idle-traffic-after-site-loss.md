@@ -17,4 +17,37 @@ P1, P3 and P4 held. The same file, simulated with 1,000 silent calls, a fortieth
 | No fault | 10,486; 4,141 | 12,179; 4,172 |
 | The site's loss and restart | 10,633; 3,797 | 14,637; 4,519 |
 
-So the pinholes of B8 add about 16%, and the site's loss adds another 20%, where it added 1%. 035b6ae has the same figures with the fault. That second part is not traced, and has no test of its own. No fix was tried.
+So the pinholes of B8 add about 16%, and the site's loss adds another 20%, where it added 1%. 035b6ae has the same figures with the fault.
+
+## The cause of the second part
+
+It is the cost of K30's fix. 0.4.0 replaced an idle client's dead relays after 35 to 65 s, so the scenario's outage of 25 s caused no replacement at all. Now about a fifth of all clients replace one or two
+within 10 s. Each new relay costs a handshake of 5 datagrams, and the new locators up to 5 per peer. In the simulated traces of two clients nothing was repeated, apart from the probes of the dead relays.
+
+| Simulated datagrams per second, 10 to 15 s after the loss | 0.4.0 | 6603554 |
+|---|---|---|
+| Clients to relays; relays to clients | 5,360; 2,007 | 7,264; 5,858 |
+| Between relays | 1,628 | 3,528 |
+| Clients to the directory (C4) | 937 | 978 |
+
+Without a fault the whole simulation needs 7% more CPU. On real processes, alternated on an otherwise idle machine with 32 vCPUs:
+
+| | 0.4.0 | 6603554 |
+|---|---|---|
+| Valid and passing | 3 of 3 | 0 of 3. In one, the host withheld half of the CPU time, and the joins did not finish. |
+| Delivery; worst gap | 100%; 0.8 s | 90 and 94%; 5.7 and 3.8 s |
+| The monitor's memory | 170 MiB | 439 and 515 MiB |
+
+A fourteenth of the load on one generator thread, beside other work, kept that thread 92% busy at its peak with 0.4.0, and saturated it for 14 s with 0.5.0. It then recovered, and no check failed.
+Its monitor used 43 MiB against 37, so the large figures presumably come from the overload's verdicts. The thread's profile is flat: no function of the product has over 1.5%.
+
+## Options
+
+| Not built | Why |
+|---|---|
+| Replace or announce later | That is K30 again. `idle-clients.md` shows that even 10 to 20 s saturated the machine. |
+| Refresh pinholes only on request | That is B8 again, without the directory. |
+| Give the generator more CPUs | 0.4.0 peaks at 26 of 32 cores, and the generator and the relays now need about 6 more (estimated). |
+| Leave out the acknowledgements of control messages | They are 2 of the 5 datagrams, and also show an idle client that its relay works. |
+
+Both fixes stay. The excess is about one datagram per client and second for 15 s. It matters where one machine hosts all 200,000 clients and 620 nodes.

@@ -28,6 +28,6 @@ The first form of the history's rule needed 3 s of answers before the outage, an
 
 ## Cost and limits
 
-While any node is down, `loss list` asks every monitor. `call history` exits with 3 while a gateway's machine is silent and no relay has confirmed its failure, as with one that had no browsers.
+While any node is down, `loss list` asks every monitor. `call history` exits with 3 while a gateway's machine is silent for over 12 s, unless a relay or a moved browser confirms its failure. The first form ignored the browsers, which failed `test_failed_gateway_is_recorded_for_its_calls`.
 The dashboard and the metric of a monitor in a cut-off site still show that site's view, in which joins are refused. So `monitor_in_cut_site.py --case=site`, which reads that metric, still reports it.
 A monitor cannot notice an added gateway that its file lacks.

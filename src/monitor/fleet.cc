@@ -247,11 +247,12 @@ std::vector<std::string> Fleet::list_unread_nodes(double until) const {
   for (const auto& [name, node] : nodes_) {
     const RelayReport report = node->poller.get_report();
     if (!(report.is_unreachable || report.rejects_polls) || report.events_read_at > until) continue;
-    // By then the relays have noticed a node's failure.
+    // By then the relays have noticed a node's failure, and browsers have left a failed gateway.
     const double decided_at = report.unreachable_since + kReconnectSeconds;
     const bool lacks_witness =
         is_isolated || (cluster::find_node(access_.config.gateways, name) != nullptr &&
-                        read_unix_seconds() > decided_at);
+                        read_unix_seconds() > decided_at &&
+                        shared_->browsers.list_moved_calls(name, report.unreachable_since).empty());
     // A relay may have started, or started again, since the polls began to fail.
     const auto heard_time = heard_times.find(name);
     const bool is_running = heard_time != heard_times.end() && heard_time->second > decided_at;
