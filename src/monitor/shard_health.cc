@@ -162,10 +162,13 @@ ShardHealth assess_shards(const cluster::ClusterConfig& config, std::span<const 
       blocked_shard_counts.try_emplace(node - config.directories.data(), shard_count);
       continue;
     }
-    health.blockers.push_back({name, shard_count,
-                               "it was removed and stopped before it had handed them over",
-                               "Start it on the previous cluster file, with an empty data "
-                               "directory if its own is lost."});
+    health.blockers.push_back(
+        {name, shard_count,
+         "it was removed and stopped before it had handed them over, or their "
+         "replicas have backups from before that",
+         "Start it on the previous cluster file, with an empty data "
+         "directory if its own is lost. If its machine is gone, first run "
+         "`listcast cluster move-directory` on a copy of that file."});
   }
   for (const auto& [node, shard_count] : blocked_shard_counts) {
     if (std::optional<ShardBlocker> blocker = diagnose_node(config, reports, node)) {

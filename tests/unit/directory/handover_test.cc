@@ -1,4 +1,5 @@
 // Nodes that die, or lose their disks, while a shard moves to other replicas.
+#include "tests/support/known_issue.h"
 #include "tests/unit/directory/placement_fixture.h"
 
 namespace listcast::directory {
@@ -330,6 +331,42 @@ TEST_F(StepTest, DeadNodeOfThreeIsReplacedByAnAdditionAndARemoval) {
   }
   for (size_t index = 0; index < kCallCount; ++index)
     EXPECT_THAT(read_identities(1, format_call_name(index)), ElementsAre("alice"));
+}
+
+// The remaining nodes cannot tell this case from that of the next test.
+TEST_F(StepTest, RebootIntoARemovalKeepsAJoinThatOnlyTheRemovedNodeHas) {
+  start_cluster(4, 3, 1);
+  const std::vector<StoredState> backups = copy_disks();
+  const std::vector<size_t> replicas = list_replicas();
+  kill_node(replicas[2]);
+  save_join("alice");
+  for (size_t node = 0; node < nodes.size(); ++node) cut_power(node);
+  nodes[replicas[1]].disk = backups[replicas[1]];
+  const ReplicaOptions previous_options = make_options(replicas[0]);
+  remove_node(replicas[0]);
+  for (const size_t node : list_replicas()) start_node(node);
+  run_for(10s);
+  start_node(replicas[0], previous_options);
+  EXPECT_THAT(read_identities(replicas[1]), ElementsAre("alice"));
+}
+
+TEST_F(StepTest, KnownIssueRestoreFromBeforeARemovalWaitsForTheRemovedNode) {
+  start_cluster(4, 3, 1);
+  save_join("alice");
+  const std::vector<StoredState> backups = copy_disks();
+  const std::vector<size_t> replicas = list_replicas();
+  const ReplicaOptions previous_options = make_options(replicas[0]);
+  remove_node(replicas[0]);
+  erase_disk(replicas[0]);
+  for (const size_t node : list_replicas()) {
+    kill_node(node);
+    nodes[node].disk = backups[node];
+    start_node(node);
+  }
+  const bool has_recovered = wait_until([&] { return is_available(replicas[1]); }, 10s);
+  testing::expect_known_issue([&] { EXPECT_TRUE(has_recovered); });
+  start_node(replicas[0], previous_options);
+  EXPECT_THAT(read_identities(replicas[1]), ElementsAre("alice"));
 }
 
 TEST_F(StepTest, AllNodesRefuseAnEarlyStepUntilOneHasTakenIt) {
