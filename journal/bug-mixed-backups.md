@@ -16,7 +16,7 @@
 It also keeps the recent lineages of its peers, for those that return to 0.4.0.
 
 - With a common lineage, a disk takes the other's id and is never archived.
-- If both know most nodes and share no lineage, they exchange no data, also if neither has an id.
+- If both know lineages of the same node and share no lineage, they exchange no data, also if neither has an id.
 - A majority archives a disk only if it holds each of the disk's shards, unless one side has an id and provably never ran 0.4.0. Otherwise the shards block, and `status` names the nodes.
 
 | Other option | Why not |
@@ -24,10 +24,11 @@ It also keeps the recent lineages of its peers, for those that return to 0.4.0.
 | Only block instead of archiving | Every mixed restore would need an operator, and foreign disks would still be merged in an upgrade. |
 | Compare the lineages that a disk knows now | A foreign disk learns those of a 0.4.0 peer, which talks to anyone. |
 | Record every peer's lineage while recovered | An empty disk talks to both sides, and its lineage linked them in 5 of 1,000 seeds. |
+| Separate only disks that both know most nodes | With 5 to 12 nodes and mostly two shards, a foreign disk was merged or blocked nodes in 12 of 200 seeds. |
 | An option that makes a node trust its disk | Left in a unit file, it would disable the check. Release 0.4.0 merges any disks, and serves as the way out. |
 | Run only the unproven node on 0.4.0 as that way out | Stayed blocked beside an empty disk, on real processes. All blocked nodes have to. |
 
-**Tests.** `DiskOriginTest` restores 3 to 7 nodes from eight kinds of disk, in random order and with reboots. Before the fix, its three properties failed in 50, 20 and 53 of 100 seeds. Now none of 1,000 fails; CI runs 20.
+**Tests.** `DiskOriginTest` restores 3 to 7 nodes from eight kinds of disk, in random order and with reboots. Before the fix, its three properties failed in 50, 20 and 53 of 100 seeds. None of 1,000 failed afterwards. It now has up to 10 nodes and also two shards, and passes 400 seeds, of which CI runs 16.
 The four `KnownIssue` tests are now plain ones, and `TwoReplicasThatRebootIntoASecondUpgradeKeepWhatTheThirdLacks` is new.
 On real processes, 13 mixed restores on 4 to 7 nodes lose and archive nothing. The testers' scripts for T20-4, T20-8, T22-1, T25-1, T25-2 and T25-7 pass, as do 20 rounds of the upgrade fuzzer. That for T25-3 equals its control.
 Both documented ways out ended every block that was tried, and lost no kick that a right backup held.

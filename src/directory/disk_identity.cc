@@ -75,7 +75,7 @@ void DiskIdentity::load_identity(const proto::StoredNode& node) {
   is_blank_ = node.is_blank();
   is_upgrading_ = node.is_upgrading();
   is_incomplete_ = node.is_incomplete();
-  if (!is_blank_) origin_ = load_origin(node, peers_.size());
+  if (!is_blank_) origin_ = load_origin(node);
 }
 
 void DiskIdentity::store_identity(proto::StoredNode& node, bool has_recovered_shard) {

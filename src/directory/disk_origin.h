@@ -18,7 +18,7 @@ enum class OriginRelation : uint8_t {
 };
 
 // Returns the origin of a disk that is not blank.
-proto::DiskOrigin load_origin(const proto::StoredNode& node, size_t node_count);
+proto::DiskOrigin load_origin(const proto::StoredNode& node);
 // Makes `lineage_id`, which is of this disk's directory, the newest of the recent ones.
 void record_lineage(proto::DiskOrigin& origin, uint64_t lineage_id, size_t node_count);
 // `other` is of the same directory.

@@ -8,7 +8,6 @@ namespace listcast::directory {
 namespace {
 
 constexpr size_t kCallCount = 32;
-constexpr uint32_t kShardCount = 16;
 
 // The keys of `backups` are the disk kinds:
 //   e  empty
@@ -21,7 +20,8 @@ constexpr uint32_t kShardCount = 16;
 class DiskOriginTest : public PlacementFixture, public ::testing::WithParamInterface<int> {
  protected:
   void SetUp() override {
-    start_cluster(3 + GetParam() % 5, 3, kShardCount);
+    // With two shards, most nodes of release 0.4.0 have never met.
+    start_cluster(3 + GetParam() % 8, 3, GetParam() % 3 == 0 ? 2 : 16);
     save_calls("foreign");
     backups['B'] = copy_disks();
     backups['O'] = copy_disks_as_earlier_release();
@@ -158,7 +158,7 @@ class DiskOriginTest : public PlacementFixture, public ::testing::WithParamInter
   std::map<char, std::vector<StoredState>> backups;
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, DiskOriginTest, ::testing::Range(0, 20));
+INSTANTIATE_TEST_SUITE_P(Seeds, DiskOriginTest, ::testing::Range(0, 16));
 
 TEST_P(DiskOriginTest, BackupsOfBothReleasesAreMerged) {
   const std::string kinds = draw_kinds("oomnne");
