@@ -32,6 +32,8 @@ All figures are simulated.
 | Keeping the exemption during the search, up to 15 Mbps | 1.1 to 1.3 times a 5 Mbps policer, 2.4 with a deep bucket |
 | Removing the limit instead of restoring the former one | 1.8 times a deep policer with sources of 6 to 8 Mbps |
 | Taking the former limit at the step that proves the fall | Heavy loss lowers it in several steps, and a camera stayed at 0.6 Mbps |
+| Shortening every probe to the budget | On a link far above the bound, no probe saturated it for long enough: relayed receivers stayed at 0 to 5% in 3 of about 270 mixed calls with a dip |
+| No extra budget for any source above the bound | A camera 4% above it was neither dropped nor left room, so no probe was sent |
 | Also dropping overloaded video until it is exempt | A source above the capacity never became exempt: 3% of its frames instead of 66% |
 | Letting the controller search (not built) | Its probes ignore the limit over 2 s. In a call with relays they offered 12.6 Mbps for half a second to a deep 5 Mbps policer |
 
@@ -39,6 +41,16 @@ All figures are simulated.
 
 On real processes, with the tester's `mixed_call_after_uplink_dip.py`, both receivers decode 100% of the frames 40 to 60 s after the dip in 24 of 24 calls: cameras and keyframes of
 220 and 264 kB from 20 Mbps, with dips to 500 and 700 kbps and without one. The tests are `MixedCallTest` and `FallbackTest.RelayedVideoOfAMixedCallRecoversFromAnUplinkDip`.
+
+## Open
+
+Behind a bucket of 0.5 to 1 s, a burst still passes for a recovery. Relayed video that is faster than the link, or has keyframes of 550 kB, then exceeds it until the bucket is empty: by up to 89% in the sweep.
+Before, most such calls stayed at the dip's rate. Within C5, no probe tells such a bucket from a faster link while the video runs. `LargeKeyframesStayWithinADeepPolicerAfterADip` is expected to fail.
+
+Two direct receivers still share one copy of 1.5 Mbps; the lower target was not tried again.
+
+`TargetBitRateOfAMixedCallFitsAPolicedUplink` fails in 10 of 30 seeds, before and after. The first probe gets 1.5 times the load, the policer's drops then lower the limit, and the relayed video waits 0.5 s for it.
+`FirstSearchBehindAnUnknownPolicerCostsNoRelayedVideo` is expected to fail.
 
 ## Cost
 

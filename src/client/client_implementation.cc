@@ -269,8 +269,8 @@ void ClientCore::Implementation::start_membership(
   auto membership = std::make_unique<Membership>(get_cluster(), sink_, random_);
   membership->media_session = std::make_unique<MediaSession>(
       MediaSession::Dependencies{settings, membership->directory, has_pending_events_, sink_,
-                                 close_repeater_, random_, events_, statistics, resumption,
-                                 options_.max_direct_bits_per_second},
+                                 close_repeater_, random_, events_, statistics, uplink_history_,
+                                 resumption, options_.max_direct_bits_per_second},
       topology,
       AttachmentOptions{topology::hash_call_name(claims.call),
                         options_.site ? topology.find_site(*options_.site) : std::nullopt,

@@ -112,6 +112,7 @@ class ClientCore::Implementation {
   uint64_t delivered_target_bit_rate_ = kUnlimitedBitRate;
   DatagramSink& sink_;
   link::CloseRepeater close_repeater_{sink_};
+  UplinkHistory uplink_history_;
   Random& random_;
   EventQueue events_;
   // Oldest first.

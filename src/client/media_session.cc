@@ -55,6 +55,7 @@ void MediaSession::apply_roster(TimePoint now) {
       receiver_.skip_earlier_packets();
     }
     locator_publisher_.set_saved_locators(locators);
+    rate_controller_.restore_uplink_history(now, dependencies_.uplink_history);
     sender_.set_started_tracks(dependencies_.settings.started_tracks);
     apply_ticket(now);
   }
@@ -133,6 +134,7 @@ bool MediaSession::announce_leave(TimePoint now) {
 }
 
 void MediaSession::stop_media() {
+  if (member_) dependencies_.uplink_history = rate_controller_.get_uplink_history();
   dependencies_.directory.set_heard_member_source(nullptr);
 }
 

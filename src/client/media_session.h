@@ -42,6 +42,7 @@ class MediaSession final : private link::EndpointHandler {
     Random& random;
     EventQueue& events;
     ClientStatistics& statistics;
+    UplinkHistory& uplink_history;
     std::optional<Resumption> resumption;
     double max_direct_bits_per_second = 0;
   };

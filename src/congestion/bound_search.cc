@@ -69,6 +69,12 @@ std::optional<ProbeRequest> BoundSearch::update_search(TimePoint now, const Capa
   // The budget grows for one window, and a shorter probe may still exceed the bucket.
   if (search.has_passed_max_rate && now > search.time + kMinSearchInterval)
     min_duration = from_seconds(to_seconds(proof_duration) / kProbeGain);
+  // A link that is saturated far above the bound needs a whole probe, or the budget of a window.
+  if (input.is_load_yielding && search.saturation_count > 0 &&
+      probe.bits_per_second > kGain * kGain * bound.get_rate()) {
+    min_duration =
+        now > search.time + kMinSearchInterval * 5 / 4 ? kMeasurementInterval / 2 : probe.duration;
+  }
   if (max_duration < min_duration) {
     search.budget_wait = std::max(search.budget_wait, now - search.time);
     return std::nullopt;

@@ -18,6 +18,8 @@ class BoundSearch {
     double sent_bits_per_second = 0;
     // What a probe may add to that load.
     double spare_bit_count = 0;
+    // Whether the load makes room while a probe waits.
+    bool is_load_yielding = false;
   };
 
   std::optional<ProbeRequest> update_search(TimePoint now, const CapacityBound& bound,

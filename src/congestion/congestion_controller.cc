@@ -18,7 +18,7 @@ constexpr double kRefutingRateRatio = 1.3;
 // No error of measurement puts a capacity below this share of a proven rate.
 constexpr double kFallenRateRatio = 0.8;
 // Heavy loss lowers the capacity in several steps.
-constexpr Duration kMaxFallDuration = 5s;
+constexpr Duration kMaxFallStepInterval = 5s;
 // With more random loss than this, a single loss is no sign of an overflow.
 constexpr double kMaxCleanLossRatio = 0.005;
 // A link needs no pacing if it is this fast, where a keyframe queues for about 30 ms, and has this
@@ -314,11 +314,13 @@ void CongestionController::probe_capacity(const Observation& observation) {
 void CongestionController::detect_fall(double capacity) {
   const double proven_rate = bound_.get_min_policer_rate();
   if (!former_link_.has_fallen && capacity < limit_.capacity &&
-      update_time_ > former_link_.time + kMaxFallDuration) {
+      update_time_ > former_link_.time + kMaxFallStepInterval) {
     former_link_ = {update_time_, proven_rate, limit_.capacity,
                     get_measured_capacity() &&
                         bound_.get_bucket_bit_count() > CapacityBound::kMaxBucketBitCount};
   }
+  if (capacity < kFillRatio * std::min(limit_.capacity, get_unlimited_threshold()))
+    former_link_.time = update_time_;
   former_link_.proven_rate = std::max(former_link_.proven_rate, proven_rate);
   former_link_.has_fallen |= capacity < kFallenRateRatio * former_link_.proven_rate;
 }

@@ -29,6 +29,18 @@ struct Demand {
 // (docs/home-links.md). A link has no rate limit until it shows one.
 class CongestionController {
  public:
+  // The link before the last decrease of its capacity.
+  struct FormerLink {
+    // Of the last step of the decrease, or of the recovery.
+    TimePoint time = TimePoint::min();
+    // Holds for the deepest bucket, so a constant link never has a lower capacity.
+    double proven_rate = 0;
+    double capacity = std::numeric_limits<double>::infinity();
+    bool is_policed = false;
+    // From a capacity far below `proven_rate` until the link has recovered.
+    bool has_fallen = false;
+  };
+
   explicit CongestionController(Side side, std::unique_ptr<DelayController> delay_controller =
                                                std::make_unique<NadaController>())
       : side_(side), merger_(side), delay_controller_(std::move(delay_controller)) {}
@@ -82,6 +94,12 @@ class CongestionController {
   double get_recovery_rate() const;
   // Only a sender has one.
   const CapacityBound& get_bound() const { return bound_; }
+  const FormerLink& get_former_link() const { return former_link_; }
+  // Continues with what an earlier controller of the same link has proven.
+  void restore_bound(const CapacityBound& bound, const FormerLink& former_link) {
+    bound_ = bound;
+    former_link_ = former_link;
+  }
   Samples get_history() const { return history_; }
   double get_carried_rate() const { return carried_bits_per_second_; }
   double get_random_loss_ratio() const { return loss_classifier_.get_random_loss_ratio(); }
@@ -96,18 +114,6 @@ class CongestionController {
     // The last measured capacity. It bounds `bits_per_second`.
     double capacity = kUnlimited;
     double bits_per_second = kUnlimited;
-  };
-
-  // The link before the last decrease of its capacity.
-  struct FormerLink {
-    // When the decrease began, or when the link recovered.
-    TimePoint time = TimePoint::min();
-    // Holds for the deepest bucket, so a constant link never has a lower capacity.
-    double proven_rate = 0;
-    double capacity = kUnlimited;
-    bool is_policed = false;
-    // From a capacity far below `proven_rate` until the link has recovered.
-    bool has_fallen = false;
   };
 
   // Reads the capacity from the last queue. Returns whether that stands and holds only this flow.

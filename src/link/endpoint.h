@@ -190,6 +190,9 @@ class Endpoint {
   void set_mean_rate_limit(TimePoint now, double bits_per_second, double reserved_bits_per_second);
   // Exempts what was sent before `time` from the next limit.
   void restart_mean_rate(TimePoint time) { pacer_.forget_bytes(time); }
+  // See Pacer::get_mean_history.
+  MeanRateLimiter get_mean_history() const { return pacer_.get_mean_history(); }
+  void set_mean_history(const MeanRateLimiter& history) { pacer_.set_mean_history(history); }
   // How many more bytes that limit allows now.
   double get_mean_allowance(TimePoint now) { return pacer_.get_mean_allowance(now); }
   // For an overload: until `end`, records without priority are not repaired in either direction.

@@ -24,6 +24,12 @@ class Pacer {
   void forget_bytes(TimePoint time) {
     if (mean_) mean_->forget_bytes(time);
   }
+  // The bytes that count toward the mean limit, for a successor on the same link.
+  MeanRateLimiter get_mean_history() const { return mean_ ? *mean_ : MeanRateLimiter{}; }
+  void set_mean_history(const MeanRateLimiter& history) {
+    mean_ = std::make_unique<MeanRateLimiter>(history);
+    mean_->set_limit(TimePoint::min(), 0, 0);
+  }
   bool is_limiting() const { return bucket_ || limits_mean(); }
   // Returns how many bytes may be sent. One more record may be sent unless this is negative.
   double get_allowance(TimePoint now);

@@ -21,9 +21,13 @@ endforeach()
 # A downlink's drop from before a pause is reported after it.
 add_test(NAME sim.seed_930719 COMMAND listcast-sim --seed 930719)
 add_test(NAME sim.seed_930669 COMMAND listcast-sim --seed 930669)
-# Known issues (README.md) of rate control behind policers.
-foreach(seed 1204151 1204403)
+# A known issue (README.md) of rate control behind fair queues.
+foreach(seed 5388 11384)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure C5)
+endforeach()
+# Behind a policer, a sender joins again during a fallback, or its relays return.
+foreach(seed 1852 2853 1204151 1204403)
+  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # A known issue (README.md): a false `congestion` and a false `slow` verdict.
 foreach(seed 3001317 1240620 3002562 3006388)

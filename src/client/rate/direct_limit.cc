@@ -10,6 +10,9 @@ namespace listcast::client {
 using congestion::kPacingRatio;
 using congestion::kProbeGain;
 
+// Four full datagrams in one window of the limit.
+constexpr double kAttachmentBitsPerSecond = 24e3;
+
 void DirectLimit::set_load(TimePoint now, const DirectLoad& load) {
   // Copies that had the whole limit leave no room for relayed video until their window has passed.
   if (load_.demand > 0 && load_.relayed_video_rate == 0)
@@ -86,6 +89,9 @@ double DirectLimit::get_proven_rate() const {
 
 double DirectLimit::get_mean_rate() const {
   double rate = get_proven_rate();
+  // Near the capacity, the handshakes and MTU probes of returning relays need room of their own.
+  if (is_fallback_ && peak_demand_ > 0)
+    rate = std::clamp(get_estimated_rate(), rate - kAttachmentBitsPerSecond, rate);
   // A bound that only shows what the member has sent leaves no room for the probes that raise it.
   // They stop at the first queue, and the first search also has the room of the withheld video.
   if (search_.is_first_search() && is_fallback_)
@@ -99,9 +105,10 @@ double DirectLimit::get_mean_rate() const {
   // A policer builds no queue that would stop the probes.
   const bool is_policed =
       uplink_.get_bound().get_bucket_bit_count() > congestion::CapacityBound::kMaxBucketBitCount;
+  // After a fall, a source far above the bound is dropped instead.
   // At the end of a fallback the other members return to their relays within a window.
   if (search_.is_searching() && load_.relayed_video_rate > 0 && !is_policed &&
-      (get_recovery_rate() == 0 || get_base_rate() < get_proven_rate()) &&
+      (get_recovery_rate() == 0 || get_base_rate() < get_proven_rate() * 5 / 4) &&
       exemption_time_ == TimePoint::min()) {
     // The pacer keeps a faster source within the bound.
     const double sent_rate = std::min(get_base_rate(), get_proven_rate());
@@ -150,6 +157,8 @@ double DirectLimit::get_encoder_capacity() const {
 std::optional<congestion::ProbeRequest> DirectLimit::update_search(TimePoint now,
                                                                    double spare_byte_count) {
   if (!load_.has_copies) return std::nullopt;
+  // At the end of a fallback, the limit's headroom for relayed video is not proven.
+  if (load_.relayed_video_rate > 0 && exemption_time_ != TimePoint::min()) spare_byte_count = 0;
   // Without a pacer no probe is sent, so a search for more than the sufficient rate would not end.
   const double target_ratio = std::isinf(get_burst_capacity()) ? kProbeGain : 2;
   const auto probe = search_.update_search(
@@ -158,7 +167,8 @@ std::optional<congestion::ProbeRequest> DirectLimit::update_search(TimePoint now
        .target_bits_per_second = std::max(get_target_rate(target_ratio), get_recovery_rate()),
        .carried_bits_per_second = uplink_.get_carried_rate(),
        .sent_bits_per_second = std::min(get_base_rate(), get_proven_rate()),
-       .spare_bit_count = 8 * spare_byte_count});
+       .spare_bit_count = 8 * spare_byte_count,
+       .is_load_yielding = uplink_.get_recovery_rate() > 0});
   if (search_.is_searching()) {
     is_recovery_search_ |= get_recovery_rate() > 0;
   } else if (std::exchange(is_recovery_search_, false)) {

@@ -70,6 +70,16 @@ void send_control(TimePoint now, link::Session& session, const wire::DownlinkCon
 
 }  // namespace
 
+void RateController::restore_uplink_history(TimePoint now, const UplinkHistory& history) {
+  endpoint_.set_mean_history(history.sent_bytes);
+  // The network may have changed, so only a recent bound that restricts the copies is kept.
+  const congestion::CapacityBound& bound = history.bound;
+  if (bound.get_estimate() && bound.get_rate() < max_direct_bits_per_second_ &&
+      now < bound.get_saturation().end_time + congestion::kRateMemory) {
+    uplink_.restore_bound(bound, history.former_link);
+  }
+}
+
 void RateController::handle_established(TimePoint now, link::Session& session) {
   uplink_.remove_path(get_path_id(session));
   downlink_.remove_path(get_path_id(session));

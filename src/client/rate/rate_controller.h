@@ -16,6 +16,13 @@ inline constexpr Duration kMaxVideoBacklog = 600ms;
 // A frame that has been admitted may need longer to leave.
 inline constexpr Duration kMaxVideoQueueDelay = kMaxVideoBacklog * 5 / 2;
 
+// What one membership passes to the client's next, which shares its uplink.
+struct UplinkHistory {
+  link::MeanRateLimiter sent_bytes;
+  congestion::CapacityBound bound;
+  congestion::CongestionController::FormerLink former_link;
+};
+
 // Runs one congestion controller for each direction of the home link, over all sessions. It sets
 // the endpoint's pacer for the uplink, and the relays' pacers for the downlink
 // (docs/home-links.md).
@@ -29,6 +36,11 @@ class RateController {
         peers_(peers),
         attachments_(attachments),
         max_direct_bits_per_second_(max_direct_bits_per_second) {}
+
+  UplinkHistory get_uplink_history() const {
+    return {endpoint_.get_mean_history(), uplink_.get_bound(), uplink_.get_former_link()};
+  }
+  void restore_uplink_history(TimePoint now, const UplinkHistory& history);
 
   void handle_established(TimePoint now, link::Session& session);
   void handle_acknowledgements(TimePoint now, const link::Session& session, PacketResults results);

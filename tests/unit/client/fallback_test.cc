@@ -208,6 +208,23 @@ TEST_P(FallbackTest, UplinkPolicerThatBeginsDuringAFallbackIsNotExceeded) {
   EXPECT_LE(sender.uplink.find_peak_load(start_time) * sender.uplink.bits_per_second, 2.4e6);
 }
 
+TEST_P(FallbackTest, SenderThatRejoinsInAFallbackStaysWithinAKnownPolicer) {
+  add_participants(4, 2);
+  Participant& sender = participants_[0];
+  sender.follows_target = true;
+  sender.uplink = {.bits_per_second = 1e6, .queue_limit = 0ms, .bucket_duration = 500ms};
+  start_senders(1);
+  sender.is_cut_off_from_relays = true;
+  run_for(8s);
+  const TimePoint start_time = now() - 2s;
+  sender.core.leave(now());
+  sender.core.join(now());
+  run_for(1500ms);
+  sender.is_cut_off_from_relays = false;
+  run_for(1500ms);
+  EXPECT_LE(sender.uplink.find_peak_load(start_time), 1);
+}
+
 TEST_P(FallbackTest, TargetBitRateOfAMixedCallFitsAPolicedUplink) {
   add_participants(4, 2);
   Participant& sender = participants_[0];
@@ -219,6 +236,24 @@ TEST_P(FallbackTest, TargetBitRateOfAMixedCallFitsAPolicedUplink) {
   measure_for(20s);
   EXPECT_EQ(summarize_flow(sender, participants_[1], kVideo).delivery_ratio, 1);
   EXPECT_LT(sender.target_bit_rate, 2e6);
+}
+
+// A third of the seeds lose frames while the limit over 2 s makes up for the first probe.
+using FallbackKnownIssueTest = FallbackTest;
+INSTANTIATE_TEST_SUITE_P(Seeds, FallbackKnownIssueTest, ::testing::Values(3));
+
+TEST_P(FallbackKnownIssueTest, FirstSearchBehindAnUnknownPolicerCostsNoRelayedVideo) {
+  add_participants(4, 2);
+  Participant& sender = participants_[0];
+  sender.follows_target = true;
+  police_link(sender, sender.port.uplink, 2e6, 240ms);
+  start_senders(1);
+  run_for(4s);
+  for (const size_t index : {2, 3}) participants_[index].is_cut_off_from_relays = true;
+  measure_for(10s);
+  const FlowSummary video = summarize_flow(sender, participants_[1], kVideo);
+  ASSERT_GT(video.delivery_ratio, 0.8);
+  testing::expect_known_issue([&] { EXPECT_EQ(video.delivery_ratio, 1); });
 }
 
 TEST_P(FallbackTest, TwoDirectReceiversGetEveryVideoWithinAHigherMaximum) {
