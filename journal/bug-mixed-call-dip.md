@@ -47,6 +47,10 @@ On real processes, with the tester's `mixed_call_after_uplink_dip.py`, both rece
 Behind a bucket of 0.5 to 1 s, a burst still passes for a recovery. Relayed video that is faster than the link, or has keyframes of 550 kB, then exceeds it until the bucket is empty: by up to 89% in the sweep.
 Before, most such calls stayed at the dip's rate. Within C5, no probe tells such a bucket from a faster link while the video runs. `LargeKeyframesStayWithinADeepPolicerAfterADip` is expected to fail.
 
+T33-2: an independent tester lowered a 5 Mbps policer with a 64 kB bucket to 1 Mbps for 4 s, and an adaptive camera stayed below 1 Mbps in 9 of 10 calls. Probably the lowered target admits the direct copy, which takes the probes' room.
+Withholding that copy at once was tried and dropped. On real processes 5 of 8 calls recovered (0 of 4 without it), but three of them within 0.2 s, and the other calls' direct receivers got nothing.
+`AdaptiveCameraRecoversBehindAPolicerThatKeepsItsBucket` is expected to fail.
+
 Two direct receivers still share one copy of 1.5 Mbps; the lower target was not tried again.
 
 `TargetBitRateOfAMixedCallFitsAPolicedUplink` fails in 10 of 30 seeds, before and after. The first probe gets 1.5 times the load, the policer's drops then lower the limit, and the relayed video waits 0.5 s for it.

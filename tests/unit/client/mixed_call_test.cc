@@ -31,6 +31,7 @@ struct Dip {
   double loss_ratio = 0;
   // Its rate before the dip.
   std::optional<double> initial_bits_per_second;
+  std::optional<Duration> bucket_duration;
 };
 
 struct MixedCall {
@@ -99,9 +100,11 @@ class MixedCallTest : public CallFixture {
     outcome.initial_peak_load = sender.uplink.find_peak_load(now() - 9s);
     sender.uplink.bits_per_second = call.dip.bits_per_second.value_or(rate);
     sender.uplink.loss_ratio = call.dip.loss_ratio;
+    sender.uplink.bucket_duration = call.dip.bucket_duration.value_or(call.uplink.bucket_duration);
     run_for(5s);
     sender.uplink.bits_per_second = rate;
     sender.uplink.loss_ratio = 0;
+    sender.uplink.bucket_duration = call.uplink.bucket_duration;
     const TimePoint dip_end_time = now();
     run_for(62s);
     outcome.peak_load = sender.uplink.find_peak_load(dip_end_time);
@@ -217,6 +220,13 @@ INSTANTIATE_TEST_SUITE_P(Seeds, MixedCallKnownIssueTest, ::testing::Values(1));
 TEST_P(MixedCallKnownIssueTest, LargeKeyframesStayWithinADeepPolicerAfterADip) {
   const Outcome outcome = run_call({kDeepBucketUplink, kScreen, kLastingFall});
   testing::expect_known_issue([&] { EXPECT_LE(outcome.peak_load, 1); });
+}
+
+TEST_P(MixedCallKnownIssueTest, AdaptiveCameraRecoversBehindAPolicerThatKeepsItsBucket) {
+  const Dip dip{.name = "1", .bits_per_second = 1e6, .bucket_duration = 500ms};
+  const Outcome outcome = run_call({kPolicedUplink, kAdaptiveCamera, dip});
+  EXPECT_LE(outcome.peak_load, 1);
+  testing::expect_known_issue([&] { EXPECT_GT(outcome.late.relayed_bits_per_second, 1.45e6); });
 }
 
 std::vector<MixedCall> list_sweep_calls() {
