@@ -93,8 +93,11 @@ void CapacityProber::start_search(const Observation& observation, double bits_pe
   // Emptying a deep bucket must not take longer than waiting for another search.
   const double gain =
       std::max(kFirstGain, 1 + to_seconds(bucket_duration) / to_seconds(kMinSearchInterval));
+  const double expected_rate =
+      std::min(std::exchange(first_probe_bits_per_second_, 0), observation.carried_bits_per_second);
   request_probe(observation.time, *search_,
-                std::max(bits_per_second * gain, kMinProbeBitsPerSecond), bucket_duration);
+                std::max({bits_per_second * gain, kMinProbeBitsPerSecond, expected_rate}),
+                bucket_duration);
 }
 
 void CapacityProber::request_probe(TimePoint now, Search& search, double bits_per_second,
@@ -112,6 +115,7 @@ void CapacityProber::request_probe(TimePoint now, Search& search, double bits_pe
 }
 
 void CapacityProber::cancel_search(TimePoint now) {
+  first_probe_bits_per_second_ = 0;
   if (!search_) return;
   if (now < search_->probe_request_time + search_->probe.duration) request_ = ProbeRequest{};
   search_.reset();

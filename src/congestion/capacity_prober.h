@@ -34,6 +34,12 @@ class CapacityProber {
   void start_search(const Observation& observation, double bits_per_second,
                     double max_bits_per_second);
   void cancel_search(TimePoint now);
+  // Makes a new search due at once, with a first probe of at least `bits_per_second`.
+  void expedite_search(double bits_per_second) {
+    search_.reset();
+    search_interval_ = 0s;
+    first_probe_bits_per_second_ = bits_per_second;
+  }
   // Returns a lower bound of the capacity, which may be 0 or infinite, when the search ends.
   std::optional<double> update_search(const Observation& observation, double random_loss_ratio);
 
@@ -62,6 +68,7 @@ class CapacityProber {
   std::optional<Search> search_;
   std::optional<ProbeRequest> request_;
   double proven_bits_per_second_ = 0;
+  double first_probe_bits_per_second_ = 0;
   TimePoint search_end_time_;
   Duration search_interval_{};
   // The depth of the link's token bucket in the last search, as the time to fill it.

@@ -224,6 +224,9 @@ void CongestionController::set_capacity(double capacity) {
 }
 
 void CongestionController::follow_loss(const Observation& observation) {
+  // The link has probably returned to what it carried before that loss.
+  if (loss_classifier_.detect_end_of_heavy_loss(history_))
+    prober_.expedite_search(carried_bits_per_second_);
   const LossClassifier::Verdict verdict = loss_classifier_.classify_loss(observation);
   if (verdict == LossClassifier::Verdict::kLowerRate) {
     limit_before_loss_test_ = limit_;
@@ -279,7 +282,8 @@ void CongestionController::probe_capacity(const Observation& observation) {
     if (is_competing()) {
       limit_.capacity = std::max(limit_.capacity, *capacity);
     } else if (*capacity > (limit_.capacity != kUnlimited ? limit_.capacity : rate)) {
-      carried_bits_per_second_ = std::min(*capacity, get_search_limit());
+      if (!loss_classifier_.has_heavy_random_loss())
+        carried_bits_per_second_ = std::min(*capacity, get_search_limit());
       limit_ = {*capacity, *capacity};
       delay_controller_->handle_rate_reset();
     }

@@ -63,6 +63,15 @@ LossClassifier::Verdict LossClassifier::classify_loss(const Observation& observa
   return test_ ? evaluate_test(observation, *test_) : detect_loss_increase(observation);
 }
 
+bool LossClassifier::detect_end_of_heavy_loss(Samples history) {
+  if (!has_heavy_random_loss_ ||
+      compute_loss_ratio(get_recent_samples(history, 2 * kMeasurementInterval)) > 0)
+    return false;
+  has_heavy_random_loss_ = false;
+  reset();
+  return true;
+}
+
 void LossClassifier::reset() {
   excess_loss_ = 0;
   onset_index_ = 0;
@@ -139,6 +148,7 @@ LossClassifier::Verdict LossClassifier::evaluate_test(const Observation& observa
   }
   const double loss_ratio = compute_loss_ratio(samples_);
   const bool is_random = loss_ratio > (test.initial_loss_ratio + random_loss_ratio_) / 2;
+  has_heavy_random_loss_ |= is_random && loss_ratio > kMaxRandomLossRatio;
   // Heavy loss that has fallen with the rate may fall further, so it needs a test of its own.
   if (loss_ratio >
       (is_random ? kMaxRandomLossRatio : random_loss_ratio_ + kMaxRandomLossRatio / 4)) {

@@ -20,6 +20,10 @@ class LossClassifier {
   // Discards the evidence, because a queue explains it.
   void reset();
 
+  // Returns true, once, when heavy loss that a lower rate did not reduce has ended.
+  bool detect_end_of_heavy_loss(Samples history);
+  bool has_heavy_random_loss() const { return has_heavy_random_loss_; }
+
   bool is_testing() const { return test_.has_value(); }
   // The capacity that would explain the loss of the last kLowerRate.
   double get_suspected_capacity() const { return suspected_capacity_; }
@@ -37,6 +41,7 @@ class LossClassifier {
   void count_random_loss();
 
   double random_loss_ratio_ = 0;
+  bool has_heavy_random_loss_ = false;
   double tested_loss_ratio_ = 0;
   double random_sample_count_ = 0;
   // A cumulative sum of the loss in excess of the tolerated loss (Page's test).

@@ -33,6 +33,11 @@ listcast_add_scenario_test(relays/all-throttled)
 listcast_add_scenario_test(attribution/hidden-loss)
 listcast_add_scenario_test(attribution/small-losses)
 listcast_add_scenario_test(attribution/many-faults)
+# A known issue (README.md): P5 must fail, and no other check.
+listcast_add_scenario_test(attribution/no-blame --group video --call-count 8)
+set_tests_properties(scenario.attribution.no-blame PROPERTIES
+  PASS_REGULAR_EXPRESSION "P5 delivery resumes in 1 s: FAIL"
+  FAIL_REGULAR_EXPRESSION "(C[0-9]|P[1-46-9]) [^:]*: FAIL")
 listcast_add_scenario_test(independent/lossy-feedback)
 # Each simulated relay is sized for its load before the stall, which this churn can double at 10 calls.
 listcast_add_scenario_test(stability/host-stall --call-count 30)

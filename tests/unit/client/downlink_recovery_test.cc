@@ -43,5 +43,18 @@ TEST_P(DownlinkRecoveryTest, VideoOfAMutedCallReturnsAfterHeavyLoss) {
   EXPECT_EQ(count_complete_flows(&sender, nullptr, kVideo), 4);
 }
 
+TEST_P(DownlinkRecoveryTest, VideoIsCompleteTwoSecondsAfterHeavyLoss) {
+  add_participants(6, 3);
+  start_call({600e3});
+  for (const double loss_ratio : {0.4, 0.0}) {
+    for (Participant& participant : participants_)
+      participant.uplink.loss_ratio = participant.downlink.loss_ratio = loss_ratio;
+    run_for(loss_ratio > 0 ? 8s : 2s);
+  }
+  measure_for(1s);
+  ASSERT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+  EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+}
+
 }  // namespace
 }  // namespace listcast::client

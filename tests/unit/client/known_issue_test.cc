@@ -62,19 +62,6 @@ TEST_P(ClientKnownIssueTest, LowRateVideoStartsSoonInAFallback) {
   expect_gap_issue(kVideo, 2s);
 }
 
-TEST_P(ClientKnownIssueTest, VideoIsCompleteTwoSecondsAfterHeavyLoss) {
-  add_participants(6, 3);
-  start_call({600e3});
-  for (const double loss_ratio : {0.4, 0.0}) {
-    for (Participant& participant : participants_)
-      participant.uplink.loss_ratio = participant.downlink.loss_ratio = loss_ratio;
-    run_for(loss_ratio > 0 ? 8s : 2s);
-  }
-  measure_for(1s);
-  ASSERT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
-  testing::expect_known_issue([&] { EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1); });
-}
-
 TEST_P(ClientKnownIssueTest, DirectReceiverOfAMixedCallGetsLargeKeyframesFromAHomeUplink) {
   add_participants(3, 2);
   participants_[0].keyframe_size_ratio = 150;
