@@ -16,7 +16,7 @@ An independent tester found all five on real processes. They are also in 0.4.0.
 
 - A relay is unread if any neighbor hears it now, whatever the monitor's file says. That also covers a relay that crashed and returned with another token. A gateway is unread unless it answers or is known to have failed.
 - `loss list` takes the monitor with the most answering nodes. `call history` drops an outage of a node that answered another monitor throughout.
-- A replica that a peer reaches is not down. While the monitor misses a running relay, a replica is down only if a peer has lost it. A monitor that knows all shards to be available vetoes the alert.
+- A replica that a peer reaches is not down. While the monitor misses half of the running relays, a replica is down only if a peer has lost it. A monitor that knows all shards to be available vetoes the alert.
 - `trace` says that the path may lack a browser's hops if a gateway did not answer.
 
 The first form of the history's rule needed 3 s of answers before the outage, and so missed the tester's cut right after the start.
@@ -31,3 +31,14 @@ The first form of the history's rule needed 3 s of answers before the outage, an
 While any node is down, `loss list` asks every monitor. `call history` exits with 3 while a gateway's machine is silent for over 12 s, unless a relay or a moved browser confirms its failure. The first form ignored the browsers, which failed `test_failed_gateway_is_recorded_for_its_calls`.
 The dashboard and the metric of a monitor in a cut-off site still show that site's view, in which joins are refused. So `monitor_in_cut_site.py --case=site`, which reads that metric, still reports it.
 A monitor cannot notice an added gateway that its file lacks.
+
+## Regressions of the first fix
+
+A second tester found four within 15 minutes.
+
+| ID | Fault | Correction | Test |
+|---|---|---|---|
+| T32-2 | One unread relay hid the failure of all directory nodes | The path counts as faulty from half of the relays | `PathIsFaultyOnlyIfHalfOfTheRelaysAreUnread` |
+| T32-3 | A stale monitor, which did not know the blocker, vetoed the alert | Zeros are exported only if all shards are available | None |
+| T32-4 | Two monitors erased each other's row of an outage under 4 s | Any failed poll ends the period of answers | `FailedPollEndsTheAnswerPeriod` |
+| T32-5 | A monitor of 0.4.0 counted as polling nothing | It counts as polling everything | None |

@@ -64,7 +64,7 @@ groups:
         annotations:
           summary: Directory node {{ $labels.instance }} has shards without a majority
       - alert: ListcastReplicaBlocksShards
-        # A monitor that knows the state of every shard overrules one in a cut-off site.
+        # A monitor that finds every shard available overrules one in a cut-off site.
         expr: >
           max by (node, cause, action) (listcast_monitor_blocked_shards) > 0
           unless on () max by (instance) (listcast_monitor_blocked_shards) == 0

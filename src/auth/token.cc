@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <sodium.h>
 
@@ -38,7 +39,6 @@ bool is_admissible_name(std::string_view name) {
   return is_valid_name(name) && std::ranges::adjacent_find(name, is_c1_control) == name.end();
 }
 
-// cpp-jwt asserts on characters outside base64url, so they are rejected first.
 void check_syntax(std::string_view token) {
   if (token.size() > kMaxTokenSize) {
     throw TokenError(
@@ -65,27 +65,25 @@ bool has_valid_signature(const cluster::TokenKey& key, std::string_view token) {
          sodium_memcmp(actual.data(), expected.data(), expected.size()) == 0;
 }
 
+// cpp-jwt's decoder refuses every `typ` but "JWT".
+nlohmann::json decode_part(std::string_view token, size_t index) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(token), '.');
+  if (std::string text; absl::WebSafeBase64Unescape(parts.at(index), &text)) {
+    if (auto part = nlohmann::json::parse(text, nullptr, false); part.is_object()) return part;
+  }
+  throw TokenError("token is not a JWT: its header or payload is malformed");
+}
+
 nlohmann::json decode_payload(std::string_view token) {
-  // cpp-jwt indexes one past the end of such a token.
   if (token.ends_with('.'))
     throw TokenError("token is not a JWT signed with HS256: its signature is empty");
-  try {
-    const jwt::jwt_object object =
-        jwt::decode(token, jwt::params::algorithms({"HS256"}), jwt::params::verify(false));
-    if (object.header().algo() == jwt::algorithm::HS256) return object.payload().create_json_obj();
-  } catch (const std::exception&) {
-    throw TokenError("token is not a JWT: its header or payload is malformed");
-  }
-  throw TokenError("token algorithm must be HS256");
+  if (decode_part(token, 0)["alg"] != "HS256") throw TokenError("token algorithm must be HS256");
+  return decode_part(token, 1);
 }
 
 // RFC 7515 requires refusing an extension that is not understood, and none is.
 void check_critical_header(std::string_view token) {
-  std::string header;
-  if (!absl::WebSafeBase64Unescape(std::string(token.substr(0, token.find('.'))), &header)) {
-    throw TokenError("token is not a JWT: its header is malformed");
-  }
-  if (nlohmann::json::parse(header, nullptr, false).contains("crit")) {
+  if (decode_part(token, 0).contains("crit")) {
     throw TokenError("token header 'crit' names an extension that is not supported");
   }
 }

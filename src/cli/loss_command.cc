@@ -61,8 +61,8 @@ class LossListCommand final : public Command {
     if (relay_name_.empty()) {
       const size_t node_count = config.relays.size() + config.gateways.size();
       // A monitor of release 0.4.0 reports no count.
-      const auto count_polled_nodes = [](const json& response) {
-        return response.value("polled_node_count", size_t{0});
+      const auto count_polled_nodes = [&](const json& response) {
+        return response.value("polled_node_count", node_count);
       };
       const MonitorResponses answers = query_monitors(
           options_, config, monitor_name_, "/v1/verdicts", query, [&](const json& response) {

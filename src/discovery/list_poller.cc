@@ -1,5 +1,7 @@
 #include "discovery/list_poller.h"
 
+#include <algorithm>
+
 namespace listcast::discovery {
 namespace {
 
@@ -8,17 +10,20 @@ constexpr Duration kResponseTimeout = 1s;
 constexpr Duration kFirstResponseTimeout = 400ms;
 // This many consecutive timeouts end a download, and cause a silence report.
 constexpr uint32_t kMaxTimeoutCount = 3;
+// A poll tries this many nodes, so an outage of all does not raise the rate of requests for long.
+constexpr size_t kMaxPollAttemptCount = 5;
 
 }  // namespace
 
-ListPoller::ListPoller(DatagramSink& sink, Random& random)
-    : sink_(sink), random_(random), node_index_(random()) {}
+ListPoller::ListPoller(DatagramSink& sink, Random& random) : sink_(sink), random_(random) {}
 
 void ListPoller::set_list(const cluster::ClusterConfig& config,
                           std::optional<ListVersion> version) {
   addresses_.clear();
   for (const cluster::DirectoryNode& node : config.directories)
     addresses_.push_back(node.client_address.advertised);
+  // The polls of a dead node then spread over all others.
+  std::ranges::shuffle(addresses_, random_);
   version_ = version;
 }
 
@@ -54,12 +59,10 @@ void ListPoller::handle_timeout(TimePoint now) {
     const bool is_silent = ++timeout_count_ % kMaxTimeoutCount == 0;
     has_silence_report_ |= is_silent || (!has_response_ && timeout_count_ == 1);
     if (download_ && !is_silent) return send_request(now);
-    // One dead node costs a timeout. An outage of all does not raise the rate of polls for long.
-    if (version_ && timeout_count_ > 1) return schedule_poll(now, poll_delay_);
+    if (version_ && timeout_count_ >= kMaxPollAttemptCount) return schedule_poll(now, poll_delay_);
     download_.reset();
   }
-  // Any other node, so that the polls of a dead one spread over all.
-  node_index_ += 1 + random_.draw_below(std::max<size_t>(addresses_.size() - 1, 1));
+  ++node_index_;
   send_request(now);
 }
 

@@ -43,7 +43,7 @@ class ListPoller {
   std::vector<SocketAddress> addresses_;
   std::optional<ListVersion> version_;
   // Modulo the number of addresses.
-  uint32_t node_index_;
+  uint32_t node_index_ = 0;
   // Of the request that waits for its response.
   std::optional<uint64_t> nonce_;
   // The timeout of that request, or else the time of the next poll.

@@ -266,6 +266,14 @@ std::vector<std::string> Fleet::list_unread_nodes(double until) const {
   return names;
 }
 
+bool Fleet::has_path_fault() const {
+  const size_t unread_count =
+      std::ranges::count_if(list_unread_nodes(read_unix_seconds()), [&](const std::string& name) {
+        return cluster::find_node(access_.config.relays, name) != nullptr;
+      });
+  return 2 * unread_count >= access_.config.relays.size();
+}
+
 std::map<std::string, Period> Fleet::list_answer_periods() const {
   std::map<std::string, Period> periods;
   for (const auto& [name, node] : nodes_) {

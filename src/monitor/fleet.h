@@ -35,6 +35,8 @@ class Fleet {
   // relays that a neighbor hears, also if the cluster file lacks them, and the gateways that have
   // not failed. If no relay answers, they count like gateways.
   std::vector<std::string> list_unread_nodes(double until) const;
+  // Whether so many relays are unread that any failed poll may be this monitor's fault.
+  bool has_path_fault() const;
   // Returns, for each node that answers, the period in which it has done so without a pause.
   std::map<std::string, Period> list_answer_periods() const;
   // Returns the events to store since the previous call. Only one thread calls it.

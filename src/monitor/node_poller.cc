@@ -83,7 +83,7 @@ void NodePoller::write_metrics(bool has_path_fault, admin::MetricsWriter& writer
   const ShardHealth health = assess_directory(list_reports(), has_path_fault);
   for (const cluster::DirectoryNode& node : config_.directories) {
     const auto entry = std::ranges::find(health.blockers, node.name, &ShardBlocker::node);
-    if (entry == health.blockers.end() && health.unknown_count > 0) continue;
+    if (entry == health.blockers.end() && health.unknown_count + health.blocked_count > 0) continue;
     const ShardBlocker blocker = entry == health.blockers.end() ? ShardBlocker() : *entry;
     writer.add_gauge("listcast_monitor_blocked_shards",
                      "Shards that refuse joins until this directory node works.",

@@ -200,6 +200,7 @@ void RelayPoller::poll_relay() {
   } catch (const std::exception& error) {
     const std::lock_guard lock(mutex_);
     report_.total_verdict_count = report_.omitted_verdict_count = 0;
+    report_.answering_since = read_unix_seconds();
     const auto* http_error = dynamic_cast<const admin::HttpError*>(&error);
     // The gateway runs, but has another key, or is of release 0.3.0 and has no verdicts.
     report_.rejects_polls = is_gateway_ && http_error != nullptr &&

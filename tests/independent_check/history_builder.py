@@ -23,6 +23,7 @@ class HistoryBuilder:
             "media": {"audio": {"audio": {"pps": PPS}, "video": None},
                       "idle": {"audio": None, "video": None}},
             "home_links": {"classes": [{"loss_percent": 0, "up_mbps": 20, "down_mbps": 20}]}}
+        self.send_flags = 0
         self.events, self.extra_records = [], []
         # Sequence numbers: reported as gaps, and neither delivered nor reported.
         self.lost, self.omitted = set(), set()
@@ -77,7 +78,7 @@ class HistoryBuilder:
         records = []
         for sequence in range(PACKET_COUNT):
             time_ns = sequence * 10**9 // PPS
-            records.append((time_ns, 0, 0, sequence, PAYLOAD_BYTES, 0, SEND))
+            records.append((time_ns, 0, self.send_flags, sequence, PAYLOAD_BYTES, 0, SEND))
             size, kind = (1, GAP_REPORT) if sequence in self.lost else (PAYLOAD_BYTES, DELIVERY)
             if sequence not in self.omitted:
                 records.append((time_ns + 10**7, 1, 1, sequence, size, 0, kind))

@@ -7,7 +7,7 @@ from history_builder import (PACKET_COUNT, PAYLOAD_BYTES, RELAY_LINK, UPLINK, Hi
                              make_members)
 
 from independent_check.checker import check_history
-from independent_check.history import CORRUPT_DELIVERY, DELIVERY, UPLINK_BYTES, History
+from independent_check.history import CORRUPT_DELIVERY, DELIVERY, UPLINK_BYTES, VIDEO_FLAG, History
 
 CASES = []
 END_NS = 30 * 10**9
@@ -180,6 +180,20 @@ def fail_over_in_time(builder):
 def fail_over_late(builder):
     builder.add_fault(10, "kill", ["r0"])
     builder.lost.update(range(500, 551))
+
+
+@expect_failures("P5 delivery resumes in 1 s")
+def stall_video_on_a_lossy_home_link(builder, down_mbps=3):
+    builder.send_flags = VIDEO_FLAG
+    builder.scenario["media"]["audio"]["video"] = {"fps": 30, "bit_rate_mbps": 1.5}
+    builder.scenario["home_links"]["classes"][0].update(
+        loss_percent=1, up_mbps=3, down_mbps=down_mbps)
+    fail_over_late(builder)
+
+
+@expect_failures()
+def stall_video_that_does_not_fit(builder):
+    stall_video_on_a_lossy_home_link(builder, down_mbps=1)
 
 
 @expect_failures("P5 delivery resumes in 1 s")

@@ -151,7 +151,7 @@ def check_lossy_paths(history: History, timeline: Timeline, flows: list[Flow]) -
                      if fault.step["action"] not in ("heal", "resume")
                      and (fault.targets | fault.side_b) & timeline.relays]
     for flow in flows:
-        if flow.is_video and not flow.has_clean_links:
+        if not (flow.is_continuous or flow.has_clean_links):
             continue  # The sender may withhold this video on purpose.
         sender, receiver = flow.sender.participant, flow.receiver.participant
         ingress = history.relay_use_periods[sender, True]

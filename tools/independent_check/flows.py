@@ -13,6 +13,7 @@ from .intervals import Interval, pad_intervals, subtract_intervals
 # The scenario format's definition of an expected packet.
 AFTER_JOIN_S, BEFORE_LEAVE_S = 2, 1
 MIN_VIDEO_FPS, MIN_VIDEO_LINK_MBPS = 15, 20
+VIDEO_HEADROOM_RATIO, MAX_VIDEO_LOSS_PERCENT = 2, 5
 
 
 @dataclass
@@ -81,6 +82,19 @@ def get_expected_periods(timeline: Timeline, sender: Incarnation,
         pad_intervals(holes, BEFORE_LEAVE_S, AFTER_JOIN_S))
 
 
+def can_carry_video(history: History, sender: Incarnation, receiver: Incarnation) -> bool:
+    def get_required_mbps(participants: set[int]) -> float:
+        videos = [history.get_media_profile(each)["video"] for each in participants]
+        video_mbps: float = sum(video["bit_rate_mbps"] for video in videos if video)
+        return min(VIDEO_HEADROOM_RATIO * video_mbps, MIN_VIDEO_LINK_MBPS)
+
+    uplink, downlink = (history.get_home_link(each.participant) for each in (sender, receiver))
+    peers = {each.participant for each in history.calls[sender.call]} - {receiver.participant}
+    return bool(max(uplink["loss_percent"], downlink["loss_percent"]) <= MAX_VIDEO_LOSS_PERCENT
+                and uplink["up_mbps"] >= get_required_mbps({sender.participant})
+                and downlink["down_mbps"] >= get_required_mbps(peers))
+
+
 def build_flow(history: History, timeline: Timeline, sender: Incarnation, receiver: Incarnation,
                sends: Array, receptions: Array) -> Flow:
     deliveries = receptions[receptions["kind"] == DELIVERY]
@@ -93,9 +107,11 @@ def build_flow(history: History, timeline: Timeline, sender: Incarnation, receiv
         for link in links)
     is_video = bool(sends["argument"][0] & VIDEO_FLAG)
     video = history.get_media_profile(sender.participant)["video"]
+    is_continuous = not is_video or (
+        video["fps"] >= MIN_VIDEO_FPS and can_carry_video(history, sender, receiver))
     return Flow(sender, receiver, int(sends["track"][0]), sends, receptions, delivery_times,
                 get_expected_periods(timeline, sender, receiver), has_clean_links, is_video,
-                not is_video or has_clean_links and video["fps"] >= MIN_VIDEO_FPS,
+                is_continuous,
                 frozenset([*history.relay_use_periods[sender.participant, True],
                            *history.relay_use_periods[receiver.participant, False]]))
 

@@ -84,6 +84,14 @@ TEST(TokenTest, OtherAudienceAndCriticalExtensionAreRefused) {
               HasSubstr("'crit'"));
 }
 
+TEST(TokenTest, AnyMediaTypeIsAccepted) {
+  for (const std::string type : {"at+jwt", "application/jwt"}) {
+    EXPECT_EQ(get_error(sign_json(R"({"call":"c","sub":"a","exp":2e9})",
+                                  R"({"alg":"HS256","typ":")" + type + "\"}")),
+              "");
+  }
+}
+
 TEST(TokenTest, NoAlteredOrTruncatedTokenVerifies) {
   for (size_t index = 0; index < kStockToken.size(); ++index) {
     EXPECT_NE(get_error(kStockToken.substr(0, index)), "");

@@ -120,6 +120,15 @@ TEST_F(PollingTest, DownloadsSurviveLossAndDeadNodes) {
   EXPECT_EQ(download_count, 100);
 }
 
+TEST_F(PollingTest, EachDeadNodeDelaysAChangeByOneSecond) {
+  add_pollers(2000, /*spread=*/3s);
+  for (int count = 0; count < 3; ++count) responders.erase(responders.begin());
+  run_for(10s);
+  publish_revision(2);
+  run_for(3400ms + 3s);
+  EXPECT_EQ(download_count, 2000);
+}
+
 TEST_F(PollingTest, AnOlderListIsNotDownloaded) {
   publish_revision(3);
   add_pollers(10);

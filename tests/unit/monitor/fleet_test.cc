@@ -355,5 +355,28 @@ TEST(UnreadNodeTest, GatewayIsUnreadWhileItRefusesTheKeyOrFailsItsPolls) {
   EXPECT_TRUE(wait_for_unread_nodes(fleet, {"gateway"}));
 }
 
+TEST(UnreadNodeTest, PathIsFaultyOnlyIfHalfOfTheRelaysAreUnread) {
+  FakeRelay first("a", "b", "loss");
+  FakeRelay second("b", "a", "loss");
+  FakeRelay third("c", "a", "loss");
+  const Fleet fleet({{.relays = {first.get_node(), second.get_node(), third.get_node()}}, "token"},
+                    20ms);
+  first.is_stalled = true;
+  ASSERT_TRUE(wait_for_unread_nodes(fleet, {"a"}));
+  EXPECT_FALSE(fleet.has_path_fault());
+  second.is_stalled = third.is_stalled = true;
+  EXPECT_TRUE(wait_until([&] { return fleet.has_path_fault(); }));
+}
+
+TEST_F(FleetTest, FailedPollEndsTheAnswerPeriod) {
+  ASSERT_TRUE(wait_until([&] { return fleet.list_answer_periods().contains("a"); }));
+  const double last_answer_at = fleet.get_poller("a").get_report().last_answer_at;
+  first.is_stalled = true;
+  ASSERT_TRUE(wait_until([&] { return !fleet.list_answer_periods().contains("a"); }));
+  first.is_stalled = false;
+  ASSERT_TRUE(wait_until([&] { return fleet.list_answer_periods().contains("a"); }));
+  EXPECT_GT(fleet.list_answer_periods().at("a").start, last_answer_at);
+}
+
 }  // namespace
 }  // namespace listcast::monitor
