@@ -20,4 +20,4 @@ The last cause showed only on real processes at first: the tests' presenter had 
 **Measured** with the testers' scripts: 8 of 8 slides arrive at 500 kbps, with no later request (before, 15 of 36). An oversized slide gets 2.8 requests in 40 s (before, 5.9).
 242 kB at 800 kbps never arrives, because it is at the relay's limit of 2.7 s.
 
-**Cost.** A limited receiver budgets too little for a slide show of over 100 kbps with pauses of over 2 s, so each slide delays its other videos. Layers keep their measured rates.
+**Cost.** A limited receiver accepts the first two slides of a show of any rate, which delay its other videos. At first it accepted [all](bug-slide-show-rate.md). Layers keep their measured rates.

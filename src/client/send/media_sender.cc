@@ -14,8 +14,8 @@ constexpr Duration kMinKeyframeRequestInterval = 300ms;
 
 // A video without a packet for this long has paused.
 constexpr Duration kPauseTimeout = 300ms;
-// The rate around an isolated or requested frame does not last, so no receiver should decline it.
-constexpr uint32_t kMaxStaticKbps = 100;
+// The rate around an isolated frame does not last, so only a slide show announces more than this.
+constexpr double kMaxStaticKbps = 100;
 
 }  // namespace
 
@@ -87,8 +87,13 @@ bool MediaSender::is_static_video(TimePoint now, uint8_t track_id) const {
 uint32_t MediaSender::get_announced_kbps(TimePoint now, uint8_t track_id) const {
   const Track& track = tracks_[track_id];
   // A receiver that declines a layer still gets a lower one.
-  const bool is_capped = is_static_video(now, track_id) && track.sibling_tracks == 0;
-  return std::min(track.meter.get_announced_kbps(), is_capped ? kMaxStaticKbps : UINT32_MAX);
+  const uint32_t kbps = track.meter.get_announced_kbps();
+  if (kbps == 0 || !is_static_video(now, track_id) || track.sibling_tracks != 0) return kbps;
+  // Requested keyframes are left out, and a slide show has ended once two slides are missing.
+  const auto& [start_time, interval, size] = track.last_slide;
+  const double slide_kbps =
+      now - 2 * interval < start_time ? 8.0 * size / to_milliseconds(interval) : 0;
+  return std::max(slide_kbps, std::min<double>(kbps, kMaxStaticKbps));
 }
 
 void MediaSender::activate_track(TimePoint now, uint8_t track_id) {
@@ -129,6 +134,12 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
   Track& track = tracks_[track_id];
   const bool is_video = is_video_track(track_id);
   const bool starts_frame = !track.is_frame_open || (flags.is_keyframe && !track.is_keyframe);
+  if (starts_frame) track.is_frame_requested = flags.is_keyframe && track.is_keyframe_requested;
+  if (is_video && !track.is_frame_requested) {
+    Slide& slide = track.last_slide;
+    if (starts_frame) slide = {now, now - std::clamp(slide.start_time, now - 1min, now - 1ms)};
+    slide.size += payload.size() + kPacketOverhead;
+  }
   if (!is_video) {
     set_listed(track, track.selected);
   } else if (starts_frame) {

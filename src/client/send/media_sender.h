@@ -14,6 +14,14 @@ namespace listcast::client {
 // or removed between frames only, and is told which sequence numbers it was not sent.
 class MediaSender {
  public:
+  // A video frame that answers no keyframe request.
+  struct Slide {
+    TimePoint start_time = TimePoint::min();
+    // Since the previous one.
+    Duration interval{};
+    size_t size = 0;
+  };
+
   struct Track {
     // 0 while the id is not in use.
     uint32_t generation = 0;
@@ -47,6 +55,8 @@ class MediaSender {
     TimePoint last_change_time = TimePoint::min();
     // When the source last sent more than an isolated or requested frame.
     TimePoint motion_time = TimePoint::min();
+    Slide last_slide;
+    bool is_frame_requested = false;
     // When a layer of its source last ended the source's inactivity.
     TimePoint activation_time = TimePoint::min();
     TimePoint pause_end_time;

@@ -255,6 +255,28 @@ TEST_P(DistantKeyframeTest, SlideThatFollowsARelayFailureArrivesWithinOneSecond)
   }
 }
 
+TEST_P(KeyframeTest, SlideShowAboveTheDownlinkIsDeclinedUntilItEnds) {
+  audio_track_id_ = get_presenter().core.publish_track(now(), {TrackKind::kAudio}).track_id;
+  get_viewer().downlink = {.bits_per_second = 1e6, .queue_limit = 100ms};
+  Participant& camera = add_participant(0);
+  camera.core.join(now());
+  run_source(1s);
+  camera.start_media({500e3});
+  run_source(5s);
+  keyframe_packet_count_ = 150;
+  for (int slide = 0; slide < 12; ++slide) {
+    if (slide == 6) window_start_ = now();
+    window_end_ = now();
+    send_frame(true, keyframe_packet_count_);
+    run_source(2500ms);
+  }
+  const FlowSummary video = summarize_flow(camera, get_viewer(), kVideo);
+  EXPECT_EQ(video.delivery_ratio, 1);
+  EXPECT_LT(video.delay_p99, 800ms);
+  run_source(20s);
+  expect_current_picture(get_viewer());
+}
+
 TEST_P(KeyframeTest, KeyframeTakesTwoSecondsOnTheDownlink) {
   get_viewer().downlink = {.bits_per_second = 1e6, .queue_limit = 100ms};
   keyframe_packet_count_ = 200;
