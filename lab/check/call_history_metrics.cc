@@ -170,22 +170,25 @@ bool is_delay_real(const RunModel& model, const HistoryRow& row) {
 }
 
 // A home link can be congested if it dropped or was faulted, is shared, or has less than twice the
-// rate of the other members' video.
+// rate of the video that crosses it.
 bool is_congestion_real(const RunModel& model, const HistoryRow& row, const DropIndex& drops) {
   const Interval period{row.from_ns - 3 * kToleranceNs, row.time_ns + kToleranceNs};
+  const bool is_uplink = row.hop.kind == HopKind::kUplink;
   double video_mbps = 0;
   const HomeLinkClass* link = nullptr;
   for (const Member* member : model.get_call_members(row.call)) {
     const auto& video = model.get_scenario().media[member->participant->media_profile].video;
-    if (member->get_participant() == row.hop.participant) {
-      link = member->home_link;
-    } else if (video && period.overlaps({member->join_request_ns, member->end_ns})) {
+    const bool is_own = member->get_participant() == row.hop.participant;
+    if (is_own) link = member->home_link;
+    if (is_own == is_uplink && video &&
+        period.overlaps({member->join_request_ns, member->end_ns})) {
       video_mbps += video->bit_rate_mbps;
     }
   }
   return drops.has_drop(row.hop, period) ||
-         (row.hop.kind == HopKind::kDownlink && link != nullptr &&
-          (link->participants_per_link > 1 || link->down_mbps < 2 * video_mbps)) ||
+         ((is_uplink || row.hop.kind == HopKind::kDownlink) && link != nullptr &&
+          (link->participants_per_link > 1 ||
+           (is_uplink ? link->up_mbps : link->down_mbps) < 2 * video_mbps)) ||
          has_link_fault(model, row.hop, period);
 }
 

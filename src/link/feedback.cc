@@ -107,7 +107,7 @@ FeedbackSample PathEstimator::read_frame(TimePoint arrival_time, TimePoint peer_
     sample.outbound_send_time =
         arrival_time + 1us -
         subtract_wire_times(to_wire_time(arrival_time), frame.echoed_send_time);
-    add_rtt_sample(arrival_time, *sample.rtt, statistics.smoothed_rtt);
+    add_rtt_sample(arrival_time, *sample.rtt, arrival_time - peer_time, statistics);
   }
   has_queue_ = std::max(sample.rtt.value_or(0ns), statistics.smoothed_rtt) - kMaxFeedbackInterval >
                get_min_rtt();
@@ -116,9 +116,16 @@ FeedbackSample PathEstimator::read_frame(TimePoint arrival_time, TimePoint peer_
   return sample;
 }
 
-void PathEstimator::add_rtt_sample(TimePoint now, Duration rtt, Duration& smoothed_rtt) {
+bool PathEstimator::is_feedback_late(const SessionStatistics& statistics) const {
+  return statistics.inbound_queue_delay > std::max(outbound_queue_delay_, kMaxFeedbackInterval);
+}
+
+void PathEstimator::add_rtt_sample(TimePoint now, Duration rtt, Duration inbound_delay,
+                                   SessionStatistics& statistics) {
+  statistics.latest_rtt = rtt;
+  Duration& smoothed_rtt = statistics.smoothed_rtt;
   // With rare samples, smoothing would keep the delay of one busy moment for minutes.
-  if (now - kMaxRtt - kRetryInterval > std::exchange(rtt_sample_time_, now)) {
+  if (now - kMaxRtt - kRetryInterval > std::exchange(statistics.latest_rtt_time, now)) {
     smoothed_rtt = std::min(smoothed_rtt, rtt);
   }
   // RFC 6298
@@ -126,9 +133,12 @@ void PathEstimator::add_rtt_sample(TimePoint now, Duration rtt, Duration& smooth
   smoothed_rtt += (rtt - smoothed_rtt) / 8;
   if (now >= min_rtt_window_end_) {
     min_rtts_ = {rtt, min_rtts_[0]};
+    min_inbound_delays_ = {inbound_delay, min_inbound_delays_[0]};
     min_rtt_window_end_ = now + 2 * kMeasurementWindow;
   }
   min_rtts_[0] = std::min(min_rtts_[0], rtt);
+  min_inbound_delays_[0] = std::min(min_inbound_delays_[0], inbound_delay);
+  outbound_queue_delay_ = rtt - get_min_rtt() - get_inbound_queue_delay(inbound_delay);
 }
 
 }  // namespace listcast::link

@@ -37,11 +37,18 @@ class PathEstimator {
   // `flags` are the liveness flags.
   FeedbackFrame build_frame(uint8_t flags, uint64_t first_unresolved,
                             const SessionStatistics& statistics);
-  // Updates `outbound`, `smoothed_rtt` and the peer's reports in `statistics`. The caller passes
+  // Updates `outbound`, the RTTs and the peer's reports in `statistics`. The caller passes
   // only the frames of datagrams that no later feedback has overtaken.
   FeedbackSample read_frame(TimePoint arrival_time, TimePoint peer_time, const FeedbackFrame& frame,
                             SessionStatistics& statistics);
 
+  // Returns how far `inbound_delay`, by the clock of expand_peer_time, is above its minimum.
+  Duration get_inbound_queue_delay(Duration inbound_delay) const {
+    return inbound_delay -
+           std::min({inbound_delay, min_inbound_delays_[0], min_inbound_delays_[1]});
+  }
+  // Whether the inbound direction has a queue, and a longer one than the outbound direction.
+  bool is_feedback_late(const SessionStatistics& statistics) const;
   Duration get_min_rtt() const { return std::min(min_rtts_[0], min_rtts_[1]); }
   Duration get_rtt_variation() const { return rtt_variation_; }
   // Whether the round trip exceeds its minimum by more than a feedback interval.
@@ -76,7 +83,8 @@ class PathEstimator {
     bool excludes_loss_ = false;
   };
 
-  void add_rtt_sample(TimePoint now, Duration rtt, Duration& smoothed_rtt);
+  void add_rtt_sample(TimePoint now, Duration rtt, Duration inbound_delay,
+                      SessionStatistics& statistics);
 
   // The peer's wire time minus ours when its first datagram arrived.
   std::optional<uint32_t> clock_offset_;
@@ -87,10 +95,11 @@ class PathEstimator {
   LossAverage inbound_loss_;
   LossAverage outbound_loss_;
   LossAverage random_loss_;
-  TimePoint rtt_sample_time_ = TimePoint::min();
+  Duration outbound_queue_delay_{};
   Duration rtt_variation_{};
   // Of the current and the previous window.
   std::array<Duration, 2> min_rtts_{Duration::max(), Duration::max()};
+  std::array<Duration, 2> min_inbound_delays_{Duration::max(), Duration::max()};
   TimePoint min_rtt_window_end_ = TimePoint::min();
 };
 

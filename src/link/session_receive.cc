@@ -47,6 +47,8 @@ void Session::handle_data(TimePoint now, const SocketAddress& source, MutableByt
   if (is_newest) {
     epoch_->newest_arrival_time = arrival_time;
     epoch_->estimator.handle_newest_datagram(arrival_time, prefix.send_time);
+    statistics_.inbound_queue_delay =
+        epoch_->estimator.get_inbound_queue_delay(arrival_time - inbound.peer_time);
   }
   if (reported_health_ == HealthState::kDown) epoch_->estimator.exclude_outage();
   if (liveness_.handle_datagram(now)) advance_timer(now);
@@ -59,6 +61,7 @@ void Session::handle_data(TimePoint now, const SocketAddress& source, MutableByt
   }
   handle_frames(now, inbound, reader.read_remainder());
   if (!is_established()) return;
+  statistics_.skipped_record_count = get_skipped_record_count();
   const bool has_changed =
       epoch_->next_feedback_counter == counter + 1 || reported_health_ != get_health_state();
   if (!has_changed && endpoint_->has_next_datagram_) return;

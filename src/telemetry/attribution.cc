@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "link/loss_counter.h"
+#include "link/timing.h"
 
 namespace listcast::telemetry {
 namespace {
@@ -212,7 +213,8 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay, const LinkSample
     neighbor.avoidance.update_state(now, outbound);
   }
   if (is_responsive) {
-    delay_meter_.add_link_delay(neighbor.rtt_baseline.add_sample(sample.statistics.smoothed_rtt));
+    delay_meter_.add_link_delay(neighbor.rtt_baseline.add_sample(
+        std::min(sample.statistics.smoothed_rtt, sample.statistics.latest_rtt)));
   }
 
   const PathHop hop{HopType::kRelayLink, relay_, Hop::for_relay(relay)};
@@ -280,6 +282,9 @@ void Attribution::judge_link_outage(TimePoint now, const PathHop& hop,
   if (outage->replaces_loss(now)) neighbor.meter.discard_pending_loss();
   // The neighbor judges the other direction.
   if (outage->is_outbound_only(now)) return;
+  // After one late answer, a distant neighbor's session needs this long to work again.
+  if (neighbor.meter.get_echo_time() > now - link::kRetryInterval - 2 * neighbor.meter.get_rtt())
+    return;
   if (outage->follows_own_stall && now - outage->start_time < kReconnectTimeout) return;
   VerdictDetail* detail =
       verdicts_.extend_episode(now, {VerdictKind::kUnreachable, hop},

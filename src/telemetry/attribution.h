@@ -106,7 +106,7 @@ class Attribution {
     // All video that was shed, and the part that the link's capacity explains.
     LossWindow shedding;
     CongestionFilter congestion_filter;
-    LinkLoss congestion;
+    RawLoss congestion;
     // Since the last sample.
     bool is_unheard = false;
     LinkCongestion new_congestion;
@@ -122,17 +122,30 @@ class Attribution {
   };
 
   struct Client {
+    HopType get_congested_hop_type() const {
+      return uplink_drop_surplus > 0 ? HopType::kUplink : HopType::kDownlink;
+    }
+
     LinkMeter meter;
     CongestionFilter congestion_filter;
-    LinkLoss congestion;
+    RawLoss congestion;
     LinkOutageDetector outage_detector;
+    // The drops of `congestion` that waited for feedback behind a queue of the uplink, less its
+    // other drops. Each sample with drops halves the weight of the earlier ones.
+    float uplink_drop_surplus = 0;
     bool is_call_interrupted = false;  // By the latest outage
     bool is_responsive = true;
     SocketAddress address;
   };
 
+  static Evidence get_window_evidence(TimePoint now, const RawLoss& loss) {
+    // Loss that has settled late is older than its bucket.
+    if (loss.raw.get_loss_age(now) >= kWindowSeconds * 1s) return {};
+    return {loss.raw.get_sum(now)};
+  }
   static Evidence get_window_evidence(TimePoint now, const LinkLoss& loss) {
-    return {loss.raw.get_sum(now), loss.residual.get_sum(now)};
+    return {get_window_evidence(now, static_cast<const RawLoss&>(loss)).count,
+            loss.residual.get_sum(now)};
   }
 
   void sample_neighbor(TimePoint now, RelayId relay, const LinkSample& sample,

@@ -13,16 +13,22 @@ constexpr Duration kFailoverDuration = 5s;
 void Attribution::count_queue_drops(TimePoint now, const Hop& hop, bool is_responsive,
                                     const LinkIncrement& increment, Client& client,
                                     RelayCounters& counters) {
-  const uint64_t drop_count = increment.queue_drop_count;
   // Video also waits in vain for a client that is paused or cut off. It reports a pause afterwards.
+  const uint64_t drop_count = increment.queue_drop_count - increment.outage_drop_count;
+  counters.drop_counts[to_integer(DropReason::kDownlinkCongestion)] += increment.outage_drop_count;
   const bool is_working = std::exchange(client.is_responsive, is_responsive) && is_responsive;
   const CongestionFilter::Cause cause = client.congestion_filter.add_sample(
       now, is_working && drop_count > 0, get_overload_time(now, increment));
   const bool is_congested =
-      is_working &&
-      (cause == CongestionFilter::Cause::kCongestion ||
-       verdicts_.find_active({VerdictKind::kCongestion, {HopType::kDownlink, relay_, hop}}));
+      is_working && (cause == CongestionFilter::Cause::kCongestion ||
+                     verdicts_.find_active({VerdictKind::kCongestion,
+                                            {client.get_congested_hop_type(), relay_, hop}}));
   const LossCount congestion{increment.outbound.sent + drop_count, is_congested ? drop_count : 0};
+  if (congestion.lost > 0) {
+    const bool is_first = client.congestion.raw.get_sum(now).lost == 0;
+    client.uplink_drop_surplus = (is_first ? 0 : client.uplink_drop_surplus / 2) +
+                                 2 * float(increment.late_feedback_drop_count) - float(drop_count);
+  }
   client.congestion.raw.add(now, congestion.sent, congestion.lost);
   client.congestion.periods.add_sample(now, congestion, {});
   const bool is_own_loss = is_working && !is_congested &&
@@ -43,11 +49,16 @@ void Attribution::sample_client(TimePoint now, const Hop& hop, const LinkSample&
   }
   client->address = sample.peer_address;
   const bool is_responsive = sample.is_responsive;
+  client->meter.backdate_inbound_gaps(now, sample.statistics);
   const LinkIncrement increment = measure_link(now, hop, sample, client->meter, counters);
   if (is_responsive && !sample.is_idle) client->meter.discard_stale_gaps(now);
   count_queue_drops(now, hop, is_responsive, increment, *client, counters);
   counters.uplink_total += increment.inbound;
   counters.downlink_total += increment.outbound;
+  // A gateway may share the relay's host, and so bypass its interface.
+  if (sample.statistics.latest_rtt_time >= now - kSampleInterval && !gateway_names_.contains(hop)) {
+    delay_meter_.add_client_rtt(sample.statistics.latest_rtt);
+  }
 
   const auto name_client = [&](VerdictDetail* detail) {
     if (detail == nullptr) return;
@@ -57,18 +68,19 @@ void Attribution::sample_client(TimePoint now, const Hop& hop, const LinkSample&
     }
     detail->calls.insert(hop.call);
   };
-  const auto evaluate_home_link = [&](VerdictKind kind, HopType type, const LinkLoss& loss) {
-    if (loss.raw.get_loss_age(now) >= kWindowSeconds * 1s) return;
+  const auto evaluate_home_link = [&](VerdictKind kind, HopType type, const auto& loss) {
     name_client(evaluate_hop(now, {kind, {type, relay_, hop}}, get_window_evidence(now, loss),
                              loss.periods.get_latest()));
   };
   evaluate_home_link(VerdictKind::kLoss, HopType::kUplink, client->meter.get_inbound());
   evaluate_home_link(VerdictKind::kLoss, HopType::kDownlink, client->meter.get_outbound());
-  evaluate_home_link(VerdictKind::kCongestion, HopType::kDownlink, client->congestion);
+  evaluate_home_link(VerdictKind::kCongestion, client->get_congested_hop_type(),
+                     client->congestion);
 
   if (client->outage_detector.add_sample(
           now, {is_responsive, increment.unsettled_inbound, was_overloaded(now, kFailoverDuration),
-                increment.is_unheard, increment.has_two_way_traffic})) {
+                increment.is_unheard, increment.has_two_way_traffic,
+                sample.statistics.inbound_queue_delay})) {
     client->is_call_interrupted = calls_.has_call(hop.call);
   }
   const auto outage = client->outage_detector.get_outage(now);
@@ -80,8 +92,9 @@ void Attribution::sample_client(TimePoint now, const Hop& hop, const LinkSample&
   const TimePoint inbound_time = outage->inbound_time.value_or(outage->start_time);
   const bool is_downlink = outage->inbound_time && now - inbound_time < kReconnectTimeout;
   const HopType type = is_downlink ? HopType::kDownlink : HopType::kUplink;
-  const Period period =
-      is_downlink ? Period{outage->start_time, inbound_time} : Period{inbound_time, now};
+  const Period period = is_downlink
+                            ? Period{outage->start_time, inbound_time - outage->inbound_queue_delay}
+                            : Period{inbound_time, now};
   if (period.end - period.start < LinkOutageDetector::kMinOutageDuration ||
       (is_downlink && !outage->is_outbound_only(now))) {
     return;

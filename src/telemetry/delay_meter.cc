@@ -37,8 +37,11 @@ bool DelayMeter::follows_stall(TimePoint now) const {
 std::optional<DelayMeter::Slowdown> DelayMeter::finish_round(TimePoint now, Duration queue_delay) {
   Duration delay = std::max(queue_delay, get_round_lateness(now));
   if (delay >= kSampleInterval) stall_end_time_ = now;
-  // A delay that all of several links share is at this end of them.
-  if (link_count_ > 1) delay = std::max(delay, min_link_delay_);
+  // A delay that all of several links share is in this host, or on a path that they all take.
+  const Duration shared_delay = link_count_ > 1 ? min_link_delay_ : 0s;
+  max_host_delay_ = std::exchange(min_client_rtt_, std::nullopt).value_or(max_host_delay_);
+  delay = std::max(delay, std::min(shared_delay, max_host_delay_));
+  if (shared_delay < kSlowDelay) max_host_delay_ = Duration::max();
   round_time_ = now;
   link_count_ = 0;
   min_link_delay_ = Duration::max();

@@ -31,6 +31,10 @@ class DelayMeter {
 
   // Adds one responsive neighbor's round-trip time above its baseline to this round.
   void add_link_delay(Duration delay);
+  // Adds a new measurement of a client's round trip, which is an upper bound of the host's delay.
+  void add_client_rtt(Duration rtt) {
+    min_client_rtt_ = std::min(min_client_rtt_.value_or(rtt), rtt);
+  }
   void mark_round_as_slow() { is_round_slow_ = true; }
   // Returns the latest slowdown if it is recent. `queue_delay` is the round's longest wait.
   std::optional<Slowdown> finish_round(TimePoint now, Duration queue_delay);
@@ -44,6 +48,9 @@ class DelayMeter {
   bool is_round_slow_ = false;
   size_t link_count_ = 0;
   Duration min_link_delay_ = Duration::max();
+  std::optional<Duration> min_client_rtt_;
+  // The latest `min_client_rtt_` since the links' shared delay began.
+  Duration max_host_delay_ = Duration::max();
   std::optional<Slowdown> latest_slowdown_;
   TimePoint stall_end_time_ = TimePoint::min();
 };

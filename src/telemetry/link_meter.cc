@@ -71,8 +71,11 @@ LossCount LinkMeter::DirectionMeter::add_counters(TimePoint now, uint64_t sent_c
                                                   uint64_t max_lost_count,
                                                   const link::DirectionCounters& previous,
                                                   const link::DirectionCounters& current) {
+  // A datagram may have arrived between the settling of its gap and this sample.
+  const uint64_t missing_count =
+      std::min(current.lost_count, current.expected_count - current.received_count);
   const uint64_t lost_count =
-      std::min(subtract_saturating(current.lost_count, baseline), max_lost_count);
+      std::min(subtract_saturating(missing_count, baseline), max_lost_count);
   if (sent_count > 0) progress_time = now;
   if (current.expected_count > previous.expected_count && settling_sample_count > 0) {
     --settling_sample_count;
@@ -121,6 +124,14 @@ void LinkMeter::discard_stale_gaps(TimePoint now) {
   outbound_.discard_gaps(outbound);
 }
 
+void LinkMeter::backdate_inbound_gaps(TimePoint now, const link::SessionStatistics& statistics) {
+  if (now > inbound_.progress_time + kMaxDatagramInterval &&
+      statistics.skipped_record_count == previous_.skipped_record_count) {
+    inbound_.pause_counter = statistics.inbound.expected_count;
+    inbound_.pause_time = inbound_.progress_time;
+  }
+}
+
 LossCount LinkMeter::get_send_loss(TimePoint now) const {
   return send_failure_loss_.get_sum(now) +
          LossCount{0, interface_send_loss_.count_own_loss(now, outbound_.loss.raw)};
@@ -166,11 +177,13 @@ LinkIncrement LinkMeter::add_sample(TimePoint now, const LinkSample& sample,
   if (is_restart || !previous_time) {
     previous = statistics;
     allowances_ = {};
-    outbound_.pause_counter = 0;
+    inbound_.pause_counter = outbound_.pause_counter = 0;
   }
   add_host_drops(now, previous, statistics, receive_drops);
-  const bool is_comparable = previous_time && !is_restart && !sample.is_idle &&
-                             (was_idle || now - *previous_time <= kMaxSampleGap);
+  const bool follows_pause = previous_time && !was_idle && now - *previous_time > kMaxSampleGap;
+  // The last gaps of the pause open only with later datagrams.
+  if (follows_pause) discard_pending_loss();
+  const bool is_comparable = previous_time && !is_restart && !sample.is_idle && !follows_pause;
   if (!is_comparable) {
     inbound_.progress_time = outbound_.progress_time = inbound_.gap_time = outbound_.gap_time = now;
   }
@@ -227,6 +240,10 @@ LinkIncrement LinkMeter::add_sample(TimePoint now, const LinkSample& sample,
 
   increment.queue_drop_count =
       subtract_saturating(statistics.dropped_record_count, previous.dropped_record_count);
+  increment.outage_drop_count =
+      subtract_saturating(statistics.outage_drop_count, previous.outage_drop_count);
+  increment.late_feedback_drop_count =
+      subtract_saturating(statistics.late_feedback_drop_count, previous.late_feedback_drop_count);
   increment.inbound = inbound_.add_counters(now, inbound_count, inbound_gaps.settled_count,
                                             previous.inbound, statistics.inbound);
   increment.unsettled_inbound = {

@@ -46,17 +46,23 @@ struct LinkIncrement {
   // Each end has received most of the datagrams that it has learned of, and at least one.
   bool has_two_way_traffic = false;
   uint64_t queue_drop_count = 0;
+  // Two parts of `queue_drop_count`, see link::SessionStatistics.
+  uint64_t outage_drop_count = 0;
+  uint64_t late_feedback_drop_count = 0;
   HostLoss host_loss;
   // What the peer's feedback has said of itself, and of the direction to it.
   bool has_peer_stalled = false;
   bool is_unheard = false;
 };
 
-// The loss of one direction of a link.
-struct LinkLoss {
-  LossWindow raw;       // Datagrams
-  LossWindow residual;  // Records
+struct RawLoss {
+  LossWindow raw;
   LossPeriodTracker periods;
+};
+
+// The loss of one direction of a link, whose `raw` counts datagrams.
+struct LinkLoss : RawLoss {
+  LossWindow residual;  // Records
 };
 
 // Turns a session's cumulative datagram counters into loss windows. It charges each missing
@@ -78,6 +84,9 @@ class LinkMeter {
   // Discards the gaps of a direction that has paused. They settle only with later datagrams, and
   // would then count as recent loss.
   void discard_stale_gaps(TimePoint now);
+  // Call it before add_sample. If `statistics` ends a pause of the inbound direction and misses no
+  // record, its gaps are not of the new media, and are dated before the pause.
+  void backdate_inbound_gaps(TimePoint now, const link::SessionStatistics& statistics);
 
   const LinkLoss& get_inbound() const { return inbound_.loss; }
   const LinkLoss& get_outbound() const { return outbound_.loss; }
@@ -91,6 +100,7 @@ class LinkMeter {
   }
   uint32_t get_restart_count() const { return restart_count_; }
   Duration get_rtt() const { return previous_.smoothed_rtt; }
+  TimePoint get_echo_time() const { return previous_.latest_rtt_time; }
 
  private:
   struct DirectionMeter {

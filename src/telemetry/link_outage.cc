@@ -25,6 +25,7 @@ bool LinkOutageDetector::add_sample(TimePoint now, const Sample& sample) {
   if (sample.is_unheard ? is_mostly_received || input.sent == 0
                         : is_mostly_received && sample.input.sent > 0) {
     outage_->inbound_time = now;
+    outage_->inbound_queue_delay = sample.inbound_queue_delay;
   }
   return is_new;
 }

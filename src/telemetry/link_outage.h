@@ -32,6 +32,7 @@ class LinkOutageDetector {
     bool is_unheard = false;
     // See LinkIncrement. A slow node at either end makes such a session fail between samples.
     bool has_two_way_traffic = false;
+    Duration inbound_queue_delay{};
   };
 
   struct Outage {
@@ -50,6 +51,8 @@ class LinkOutageDetector {
     LossCount input;
     // The latest sample that showed the direction from the peer working.
     std::optional<TimePoint> inbound_time;
+    // That sample's evidence on the direction to the peer was this old.
+    Duration inbound_queue_delay{};
   };
 
   // Two samples in a row.

@@ -146,8 +146,8 @@ struct PathHop {
 enum class VerdictKind : uint8_t {
   // The hop's own counters show drops, whether or not they were repaired.
   kLoss,
-  // The relay drops video that does not fit a relay link, or the rate that a client asked for. Not
-  // blame.
+  // The relay drops video that does not fit a relay link, or the rate that a client asked for, or
+  // whose feedback waits in the client's uplink. Not blame.
   kCongestion,
   // The link or relay does not answer. Not blame.
   kUnreachable,

@@ -29,9 +29,9 @@ endforeach()
 foreach(seed 1852 2853 1204151 1204403)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
-# A known issue (README.md): a false `congestion` and a false `slow` verdict.
+# Queues and pauses that have caused verdicts on other hops.
 foreach(seed 3001317 1240620 3002562 3006388)
-  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure P7)
+  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 add_test(NAME sim.replay COMMAND listcast-sim --seed 1000 --count 12 --check-replay)
 

@@ -18,8 +18,9 @@ const Process& find_peer(const Cluster& cluster, RelayId self, const telemetry::
                             &Process::get_host);
 }
 
-// A `loss` verdict needs a drop in its own direction. A silence or a delay of a link may come from
-// either direction, or from either end.
+// A `loss` verdict needs a drop in its own direction. A home link's `congestion` needs a drop, a
+// fault or a queue in its own direction, since rate control can avoid all drops. Another silence or
+// delay of a link may come from either direction, or from either end.
 bool is_justified(const Cluster& cluster, const RelayProcess& relay,
                   const telemetry::Verdict& verdict) {
   const SimTime since = cluster.world.get_time() - Duration(lab::check::kBlameMemoryNs);
@@ -36,6 +37,20 @@ bool is_justified(const Cluster& cluster, const RelayProcess& relay,
   size_t from = peer.get_host();
   size_t to = relay.get_host();
   if (type == HopType::kDownlink) std::swap(from, to);
+  const auto direction = type == HopType::kUplink ? lab::Direction::kUp : lab::Direction::kDown;
+  if (!is_loss && telemetry::is_home_link(type) &&
+      network.has_long_queue(peer.get_host(), direction, since))
+    return true;
+  if (verdict.key.kind == telemetry::VerdictKind::kCongestion && telemetry::is_home_link(type)) {
+    // A client asks each new relay for the rate that its downlink has had from the previous one.
+    const auto has_downlink_drop = [&](const RelayProcess& source) {
+      return type == HopType::kDownlink && network.has_drop(source.get_host(), to, since);
+    };
+    return std::ranges::any_of(cluster.relays, has_downlink_drop) ||
+           network.has_congestion(peer.get_host(), direction, since) ||
+           network.has_drop(from, to, since) || network.has_rule(from, to, since) ||
+           !peer.has_run_since(since);
+  }
   return network.has_drop(from, to, since) ||
          (!is_loss && (network.has_drop(to, from, since) || !peer.has_run_since(since) ||
                        network.has_rule(from, to, since) || network.has_rule(to, from, since)));

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "link/loss_counter.h"
+#include "link/timing.h"
 
 namespace listcast::sim {
 namespace {
@@ -76,6 +77,7 @@ void FaultyNetwork::run_home_link(size_t host, Direction direction,
   const auto forward_packet = [&](const emulation::Packet& output,
                                   std::optional<TimePoint> arrival_time) {
     if (!arrival_time) {
+      home_link.congestion_time = world_.get_time();
       if (direction == Direction::kUp) hosts_[host].uplink_drop_times.push_back(world_.get_time());
       return record_drop(output.source, get_host(output.destination));
     }
@@ -90,6 +92,9 @@ void FaultyNetwork::run_home_link(size_t host, Direction direction,
   } else {
     home_link.link.handle_timeout(now, forward_packet);
   }
+  const Duration queue_delay = home_link.link.get_queue_delay(now);
+  if (queue_delay >= link::kMaxFeedbackInterval) home_link.congestion_time = world_.get_time();
+  if (queue_delay >= 900ms) home_link.long_queue_time = world_.get_time();
   const TimePoint deadline = home_link.link.get_next_deadline();
   if (deadline == kNever || std::exchange(home_link.timer_time, deadline) == deadline) return;
   world_.schedule_after(deadline - now, [=, this] { run_home_link(host, direction, nullptr); });

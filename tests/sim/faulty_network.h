@@ -68,6 +68,15 @@ class FaultyNetwork final : public Network {
   // or reordered by more than a receiver waits.
   bool has_drop(size_t from, size_t to, SimTime time) const;
   void record_drop(const SocketAddress& source, size_t to) override;
+  // Whether that direction of the host's home link has dropped any peer's datagram at or after
+  // `time`, or has had a queue of one feedback interval.
+  bool has_congestion(size_t host, lab::Direction direction, SimTime time) const {
+    return hosts_[host].home_links[static_cast<size_t>(direction)].congestion_time >= time;
+  }
+  // The same for a queue of about the 1 s of silence that an `unreachable` verdict states.
+  bool has_long_queue(size_t host, lab::Direction direction, SimTime time) const {
+    return hosts_[host].home_links[static_cast<size_t>(direction)].long_queue_time >= time;
+  }
 
   struct SentDatagram {
     SimTime time;
@@ -86,6 +95,8 @@ class FaultyNetwork final : public Network {
   struct HomeLink {
     emulation::Link link;
     TimePoint timer_time = kNever;
+    SimTime congestion_time = SimTime::min();
+    SimTime long_queue_time = SimTime::min();
   };
   struct Host {
     Process* process;

@@ -55,6 +55,22 @@ TEST_P(SparseMediaTest, CountsTheLossAtTheStartOfEachBurst) {
   EXPECT_EQ(get_relay(2).get_counters().downlink_total.lost, 9);
 }
 
+TEST_P(SparseMediaTest, UplinkLossAtTheStartOfABurstIsRecent) {
+  send_audio(2s);
+  network.run_for(GetParam() * 1ms + 1s);
+  int remaining_drop_count = 3;
+  network.filter = [&](const Datagram& datagram) {
+    return datagram.source != sender->port.address || remaining_drop_count-- <= 0;
+  };
+  const TimePoint start_time = network.now;
+  send_audio(3s);
+  const auto verdicts = get_relay(1).core->get_telemetry().list_verdicts(network.now);
+  ASSERT_EQ(verdicts.size(), 1);
+  EXPECT_GE(verdicts[0].period.start, start_time - 1s);
+  send_audio(9s);
+  EXPECT_EQ(get_relay(1).core->get_telemetry().list_verdicts(network.now).size(), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Periods, SparseMediaTest, ::testing::Values(3000, 5100, 30'200));
 
 TEST_F(AttributionTest, OldLossOfKeepalivesIsNoLossOfTheNextCall) {

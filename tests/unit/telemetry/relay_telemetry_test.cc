@@ -449,9 +449,10 @@ TEST_F(OutageTest, ReportsQueueDelayWithoutDropsAsSlow) {
 TEST_F(OutageTest, ReportsADelayAsItsOwnOnlyIfAllLinksShareIt) {
   const auto run_with_rtts = [&](Duration first_rtt, Duration second_rtt) {
     run_rounds(4, [&] {
-      telemetry.sample_link(now, neighbor, {.smoothed_rtt = first_rtt}, true, {});
-      telemetry.sample_link(now, Hop::for_relay(RelayId{3}), {.smoothed_rtt = second_rtt}, true,
-                            {});
+      telemetry.sample_link(now, neighbor, {.smoothed_rtt = first_rtt, .latest_rtt = first_rtt},
+                            true, {});
+      telemetry.sample_link(now, Hop::for_relay(RelayId{3}),
+                            {.smoothed_rtt = second_rtt, .latest_rtt = second_rtt}, true, {});
     });
   };
   run_with_rtts(150ms, 300ms);
@@ -459,6 +460,65 @@ TEST_F(OutageTest, ReportsADelayAsItsOwnOnlyIfAllLinksShareIt) {
   EXPECT_THAT(list_verdict_keys(), IsEmpty());
   run_with_rtts(350ms, 500ms);
   EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
+}
+
+TEST_F(OutageTest, RttEstimatesOfRepeatedHandshakesAreNoDelay) {
+  for (const link::SessionStatistics& sample :
+       {link::SessionStatistics{.epoch = 1, .smoothed_rtt = 110ms, .latest_rtt = 110ms},
+        link::SessionStatistics{.epoch = 2, .smoothed_rtt = 360ms}}) {
+    run_rounds(2, [&] {
+      for (const Hop& hop : {neighbor, Hop::for_relay(RelayId{3})})
+        telemetry.sample_link(now, hop, sample, true, {});
+    });
+  }
+  EXPECT_THAT(list_verdict_keys(), IsEmpty());
+}
+
+TEST_F(OutageTest, GapThatOpensInTheSecondSampleAfterAPauseIsNoLoss) {
+  now += 7s;
+  run_working_rounds(1);
+  run_working_rounds(1, 5);
+  run_working_rounds(4);
+  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
+}
+
+TEST_F(OutageTest, GapThatSettlesLateProlongsNoVerdictOnARelayLink) {
+  const auto sample_link = [&] { telemetry.sample_link(now, neighbor, statistics, true, {}); };
+  statistics.inbound.expected_count += 5;
+  run_rounds(14, sample_link);
+  statistics.inbound.lost_count += 5;
+  run_rounds(1, sample_link);
+  EXPECT_EQ(telemetry.list_verdicts(now).size(), 1);
+  run_rounds(15, sample_link);
+  EXPECT_THAT(telemetry.list_verdicts(now), IsEmpty());
+}
+
+TEST_F(OutageTest, SettledGapThatIsFilledBeforeTheSampleIsNoLoss) {
+  statistics.outbound.lost_count += 18;
+  run_working_rounds(4);
+  EXPECT_THAT(list_verdict_keys(), IsEmpty());
+}
+
+TEST_F(OutageTest, GapThatAKeepaliveOpensIsDatedAtThePreviousDatagram) {
+  const auto sample_link = [&] { telemetry.sample_link(now, kClient, statistics, true, {}); };
+  run_rounds(20, sample_link);
+  statistics.inbound.expected_count += 8;
+  ++statistics.inbound.received_count;
+  run_rounds(2, sample_link);
+  statistics.inbound.lost_count += 7;
+  run_rounds(6, sample_link);
+  EXPECT_EQ(list_verdict_keys().size(), 1);
+  EXPECT_THAT(telemetry.list_verdicts(now), IsEmpty());
+}
+
+TEST_F(OutageTest, DistantNeighborGetsTheTimeOfOneRetry) {
+  const auto sample_link = [&] { telemetry.sample_link(now, neighbor, statistics, false, {}); };
+  statistics.smoothed_rtt = 340ms;
+  statistics.latest_rtt_time = now + 300ms;
+  run_rounds(2, sample_link);
+  EXPECT_THAT(list_verdict_keys(), IsEmpty());
+  run_rounds(1, sample_link);
+  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(dead_link));
 }
 
 TEST_F(RelayTelemetryTest, GapsDuringALongBacklogAreNoEvidenceAgainstAnUplink) {
@@ -589,6 +649,7 @@ TEST_F(RelayTelemetryTest, MemoryStaysFlatUnderChurnWhileEveryFlowIsLossy) {
   uint64_t first_call = 1;
   const auto forward_streams = [&] {
     statistics.sent_datagram_count += 100;
+    statistics.outbound.expected_count += 10;
     statistics.outbound.lost_count += 10;
     for (uint64_t call = first_call; call < first_call + kStreamCount; ++call) {
       const Hop client = Hop::for_client(CallId{call}, MemberId{2});
