@@ -61,8 +61,31 @@ Each part was disabled in turn. The tests of `UplinkOutageTest` failed in both s
 
 None of these fails `OutageOfATrackWithoutReceiversIsNoLoss`, so [T20-1 has another test](bug-paused-stream-taken-for-blackout.md).
 
-**Open.** After an outage of 0.6 to 0.8 s the receiver can miss 5% without a row. A lower threshold would count outages that repair has covered.
-From reading, late repairs on a downlink or relay link are not counted either. `OutageUnderTheRepairTimeoutDegradesADistantSendersReceiver` is expected to fail.
+## Outages under 0.8 s
 
-**T24-6, open.** A sender that gets no feedback drops its video. Reporting that as an outage would blame an uplink that dropped nothing, and a probe has no block for the sender's downlink.
-No fix was tried. `VideoThatASendersDeadDownlinkStopsDegradesItsReceiver` is expected to fail.
+A receiver abandons the whole gap once its first packet is 0.8 s old. The sender measured that age from the last echo's arrival, although the outage had also taken the packets then in flight.
+Simulated with the real cores, in steps of 20 ms around the threshold, 6 seeds each:
+
+| The age is measured from | At a round trip of 176 ms, outages of 600 to 660 ms |
+|---|---|
+| One round trip before the last echo | 12 of 24 have a row |
+| The same and 25 ms | 12 of 24 |
+| **The send time that the last echo names**, if a packet followed it | 24 of 24 |
+
+At 16, 176 and 316 ms together, 65 of the 66 runs with loss have a row, and none of the 42 without. `OutageUnderTheRepairTimeoutDegradesADistantSendersReceiver` was an expected failure.
+
+## T24-6: a sender's dead downlink
+
+A sender that gets no feedback drops its video. It now counts the packets that its closed window held for over 1 s, if the first feedback shows inbound loss and no outbound loss, and marks that report.
+A block for that downlink in the probe was rejected: a 0.4.0 relay would discard the probe or name the uplink. So the sender's own relay lists the receivers, if its counters of that downlink have gaps.
+It cannot check their ids, so it lists at most 12 per call.
+
+Simulated, 8 runs each: outages of 1.5, 4 and 9 s lose 59 to 110, 517 to 567 and 1,391 to 1,485 packets, and the rows count 55 to 65, 496 to 529 and 1,333 to 1,409. Those of 0.9 s have no row.
+The count is a lower bound: 7 of 8 outages of 1.2 s lose 1 to 2% of the window (one 8%), and have none. `VideoThatASendersDeadDownlinkStopsDegradesItsReceiver` was an expected failure.
+
+**Cost.** One bit of the sender's report, and about 170 bytes per sent track. `trace` does not show this loss.
+
+## Open: late repairs on a downlink
+
+At a round trip of 176 ms and 15% loss, a receiver misses 2 to 3% of its audio without a row. At 30% it misses 20%, and its row says 1 to 4%. Only the receiver knows which repairs came after
+its deadline, because redundant copies replace many. `LateRepairsOnADownlinkDegradeItsReceiver` is expected to fail.

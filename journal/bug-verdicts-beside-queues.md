@@ -21,6 +21,11 @@ Rate control had kept the link itself from dropping, or the link had dropped onl
 **in its own direction**; before, anything in either direction sufficed. That found the second row. A downlink's drop may be from any relay, because a client
 carries its rate to the next one (4003144). A queue of 0.9 s also justifies `unreachable` in its direction (3009037, whose downlink delivered nothing of that relay for 1.2 s).
 
+Each test fails without its fix. Afterwards, none of 10,000 fresh seeds from 5,000,000 failed P7's check.
+
+An independent tester once saw `congestion` outlast a downlink's loss by 18 s. That run was not repeated. In 4003144 the client kept asking for 150 kbps after the loss had ended,
+so the relay still dropped video 1.6 s later, and a verdict is listed until 14 s after its last drop.
+
 **Rejected.**
 
 - No verdict for video that waits for feedback: the receiver does lose it.
@@ -29,5 +34,5 @@ carries its rate to the next one (4003144). A queue of 0.9 s also justifies `unr
 - A second loss window per client broke the limit of `MemoryStaysFlatUnderChurnWhileEveryFlowIsLossy` (32.9 of 32 MiB). One decaying sum replaces it, and an unused window is gone.
   That test's counters claimed more lost datagrams than expected ones, which no feedback frame can, and now count both.
 
-**Cost.** 48 bytes of statistics and 16 of estimator state per session, and a few instructions per datagram; not measured. A relay whose separate peer interface delays packets without dropping any is no longer `slow`
+**Cost.** About 64 bytes per session, and a few instructions per datagram; not measured. A relay whose separate peer interface delays packets without dropping any is no longer `slow`
 while it has nearby clients. Loss in about the first second after a relay's pause is not counted. A 0.4.0 relay still names the downlink.

@@ -10,6 +10,11 @@ namespace {
 // The number of datagrams that a loss ratio averages.
 constexpr float kLossWindow = 256;
 
+// Sets the wrapping `count` to `value`, and returns the increase.
+float advance_count(uint32_t& count, uint32_t value) {
+  return static_cast<float>(value - std::exchange(count, value));
+}
+
 }  // namespace
 
 void write_feedback_frame(const FeedbackFrame& frame, ByteWriter& writer) {
@@ -50,11 +55,9 @@ std::optional<FeedbackFrame> parse_feedback_frame(ByteView body) {
 }
 
 void PathEstimator::LossAverage::add_counters(const DirectionCounters& counters) {
-  const auto advance = [](uint32_t& count, uint32_t value) {
-    return static_cast<float>(value - std::exchange(count, value));
-  };
-  const float expected_count = advance(expected_count_, counters.expected_count);
-  const float missing_count = expected_count - advance(received_count_, counters.received_count);
+  const float expected_count = advance_count(expected_count_, counters.expected_count);
+  const float missing_count =
+      expected_count - advance_count(received_count_, counters.received_count);
   if (expected_count > 0 && std::exchange(excludes_loss_, false)) return;
   ratio_ = (ratio_ * kLossWindow + missing_count) / (kLossWindow + expected_count);
 }
@@ -99,6 +102,9 @@ FeedbackSample PathEstimator::read_frame(TimePoint arrival_time, TimePoint peer_
       .reports_mostly_loss = outbound.expected_count - previous.expected_count >
                              2 * (outbound.received_count - previous.received_count)};
   if ((frame.flags & kEchoFlag) != 0) {
+    sample.follows_mostly_loss =
+        advance_count(previous_expected_count_, statistics.inbound.expected_count) >
+        2 * advance_count(previous_received_count_, statistics.inbound.received_count);
     sample.outbound_delay = subtract_wire_times(
         frame.echoed_arrival_time - clock_offset_.value_or(0), frame.echoed_send_time);
     sample.rtt =

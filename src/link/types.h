@@ -164,6 +164,8 @@ struct FeedbackSample {
   bool is_peer_backlogged = false;
   // The peer misses most of the datagrams that it reports for the first time.
   bool reports_mostly_loss = false;
+  // This end misses most of the peer's datagrams since the previous sample with `rtt`.
+  bool follows_mostly_loss = false;
 };
 
 }  // namespace listcast::link

@@ -228,6 +228,10 @@ void RelayCore::forward_probe(TimePoint now, const PacketRun& run) {
   const std::optional<telemetry::ReceivedProbe> probe = telemetry_.receive_probe(
       now, get_stream_id(header), run.from, run.packets[0].get_payload(), run.header.sequence);
   if (!probe) return;
+  if (header.media_class == wire::MediaClass::kVideo) {
+    for (const wire::Receiver& receiver : header.receivers)
+      telemetry_.record_blocked_video(*probe, receiver.member);
+  }
   Network network{*this, now, header};
   const ListSplit split(header.receivers, self_, network, SuspectPolicy::kSwitch, run.from.relay);
   for (const wire::Receiver& receiver : split.get_local()) {

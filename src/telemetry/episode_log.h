@@ -48,6 +48,11 @@ class EpisodeLog {
     return entry == active_.end() ? nullptr : &entry->second.detail;
   }
 
+  // Counts those with keys from `first` to `last`.
+  size_t count_active(const Key& first, const Key& last) const {
+    return std::distance(active_.lower_bound(first), active_.upper_bound(last));
+  }
+
   void end_idle_episodes(TimePoint now) {
     std::erase_if(active_, [&](const auto& entry) {
       if (!is_idle(now, entry.second)) return false;

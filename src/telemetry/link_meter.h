@@ -98,6 +98,9 @@ class LinkMeter {
   bool has_inbound_gaps() const {
     return previous_.inbound.received_count < previous_.inbound.expected_count;
   }
+  bool has_outbound_gaps() const {
+    return previous_.outbound.received_count < previous_.outbound.expected_count;
+  }
   uint32_t get_restart_count() const { return restart_count_; }
   Duration get_rtt() const { return previous_.smoothed_rtt; }
   TimePoint get_echo_time() const { return previous_.latest_rtt_time; }

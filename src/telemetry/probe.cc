@@ -5,6 +5,8 @@ namespace {
 
 constexpr uint8_t kCountedFlag = 1;
 constexpr uint8_t kCongestionFlag = 4;
+// In the lost count of an OutageLoss.
+constexpr uint64_t kDownlinkOutageFlag = uint64_t{1} << 31;
 constexpr Duration kDelayUnit = 50us;
 constexpr Duration kAgeUnit = 100ms;
 // The size of a SenderReport shows which parts it has.
@@ -31,7 +33,10 @@ Bytes encode_sender_report(const SenderReport& report) {
                 (report.failover ? kClientFailoverSize : 0));
   ByteWriter writer(payload);
   if (report.outage_loss) {
-    write_loss_count(writer, report.outage_loss->count);
+    const auto [sent_count, lost_count] = report.outage_loss->count;
+    write_loss_count(
+        writer,
+        {sent_count, lost_count | (report.outage_loss->is_downlink ? kDownlinkOutageFlag : 0)});
     write_age(writer, report.outage_loss->age);
   }
   if (report.failover) {
@@ -47,6 +52,8 @@ SenderReport parse_sender_report(ByteView payload) {
   SenderReport report;
   if (reader.get_remaining_size() >= kOutageLossSize) {
     report.outage_loss = {read_loss_count(reader), reader.read<uint8_t>() * kAgeUnit};
+    report.outage_loss->is_downlink = (report.outage_loss->count.lost & kDownlinkOutageFlag) != 0;
+    report.outage_loss->count.lost &= ~kDownlinkOutageFlag;
     if (report.outage_loss->count.lost > report.outage_loss->count.sent) return {};
   }
   if (reader.get_remaining_size() >= kClientFailoverSize) {

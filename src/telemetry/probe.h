@@ -19,11 +19,14 @@ constexpr Duration get_probe_interval(bool is_video) {
   return is_video ? 1s : 2s;
 }
 
-// A track's packets over the loss window, and those that its sender has lost in uplink outages.
+// A track's packets over the loss window, and those that its sender has lost in outages of its
+// home link.
 struct OutageLoss {
   LossCount count;
   // The time since the end of the latest outage.
   Duration age{};
+  // Only the downlink was down. Video then waits for feedback and expires, and audio does not.
+  bool is_downlink = false;
 };
 
 // The sender has replaced its failed primary relay `from` by `to`, which answered `age` ago.

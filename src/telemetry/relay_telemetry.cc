@@ -26,6 +26,13 @@ void add_outage_loss(const OutageLoss& loss, ProbeBlock& block) {
   block.loss_age = std::min(block.loss_age, loss.age);
 }
 
+bool is_degraded(std::span<const HopMeasurement> hops) {
+  uint64_t lost_count = 0;
+  for (const HopMeasurement& hop : hops) lost_count += hop.residual.lost;
+  return lost_count >= kMinLostCount &&
+         compute_path_loss_ratio(hops, &HopMeasurement::residual) >= kDegradedLossRatio;
+}
+
 }  // namespace
 
 RelayTelemetry::RelayTelemetry(const TelemetryOptions& options)
@@ -62,7 +69,7 @@ std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const 
     return std::nullopt;
   }
 
-  const SenderReport report = from.is_client() ? parse_sender_report(payload) : SenderReport{};
+  SenderReport report = from.is_client() ? parse_sender_report(payload) : SenderReport{};
   if (const auto& failover = report.failover;
       failover && failover->to == options_.relay && failover->from != failover->to) {
     if (FailoverDetail* detail =
@@ -77,7 +84,9 @@ std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const 
     entry = paths_.emplace(std::pair(id, from.relay), std::make_unique<StreamPath>()).first;
   }
   StreamPath& path = *entry->second;
-  const ReceivedProbe probe{now, id, streams_.find_or_insert(id), &path};
+  ReceivedProbe probe{now, id, streams_.find_or_insert(id), &path};
+  if (report.outage_loss && report.outage_loss->is_downlink)
+    probe.blocked_video.swap(report.outage_loss);
   // The stream has been elsewhere, so drops since its last probe here are not recent.
   if (now - path.probe_time > kMaxProbeGap && !has_lost_probes(now, entry->first)) {
     path.previous.reset();
@@ -213,15 +222,35 @@ void RelayTelemetry::consume_probe(const ReceivedProbe& probe, MemberId receiver
   probe.path->receivers.push_back(receiver);
 
   const PathHops hops = list_path_hops(probe.time, probe.stream, *probe.path, receiver);
-  const double loss_ratio = compute_path_loss_ratio(hops, &HopMeasurement::residual);
-  uint64_t lost_count = 0;
-  for (const HopMeasurement& hop : hops) lost_count += hop.residual.lost;
-  if (loss_ratio < kDegradedLossRatio || lost_count < kMinLostCount) return;
+  if (!is_degraded(hops)) return;
 
   const Hop& client = hops.back().hop.peer;
   const std::lock_guard lock(shared_->mutex);
   Duration loss_age = attribution_.get_downlink_loss_age(probe.time, client);
   for (const ProbeBlock& block : probe.path->blocks) loss_age = std::min(loss_age, block.loss_age);
+  extend_degradation(probe, receiver, hops, loss_age);
+}
+
+void RelayTelemetry::record_blocked_video(const ReceivedProbe& probe, MemberId receiver) {
+  if (!probe.blocked_video) return;
+  const auto get_hop = [&](MemberId member) { return Hop::for_client(probe.stream.call, member); };
+  const Hop sender = get_hop(probe.stream.sender);
+  const LossCount& count = probe.blocked_video->count;
+  const PathHops hops{HopMeasurement{{HopType::kDownlink, options_.relay, sender}, count, count}};
+  // A sender may list any member ids, and must not fill the log with them.
+  const bool has_room =
+      degradations_.find_active(get_hop(receiver)) != nullptr ||
+      degradations_.count_active(get_hop({}), get_hop(MemberId{UINT32_MAX})) < kMaxCallSize;
+  const std::lock_guard lock(shared_->mutex);
+  if (has_room && is_degraded(hops) && attribution_.get_meter(sender).has_outbound_gaps()) {
+    extend_degradation(probe, receiver, hops, probe.blocked_video->age);
+  }
+}
+
+void RelayTelemetry::extend_degradation(const ReceivedProbe& probe, MemberId receiver,
+                                        const PathHops& hops, Duration loss_age) {
+  const double loss_ratio = compute_path_loss_ratio(hops, &HopMeasurement::residual);
+  const Hop client = Hop::for_client(probe.stream.call, receiver);
   const TimePoint loss_time = probe.time - loss_age;
   DegradationDetail* detail =
       degradations_.extend_episode(probe.time, client, {loss_time, loss_time});

@@ -58,6 +58,8 @@ struct ReceivedProbe {
   StreamId stream;
   StreamCounters* counters = nullptr;
   StreamPath* path = nullptr;
+  // What an outage of the downlink to the sender has taken, if the track is video.
+  std::optional<OutageLoss> blocked_video;
 };
 
 // The counters and traces of one relay thread, and the verdicts of its relay. Sans-I/O, in bounded
@@ -139,6 +141,9 @@ class RelayTelemetry {
   ByteView extend_probe(const ReceivedProbe& probe, RelayId to);
   // Ends the probe's path at the local attachment of `receiver`. It is not sent to the client.
   void consume_probe(const ReceivedProbe& probe, MemberId receiver);
+  // For each receiver of a video probe. No path has the sender's downlink, so the sender's relay
+  // lists the receivers that ReceivedProbe::blocked_video degrades.
+  void record_blocked_video(const ReceivedProbe& probe, MemberId receiver);
 
   // See LinkSample.
   void sample_link(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
@@ -201,6 +206,8 @@ class RelayTelemetry {
   ProbeBlock measure_stream(const ReceivedProbe& probe, const Hop& from,
                             const BranchCounters& upstream,
                             const std::optional<OutageLoss>& outage_loss, bool is_only_path);
+  void extend_degradation(const ReceivedProbe& probe, MemberId receiver, const PathHops& hops,
+                          Duration loss_age);
   PathHops list_path_hops(TimePoint now, const StreamId& stream, const StreamPath& path,
                           MemberId receiver) const;
 

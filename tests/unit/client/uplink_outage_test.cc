@@ -32,11 +32,11 @@ class UplinkOutageTest : public CallFixture {
     return double(count) / (50 * telemetry::kWindowSeconds);
   }
 
-  double get_degraded_ratio() {
+  double get_degraded_ratio(telemetry::HopType type = telemetry::HopType::kUplink) {
     double ratio = 0;
     for (const Relay& relay : relays_) {
       for (const auto& row : relay.core->get_telemetry().take_snapshot(now(), {}).degradations) {
-        EXPECT_EQ(row.detail.worst_hop.type, telemetry::HopType::kUplink);
+        EXPECT_EQ(row.detail.worst_hop.type, type);
         ratio = std::max(ratio, row.detail.loss_ratio);
       }
     }
@@ -192,7 +192,14 @@ TEST_P(UplinkOutageTest, VideoThatASendersDeadDownlinkStopsDegradesItsReceiver) 
   sender_->downlink.loss_ratio = 0;
   run_for(5s);
   ASSERT_LT(summarize_flow(*sender_, *receiver_, kVideo).delivery_ratio, 0.5);
-  testing::expect_known_issue([&] { EXPECT_GT(get_degraded_ratio(), 0.1); });
+  EXPECT_GT(get_degraded_ratio(telemetry::HopType::kDownlink), 0.1);
+  EXPECT_LT(get_degraded_ratio(telemetry::HopType::kDownlink), 0.4);
+}
+
+TEST_P(UplinkOutageTest, VideoThatOutlastsAShortOutageOfTheSendersDownlinkIsNoLoss) {
+  start_flow(0ms, {1.5e6});
+  interrupt_links({&sender_->downlink}, 700ms);
+  expect_no_loss();
 }
 
 TEST_P(UplinkOutageTest, OutageUnderTheRepairTimeoutDegradesADistantSendersReceiver) {
@@ -200,7 +207,25 @@ TEST_P(UplinkOutageTest, OutageUnderTheRepairTimeoutDegradesADistantSendersRecei
   interrupt_links({&sender_->uplink}, 650ms);
   run_for(5s);
   ASSERT_GT(get_missed_ratio(), 0.03);
-  testing::expect_known_issue([&] { EXPECT_GT(get_degraded_ratio(), 0); });
+  EXPECT_NEAR(get_degraded_ratio(), get_missed_ratio(), 0.01);
+}
+
+TEST_P(UplinkOutageTest, RepairedOutageOfADistantSenderIsNoLoss) {
+  start_flow(80ms);
+  interrupt_links({&sender_->uplink}, 500ms);
+  expect_no_loss();
+}
+
+TEST_P(UplinkOutageTest, LateRepairsOnADownlinkDegradeItsReceiver) {
+  start_flow();
+  receiver_->uplink.added_delay = receiver_->downlink.added_delay = 80ms;
+  run_for(25s);
+  receiver_->downlink.loss_ratio = 0.3;
+  run_for(12s);
+  ASSERT_GT(get_missed_ratio(), 0.1);
+  testing::expect_known_issue([&] {
+    EXPECT_GT(get_degraded_ratio(telemetry::HopType::kDownlink), get_missed_ratio() / 2);
+  });
 }
 
 }  // namespace

@@ -521,6 +521,18 @@ TEST_F(OutageTest, DistantNeighborGetsTheTimeOfOneRetry) {
   EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(dead_link));
 }
 
+TEST_F(RelayTelemetryTest, SendersReportOfItsDownlinkNeedsGapsAndDegradesAtMostOneCall) {
+  const Bytes report = encode_sender_report({OutageLoss{.count = {100, 50}, .is_downlink = true}});
+  for (const uint64_t lost_count : {0, 10}) {
+    run_rounds(2, [&] { sample_traffic(kClient, 0, lost_count); });
+    const auto probe =
+        telemetry.receive_probe(now, {kClient.call, kClient.member}, kClient, report);
+    for (uint32_t member = 2; probe && member < 100; ++member)
+      telemetry.record_blocked_video(*probe, MemberId{member});
+    EXPECT_EQ(telemetry.take_snapshot(now).degradations.size(), lost_count > 0 ? kMaxCallSize : 0);
+  }
+}
+
 TEST_F(RelayTelemetryTest, GapsDuringALongBacklogAreNoEvidenceAgainstAnUplink) {
   run_rounds(6, [&] {
     telemetry.note_misdirected_datagram(800ms);
