@@ -129,8 +129,14 @@ Demand allocate_downlink(TimePoint now, TimePoint receive_time, const PeerTable&
   }
 
   for (auto& [priority, choices] : choices_by_priority) {
-    // Video that is flowing keeps its share, because every switch costs a keyframe.
-    std::ranges::stable_sort(choices, std::greater{}, &LayerChoice::current_count);
+    // Video that is flowing keeps its share, because every switch costs a keyframe. A source that
+    // pauses was admitted at its lowest rate, so it yields first.
+    std::ranges::stable_sort(choices, std::greater{}, [&](const LayerChoice& choice) {
+      const auto pause_count = std::ranges::count(peers.get_peer(choice.slot).remote_state.pauses(),
+                                                  uint32_t{choice.layers.front().track_id},
+                                                  &proto::TrackPause::track_id);
+      return std::pair(choice.current_count, pause_count == 0);
+    });
     if (capacity) request_video_limits(now, peers, choices, budget);
     budget = fit_layers(choices, std::max(budget, 0.0));
     for (const LayerChoice& choice : choices) {

@@ -257,9 +257,10 @@ TEST_P(DistantKeyframeTest, SlideThatFollowsARelayFailureArrivesWithinOneSecond)
 
 TEST_P(KeyframeTest, SlideShowAboveTheDownlinkIsDeclinedUntilItEnds) {
   audio_track_id_ = get_presenter().core.publish_track(now(), {TrackKind::kAudio}).track_id;
-  get_viewer().downlink = {.bits_per_second = 1e6, .queue_limit = 100ms};
-  Participant& camera = add_participant(0);
-  camera.core.join(now());
+  Participant& camera = get_viewer();
+  Participant& viewer = add_participant(1);
+  viewer.downlink = {.bits_per_second = 1e6, .queue_limit = 100ms};
+  viewer.core.join(now());
   run_source(1s);
   camera.start_media({500e3});
   run_source(5s);
@@ -270,11 +271,11 @@ TEST_P(KeyframeTest, SlideShowAboveTheDownlinkIsDeclinedUntilItEnds) {
     send_frame(true, keyframe_packet_count_);
     run_source(2500ms);
   }
-  const FlowSummary video = summarize_flow(camera, get_viewer(), kVideo);
+  const FlowSummary video = summarize_flow(camera, viewer, kVideo);
   EXPECT_EQ(video.delivery_ratio, 1);
   EXPECT_LT(video.delay_p99, 800ms);
   run_source(20s);
-  expect_current_picture(get_viewer());
+  expect_current_picture(viewer);
 }
 
 TEST_P(KeyframeTest, KeyframeTakesTwoSecondsOnTheDownlink) {
