@@ -115,6 +115,7 @@ void Recovery::handle_copy_chunk(NodeIndex sender, Shard& shard, const proto::Co
   store_.observe_counter(chunk.counter());
   shard.promised_counter = std::max(shard.promised_counter, chunk.counter());
   adopt_copy_chunk(store_, shard, chunk);
+  if (chunk.is_recovered()) merge_copy_chunk(copy->recovered_content, shard, chunk);
   if (!chunk.entries().empty()) transfer->after_name = chunk.entries().rbegin()->call_name();
   transfer->timeout = kNever;
   transfer->is_complete = chunk.is_last();
@@ -151,7 +152,11 @@ void Recovery::resume_transfers(ShardCopy& copy) {
 void Recovery::handle_timeout() {
   if (deadline_ > context_.now) return;
   copies_.remove_if([&](const ShardCopy& copy) {
-    if (!has_current_copies(copy)) {
+    if (has_recovered_majority(copy)) {
+      // The disk may have higher ballots, of a history that a restore of all nodes has abandoned.
+      if (!is_any_source(copy.shard->handover))
+        store_.replace_content(*copy.shard, copy.recovered_content);
+    } else if (!has_current_copies(copy)) {
       if (!has_all_copies(copy)) return false;
       record_possible_restore(*copy.shard);
     }
@@ -209,20 +214,24 @@ void Recovery::request_chunk(const Shard& shard, Transfer& transfer) {
   transfer.timeout = context_.now + network_.get_retransmission_timeout(transfer.donor);
 }
 
+bool Recovery::has_recovered_majority(const ShardCopy& copy) {
+  const size_t recovered_count = std::ranges::count_if(copy.transfers, [](const auto& transfer) {
+    return transfer.is_complete && transfer.is_donor_recovered;
+  });
+  return recovered_count >= copy.shard->get_quorum_size();
+}
+
 bool Recovery::has_current_copies(const ShardCopy& copy) const {
   const Shard& shard = *copy.shard;
-  size_t recovered_count = 0;
   std::map<std::string, const proto::Handover*> donors = {
       {context_.options.node_name, &shard.handover}};
   for (const Transfer& transfer : copy.transfers) {
-    recovered_count += transfer.is_complete && transfer.is_donor_recovered ? 1 : 0;
     if (transfer.is_complete)
       donors[context_.placement.node_names[transfer.donor]] = &transfer.donor_handover;
   }
   const size_t source_count =
       std::ranges::count_if(donors, [](const auto& donor) { return donor.second->is_source(); });
-  return recovered_count >= shard.get_quorum_size() || source_count > copy.previous_size / 2 ||
-         covers_reversal(shard, donors);
+  return source_count > copy.previous_size / 2 || covers_reversal(shard, donors);
 }
 
 bool Recovery::has_all_copies(const ShardCopy& copy) const {

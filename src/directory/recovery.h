@@ -55,6 +55,8 @@ class Recovery {
     size_t previous_size = 0;
     // Whether this node or a donor is settled, so that the leaving replicas are not needed.
     bool is_settled = false;
+    // What recovered donors have sent.
+    ShardContent recovered_content;
   };
 
   // Limits the chunks in flight from one donor by additive increase and multiplicative decrease,
@@ -69,6 +71,7 @@ class Recovery {
   // Restarts all transfers if one is suspended and the other donors are too few.
   void resume_transfers(ShardCopy& copy);
   void request_chunk(const Shard& shard, Transfer& transfer);
+  static bool has_recovered_majority(const ShardCopy& copy);
   // Whether the complete copies of donors that have lost nothing hold every saved change.
   bool has_current_copies(const ShardCopy& copy) const;
   bool has_all_copies(const ShardCopy& copy) const;

@@ -253,6 +253,22 @@ void RegisterStore::raise_purge_floor(Shard& shard, uint64_t purge_floor) {
   }
 }
 
+void RegisterStore::replace_content(Shard& shard, const ShardContent& content) {
+  for (auto& [call_name, entry] : shard.registers) {
+    const auto value = content.values.find(call_name);
+    if (!entry.value || (value != content.values.end() && value->second.first == entry.accepted))
+      continue;
+    entry.accepted = {};
+    entry.commit = nullptr;
+    replace_value(context_, entry, nullptr);
+    mark_dirty(shard, call_name);
+  }
+  shard.purge_floor = content.purge_floor;
+  mark_shard_dirty(shard);
+  for (const auto& [call_name, value] : content.values)
+    adopt_value(shard, call_name, value.first, value.second);
+}
+
 void RegisterStore::observe_restore(Shard& shard, uint64_t counter, int64_t time_ms) {
   if (counter <= shard.restore_counter && time_ms <= shard.restore_time_ms) return;
   shard.restore_counter = std::max(shard.restore_counter, counter);

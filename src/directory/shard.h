@@ -85,6 +85,12 @@ struct Register {
   uint64_t get_committed_version() const { return commit ? commit->value->version() : 0; }
 };
 
+// The accepted values of a shard, by call name.
+struct ShardContent {
+  std::map<std::string, std::pair<Ballot, ValuePointer>> values;
+  uint64_t purge_floor = 0;
+};
+
 struct Shard {
   uint32_t index = 0;
   // The shard's replicas, in the same order on every node. An index into it is a slot.

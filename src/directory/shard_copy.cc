@@ -64,4 +64,19 @@ void adopt_copy_chunk(RegisterStore& store, Shard& shard, const proto::CopyChunk
   }
 }
 
+void merge_copy_chunk(ShardContent& content, Shard& shard, const proto::CopyChunk& chunk) {
+  content.purge_floor = std::max(content.purge_floor, chunk.purge_floor());
+  for (const proto::CopyChunk::Entry& entry : chunk.entries()) {
+    const Ballot ballot = Ballot::decode(entry.accepted());
+    auto& latest = content.values[entry.call_name()];
+    if (ballot <= latest.first) continue;
+    const Register* known = shard.find_register(entry.call_name());
+    if (ValuePointer value = known != nullptr && known->accepted == ballot
+                                 ? known->value
+                                 : parse_value(entry.value())) {
+      latest = {ballot, std::move(value)};
+    }
+  }
+}
+
 }  // namespace listcast::directory

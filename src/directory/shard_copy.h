@@ -14,5 +14,7 @@ proto::CopyChunk build_copy_chunk(const Shard& shard, const proto::CopyRequest& 
 
 // Adopts the chunk's purge floor, and its values where they are later than the shard's.
 void adopt_copy_chunk(RegisterStore& store, Shard& shard, const proto::CopyChunk& chunk);
+// Merges `chunk` into `content`, which shares the values that `shard` has too.
+void merge_copy_chunk(ShardContent& content, Shard& shard, const proto::CopyChunk& chunk);
 
 }  // namespace listcast::directory

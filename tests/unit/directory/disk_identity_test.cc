@@ -162,6 +162,40 @@ TEST_F(DiskIdentityTest, BackupOfAnEarlierReleaseFromBeforeARebuildIsNotMerged) 
   check_only_new_call_exists();
 }
 
+class AbandonedBackupTest : public DiskIdentityTest {
+ protected:
+  // Returns a backup of node 0 with high ballots, and restores all nodes from earlier backups.
+  StoredState abandon_backup() {
+    start_cluster();
+    const std::vector<StoredState> backups = copy_disks();
+    for (int count = 0; count < 3; ++count) restore_disks(copy_disks());
+    save_join("old");
+    save_join("old", "other");
+    StoredState backup = copy_disks()[0];
+    restore_disks(backups);
+    save_join("new");
+    return backup;
+  }
+};
+
+TEST_F(AbandonedBackupTest, ReplacesNoChangeOfARecoveredMajority) {
+  StoredState backup = abandon_backup();
+  // As if the peers had only restarted.
+  proto::StoredNode node = parse_stored_node(backup);
+  node.clear_peers();
+  backup.entries["node"] = node.SerializeAsString();
+  restore_disk(0, backup);
+  check_only_new_call_exists();
+}
+
+// The backup has seen later epochs of its peers, which take that for their own rollback.
+TEST_F(AbandonedBackupTest, KnownIssueAbandonedBackupWithLaterEpochsIsMerged) {
+  restore_disk(0, abandon_backup());
+  run_for(5s);
+  const std::vector<std::string> identities = read_identities(0);
+  testing::expect_known_issue([&] { EXPECT_THAT(identities, ElementsAre("new")); });
+}
+
 TEST_F(DiskIdentityTest, ForeignBackupIsNotMergedWhenAllMachinesReboot) {
   const StoredState backup = rebuild_directory();
   for (size_t node = 0; node < nodes.size(); ++node) cut_power(node);
