@@ -11,5 +11,8 @@ Across an upgrade, b had been archived until [disks could prove their origin](bu
 
 **Cost.** One map entry per call during a recovery.
 
-**Open.** `--case=rollback` still fails, and so does `KnownIssueAbandonedBackupWithLaterEpochsIsMerged`. In that test, b has seen later epochs of its peers. They take that for their own rollback, and all three merge their disks.
+**A second cause (`--case=rollback`).** Both upgrades gave the peers the epoch 1, with different lineages, which they took for their own rollback. Ignoring only an unrecovered node's report still lost 14 of 20 calls, once its first shard had recovered. A disk that is not current now forgets that epoch
+(`BackupOfAnEarlierUpgradeRollsBackNoPeer`). Such a witness exposes a former 0.4.0 machine only by its list of ended lineages, as in 0.4.0.
+
+**Open.** In `KnownIssueAbandonedBackupWithLaterEpochsIsMerged`, b has seen later epochs of its peers. They take that for their own rollback, and all three merge their disks.
 Not tried: ignoring the epochs that an unrecovered node reports. A rebooted witness would then no longer expose [a former machine](bug-former-machine.md).

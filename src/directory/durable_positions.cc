@@ -35,6 +35,10 @@ void DurablePositions::start_batch(bool changes_register, proto::StoredNode& nod
 void DurablePositions::start_lineage() {
   lineage_id_ = context_.random() | 1;
   epoch_ = 0;
+  // That epoch orders no lineages, and a backup may have seen it in an earlier upgrade.
+  for (proto::SeenPosition& seen : seen_positions_) {
+    if (seen.latest_epoch() == kUpgradeEpoch) seen.clear_latest_epoch();
+  }
 }
 
 void DurablePositions::observe_lineage(NodeIndex node, uint64_t lineage_id) {

@@ -6,6 +6,9 @@
 
 namespace listcast::directory {
 
+// The epoch of every lineage that began before release 0.5.0.
+inline constexpr uint64_t kUpgradeEpoch = 1;
+
 // A node's durable position counts its synced batches that changed a register. Peers remember the
 // highest that they have seen, which reveals a rollback that also restored the restart marker.
 //

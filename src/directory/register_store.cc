@@ -79,7 +79,7 @@ void RegisterStore::load_state(const StoredState& state) {
     shard->is_recovered &= is_current;
     if (!is_current) revoke_sources(shard->handover);
     // Releases before 0.5.0 stored no epoch.
-    if (shard->is_recovered) positions_.assign_epoch(1);
+    if (shard->is_recovered) positions_.assign_epoch(kUpgradeEpoch);
     const std::vector<std::string>& names = placement.shard_names[shard->index];
     if (names != previous_names[shard->index])
       start_handover(*shard, context_.options.node_name, previous_names[shard->index], names);

@@ -188,6 +188,25 @@ TEST_F(AbandonedBackupTest, ReplacesNoChangeOfARecoveredMajority) {
   check_only_new_call_exists();
 }
 
+TEST_F(AbandonedBackupTest, BackupOfAnEarlierUpgradeRollsBackNoPeer) {
+  StoredState backup = abandon_backup();
+  proto::StoredNode node = parse_stored_node(backup);
+  for (auto& peer : *node.mutable_peers()) peer.mutable_seen_position()->set_latest_epoch(1);
+  backup.entries["node"] = node.SerializeAsString();
+  kill_node(0);
+  for (const size_t index : {1, 2}) {
+    kill_node(index);
+    node = parse_stored_node(nodes[index].disk);
+    node.clear_lineage_epoch();
+    node.clear_peers();
+    nodes[index].disk.entries["node"] = node.SerializeAsString();
+    start_node(index);
+  }
+  run_for(1s);
+  restore_disk(0, backup);
+  check_only_new_call_exists();
+}
+
 // The backup has seen later epochs of its peers, which take that for their own rollback.
 TEST_F(AbandonedBackupTest, KnownIssueAbandonedBackupWithLaterEpochsIsMerged) {
   restore_disk(0, abandon_backup());
