@@ -291,7 +291,7 @@ void BrowserSession::handle_request(TimePoint /*now*/, const AnswerAppliedReques
 
 void BrowserSession::handle_request(TimePoint now, const StateRequest& request) {
   require_state({State::kActive});
-  if (local_tracks_.set_muted_labels(request.muted_labels))
+  if (local_tracks_.set_muted_labels(now, request.muted_labels))
     local_tracks_.update_tracks(now, client_->core);
   client_->member.apply_state(now, request);
 }

@@ -31,6 +31,8 @@ void CallMember::send_media(TimePoint now, uint8_t track_id, ByteView payload, P
   if (core_.send(now, track_id, payload, flags).error == ErrorCode::kOk) {
     speaker_detector_.add_packet(now, member_id_, payload);
   }
+  // At a low rate, one unsent frame would count as a backlog when the next one begins.
+  if (flags.is_end_of_frame) core_.flush(now);
 }
 
 void CallMember::apply_state(TimePoint now, const StateRequest& state) {

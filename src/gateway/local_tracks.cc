@@ -40,6 +40,17 @@ void LocalTracks::check_publications(const Publications& publications) {
                                    kMaxTracksPerMember));
 }
 
+bool LocalTracks::set_muted_labels(TimePoint now, const std::set<std::string>& labels) {
+  if (publications_ && muted_labels_) {
+    for (const auto& [track_id, layer] : layers_) {
+      const std::string& label = publications_->at(layer.mid).label;
+      if (muted_labels_->contains(label) && !labels.contains(label))
+        connection_.request_keyframe(now, layer.mid, layer.index);
+    }
+  }
+  return std::exchange(muted_labels_, labels) != labels;
+}
+
 void LocalTracks::update_tracks(TimePoint now, client::ClientCore& core) {
   if (!publications_) return;
   const Publications& publications = *publications_;

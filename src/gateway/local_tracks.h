@@ -17,16 +17,15 @@ class LocalTracks {
   // Any 16 labels of this size fit kMaxTotalTrackLabelBytes.
   static constexpr size_t kMaxLabelBytes = 64;
 
-  explicit LocalTracks(const webrtc::PeerConnection& connection) : connection_(connection) {}
+  explicit LocalTracks(webrtc::PeerConnection& connection) : connection_(connection) {}
 
   // Throws SignalingError unless a client can publish them all.
   static void check_publications(const Publications& publications);
 
   void set_publications(Publications publications) { publications_ = std::move(publications); }
-  // Returns whether they have changed.
-  bool set_muted_labels(const std::set<std::string>& labels) {
-    return std::exchange(muted_labels_, labels) != labels;
-  }
+  // Returns whether they have changed. Requests a keyframe of each video that is no longer muted,
+  // because a static source sends none by itself.
+  bool set_muted_labels(TimePoint now, const std::set<std::string>& labels);
   // Publishes, mutes and unpublishes tracks. Those that `core` has inherited keep their ids.
   void update_tracks(TimePoint now, client::ClientCore& core);
 
@@ -35,7 +34,7 @@ class LocalTracks {
   const Layer* find_layer(uint8_t track_id) const;
 
  private:
-  const webrtc::PeerConnection& connection_;
+  webrtc::PeerConnection& connection_;
   // Absent before the first offer.
   std::optional<Publications> publications_;
   // Absent before the first state.

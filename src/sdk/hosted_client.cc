@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <cxxabi.h>
 #include <fmt/format.h>
+#include <pthread.h>
 
 #include "io/clock.h"
 #include "sdk/callback_wait.h"
@@ -13,6 +14,9 @@ namespace {
 constexpr size_t kMaxTrackedRequestCount = 64;
 
 thread_local bool is_thread_in_callback = false;
+// The callback that a forked child inherits belongs to an inert context.
+[[maybe_unused]] const int kForkHandlerResult =
+    pthread_atfork(nullptr, nullptr, [] { is_thread_in_callback = false; });
 
 // Runs `function`, and returns the message of its exception, if any.
 template <typename Function>

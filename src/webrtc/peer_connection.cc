@@ -251,6 +251,7 @@ void PeerConnection::send_requests_and_reports() {
   if (is_report_due) {
     report_time_ = now_ + (is_connected() ? kReportInterval : kHandshakePollInterval);
     transport_.handle_timeout();
+    for (const auto& [source, sender] : senders_) sender.stream->repair_last_packet(now_);
   }
   request_time_ = kNever;
   for (auto& [mid, receiver] : receivers_) {

@@ -57,6 +57,8 @@ bool ReceiveStream::handle_packet(TimePoint now, rtp::Packet packet) {
     missing_packets_.clear();
   }
   track_sequence(now, packet.sequence, is_retransmission);
+  // The sequencer would take a copy with an old timestamp for a restart of the encoder.
+  if (is_retransmission && !translator_.get_sequencer().is_awaited(packet.sequence)) return true;
   for (const rtp::Packet& redundant : redundant_packets) {
     if (redundant.payload_type == format_.payload_type &&
         translator_.get_sequencer().is_awaited(redundant.sequence)) {

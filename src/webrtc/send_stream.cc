@@ -180,6 +180,15 @@ void SendStream::repair_packet(TimePoint now, uint16_t sequence) {
     needs_keyframe_ = true;
 }
 
+void SendStream::repair_last_packet(TimePoint now) {
+  if (history_.empty()) return;
+  const OutgoingPacket& packet = *history_.back().packet;
+  if (packet.has_transport_sequence && packet.status != OutgoingPacket::Status::kArrived &&
+      packet.send_time <= now - kIdleTimeout - downlink_.get_round_trip_time()) {
+    repair_packet(now, packet.sequence);
+  }
+}
+
 bool SendStream::retransmit_packet(TimePoint now, HistoryEntry& entry) {
   using enum OutgoingPacket::Status;
   for (const OutgoingPacket* copy = entry.last_retransmission.get(); copy != nullptr;

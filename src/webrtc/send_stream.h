@@ -28,6 +28,8 @@ class SendStream {
   void handle_gap(const Gap& gap) { translator_.handle_gap(gap); }
   // Retransmits a video packet or, if it cannot, drops video up to the next keyframe.
   void repair_packet(TimePoint now, uint16_t sequence);
+  // The same for the newest packet if its feedback is overdue: no later packet reveals its loss.
+  void repair_last_packet(TimePoint now);
   // Returns whether the sender should be asked now. The browser repeats its request.
   bool admit_keyframe_request(TimePoint now);
   // The same for a video that lacks a keyframe while its source is silent, as a static screen is.

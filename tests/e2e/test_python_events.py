@@ -4,13 +4,14 @@ import contextlib
 import gc
 import itertools
 import os
+import queue
 import subprocess
 import sys
 import threading
 import time
 import weakref
 from types import FrameType
-from typing import Any, Iterator
+from typing import Any, Callable, Iterator
 
 import listcast
 import pytest
@@ -365,6 +366,48 @@ def test_deleting_a_client_leaves_the_call(cluster: Cluster, context: listcast.C
     gc.collect()
     assert reference() is None
     wait_until(lambda: list(ann.get_roster().members) == ["ann"])
+
+
+def run_in_handler(cluster: Cluster, context: listcast.Context, function: Callable[[], Any]) -> Any:
+    """Returns the result of `function`, which a client's first event calls."""
+    functions = [function]
+    results: queue.Queue[Any] = queue.Queue()
+
+    def handle_event(*_: Any) -> None:
+        if functions:
+            results.put(functions.pop()())
+
+    token = cluster.create_token(function.__name__, "ann")
+    listcast.Client(context, token, on_event=handle_event).join()
+    return results.get(timeout=2 * TIMEOUT_SECONDS)
+
+
+def test_child_that_a_handler_forks_can_wait(cluster: Cluster, context: listcast.Context) -> None:
+    token = cluster.create_token("child", "bob")
+
+    def join_in_child() -> int:
+        if process_id := os.fork():
+            return os.waitpid(process_id, 0)[1]
+        try:
+            client = listcast.Client(listcast.Context(cluster.cluster_file), token)
+            client.join().wait(TIMEOUT_SECONDS)
+            os._exit(0)
+        finally:
+            os._exit(1)
+
+    assert run_in_handler(cluster, context, join_in_child) == 0
+
+
+@pytest.mark.xfail(reason="it inherits the SDK thread's signal mask", raises=AssertionError)
+def test_child_that_a_handler_starts_can_be_terminated(
+    cluster: Cluster, context: listcast.Context
+) -> None:
+    def terminate_child() -> int:
+        with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as child:
+            child.terminate()
+        return child.returncode
+
+    assert run_in_handler(cluster, context, terminate_child) < 0
 
 
 def test_refused_source_filter_keeps_queued_packets(

@@ -410,6 +410,50 @@ TEST_F(PeerConnectionTest, StaticSourceIsAskedForTheKeyframeThatPrecededTheSubsc
   EXPECT_EQ(count_requests(60s), 0);
 }
 
+// Chromium probes its uplink with such copies.
+TEST_F(PeerConnectionTest, RetransmissionOfAnOldPacketIsNoRestart) {
+  start_publishing({&vp8, 96, kRtxType});
+  for (uint16_t sequence = 1; sequence <= 9; ++sequence, now += 1s)
+    send_media({true, 96, sequence, sequence * 90'000U, 1, {}, {}, kKeyframe});
+  send_media({true, kRtxType, 1, 90'000, 2, {}, {}, Bytes{0, 1, 0x10, 0}});
+  run_for(1s);
+  EXPECT_EQ(track_payloads.size(), 9);
+}
+
+TEST_F(PeerConnectionTest, LastPacketOfAStaticSourceIsRepeatedUntilFeedbackReportsIt) {
+  start_subscription({&vp8, 96, kRtxType});
+  for (const int loss_count : {0, 1, 3}) {
+    deliver_packet(vp8, kKeyframe);
+    int packet_count = 0;
+    for (int step = 0; step < 50; ++step, now += 100ms) {
+      for (const Bytes& packet : receive_packets()) {
+        if (++packet_count <= loss_count) continue;
+        record_arrival(parse_media(packet));
+        send_feedback();
+      }
+    }
+    EXPECT_EQ(packet_count, loss_count + 1);
+    EXPECT_FALSE(connection.admit_idle_keyframe_request(now, kSource));
+  }
+  deliver_packet(vp8, kDeltaFrame);
+  run_for(4s);
+  EXPECT_TRUE(connection.admit_idle_keyframe_request(now, kSource));
+}
+
+// Chromium sends a PLI 3 s after its last frame.
+TEST_F(PeerConnectionTest, ReceiverOfAStaticSourceCausesNoKeyframeLoop) {
+  start_subscription({&vp8, 96, kRtxType});
+  for (int index = 0; index < 10 && std::cmp_equal(index, keyframe_request_count); ++index) {
+    deliver_packet(vp8, kKeyframe);
+    const Bytes packet = receive_packets().at(0);
+    record_arrival(parse_media(packet));
+    send_feedback();
+    run_for(3s);
+    send_packet(rtp::RtcpWriter(1, "").add_picture_loss(parse_media(packet).ssrc).get_datagram());
+  }
+  testing::expect_known_issue([&] { EXPECT_LE(keyframe_request_count, 2); });
+}
+
 TEST_F(PeerConnectionTest, BrowserThatAcceptsNoDuplicatesGetsEachAudioFrameOnce) {
   const Offer offer = make_offer({&opus, 111});
   connect(offer);

@@ -1,0 +1,65 @@
+// A browser's video on its way from a gateway into a call.
+#include "gateway/call_member.h"
+#include "tests/unit/client/call_fixture.h"
+#include "tests/unit/webrtc/browser_stub.h"
+
+namespace listcast::gateway {
+namespace {
+
+class PublicationTest : public client::CallFixture, public CallMember::Handler {
+ protected:
+  PublicationTest() {
+    add_participants(2, 2);
+    join_all();
+    const rtp::Codec* codec = rtp::find_codec("vp8");
+    const webrtc::Offer offer{.sections = {{.mid = "0", .formats = {{codec, 96}}, .ssrcs = {1}}}};
+    browser_.connect(offer);
+    browser_.apply_offer(offer, {"0"});
+    tracks_.set_publications({{"0", {.label = "screen", .codec = codec}}});
+    tracks_.update_tracks(now(), participants_[0].core);
+    run_for(1s);
+  }
+
+  size_t count_keyframe_requests() {
+    size_t count = 0;
+    for (const Bytes& packet : browser_.receive_packets())
+      count += rtp::parse_rtcp(packet).value_or(rtp::RtcpContent{}).keyframe_request_ssrcs.size();
+    return count;
+  }
+
+  void send_message(const nlohmann::json&) override {}
+  bool is_backlogged() const override { return false; }
+  void handle_joined() override {}
+  void handle_left() override {}
+  void handle_state(const std::string&) override {}
+  void send_error(const SignalingError&, std::string_view, bool) override {}
+
+  webrtc::BrowserStub browser_;
+  LocalTracks tracks_{browser_.connection};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, PublicationTest, ::testing::Values(1));
+
+TEST_P(PublicationTest, OnlyAnUnmuteRequestsAKeyframe) {
+  browser_.send_packet(rtp::encode_packet({true, 96, 1, 0, 1, {}, {}, Bytes{0x10, 0}}));
+  for (const std::set<std::string>& labels :
+       std::vector<std::set<std::string>>{{}, {"microphone"}, {}, {"screen"}, {"screen"}}) {
+    tracks_.set_muted_labels(browser_.now, labels);
+    EXPECT_EQ(count_keyframe_requests(), 0);
+  }
+  tracks_.set_muted_labels(browser_.now, {});
+  EXPECT_EQ(count_keyframe_requests(), 1);
+}
+
+TEST_P(PublicationTest, SenderReportBehindAFrameOfASlowSourceDiscardsNothing) {
+  client::Participant& sender = participants_[0];
+  CallMember member(sender.core, "", browser_.connection, tracks_, *this);
+  for (int index = 0; index < 20; ++index) {
+    member.send_media(now(), 0, Bytes(300), {index == 0, true});
+    if (index >= 10) member.send_media(now(), 0, Bytes(28), {false, true});
+    run_for(1s);
+  }
+  EXPECT_EQ(participants_[1].get_flow(sender, 0).deliveries.size(), 30);
+}
+
+}  // namespace
+}  // namespace listcast::gateway
