@@ -29,6 +29,9 @@ and all three forms of T17-1 lack video in 0 of 56 samples.
 loses a browser that cannot leave the cut-off site. A room that hears an SDK member stays, since that member cannot follow
 (`test_member_that_hears_an_sdk_member_is_told_of_no_partition`).
 
-**Open.** Rooms that hear all their members stay, and so miss a later join on the other side: the gateway checks the directory only for a lone member or after it has lost one.
-`test_members_that_all_share_an_isolated_site_learn_of_a_later_join` is expected to fail. It passes with an experimental gateway that checks whenever its primary relay is isolated.
-No other test was run with that change, and it was not kept.
+## Rooms that hear all their members
+
+They stayed, and so missed a later join on the other side: the gateway checked the directory only for a lone member or after it had lost one. It now also checks whenever its primary
+relay is isolated. `test_members_that_all_share_an_isolated_site_learn_of_a_later_join` was expected to fail. T17-1's script still lacks video in no sample.
+
+**Cost.** While only one site is alive, all its browsers cause the reads, and without a majority the probes. If a cut leaves a majority elsewhere, a call that works moves once.
