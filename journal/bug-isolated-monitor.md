@@ -9,5 +9,6 @@ Counting every silent relay was rejected: one machine that is switched off would
 
 **Tests.** `IsolatedFleetTest` and `test_monitor_that_polls_no_relay_reports_no_clean_history`. Both fail if no relay counts as unread,
 and the second also without the history's `incomplete_reason` alone. Both forms of the tester's script pass, and only that script covers the choice between two monitors.
+The second also passes the cluster file through a pipe; that check was added later, and not run without the fix.
 
 **Cost.** The field `unread_relay_count`, and status 3 during such a cut.

@@ -223,6 +223,11 @@ def test_monitor_that_polls_no_relay_reports_no_clean_history(
         wait_until(lambda: "cannot poll 1 of" in cluster.run_command("loss", "list").stdout)
         result = cluster.run_command("call", "history", CALL, exit_code=3)
         assert f"monitor-0 cannot poll {RELAY}" in result.stderr
+        # A pipe can be read only once.
+        text = cluster.cluster_file.read_text()
+        options = ["--cluster", "/dev/stdin", "--keys", cluster.keys_file]
+        result = cluster.run_command("loss", "list", *options, input=text)
+        assert "cannot poll 1 of" in result.stdout
 
 
 def test_loss_list_uses_the_monitor_that_polls_the_most_nodes(

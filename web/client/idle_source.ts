@@ -4,20 +4,42 @@ const SINK_LIFETIME_MS = 500;
 
 export interface LayerStatistics extends RTCOutboundRtpStreamStats {
   mid?: string;
+  mediaSourceId?: string;
   keyFramesEncoded?: number;
 }
 
 /**
  * Detects a keyframe request that one sender cannot answer. Chromium encodes a keyframe only from
- * the source's next frame, which a static canvas never supplies.
+ * the source's next frame, which a static canvas never supplies. Nor does it encode a dropped frame
+ * later.
  */
 export class IdleSourceDetector {
   private counts = { frames: 0, keyframes: 0, requests: 0 };
   private idleSampleCount = 0;
   private hasOpenRequest = false;
+  private sourceFrameCount = 0;
+  private sourceIdleSampleCount = 0;
+  // As of the source's latest pause.
+  private droppedFrameCount = 0;
 
   /** `layers` are the sender's statistics. Returns whether the source must repeat its frame. */
-  addSample(layers: LayerStatistics[]): boolean {
+  addSample(layers: LayerStatistics[], sourceFrameCount: number): boolean {
+    const hasDroppedFrame = this.detectDroppedFrame(layers, sourceFrameCount);
+    return this.detectOpenRequest(layers) || hasDroppedFrame;
+  }
+
+  private detectDroppedFrame(layers: LayerStatistics[], sourceFrameCount: number): boolean {
+    const isIdle = sourceFrameCount === this.sourceFrameCount;
+    this.sourceFrameCount = sourceFrameCount;
+    this.sourceIdleSampleCount = isIdle ? this.sourceIdleSampleCount + 1 : 0;
+    if (this.sourceIdleSampleCount !== MIN_IDLE_SAMPLE_COUNT) return false;
+    const previousCount = this.droppedFrameCount;
+    const encodedCount = Math.max(0, ...layers.map(({ framesEncoded = 0 }) => framesEncoded));
+    this.droppedFrameCount = sourceFrameCount - encodedCount;
+    return this.droppedFrameCount > previousCount;
+  }
+
+  private detectOpenRequest(layers: LayerStatistics[]): boolean {
     const previous = this.counts;
     const counts = (this.counts = { frames: 0, keyframes: 0, requests: 0 });
     for (const { framesEncoded = 0, keyFramesEncoded = 0, pliCount = 0 } of layers) {

@@ -205,7 +205,9 @@ export class MediaConnection {
     // It rejects if the connection closes meanwhile.
     const report = await this.peerConnection.getStats().catch(() => undefined);
     const layers: LayerStatistics[] = [];
-    report?.forEach((entry: RTCIceCandidatePairStats & LayerStatistics) => {
+    const sourceFrameCounts = new Map<string | undefined, number | undefined>();
+    report?.forEach((entry: RTCIceCandidatePairStats & LayerStatistics & { frames?: number }) => {
+      if (entry.type === "media-source") sourceFrameCounts.set(entry.id, entry.frames);
       if (entry.type === "outbound-rtp") layers.push(entry);
       // Firefox counts a datagram that the kernel has refused only for its stream.
       if (entry.type !== "candidate-pair" && entry.type !== "outbound-rtp") return;
@@ -218,7 +220,9 @@ export class MediaConnection {
     for (const { mid, sender } of this.senders.values()) {
       if (sender.track?.kind !== "video") continue;
       const senderLayers = layers.filter((layer) => layer.mid === mid);
-      if (this.idleDetectors.get(sender)?.addSample(senderLayers)) repeatLatestFrame(sender.track);
+      const frameCount = sourceFrameCounts.get(senderLayers[0]?.mediaSourceId) ?? 0;
+      if (this.idleDetectors.get(sender)?.addSample(senderLayers, frameCount))
+        repeatLatestFrame(sender.track);
     }
     return activity;
   }

@@ -1,6 +1,6 @@
 // The parts of Node.js that the tests use. The compiler of the build has no types for it.
 declare module "node:test" {
-  export function test(name: string, run: () => Promise<void>): void;
+  export function test(name: string, run: () => Promise<void> | void): void;
 }
 
 declare module "node:assert/strict" {
