@@ -14,5 +14,5 @@ Independent testers and reviews suspected these.
 | Hosts, cluster and keys files as other editors save them | None of 83 variants was misread, and each refusal names the line or key. A region in another spelling is another name. |
 | A step right after the first start was refused at a 400 ms round trip | A node is ready before the news of its recovery reaches its peers. Simulated, they refused for at most 121 ms in 20 starts, less than the one-way delay. Only an operator whose requests outrun the nodes' own messages sees it, and the same file then passes. Waiting for the peers' confirmation would delay every node's readiness by a round trip. |
 | A removed node needed a restart when its removal was undone | Fixed: [bug-removed-node-refuses-return](bug-removed-node-refuses-return.md). |
-| 48 clients sent over 300 requests in the second in which all relays returned | Simulated: 25 locator updates, 107 polls, and 299 unanswered acknowledgements of those rosters. In 23 updates the first relay to answer was none that the peers knew, for which 0.4.0 has the same rule. A delay would save most of them, but two such members without a direct path meet only through the directory. It takes the loss of all of a client's relays, which are in two sites. |
+| 48 clients sent over 300 requests in the second in which all relays returned | Simulated: 25 locator updates, 107 polls, and 299 unanswered acknowledgements of those rosters. In 23 updates the first relay to answer was none that the peers knew, for which 0.4.0 has the same rule. A delay would save most of them, but two such members without a direct path meet only through the directory. It takes the loss of all of a client's relays, which are in two sites. In a later experiment, no early update beside responsive direct sessions lowered 315 requests to 300, and a wait of 1 s in `keep_saved_relay` as well to 99. Its effect on P2 was not tested, so it was not adopted. |
 | `webhook_error` stays set although nothing waits | It is the result of the node's latest request. The alert also needs waiting events. |

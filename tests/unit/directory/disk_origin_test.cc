@@ -2,6 +2,7 @@
 #include <numeric>
 
 #include "directory/register_store.h"
+#include "tests/support/known_issue.h"
 #include "tests/unit/directory/placement_fixture.h"
 
 namespace listcast::directory {
@@ -198,6 +199,17 @@ TEST_P(DiskOriginTest, OneForeignBackupReplacesNoCall) {
   check_no_call_is_lost(kinds);
   for (size_t node = 0; node < nodes.size(); ++node)
     EXPECT_TRUE(nodes[node].archive_count == 0 || node == foreign_node || kinds[node] == 'e');
+}
+
+using ThreeNodeOriginTest = DiskOriginTest;
+INSTANTIATE_TEST_SUITE_P(Seeds, ThreeNodeOriginTest, ::testing::Values(0));
+
+TEST_P(ThreeNodeOriginTest, KnownIssueMuchOlderBackupBlocksARestoreWithoutIds) {
+  restore_in_random_order("ooa");
+  testing::expect_known_issue([&] { EXPECT_TRUE(are_all_available()); });
+  restore_disk(2, {});
+  ASSERT_TRUE(wait_until([&] { return are_all_available(); }, 10s));
+  check_no_call_is_lost("ooe");
 }
 
 }  // namespace
