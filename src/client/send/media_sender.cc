@@ -134,7 +134,11 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
   Track& track = tracks_[track_id];
   const bool is_video = is_video_track(track_id);
   const bool starts_frame = !track.is_frame_open || (flags.is_keyframe && !track.is_keyframe);
-  if (starts_frame) track.is_frame_requested = flags.is_keyframe && track.is_keyframe_requested;
+  if (starts_frame) {
+    // A source that answers late does so with its next slide.
+    track.is_frame_requested = flags.is_keyframe && track.is_keyframe_requested &&
+                               now - kPauseTimeout < track.keyframe_request_time;
+  }
   if (is_video && !track.is_frame_requested) {
     Slide& slide = track.last_slide;
     if (starts_frame) slide = {now, now - std::clamp(slide.start_time, now - 1min, now - 1ms)};
