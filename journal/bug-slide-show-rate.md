@@ -8,3 +8,12 @@
 failed in 20 of 20 seeds: the measured rate falls to 1 kbps between slides, so the viewer accepted the track again each time.
 
 **Test.** `KeyframeTest.SlideShowAboveTheDownlinkIsDeclinedUntilItEnds`. With the tester's script, the camera keeps 100% beside 275 kB every 2.5 s (3 of 3), and single slides still reach 500 kbps (8 of 8).
+
+Two neighboring cases needed more:
+
+| Case | Cause | Fix | The camera's frames, 3 calls |
+|---|---|---|---|
+| 165 kB every 2.5 s | The slides fit alone, and displaced the camera by the order of members | Among flowing videos, one that has paused yields first. The test has this order. | 36% to 100% |
+| 275 kB every 5 s | Probably the source answered requests with its next slide, which was then left out | Only a keyframe within 600 ms of a request counts as requested. No unit test covers it. | 68 to 77%, then 100% |
+
+**Cost.** A camera that has stalled once also yields first. A presenter without audio counts as silent between slides, so slides with a higher priority can still share the link with a camera that does not fit (from the code).
