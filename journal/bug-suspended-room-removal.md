@@ -12,3 +12,5 @@ record resume after a directory read would, but a record's lifetime is a promise
 tester's `browser/suspended_room_undoes_removal.py` the call stays ended and the phone stays connected.
 
 **Cost.** As for B96.
+
+**Rerun.** The script passed in 2 of 3 runs. In the other, before any fault, a new Chromium failed to import the client module. The cause is unknown: 209 further page loads had no failed request.

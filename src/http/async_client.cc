@@ -23,6 +23,9 @@
 namespace listcast::http {
 namespace {
 
+// Bounds a stop while messages keep arriving.
+constexpr int kMaxFinalHandlerCount = 10'000;
+
 using namespace std::chrono_literals;
 using asio::awaitable;
 using asio::use_awaitable;
@@ -160,6 +163,10 @@ class AsyncClient::Implementation {
       pthread_setname_np(pthread_self(), "listcast-http");
       const auto guard = asio::make_work_guard(*context_);
       context_->run();
+      context_->restart();
+      for (int count = 0; count < kMaxFinalHandlerCount; ++count) {
+        if (context_->poll_one() == 0) break;
+      }
     });
   }
 

@@ -34,6 +34,7 @@ class AsyncClient {
   void open_websocket(Url url, std::chrono::milliseconds timeout, WebSocketHandler handle_open,
                       ErrorHandler handle_error);
 
+  // Writes the queued WebSocket messages as far as that needs no wait.
   // No handler runs after this has returned, and later requests are ignored. Not for a handler.
   void stop();
 

@@ -125,7 +125,7 @@ void Driver::shut_down() {
     hosted->ensure_leave(access.get_time());
     if (is_abandoned_ && !hosted->has_failed()) access.get_core().handle_timeout(access.get_time());
   }
-  if (is_abandoned_) return;
+  if (is_abandoned_) return http_client_.stop();
   const auto is_leaving = [](const auto& hosted) {
     const auto lock = hosted->acquire_lock();
     return hosted->is_leaving();

@@ -80,8 +80,9 @@ class WebSocketTest : public testing::Test {
       socket->mark_authorized();
       opened_socket.set_value(socket);
     }
-    return {[=](std::string_view message) {
+    return {[=, this](std::string_view message) {
               if (message == "throw") throw std::runtime_error("requested by the test");
+              if (message == "count") return void(++counted_message_count);
               socket->send_text(room + ":" + std::string(message));
             },
             [=, this] {
@@ -91,6 +92,8 @@ class WebSocketTest : public testing::Test {
               if (room == "explain") socket->send_text("too large");
             }};
   }
+
+  std::atomic<int> counted_message_count = 0;
 
   Client connect_tls() {
     tls_context.load_verify_file(certificate_file);
@@ -285,6 +288,24 @@ TEST_F(AsyncClientTest, ExchangesMessagesOnAWebSocketThatOutlivesTheClient) {
   client.stop();
   client_socket->send_binary("ignored");
   EXPECT_TRUE(wait_for_close_callback());
+}
+
+TEST_F(AsyncClientTest, StopWritesTheQueuedMessages) {
+  std::promise<void> open_event;
+  AsyncClient client(certificate_file);
+  client.open_websocket(
+      make_url("localhost", "/rooms/a?token=1"), 20s,
+      [&](const HttpRequest&, const std::shared_ptr<WebSocket>& socket) {
+        for (int index = 0; index < 10; ++index) socket->send_binary("count");
+        open_event.set_value();
+        std::this_thread::sleep_for(100ms);
+        return WebSocketCallbacks{};
+      },
+      [&](const std::string&) { open_event.set_value(); });
+  open_event.get_future().wait();
+  client.stop();
+  ASSERT_TRUE(wait_for_close_callback());
+  EXPECT_EQ(counted_message_count, 10);
 }
 
 TEST(UrlTest, ParsesHostsPortsAndPaths) {

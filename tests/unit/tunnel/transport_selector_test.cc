@@ -7,6 +7,7 @@
 
 #include "auth/ticket.h"
 #include "link/handshake.h"
+#include "tests/support/known_issue.h"
 #include "tests/unit/discovery/test_cluster.h"
 #include "tests/unit/tunnel/simulated_socket.h"
 
@@ -17,7 +18,7 @@ constexpr Duration kDelay = 50ms;
 constexpr Duration kConnectDuration = 6 * kDelay;
 
 // A client, three gateways, and nodes that answer every datagram with a reset.
-class TransportSelectorTest : public testing::Test, TransportSelector::Owner, DatagramSink {
+class TransportSelectorTest : public ::testing::Test, TransportSelector::Owner, DatagramSink {
  protected:
   struct Connection {
     TransportSelector::TunnelId id;
@@ -62,6 +63,7 @@ class TransportSelectorTest : public testing::Test, TransportSelector::Owner, Da
   TransportSelector selector{*this, *this, random};
   size_t max_udp_size = 0;
   bool are_nodes_alive = true;
+  std::set<SocketAddress> udp_silent_nodes;
   // The client's own, so that each connection fails at once.
   bool is_link_down = false;
   std::string hosts = "abc";
@@ -91,7 +93,7 @@ class TransportSelectorTest : public testing::Test, TransportSelector::Owner, Da
 
   void send_datagram_batch(const SocketAddress& destination, ByteView batch, size_t) override {
     ++udp_count;
-    if (are_nodes_alive && batch.size() <= max_udp_size)
+    if (are_nodes_alive && batch.size() <= max_udp_size && !udp_silent_nodes.contains(destination))
       udp_answers_.emplace_back(now + 2 * kDelay, destination);
   }
 
@@ -129,15 +131,24 @@ TEST_F(TransportSelectorTest, AClientWithoutRelaysButWithUdpPingsRarely) {
   max_udp_size = 1500;
   selector.set_is_cut_off(now, true);
   run_for(60s);
-  EXPECT_THAT(connections, testing::IsEmpty());
+  EXPECT_THAT(connections, ::testing::IsEmpty());
   EXPECT_LE(udp_count, 12);
+}
+
+TEST_F(TransportSelectorTest, TunnelsToRelaysIfOnlyTheDirectoryAnswersOnUdp) {
+  max_udp_size = 1500;
+  for (const cluster::RelayNode& relay : config->relays)
+    udp_silent_nodes.insert(relay.client_address.advertised);
+  selector.set_is_cut_off(now, true);
+  run_for(5s);
+  testing::expect_known_issue([&] { EXPECT_TRUE(selector.is_tunneled()); });
 }
 
 TEST_F(TransportSelectorTest, TunnelsThroughTheFirstGatewayAndClosesTheOthers) {
   EXPECT_LT(wait_for_transport(true), 1100ms);
   run_for(2s);
   EXPECT_EQ(count_open_connections(), 1);
-  EXPECT_THAT(reports, testing::ElementsAre(testing::EndsWith("tunnels through https://a")));
+  EXPECT_THAT(reports, ::testing::ElementsAre(::testing::EndsWith("tunnels through https://a")));
 }
 
 TEST_F(TransportSelectorTest, ATunnelThatConnectsAfterARefusedJoinServesTheNextOne) {
@@ -166,7 +177,7 @@ TEST_F(TransportSelectorTest, SkipsGatewaysThatAreSilentOrRefuse) {
   silent_hosts = {"a"};
   refusing_hosts = {"b"};
   EXPECT_LT(wait_for_transport(true), 1800ms);
-  EXPECT_THAT(reports.back(), testing::EndsWith("https://c"));
+  EXPECT_THAT(reports.back(), ::testing::EndsWith("https://c"));
 }
 
 TEST_F(TransportSelectorTest, SilentGatewaysDoNotHoldUpTheOthers) {
@@ -180,7 +191,7 @@ TEST_F(TransportSelectorTest, AnUnansweredHandshakeGoesWithATunnelsFirstPings) {
       link::encode_first_byte(link::Channel::kDirectory, link::DatagramType::kHandshakeRequest), 1};
   selector.send_batch(now, config->directories[0].client_address.advertised, request, 2);
   wait_for_transport(true);
-  EXPECT_THAT(tunneled_datagrams, testing::Contains(request));
+  EXPECT_THAT(tunneled_datagrams, ::testing::Contains(request));
 }
 
 // A full gateway takes the tunnels without a handshake for those of one ticket.
@@ -201,8 +212,8 @@ TEST_F(TransportSelectorTest, AMemberThatMovesIntoATunnelShowsOnlyItsCurrentTick
   run_for(10s);
   max_udp_size = 0;
   wait_for_transport(true);
-  EXPECT_THAT(tunneled_datagrams, testing::IsSupersetOf(requests));
-  EXPECT_THAT(tunneled_datagrams, testing::Not(testing::Contains(former_request)));
+  EXPECT_THAT(tunneled_datagrams, ::testing::IsSupersetOf(requests));
+  EXPECT_THAT(tunneled_datagrams, ::testing::Not(::testing::Contains(former_request)));
 }
 
 TEST_F(TransportSelectorTest, LeavesAGatewayThatReachesOnlyTheDirectory) {
@@ -213,7 +224,7 @@ TEST_F(TransportSelectorTest, LeavesAGatewayThatReachesOnlyTheDirectory) {
   }
   selector.set_is_cut_off(now, true);
   run_for(2s);
-  EXPECT_THAT(reports, testing::ElementsAre(testing::_, testing::EndsWith("https://c")));
+  EXPECT_THAT(reports, ::testing::ElementsAre(::testing::_, ::testing::EndsWith("https://c")));
 }
 
 TEST_F(TransportSelectorTest, LeavesAGatewayThatReachesOnlyAnIsolatedSite) {
@@ -224,7 +235,7 @@ TEST_F(TransportSelectorTest, LeavesAGatewayThatReachesOnlyAnIsolatedSite) {
   }
   selector.set_is_cut_off(now, true, site);
   run_for(3s);
-  EXPECT_THAT(reports, testing::ElementsAre(testing::_, testing::EndsWith("https://b")));
+  EXPECT_THAT(reports, ::testing::ElementsAre(::testing::_, ::testing::EndsWith("https://b")));
 }
 
 TEST_F(TransportSelectorTest, AJoinOrLeaveMovesOnlyToAGatewayThatReachesASilentReplica) {
@@ -235,10 +246,10 @@ TEST_F(TransportSelectorTest, AJoinOrLeaveMovesOnlyToAGatewayThatReachesASilentR
   selector.set_awaits_directory(true);
   selector.send_batch(now, replica, Bytes(100), 100);
   run_for(3s);
-  EXPECT_THAT(reports, testing::SizeIs(1));
+  EXPECT_THAT(reports, ::testing::SizeIs(1));
   unreachable_nodes.erase("c");
   run_for(1s);
-  EXPECT_THAT(reports, testing::ElementsAre(testing::_, testing::EndsWith("https://c")));
+  EXPECT_THAT(reports, ::testing::ElementsAre(::testing::_, ::testing::EndsWith("https://c")));
   run_for(10s);
   EXPECT_EQ(count_open_connections(), 1);
 }
@@ -252,7 +263,7 @@ TEST_F(TransportSelectorTest, PassesManyGatewaysThatReachNoNode) {
       unreachable_nodes[host].insert(node.client_address.advertised);
   }
   EXPECT_LE(wait_for_transport(true), 4s);
-  EXPECT_THAT(reports, testing::ElementsAre(testing::EndsWith("https://g")));
+  EXPECT_THAT(reports, ::testing::ElementsAre(::testing::EndsWith("https://g")));
 }
 
 TEST_F(TransportSelectorTest, AnOutageOfAllRelaysMovesNoTunnel) {
@@ -263,7 +274,7 @@ TEST_F(TransportSelectorTest, AnOutageOfAllRelaysMovesNoTunnel) {
   }
   selector.set_is_cut_off(now, true);
   run_for(20s);
-  EXPECT_THAT(reports, testing::SizeIs(1));
+  EXPECT_THAT(reports, ::testing::SizeIs(1));
 }
 
 TEST_F(TransportSelectorTest, AnOutageOfAllNodesMovesNobody) {
@@ -282,7 +293,7 @@ TEST_F(TransportSelectorTest, RetriesSlowlyWhileAllGatewaysRefuse) {
   selector.set_is_cut_off(now, true);
   run_for(60s);
   EXPECT_LE(connections.size(), 24);
-  EXPECT_THAT(reports, testing::ElementsAre(testing::HasSubstr("Connection refused")));
+  EXPECT_THAT(reports, ::testing::ElementsAre(::testing::HasSubstr("Connection refused")));
   refusing_hosts.clear();
   EXPECT_LT(wait_for_transport(true), 5s);
 }
