@@ -36,3 +36,9 @@ so the relay still dropped video 1.6 s later, and a verdict is listed until 14 s
 
 **Cost.** About 64 bytes per session, and a few instructions per datagram; not measured. A relay whose separate peer interface delays packets without dropping any is no longer `slow`
 while it has nearby clients. Loss in about the first second after a relay's pause is not counted. A 0.4.0 relay still names the downlink.
+
+## The wider check is undone
+
+An independent tester reviewed it, and refused the queues as sufficient evidence on a downlink: one keyframe causes 45 ms, and a queue is no silence. A downlink's `congestion` now has to pass both the
+earlier check and the new one, and a queue no longer justifies `unreachable`. So the figures above overstate the fix. `congestion` of a full downlink that drops nothing stays open, with seed 3009037.
+Asking for a drop in the downlink's own direction also failed seed 172, which the earlier check accepts.

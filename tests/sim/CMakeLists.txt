@@ -29,8 +29,14 @@ endforeach()
 foreach(seed 1852 2853 1204151 1204403)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
+# Loss or a relay's failure has stopped a video for over 1 s.
+foreach(seed 799 3006274)
+  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
+endforeach()
+# A known issue (README.md): `congestion` of a downlink without a drop.
+add_test(NAME sim.seed_3009037 COMMAND listcast-sim --seed 3009037 --expect-failure P7)
 # Queues and pauses that have caused verdicts on other hops.
-foreach(seed 3001317 1240620 3002562 3006388)
+foreach(seed 1240346 3002046 3001317 1240620 3002562 3006388)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 add_test(NAME sim.replay COMMAND listcast-sim --seed 1000 --count 12 --check-replay)

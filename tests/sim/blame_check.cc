@@ -18,9 +18,9 @@ const Process& find_peer(const Cluster& cluster, RelayId self, const telemetry::
                             &Process::get_host);
 }
 
-// A `loss` verdict needs a drop in its own direction. A home link's `congestion` needs a drop, a
-// fault or a queue in its own direction, since rate control can avoid all drops. Another silence or
-// delay of a link may come from either direction, or from either end.
+// A `loss` verdict needs a drop in its own direction. A link's silence or delay may come from
+// either direction, or from either end. A home link's `congestion` also needs evidence in its own
+// direction.
 bool is_justified(const Cluster& cluster, const RelayProcess& relay,
                   const telemetry::Verdict& verdict) {
   const SimTime since = cluster.world.get_time() - Duration(lab::check::kBlameMemoryNs);
@@ -37,23 +37,22 @@ bool is_justified(const Cluster& cluster, const RelayProcess& relay,
   size_t from = peer.get_host();
   size_t to = relay.get_host();
   if (type == HopType::kDownlink) std::swap(from, to);
-  const auto direction = type == HopType::kUplink ? lab::Direction::kUp : lab::Direction::kDown;
-  if (!is_loss && telemetry::is_home_link(type) &&
-      network.has_long_queue(peer.get_host(), direction, since))
-    return true;
-  if (verdict.key.kind == telemetry::VerdictKind::kCongestion && telemetry::is_home_link(type)) {
-    // A client asks each new relay for the rate that its downlink has had from the previous one.
-    const auto has_downlink_drop = [&](const RelayProcess& source) {
-      return type == HopType::kDownlink && network.has_drop(source.get_host(), to, since);
-    };
-    return std::ranges::any_of(cluster.relays, has_downlink_drop) ||
-           network.has_congestion(peer.get_host(), direction, since) ||
-           network.has_drop(from, to, since) || network.has_rule(from, to, since) ||
-           !peer.has_run_since(since);
-  }
-  return network.has_drop(from, to, since) ||
-         (!is_loss && (network.has_drop(to, from, since) || !peer.has_run_since(since) ||
-                       network.has_rule(from, to, since) || network.has_rule(to, from, since)));
+  const bool has_fault =
+      network.has_drop(from, to, since) ||
+      (!is_loss && (network.has_rule(from, to, since) || !peer.has_run_since(since)));
+  if (has_fault || is_loss) return has_fault;
+  const bool has_reverse_fault =
+      network.has_drop(to, from, since) || network.has_rule(to, from, since);
+  if (verdict.key.kind != telemetry::VerdictKind::kCongestion || !telemetry::is_home_link(type))
+    return has_reverse_fault;
+  // An uplink's queue delays the feedback for which the relay's video waits.
+  if (type == HopType::kUplink) return network.has_congestion(from, lab::Direction::kUp, since);
+  // A client asks each new relay for the rate that its downlink has had from the previous one.
+  const auto has_downlink_drop = [&](const RelayProcess& source) {
+    return network.has_drop(source.get_host(), to, since);
+  };
+  return has_reverse_fault && (network.has_congestion(to, lab::Direction::kDown, since) ||
+                               std::ranges::any_of(cluster.relays, has_downlink_drop));
 }
 
 }  // namespace

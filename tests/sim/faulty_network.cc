@@ -94,7 +94,6 @@ void FaultyNetwork::run_home_link(size_t host, Direction direction,
   }
   const Duration queue_delay = home_link.link.get_queue_delay(now);
   if (queue_delay >= link::kMaxFeedbackInterval) home_link.congestion_time = world_.get_time();
-  if (queue_delay >= 900ms) home_link.long_queue_time = world_.get_time();
   const TimePoint deadline = home_link.link.get_next_deadline();
   if (deadline == kNever || std::exchange(home_link.timer_time, deadline) == deadline) return;
   world_.schedule_after(deadline - now, [=, this] { run_home_link(host, direction, nullptr); });

@@ -73,10 +73,6 @@ class FaultyNetwork final : public Network {
   bool has_congestion(size_t host, lab::Direction direction, SimTime time) const {
     return hosts_[host].home_links[static_cast<size_t>(direction)].congestion_time >= time;
   }
-  // The same for a queue of about the 1 s of silence that an `unreachable` verdict states.
-  bool has_long_queue(size_t host, lab::Direction direction, SimTime time) const {
-    return hosts_[host].home_links[static_cast<size_t>(direction)].long_queue_time >= time;
-  }
 
   struct SentDatagram {
     SimTime time;
@@ -96,7 +92,6 @@ class FaultyNetwork final : public Network {
     emulation::Link link;
     TimePoint timer_time = kNever;
     SimTime congestion_time = SimTime::min();
-    SimTime long_queue_time = SimTime::min();
   };
   struct Host {
     Process* process;
