@@ -42,7 +42,7 @@ struct MixedCall {
   std::vector<size_t> direct_indices{2};
 };
 
-// Of 20 s of a call.
+// Of one period of a call.
 struct Delivery {
   double relayed_frame_ratio = 0;
   double relayed_bits_per_second = 0;
@@ -54,7 +54,8 @@ struct Outcome {
   // The largest offered share of the uplink over 2 s (C5), before and after the dip.
   double initial_peak_load = 0;
   double peak_load = 0;
-  // From 10 s and from 40 s after the dip.
+  // The first 10 s after the dip, and 20 s each from 10 s and from 40 s after it.
+  Delivery immediate;
   Delivery early;
   Delivery late;
 };
@@ -108,8 +109,9 @@ class MixedCallTest : public CallFixture {
     const TimePoint dip_end_time = now();
     run_for(62s);
     outcome.peak_load = sender.uplink.find_peak_load(dip_end_time);
-    outcome.early = summarize_delivery(dip_end_time + 10s);
-    outcome.late = summarize_delivery(dip_end_time + 40s);
+    outcome.immediate = summarize_delivery(dip_end_time, 10s);
+    outcome.early = summarize_delivery(dip_end_time + 10s, 20s);
+    outcome.late = summarize_delivery(dip_end_time + 40s, 20s);
     return outcome;
   }
 
@@ -136,8 +138,7 @@ class MixedCallTest : public CallFixture {
     sender.timers.emplace(now() + source.frame_interval, [this, source] { send_frame(source); });
   }
 
-  Delivery summarize_delivery(TimePoint start_time) {
-    constexpr Duration kDuration = 20s;
+  Delivery summarize_delivery(TimePoint start_time, Duration duration) {
     Delivery delivery;
     for (size_t index = 1; index < participants_.size(); ++index) {
       std::map<TimePoint, size_t> packet_counts;
@@ -148,7 +149,7 @@ class MixedCallTest : public CallFixture {
       for (const Frame& frame : frames_) {
         is_decodable = packet_counts[frame.send_time] == frame.packet_count &&
                        (is_decodable || frame.is_keyframe);
-        if (frame.send_time < start_time || frame.send_time >= start_time + kDuration) continue;
+        if (frame.send_time < start_time || frame.send_time >= start_time + duration) continue;
         ++frame_count;
         decodable_count += is_decodable ? 1 : 0;
         decodable_size += is_decodable ? frame.size : 0;
@@ -156,7 +157,7 @@ class MixedCallTest : public CallFixture {
       const double ratio = decodable_count / frame_count;
       if (index == 1) {
         delivery.relayed_frame_ratio = ratio;
-        delivery.relayed_bits_per_second = 8 * decodable_size / to_seconds(kDuration);
+        delivery.relayed_bits_per_second = 8 * decodable_size / to_seconds(duration);
       } else {
         delivery.best_direct_frame_ratio = std::max(delivery.best_direct_frame_ratio, ratio);
         delivery.worst_direct_frame_ratio = std::min(delivery.worst_direct_frame_ratio, ratio);
@@ -229,6 +230,11 @@ TEST_P(MixedCallKnownIssueTest, AdaptiveCameraRecoversBehindAPolicerThatKeepsIts
   testing::expect_known_issue([&] { EXPECT_GT(outcome.late.relayed_bits_per_second, 1.45e6); });
 }
 
+TEST_P(MixedCallKnownIssueTest, RelayedCameraResumesSoonAfterADip) {
+  const Outcome outcome = run_call({kFastUplink, kCamera, {"1", 1e6}});
+  testing::expect_known_issue([&] { EXPECT_GT(outcome.immediate.relayed_frame_ratio, 0.5); });
+}
+
 std::vector<MixedCall> list_sweep_calls() {
   const std::vector<Uplink> uplinks{kSlowUplink,
                                     {"policer2", 2e6, 0ms, 240ms},
@@ -282,7 +288,7 @@ TEST_P(MixedCallSweep, StaysWithinTheUplink) {
   fmt::print("call {} {} {} {} {} {:.3f} {:.3f}", GetParam(), call.uplink.name, call.source.name,
              call.direct_indices.size(), call.dip.name, outcome.initial_peak_load,
              outcome.peak_load);
-  for (const Delivery& delivery : {outcome.early, outcome.late}) {
+  for (const Delivery& delivery : {outcome.immediate, outcome.early, outcome.late}) {
     fmt::print(" {:.2f} {:.2f} {:.2f} {:.2f}", delivery.relayed_frame_ratio,
                delivery.relayed_bits_per_second / 1e6, delivery.best_direct_frame_ratio,
                delivery.worst_direct_frame_ratio);
