@@ -38,7 +38,12 @@ std::optional<ProbeRequest> BoundSearch::update_search(TimePoint now, const Capa
       now > search.time + 2 * kMinSearchInterval ||
       (has_result && !select_next_probe(now, bound, max_rate, search))) {
     const bool has_risen = kFillRatio * bound.get_rate() > search.initial_bits_per_second;
-    interval_ = std::clamp(has_risen ? 0ns : 2 * interval_, 2 * kMinSearchInterval, kRateMemory);
+    // The interval grows only while consecutive searches find the same capacity.
+    const bool has_fallen =
+        input.is_load_yielding && bound.get_rate() < kFillRatio * end_bits_per_second_;
+    interval_ = std::clamp(has_risen || has_fallen ? 0ns : 2 * interval_, 2 * kMinSearchInterval,
+                           kRateMemory);
+    end_bits_per_second_ = bound.get_rate();
     end_time_ = now;
     search_.reset();
     return std::nullopt;

@@ -58,6 +58,8 @@ class BoundSearch {
 
   std::optional<Search> search_;
   TimePoint end_time_;
+  // The bound at `end_time_`.
+  double end_bits_per_second_ = 0;
   // Between searches; 0 until the first has ended.
   Duration interval_{};
 };

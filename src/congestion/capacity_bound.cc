@@ -95,6 +95,9 @@ void CapacityBound::extend_saturation(const Sample& sample, Duration max_jitter)
 
 void CapacityBound::follow_drops(double bit_count, Duration duration) {
   policed_rate_ = saturation_.get_rate();
+  // A measurement that is a few percent too low would let the same policer refute itself.
+  if (policed_rate_ >= kFillRatio * min_policer_bits_per_second_)
+    policed_rate_ = std::max(saturation_.get_rate(), min_policer_bits_per_second_);
   const double expected_bit_count = bits_per_second_ * to_seconds(saturation_.get_duration());
   // The link was offered more than the bound, and has passed less.
   if (saturation_.get_duration() >= 2 * kMeasurementInterval &&

@@ -19,6 +19,8 @@ constexpr double kRefutingRateRatio = 1.3;
 constexpr double kFallenRateRatio = 0.8;
 // Heavy loss lowers the capacity in several steps.
 constexpr Duration kMaxFallStepInterval = 5s;
+// Below this rate, video and audio may leave no budget for a probe that refutes a policer.
+constexpr double kMinAssumedPolicerBitsPerSecond = 4e6;
 // With more random loss than this, a single loss is no sign of an overflow.
 constexpr double kMaxCleanLossRatio = 0.005;
 // A link needs no pacing if it is this fast, where a keyframe queues for about 30 ms, and has this
@@ -214,6 +216,11 @@ void CongestionController::limit_bursts() {
 void CongestionController::set_capacity(double capacity) {
   overflow_time_ = update_time_;
   detect_fall(capacity);
+  // A recovery that ends this soon was a burst from a deep bucket.
+  if (former_link_.has_fallen && update_time_ < restoration_time_ + 2 * kMaxBucketDuration &&
+      capacity > kMinAssumedPolicerBitsPerSecond && capacity < kFillRatio * bound_.get_rate()) {
+    bound_.assume_policer(capacity);
+  }
   bound_.handle_capacity(capacity);
   if (capacity < kFillRatio * limit_.bits_per_second) prober_.cancel_search(update_time_);
   capacity =
@@ -356,6 +363,7 @@ void CongestionController::raise_to_bound() {
     set_capacity(former_link_.capacity);
     if (former_link_.is_policed) bound_.assume_policer(former_link_.capacity);
     former_link_.has_fallen = false;
+    restoration_time_ = update_time_;
   }
   // The pacer's margin is for the error of an estimate, which a bound does not have.
   if (bound_.get_rate() > limit_.capacity) set_capacity(bound_.get_rate() / kPacingRatio);

@@ -143,6 +143,8 @@ class CongestionController {
   // An encoder that follows the rate hides its demand.
   double peak_demand_ = 0;
   FormerLink former_link_;
+  // When the bound last restored the limit of `former_link_`.
+  TimePoint restoration_time_ = TimePoint::min();
   Limit limit_;
   Limit limit_before_loss_test_;
   // The highest rates of the current period and of the previous one.

@@ -63,6 +63,7 @@ struct Outcome {
 constexpr Uplink kSlowUplink{"fifo2", 2e6, 200ms};
 constexpr Uplink kPolicedUplink{"policer5", 5e6, 0ms, 100ms};
 constexpr Uplink kDeepBucketUplink{"deep5", 5e6, 0ms, 1s};
+constexpr Uplink kShapedUplink{"shaper5", 5e6, 200ms, 480ms};
 constexpr Uplink kMediumUplink{"fifo10", 10e6};
 constexpr Uplink kFastUplink{"fifo20", 20e6};
 
@@ -202,6 +203,21 @@ TEST_P(MixedCallTest, SearchAfterALastingFallStaysWithinAPolicer) {
   EXPECT_LE(outcome.peak_load, 1);
 }
 
+TEST_P(MixedCallTest, RelayedCameraResumesSoonAfterADip) {
+  const Outcome outcome = run_call({kFastUplink, kCamera, kDeepDip});
+  EXPECT_GT(outcome.immediate.relayed_frame_ratio, 0.4);
+}
+
+TEST_P(MixedCallTest, SearchAfterALastingFallStaysWithinADeepShaper) {
+  const Outcome outcome = run_call({kShapedUplink, kFastAdaptiveSource, kLastingFall});
+  EXPECT_LE(outcome.peak_load, 1);
+}
+
+TEST_P(MixedCallTest, SearchAfterALastingFallStaysWithinADeepPolicer) {
+  const Outcome outcome = run_call({kDeepBucketUplink, kFastFixedSource, kLastingFall});
+  EXPECT_LE(outcome.peak_load, 1);
+}
+
 TEST_P(MixedCallTest, SearchBesideASourceAboveTheCapacityStaysWithinTheUplink) {
   const Outcome outcome = run_call({kSlowUplink, kFastFixedSource});
   EXPECT_LE(std::max(outcome.initial_peak_load, outcome.peak_load), 1);
@@ -230,11 +246,6 @@ TEST_P(MixedCallKnownIssueTest, AdaptiveCameraRecoversBehindAPolicerThatKeepsIts
   testing::expect_known_issue([&] { EXPECT_GT(outcome.late.relayed_bits_per_second, 1.45e6); });
 }
 
-TEST_P(MixedCallKnownIssueTest, RelayedCameraResumesSoonAfterADip) {
-  const Outcome outcome = run_call({kFastUplink, kCamera, {"1", 1e6}});
-  testing::expect_known_issue([&] { EXPECT_GT(outcome.immediate.relayed_frame_ratio, 0.5); });
-}
-
 std::vector<MixedCall> list_sweep_calls() {
   const std::vector<Uplink> uplinks{kSlowUplink,
                                     {"policer2", 2e6, 0ms, 240ms},
@@ -243,7 +254,7 @@ std::vector<MixedCall> list_sweep_calls() {
                                     {"shallow5", 5e6, 15ms},
                                     kPolicedUplink,
                                     kDeepBucketUplink,
-                                    {"shaper5", 5e6, 200ms, 480ms},
+                                    kShapedUplink,
                                     {"policer8", 8e6, 0ms, 60ms},
                                     {"deep8", 8e6, 0ms, 1s},
                                     kMediumUplink,
@@ -263,9 +274,13 @@ std::vector<MixedCall> list_sweep_calls() {
                                     kFastAdaptiveSource};
   std::vector<MixedCall> calls;
   for (const Uplink& uplink : uplinks) {
+    const Dip fixed_bucket_dip{
+        .name = "1",
+        .bits_per_second = 1e6,
+        .bucket_duration = std::min<Duration>(5 * uplink.bucket_duration, 1s)};
     for (const Source& source : sources) {
       for (const std::vector<size_t>& indices : {std::vector<size_t>{2}, {2, 3}, {0, 1, 2}}) {
-        for (const Dip& dip : {Dip{}, kDeepDip, kShallowDip, kLoss, kLastingFall})
+        for (const Dip& dip : {Dip{}, kDeepDip, kShallowDip, kLoss, kLastingFall, fixed_bucket_dip})
           calls.push_back({uplink, source, dip, indices});
       }
     }
