@@ -246,6 +246,11 @@ TEST_P(MixedCallKnownIssueTest, AdaptiveCameraRecoversBehindAPolicerThatKeepsIts
   testing::expect_known_issue([&] { EXPECT_GT(outcome.late.relayed_bits_per_second, 1.45e6); });
 }
 
+TEST_P(MixedCallKnownIssueTest, RelayedLargeKeyframesResumeSoonAfterADip) {
+  const Outcome outcome = run_call({kFastUplink, {"key220", 4400, 50}, {"1", 1e6}});
+  testing::expect_known_issue([&] { EXPECT_GT(outcome.immediate.relayed_frame_ratio, 0.7); });
+}
+
 std::vector<MixedCall> list_sweep_calls() {
   const std::vector<Uplink> uplinks{kSlowUplink,
                                     {"policer2", 2e6, 0ms, 240ms},
