@@ -71,11 +71,8 @@ LossCount LinkMeter::DirectionMeter::add_counters(TimePoint now, uint64_t sent_c
                                                   uint64_t max_lost_count,
                                                   const link::DirectionCounters& previous,
                                                   const link::DirectionCounters& current) {
-  // A datagram may have arrived between the settling of its gap and this sample.
-  const uint64_t missing_count =
-      std::min(current.lost_count, current.expected_count - current.received_count);
   const uint64_t lost_count =
-      std::min(subtract_saturating(missing_count, baseline), max_lost_count);
+      std::min(subtract_saturating(current.lost_count, baseline), max_lost_count);
   if (sent_count > 0) progress_time = now;
   if (current.expected_count > previous.expected_count && settling_sample_count > 0) {
     --settling_sample_count;

@@ -493,10 +493,10 @@ TEST_F(OutageTest, GapThatSettlesLateProlongsNoVerdictOnARelayLink) {
   EXPECT_THAT(telemetry.list_verdicts(now), IsEmpty());
 }
 
-TEST_F(OutageTest, SettledGapThatIsFilledBeforeTheSampleIsNoLoss) {
+TEST_F(OutageTest, SettledGapIsLossAlsoIfItsDatagramsArriveLater) {
   statistics.outbound.lost_count += 18;
   run_working_rounds(4);
-  EXPECT_THAT(list_verdict_keys(), IsEmpty());
+  EXPECT_EQ(list_verdict_keys().size(), 1);
 }
 
 TEST_F(OutageTest, GapThatAKeepaliveOpensIsDatedAtThePreviousDatagram) {
