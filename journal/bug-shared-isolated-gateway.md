@@ -29,9 +29,10 @@ and all three forms of T17-1 lack video in 0 of 56 samples.
 loses a browser that cannot leave the cut-off site. A room that hears an SDK member stays, since that member cannot follow
 (`test_member_that_hears_an_sdk_member_is_told_of_no_partition`).
 
-## Rooms that hear all their members
+## Rooms that hear all their members: open
 
-They stayed, and so missed a later join on the other side: the gateway checked the directory only for a lone member or after it had lost one. It now also checks whenever its primary
-relay is isolated. `test_members_that_all_share_an_isolated_site_learn_of_a_later_join` was expected to fail. T17-1's script still lacks video in no sample.
+They stay, and so miss a later join on the other side: the gateway checks the directory only for a lone member or after it has lost one.
+`test_members_that_all_share_an_isolated_site_learn_of_a_later_join` is expected to fail.
 
-**Cost.** While only one site is alive, all its browsers cause the reads, and without a majority the probes. If a cut leaves a majority elsewhere, a call that works moves once.
+**Tried and undone.** Checking whenever the primary relay is isolated passed that test and T17-1's script. But an independent tester showed that it splits a working call if only one
+browser can leave the site (T34-1, 3 of 3 runs), which is worse. A fix needs the rooms to agree that all of them can move.

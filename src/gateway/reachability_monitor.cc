@@ -36,7 +36,7 @@ void ReachabilityMonitor::update_status(TimePoint now) {
   is_partitioned_ = false;
   if (has_peer(Status::kReachable) || (is_alone && has_relay)) {
     status_ = Status::kReachable;
-    if (core_.is_primary_isolated() || has_peer(Status::kUnreachable)) {
+    if (is_alone ? core_.is_primary_isolated() : has_peer(Status::kUnreachable)) {
       is_partitioned_ = has_lost_relays || check_directory(now) == Status::kUnreachable;
     } else {
       directory_status_ = Status::kUnknown;
