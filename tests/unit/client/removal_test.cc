@@ -316,5 +316,64 @@ TEST_P(LargeRosterTest, KnownIssueLargestRosterSpreadsSlowlyFromOneSlowUplink) {
   testing::expect_known_issue([&] { EXPECT_EQ(late_count, 0); });
 }
 
+class MutedCallTest : public CallFixture {
+ protected:
+  // Returns the longest time from a saved leave until a member without the directory applies it,
+  // over the phases at which that member's relay stops answering.
+  Duration measure_max_leave_delay(size_t filter_size) {
+    site_delay_ = 165ms;
+    Participant& observer = add_participant(0);
+    for (int index = 0; index < 4; ++index) add_participant(2);
+    Participant& leaver = participants_.back();
+    join_all();
+    SourceFilter filter;
+    for (char letter = 'a'; filter.identities.size() < filter_size; ++letter)
+      filter.identities.emplace_back(128, letter);
+    for (size_t index = 0; index < 4; ++index) {
+      ClientCore& core = participants_[index].core;
+      EXPECT_EQ(core.publish_track(now(), {TrackKind::kAudio, "opus"}).track_id, kAudio);
+      core.set_track_muted(now(), kAudio, true);
+      core.set_source_filter(now(), filter);
+    }
+    Duration max_delay{};
+    for (int phase = 0; phase < 20; ++phase) {
+      run_for(15s);
+      observer.is_cut_off_from_directory = true;
+      run_for(4s + phase * 70ms);
+      Relay& relay = get_relay(observer.core.get_relays().primary);
+      const auto set_stopped = [&relay](bool is_stopped) {
+        relay.client_port->is_stopped = relay.peer_port->is_stopped = is_stopped;
+      };
+      leaver.timers.emplace(now() + phase % 10 * 100ms, [=] { set_stopped(true); });
+      const size_t result_count = leaver.results.size();
+      leaver.core.leave(now());
+      while (leaver.results.size() == result_count) run_for(10ms);
+      const RequestResult result = leaver.results.back();
+      EXPECT_EQ(result.outcome, RequestOutcome::kSaved);
+      const TimePoint save_time = now();
+      while (observer.roster_version < result.roster_version && now() < save_time + 5s)
+        run_for(10ms);
+      max_delay = std::max(max_delay, now() - save_time);
+      run_for(save_time + 5s - now());
+      set_stopped(false);
+      observer.is_cut_off_from_directory = false;
+      leaver.core.join(now());
+    }
+    return max_delay;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MutedCallTest, ::testing::Range(1, get_seed_count() + 1));
+
+TEST_P(MutedCallTest, SmallRosterBypassesAPausedRelay) {
+  const Duration delay = measure_max_leave_delay(0);
+  testing::expect_known_issue([&] { EXPECT_LE(delay, 2s); });
+}
+
+TEST_P(MutedCallTest, LargeRosterBypassesAPausedRelay) {
+  const Duration delay = measure_max_leave_delay(9);
+  testing::expect_known_issue([&] { EXPECT_LE(delay, 2s); });
+}
+
 }  // namespace
 }  // namespace listcast::client

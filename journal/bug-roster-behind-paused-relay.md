@@ -1,0 +1,10 @@
+# A roster is late behind a paused relay (T33-3)
+
+**Found by** an independent tester, on real processes. In a muted call at a round trip of 330 ms, a member without the directory applied a leave after up to 2.9 s if its relay paused (P2).
+Small rosters: 21 of 60 leaves took over 2 s (0.4.0: 25 of 60). Over 4,000 bytes: 81 of 300, and 37 of 300 before roster offers.
+
+**Cause.** A muted member notices its relay's failure late. Its peers sent roster chunks through that relay only, because `RosterGossip` ignored `is_for_all_locators`.
+At this round trip, the silence that sets that flag (about 920 ms) also just exceeded the longest retransmission timeout (800 ms), so it took two timeouts.
+
+**Tests.** `MutedCallTest.SmallRosterBypassesAPausedRelay` and `LargeRosterBypassesAPausedRelay` sweep 20 phases of the pause with two seeds.
+Without a fix, 23 and 20 of 40 leaves take over 2 s, and the slowest 2.51 and 2.66 s.
