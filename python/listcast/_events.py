@@ -4,6 +4,7 @@ import ctypes
 import dis
 import functools
 import logging
+import os
 import threading
 from types import TracebackType
 from typing import Any, Callable, Optional
@@ -122,6 +123,8 @@ class _DispatchState(threading.local):
 
 
 dispatch_state = _DispatchState()
+# The handler that a forked child inherits belongs to an inert context.
+os.register_at_fork(after_in_child=lambda: setattr(dispatch_state, "is_in_handler", False))
 
 
 def _dispatch_event(convert: Callable[..., types.Event], key: int, *arguments: Any) -> None:

@@ -5,6 +5,7 @@ import gc
 import itertools
 import os
 import queue
+import signal
 import subprocess
 import sys
 import threading
@@ -389,13 +390,27 @@ def test_child_that_a_handler_forks_can_wait(cluster: Cluster, context: listcast
         if process_id := os.fork():
             return os.waitpid(process_id, 0)[1]
         try:
-            client = listcast.Client(listcast.Context(cluster.cluster_file), token)
-            client.join().wait(TIMEOUT_SECONDS)
+            with listcast.Context(cluster.cluster_file) as child_context:
+                listcast.Client(child_context, token).join().wait(TIMEOUT_SECONDS)
             os._exit(0)
         finally:
             os._exit(1)
 
     assert run_in_handler(cluster, context, join_in_child) == 0
+
+
+@pytest.mark.xfail(reason="it returns into the parent's event loop", raises=AssertionError)
+def test_child_that_a_handler_forks_ends_with_sys_exit(
+    cluster: Cluster, context: listcast.Context
+) -> None:
+    def exit_in_child() -> int:
+        if not (process_id := os.fork()):
+            sys.exit(0)
+        time.sleep(1)
+        os.kill(process_id, signal.SIGKILL)
+        return os.waitpid(process_id, 0)[1]
+
+    assert run_in_handler(cluster, context, exit_in_child) == 0
 
 
 @pytest.mark.xfail(reason="it inherits the SDK thread's signal mask", raises=AssertionError)
