@@ -63,6 +63,8 @@ None of these fails `OutageOfATrackWithoutReceiversIsNoLoss`, so [T20-1 has anot
 
 ## Outages under 0.8 s
 
+This change was [undone](bug-repaired-outage-reported-as-loss.md).
+
 A receiver abandons the whole gap once its first packet is 0.8 s old. The sender measured that age from the last echo's arrival, although the outage had also taken the packets then in flight.
 Simulated with the real cores, in steps of 20 ms around the threshold, 6 seeds each:
 

@@ -22,6 +22,11 @@ constexpr Duration kMoveDuration = 5s;
 constexpr Duration kMeasurementTimeout = telemetry::kWindowSeconds * 1s;
 static_assert(UplinkPolicer::kDecayInterval == telemetry::kSampleInterval);
 
+// A host sends to its own address from that address, unless the sender has bound another one.
+bool is_local_client(const SocketAddress& client, const SocketAddress& listen_address) {
+  return client.ip == (listen_address.is_wildcard() ? client.local_ip : listen_address.ip);
+}
+
 }  // namespace
 
 Attachments::Attachments(RelayId self, const RelayConfig& config,
@@ -33,7 +38,11 @@ Attachments::Attachments(RelayId self, const RelayConfig& config,
       media_handler_(media_handler),
       telemetry_(telemetry),
       endpoint_({.max_queue_size = 1024 * 1024, .responder_id = to_integer(self)}, *this, sink,
-                random) {}
+                random) {
+  if (const cluster::RelayNode* node = config.topology->find_relay(self)) {
+    listen_address_ = node->client_address.get_listen_address();
+  }
+}
 
 void Attachments::apply_config(const RelayConfig& config) {
   ticket_keys_ = config.keys.ticket;
@@ -176,7 +185,8 @@ void Attachments::discard_unsampled_outage(TimePoint now, const Attachment& atta
     return;
   const link::Session& session = *attachment.session;
   telemetry_.sample_link(now, attachment.hop, session.get_statistics(), /*is_responsive=*/true,
-                         session.get_peer_address(), /*is_idle=*/true);
+                         session.get_peer_address(), /*is_idle=*/true,
+                         is_local_client(session.get_peer_address(), listen_address_));
   telemetry_.discard_pending_loss(attachment.hop);
 }
 
@@ -358,7 +368,8 @@ void Attachments::sample_links(TimePoint now) {
         (copy_count / to_seconds(telemetry::kSampleInterval) - attachment.delivery_rate) / 4;
     telemetry_.sample_link(now, attachment.hop, session.get_statistics(),
                            session.is_responsive() || !attachment.may_be_active,
-                           session.get_peer_address(), attachment.is_idle);
+                           session.get_peer_address(), attachment.is_idle,
+                           is_local_client(session.get_peer_address(), listen_address_));
   }
 }
 

@@ -156,6 +156,7 @@ class Attachments final : private link::EndpointHandler {
   MediaHandler& media_handler_;
   telemetry::RelayTelemetry& telemetry_;
   link::Endpoint endpoint_;
+  SocketAddress listen_address_;
   // A session's tag is its index here.
   std::vector<Attachment> attachments_;
   absl::flat_hash_map<std::pair<CallId, MemberId>, Downlink> downlinks_;

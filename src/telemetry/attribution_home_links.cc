@@ -55,8 +55,9 @@ void Attribution::sample_client(TimePoint now, const Hop& hop, const LinkSample&
   count_queue_drops(now, hop, is_responsive, increment, *client, counters);
   counters.uplink_total += increment.inbound;
   counters.downlink_total += increment.outbound;
-  // A gateway may share the relay's host, and so bypass its interface.
-  if (sample.statistics.latest_rtt_time >= now - kSampleInterval && !gateway_names_.contains(hop)) {
+  // A local client bypasses the host's interface, and so may a gateway.
+  if (sample.statistics.latest_rtt_time >= now - kSampleInterval && !sample.is_local &&
+      !gateway_names_.contains(hop)) {
     delay_meter_.add_client_rtt(sample.statistics.latest_rtt);
   }
 

@@ -24,6 +24,8 @@ struct LinkSample {
   // The session has had no media within the loss window, so the age of its gaps is unknown, and
   // the next sample may come at any time.
   bool is_idle = false;
+  // The peer is a client on the relay's host.
+  bool is_local = false;
 };
 
 // Missing datagrams that this node has dropped itself.

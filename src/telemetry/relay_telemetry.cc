@@ -270,11 +270,12 @@ void RelayTelemetry::extend_degradation(const ReceivedProbe& probe, MemberId rec
 
 void RelayTelemetry::sample_link(TimePoint now, const Hop& hop,
                                  const link::SessionStatistics& statistics, bool is_responsive,
-                                 const SocketAddress& peer_address, bool is_idle) {
+                                 const SocketAddress& peer_address, bool is_idle, bool is_local) {
   if (!hop.is_client()) shared_->is_neighbor.at(to_integer(hop.relay)) = true;
   const std::lock_guard lock(shared_->mutex);
   report_counts(now);
-  attribution_.sample_link(now, hop, {statistics, is_responsive, peer_address, is_idle}, counters_);
+  attribution_.sample_link(now, hop, {statistics, is_responsive, peer_address, is_idle, is_local},
+                           counters_);
 }
 
 void RelayTelemetry::note_unheard_link(RelayId neighbor) {

@@ -147,7 +147,8 @@ class RelayTelemetry {
 
   // See LinkSample.
   void sample_link(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
-                   bool is_responsive, const SocketAddress& peer_address, bool is_idle = false);
+                   bool is_responsive, const SocketAddress& peer_address, bool is_idle = false,
+                   bool is_local = false);
   // See Attribution::note_unheard_link.
   void note_unheard_link(RelayId neighbor);
   // `neighbor` has advertised that it drains.

@@ -19,14 +19,11 @@ class OutageLossCounter {
   void count_packet(TimePoint now, PeerMask receivers) {
     if (unconfirmed_count_++ == 0) {
       first_send_time_ = now;
-      had_packets_in_flight_ =
-          last_send_time_ > echoed_send_time_ && echoed_send_time_ > now - kMaxRepairDuration;
       unconfirmed_receivers_ = receivers;
     } else if (now - first_send_time_ > link::kActiveSilenceTimeout) {
       expire_blocked_packets(now);
       blocked_times_.push_back(now);
     }
-    last_send_time_ = now;
   }
 
   void remove_receivers(PeerMask receivers) {
@@ -40,13 +37,11 @@ class OutageLossCounter {
     const bool is_stale =
         sample.outbound_send_time <
         std::min(first_send_time_, now - sample.rtt.value_or(0ns) - 2 * link::kMaxFeedbackInterval);
-    // An outage also takes the packets that were in flight when the last echo arrived.
-    const TimePoint start_time = had_packets_in_flight_ ? echoed_send_time_ : first_send_time_;
-    echoed_send_time_ = std::max(echoed_send_time_, sample.outbound_send_time);
     if (unconfirmed_count_ == 0 || is_stale) return;
-    const uint64_t lost_count = sample.reports_mostly_loss && now - start_time >= kMaxRepairDuration
-                                    ? unconfirmed_count_
-                                    : 0;
+    const uint64_t lost_count =
+        sample.reports_mostly_loss && now - first_send_time_ >= kMaxRepairDuration
+            ? unconfirmed_count_
+            : 0;
     // After an outage of only the downlink, the peer has received the datagrams.
     expire_blocked_packets(now);
     if (sample.reports_mostly_loss || !sample.follows_mostly_loss) expired_count_ = 0;
@@ -95,10 +90,6 @@ class OutageLossCounter {
   // those that can still be sent, and the count of the others.
   std::vector<TimePoint> blocked_times_;
   uint64_t expired_count_ = 0;
-  // At `first_send_time_`.
-  bool had_packets_in_flight_ = false;
-  TimePoint last_send_time_;
-  TimePoint echoed_send_time_;
   telemetry::LossWindow uplink_window_;
   telemetry::LossWindow downlink_window_;
   // Those that all outages of both windows have affected.

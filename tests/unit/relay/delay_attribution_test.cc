@@ -1,4 +1,5 @@
 // A queue that drops nothing causes no verdict on another hop.
+#include "tests/support/known_issue.h"
 #include "tests/unit/relay/attribution_fixture.h"
 
 namespace listcast::relay {
@@ -50,6 +51,20 @@ TEST_F(DelayAttributionTest, VideoThatWaitsForQueuedFeedbackIsCongestionOfTheUpl
               ElementsAre(get_home_hop(HopType::kUplink, *receiver)));
 }
 
+TEST_F(DelayAttributionTest, DegradationByQueuedFeedbackNamesTheUplink) {
+  wire::MediaHeader probe{.media_class = wire::MediaClass::kVideo, .track = TrackId{1}};
+  probe.is_probe = true;
+  probe.receivers.push_back(receiver->entry);
+  sender->send_media(probe, 0);
+  overload_link(receiver->port.uplink);
+  sender->send_media(probe, 0);
+  network.run_for(100ms);
+  const auto rows = get_relay(2).core->get_telemetry().take_snapshot(network.now, {}).degradations;
+  ASSERT_EQ(rows.size(), 1);
+  listcast::testing::expect_known_issue(
+      [&] { EXPECT_EQ(rows[0].detail.worst_hop, get_home_hop(HopType::kUplink, *receiver)); });
+}
+
 TEST_F(DelayAttributionTest, VideoThatWaitsForAQueuedDownlinkIsCongestionOfTheDownlink) {
   overload_link(receiver->port.downlink);
   EXPECT_THAT(list_hops(VerdictKind::kCongestion),
@@ -82,6 +97,29 @@ TEST_F(DelayAttributionTest, RelayWhoseHostDelaysAllDatagramsIsSlow) {
     return datagram.source.ip == get_relay(1).peer_port.address.ip;
   });
   send_audio(kAttributionTimeout);
+  EXPECT_THAT(list_hops(VerdictKind::kSlow), ElementsAre(get_relay_hop(1)));
+}
+
+TEST_F(DelayAttributionTest, LocalClientDoesNotHideTheDelayOfItsHost) {
+  const SocketAddress local_address = get_relay(1).client_port.address.with_port(50'000);
+  Duration host_delay = 0ms;
+  // Translates the sender's address to `local_address`, which `host_delay` does not affect.
+  network.filter = [&](Datagram datagram) {
+    Duration delay = network.delay;
+    if (datagram.source == sender->port.address) {
+      datagram.source = local_address;
+    } else if (datagram.destination == local_address) {
+      datagram.destination = sender->port.address;
+    } else if (datagram.source.ip == local_address.ip) {
+      delay += host_delay;
+    }
+    network.deliver_after(delay, datagram);
+    return false;
+  };
+  send_audio(2s);
+  host_delay = 200ms;
+  send_audio(kAttributionTimeout);
+  network.filter = {};
   EXPECT_THAT(list_hops(VerdictKind::kSlow), ElementsAre(get_relay_hop(1)));
 }
 
