@@ -256,7 +256,8 @@ void RegisterStore::raise_purge_floor(Shard& shard, uint64_t purge_floor) {
 void RegisterStore::replace_content(Shard& shard, const ShardContent& content) {
   for (auto& [call_name, entry] : shard.registers) {
     const auto value = content.values.find(call_name);
-    if (!entry.value || (value != content.values.end() && value->second.first == entry.accepted))
+    // A majority without a value may have started from empty disks.
+    if (!entry.value || value == content.values.end() || value->second.first == entry.accepted)
       continue;
     entry.accepted = {};
     entry.commit = nullptr;

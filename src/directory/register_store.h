@@ -45,7 +45,8 @@ class RegisterStore {
                       uint64_t uncommitted_version);
   // Erases the values that `purge_floor` makes void.
   void raise_purge_floor(Shard& shard, uint64_t purge_floor);
-  // Replaces the values and the purge floor of a shard that does not vote. Its promises stay.
+  // Replaces the values and the purge floor of a shard that does not vote. Its promises stay, and
+  // so do the calls that `content` lacks.
   void replace_content(Shard& shard, const ShardContent& content);
   // Raises the shard's `restore_counter` and `restore_time_ms`.
   void observe_restore(Shard& shard, uint64_t counter, int64_t time_ms);
