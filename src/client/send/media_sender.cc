@@ -31,6 +31,10 @@ void MediaSender::update_tracks(TimePoint now) {
       track.pause_sequence = 0;
       track.meter = {};
     }
+    // A source that has run for so long since its pause no longer counts as one that pauses.
+    if (track.pause_sequence != track.next_sequence &&
+        track.last_send_time > track.pause_end_time + kActivityTimeout)
+      track.pause_sequence = 0;
     if (track.generation != 0 && (entry == nullptr || track.generation != entry->generation)) {
       track.generation = 0;
       track.first_sequence = track.next_sequence;

@@ -255,27 +255,45 @@ TEST_P(DistantKeyframeTest, SlideThatFollowsARelayFailureArrivesWithinOneSecond)
   }
 }
 
-TEST_P(KeyframeTest, SlideShowAboveTheDownlinkIsDeclinedUntilItEnds) {
-  audio_track_id_ = get_presenter().core.publish_track(now(), {TrackKind::kAudio}).track_id;
-  Participant& camera = get_viewer();
-  Participant& viewer = add_participant(1);
-  viewer.downlink = {.bits_per_second = 1e6, .queue_limit = 100ms};
-  viewer.core.join(now());
-  run_source(1s);
-  camera.start_media({500e3});
-  run_source(5s);
-  keyframe_packet_count_ = 150;
-  for (int slide = 0; slide < 12; ++slide) {
-    if (slide == 6) window_start_ = now();
-    window_end_ = now();
-    send_frame(true, keyframe_packet_count_);
-    run_source(2500ms);
+class SlideShowTest : public KeyframeTest {
+ protected:
+  void expect_slides_to_yield(Duration camera_pause) {
+    audio_track_id_ = get_presenter().core.publish_track(now(), {TrackKind::kAudio}).track_id;
+    Participant& camera = get_viewer();
+    Participant& viewer = add_participant(1);
+    viewer.downlink = {.bits_per_second = 1e6, .queue_limit = 100ms};
+    viewer.core.join(now());
+    run_source(1s);
+    camera.start_media({500e3});
+    run_source(5s);
+    if (camera_pause > 0ms) {
+      camera.is_video_paused = true;
+      run_source(camera_pause);
+      camera.is_video_paused = false;
+      run_source(5s);
+    }
+    keyframe_packet_count_ = 150;
+    for (int slide = 0; slide < 12; ++slide) {
+      if (slide == 6) window_start_ = now();
+      window_end_ = now();
+      send_frame(true, keyframe_packet_count_);
+      run_source(2500ms);
+    }
+    const FlowSummary video = summarize_flow(camera, viewer, kVideo);
+    EXPECT_EQ(video.delivery_ratio, 1);
+    EXPECT_LT(video.delay_p99, 800ms);
+    run_source(20s);
+    expect_current_picture(viewer);
   }
-  const FlowSummary video = summarize_flow(camera, viewer, kVideo);
-  EXPECT_EQ(video.delivery_ratio, 1);
-  EXPECT_LT(video.delay_p99, 800ms);
-  run_source(20s);
-  expect_current_picture(viewer);
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SlideShowTest, ::testing::Range(1, get_seed_count() + 1));
+
+TEST_P(SlideShowTest, SlideShowAboveTheDownlinkIsDeclinedUntilItEnds) {
+  expect_slides_to_yield(0ms);
+}
+
+TEST_P(SlideShowTest, SlideShowYieldsToACameraThatHasPausedOnce) {
+  expect_slides_to_yield(500ms);
 }
 
 TEST_P(KeyframeTest, KeyframeTakesTwoSecondsOnTheDownlink) {

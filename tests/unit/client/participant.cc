@@ -134,7 +134,7 @@ void Participant::send_frame(size_t layer_index) {
                       std::lognormal_distribution(-0.03, 0.246)(random);
   const auto packet_count = static_cast<size_t>(std::ceil(size / 1200));
   const size_t packet_size = std::max<size_t>(size / packet_count, sizeof(TimePoint));
-  for (size_t index = 0; index < packet_count; ++index) {
+  for (size_t index = 0; index < packet_count && !is_video_paused; ++index) {
     const PacketFlags flags{is_keyframe, index + 1 == packet_count};
     paced_time_ = std::max(paced_time_, network.now);
     timers.emplace(paced_time_, [=, this, track_id = layer.track_id] {

@@ -89,6 +89,7 @@ struct Participant final : Listener {
   bool is_paced = false;
   // The encoder keeps below `target_bit_rate`.
   bool follows_target = false;
+  bool is_video_paused = false;
   // A keyframe's size over that of another frame.
   double keyframe_size_ratio = 8;
 
