@@ -17,3 +17,10 @@ Two neighboring cases needed more:
 | 275 kB every 5 s | Probably the source answered requests with its next slide, which was then left out | Only a keyframe within 600 ms of a request counts as requested. No unit test covers it. | 68 to 77%, then 100% |
 
 **Cost.** A camera that has stalled once also yields first. A presenter without audio counts as silent between slides, so slides with a higher priority can still share the link with a camera that does not fit (from the code).
+
+## T36-1, T36-3
+
+An independent tester found that the slides displaced a camera that had paused once (T36-1), because a pause stayed announced for ever. It now ends once the source has run again for the activity timeout.
+`SlideShowYieldsToACameraThatHasPausedOnce` failed before, and the tester's 12 calls keep 96 to 100% of the camera. **Cost:** one more control message per pause.
+
+**Open (T36-3):** 165 kB every 8 s beside a camera on 0.8 Mbps deliver 25% of the slides, against 75% before their rate was announced, and none in 0.4.0. No fix was tried.

@@ -21,10 +21,15 @@ endforeach()
 # A downlink's drop from before a pause is reported after it.
 add_test(NAME sim.seed_930719 COMMAND listcast-sim --seed 930719)
 add_test(NAME sim.seed_930669 COMMAND listcast-sim --seed 930669)
-# A known issue (README.md) of rate control behind fair queues.
-foreach(seed 5388 11384)
+# A known issue (README.md) of rate control on narrow uplinks.
+foreach(seed 5388 11384 6018690)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure C5)
 endforeach()
+# Known issues (README.md) after a disturbance, and after a site's fault.
+foreach(seed 6008352 6013214)
+  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure Q5)
+endforeach()
+add_test(NAME sim.seed_6011706 COMMAND listcast-sim --seed 6011706 --expect-failure site)
 # Behind a policer, a sender joins again during a fallback, or its relays return.
 foreach(seed 1852 2853 1204151 1204403)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})

@@ -1,4 +1,5 @@
 // Whatever makes a video undecodable leads to a keyframe request, also with a static source.
+#include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -257,15 +258,22 @@ TEST_P(DistantKeyframeTest, SlideThatFollowsARelayFailureArrivesWithinOneSecond)
 
 class SlideShowTest : public KeyframeTest {
  protected:
-  void expect_slides_to_yield(Duration camera_pause) {
+  // The first viewer starts a camera, which the returned one watches.
+  Participant& add_camera_viewer(double downlink_bits_per_second) {
     audio_track_id_ = get_presenter().core.publish_track(now(), {TrackKind::kAudio}).track_id;
     Participant& camera = get_viewer();
     Participant& viewer = add_participant(1);
-    viewer.downlink = {.bits_per_second = 1e6, .queue_limit = 100ms};
+    viewer.downlink = {.bits_per_second = downlink_bits_per_second, .queue_limit = 100ms};
     viewer.core.join(now());
     run_source(1s);
     camera.start_media({500e3});
     run_source(5s);
+    return viewer;
+  }
+
+  void expect_slides_to_yield(Duration camera_pause) {
+    Participant& camera = get_viewer();
+    Participant& viewer = add_camera_viewer(1e6);
     if (camera_pause > 0ms) {
       camera.is_video_paused = true;
       run_source(camera_pause);
@@ -290,6 +298,18 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SlideShowTest, ::testing::Range(1, get_seed_coun
 
 TEST_P(SlideShowTest, SlideShowAboveTheDownlinkIsDeclinedUntilItEnds) {
   expect_slides_to_yield(0ms);
+}
+
+TEST_P(SlideShowTest, SlidesThatNearlyFitBesideACameraArrive) {
+  Participant& viewer = add_camera_viewer(0.8e6);
+  keyframe_packet_count_ = 150;
+  testing::expect_known_issue([&] {
+    for (int slide = 0; slide < 6; ++slide) {
+      send_frame(true, keyframe_packet_count_);
+      run_source(8s);
+      expect_current_picture(viewer);
+    }
+  });
 }
 
 TEST_P(SlideShowTest, SlideShowYieldsToACameraThatHasPausedOnce) {
