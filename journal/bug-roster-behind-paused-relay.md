@@ -8,3 +8,10 @@ At this round trip, the silence that sets that flag (about 920 ms) also just exc
 
 **Tests.** `MutedCallTest.SmallRosterBypassesAPausedRelay` and `LargeRosterBypassesAPausedRelay` sweep 20 phases of the pause with two seeds.
 Without a fix, 23 and 20 of 40 leaves take over 2 s, and the slowest 2.51 and 2.66 s.
+
+**Fix.** The silence is capped at the longest retransmission timeout. A small roster follows the flag, and an overdue offer of a large one goes to all locators, which makes the member check its primary relay.
+The slowest leaves now take 1.65 and 1.89 s. The tester's script was not run again.
+
+**Rejected.** Passing the flag to every pushed chunk, alone, left 2.45 and 2.30 s, and would triple a large roster on slow links.
+
+**Cost.** A silent peer, also a crashed one, is sent a small roster once per locator: by calculation up to 12 kB instead of 4 kB per 800 ms from each member. No format changes.

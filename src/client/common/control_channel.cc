@@ -103,9 +103,10 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
     message.set_state(state_);
   }
   // A silent peer may be idle behind a failed relay. A message through a standby makes it check.
-  transmission.is_for_all_locators =
-      now - unanswered_time_ >= 2 * (round_trip_time_ + local_delay + kMinRetransmissionTimeout) ||
-      acknowledged_version_ < failover_state_version_;
+  const Duration silence_timeout =
+      std::min(2 * (round_trip_time_ + kMinRetransmissionTimeout), kMaxRetransmissionTimeout);
+  transmission.is_for_all_locators = now - unanswered_time_ >= silence_timeout + 2 * local_delay ||
+                                     acknowledged_version_ < failover_state_version_;
   transmission.is_roster_unconfirmed = peer_roster_version_ < roster_version_;
   transmission.needs_roster = transmission.is_roster_unconfirmed &&
                               now >= roster_lag_time_ + kTiming.max_round_trip + local_delay;

@@ -13,16 +13,21 @@ constexpr uint32_t kMaxAttemptCount = 3;
 
 void RosterGossip::share_roster(TimePoint now, const Peer& peer,
                                 ControlChannel::Transmission& transmission) {
-  if (transmission.is_roster_unconfirmed &&
-      directory_.get_signed_roster().size() > kMaxPushedRosterSize) {
+  const bool is_large = directory_.get_signed_roster().size() > kMaxPushedRosterSize;
+  if (transmission.is_roster_unconfirmed && is_large) {
+    // A copy per locator would overload slow links. An offer through a standby makes the peer check
+    // its primary relay instead.
+    transmission.is_for_all_locators |= transmission.needs_roster;
     // An early offer only asks whether the peer accepts offers.
     transmission.message.set_offers_roster(transmission.needs_roster ||
                                            !transmission.can_peer_request_roster);
     if (transmission.can_peer_request_roster) return;
   }
   if (!transmission.needs_roster) return;
-  for (const proto::RosterChunk& chunk : split_roster(directory_.get_signed_roster()))
-    send_chunk(now, peer, directory_.get_roster().version, chunk);
+  for (const proto::RosterChunk& chunk : split_roster(directory_.get_signed_roster())) {
+    send_chunk(now, peer, directory_.get_roster().version, chunk,
+               transmission.is_for_all_locators && !is_large);
+  }
 }
 
 void RosterGossip::handle_message(TimePoint now, MemberId sender,
@@ -66,20 +71,22 @@ void RosterGossip::send_roster(TimePoint now, const Peer& peer,
 }
 
 void RosterGossip::send_chunk(TimePoint now, const Peer& peer, uint64_t version,
-                              const proto::RosterChunk& chunk) const {
+                              const proto::RosterChunk& chunk, bool is_for_all_locators) const {
   proto::ControlMessage message;
   message.set_roster_version(version);
   *message.mutable_roster_chunk() = chunk;
-  send_message(now, peer, message);
+  send_message(now, peer, message, is_for_all_locators);
 }
 
 void RosterGossip::send_message(TimePoint now, const Peer& peer,
-                                const proto::ControlMessage& message) const {
+                                const proto::ControlMessage& message,
+                                bool is_for_all_locators) const {
   // An earlier member cannot answer this one without the roster, and so cannot tell it which of
   // the roster's relays it is still attached to.
   router_.send_control(
       now, peer.member, peer.find_direct_session(), as_bytes(message.SerializeAsString()),
-      peer.member.id < directory_.get_member_id() && !peer.channel.has_peer_state());
+      is_for_all_locators ||
+          (peer.member.id < directory_.get_member_id() && !peer.channel.has_peer_state()));
 }
 
 void RosterGossip::handle_chunk(TimePoint now, MemberId sender,

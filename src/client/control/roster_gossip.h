@@ -41,8 +41,9 @@ class RosterGossip {
 
   void send_roster(TimePoint now, const Peer& peer, const proto::RosterRequest& request);
   void send_chunk(TimePoint now, const Peer& peer, uint64_t version,
-                  const proto::RosterChunk& chunk) const;
-  void send_message(TimePoint now, const Peer& peer, const proto::ControlMessage& message) const;
+                  const proto::RosterChunk& chunk, bool is_for_all_locators = false) const;
+  void send_message(TimePoint now, const Peer& peer, const proto::ControlMessage& message,
+                    bool is_for_all_locators = false) const;
   void offer_roster(TimePoint now) const;
   void handle_chunk(TimePoint now, MemberId sender, const proto::ControlMessage& message);
   void request_roster(TimePoint now);

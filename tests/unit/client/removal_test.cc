@@ -367,12 +367,12 @@ INSTANTIATE_TEST_SUITE_P(Seeds, MutedCallTest, ::testing::Range(1, get_seed_coun
 
 TEST_P(MutedCallTest, SmallRosterBypassesAPausedRelay) {
   const Duration delay = measure_max_leave_delay(0);
-  testing::expect_known_issue([&] { EXPECT_LE(delay, 2s); });
+  EXPECT_LE(delay, 2s);
 }
 
 TEST_P(MutedCallTest, LargeRosterBypassesAPausedRelay) {
   const Duration delay = measure_max_leave_delay(9);
-  testing::expect_known_issue([&] { EXPECT_LE(delay, 2s); });
+  EXPECT_LE(delay, 2s);
 }
 
 }  // namespace
