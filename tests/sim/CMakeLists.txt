@@ -25,17 +25,16 @@ add_test(NAME sim.seed_930669 COMMAND listcast-sim --seed 930669)
 foreach(seed 5388 11384 6018690)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure C5)
 endforeach()
-# Known issues (README.md) after a disturbance, and after a site's fault.
+# A known issue (README.md): extra traffic after a disturbance.
 foreach(seed 6008352 6013214)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure Q5)
 endforeach()
-add_test(NAME sim.seed_6011706 COMMAND listcast-sim --seed 6011706 --expect-failure site)
 # Behind a policer, a sender joins again during a fallback, or its relays return.
 foreach(seed 1852 2853 1204151 1204403)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # Loss or a relay's failure has stopped a video for over 1 s.
-foreach(seed 799 3006274)
+foreach(seed 799 3006274 6011706)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # A known issue (README.md): `congestion` and `loss` of a downlink without a recent drop.
