@@ -10,5 +10,5 @@
 
 **Cost.** A call that only an abandoned backup holds returns again. Two cases of `AbandonedBackupTest` now expect their check of the call count to fail.
 
-**Open.** Calls with a live member lose their joins and kicks in this sequence, also before the fix of T32-1, but not in 0.4.0. That cause is not traced, and no test shows it.
+**Open.** Calls with a live member lose their joins and kicks in this sequence, also before the fix of T32-1, but not in 0.4.0. That cause is not traced. `KnownIssueDisksThatReturnOneByOneLoseRunningCalls` shows it only if the empty shard runs long enough for the members to poll it.
 Not tried: storing that a shard has started empty, which would separate the two cases.

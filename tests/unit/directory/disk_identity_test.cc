@@ -162,28 +162,42 @@ TEST_F(DiskIdentityTest, BackupOfAnEarlierReleaseFromBeforeARebuildIsNotMerged) 
   check_only_new_call_exists();
 }
 
-TEST_F(DiskIdentityTest, DisksThatReturnOneByOneAfterAnEmptyStartKeepTheirCalls) {
-  start_cluster(5, 3, 16);
-  for (int index = 0; index < kCallCount; ++index) {
-    save_join("alice", std::to_string(index));
-    clients.back().port->is_stopped = true;
-  }
-  run_for(2s);
-  std::map<size_t, StoredState> disks;
-  for (size_t slot = 0; slot < 3; ++slot) disks[get_node(slot, "0")];
-  for (auto& [node, disk] : disks) {
-    cut_power(node);
-    disk = nodes[node].disk;
-    erase_disk(node);
-  }
-  for (const auto& [node, disk] : disks) start_node(node);
-  wait_until_all_available();
-  for (const auto& [node, disk] : disks) {
+class EmptyStartTest : public DiskIdentityTest {
+ protected:
+  void return_disks_after_empty_start(bool stops_clients) {
+    start_cluster(5, 3, 16);
+    for (int index = 0; index < kCallCount; ++index) {
+      save_join("alice", std::to_string(index));
+      clients.back().port->is_stopped = stops_clients;
+    }
     run_for(2s);
-    restore_disk(node, disk);
+    std::map<size_t, StoredState> disks;
+    for (size_t slot = 0; slot < 3; ++slot) disks[get_node(slot, "0")];
+    for (auto& [node, disk] : disks) {
+      cut_power(node);
+      disk = nodes[node].disk;
+      erase_disk(node);
+    }
+    for (const auto& [node, disk] : disks) start_node(node);
     wait_until_all_available();
+    // Until every running client has polled.
+    if (!stops_clients) run_for(30s);
+    for (const auto& [node, disk] : disks) {
+      run_for(2s);
+      restore_disk(node, disk);
+      wait_until_all_available();
+    }
   }
+};
+
+TEST_F(EmptyStartTest, DisksThatReturnOneByOneAfterAnEmptyStartKeepTheirCalls) {
+  return_disks_after_empty_start(/*stops_clients=*/true);
   EXPECT_EQ(count_existing_calls(), kCallCount);
+}
+
+TEST_F(EmptyStartTest, KnownIssueDisksThatReturnOneByOneLoseRunningCalls) {
+  return_disks_after_empty_start(/*stops_clients=*/false);
+  testing::expect_known_issue([&] { EXPECT_EQ(count_existing_calls(), kCallCount); });
 }
 
 class AbandonedBackupTest : public DiskIdentityTest {
@@ -207,6 +221,7 @@ class AbandonedBackupTest : public DiskIdentityTest {
     run_for(5s);
     for (size_t node = 0; node < nodes.size(); ++node) {
       testing::expect_known_issue([&] { EXPECT_EQ(get_status(node).call_count, 1); });
+      EXPECT_EQ(get_status(node).call_count, 2);
       EXPECT_THAT(read_identities(node), ElementsAre("new"));
     }
   }
