@@ -9,3 +9,6 @@ cancelled the next real drop. It now stays lost. The tester's ten links get thei
 That fix and its test are undone; `SettledGapIsLossAlsoIfItsDatagramsArriveLater` requires the verdict.
 
 **Cost.** Rate control also takes such datagrams for lost. A downlink needs this release in the client.
+
+**Open (T37-3).** An independent tester delayed every 50th datagram by 0.7 or 1.2 s, and 16 of 16 links got a `loss` verdict; before this fix, none. The fix stays, because T35-1 broke P6 for real loss.
+Not tried: letting a late datagram cancel only recent gaps.

@@ -15,3 +15,5 @@ The slowest leaves now take 1.65 and 1.89 s. The tester's script was not run aga
 **Rejected.** Passing the flag to every pushed chunk, alone, left 2.45 and 2.30 s, and would triple a large roster on slow links.
 
 **Cost.** A silent peer, also a crashed one, is sent a small roster once per locator: by calculation up to 12 kB instead of 4 kB per 800 ms from each member. No format changes.
+
+**Open (T37-5).** With the fix, an independent tester's 8 of 60 leaves still took 2.3 s with a large roster (before: 13), and 1 of 60 with a small one. By their reading, the request and the chunks still use one relay.

@@ -24,3 +24,5 @@ An independent tester found that the slides displaced a camera that had paused o
 `SlideShowYieldsToACameraThatHasPausedOnce` failed before, and the tester's 12 calls keep 96 to 100% of the camera. **Cost:** one more control message per pause.
 
 **Open (T36-3):** 165 kB every 8 s beside a camera on 0.8 Mbps deliver 25% of the slides, against 75% before their rate was announced, and none in 0.4.0. No fix was tried.
+
+**Open (T37-4):** an independent tester's camera still lost the tie if it paused 1 s after the slides began, or sent 2 frames per second. No fix was tried.
