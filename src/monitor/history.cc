@@ -27,6 +27,9 @@ constexpr double kEpisodeGapSeconds = 2;
 constexpr double kRecentSeconds = 20;
 constexpr uint64_t kMaxLogSizeBytes = 4 * 1024 * 1024;
 constexpr int kRetentionStepRowCount = 1000;
+// Locks other processes out, and keeps the log's index on the heap. The default VFS maps that index
+// from a file, whose truncation raises SIGBUS.
+constexpr auto kVfs = "unix-excl";
 
 constexpr auto kSchema = R"sql(
   PRAGMA journal_mode = WAL;
@@ -176,7 +179,7 @@ bool is_read_only_error(const std::exception& error) {
 History::History(const std::filesystem::path& file, const Retention& retention)
     : retention_(retention) {
   database_ = std::make_unique<SQLite::Database>(
-      file.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE, /*busy_timeout_ms=*/1000);
+      file.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE, /*busy_timeout_ms=*/1000, kVfs);
   const int version = database_->execAndGet("PRAGMA user_version");
   if (version != 0 && version != kSchemaVersion) {
     throw std::runtime_error(fmt::format("its format version is {}, and this program reads only {}",
@@ -214,7 +217,8 @@ std::filesystem::path History::replace_damaged_file(const std::filesystem::path&
 }
 
 void History::copy_readable_rows(const std::filesystem::path& damaged_file) {
-  SQLite::Database source(damaged_file.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE);
+  SQLite::Database source(damaged_file.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE,
+                          /*busy_timeout_ms=*/0, kVfs);
   // Lets SQLite read a file that is shorter than its header says.
   source.exec("PRAGMA writable_schema = ON");
   database_->exec("PRAGMA foreign_keys = OFF");

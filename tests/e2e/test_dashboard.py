@@ -45,7 +45,9 @@ def store_events(cluster):
 def cluster(tmp_path_factory):
     with Cluster(tmp_path_factory.mktemp("cluster"), gateways_per_site=1) as shared_cluster:
         shared_cluster.start_all()
+        shared_cluster.stop_node(MONITOR)
         store_events(shared_cluster)
+        shared_cluster.start_all()
         with start_load(shared_cluster, 1, CALL_PREFIX) as load, contextlib.ExitStack() as clients:
             for call in [*IDLE_CALLS, "ended"]:
                 client = listcast.Client(load.context, shared_cluster.create_token(call, "ann"))

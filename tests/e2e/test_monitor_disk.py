@@ -67,10 +67,10 @@ def test_deleted_history_is_reported_as_incomplete(make_cluster: Callable[..., C
     cluster.wait_until_ready()
 
 
-@pytest.mark.xfail(reason="SQLite maps the index of its log", raises=AssertionError)
 def test_monitor_survives_the_truncation_of_its_files(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(site_count=1, relays_per_site=1, replica_count=1)
     cluster.start_all()
-    (cluster.get_data_directory(MONITOR) / "history.sqlite-shm").write_bytes(b"")
+    for file in cluster.get_data_directory(MONITOR).iterdir():
+        file.write_bytes(b"")
     cluster.run_command("call", "history", "load-0", exit_code=None)
     assert cluster.stop_node(MONITOR) == 0
