@@ -14,5 +14,20 @@ Across an upgrade, b had been archived until [disks could prove their origin](bu
 **A second cause (`--case=rollback`).** Both upgrades gave the peers the epoch 1, with different lineages, which they took for their own rollback. Ignoring only an unrecovered node's report still lost 14 of 20 calls, once its first shard had recovered. A disk that is not current now forgets that epoch
 (`BackupOfAnEarlierUpgradeRollsBackNoPeer`). Such a witness exposes a former 0.4.0 machine only by its list of ended lineages, as in 0.4.0.
 
-**Open.** In `KnownIssueAbandonedBackupWithLaterEpochsIsMerged`, b has seen later epochs of its peers. They take that for their own rollback, and all three merge their disks.
-Not tried: ignoring the epochs that an unrecovered node reports. A rebooted witness would then no longer expose [a former machine](bug-former-machine.md).
+## A third cause: b had seen later epochs of its peers
+
+An epoch was a ballot counter, so the restore set it back too. The peers took b's report for their own rollback, and all three merged their disks.
+
+**Fix.** An epoch is the Unix time in microseconds, or one above the highest that the node and its peers know of it if that is more. A wrong clock therefore reorders no lineages that a donor has seen,
+and [a former machine](bug-former-machine.md) is still exposed (`FormerMachineIsDetectedAfterAllClocksWereSetBack`). Ignoring the reports of unrecovered nodes would have given that up.
+
+**Test.** `BackupThatHasSeenMoreRebootsRollsBackNoPeer` fails without the fix. On real processes, with three reboots of each node before b, 0 of 60 rosters were wrong (0.4.0: 60), in one run each.
+
+**Cost.** About 4 bytes per epoch in a challenge. If most clocks were ahead when b's peers rebooted, the fault remains until that time has come.
+
+**Open.** If a peer reboots while b is restored, no majority is recovered, and the highest ballots win (`KnownIssueAbandonedBackupIsMergedIfAPeerRebootsToo`).
+
+| Considered, not built | Why not |
+|---|---|
+| Raise the ballot counter to the Unix time in each recovery from all peers | Every power loss would give versions 16 digits. They would exceed the jump that a poll may cause, so a rebuilt directory could no longer remove members. |
+| Discard a value that is above the restore's counter and dated before it | A clock step before a power loss would discard saved changes. |

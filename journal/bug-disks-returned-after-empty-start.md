@@ -10,5 +10,21 @@
 
 **Cost.** A call that only an abandoned backup holds returns again. Two cases of `AbandonedBackupTest` now expect their check of the call count to fail.
 
-**Open.** Calls with a live member lose their joins and kicks in this sequence, also before the fix of T32-1, but not in 0.4.0. That cause is not traced. `KnownIssueDisksThatReturnOneByOneLoseRunningCalls` shows it only if the empty shard runs long enough for the members to poll it.
-Not tried: storing that a shard has started empty, which would separate the two cases.
+## Calls with live members
+
+**Cause.** Since [the fix of T16-5](bug-versions-after-full-restore.md), a poll for a call without a value commits a tombstone. That removed the members, and its ballot outranked the returning disks.
+
+**Fix.** A shard stores when all its replicas started empty in a directory that had run before, and copies carry that time. For 2 hours a poll then commits no tombstone, as in 0.4.0.
+A directory that starts wholly empty has a new id, so its former disks cannot be merged, and it still removes the members.
+
+**Test.** `DisksThatReturnOneByOneKeepRunningCalls` kept 24 of 32 calls without the fix, and admitted the kicked token.
+
+**Cost.** One stored field. If the disks never return, those calls run unlisted until their next read, change or ticket renewal, as in 0.4.0, and not for only 20 s.
+
+*Failed:* also sparing the value of the first returned disk from a poll that is ahead of it, in case that disk lagged. The next disk's later join was still lost. By the code, the delivery check commits the first value again.
+
+*Rejected:* using the stored time to erase the calls that only an abandoned backup holds. An operator who restores all nodes, and then finds the intact disks, gives the nodes the same inputs.
+Erasing would lose those calls' kicks, while a returned call without members expires.
+
+**Open, also in 0.4.0.** A read or change in the empty shard, such as a locator update, commits a value that outranks the disks (`KnownIssueCallThatIsUsedBeforeItsDisksReturnIsLost`).
+On real processes, 8 calls that had just begun lost their replicas for 40 s. In three runs 1, 1 and 2 of them were lost, and with 0.4.0 one in each of two runs.

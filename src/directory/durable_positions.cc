@@ -1,11 +1,14 @@
 #include "directory/durable_positions.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace listcast::directory {
 namespace {
 
 constexpr int kMaxEndedLineageCount = 4;
+// The epoch of every lineage that began before release 0.5.0.
+constexpr uint64_t kUpgradeEpoch = 1;
 
 }  // namespace
 
@@ -34,11 +37,21 @@ void DurablePositions::start_batch(bool changes_register, proto::StoredNode& nod
 
 void DurablePositions::start_lineage() {
   lineage_id_ = context_.random() | 1;
-  epoch_ = 0;
+  observe_own_epoch(std::exchange(epoch_, 0));
   // That epoch orders no lineages, and a backup may have seen it in an earlier upgrade.
   for (proto::SeenPosition& seen : seen_positions_) {
     if (seen.latest_epoch() == kUpgradeEpoch) seen.clear_latest_epoch();
   }
+}
+
+void DurablePositions::assign_epoch() {
+  if (epoch_ != 0) return;
+  epoch_ =
+      std::max<uint64_t>(max_own_epoch_ + 1, context_.get_wall_time().time_since_epoch() / 1us);
+}
+
+void DurablePositions::assign_upgrade_epoch() {
+  if (epoch_ == 0) epoch_ = kUpgradeEpoch;
 }
 
 void DurablePositions::observe_lineage(NodeIndex node, uint64_t lineage_id) {

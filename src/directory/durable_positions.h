@@ -1,20 +1,19 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "directory/node_context.h"
 
 namespace listcast::directory {
 
-// The epoch of every lineage that began before release 0.5.0.
-inline constexpr uint64_t kUpgradeEpoch = 1;
-
 // A node's durable position counts its synced batches that changed a register. Peers remember the
 // highest that they have seen, which reveals a rollback that also restored the restart marker.
 //
 // Positions are comparable only within a lineage. Each recovery of the whole node starts one, with
 // a random id, because it makes good whatever the earlier ones have lost. A lineage's
-// epoch is a ballot counter from before its first vote, so it orders the lineages that have voted.
+// epoch exceeds those that its donors have seen, so it orders the lineages that have voted. It is
+// also at least the Unix time in microseconds, which orders them across a restore of all nodes.
 class DurablePositions {
  public:
   explicit DurablePositions(const NodeContext& context)
@@ -28,8 +27,12 @@ class DurablePositions {
 
   void start_lineage();
   uint64_t get_lineage_id() const { return lineage_id_; }
-  // The lineage is about to vote. `counter` becomes its epoch, unless it has one.
-  void assign_epoch(uint64_t counter) { epoch_ = epoch_ != 0 ? epoch_ : counter; }
+  // The lineage is about to vote, and gets an epoch unless it has one.
+  void assign_epoch();
+  // The same for a lineage that has voted before this start.
+  void assign_upgrade_epoch();
+  // Every later lineage of this node gets a higher epoch.
+  void observe_own_epoch(uint64_t epoch) { max_own_epoch_ = std::max(max_own_epoch_, epoch); }
   uint64_t get_epoch() const { return epoch_; }
 
   // The peer has a new known boot, which belongs to `lineage_id`.
@@ -51,6 +54,7 @@ class DurablePositions {
   uint64_t lineage_id_ = 0;
   // 0 until the lineage has recovered a shard.
   uint64_t epoch_ = 0;
+  uint64_t max_own_epoch_ = 0;
   uint64_t position_ = 0;
   uint64_t started_position_ = 0;
   uint64_t durable_position_ = 0;

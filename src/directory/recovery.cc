@@ -158,7 +158,7 @@ void Recovery::handle_timeout() {
         store_.replace_content(*copy.shard, copy.recovered_content);
     } else if (!has_current_copies(copy)) {
       if (!has_all_copies(copy)) return false;
-      record_possible_restore(*copy.shard);
+      record_possible_restore(copy);
     }
     store_.mark_recovered(*copy.shard, [this] { network_.announce_status(); });
     return true;
@@ -243,15 +243,17 @@ bool Recovery::has_all_copies(const ShardCopy& copy) const {
          });
 }
 
-void Recovery::record_possible_restore(Shard& shard) {
+void Recovery::record_possible_restore(const ShardCopy& copy) {
+  Shard& shard = *copy.shard;
   // A replica of release 0.4.0 would send its copy of an event without the id's suffix.
   const bool has_old_replica = std::ranges::any_of(shard.nodes, [&](NodeIndex node) {
     return node != context_.placement.own_node && !store_.get_identity().has_claim(node);
   });
+  const int64_t time_ms =
+      store_.get_identity().is_incomplete() ? 0 : context_.get_wall_time().time_since_epoch() / 1ms;
   store_.observe_restore(
-      shard, has_old_replica || shard.registers.empty() ? 0 : store_.get_counter(),
-      store_.get_identity().is_incomplete() ? 0
-                                            : context_.get_wall_time().time_since_epoch() / 1ms);
+      shard, has_old_replica || shard.registers.empty() ? 0 : store_.get_counter(), time_ms);
+  if (!copy.is_settled && shard.registers.empty()) store_.observe_empty_start(shard, time_ms);
 }
 
 }  // namespace listcast::directory

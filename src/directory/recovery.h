@@ -75,7 +75,7 @@ class Recovery {
   // Whether the complete copies of donors that have lost nothing hold every saved change.
   bool has_current_copies(const ShardCopy& copy) const;
   bool has_all_copies(const ShardCopy& copy) const;
-  void record_possible_restore(Shard& shard);
+  void record_possible_restore(const ShardCopy& copy);
 
   NodeContext& context_;
   RegisterStore& store_;

@@ -79,7 +79,7 @@ void RegisterStore::load_state(const StoredState& state) {
     shard->is_recovered &= is_current;
     if (!is_current) revoke_sources(shard->handover);
     // Releases before 0.5.0 stored no epoch.
-    if (shard->is_recovered) positions_.assign_epoch(kUpgradeEpoch);
+    if (shard->is_recovered) positions_.assign_upgrade_epoch();
     const std::vector<std::string>& names = placement.shard_names[shard->index];
     if (names != previous_names[shard->index])
       start_handover(*shard, context_.options.node_name, previous_names[shard->index], names);
@@ -125,6 +125,7 @@ bool RegisterStore::load_shards(const StoredState& state,
     shard->purge_floor = stored.purge_floor();
     shard->restore_counter = stored.restore_counter();
     shard->restore_time_ms = stored.restore_time_ms();
+    shard->empty_start_time_ms = stored.empty_start_time_ms();
     shard->is_recovered = stored.is_recovered();
     shard->recovering_names = {stored.recovering_names().begin(), stored.recovering_names().end()};
     shard->handover = stored.handover();
@@ -277,12 +278,18 @@ void RegisterStore::observe_restore(Shard& shard, uint64_t counter, int64_t time
   mark_shard_dirty(shard);
 }
 
+void RegisterStore::observe_empty_start(Shard& shard, int64_t time_ms) {
+  if (time_ms <= shard.empty_start_time_ms) return;
+  shard.empty_start_time_ms = time_ms;
+  mark_shard_dirty(shard);
+}
+
 void RegisterStore::mark_recovered(Shard& shard, std::function<void()> handle_recovered) {
   // The copies stand in for the votes that this replica may have lost.
   for (auto& [call_name, entry] : shard.registers) entry.vote_counter = entry.accepted.counter;
   is_stored_as_recovered_[shard.index] = true;
   shard.handover.set_is_settled(true);
-  positions_.assign_epoch(make_ballot().counter);
+  positions_.assign_epoch();
   mark_shard_dirty(shard);
   run_when_durable(
       [this, &shard, boot_id = context_.boot_id, callback = std::move(handle_recovered)] {
@@ -306,8 +313,7 @@ void RegisterStore::observe_removal() {
 }
 
 bool RegisterStore::detect_rollback(const proto::SeenPosition& seen) {
-  // The next lineage's epoch exceeds every earlier one.
-  observe_counter(seen.latest_epoch());
+  positions_.observe_own_epoch(seen.latest_epoch());
   if (!positions_.is_rolled_back(seen)) return false;
   positions_.start_lineage();
   is_node_dirty_ = true;
@@ -374,6 +380,7 @@ void RegisterStore::start_batch() {
     stored.set_purge_floor(shard.purge_floor);
     stored.set_restore_counter(shard.restore_counter);
     stored.set_restore_time_ms(shard.restore_time_ms);
+    stored.set_empty_start_time_ms(shard.empty_start_time_ms);
     stored.set_is_recovered(is_stored_as_recovered_[index]);
     for (const std::string& name : shard.recovering_names) stored.add_recovering_names(name);
     *stored.mutable_handover() = shard.handover;

@@ -50,6 +50,8 @@ class RegisterStore {
   void replace_content(Shard& shard, const ShardContent& content);
   // Raises the shard's `restore_counter` and `restore_time_ms`.
   void observe_restore(Shard& shard, uint64_t counter, int64_t time_ms);
+  // Raises the shard's `empty_start_time_ms`.
+  void observe_empty_start(Shard& shard, int64_t time_ms);
   // Sets shard.is_recovered, then calls `handle_recovered`, once all adopted state is durable.
   void mark_recovered(Shard& shard, std::function<void()> handle_recovered);
   // That replica votes on the shard. After the last added one, a former replica erases the shard.

@@ -112,6 +112,8 @@ struct Shard {
   uint64_t restore_counter = 0;
   // Durable: the Unix time of the latest such recovery of a disk that was not empty.
   int64_t restore_time_ms = 0;
+  // Durable: the Unix time at which all replicas started empty in a directory that had run before.
+  int64_t empty_start_time_ms = 0;
   // Ordered, so that a copy can resume after a name.
   std::map<std::string, Register> registers;
   // Finds a register in two cache misses instead of twenty. The keys point into `registers`.

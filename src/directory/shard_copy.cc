@@ -29,6 +29,7 @@ proto::CopyChunk build_copy_chunk(const Shard& shard, const proto::CopyRequest& 
   chunk.set_purge_floor(shard.purge_floor);
   chunk.set_restore_counter(shard.restore_counter);
   chunk.set_restore_time_ms(shard.restore_time_ms);
+  chunk.set_empty_start_time_ms(shard.empty_start_time_ms);
   chunk.set_counter(counter);
   const absl::flat_hash_set<uint64_t> known_fingerprints(request.known_fingerprints().begin(),
                                                          request.known_fingerprints().end());
@@ -54,6 +55,7 @@ proto::CopyChunk build_copy_chunk(const Shard& shard, const proto::CopyRequest& 
 void adopt_copy_chunk(RegisterStore& store, Shard& shard, const proto::CopyChunk& chunk) {
   store.raise_purge_floor(shard, chunk.purge_floor());
   store.observe_restore(shard, chunk.restore_counter(), chunk.restore_time_ms());
+  store.observe_empty_start(shard, chunk.empty_start_time_ms());
   for (const proto::CopyChunk::Entry& entry : chunk.entries()) {
     const Ballot ballot = Ballot::decode(entry.accepted());
     const Register* known = shard.find_register(entry.call_name());

@@ -142,6 +142,31 @@ class DiskIdentityTest : public PlacementFixture {
     EXPECT_THAT(read_identities(2), ElementsAre("alice", "bob"));
   }
 
+  // `clock_offset` applies to all nodes while node 0 moves to its second machine.
+  void check_former_machine_recovers(Duration clock_offset) {
+    start_cluster();
+    save_join("alice");
+    kill_node(0);
+    const StoredState former_machine = nodes[0].disk;
+    // The second replacement makes node 2 forget the former machine's lineage.
+    for (const size_t node : {0, 2}) {
+      erase_disk(node);
+      start_node(node);
+      for (TestNode& each : nodes)
+        each.replica->set_wall_time(network.now, get_wall_time() + clock_offset);
+      wait_until_all_available();
+      run_for(1s);
+    }
+    kill_node(2);
+    save_join("bob");
+    kill_node(1);
+    restore_disk(0, former_machine);
+    start_node(2);
+    EXPECT_FALSE(wait_until([&] { return is_available(2); }, 5s));
+    start_node(1);
+    EXPECT_THAT(read_identities(2), ElementsAre("alice", "bob"));
+  }
+
   // Commits a round through node 2, if it has a majority.
   void try_join(const std::string& identity) {
     TestClient& client = start_join(make_token(identity));
@@ -164,14 +189,24 @@ TEST_F(DiskIdentityTest, BackupOfAnEarlierReleaseFromBeforeARebuildIsNotMerged) 
 
 class EmptyStartTest : public DiskIdentityTest {
  protected:
-  void return_disks_after_empty_start(bool stops_clients) {
+  void start_calls(bool stops_clients) {
     start_cluster(5, 3, 16);
     for (int index = 0; index < kCallCount; ++index) {
       save_join("alice", std::to_string(index));
       clients.back().port->is_stopped = stops_clients;
     }
     run_for(2s);
-    std::map<size_t, StoredState> disks;
+  }
+
+  void kick_eve() {
+    kicked_token = make_token("eve", "0");
+    join("eve", "0");
+    run_admin_request(get_node(0, "0"), {AdminRequest::Action::kKick, "0", "eve"});
+    run_for(2s);
+  }
+
+  // Restarts the replicas of the call "0" with empty disks.
+  void replace_disks() {
     for (size_t slot = 0; slot < 3; ++slot) disks[get_node(slot, "0")];
     for (auto& [node, disk] : disks) {
       cut_power(node);
@@ -180,24 +215,61 @@ class EmptyStartTest : public DiskIdentityTest {
     }
     for (const auto& [node, disk] : disks) start_node(node);
     wait_until_all_available();
-    // Until every running client has polled.
-    if (!stops_clients) run_for(30s);
+  }
+
+  void return_disks(Duration interval) {
     for (const auto& [node, disk] : disks) {
-      run_for(2s);
+      run_for(interval);
       restore_disk(node, disk);
       wait_until_all_available();
     }
   }
+
+  RefusalReason try_kicked_token() {
+    TestClient& client = start_join(kicked_token);
+    return wait_for_result(client, client.join_id).reason;
+  }
+
+  std::map<size_t, StoredState> disks;
+  std::string kicked_token;
 };
 
 TEST_F(EmptyStartTest, DisksThatReturnOneByOneAfterAnEmptyStartKeepTheirCalls) {
-  return_disks_after_empty_start(/*stops_clients=*/true);
+  start_calls(/*stops_clients=*/true);
+  replace_disks();
+  return_disks(2s);
   EXPECT_EQ(count_existing_calls(), kCallCount);
 }
 
-TEST_F(EmptyStartTest, KnownIssueDisksThatReturnOneByOneLoseRunningCalls) {
-  return_disks_after_empty_start(/*stops_clients=*/false);
-  testing::expect_known_issue([&] { EXPECT_EQ(count_existing_calls(), kCallCount); });
+TEST_F(EmptyStartTest, DisksThatReturnOneByOneKeepRunningCalls) {
+  start_calls(/*stops_clients=*/false);
+  kick_eve();
+  replace_disks();
+  for (const auto& [node, disk] : disks) restart_node(node);
+  // Every client polls within this interval.
+  return_disks(30s);
+  EXPECT_EQ(count_existing_calls(), kCallCount);
+  for (int index = 0; index < kCallCount; ++index) EXPECT_FALSE(clients[index].removal) << index;
+  EXPECT_EQ(try_kicked_token(), RefusalReason::kInvalidToken);
+}
+
+// The read commits an empty roster, whose ballot outranks those of the disks.
+TEST_F(EmptyStartTest, KnownIssueCallThatIsUsedBeforeItsDisksReturnIsLost) {
+  start_calls(/*stops_clients=*/false);
+  replace_disks();
+  ASSERT_THAT(read_identities(get_node(0, "0"), "0"), IsEmpty());
+  return_disks(2s);
+  const int call_count = count_existing_calls();
+  EXPECT_GE(call_count, kCallCount - 1);
+  testing::expect_known_issue([&] { EXPECT_EQ(call_count, kCallCount); });
+}
+
+TEST_F(EmptyStartTest, MemberIsRemovedIfNoDiskReturns) {
+  start_calls(/*stops_clients=*/false);
+  replace_disks();
+  for (TestNode& node : nodes) node.replica->set_wall_time(network.now, get_wall_time() + 2h);
+  run_for(30s);
+  EXPECT_TRUE(clients[0].removal);
 }
 
 class AbandonedBackupTest : public DiskIdentityTest {
@@ -256,10 +328,18 @@ TEST_F(AbandonedBackupTest, BackupOfAnEarlierUpgradeRollsBackNoPeer) {
   check_saved_call_is_unchanged();
 }
 
-// The backup has seen later epochs of its peers, which take that for their own rollback.
-TEST_F(AbandonedBackupTest, KnownIssueAbandonedBackupWithLaterEpochsIsMerged) {
+TEST_F(AbandonedBackupTest, BackupThatHasSeenMoreRebootsRollsBackNoPeer) {
   restore_disk(0, abandon_backup());
-  run_for(5s);
+  check_saved_call_is_unchanged();
+  EXPECT_EQ(sum_counter(&ReplicaCounters::rollback_count), 0);
+}
+
+// No majority is recovered, so the highest ballots win, which are those of the backup.
+TEST_F(AbandonedBackupTest, KnownIssueAbandonedBackupIsMergedIfAPeerRebootsToo) {
+  const StoredState backup = abandon_backup();
+  cut_power(1);
+  restore_disk(0, backup);
+  start_node(1);
   const std::vector<std::string> identities = read_identities(0);
   testing::expect_known_issue([&] { EXPECT_THAT(identities, ElementsAre("new")); });
 }
@@ -662,25 +742,11 @@ TEST_F(DiskIdentityTest, NodeThatIsDeadAtTheFirstStartCanBeRemoved) {
 }
 
 TEST_F(DiskIdentityTest, NodeThatReturnsToItsFormerMachineRecoversBeforeItVotes) {
-  start_cluster();
-  save_join("alice");
-  kill_node(0);
-  const StoredState former_machine = nodes[0].disk;
-  // The second replacement makes node 2 forget the former machine's lineage.
-  for (const size_t node : {0, 2}) {
-    erase_disk(node);
-    start_node(node);
-    wait_until_all_available();
-    run_for(1s);
-  }
-  kill_node(2);
-  save_join("bob");
-  kill_node(1);
-  restore_disk(0, former_machine);
-  start_node(2);
-  EXPECT_FALSE(wait_until([&] { return is_available(2); }, 5s));
-  start_node(1);
-  EXPECT_THAT(read_identities(2), ElementsAre("alice", "bob"));
+  check_former_machine_recovers(0s);
+}
+
+TEST_F(DiskIdentityTest, FormerMachineIsDetectedAfterAllClocksWereSetBack) {
+  check_former_machine_recovers(-24h);
 }
 
 TEST_F(DiskIdentityTest, RestoredMemoryIsDetectedByAWitnessThatAnswersLast) {
