@@ -10,5 +10,26 @@ That fix and its test are undone; `SettledGapIsLossAlsoIfItsDatagramsArriveLater
 
 **Cost.** Rate control also takes such datagrams for lost. A downlink needs this release in the client.
 
-**Open (T37-3).** An independent tester delayed every 50th datagram by 0.7 or 1.2 s, and 16 of 16 links got a `loss` verdict; before this fix, none. The fix stays, because T35-1 broke P6 for real loss.
-Not tried: letting a late datagram cancel only recent gaps.
+## T37-3: recurring late datagrams kept a `loss` verdict
+
+An independent tester delayed every 50th datagram by 0.7 or 1.2 s, and 16 of 16 links got a `loss` verdict; before the fix of T35-1, none.
+
+**Cause.** Each late datagram stayed lost. In 0.4.0 it cancelled the next one, and so any real drop too.
+
+**Fix.** A datagram that fills a gap after over 400 ms raises the reorder allowance of its session to 1.25 times that delay, at most 3 s, until none has done so for 30 s.
+`LossCounter` keeps one checkpoint per 500 ms of the allowance. A gap that the link meter has discarded, as after a pause, may settle three samples later.
+
+**Rejected.** Letting a late datagram cancel recent gaps still hides real drops, and random reordering outruns any such credit.
+Keeping a discarded gap for as long as it is missing failed `GapsThatNeverSettleHideNoLaterLoss`.
+
+**Tests.** `LateDatagramTest.RecurringLateDatagramsAreNotLostAndHideNoDrop` and `OutageTest.GapOfAPauseThatSettlesAfterALongReorderAllowanceIsNoLoss` failed before.
+`DropsSettleWithinOneSecondOnceReorderingHasEnded` guards the reset. On real processes, with 12 members and every 50th datagram of each link late:
+
+| Delay | `loss` verdicts within 40 s | Then 2% of real loss on 12 home links: time to their verdicts |
+|---|---|---|
+| 0.7 s, before | All 24 home links, and relay links | Already listed |
+| 0.7 s | None | 2.5 to 3.8 s |
+| 1.2 s | None | 3.3 to 4.3 s |
+
+**Cost.** For 30 s after a late datagram, real loss is counted up to 2.5 s later, and a second burst of equally late datagrams has no row, as in 0.4.0.
+Those that settle before the first one arrives still count as lost. One small allocation per session.

@@ -23,6 +23,11 @@ class ArrivalTracker {
   ArrivalTracker(size_t max_gap_count, bool records_times, bool collects_results);
 
   uint64_t expand_counter(uint32_t truncated) const { return counters_.expand_number(truncated); }
+  // The time since the gap opened that `counter` would fill, or 0.
+  Duration get_gap_age(TimePoint now, uint64_t counter) const {
+    const SequenceSet::Gap* gap = counters_.find_gap(counter);
+    return gap != nullptr ? now - gap->open_time : 0ns;
+  }
   // Returns false, and does nothing, if the authentic datagram is a duplicate or too old.
   bool add_arrival(TimePoint now, const Arrival& arrival);
 

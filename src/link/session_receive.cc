@@ -30,6 +30,8 @@ void Session::handle_data(TimePoint now, const SocketAddress& source, MutableByt
   InboundDatagram inbound{counter, arrival_time,
                           epoch_->estimator.expand_peer_time(arrival_time, prefix.send_time)};
   const uint32_t wire_size = datagram.size() + get_header_overhead(source);
+  if (counter < statistics_.inbound.expected_count)
+    epoch_->loss_counter.handle_reordering(now, epoch_->arrivals.get_gap_age(now, counter));
   if (!epoch_->arrivals.add_arrival(
           now, {counter,
                 prefix.has_successor != 0,

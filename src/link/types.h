@@ -103,7 +103,7 @@ struct DirectionCounters {
   uint64_t expected_count = 0;  // The highest datagram counter received, plus one
   uint64_t received_count = 0;
   uint64_t received_bytes = 0;  // With IP and UDP headers
-  // Datagrams still missing 0.5 to 1 s after a later one arrived. Reordering does not raise it.
+  // Datagrams still missing 0.5 to 1 s after a later one arrived, or longer after late arrivals.
   uint64_t lost_count = 0;
   // Residual loss: the records sent, and those that were still missing when repair had ended.
   uint64_t expected_record_count = 0;

@@ -17,6 +17,8 @@ constexpr Duration kMaxSampleGap = 1500ms;
 constexpr Duration kMaxResidualLossDelay = 4s;
 // A gap settles within 1 s of traffic, and the peer's report of it takes up to a round trip more.
 constexpr int kSettlingSampleCount = 5;
+// After late datagrams, it can stay unsettled for this many samples more.
+constexpr int kLateSettlingSampleCount = 3;
 // Longer than the interval between two checks of a standby.
 constexpr Duration kMaxDatagramInterval = 2s;
 
@@ -64,7 +66,7 @@ uint64_t count_batch_datagrams(uint64_t previous_batch_count, uint64_t batch_cou
 
 void LinkMeter::DirectionMeter::discard_gaps(const link::DirectionCounters& counters) {
   baseline = count_missing(counters);
-  settling_sample_count = kSettlingSampleCount;
+  settling_sample_count = kSettlingSampleCount + kLateSettlingSampleCount;
 }
 
 LossCount LinkMeter::DirectionMeter::add_counters(TimePoint now, uint64_t sent_count,
@@ -77,7 +79,10 @@ LossCount LinkMeter::DirectionMeter::add_counters(TimePoint now, uint64_t sent_c
   if (current.expected_count > previous.expected_count && settling_sample_count > 0) {
     --settling_sample_count;
   }
-  // A discarded gap that has not settled by now was filled, or its session has closed.
+  // A discarded gap that is not missing by now was filled.
+  if (settling_sample_count <= kLateSettlingSampleCount)
+    baseline = std::min(baseline, count_missing(current));
+  // One that has not settled by now belongs to a closed session.
   baseline = std::max(settling_sample_count > 0 ? baseline : 0, current.lost_count);
   if (const uint64_t gap_count =
           subtract_saturating(count_missing(current), count_missing(previous));

@@ -1,6 +1,6 @@
 #include "link/loss_counter.h"
 
-#include <gtest/gtest.h>
+#include "tests/unit/link/link_fixture.h"
 
 namespace listcast::link {
 namespace {
@@ -18,6 +18,59 @@ TEST(LossCounterTest, DatagramsThatArriveAfterTheirGapHasSettledHideNoLaterLoss)
   ASSERT_EQ(counters.lost_count, 50);
   receive_range(160, 260);
   EXPECT_EQ(counters.lost_count, 60);
+}
+
+class LateDatagramTest : public LinkTest, public ::testing::WithParamInterface<int> {
+ protected:
+  // Of every 47 datagrams of the client, one is late if `delay` is set, and another is dropped if
+  // `is_lossy`.
+  void impair_uplink(std::optional<Duration> delay, bool is_lossy) {
+    network.filter = [=, this, count = 0](const MemoryNetwork::Datagram& datagram) mutable {
+      if (datagram.source != client.port.address) return true;
+      const int index = ++count % 47;
+      if (index == 10 && delay) {
+        network.deliver_after(*delay, datagram);
+        return false;
+      }
+      const bool is_dropped = is_lossy && index == 30;
+      dropped_count += is_dropped ? 1 : 0;
+      return !is_dropped;
+    };
+  }
+
+  uint64_t get_lost_count() const { return server.session->get_statistics().inbound.lost_count; }
+
+  const Duration reorder_delay = GetParam() * 1ms;
+  uint64_t dropped_count = 0;
+};
+INSTANTIATE_TEST_SUITE_P(DelaysMs, LateDatagramTest, ::testing::Values(700, 1200, 2500));
+
+TEST_P(LateDatagramTest, RecurringLateDatagramsAreNotLostAndHideNoDrop) {
+  connect();
+  impair_uplink(reorder_delay, false);
+  run_stream(client, 4s);
+  const uint64_t initial_lost_count = get_lost_count();
+  run_stream(client, 70s);
+  EXPECT_EQ(get_lost_count(), initial_lost_count);
+
+  impair_uplink(reorder_delay, true);
+  run_stream(client, 10s);
+  impair_uplink(reorder_delay, false);
+  run_stream(client, reorder_delay * 5 / 4 + 1s);
+  ASSERT_GE(dropped_count, 10);
+  EXPECT_EQ(get_lost_count(), initial_lost_count + dropped_count);
+}
+
+TEST_P(LateDatagramTest, DropsSettleWithinOneSecondOnceReorderingHasEnded) {
+  connect();
+  impair_uplink(reorder_delay, false);
+  run_stream(client, 5s);
+  network.filter = nullptr;
+  run_stream(client, 35s);
+  const uint64_t initial_lost_count = get_lost_count();
+  drop_from(client, 0b111);
+  run_stream(client, 1100ms);
+  EXPECT_EQ(get_lost_count(), initial_lost_count + 3);
 }
 
 }  // namespace

@@ -482,6 +482,17 @@ TEST_F(OutageTest, GapThatOpensInTheSecondSampleAfterAPauseIsNoLoss) {
   EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
 }
 
+TEST_F(OutageTest, GapOfAPauseThatSettlesAfterALongReorderAllowanceIsNoLoss) {
+  now += 7s;
+  for (link::DirectionCounters* counters : {&statistics.inbound, &statistics.outbound})
+    counters->expected_count += 20;
+  run_working_rounds(8);
+  for (link::DirectionCounters* counters : {&statistics.inbound, &statistics.outbound})
+    counters->lost_count += 20;
+  run_working_rounds(4);
+  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
+}
+
 TEST_F(OutageTest, GapThatSettlesLateProlongsNoVerdictOnARelayLink) {
   const auto sample_link = [&] { telemetry.sample_link(now, neighbor, statistics, true, {}); };
   statistics.inbound.expected_count += 5;
