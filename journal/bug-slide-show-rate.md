@@ -25,4 +25,17 @@ An independent tester found that the slides displaced a camera that had paused o
 
 **Open (T36-3):** 165 kB every 8 s beside a camera on 0.8 Mbps deliver 25% of the slides, against 75% before their rate was announced, and none in 0.4.0. No fix was tried.
 
-**Open (T37-4):** an independent tester's camera still lost the tie if it paused 1 s after the slides began, or sent 2 frames per second. No fix was tried.
+## T37-4
+
+An independent tester's camera still lost the tie if it paused 1 s after the slides began, or sent 2 frames per second.
+
+**Cause.** Both sources then announce a pause, so the order of members decided.
+
+**Fix.** A pause says whether its source is static, and among flowing videos a static one yields first. `SlideShowYieldsToACameraThatPausesDuringItsStart` and
+`SlideShowYieldsToACameraAtTwoFramesPerSecond` failed before, and pass in 40 seeds. On real processes, in six kinds of call and both orders of members, the slides displaced the camera in 6 of 36 calls before,
+among them all 3 with the losing order at 2 frames per second, and in 2 of 48 after, none at that rate.
+
+**Not changed.** If the estimate of the downlink dips below both videos, the one that fits first afterwards keeps its share. One call before the fix showed that; the 2 after it were not traced.
+Letting any camera displace a flowing static source would also take a static screen from its viewers. Slides under 2 s apart are not static.
+
+**Cost.** One field, which a 0.4.0 sender lacks, and one more control message when a paused source becomes static.

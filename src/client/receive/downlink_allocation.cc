@@ -21,6 +21,15 @@ bool is_silent(const Peer& peer, TimePoint receive_time) {
          receive_time;
 }
 
+enum class Motion : uint8_t { kStatic, kIntermittent, kContinuous };
+
+Motion classify_motion(const Peer& peer, uint32_t track_id) {
+  const auto& pauses = peer.remote_state.pauses();
+  const auto pause = std::ranges::find(pauses, track_id, &proto::TrackPause::track_id);
+  if (pause == pauses.end()) return Motion::kContinuous;
+  return pause->is_static() ? Motion::kStatic : Motion::kIntermittent;
+}
+
 // Appends a choice for each of the peer's video sources.
 void append_choices(const Peer& peer, VideoPreference preference, bool is_limited, bool is_silent,
                     std::vector<LayerChoice>& choices) {
@@ -130,12 +139,10 @@ Demand allocate_downlink(TimePoint now, TimePoint receive_time, const PeerTable&
 
   for (auto& [priority, choices] : choices_by_priority) {
     // Video that is flowing keeps its share, because every switch costs a keyframe. A source that
-    // pauses was admitted at its lowest rate, so it yields first.
+    // pauses was admitted at its lowest rate, so it yields first, and a slide show before a camera.
     std::ranges::stable_sort(choices, std::greater{}, [&](const LayerChoice& choice) {
-      const auto pause_count = std::ranges::count(peers.get_peer(choice.slot).remote_state.pauses(),
-                                                  uint32_t{choice.layers.front().track_id},
-                                                  &proto::TrackPause::track_id);
-      return std::pair(choice.current_count, pause_count == 0);
+      return std::pair(choice.current_count, classify_motion(peers.get_peer(choice.slot),
+                                                             choice.layers.front().track_id));
     });
     if (capacity) request_video_limits(now, peers, choices, budget);
     budget = fit_layers(choices, std::max(budget, 0.0));

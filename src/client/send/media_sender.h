@@ -101,6 +101,8 @@ class MediaSender {
   bool is_active(TimePoint now, uint8_t track_id) const;
   // Whether the track was active when its source, with all layers, became inactive.
   bool is_paused(TimePoint now, uint8_t track_id) const;
+  // Whether its source has lately sent only isolated or requested frames.
+  bool is_static_video(TimePoint now, uint8_t track_id) const;
   // The rate that receivers budget for the track, or 0 if it is not measured yet.
   uint32_t get_announced_kbps(TimePoint now, uint8_t track_id) const;
   // Makes a track active ahead of its first packet, so that it gets receivers. The other layers of
@@ -151,8 +153,6 @@ class MediaSender {
   // A keyframe request waits until this holds.
   bool can_send_track(uint8_t track_id) const;
   bool is_video_track(uint8_t track_id) const;
-  // Whether its source has lately sent only isolated or requested frames.
-  bool is_static_video(TimePoint now, uint8_t track_id) const;
   TimePoint get_pause_time(TimePoint now, uint8_t track_id) const;
   void begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe);
   static void set_listed(Track& track, PeerMask listed);

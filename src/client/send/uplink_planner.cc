@@ -244,6 +244,7 @@ void UplinkPlanner::apply_allocation(TimePoint now, const Tracks& tracks,
       proto::TrackPause& pause = *peers_.get_peer(slot).pauses.Add();
       pause.set_track_id(id);
       pause.set_end_sequence(pause_sequence);
+      pause.set_is_static(sender_.is_static_video(now, id));
     });
   }
 }

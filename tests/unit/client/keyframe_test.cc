@@ -271,15 +271,14 @@ class SlideShowTest : public KeyframeTest {
     return viewer;
   }
 
-  void expect_slides_to_yield(Duration camera_pause) {
+  void schedule_camera_pause(Duration delay, Duration duration) {
     Participant& camera = get_viewer();
-    Participant& viewer = add_camera_viewer(1e6);
-    if (camera_pause > 0ms) {
-      camera.is_video_paused = true;
-      run_source(camera_pause);
-      camera.is_video_paused = false;
-      run_source(5s);
-    }
+    camera.timers.emplace(now() + delay, [&] { camera.is_video_paused = true; });
+    camera.timers.emplace(now() + delay + duration, [&] { camera.is_video_paused = false; });
+  }
+
+  void expect_slides_to_yield(Participant& viewer) {
+    Participant& camera = get_viewer();
     keyframe_packet_count_ = 150;
     for (int slide = 0; slide < 12; ++slide) {
       if (slide == 6) window_start_ = now();
@@ -297,7 +296,7 @@ class SlideShowTest : public KeyframeTest {
 INSTANTIATE_TEST_SUITE_P(Seeds, SlideShowTest, ::testing::Range(1, get_seed_count() + 1));
 
 TEST_P(SlideShowTest, SlideShowAboveTheDownlinkIsDeclinedUntilItEnds) {
-  expect_slides_to_yield(0ms);
+  expect_slides_to_yield(add_camera_viewer(1e6));
 }
 
 TEST_P(SlideShowTest, SlidesThatNearlyFitBesideACameraArrive) {
@@ -313,7 +312,22 @@ TEST_P(SlideShowTest, SlidesThatNearlyFitBesideACameraArrive) {
 }
 
 TEST_P(SlideShowTest, SlideShowYieldsToACameraThatHasPausedOnce) {
-  expect_slides_to_yield(500ms);
+  Participant& viewer = add_camera_viewer(1e6);
+  schedule_camera_pause(0s, 500ms);
+  run_source(5500ms);
+  expect_slides_to_yield(viewer);
+}
+
+TEST_P(SlideShowTest, SlideShowYieldsToACameraThatPausesDuringItsStart) {
+  Participant& viewer = add_camera_viewer(1e6);
+  for (const Duration delay : {1s, 3s, 5s}) schedule_camera_pause(delay, 500ms);
+  expect_slides_to_yield(viewer);
+}
+
+TEST_P(SlideShowTest, SlideShowYieldsToACameraAtTwoFramesPerSecond) {
+  get_viewer().frames_per_second = 2;
+  get_viewer().keyframe_size_ratio = 1;
+  expect_slides_to_yield(add_camera_viewer(1e6));
 }
 
 TEST_P(KeyframeTest, KeyframeTakesTwoSecondsOnTheDownlink) {

@@ -8,8 +8,8 @@ namespace listcast::client {
 namespace {
 
 constexpr size_t kIpAndUdpSize = 28;
-constexpr int kFramesPerSecond = 30;
-constexpr int kKeyframeInterval = 4 * kFramesPerSecond;
+// In frames.
+constexpr int kKeyframeInterval = 120;
 
 }  // namespace
 
@@ -109,7 +109,7 @@ void Participant::on_keyframe_request(uint8_t track_id) {
     // At most one keyframe per second.
     const double wait = std::max(0.0, to_seconds(layer.keyframe_time + 1s - network.now));
     layer.frames_until_keyframe =
-        std::min<int>(layer.frames_until_keyframe, wait * kFramesPerSecond);
+        std::min<int>(layer.frames_until_keyframe, wait * frames_per_second);
   }
 }
 
@@ -128,7 +128,7 @@ void Participant::send_frame(size_t layer_index) {
   const double bits_per_second = follows_target
                                      ? std::min<double>(layer.bits_per_second, target_bit_rate)
                                      : layer.bits_per_second;
-  const double mean_size = bits_per_second / 8 / kFramesPerSecond * kKeyframeInterval /
+  const double mean_size = bits_per_second / 8 / frames_per_second * kKeyframeInterval /
                            (kKeyframeInterval - 1 + keyframe_size_ratio);
   const double size = mean_size * (is_keyframe ? keyframe_size_ratio : 1) *
                       std::lognormal_distribution(-0.03, 0.246)(random);
@@ -142,7 +142,7 @@ void Participant::send_frame(size_t layer_index) {
     });
     if (is_paced) paced_time_ += from_seconds(packet_size * 8 / (2.5 * layer.bits_per_second));
   }
-  timers.emplace(network.now + from_seconds(1.0 / kFramesPerSecond),
+  timers.emplace(network.now + from_seconds(1.0 / frames_per_second),
                  [this, layer_index] { send_frame(layer_index); });
 }
 

@@ -90,6 +90,7 @@ struct Participant final : Listener {
   // The encoder keeps below `target_bit_rate`.
   bool follows_target = false;
   bool is_video_paused = false;
+  int frames_per_second = 30;
   // A keyframe's size over that of another frame.
   double keyframe_size_ratio = 8;
 
