@@ -41,13 +41,33 @@ Without a fault the whole simulation needs 7% more CPU. On real processes, alter
 A fourteenth of the load on one generator thread, beside other work, kept that thread 92% busy at its peak with 0.4.0, and saturated it for 14 s with 0.5.0. It then recovered, and no check failed.
 Its monitor used 43 MiB against 37, so the large figures presumably come from the overload's verdicts. The thread's profile is flat: no function of the product has over 1.5%.
 
+## A third cause, which the first trace missed
+
+The trace above ended 15 s after the loss. A count of all control messages in a simulation of 400 silent calls, from the loss to the end of the run, gave 25,176, and 13,088 with `DirectoryUnreachable` ignored (the churn's included).
+The lost site has one of each shard's five replicas, and 60% of the clients watch it. They replace it slowly, to spare the directory (C4). So 25 s after its last answer, each of them sends its state to every peer:
+1,198 reports by about 2,000 clients. 0.4.0 reported only if no replica answered, and expired live members for it (`fea536a5`). These reports start 6 s after the loss, and overlap the new locators.
+
+The guess that 70% of the calls and of the churn would fit was wrong. On real processes at 9affd80, with 139,440 clients, alternated on an otherwise idle machine:
+
+| | 0.4.0 | 9affd80 |
+|---|---|---|
+| Valid | 3 of 3 | 0 of 3: the generator was 8.8, 8.9 and 100 ms late at p99 |
+| Delivery | 100% | 100, 99.98 and 90% |
+| Worst gap | 347 to 364 ms | 385, 801 and 4,004 ms |
+| False blame, all of relays and not traced | 0 | 4, 2 and 33 |
+| Directory requests per second, peak after against before | 1.09 to 1.10 | 1.12 to 1.20 |
+| Cores of the generator; of the relays | 9.1 to 9.3; 6.9 | 11.1 to 13.0; 8.3 to 10.6 |
+
 ## Options
 
 | Not built | Why |
 |---|---|
 | Replace or announce later | That is K30 again. `idle-clients.md` shows that even 10 to 20 s saturated the machine. |
 | Refresh pinholes only on request | That is B8 again, without the directory. |
+| No report while the answering replicas call the silent one unavailable | A replica that is cut off from those two and from the member could then expire it with the other two. |
+| Reports without acknowledgement | It saves about half of their datagrams (estimated), but one loss could expire a live member. |
+| Replace the silent replica within 25 s | 120,000 handshakes at the directory, which C4 forbids |
 | Give the generator more CPUs | 0.4.0 peaks at 26 of 32 cores, and the generator and the relays now need about 6 more (estimated). |
 | Leave out the acknowledgements of control messages | They are 2 of the 5 datagrams, and also show an idle client that its relay works. |
 
-Both fixes stay. The excess is about one datagram per client and second for 15 s. It matters where one machine hosts all 200,000 clients and 620 nodes.
+All three fixes stay. The excess is about one datagram per client and second for 15 s. It matters where one machine hosts all 200,000 clients and 620 nodes.
