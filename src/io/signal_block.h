@@ -16,6 +16,8 @@ class ScopedSignalBlock {
   }
   ~ScopedSignalBlock() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
 
+  const sigset_t& get_previous_mask() const { return previous_mask_; }
+
  private:
   sigset_t previous_mask_;
 };

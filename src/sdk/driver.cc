@@ -26,6 +26,14 @@ constexpr Duration kMaxPollInterval = 50ms;
 // For connecting to a gateway, and for its silence afterwards.
 constexpr std::chrono::milliseconds kTunnelTimeout = 5s;
 
+// On a driver's own thread: the signal mask of the thread that has created it.
+thread_local std::optional<sigset_t> application_signal_mask;
+// A process that a callback forks has no other thread that could take its signals.
+[[maybe_unused]] const int kForkHandlerResult = pthread_atfork(nullptr, nullptr, [] {
+  if (const auto mask = std::exchange(application_signal_mask, std::nullopt))
+    pthread_sigmask(SIG_SETMASK, &*mask, nullptr);
+});
+
 // Clamps `timeout`, because milliseconds::max() overflows a TimePoint.
 TimePoint compute_deadline(std::chrono::milliseconds timeout) {
   return io::read_clock() +
@@ -83,7 +91,7 @@ Driver::Driver(const ContextOptions& options, Duration batch_interval)
   watch_descriptor(timer_.get(), nullptr);
   if (threading_ == Threading::kOwnThread) {
     const io::ScopedSignalBlock signal_block;
-    thread_ = std::thread(&Driver::run_thread, this);
+    thread_ = std::thread(&Driver::run_thread, this, signal_block.get_previous_mask());
   }
 }
 
@@ -104,7 +112,7 @@ void Driver::process_events(std::chrono::milliseconds timeout) {
   if (threading_ != Threading::kApplicationLoop) {
     throw std::logic_error("process_events needs a context with application-loop threading");
   }
-  run_once(timeout > 0s ? compute_deadline(timeout) : TimePoint{});
+  if (!run_once(timeout > 0s ? compute_deadline(timeout) : TimePoint{})) check_process();
 }
 
 void Driver::shut_down() {
@@ -131,11 +139,11 @@ void Driver::shut_down() {
     return hosted->is_leaving();
   };
   const TimePoint deadline = io::read_clock() + kShutdownTimeout;
-  while (std::ranges::any_of(clients, is_leaving) && io::read_clock() < deadline)
-    run_once(deadline);
+  while (std::ranges::any_of(clients, is_leaving) && io::read_clock() < deadline) {
+    if (!run_once(deadline)) return;
+  }
   // Sends what the completed leaves queued, such as the closing of sessions.
-  run_once(TimePoint{});
-  http_client_.stop();
+  if (run_once(TimePoint{})) http_client_.stop();
 }
 
 void Driver::update_cluster(std::string_view cluster_text) {
@@ -193,7 +201,7 @@ RequestResult Driver::wait_for_request(HostedClient& hosted, RequestId request_i
     const TimePoint now = io::read_clock();
     if (result.outcome != RequestOutcome::kUnknown || now >= deadline || is_stopping_)
       return result;
-    run_once(std::min(deadline, now + kRequestPollInterval));
+    if (!run_once(std::min(deadline, now + kRequestPollInterval))) check_process();
   }
 }
 
@@ -291,7 +299,8 @@ std::span<const epoll_event> Driver::read_events(EventBuffer& buffer, int timeou
   return std::span(buffer).first(std::max(count, 0));
 }
 
-void Driver::run_thread() {
+void Driver::run_thread(const sigset_t& creator_signal_mask) try {
+  application_signal_mask = creator_signal_mask;
   pthread_setname_np(pthread_self(), "listcast");
   EventBuffer buffer;
   TimePoint read_time;
@@ -304,14 +313,20 @@ void Driver::run_thread() {
     if (batch_interval_ > 0ns && read_time > io::read_clock())
       wait_until_readable(timer_.get(), read_time);
   }
+} catch (const ForkedInCallback&) {
+  // The child exits with its last thread.
+  return;
 }
 
-void Driver::run_once(TimePoint deadline) {
+bool Driver::run_once(TimePoint deadline) try {
   // Another thread may dispatch meanwhile and destroy a client, so this wait reads no event.
-  if (deadline != TimePoint{} && !wait_until_readable(epoll_.get(), deadline)) return;
+  if (deadline != TimePoint{} && !wait_until_readable(epoll_.get(), deadline)) return true;
   const std::lock_guard lock(event_loop_mutex_);
   EventBuffer buffer;
   dispatch_events(read_events(buffer, 0));
+  return true;
+} catch (const ForkedInCallback&) {
+  return false;
 }
 
 void Driver::dispatch_events(std::span<const epoll_event> events) {

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <csignal>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -88,9 +89,10 @@ class Driver {
   // A null `hosted` stands for the timer.
   void watch_descriptor(int descriptor, HostedClient* hosted);
   std::span<const epoll_event> read_events(EventBuffer& buffer, int timeout_ms) const;
-  void run_thread();
-  // Waits until `deadline` for events, and dispatches them on the calling thread.
-  void run_once(TimePoint deadline);
+  void run_thread(const sigset_t& creator_signal_mask);
+  // Waits until `deadline` for events, and dispatches them on the calling thread. Returns false in
+  // a child process that a callback has forked.
+  bool run_once(TimePoint deadline);
   void dispatch_events(std::span<const epoll_event> events);
   void run_joining_clients();
   void run_client(HostedClient& hosted, bool is_readable);

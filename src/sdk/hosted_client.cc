@@ -214,6 +214,8 @@ void HostedClient::invoke_listener(Lock& lock, const Callback& callback) {
     is_thread_in_callback = true;
     lock.unlock();
     const absl::Cleanup end_callback = [&] {
+      // In a forked child, the lock may belong to a thread that does not exist.
+      if (!is_thread_in_callback) return;
       lock.lock();
       is_thread_in_callback = false;
       callback_thread_ = {};
@@ -221,7 +223,9 @@ void HostedClient::invoke_listener(Lock& lock, const Callback& callback) {
       if (std::exchange(is_callback_awaited_, false)) CallbackWait::end_waits();
       callback_returned_.notify_all();
     };
-    return catch_exception([&] { function(*listener); });
+    std::optional<std::string> message = catch_exception([&] { function(*listener); });
+    if (!is_thread_in_callback) throw ForkedInCallback{};
+    return message;
   };
   const std::optional<std::string> message = invoke_unlocked(callback);
   if (!message) return;

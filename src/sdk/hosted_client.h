@@ -16,6 +16,10 @@ namespace listcast::sdk {
 // Returns whether the calling thread is inside a callback of any client.
 bool is_in_callback();
 
+// Unwinds the dispatch in a child process that a callback has forked, when that callback returns.
+// It is no std::exception, which would be reported to the listener as a failure of the client.
+struct ForkedInCallback {};
+
 // One client core with its network and its lock. It passes events to the application's listener,
 // with the lock released, and retains request results for Client::wait_for_request.
 class HostedClient : public std::enable_shared_from_this<HostedClient> {

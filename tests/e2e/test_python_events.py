@@ -399,7 +399,6 @@ def test_child_that_a_handler_forks_can_wait(cluster: Cluster, context: listcast
     assert run_in_handler(cluster, context, join_in_child) == 0
 
 
-@pytest.mark.xfail(reason="it returns into the parent's event loop", raises=AssertionError)
 def test_child_that_a_handler_forks_ends_with_sys_exit(
     cluster: Cluster, context: listcast.Context
 ) -> None:
@@ -413,7 +412,19 @@ def test_child_that_a_handler_forks_ends_with_sys_exit(
     assert run_in_handler(cluster, context, exit_in_child) == 0
 
 
-@pytest.mark.xfail(reason="it inherits the SDK thread's signal mask", raises=AssertionError)
+def test_child_that_a_handler_forks_can_be_terminated(
+    cluster: Cluster, context: listcast.Context
+) -> None:
+    def terminate_forked_child() -> int:
+        # `preexec_fn` selects fork instead of vfork.
+        with subprocess.Popen(["cat"], stdin=subprocess.PIPE, preexec_fn=os.getpid) as child:
+            child.terminate()
+        return child.returncode
+
+    assert run_in_handler(cluster, context, terminate_forked_child) == -signal.SIGTERM
+
+
+@pytest.mark.xfail(reason="vfork runs no handler that resets the mask", raises=AssertionError)
 def test_child_that_a_handler_starts_can_be_terminated(
     cluster: Cluster, context: listcast.Context
 ) -> None:

@@ -115,6 +115,32 @@ TEST(HostSafety, ForkedProcessCannotUseOrEndItsParentsMembership) {
   EXPECT_TRUE(send_until_received(ann, bob));
 }
 
+TEST(HostSafety, ChildThatReturnsFromACallbackProcessesNoFurtherEvent) {
+  Context context(make_options(Threading::kApplicationLoop));
+  struct ForkingListener final : Listener {
+    void on_request_completed(const RequestResult&) override {
+      if (++completed_count == 1) child_id = fork();
+    }
+    pid_t child_id = -1;
+    int completed_count = 0;
+  } listener;
+  Client client(context, {.token = get_shared_cluster().create_token("ann")}, listener);
+  // An idle client's leaves complete in one dispatch.
+  client.leave();
+  client.leave();
+  bool is_inert = false;
+  try {
+    context.process_events(kTestTimeout);
+  } catch (const std::logic_error&) {
+    is_inert = true;
+  }
+  if (listener.child_id == 0) _exit(is_inert && listener.completed_count == 1 ? 0 : 1);
+  int status = -1;
+  ASSERT_EQ(waitpid(listener.child_id, &status, 0), listener.child_id);
+  EXPECT_EQ(status, 0);
+  EXPECT_EQ(listener.completed_count, 2);
+}
+
 TEST(HostSafety, ReportsExceptionOfCallbackAndContinues) {
   Context context(make_options());
   std::atomic<bool> is_reported = false;
