@@ -12,8 +12,14 @@ frames than at its previous pause. With both, the tester's script missed 0 of 8,
 
 **Cost.** A browser that sends no feedback causes a static source a keyframe about every 4 s. One more frame after a drop.
 
-## T30-3 (open): a static canvas sends a keyframe every 3 s
+## T30-3: a static canvas sent a keyframe every 3 s
 
 Chromium requests one 3 s after its last frame, and since the room repeats frames, the answer restarts that timer: 10 keyframes and 145 to 170 kB in 30 s, against none in 0.4.0.
-The gateway could ignore a request that follows a keyframe which has arrived. That was not tried: a receiver whose decoder has failed, or whose decryption key came late, sends the same request,
-and would have no picture for good. `ReceiverOfAStaticSourceCausesNoKeyframeLoop` is expected to fail.
+A receiver whose decoder has failed, or whose decryption key is late, sends the same request, but earlier: only a decoded frame restarts its timer.
+
+**Fix.** The gateway ignores a request that arrives 3 to 4 s after a keyframe which has arrived and is the last frame. Chromium then sends no other.
+The first version passed its test and changed nothing in Chromium, because the source's sender reports counted as later frames. The test now includes them.
+
+**Measured** in Chromium at round trips of 4 and 200 ms, one run each: one keyframe after each slide and then none, against one every 3 s. A transform that dropped all frames for 12 s got its picture afterwards, at the start and in mid-call.
+
+**Tests.** `ReceiverOfAStaticSourceCausesNoKeyframeLoop`, seen failing, and `ReceiverThatCannotDecodeAStaticSourceGetsKeyframes`. **Cost.** The one keyframe per pause remains; it also repairs a lost slide.

@@ -221,6 +221,7 @@ void PeerConnection::handle_rtcp(const rtp::RtcpContent& content) {
     for (const auto& [source, sender] : senders_) {
       const std::optional<uint8_t> track_id = sender.stream->get_track_id();
       if (ssrc == sender.stream->get_ssrc() && track_id &&
+          !sender.stream->is_idle_picture_loss(now_) &&
           sender.stream->admit_keyframe_request(now_)) {
         handler_.handle_keyframe_request(now_, {source.member_id, *track_id});
       }

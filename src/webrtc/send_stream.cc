@@ -12,6 +12,9 @@ constexpr int kMaxRetransmissionCount = 5;
 constexpr Duration kIdleTimeout = 500ms;
 // A sender that withholds the track would make keyframes for its other receivers for ever.
 constexpr int kMaxIdleRequestCount = 3;
+// Chromium sends one PLI this long after it has decoded its last frame, and none after that.
+constexpr Duration kDecodingTimeout = 3s;
+constexpr Duration kMaxDecodingDelay = 1s;
 constexpr uint8_t kPaddingBit = 0x20;
 
 }  // namespace
@@ -54,6 +57,7 @@ bool SendStream::send_packet(TimePoint now, const PacketView& packet, const rtp:
       media->payload =
           rtp::remove_vp8_picture_indexes(MutableBytes(datagrams->rtp).last(media->payload.size()));
     }
+    is_last_frame_keyframe_ = packet.flags.is_keyframe;
     send_media(now, *media, *format);
   }
   if (const auto content = rtp::parse_rtcp(datagrams->rtcp); content && content->sender_report) {
@@ -65,6 +69,15 @@ bool SendStream::send_packet(TimePoint now, const PacketView& packet, const rtp:
 
 bool SendStream::admit_keyframe_request(TimePoint now) {
   return !downlink_.is_overloaded() && keyframe_backoff_.try_request(now);
+}
+
+bool SendStream::is_idle_picture_loss(TimePoint now) const {
+  if (history_.empty() || needs_keyframe_ || !is_last_frame_keyframe_) return false;
+  const OutgoingPacket& packet = *history_.back().packet;
+  if (packet.status != OutgoingPacket::Status::kArrived) return false;
+  // A frame that is not decoded does not restart the browser's timer, which thus expires earlier.
+  const Duration delay = now - packet.send_time - kDecodingTimeout;
+  return delay >= 0s && delay < downlink_.get_round_trip_time() + kMaxDecodingDelay;
 }
 
 bool SendStream::admit_idle_keyframe_request(TimePoint now) {

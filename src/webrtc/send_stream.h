@@ -35,6 +35,9 @@ class SendStream {
   // The same for a video that lacks a keyframe while its source is silent, as a static screen is.
   // Call it several times per second while packets could be sent.
   bool admit_idle_keyframe_request(TimePoint now);
+  // Whether a PLI at `now` only reports that no frame has followed a decoded keyframe. Another
+  // keyframe of the static source would cause the next such PLI.
+  bool is_idle_picture_loss(TimePoint now) const;
   void set_accepts_duplicates(bool accepts_duplicates) { accepts_duplicates_ = accepts_duplicates; }
   // Returns null without RTX or transport-wide feedback.
   SharedPacket create_padding();
@@ -86,6 +89,7 @@ class SendStream {
 
   // The track whose frame has not ended.
   std::optional<uint8_t> open_frame_track_id_;
+  bool is_last_frame_keyframe_ = false;
   bool needs_keyframe_ = true;
   // Whether the gateway's load is the cause.
   bool is_shed_ = false;

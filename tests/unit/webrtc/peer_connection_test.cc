@@ -448,10 +448,28 @@ TEST_F(PeerConnectionTest, ReceiverOfAStaticSourceCausesNoKeyframeLoop) {
     const Bytes packet = receive_packets().at(0);
     record_arrival(parse_media(packet));
     send_feedback();
+    // The source's sender reports continue.
+    connection.send_packet(now, kSource,
+                           {.payload = rtp::RtcpWriter({.ssrc = 1}, "").get_datagram()}, vp8);
     run_for(3s);
     send_packet(rtp::RtcpWriter(1, "").add_picture_loss(parse_media(packet).ssrc).get_datagram());
   }
-  testing::expect_known_issue([&] { EXPECT_LE(keyframe_request_count, 2); });
+  EXPECT_LE(keyframe_request_count, 2);
+}
+
+TEST_F(PeerConnectionTest, ReceiverThatCannotDecodeAStaticSourceGetsKeyframes) {
+  start_subscription({&vp8, 96, kRtxType});
+  // A decoder error, a decoding timeout that the keyframe has not restarted, and a later request.
+  for (const Duration delay : {200ms, 2900ms, 4500ms}) {
+    deliver_packet(vp8, kKeyframe);
+    const Bytes packet = receive_packets().at(0);
+    record_arrival(parse_media(packet));
+    send_feedback();
+    run_for(delay);
+    const auto initial_count = keyframe_request_count;
+    send_packet(rtp::RtcpWriter(1, "").add_picture_loss(parse_media(packet).ssrc).get_datagram());
+    EXPECT_EQ(keyframe_request_count, initial_count + 1);
+  }
 }
 
 TEST_F(PeerConnectionTest, BrowserThatAcceptsNoDuplicatesGetsEachAudioFrameOnce) {
