@@ -19,6 +19,10 @@ and "the room confirms its join" are new. The tester's script passes.
 **Cost.** One more round trip for a join above 100 ms, and two above 400 ms. An independent tester measured `connect` (T23-1): 0.9 s instead of 0.68 s at 150 ms, and 4.0 s instead of 2.6 s at 650 ms.
 It needs this release in the page and the gateway. A reload and join within the limit is not covered.
 
+**T23-1.** The gateway now subtracts the shortest round trip that the kernel has measured on the WebSocket until its first message. The page's own measurement was rejected: browsers delay WebSockets, and a stall inflates it.
+`test_distant_join_needs_no_confirmation` was seen failing. **Cost:** a stall of up to 100 ms beyond the round trip passes, where the 100 ms included it. Behind a proxy that terminates TCP the kernel measures only the proxy, so
+`test_distant_join_through_a_proxy_needs_no_confirmation` is expected to fail.
+
 ## A cancellation was sent only once
 
 **Found by** reading. If the gateway or the connection failed between the saved join and its record, the member stayed until it expired.

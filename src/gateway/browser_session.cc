@@ -13,8 +13,8 @@ namespace listcast::gateway {
 namespace {
 
 constexpr Duration kFirstMessageTimeout = 10s;
-// Less than a page needs to load and join again. Each confirmation multiplies the limit, so that
-// it exceeds any round trip.
+// Beyond TCP's round trip, and less than a page needs to load and join again. Each confirmation
+// multiplies the limit, so that it also exceeds a round trip through a proxy.
 constexpr Duration kInitialMaxJoinDelay = 100ms;
 constexpr int kJoinDelayFactor = 4;
 // RFC 7675.
@@ -190,7 +190,8 @@ void BrowserSession::create_joining_client(const JoinRequest& request) {
 // TCP also delivers the messages of a page that has been reloaded since. A message proves only that
 // its page existed at challenge_time_.
 void BrowserSession::check_join_delay(TimePoint now) {
-  state_ = now - challenge_time_ <= max_join_delay_ ? State::kQueued : State::kUnconfirmed;
+  const Duration delay = now - challenge_time_ - websocket_->get_initial_round_trip_time();
+  state_ = delay <= max_join_delay_ ? State::kQueued : State::kUnconfirmed;
   if (state_ == State::kQueued) return;
   challenge_time_ = now;
   max_join_delay_ *= kJoinDelayFactor;
@@ -294,6 +295,10 @@ void BrowserSession::handle_request(TimePoint now, const StateRequest& request) 
   if (local_tracks_.set_muted_labels(now, request.muted_labels))
     local_tracks_.update_tracks(now, client_->core);
   client_->member.apply_state(now, request);
+}
+
+void BrowserSession::handle_request(TimePoint /*now*/, const HeartbeatRequest& request) {
+  if (client_) client_->member.set_can_move(request.can_move);
 }
 
 void BrowserSession::handle_request(TimePoint now, const LeaveRequest& request) {

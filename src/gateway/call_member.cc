@@ -208,12 +208,14 @@ void CallMember::report_quality() {
   std::vector<QualityMeter::Expectation> others;
   // Unlike a browser, it cannot follow to a gateway on the other side of a partition.
   bool hears_sdk_member = false;
+  bool can_all_move = exchange_.can_move();
   for (const MemberInfo& member : core_.get_roster().members) {
     const uint32_t id = member.member_id;
     if (id == member_id_) continue;
     const proto::BrowserData* data = exchange_.find_data(id);
     const ReachabilityMonitor::Status status = reachability_.get_member_status(id);
     hears_sdk_member |= status == kReachable && data == nullptr;
+    can_all_move &= status == kUnreachable || (data && data->can_move());
     others.push_back(
         {.member_id = id,
          .identity = member.identity,
@@ -230,8 +232,11 @@ void CallMember::report_quality() {
   if (status != kReachable) members.front()["quality"] = status == kUnknown ? "unknown" : "lost";
   handler_.send_message({{"type", "quality"}, {"members", members}});
   if (status == kUnreachable || status != reported_reachability_) report_reachability();
-  if (reachability_.is_partitioned() && !hears_sdk_member)
-    handler_.send_message({{"type", "partitioned"}});
+  if (reachability_.is_partitioned() && !hears_sdk_member) {
+    // A call that is complete moves only as a whole.
+    const bool awaits_members = reachability_.reaches_all_peers() && !can_all_move;
+    handler_.send_message({{"type", "partitioned"}, {"awaits_members", awaits_members}});
+  }
   connection_.announce_uplink_loss(quality_meter_.get_uplink_loss());
 }
 

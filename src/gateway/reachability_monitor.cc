@@ -36,8 +36,11 @@ void ReachabilityMonitor::update_status(TimePoint now) {
   is_partitioned_ = false;
   if (has_peer(Status::kReachable) || (is_alone && has_relay)) {
     status_ = Status::kReachable;
-    if (is_alone ? core_.is_primary_isolated() : has_peer(Status::kUnreachable)) {
-      is_partitioned_ = has_lost_relays || check_directory(now) == Status::kUnreachable;
+    reaches_all_peers_ = !is_alone && !has_peer(Status::kUnreachable);
+    if (has_peer(Status::kUnreachable) && has_lost_relays) {
+      is_partitioned_ = true;
+    } else if (has_peer(Status::kUnreachable) || has_lost_relays || core_.is_primary_isolated()) {
+      is_partitioned_ = check_directory(now) == Status::kUnreachable;
     } else {
       directory_status_ = Status::kUnknown;
     }

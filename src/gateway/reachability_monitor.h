@@ -27,6 +27,8 @@ class ReachabilityMonitor {
   // Whether the status is kReachable, but members may be missing because this gateway lacks a
   // relay or a directory majority. An outage of the other nodes looks the same.
   bool is_partitioned() const { return is_partitioned_; }
+  // While it is partitioned: whether the call has other members, and none of them is unreachable.
+  bool reaches_all_peers() const { return reaches_all_peers_; }
   Status get_member_status(uint32_t member_id) const;
 
  private:
@@ -45,6 +47,7 @@ class ReachabilityMonitor {
   client::ClientCore& core_;
   Status status_ = Status::kUnknown;
   bool is_partitioned_ = false;
+  bool reaches_all_peers_ = false;
   std::map<uint32_t, Peer> peers_;  // By member id
   TimePoint relay_loss_time_ = kNever;
   Status directory_status_ = Status::kUnknown;

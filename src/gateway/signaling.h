@@ -105,7 +105,10 @@ struct StateRequest {
   std::vector<OutgoingMessage> messages;
 };
 
-struct HeartbeatRequest {};
+struct HeartbeatRequest {
+  // The browser has a standby at a gateway that reaches the cluster, while this one does not.
+  bool can_move = false;
+};
 
 struct LeaveRequest {
   // Names the membership on a connection that is not active.

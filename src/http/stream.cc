@@ -95,6 +95,10 @@ uint64_t Stream::read_received_size() const {
   return io::read_received_size(layers_->tcp.socket().native_handle());
 }
 
+std::chrono::microseconds Stream::read_min_round_trip_time() const {
+  return io::read_min_round_trip_time(layers_->tcp.socket().native_handle());
+}
+
 void Stream::set_timeout(std::chrono::milliseconds timeout) {
   layers_->tcp.expires_after(timeout);
 }

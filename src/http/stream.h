@@ -48,6 +48,7 @@ class Stream {
   std::string get_peer_host();
   // Counts TLS overhead and unread input too.
   uint64_t read_received_size() const;
+  std::chrono::microseconds read_min_round_trip_time() const;
   // Later operations fail, and close the socket, unless they all complete within `timeout`.
   void set_timeout(std::chrono::milliseconds timeout);
   void clear_timeout();

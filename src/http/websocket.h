@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
@@ -24,6 +25,8 @@ class WebSocket {
   virtual void send_binary(std::string message) = 0;
   // The bytes that the kernel has not accepted yet.
   virtual size_t get_queued_size() const = 0;
+  // The shortest of the TCP connection until the peer's first message. 0 if it is unknown.
+  virtual std::chrono::microseconds get_initial_round_trip_time() const { return {}; }
   // Closes the connection after the queued messages.
   virtual void close() = 0;
   // The peer has presented a credential, so a server never closes this connection to admit another.

@@ -46,6 +46,14 @@ class SendQueue final : public WebSocket {
     return size_;
   }
 
+  std::chrono::microseconds get_initial_round_trip_time() const override {
+    return initial_round_trip_time_;
+  }
+
+  void set_initial_round_trip_time(std::chrono::microseconds time) {
+    initial_round_trip_time_ = time;
+  }
+
   void close() override { leave_open_state(State::kClosing); }
 
   void mark_authorized() override { *is_authorized_ = true; }
@@ -83,6 +91,7 @@ class SendQueue final : public WebSocket {
   mutable std::mutex mutex_;
   std::function<void()> wake_session_;
   const std::shared_ptr<std::atomic<bool>> is_authorized_;
+  std::atomic<std::chrono::microseconds> initial_round_trip_time_{};
   std::deque<Message> messages_;
   size_t size_ = 0;
   State state_ = State::kOpen;
@@ -175,6 +184,8 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
   void deliver_input() {
+    if (!std::exchange(has_received_message_, true))
+      queue_->set_initial_round_trip_time(stream_->read_min_round_trip_time());
     if (input_.size() > kMaxWebSocketMessageBytes) {
       if (callbacks_.handle_oversized_message) callbacks_.handle_oversized_message();
       queue_->leave_open_state(SendQueue::State::kOversized);
@@ -211,6 +222,7 @@ class Session : public std::enable_shared_from_this<Session> {
   WebSocketCallbacks callbacks_;
   beast::flat_buffer input_;
   Message output_;
+  bool has_received_message_ = false;
   bool is_writing_ = false;
 };
 

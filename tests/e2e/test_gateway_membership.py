@@ -1,5 +1,6 @@
 """What a gateway reports about joins, leaves, grants and its own reach, without a browser."""
 
+import contextlib
 import http.client
 import json
 import re
@@ -12,9 +13,11 @@ import listcast
 import pytest
 import websocket
 
+from harness.home_link import HomeLink
 from harness.local_cluster import TIMEOUT_SECONDS, Cluster, wait_until
 from harness.network_namespace import NetworkNamespace
 from harness.udp_proxy import parse_address
+from home_call import start_home_call
 from signaling_client import FIRST, SECOND, Connection, join_call
 from stepped_clock import SteppedClock
 
@@ -270,7 +273,6 @@ def test_members_that_share_a_partitioned_gateway_are_warned(
     assert json.loads(members[0].socket.recv())["type"] == "partitioned"
 
 
-@pytest.mark.xfail(reason="no lost member shows the partition", raises=pytest.fail.Exception)
 def test_members_that_all_share_an_isolated_site_learn_of_a_later_join(
     namespace: NetworkNamespace, make_cluster: Any
 ) -> None:
@@ -285,18 +287,23 @@ def test_members_that_all_share_an_isolated_site_learn_of_a_later_join(
     assert ann.read_texts() == ["hello"]
     isolate_site(namespace, cluster, "site-1")
     join_call(cluster, "bob").read_message("joined")
-    deadline = time.monotonic() + 12
-    while time.monotonic() < deadline:
-        message = json.loads(ann.socket.recv())
-        identities = [member["identity"] for member in message.get("participants", [])]
-        # A room answers `partitioned` with a move to a gateway that reaches the directory.
-        if message["type"] == "partitioned" or "bob" in identities:
-            return
-        if message["type"] == "quality":
-            assert message["members"][1]["quality"] != "lost"
-            for member in (ann, cat):
-                member.send_message("heartbeat")
-    pytest.fail("ann got neither `partitioned` nor bob's join")
+
+    def read_partition_report(*movable_members: Connection) -> Any:
+        deadline = time.monotonic() + 12
+        while time.monotonic() < deadline:
+            message = json.loads(ann.socket.recv())
+            if message["type"] == "partitioned":
+                return message
+            if message["type"] == "quality":
+                assert message["members"][1]["quality"] != "lost"
+                for member in (ann, cat):
+                    member.send_message("heartbeat", can_move=member in movable_members)
+        pytest.fail("ann got no `partitioned`")
+
+    # A room answers it with a move to a gateway that reaches the directory, once all can follow.
+    for member in (ann, ann, ann, cat, cat):
+        assert read_partition_report(member)["awaits_members"]
+    wait_until(lambda: not read_partition_report(ann, cat)["awaits_members"])
 
 
 @pytest.mark.parametrize("kind", ["relay", "directory"])
@@ -434,6 +441,38 @@ def test_stalled_confirmation_of_a_join_is_requested_again(cluster: Cluster) -> 
     ann.read_message("confirm_join")
     ann.send_message("join_confirmation")
     assert ann.read_message("state_applied")["version"] == 7
+
+
+def count_join_confirmations(connection: Connection, delay_seconds: float) -> int:
+    """Confirms each `confirm_join` after `delay_seconds`, until the join is saved."""
+    count = 0
+    while (message_type := json.loads(connection.socket.recv())["type"]) != "joined":
+        if message_type == "confirm_join":
+            count += 1
+            time.sleep(delay_seconds)
+            connection.send_message("join_confirmation")
+    return count
+
+
+def test_distant_join_needs_no_confirmation(
+    namespace: NetworkNamespace, make_cluster: Any, tmp_path: Path
+) -> None:
+    with start_home_call(namespace, make_cluster, tmp_path) as call:
+        token = call.cluster.create_token("demo", "ann")
+        link = call.enter_context(contextlib.closing(HomeLink(namespace, 1)))
+        link.uplink.delay_seconds = link.downlink.delay_seconds = 0.25
+        with link.namespace.enter():
+            ann = Connection(call.cluster, FIRST, "join", token=token, page_id=1)
+        # A stall of the test machine can cause one. Without TCP's round trip, there are two.
+        assert count_join_confirmations(ann, delay_seconds=0) <= 1
+
+
+@pytest.mark.xfail(reason="TCP measures only the round trip to the proxy", raises=AssertionError)
+def test_distant_join_through_a_proxy_needs_no_confirmation(cluster: Cluster) -> None:
+    ann = Connection(cluster, FIRST, "heartbeat")
+    time.sleep(0.15)
+    ann.send_message("join", token=cluster.create_token("demo", "ann"), page_id=1)
+    assert count_join_confirmations(ann, delay_seconds=0.15) == 0
 
 
 def test_leave_during_a_join_is_answered_by_left(cluster: Cluster) -> None:

@@ -30,7 +30,10 @@ async function probeCluster(url: string, record: string): Promise<boolean | unde
  * its partition from an outage of the other nodes, in which a move would end the media that works.
  */
 export class PartitionSearch {
-  private targetUrl?: string;
+  /** The gateway to move to. Clear it if its connection fails, and the search continues. */
+  targetUrl?: string;
+  /** Whether the move must wait until every member has a connection outside the partition. */
+  awaitsMembers = false;
   private reportTimeMs: number;
   private roundTimeMs = 0;
   private isProbing = false;
@@ -39,7 +42,7 @@ export class PartitionSearch {
   /** Times are the session's. */
   constructor(
     private readonly activeUrl: string,
-    private readonly startTimeMs: number,
+    readonly startTimeMs: number,
   ) {
     this.reportTimeMs = startTimeMs;
   }
@@ -48,18 +51,12 @@ export class PartitionSearch {
     return nowMs - this.reportTimeMs < REPORT_TIMEOUT_MS;
   }
 
-  /** Returns the gateway to move to, once. If that move fails, the search continues. */
-  takeTargetUrl(): string | undefined {
-    const { targetUrl } = this;
-    this.targetUrl = undefined;
-    return targetUrl;
-  }
-
   /** `urls` are all gateways, in the order of preference. */
   addReport(nowMs: number, urls: string[], record: string): void {
     this.reportTimeMs = nowMs;
     if (this.isProbing || nowMs < this.roundTimeMs) return;
     this.roundTimeMs = nowMs + Math.min((nowMs - this.startTimeMs) / 10, MAX_ROUND_INTERVAL_MS);
+    if (this.targetUrl) return void this.runRound([this.targetUrl], record);
     const otherUrls = urls.filter((url) => url !== this.activeUrl);
     if (otherUrls.every((url) => this.probedUrls.has(url))) this.probedUrls.clear();
     const candidates = otherUrls.filter((url) => !this.probedUrls.has(url));
@@ -71,13 +68,16 @@ export class PartitionSearch {
     const runProbe = (url: string): Promise<boolean | undefined> =>
       probeCluster(url, record).catch(() => undefined);
     this.isProbing = true;
-    // The same test on both sides keeps the room from alternating between equal gateways.
-    const activeResult = runProbe(this.activeUrl);
+    // The same test on both sides keeps the room from alternating between equal gateways. The
+    // active one's comes second, so that an outage that ends between the two causes no move.
+    let activeResult: Promise<boolean | undefined> | undefined;
     const comparisons = urls.map(async (url) => {
       this.probedUrls.add(url);
-      if ((await runProbe(url)) && (await activeResult) === false) this.targetUrl ??= url;
+      if ((await runProbe(url)) && (await (activeResult ??= runProbe(this.activeUrl))) === false)
+        this.targetUrl ??= url;
+      else if (this.targetUrl === url) this.targetUrl = undefined;
     });
-    await Promise.all([activeResult, ...comparisons]);
+    await Promise.all(comparisons);
     this.isProbing = false;
   }
 }

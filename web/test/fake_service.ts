@@ -21,6 +21,7 @@ export class FakeGateway implements SocketPeer {
   directoryError?: "directory_unavailable" | "outcome_unknown";
   isIsolated = false;
   isPartitioned = false;
+  awaitsMembers = false;
   reachesCluster = true;
   refusedSocketCount = 0;
   issuesRecords = true;
@@ -37,7 +38,10 @@ export class FakeGateway implements SocketPeer {
     this.url = `http://${name}`;
     setInterval(() => this.sendMessage({ type: "heartbeat", silence_ms: 0 }), 200);
     setInterval(() => this.isIsolated && this.sendError("isolated", false), 1000);
-    setInterval(() => this.isPartitioned && this.sendMessage({ type: "partitioned" }), 1000);
+    setInterval(() => {
+      if (this.isPartitioned)
+        this.sendMessage({ type: "partitioned", awaits_members: this.awaitsMembers });
+    }, 1000);
   }
 
   sendMessage(message: GatewayMessage): void {
