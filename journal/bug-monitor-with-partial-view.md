@@ -24,12 +24,12 @@ The first form of the history's rule needed 3 s of answers before the outage, an
 ## Tests
 
 `UnreadNodeTest`, `ShardHealthTest.ShardsAreUnknownIfOnlyAPeerReachesMostReplicas` and `FailedPollsOverAFaultyPathBlockNoShard`, `HistoryMergeTest.RelayThatAnsweredAnotherMonitorThroughoutHadNoOutage`,
-`test_loss_list_uses_the_monitor_that_polls_the_most_nodes` (which also covers T20-2) and `alerts_test.yml`. The line of `trace` has no test.
+`test_loss_list_uses_the_monitor_that_polls_the_most_nodes` (which also covers T20-2) and `alerts_test.yml`.
+`test_trace_says_that_a_silent_gateway_may_hide_hops` has the line of `trace`.
 
 ## Cost and limits
 
 While any node is down, `loss list` asks every monitor. `call history` exits with 3 while a gateway's machine is silent for over 12 s, unless a relay or a moved browser confirms its failure. The first form ignored the browsers, which failed `test_failed_gateway_is_recorded_for_its_calls`.
-The dashboard and the metric of a monitor in a cut-off site still show that site's view, in which joins are refused. So `monitor_in_cut_site.py --case=site`, which reads that metric, still reports it.
 A monitor cannot notice an added gateway that its file lacks.
 
 ## Regressions of the first fix
@@ -39,6 +39,13 @@ A second tester found four within 15 minutes.
 | ID | Fault | Correction | Test |
 |---|---|---|---|
 | T32-2 | One unread relay hid the failure of all directory nodes | The path counts as faulty from half of the relays | `PathIsFaultyOnlyIfHalfOfTheRelaysAreUnread` |
-| T32-3 | A stale monitor, which did not know the blocker, vetoed the alert | Zeros are exported only if all shards are available | None |
+| T32-3 | A stale monitor, which did not know the blocker, vetoed the alert | Zeros are exported only if all shards are available | `test_monitor_exports_zeros_only_while_all_shards_are_available` |
 | T32-4 | Two monitors erased each other's row of an outage under 4 s | Any failed poll ends the period of answers | `FailedPollEndsTheAnswerPeriod` |
-| T32-5 | A monitor of 0.4.0 counted as polling nothing | It counts as polling everything | None |
+| T32-5 | A monitor of 0.4.0 counted as polling nothing | It counts as polling everything | `test_loss_list_accepts_a_monitor_that_reports_no_node_count` |
+
+## A cut-off monitor's own dashboard and metric (the rest of T29-5)
+
+They said that joins are refused, and advised `move-directory` for working nodes. A monitor sees the same polls and reports whether its site is cut off or the others are lost, so no rule can decide that.
+Counting the shards as unknown was rejected: a real loss of two of three sites would lose its critical alert.
+If half of the relays fail their polls, the banner and the metric's `cause` now name both possibilities, and the action begins with a check from another site. The metric keeps its value, which is true of that site.
+`test_monitor_that_reaches_only_its_site_says_that_it_may_be_cut_off` shows it.

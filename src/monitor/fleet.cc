@@ -274,6 +274,13 @@ bool Fleet::has_path_fault() const {
   return 2 * unread_count >= access_.config.relays.size();
 }
 
+bool Fleet::may_be_cut_off() const {
+  const size_t unreachable_count = std::ranges::count_if(
+      access_.config.relays,
+      [&](const auto& relay) { return get_poller(relay.name).get_report().is_unreachable; });
+  return 2 * unreachable_count >= access_.config.relays.size();
+}
+
 std::map<std::string, Period> Fleet::list_answer_periods() const {
   std::map<std::string, Period> periods;
   for (const auto& [name, node] : nodes_) {

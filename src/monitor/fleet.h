@@ -37,6 +37,8 @@ class Fleet {
   std::vector<std::string> list_unread_nodes(double until) const;
   // Whether so many relays are unread that any failed poll may be this monitor's fault.
   bool has_path_fault() const;
+  // Whether half of the relays fail their polls. Their failure looks like a cut of this monitor.
+  bool may_be_cut_off() const;
   // Returns, for each node that answers, the period in which it has done so without a pause.
   std::map<std::string, Period> list_answer_periods() const;
   // Returns the events to store since the previous call. Only one thread calls it.

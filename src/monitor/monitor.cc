@@ -168,7 +168,7 @@ json Monitor::get_status(const HttpRequest&) const {
 json Monitor::get_health(const HttpRequest&) const {
   const std::shared_ptr<Fleet> fleet = get_fleet();
   json health = count_fleet_states(*fleet);
-  health.update(get_nodes()->summarize_health(fleet->has_path_fault()));
+  health.update(get_nodes()->summarize_health(*fleet));
   health.update({{"cluster", fleet->get_access().config.name},
                  {"has_telemetry", fleet->get_access().config.relay.telemetry},
                  {"is_history_failing", history_.find_problem().has_value()}});
@@ -255,7 +255,7 @@ json Monitor::get_relay_status(const HttpRequest& request) const {
 
 void Monitor::write_metrics(admin::MetricsWriter& writer) const {
   write_fleet_metrics(*get_fleet(), writer);
-  get_nodes()->write_metrics(get_fleet()->has_path_fault(), writer);
+  get_nodes()->write_metrics(*get_fleet(), writer);
   writer.add_counter("listcast_monitor_history_errors_total", "Failed writes to the history.",
                      history_.get_error_count());
   writer.add_gauge("listcast_monitor_history_bytes", "Used size of the history file.",

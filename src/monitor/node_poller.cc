@@ -61,12 +61,12 @@ std::vector<NodeReport> NodePoller::list_reports() const {
 }
 
 ShardHealth NodePoller::assess_directory(const std::vector<NodeReport>& reports,
-                                         bool has_path_fault) const {
+                                         const Fleet& fleet) const {
   return assess_shards(config_, std::span(reports).first(config_.directories.size()),
-                       has_path_fault);
+                       fleet.has_path_fault(), fleet.may_be_cut_off());
 }
 
-json NodePoller::summarize_health(bool has_path_fault) const {
+json NodePoller::summarize_health(const Fleet& fleet) const {
   const std::vector<NodeReport> reports = list_reports();
   json nodes = json::array();
   for (size_t index = 0; index < nodes_.size(); ++index) {
@@ -76,11 +76,11 @@ json NodePoller::summarize_health(bool has_path_fault) const {
                      {"state", reports[index].state},
                      {"detail", reports[index].detail}});
   }
-  return {{"nodes", std::move(nodes)}, {"shards", assess_directory(reports, has_path_fault)}};
+  return {{"nodes", std::move(nodes)}, {"shards", assess_directory(reports, fleet)}};
 }
 
-void NodePoller::write_metrics(bool has_path_fault, admin::MetricsWriter& writer) const {
-  const ShardHealth health = assess_directory(list_reports(), has_path_fault);
+void NodePoller::write_metrics(const Fleet& fleet, admin::MetricsWriter& writer) const {
+  const ShardHealth health = assess_directory(list_reports(), fleet);
   for (const cluster::DirectoryNode& node : config_.directories) {
     const auto entry = std::ranges::find(health.blockers, node.name, &ShardBlocker::node);
     if (entry == health.blockers.end() && health.unknown_count + health.blocked_count > 0) continue;

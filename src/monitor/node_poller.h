@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "admin/metrics_writer.h"
+#include "monitor/fleet.h"
 #include "monitor/node_report.h"
 #include "monitor/periodic_task.h"
 #include "monitor/shard_health.h"
@@ -20,15 +21,16 @@ class NodePoller {
              Duration poll_interval, const NodePoller* previous = nullptr);
   ~NodePoller();
 
-  // Returns `nodes` and `shards` of GET /v1/health. For `has_path_fault`, see assess_shards.
-  nlohmann::json summarize_health(bool has_path_fault) const;
-  void write_metrics(bool has_path_fault, admin::MetricsWriter& writer) const;
+  // Returns `nodes` and `shards` of GET /v1/health. `fleet` shows how far failed polls are
+  // evidence.
+  nlohmann::json summarize_health(const Fleet& fleet) const;
+  void write_metrics(const Fleet& fleet, admin::MetricsWriter& writer) const;
 
  private:
   void poll_node(size_t index);
   // In the order of nodes_, so the directory nodes come first.
   std::vector<NodeReport> list_reports() const;
-  ShardHealth assess_directory(const std::vector<NodeReport>& reports, bool has_path_fault) const;
+  ShardHealth assess_directory(const std::vector<NodeReport>& reports, const Fleet& fleet) const;
 
   cluster::ClusterConfig config_;
   LocalFiles files_;

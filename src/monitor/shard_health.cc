@@ -52,6 +52,10 @@ PeerView collect_peer_view(std::span<const NodeReport> reports, const std::strin
   return view;
 }
 
+bool is_unreachable(const NodeReport& report, const PeerView& view) {
+  return report.state == "unreachable" && !view.is_reached;
+}
+
 // Returns nothing for a node that works, or that only waits for others.
 std::optional<ShardBlocker> diagnose_node(const cluster::ClusterConfig& config,
                                           std::span<const NodeReport> reports, size_t index) {
@@ -86,7 +90,7 @@ std::optional<ShardBlocker> diagnose_node(const cluster::ClusterConfig& config,
                         "Restart the node that got a wrong backup with an empty data directory. "
                         "If no backup is wrong, see 'Restore a directory node' in operations.md.");
   }
-  if (reports[index].state == "unreachable" && !view.is_reached) {
+  if (is_unreachable(reports[index], view)) {
     return make_blocker(
         "it is unreachable",
         fmt::format("Run `systemctl start listcast-directory@{0}` or, if its machine is lost, "
@@ -130,12 +134,12 @@ bool has_majority_without(const cluster::ClusterConfig& config, std::span<const 
 }
 
 ShardHealth assess_shards(const cluster::ClusterConfig& config, std::span<const NodeReport> reports,
-                          bool has_path_fault) {
+                          bool has_path_fault, bool may_be_cut_off) {
   std::set<size_t> unobserved_nodes;
   for (size_t node = 0; node < reports.size(); ++node) {
     if (!reports[node].status.is_null()) continue;
     const PeerView view = collect_peer_view(reports, config.directories[node].name);
-    if (reports[node].state != "unreachable" || view.is_reached ||
+    if (!is_unreachable(reports[node], view) ||
         (has_path_fault && view.disconnected_peers.empty())) {
       unobserved_nodes.insert(node);
     }
@@ -171,9 +175,15 @@ ShardHealth assess_shards(const cluster::ClusterConfig& config, std::span<const 
          "`listcast cluster move-directory` on a copy of that file."});
   }
   for (const auto& [node, shard_count] : blocked_shard_counts) {
-    if (std::optional<ShardBlocker> blocker = diagnose_node(config, reports, node)) {
-      health.blockers.emplace_back(std::move(*blocker)).shard_count = shard_count;
+    std::optional<ShardBlocker> blocker = diagnose_node(config, reports, node);
+    if (!blocker) continue;
+    if (may_be_cut_off &&
+        is_unreachable(reports[node], collect_peer_view(reports, blocker->node))) {
+      health.may_be_cut_off = true;
+      blocker->cause += ", or this monitor is cut off";
+      blocker->action.insert(0, "First confirm it with `listcast status` in another site. ");
     }
+    health.blockers.emplace_back(std::move(*blocker)).shard_count = shard_count;
   }
   return health;
 }

@@ -27,9 +27,11 @@ struct ShardHealth {
   // Shards of which most replicas may run, but have not reported.
   size_t unknown_count = 0;
   std::vector<ShardBlocker> blockers;
+  // The blocked shards may accept joins in sites that the observer does not reach.
+  bool may_be_cut_off = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardHealth, available_count, blocked_count, unknown_count,
-                                   blockers)
+                                   blockers, may_be_cut_off)
 
 // Returns whether the other replicas report a majority for each shard of a node that does not vote.
 bool has_majority_without(const cluster::ClusterConfig& config, std::span<const NodeReport> reports,
@@ -38,7 +40,8 @@ bool has_majority_without(const cluster::ClusterConfig& config, std::span<const 
 // Combines the views of all replicas, because one that is cut off blames its healthy peers.
 // `reports` has one element per element of `config.directories`.
 // With `has_path_fault`, a node that does not answer counts as down only if a peer has lost it too.
+// With `may_be_cut_off`, it may run although that peer, which is cut off too, has lost it.
 ShardHealth assess_shards(const cluster::ClusterConfig& config, std::span<const NodeReport> reports,
-                          bool has_path_fault = false);
+                          bool has_path_fault = false, bool may_be_cut_off = false);
 
 }  // namespace listcast::monitor

@@ -208,6 +208,18 @@ def test_hung_or_stopped_monitor_is_not_shown_as_healthy(make_cluster, page):
     page.wait_for_text("#calls", "No data")
 
 
+def test_monitor_that_reaches_only_its_site_says_that_it_may_be_cut_off(make_cluster, page):
+    cluster = make_cluster(relays_per_site=1)
+    cluster.start_all()
+    page.sign_in(cluster)
+    for name in (*DIRECTORIES[1:], "site-1-relay-0", "site-2-relay-0"):
+        cluster.stop_node(name, signal.SIGKILL)
+    page.wait_for_text("#health", "This monitor is cut off, or joins are refused")
+    wait_until(lambda: page.list_texts(".blocker b") == DIRECTORIES[1:])
+    page.check_layout("cut-off")
+    assert cluster.fetch_text(MONITOR, "/metrics").count("or this monitor is cut off") == 2
+
+
 def test_failed_nodes_are_named(make_cluster, page):
     cluster = make_cluster(gateways_per_site=1)
     cluster.start_all()

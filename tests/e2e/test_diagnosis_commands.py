@@ -1,6 +1,9 @@
 """`trace`, `loss list` and `call history` never report missing data as the absence of a fault."""
 
+import http.server
+import json
 import signal
+import threading
 import time
 from pathlib import Path
 from typing import Any, Callable
@@ -255,3 +258,63 @@ def test_loss_list_uses_the_monitor_that_polls_the_most_nodes(
     wait_until(lambda: count_polled_nodes("--monitor", "monitor-1") == 2)
     wait_until(lambda: count_polled_nodes("--monitor", "monitor-0") == 1)
     assert count_polled_nodes() == 2
+
+
+def test_loss_list_accepts_a_monitor_that_reports_no_node_count(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    response = {"time": 1, "total_count": 0, "omitted_count": 0, "matching_count": 0,
+                "verdicts": []}
+
+    class OldMonitor(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(response).encode())
+
+    cluster = make_cluster(site_count=1, relays_per_site=2, replica_count=1)
+    [host] = cluster.allocate_hosts(1)
+    with http.server.HTTPServer((host, 0), OldMonitor) as server:
+        with cluster.cluster_file.open("a") as file:
+            file.write('\n[[monitors]]\nname = "monitor-1"\n'
+                       f'admin_address = "{host}:{server.server_port}"\n')
+        for name in ("monitor-0", RELAY):
+            cluster.start_node(name)
+        cluster.wait_until_ready("monitor-0")
+        wait_until(lambda: cluster.fetch_json("monitor-0", "/v1/verdicts")["polled_node_count"])
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            assert cluster.run_json("loss", "list", exit_code=None) == response
+        finally:
+            server.shutdown()
+
+
+def test_monitor_exports_zeros_only_while_all_shards_are_available(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    def list_values() -> list[str]:
+        return [line.split()[-1] for line in cluster.fetch_text("monitor-0", "/metrics").split("\n")
+                if line.startswith("listcast_monitor_blocked_shards")]
+
+    cluster = make_cluster(site_count=1, relays_per_site=1, replica_count=3)
+    cluster.start_all()
+    wait_until(lambda: list_values() == ["0"] * 3)
+    for name in list(cluster.read_nodes("directory"))[1:]:
+        cluster.stop_node(name, signal.SIGKILL)
+    wait_until(lambda: list_values() == ["64"] * 2)
+
+
+def test_trace_says_that_a_silent_gateway_may_hide_hops(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    def read_trace() -> str:
+        time.sleep(0.1)  # Stays below the relays' rate limit.
+        return cluster.run_command("trace", CALL, "m0", "m1", exit_code=None).stdout
+
+    cluster = make_cluster(site_count=1, relays_per_site=2, replica_count=1, gateways_per_site=1)
+    cluster.start_all()
+    with start_load(cluster, 1, sites=["site-0", "site-0"]):
+        wait_until(lambda: trace_flows(cluster))
+        assert "may be incomplete" not in read_trace()
+        cluster.stop_node("site-0-gateway-0", signal.SIGKILL)
+        assert "The path may be incomplete" in read_trace()

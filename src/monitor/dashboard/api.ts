@@ -71,6 +71,7 @@ export interface Health {
     blocked_count: number;
     unknown_count: number;
     blockers: { node: string; shard_count: number; cause: string; action: string }[];
+    may_be_cut_off: boolean;
   };
 }
 

@@ -26,7 +26,7 @@ function listProblems(health: Health): Problem[] {
     if (count) problems.push({ text: `${formatQuantity(count, noun)} ${state}`, route: { view } });
   };
   const { shards, relay_counts: relays, link_counts: links, verdict_counts: verdicts } = health;
-  addProblem(shards.blocked_count, "shard", "refusing joins", "nodes");
+  addProblem(shards.blocked_count, "shard", shards.may_be_cut_off ? "unavailable from here" : "refusing joins", "nodes");
   addProblem(shards.unknown_count, "shard", "without data", "nodes");
   for (const kind of ["directory", "gateway"] as const) {
     const { readyCount, count } = countReadyNodes(health, kind);
@@ -58,6 +58,7 @@ function listProblems(health: Health): Problem[] {
 function summarizeHealth({ data, failure }: Query<Health>): [label: string, state: string] {
   if (failure) return [data ? "Out of date" : "No data", "critical"];
   if (!data) return ["Loading…", "unknown"];
+  if (data.shards.may_be_cut_off) return ["This monitor is cut off, or joins are refused", "critical"];
   if (data.shards.blocked_count > 0) return ["Joins are refused", "critical"];
   return listProblems(data).length > 0 ? ["Degraded", "warning"] : ["Healthy", "healthy"];
 }
