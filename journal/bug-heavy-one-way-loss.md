@@ -2,8 +2,12 @@
 
 **Found by** an independent tester on real processes, at 85 to 97% loss. It is also in 0.4.0.
 
-**Suspected cause.** A relay says that it hears its neighbor after a single outage notice. That neighbor then has no evidence that its own inbound direction works.
+**Causes**, from every sample of the test:
 
-**Tried.** Requiring three notices within four intervals left the test failing, and was dropped. Why was not traced. The session may recover briefly, and then fail at one end before the other sends notices.
+1. The lossy direction's sender gets no answers and fails first. Its neighbor still counts the link as working for 2 s, and sends no outage notice meanwhile.
+2. A relay says that it hears its neighbor after a single notice. That neighbor then has no evidence that its own inbound direction works, because both ends also hear notices if only their keys differ.
+
+**Tried.** Requiring three notices within four intervals addresses only the second cause, left the test failing, and was dropped.
+For the first, a relay would have to wait for its neighbor's timeout before it lists any dead link. That was not tried.
 
 **Test.** `AttributionTest.HeavyOneWayLossDoesNotListTheCleanDirection` is expected to fail.

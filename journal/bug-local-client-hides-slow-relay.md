@@ -7,4 +7,5 @@
 **Fix.** A client whose IP address is the one that it reached on the relay is exempt. `LocalClientDoesNotHideTheDelayOfItsHost` shows it.
 The median client was rejected, from reading: once the remote clients have failed over, the local one has most samples.
 
-**Limit.** A client in a container on that host, or one that binds another of its addresses, still counts as remote.
+**Limit.** A client in a container on that host, or one that binds another of its addresses, still counts as remote. `ClientInAContainerDoesNotHideTheDelayOfItsHost` is expected to fail.
+Exempting every client under 1 ms was rejected, from reading: a relay whose clients are on its LAN would again be `slow` for its site's bottleneck, which breaks P7.

@@ -7,3 +7,16 @@
 **Fix.** That part is undone. `OutageDurationExcludesTheRoundTripOfThePreviousEcho` shows it. The milder false rows from before that commit were not examined.
 
 **Cost.** Real loss in outages under 0.8 s again has no `degraded` row, and `OutageUnderTheRepairTimeoutDegradesADistantSendersReceiver` is again expected to fail. An exact count needs the receiver's report.
+
+## Open: the milder rows
+
+With the real cores at round trips of 176 to 224 ms, 1,440 outages of 400 to 680 ms gave 72 false rows, all for audio after a blackout of both directions.
+In the traced one, the primary relay missed 10 records for good, which the sender had replayed through its backup. Nothing tells the primary that.
+
+| Attempt | False rows | True rows |
+|---|---|---|
+| None | 72 | 332 |
+| Leave the gap to the sender's count from a pause of 150 ms, instead of 800 ms | 70 | 332 |
+| Count no gap that a resent packet opens | 11 | 255; it also removed one row of a receiver that missed 80% |
+
+Both are undone. `BlackoutThatOtherRelaysRepairIsNoLoss` is expected to fail.

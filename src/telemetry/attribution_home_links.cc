@@ -119,6 +119,16 @@ HopMeasurement Attribution::measure_downlink(TimePoint now, const Hop& client) c
   return measurement;
 }
 
+HopType Attribution::find_downlink_loss_cause(TimePoint now, const Hop& client) const {
+  const auto entry = clients_.find(client);
+  if (entry == clients_.end()) return HopType::kDownlink;
+  const Client& state = *entry->second;
+  return state.congestion.raw.get_sum(now).lost >
+                 state.meter.get_outbound().residual.get_sum(now).lost
+             ? state.get_congested_hop_type()
+             : HopType::kDownlink;
+}
+
 Duration Attribution::get_downlink_loss_age(TimePoint now, const Hop& client) const {
   const Duration age = get_meter(client).get_outbound().residual.get_loss_age(now);
   const auto entry = clients_.find(client);

@@ -265,6 +265,8 @@ void RelayTelemetry::extend_degradation(const ReceivedProbe& probe, MemberId rec
   detail->stream = probe.stream;
   detail->loss_ratio = loss_ratio;
   detail->worst_hop = worst.hop;
+  if (worst.hop.type == HopType::kDownlink && worst.hop.peer == client)
+    detail->worst_hop.type = attribution_.find_downlink_loss_cause(probe.time, client);
   detail->worst_hop_count = worst.residual;
 }
 

@@ -242,6 +242,16 @@ TEST_P(UplinkOutageTest, RepairedOutageOfADistantSenderIsNoLoss) {
   expect_no_loss();
 }
 
+TEST_P(UplinkOutageTest, BlackoutThatOtherRelaysRepairIsNoLoss) {
+  start_flow(104ms);
+  for (Duration duration = 520ms; duration > 420ms; duration -= 10ms) {
+    interrupt_links({&sender_->uplink, &sender_->downlink}, duration);
+    run_for(15s);
+  }
+  ASSERT_EQ(get_missed_ratio(), 0);
+  testing::expect_known_issue([&] { EXPECT_EQ(get_degraded_ratio(), 0); });
+}
+
 TEST_P(UplinkOutageTest, LateRepairsOnADownlinkDegradeItsReceiver) {
   start_flow();
   receiver_->uplink.added_delay = receiver_->downlink.added_delay = 80ms;

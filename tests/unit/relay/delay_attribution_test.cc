@@ -43,6 +43,42 @@ class DelayAttributionTest : public AttributionTest {
       }
     });
   }
+
+  std::vector<PathHop> list_hops_degraded_by_overload(std::optional<emulation::Link>& link) {
+    wire::MediaHeader probe{.media_class = wire::MediaClass::kVideo, .track = TrackId{1}};
+    probe.is_probe = true;
+    probe.receivers.push_back(receiver->entry);
+    sender->send_media(probe, 0);
+    overload_link(link);
+    sender->send_media(probe, 0);
+    network.run_for(100ms);
+    const auto snapshot = get_relay(2).core->get_telemetry().take_snapshot(network.now, {});
+    std::vector<PathHop> hops;
+    hops.reserve(snapshot.degradations.size());
+    for (const auto& row : snapshot.degradations) hops.push_back(row.detail.worst_hop);
+    return hops;
+  }
+
+  // Translates the sender's address to `local_address`, and delays all other output of relay 1.
+  void delay_host_beside_local_client(const SocketAddress& local_address) {
+    Duration host_delay = 0ms;
+    network.filter = [&](Datagram datagram) {
+      Duration delay = network.delay;
+      if (datagram.source == sender->port.address) {
+        datagram.source = local_address;
+      } else if (datagram.destination == local_address) {
+        datagram.destination = sender->port.address;
+      } else if (datagram.source.ip == get_relay(1).client_port.address.ip) {
+        delay += host_delay;
+      }
+      network.deliver_after(delay, datagram);
+      return false;
+    };
+    send_audio(2s);
+    host_delay = 200ms;
+    send_audio(kAttributionTimeout);
+    network.filter = {};
+  }
 };
 
 TEST_F(DelayAttributionTest, VideoThatWaitsForQueuedFeedbackIsCongestionOfTheUplink) {
@@ -52,17 +88,13 @@ TEST_F(DelayAttributionTest, VideoThatWaitsForQueuedFeedbackIsCongestionOfTheUpl
 }
 
 TEST_F(DelayAttributionTest, DegradationByQueuedFeedbackNamesTheUplink) {
-  wire::MediaHeader probe{.media_class = wire::MediaClass::kVideo, .track = TrackId{1}};
-  probe.is_probe = true;
-  probe.receivers.push_back(receiver->entry);
-  sender->send_media(probe, 0);
-  overload_link(receiver->port.uplink);
-  sender->send_media(probe, 0);
-  network.run_for(100ms);
-  const auto rows = get_relay(2).core->get_telemetry().take_snapshot(network.now, {}).degradations;
-  ASSERT_EQ(rows.size(), 1);
-  listcast::testing::expect_known_issue(
-      [&] { EXPECT_EQ(rows[0].detail.worst_hop, get_home_hop(HopType::kUplink, *receiver)); });
+  EXPECT_THAT(list_hops_degraded_by_overload(receiver->port.uplink),
+              ElementsAre(get_home_hop(HopType::kUplink, *receiver)));
+}
+
+TEST_F(DelayAttributionTest, DegradationByAQueuedDownlinkNamesTheDownlink) {
+  EXPECT_THAT(list_hops_degraded_by_overload(receiver->port.downlink),
+              ElementsAre(get_home_hop(HopType::kDownlink, *receiver)));
 }
 
 TEST_F(DelayAttributionTest, VideoThatWaitsForAQueuedDownlinkIsCongestionOfTheDownlink) {
@@ -101,26 +133,14 @@ TEST_F(DelayAttributionTest, RelayWhoseHostDelaysAllDatagramsIsSlow) {
 }
 
 TEST_F(DelayAttributionTest, LocalClientDoesNotHideTheDelayOfItsHost) {
-  const SocketAddress local_address = get_relay(1).client_port.address.with_port(50'000);
-  Duration host_delay = 0ms;
-  // Translates the sender's address to `local_address`, which `host_delay` does not affect.
-  network.filter = [&](Datagram datagram) {
-    Duration delay = network.delay;
-    if (datagram.source == sender->port.address) {
-      datagram.source = local_address;
-    } else if (datagram.destination == local_address) {
-      datagram.destination = sender->port.address;
-    } else if (datagram.source.ip == local_address.ip) {
-      delay += host_delay;
-    }
-    network.deliver_after(delay, datagram);
-    return false;
-  };
-  send_audio(2s);
-  host_delay = 200ms;
-  send_audio(kAttributionTimeout);
-  network.filter = {};
+  delay_host_beside_local_client(get_relay(1).client_port.address.with_port(50'000));
   EXPECT_THAT(list_hops(VerdictKind::kSlow), ElementsAre(get_relay_hop(1)));
+}
+
+TEST_F(DelayAttributionTest, ClientInAContainerDoesNotHideTheDelayOfItsHost) {
+  delay_host_beside_local_client(SocketAddress::from_ipv4(0xac110002, 50'000));
+  listcast::testing::expect_known_issue(
+      [&] { EXPECT_THAT(list_hops(VerdictKind::kSlow), ElementsAre(get_relay_hop(1))); });
 }
 
 // The client waits for the answer to its first datagram, and reports a silence meanwhile.
