@@ -25,7 +25,10 @@ It costs 0.4 to 12 s of CPU per scenario. 35 passed every check, and all passed 
 | Five `fallback-*` | C4: 153 to 371 requests in the second of the return of all relays, against 13 to 17 (`fallback-5mbps`: 323 from 48 clients; 0.4.0: 177) | Not the loss of one site, but a burst: find L1 |
 | `fallback-2mbps`, `degraded-relays` | 1.10 times the uplink in a call's first seconds, with all relays up | The search for the rate, not a fallback |
 
-Each of these leaves out only the named checks. Row 3.14 is not restored in the independent checker.
+Each of these leaves out only the named checks.
+
+Row 3.14 is restored for congested home links (`miss_congested_home_link`). Without any exemption, `client-faults` failed for the downlink of a restarted participant: the emulator counts the datagrams to its
+old port as drops. That exemption stays. No scenario test has another congested home link that loses over 1% for 15 s.
 
 Row 3.3 is restored there: P5 and P6 cover video on links with at most 5% loss and twice the rate of their videos (`stall_video_on_a_lossy_home_link`). Extending P8's ratio to those links too was dropped: it failed one flow of `fallback-policer`, which was not traced.
 

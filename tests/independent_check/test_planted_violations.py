@@ -209,6 +209,18 @@ def attribute_late(builder):
     builder.add_verdicts(RELAY_LINK, 16)
 
 
+@expect_failures("P6 lossy hop is named in 15 s")
+def miss_congested_home_link(builder):
+    builder.add_drops(UPLINK)
+
+
+@expect_failures()
+def attribute_congested_home_link(builder):
+    miss_congested_home_link(builder)
+    for second in range(14, 31):
+        builder.add_event("capacity_verdict", second, hop=UPLINK)
+
+
 @expect_failures("P6 lossy path has a verdict in 15 s")
 def miss_lossy_path(builder):
     builder.add_fault(0, "link_loss", hops=[UPLINK], loss_percent=2)

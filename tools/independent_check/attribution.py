@@ -101,7 +101,7 @@ def check_blame(history: History, timeline: Timeline, flows: list[Flow]) -> Chec
 
 def has_verdict(verdicts: list[Json], start: float, needs_loss: bool) -> bool:
     return any(start <= verdict["time"] <= start + ATTRIBUTION_LIMIT_S
-               and (verdict["is_loss"] or not needs_loss) for verdict in verdicts)
+               and (not needs_loss or verdict["is_loss"]) for verdict in verdicts)
 
 
 def is_member(history: History, participant: int, start: float, end: float) -> bool:
@@ -113,12 +113,16 @@ def check_lossy_hops(history: History, timeline: Timeline) -> Check:
     """Starts from the emulator's drop counts."""
     check = Check("P6 lossy hop is named in 15 s")
     verdicts = group_by_hop(history.events["verdict"])
+    capacity_verdicts = group_by_hop(history.events["capacity_verdict"])
     part_s = ATTRIBUTION_LIMIT_S / PART_COUNT
     faulted = {get_hop(hop) for fault in timeline.get_faults("link_loss")
                for hop in fault.hops}
     for hop, samples in group_by_hop(history.events["hop_sample"]).items():
-        if (hop[0] in HOME_LINK_KINDS and hop not in faulted
-                and history.get_home_link(hop[1])["loss_percent"] <= 100 * LOSS_THRESHOLD):
+        # The drops of a home link without random loss are those of its queue or policer.
+        is_congested = (hop[0] in HOME_LINK_KINDS and hop not in faulted
+                        and history.get_home_link(hop[1])["loss_percent"] <= 100 * LOSS_THRESHOLD)
+        if is_congested and hop[0] == "downlink" and sum(
+                each.participant == hop[1] for each in history.incarnations.values()) > 1:
             continue  # Its counts include datagrams to the ports of earlier incarnations.
         starts, packets, drops = (np.array([sample[key] for sample in samples])
                                   for key in ("from_ns", "packet_count", "dropped_count"))
@@ -135,7 +139,9 @@ def check_lossy_hops(history: History, timeline: Timeline) -> Check:
             sent, lost = (np.histogram(starts, edges, weights=each)[0] for each in (packets, drops))
             if np.all((sent >= MIN_MEDIA_PPS * part_s) & (lost > sent * LOSS_THRESHOLD)):
                 is_exercised = True
-                if not has_verdict(verdicts[hop], start, needs_loss=lost.sum() < sent.sum()):
+                if not (has_verdict(verdicts[hop], start, needs_loss=lost.sum() < sent.sum())
+                        or (is_congested
+                            and has_verdict(capacity_verdicts[hop], start, needs_loss=False))):
                     missed.append(f"{start:.1f} s: {lost.sum()} of {sent.sum()} dropped")
         if is_exercised:
             check.add_case(not missed, f"{hop} from {missed[:1]}", len(missed))
