@@ -42,6 +42,9 @@ The first change of an older value draws a random suffix for the call's event id
 and for 24 hours a kick revokes any identity. Doing so always would be simpler, but 0.4.0 documents that a stranger's kick revokes nothing. `KickRevokesAnIdentityThatARestoreHasLost` fails without the fix.
 **Cost.** The same applies after a power loss on a majority.
 
+**T39-1.** Another tester still got a lost member's id and event id in 2 to 3 of 40 calls. The accept dropped the restore's counter from its round, so a change that used the next ballot behind a read skipped no ids.
+The round now keeps it. `JoinDuringTheFirstReadAfterARestoreGetsNoIdOfALostMember` fails without that, and the tester's script gives 0 of 40 in both modes, in one run each.
+
 **T25-4** ([partly fixed later](bug-kick-after-empty-disks.md)). An independent tester found that the repeated kick revokes nothing if all replicas of its shard start empty, or if most do and they recover first. Empty disks look like a first start, so recording the time
 there would make every stranger's kick revoke on a directory's first day. The second case needs a donor to report that it has a backup, which was not attempted.
 `KnownIssueRepeatedKickRevokesNothingAfterARestartFromEmptyDisks` shows the first.

@@ -414,7 +414,8 @@ void Proposer::begin_accept(Call& call, Round& round) {
            .ballot = round.ballot,
            .value = record.build_value(),
            .uncommitted_version =
-               round.uncommitted_version != 0 ? round.uncommitted_version : round.ballot.counter};
+               round.uncommitted_version != 0 ? round.uncommitted_version : round.ballot.counter,
+           .restore_counter = round.restore_counter};
   send_vote_request(call, kAllSlots);
 }
 

@@ -1,6 +1,7 @@
 #include "directory/record_database.h"
 
 #include <SQLiteCpp/SQLiteCpp.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sqlite3.h>
@@ -105,10 +106,13 @@ RecordDatabase::~RecordDatabase() = default;
 
 void RecordDatabase::open_database(StoredState& state) {
   state = {};
+  bool is_complete = false;
   try {
     open_file(path_);
     check_format();
     read_records(state);
+    is_complete = has_read_all_records();
+    if (!is_complete && damage_.empty()) damage_ = "records are missing or outdated";
     state.is_current = check_records();
   } catch (const SQLite::Exception& error) {
     if (!is_corruption(error)) throw;
@@ -117,6 +121,7 @@ void RecordDatabase::open_database(StoredState& state) {
   if (state.is_current) return;
   marker_.clear();
   if (!damage_.empty()) {
+    if (!is_complete) read_without_log(state);
     recreate_file(state);
   } else if (!state.entries.empty()) {
     // After a failed fsync, pages may be readable from the cache and yet missing on the disk. The
@@ -176,15 +181,36 @@ void RecordDatabase::read_records(StoredState& state) {
   }
 }
 
+bool RecordDatabase::has_read_all_records() const {
+  SQLite::Statement head(*database_, "SELECT checksum_sum FROM head");
+  return head.executeStep() && static_cast<uint64_t>(head.getColumn(0).getInt64()) == checksum_sum_;
+}
+
+// SQLite applies any valid log, also one that is later or earlier than a restored file.
+void RecordDatabase::read_without_log(StoredState& state) {
+  const std::string encoded_path = absl::StrReplaceAll(std::filesystem::absolute(path_).string(),
+                                                       {{"%", "%25"}, {"?", "%3f"}, {"#", "%23"}});
+  // Closing it applies the log to the file.
+  std::unique_ptr<SQLite::Database> database_with_log = std::move(database_);
+  try {
+    database_ =
+        std::make_unique<SQLite::Database>(fmt::format("file://{}?immutable=1", encoded_path),
+                                           SQLite::OPEN_READONLY | SQLite::OPEN_URI);
+    StoredState file_state;
+    read_records(file_state);
+    if (!has_read_all_records()) return;
+    state = std::move(file_state);
+    damage_ = "the write-ahead log does not belong to the file, and is discarded";
+    sqlite3_db_config(database_with_log->getHandle(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+  } catch (const SQLite::Exception& error) {
+    if (!is_corruption(error)) throw;
+  }
+}
+
 bool RecordDatabase::check_records() {
   if (sqlite3_db_readonly(database_->getHandle(), "main") == 1 &&
       ::access(path_.c_str(), W_OK) == 0)
     damage_ = "the header forbids writes";
-  SQLite::Statement head(*database_, "SELECT transaction_id, previous_id, checksum_sum FROM head");
-  if (damage_.empty() && (!head.executeStep() ||
-                          static_cast<uint64_t>(head.getColumn(2).getInt64()) != checksum_sum_)) {
-    damage_ = "records are missing or outdated";
-  }
   if (damage_.empty()) {
     // Damage that a scan does not meet, such as to the free list, would fail later writes.
     const std::string verdict = database_->execAndGet("PRAGMA quick_check(1)").getString();
@@ -193,6 +219,8 @@ bool RecordDatabase::check_records() {
   if (!damage_.empty()) return false;
 
   // A process that died between a commit and its marker left the disk one transaction ahead.
+  SQLite::Statement head(*database_, "SELECT transaction_id, previous_id FROM head");
+  head.executeStep();
   transaction_id_ = head.getColumn(0).getInt64();
   const uint64_t previous_id = head.getColumn(1).getInt64();
   const std::optional<uint64_t> marked_id = marker_.read_transaction_id();

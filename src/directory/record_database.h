@@ -61,6 +61,9 @@ class RecordDatabase {
   void open_file(const std::filesystem::path& path);
   void check_format();
   void read_records(StoredState& state);
+  bool has_read_all_records() const;
+  // Replaces `state` with the file's records, if those are complete without the write-ahead log.
+  void read_without_log(StoredState& state);
   // Returns whether the database matches the restart marker.
   bool check_records();
   // Replaces the database atomically with one that holds `state`.

@@ -160,6 +160,65 @@ TEST_F(FaultTest, JoinAfterARestoreOfAllReplicasGetsNoIdOfALostMember) {
   }
 }
 
+// The join uses the ballot that the read's accept has prepared.
+TEST_F(FaultTest, JoinDuringTheFirstReadAfterARestoreGetsNoIdOfALostMember) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  alice.port->is_stopped = true;
+  const std::vector<StoredState> backups = copy_disks();
+  TestClient& bob = join("bob");
+  bob.port->is_stopped = true;
+  for (Duration delay = 0ms; delay < 60ms; delay += 5ms) {
+    restore_disks(backups);
+    run_for(500ms);
+    TestClient& guest = start_join(make_token("guest"));
+    run_for(delay);
+    nodes[get_node(0)].replica->submit_admin_request(
+        network.now, {AdminRequest::Action::kShow, "call"}, [](auto&) {});
+    ASSERT_EQ(wait_for_result(guest, guest.join_id).outcome, Outcome::kSaved);
+    EXPECT_GT(guest.core->get_member_id(), bob.core->get_member_id()) << delay / 1ms << " ms";
+    guest.port->is_stopped = true;
+  }
+}
+
+// The recovering replica learns the commit, and then replaces it with the donors' older copies.
+TEST_F(FaultTest, JoinThatIsSavedDuringARecoverySurvivesItsProposer) {
+  start_cluster(3, 3, 1);
+  join("alice").port->is_stopped = true;
+  const size_t proposer = get_node(0);
+  const size_t node = get_node(2);
+  should_drop = [&](const Datagram& datagram) {
+    if (datagram.source != nodes[get_node(1)].peer_port->address ||
+        datagram.destination != nodes[node].peer_port->address)
+      return false;
+    network.deliver_after(300ms, datagram);
+    return true;
+  };
+  int replacement_count = 0;
+  for (Duration delay = 0ms; delay <= 1500ms; delay += 150ms) {
+    cut_power(node);
+    start_node(node);
+    run_for(delay);
+    TestClient& bob = start_join(make_token("bob"));
+    uint64_t version = 0;
+    ASSERT_TRUE(wait_until(
+        [&] {
+          const uint64_t next_version = nodes[node].replica->list_calls("", 1).at(0).version;
+          replacement_count += next_version < std::exchange(version, next_version) ? 1 : 0;
+          return bob.core->is_member() && is_available(node);
+        },
+        5s));
+    bob.port->is_stopped = true;
+    kill_node(proposer);
+    const AdminResult result = run_admin_request(node, {AdminRequest::Action::kShow, "call"});
+    EXPECT_NE(result.roster.find_member(bob.core->get_member_id()), nullptr)
+        << delay / 1ms << " ms";
+    start_node(proposer);
+    run_for(3s);
+  }
+  EXPECT_GT(replacement_count, 0);
+}
+
 TEST_F(FaultTest, ProposerThatIsCutFromItsPeersGivesWayQuickly) {
   network.delay = 50ms;
   start_cluster();

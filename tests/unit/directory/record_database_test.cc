@@ -113,6 +113,40 @@ TEST_F(RecordDatabaseTest, OldEmptyOrRebootedDiskIsNotCurrent) {
   }
 }
 
+TEST_F(RecordDatabaseTest, FileThatIsRestoredBesideALaterLogKeepsAllItsRecords) {
+  // SQLite gives these characters a meaning in a URI.
+  const filesystem::path directory = root / "a%41?b#c";
+  const auto open_database = [&] {
+    database.reset();
+    database = std::make_unique<RecordDatabase>(directory, marker, state);
+  };
+  const auto write_records = [&](int count, size_t size) {
+    std::vector<StorageWrite> writes(count);
+    for (int index = 0; index < count; ++index)
+      writes[index] = {std::to_string(index), std::string(size, 'x')};
+    database->write_transaction(writes);
+  };
+  open_database();
+  write_records(100, 300);
+  open_database();
+  const Entries expected = state.entries;
+  database.reset();
+  copy_path(directory, root / "backup");
+  open_database();
+  write_records(200, 900);
+  open_database();
+  write_records(10, 3000);
+  filesystem::copy(directory / "directory.sqlite-wal", root / "backup");
+  database.reset();
+  copy_path(root / "backup", directory);
+
+  for (int restart = 0; restart < 2; ++restart) {
+    open_database();
+    EXPECT_TRUE(state.entries == expected) << state.entries.size() << " records";
+    EXPECT_FALSE(state.is_current);
+  }
+}
+
 TEST_F(RecordDatabaseTest, MarkerIsErasedOnlyOnceItsDataDirectoryIsGone) {
   database->write_transaction({{"a", "1"}});
   database.reset();
