@@ -111,7 +111,8 @@ std::optional<PeerStatus> ClientCore::find_peer_status(std::uint32_t member_id) 
   const MediaSession* session = implementation_->find_media_session();
   const Peer* peer = session ? session->get_peers().find_peer(MemberId{member_id}) : nullptr;
   if (peer == nullptr) return std::nullopt;
-  return PeerStatus{peer->last_receive_time, peer->channel.has_peer_state(), peer->has_left};
+  return PeerStatus{peer->last_receive_time, peer->channel.has_peer_state(), peer->has_left,
+                    peer->channel.get_acknowledged_version()};
 }
 
 void ClientCore::probe_peer(TimePoint now, std::uint32_t member_id) {

@@ -52,6 +52,8 @@ struct PeerStatus {
   bool has_current_tracks = false;
   // Whether it has announced a leave that the roster does not show yet.
   bool has_left = false;
+  // Increases when the member answers probe_peer.
+  std::uint64_t acknowledged_version = 0;
 };
 
 // The sans-I/O state machine of one participant (one call name and identity) on one UDP socket.

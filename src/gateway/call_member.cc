@@ -208,13 +208,17 @@ void CallMember::report_quality() {
   std::vector<QualityMeter::Expectation> others;
   // Unlike a browser, it cannot follow to a gateway on the other side of a partition.
   bool hears_sdk_member = false;
+  bool is_answered = false;
+  bool is_unanswered = false;
   bool can_all_move = exchange_.can_move();
   for (const MemberInfo& member : core_.get_roster().members) {
     const uint32_t id = member.member_id;
     if (id == member_id_) continue;
     const proto::BrowserData* data = exchange_.find_data(id);
     const ReachabilityMonitor::Status status = reachability_.get_member_status(id);
-    hears_sdk_member |= status == kReachable && data == nullptr;
+    hears_sdk_member |= reachability_.is_answered_by(id) && data == nullptr;
+    if (status == kReachable)
+      (reachability_.is_answered_by(id) ? is_answered : is_unanswered) = true;
     can_all_move &= status == kUnreachable || (data && data->can_move());
     others.push_back(
         {.member_id = id,
@@ -230,6 +234,7 @@ void CallMember::report_quality() {
       others, member_id_, connection_.get_uplink_loss(), connection_.get_downlink().get_loss());
   const ReachabilityMonitor::Status status = reachability_.get_status();
   if (status != kReachable) members.front()["quality"] = status == kUnknown ? "unknown" : "lost";
+  if (is_unanswered && !is_answered) members.front()["quality"] = "lost";
   handler_.send_message({{"type", "quality"}, {"members", members}});
   if (status == kUnreachable || status != reported_reachability_) report_reachability();
   if (reachability_.is_partitioned() && !hears_sdk_member) {

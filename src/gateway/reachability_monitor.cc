@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 1s;
+// For a member that is heard. Its link may only be lossy.
+constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kRelayTimeout = 2s;
 constexpr Duration kReadTimeout = 2s;
 constexpr Duration kReadInterval = 10s;
@@ -17,7 +19,7 @@ void ReachabilityMonitor::update_status(TimePoint now) {
   std::erase_if(peers_, [&](const auto& entry) { return !core_.find_peer_status(entry.first); });
   for (const MemberInfo& member : core_.get_roster().members) {
     if (const auto peer = core_.find_peer_status(member.member_id))
-      update_peer(now, member.member_id, peer->receive_time);
+      update_peer(now, member.member_id, *peer);
   }
   const TransportMode mode = core_.get_statistics().mode;
   const bool has_relay = mode == TransportMode::kRelay || mode == TransportMode::kMixed;
@@ -36,7 +38,10 @@ void ReachabilityMonitor::update_status(TimePoint now) {
   is_partitioned_ = false;
   if (has_peer(Status::kReachable) || (is_alone && has_relay)) {
     status_ = Status::kReachable;
-    reaches_all_peers_ = !is_alone && !has_peer(Status::kUnreachable);
+    reaches_all_peers_ = !is_alone && std::ranges::all_of(peers_, [&](const auto& entry) {
+      return has_left(entry) ||
+             (entry.second.status != Status::kUnreachable && !entry.second.is_answer_overdue);
+    });
     if (has_peer(Status::kUnreachable) && has_lost_relays) {
       is_partitioned_ = true;
     } else if (has_peer(Status::kUnreachable) || has_lost_relays || core_.is_primary_isolated()) {
@@ -53,12 +58,22 @@ void ReachabilityMonitor::update_status(TimePoint now) {
   }
 }
 
-void ReachabilityMonitor::update_peer(TimePoint now, uint32_t member_id, TimePoint receive_time) {
+void ReachabilityMonitor::update_peer(TimePoint now, uint32_t member_id,
+                                      const client::PeerStatus& peer_status) {
   const auto [entry, is_new] = peers_.try_emplace(member_id);
   Peer& peer = entry->second;
   if (is_new) peer = {Status::kUnknown, TimePoint::min(), now + kProbeInterval};
-  if (receive_time > peer.receive_time)
-    peer = {Status::kReachable, receive_time, receive_time + kProbeInterval};
+  if (peer_status.receive_time > peer.receive_time) {
+    peer.status = Status::kReachable;
+    peer.receive_time = peer_status.receive_time;
+    peer.first_probe_time = kNever;
+    // A partition can have one direction, so that a member's packets prove nothing.
+    if (!is_partitioned_) peer.next_probe_time = peer.receive_time + kProbeInterval;
+  }
+  const uint64_t version = peer_status.acknowledged_version;
+  if (std::exchange(peer.acknowledged_version, version) != version || !is_partitioned_)
+    peer.unanswered_time = kNever;
+  peer.is_answer_overdue = now - kAnswerTimeout >= peer.unanswered_time;
   if (now - kProbeTimeout >= peer.first_probe_time && peer.status != Status::kUnreachable) {
     peer.status = Status::kUnreachable;
     // The latest read is older than this failure.
@@ -67,6 +82,7 @@ void ReachabilityMonitor::update_peer(TimePoint now, uint32_t member_id, TimePoi
   if (now < peer.next_probe_time) return;
   peer.next_probe_time = now + kProbeInterval;
   peer.first_probe_time = std::min(peer.first_probe_time, now);
+  peer.unanswered_time = std::min(peer.unanswered_time, now);
   core_.probe_peer(now, member_id);
 }
 
@@ -89,6 +105,11 @@ void ReachabilityMonitor::handle_request_result(TimePoint now, const RequestResu
 ReachabilityMonitor::Status ReachabilityMonitor::get_member_status(uint32_t member_id) const {
   const auto entry = peers_.find(member_id);
   return entry != peers_.end() ? entry->second.status : Status::kUnknown;
+}
+
+bool ReachabilityMonitor::is_answered_by(uint32_t member_id) const {
+  return get_member_status(member_id) == Status::kReachable &&
+         !peers_.at(member_id).is_answer_overdue;
 }
 
 }  // namespace listcast::gateway

@@ -27,9 +27,12 @@ class ReachabilityMonitor {
   // Whether the status is kReachable, but members may be missing because this gateway lacks a
   // relay or a directory majority. An outage of the other nodes looks the same.
   bool is_partitioned() const { return is_partitioned_; }
-  // While it is partitioned: whether the call has other members, and none of them is unreachable.
+  // While it is partitioned: whether the call has other members, and reaches each in both
+  // directions.
   bool reaches_all_peers() const { return reaches_all_peers_; }
   Status get_member_status(uint32_t member_id) const;
+  // Whether the member is heard and, while this gateway is partitioned, also answers it.
+  bool is_answered_by(uint32_t member_id) const;
 
  private:
   struct Peer {
@@ -39,9 +42,13 @@ class ReachabilityMonitor {
     TimePoint next_probe_time;
     // Of the first probe since `receive_time`. A pause of this process is thus no silence.
     TimePoint first_probe_time = kNever;
+    uint64_t acknowledged_version = 0;
+    // Of the first probe in a partition since `acknowledged_version` has changed.
+    TimePoint unanswered_time = kNever;
+    bool is_answer_overdue = false;
   };
 
-  void update_peer(TimePoint now, uint32_t member_id, TimePoint receive_time);
+  void update_peer(TimePoint now, uint32_t member_id, const client::PeerStatus& peer_status);
   Status check_directory(TimePoint now);
 
   client::ClientCore& core_;

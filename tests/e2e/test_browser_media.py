@@ -55,6 +55,23 @@ def call(namespace: NetworkNamespace, make_cluster: Any, tmp_path: Path) -> Iter
         yield started_call
 
 
+def test_bit_rate_limit_outlasts_negotiations(call: HomeCall) -> None:
+    ann, bob = call.join_call("ann"), call.join_call("bob")
+    ann.run_script(PUBLISH_VIDEO_SCRIPT)
+    limit_script = "room.localParticipant.trackPublications.get('camera').setMaxBitrate(...values)"
+    ann.run_script(limit_script, 200_000)
+    bob.run_script("await room.localParticipant.setMicrophoneEnabled(true)")
+    ann.wait_for_media("bob", "microphone")
+    bob.wait_for_media("ann", "camera")
+    active_script = "return findSender().getParameters().encodings.at(-1).active"
+    assert not ann.run_script(active_script)
+    ann.run_script(limit_script)
+    ann.wait_for_script(active_script)
+    # A probe of the uplink applies the previous answer again.
+    ann.run_script("await room.session.active.probeUplink(0)")
+    assert ann.run_script(active_script)
+
+
 def test_picture_continues_while_top_layer_is_paused(call: HomeCall) -> None:
     ann, bob = call.join_call("ann"), call.join_call("bob")
     ann.run_script(PUBLISH_VIDEO_SCRIPT)

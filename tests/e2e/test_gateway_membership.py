@@ -306,6 +306,32 @@ def test_members_that_all_share_an_isolated_site_learn_of_a_later_join(
     wait_until(lambda: not read_partition_report(ann, cat)["awaits_members"])
 
 
+def test_member_that_nobody_hears_is_told_to_move(
+    namespace: NetworkNamespace, make_cluster: Any
+) -> None:
+    cluster = make_cluster(**CLUSTER_OPTIONS)
+    cluster.start_all()
+    with listcast.Context(cluster.cluster_file) as context:
+        bob = listcast.Client(context, cluster.create_token("demo", "bob"))
+        bob.join().wait(TIMEOUT_SECONDS)
+        track_id = bob.publish_track(listcast.TrackKind.AUDIO)
+        ann = join_call(cluster, "ann", SECOND)
+        publish_video(ann)
+        wait_for_qualities(ann, "excellent", "excellent")
+        ports = ", ".join(list_wildcard_ports(namespace, cluster.processes[SECOND].pid))
+        namespace.run_command("nft add table ip test")
+        namespace.run_command("nft add chain ip test input { type filter hook input priority 0 ; }")
+        namespace.run_command(f"nft add rule ip test input udp sport {{ {ports} }} drop")
+
+        def is_told_to_move() -> bool:
+            bob.send(track_id, b"audio")
+            message = json.loads(ann.socket.recv())
+            return message.get("awaits_members") is False or message.get("code") == "isolated"
+
+        wait_until(is_told_to_move, 15)
+        assert ann.read_message("quality")["members"][0]["quality"] == "lost"
+
+
 @pytest.mark.parametrize("kind", ["relay", "directory"])
 def test_probe_needs_a_relay_and_a_directory_majority(cluster: Cluster, kind: str) -> None:
     record = join_call(cluster, "ann").read_message("resumption")["record"]

@@ -15,6 +15,7 @@ import pytest
 import websocket
 
 import listcast
+from harness.home_link import HomeLink
 from harness.local_cluster import (
     BUILD_DIRECTORY,
     SOURCE_DIRECTORY,
@@ -183,6 +184,20 @@ def test_call_survives_its_gateway_without_a_directory(network: Network, fault: 
         if fault == signal.SIGTERM:
             assert cluster.wait_for_exit("site-0-gateway-0") == 0
         load.check_delivery({signal.SIGKILL: 1, signal.SIGSTOP: MAX_SWITCH_SECONDS}.get(fault))
+
+
+@pytest.mark.xfail(reason="the join is refused before the tunnel works", raises=AssertionError)
+def test_first_join_succeeds_at_a_long_round_trip(network: Network) -> None:
+    cluster = network.start_cluster()
+    token = cluster.create_token("demo", "ann")
+    with contextlib.closing(HomeLink(network.servers, 1)) as link:
+        Firewall(link.namespace).block_udp()
+        with link.namespace.enter(), create_context(cluster) as context:
+            link.uplink.delay_seconds = link.downlink.delay_seconds = 0.3
+            client = listcast.Client(context, token)
+            client.join()
+            result = client.read_event(listcast.RequestResult, timeout=TIMEOUT_SECONDS)
+            assert result.outcome != listcast.RequestOutcome.REFUSED
 
 
 def test_outage_of_all_relays_moves_nobody_into_a_tunnel(network: Network) -> None:

@@ -210,7 +210,7 @@ export class GatewayConnection {
     if (!this.prober.isProbeDue(nowMs, estimate, encodings)) return;
     this.negotiation = "pending";
     this.offerTimeMs = nowMs;
-    await this.prober.startProbe(nowMs, this.media.peerConnection);
+    await this.prober.startProbe(nowMs, this.media);
     this.finishNegotiation();
     this.synchronize();
   }

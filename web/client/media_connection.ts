@@ -175,10 +175,28 @@ export class MediaConnection {
     };
   }
 
+  /** Chromium activates every simulcast layer that an answer does not mark as paused. */
+  setAnswer(answer: string): Promise<void> {
+    const markPausedLayers = (section: string): string => {
+      const mid = /^a=mid:(\S+)/m.exec(section)?.[1];
+      const [publication] = [...this.senders].find(([, sender]) => sender.mid === mid) ?? [];
+      const encodings = publication?.listEncodings() ?? [];
+      const markLayer = (_: string, rid: string): string =>
+        encodings.some((encoding) => encoding.rid === rid && !encoding.active) ? `~${rid}` : rid;
+      return section.replace(
+        /^(a=simulcast:recv )(\S+)/m,
+        (_, prefix: string, layers: string) => prefix + layers.replace(/~?(\w+)/g, markLayer),
+      );
+    };
+    const sections = answer.split(/(?=^m=)/m);
+    const sdp = this.isFirefox() ? answer : sections.map(markPausedLayers).join("");
+    return this.peerConnection.setRemoteDescription({ type: "answer", sdp });
+  }
+
   /** Resolves once the receivers accept packets. */
   async applyAnswer(answer: RTCSessionDescriptionInit): Promise<void> {
     const { peerConnection } = this;
-    await peerConnection.setRemoteDescription(answer);
+    await this.setAnswer(answer.sdp ?? "");
     if (!this.hasNewReceivers || !this.isFirefox()) return;
     // The next local description would not match `answer`, and another answer follows.
     if (this.stoppedTracks.length > 0) return;

@@ -1,3 +1,5 @@
+import type { MediaConnection } from "./media_connection.js";
+
 const MIN_INTERVAL_MS = 4000;
 const MAX_INTERVAL_MS = 60_000;
 // A link that has been slow for long is probed less often.
@@ -30,12 +32,13 @@ export class UplinkProber {
    * Chromium also probes when its maximum bit rate rises. This repeats the last negotiation twice,
    * without the gateway, and first sets a maximum in the first section, which has no encoder.
    */
-  async startProbe(nowMs: number, peerConnection: RTCPeerConnection): Promise<void> {
+  async startProbe(nowMs: number, media: MediaConnection): Promise<void> {
+    const { peerConnection } = media;
     this.probeTimeMs = nowMs;
     const answer = peerConnection.remoteDescription?.sdp ?? "";
     for (const sdp of [answer.replace("useinbandfec=1", `$&;${MAXIMUM_PARAMETER}`), answer]) {
       await peerConnection.setLocalDescription();
-      await peerConnection.setRemoteDescription({ type: "answer", sdp });
+      await media.setAnswer(sdp);
     }
   }
 }
