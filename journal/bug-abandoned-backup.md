@@ -25,6 +25,9 @@ and [a former machine](bug-former-machine.md) is still exposed (`FormerMachineIs
 
 **Cost.** About 4 bytes per epoch in a challenge. If most clocks were ahead when b's peers rebooted, the fault remains until that time has come.
 
+The first version also drew one ballot less per recovered shard, which lowered all roster versions. With only that difference, `scenario.relays.full-site` failed at commit 67c7a71d: one sender's video stopped for 1.007 s while the overloaded site moved calls.
+The ballot is drawn again, and seeds 1 to 6 pass. That gap is not traced, and other changes of timing can bring it back.
+
 **Open.** If a peer reboots while b is restored, no majority is recovered, and the highest ballots win (`KnownIssueAbandonedBackupIsMergedIfAPeerRebootsToo`).
 
 | Considered, not built | Why not |

@@ -27,8 +27,8 @@ class DurablePositions {
 
   void start_lineage();
   uint64_t get_lineage_id() const { return lineage_id_; }
-  // The lineage is about to vote, and gets an epoch unless it has one.
-  void assign_epoch();
+  // The lineage is about to vote, and gets an epoch of at least `counter` unless it has one.
+  void assign_epoch(uint64_t counter);
   // The same for a lineage that has voted before this start.
   void assign_upgrade_epoch();
   // Every later lineage of this node gets a higher epoch.

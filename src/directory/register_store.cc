@@ -289,7 +289,7 @@ void RegisterStore::mark_recovered(Shard& shard, std::function<void()> handle_re
   for (auto& [call_name, entry] : shard.registers) entry.vote_counter = entry.accepted.counter;
   is_stored_as_recovered_[shard.index] = true;
   shard.handover.set_is_settled(true);
-  positions_.assign_epoch();
+  positions_.assign_epoch(make_ballot().counter);
   mark_shard_dirty(shard);
   run_when_durable(
       [this, &shard, boot_id = context_.boot_id, callback = std::move(handle_recovered)] {
