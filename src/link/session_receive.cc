@@ -43,7 +43,8 @@ void Session::handle_data(TimePoint now, const SocketAddress& source, MutableByt
       epoch_->newest_arrival_time <= endpoint_->sink_.find_receive_drop_time()) {
     LossCounter::skip_gap(counter, statistics_.inbound);
   }
-  epoch_->loss_counter.count_datagram(now, counter, statistics_.inbound);
+  // After a pause of this process, the datagram that fills a gap may still be in the socket.
+  epoch_->loss_counter.count_datagram(arrival_time, counter, statistics_.inbound);
   statistics_.inbound.received_bytes += wire_size;
   const bool is_newest = counter + 1 == statistics_.inbound.expected_count;
   if (is_newest) {

@@ -15,6 +15,8 @@ constexpr uint8_t kInitialHopLimit = 5;
 constexpr size_t kMaxRunCount = 24;
 // A drop notice is held for one audio packet interval, so that it needs no datagram of its own.
 constexpr Duration kDropNoticeHoldTime = 20ms;
+// A replay that expired before its first flush would count as congestion of its new link.
+constexpr Duration kMinReplayLifetime = 10ms;
 
 bool can_forward(const Hop& from, const wire::MediaHeader& header, const Branch& branch) {
   // Sending an entry back unchanged would start a loop. A rewritten entry has no backup.
@@ -282,8 +284,9 @@ void RelayCore::handle_path_suspect(TimePoint now, const Hop& to, link::Session&
       header.receivers.push_back(
           {to.member, self_, attachments_.find_downlink(to.call, to.member)->backup});
     }
-    const PacketRun run(std::min(now, record.options.expiry_time - kRecordLifetime),
-                        Hop::for_relay(self_), *media);
+    const TimePoint expiry_time =
+        std::clamp(record.options.expiry_time, now + kMinReplayLifetime, now + kRecordLifetime);
+    const PacketRun run(expiry_time - kRecordLifetime, Hop::for_relay(self_), *media);
     Network network{*this, now, header};
     const ListSplit split(header.receivers, self_, network, SuspectPolicy::kReplay);
     telemetry::StreamCounters* stream =

@@ -39,8 +39,11 @@ std::optional<DelayMeter::Slowdown> DelayMeter::finish_round(TimePoint now, Dura
   if (delay >= kSampleInterval) stall_end_time_ = now;
   // A delay that all of several links share is in this host, or on a path that they all take.
   const Duration shared_delay = link_count_ > 1 ? min_link_delay_ : 0s;
+  // Another thread's samples can miss a round, so those of the previous one count too.
+  const Duration previous_rtt =
+      std::exchange(previous_min_client_rtt_, min_client_rtt_.value_or(Duration::max()));
   max_host_delay_ = std::exchange(min_client_rtt_, std::nullopt).value_or(max_host_delay_);
-  delay = std::max(delay, std::min(shared_delay, max_host_delay_));
+  delay = std::max(delay, std::min({shared_delay, max_host_delay_, previous_rtt}));
   if (shared_delay < kSlowDelay) max_host_delay_ = Duration::max();
   round_time_ = now;
   link_count_ = 0;

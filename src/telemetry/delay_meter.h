@@ -49,6 +49,7 @@ class DelayMeter {
   size_t link_count_ = 0;
   Duration min_link_delay_ = Duration::max();
   std::optional<Duration> min_client_rtt_;
+  Duration previous_min_client_rtt_ = Duration::max();
   // The latest `min_client_rtt_` since the links' shared delay began.
   Duration max_host_delay_ = Duration::max();
   std::optional<Slowdown> latest_slowdown_;

@@ -103,6 +103,8 @@ class LinkMeter {
   bool has_outbound_gaps() const {
     return previous_.outbound.received_count < previous_.outbound.expected_count;
   }
+  // The `is_idle` of the latest sample.
+  bool was_idle() const { return was_idle_; }
   uint32_t get_restart_count() const { return restart_count_; }
   Duration get_rtt() const { return previous_.smoothed_rtt; }
   TimePoint get_echo_time() const { return previous_.latest_rtt_time; }

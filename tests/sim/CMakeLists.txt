@@ -37,9 +37,11 @@ endforeach()
 foreach(seed 799 3006274 6011706)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
-# A known issue (README.md): `congestion` and `loss` of a downlink without a recent drop.
-foreach(seed 3009037 1012)
-  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure P7)
+# A known issue (README.md): `congestion` of a full downlink that drops nothing.
+add_test(NAME sim.seed_3009037 COMMAND listcast-sim --seed 3009037 --expect-failure P7)
+# A replay expires at once; a relay's pause hides the age of an idle session's gaps.
+foreach(seed 6003652 1012)
+  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # Queues and pauses that have caused verdicts on other hops.
 foreach(seed 1240346 3002046 3001317 1240620 3002562 3006388)

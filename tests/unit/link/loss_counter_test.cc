@@ -20,6 +20,30 @@ TEST(LossCounterTest, DatagramsThatArriveAfterTheirGapHasSettledHideNoLaterLoss)
   EXPECT_EQ(counters.lost_count, 60);
 }
 
+using PausedReaderTest = LinkTest;
+
+TEST_F(PausedReaderTest, ReorderedDatagramThatWaitsInTheSocketIsNotLost) {
+  connect();
+  run_stream(client, 1s);
+  std::vector<MemoryNetwork::Datagram> datagrams;
+  network.filter = [&](const MemoryNetwork::Datagram& datagram) {
+    if (datagram.source == client.port.address) datagrams.push_back(datagram);
+    return false;
+  };
+  run_stream(client, 600ms);
+  ASSERT_GE(datagrams.size(), 4);
+  const auto read_datagram = [&](size_t index, Duration read_delay) {
+    server.endpoint->handle_datagram(network.now, client.port.address, datagrams[index].bytes,
+                                     read_delay);
+  };
+  read_datagram(1, 0s);
+  network.run_for(1s);
+  for (const size_t index : {2, 0, 3}) read_datagram(index, 990ms);
+  const DirectionCounters& counters = server.session->get_statistics().inbound;
+  EXPECT_EQ(counters.lost_count, 0);
+  EXPECT_EQ(counters.received_count, counters.expected_count);
+}
+
 class LateDatagramTest : public LinkTest, public ::testing::WithParamInterface<int> {
  protected:
   // Of every 47 datagrams of the client, one is late if `delay` is set, and another is dropped if

@@ -474,6 +474,29 @@ TEST_F(OutageTest, RttEstimatesOfRepeatedHandshakesAreNoDelay) {
   EXPECT_THAT(list_verdict_keys(), IsEmpty());
 }
 
+TEST_F(OutageTest, ClientSampleThatMissesARoundStillBoundsTheHostsDelay) {
+  const auto sample_relay_links = [&](Duration rtt) {
+    for (const Hop& hop : {neighbor, Hop::for_relay(RelayId{3})})
+      telemetry.sample_link(now, hop, {.smoothed_rtt = rtt, .latest_rtt = rtt}, true, {});
+  };
+  run_rounds(2, [&] {
+    sample_relay_links(10ms);
+    telemetry.sample_link(now, kClient, {.latest_rtt = 10ms, .latest_rtt_time = now}, true, {});
+  });
+  run_rounds(1, [&] { sample_relay_links(300ms); });
+  EXPECT_THAT(list_verdict_keys(), IsEmpty());
+  run_rounds(1, [&] { sample_relay_links(300ms); });
+  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
+}
+
+TEST_F(OutageTest, GapOfAnIdleSessionInAPauseIsNoLoss) {
+  run_rounds(1, [&] { telemetry.sample_link(now, kClient, statistics, true, {}, true); });
+  now += 7s;
+  run_working_rounds(1, 5);
+  run_working_rounds(4);
+  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
+}
+
 TEST_F(OutageTest, GapThatOpensInTheSecondSampleAfterAPauseIsNoLoss) {
   now += 7s;
   run_working_rounds(1);

@@ -1,0 +1,26 @@
+# P7: 21 of about 23,000 seeds had a verdict that the check rejects (partly open)
+
+**Found by** the simulator's seeds from 6,000,000 at `9affd80`, and seeds 1012 and 3009037. Each was traced with every link sample, expiry, drop and queue.
+
+| Verdict and seed | Cause | Fix | Test |
+|---|---|---|---|
+| `loss` of a relay link (6005441) | A relay paused for 1 s. The first datagram that it then read settled two gaps, whose datagrams were 200 ms late and waited in its socket. | Gaps settle by arrival time, not by read time. | `ReorderedDatagramThatWaitsInTheSocketIsNotLost` |
+| `loss` of a downlink, 20 s late (1012) | A meter detects its relay's pause from the time between its samples, which says nothing for an idle session. | The relay's own stall discards that session's pending gaps. | `GapOfAnIdleSessionInAPauseIsNoLoss`, `sim.seed_1012` |
+| `slow` (6009193) | The clients' thread sampled just before one round and just after the next, so no client's round trip bounded the host's delay. | The previous round's samples count too. | `ClientSampleThatMissesARoundStillBoundsTheHostsDelay` |
+| `congestion` of a free relay link (6003652) | Four records were replayed with under 1 ms of their lifetime left, and expired before the flush. | A replay has at least 10 ms. | `sim.seed_6003652` |
+
+Each test fails without its fix.
+
+**Cost.** A host's delay is named 0.5 s later while the relay has clients. A spare session that wakes within 2 s of its relay's stall is not measured for about 1 s.
+
+## Open
+
+| Verdict and seeds | What happened |
+|---|---|
+| `congestion` of a downlink: 15, and 3009037 | That downlink was full: its own queue reached 200 to 1,000 ms, in 13 of the 16 over 500 ms. The relay dropped video for it, but the link dropped nothing of that relay. |
+| The same (6022432) | The downlink had no queue. The client had asked for 178 kbps after loss from two other relays, and two records expired. |
+| `unreachable` uplink (6006673) | Its queue held the client's datagrams for 0.95 s, so it was silent for over 1 s. |
+| `loss` of a downlink (6011269) | Three datagrams stayed missing at a client during reordering. Why was not found, and the seed no longer fails. |
+
+In the first row the verdict names the hop that costs the receiver its video, so leaving it out would hide real loss (P6). The check rejects it because it also wants a drop or a fault in the
+client's *uplink*. It is [unchanged](bug-verdicts-beside-queues.md#the-wider-check-is-undone).
