@@ -86,11 +86,14 @@ class Network:
             namespace.run_command(f"ip address add 10.0.0.{index}/24 dev eth0")
         self.firewall = Firewall(self.home)
 
-    def start_cluster(self, *gateway_arguments: object) -> Cluster:
+    def generate_cluster(self) -> Cluster:
         self.cluster = self._make_cluster(
             site_count=2, gateways_per_site=1, host_addresses=["10.0.0.1"] * 10
         )
-        start_with_tls(self.cluster, *gateway_arguments)
+        return self.cluster
+
+    def start_cluster(self, *gateway_arguments: object) -> Cluster:
+        start_with_tls(self.generate_cluster(), *gateway_arguments)
         return self.cluster
 
     def count_tunnels(self) -> dict[str, float]:
@@ -198,6 +201,29 @@ def test_first_join_succeeds_at_a_long_round_trip(network: Network) -> None:
             client.join()
             result = client.read_event(listcast.RequestResult, timeout=TIMEOUT_SECONDS)
             assert result.outcome != listcast.RequestOutcome.REFUSED
+
+
+@pytest.mark.xfail(reason="its primary relay is left without notice", raises=pytest.fail.Exception)
+def test_return_to_udp_blames_no_uplink(network: Network) -> None:
+    cluster = network.generate_cluster()
+    # The home has only IPv4, so only a tunnel reaches the relays of its site.
+    network.servers.run_command("ip address add fd00::1/64 dev lo nodad")
+    text = cluster.cluster_file.read_text()
+    for name in ("site-0-relay-0", "site-0-relay-1"):
+        address = cluster.read_nodes()[name]["client_address"]
+        text = text.replace(address, address.replace("10.0.0.1", "[fd00::1]"))
+    cluster.cluster_file.write_text(text)
+    start_with_tls(cluster)
+    network.firewall.block_udp()
+    with start_call(cluster, network.home) as load:
+        load.wait_for_delivery(2)
+        network.firewall.allow_udp()
+        wait_until(lambda: not is_tunneled(load.members[0]))
+        for _ in range(16):
+            load.wait_for_delivery(0.5)
+            for verdict in cluster.run_json("loss", "list", exit_code=None)["verdicts"]:
+                if (verdict["kind"], verdict["hop"]["type"]) == ("unreachable", "uplink"):
+                    pytest.fail(f"the client's uplink works, but has the verdict {verdict}")
 
 
 def test_outage_of_all_relays_moves_nobody_into_a_tunnel(network: Network) -> None:
