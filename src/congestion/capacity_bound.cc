@@ -53,6 +53,9 @@ bool CapacityBound::add_delivery(const Sample& sample, Duration min_queue_delay)
   }
   const Duration delay = departure_time - sample.entry_time;
   if (delay >= std::min(min_queue_delay, min_queue_delay / 2 + 2 * mean_jitter_)) return true;
+  // The queue has drained, or jitter has begun the saturation while the bucket had tokens.
+  if (drop_time_ == TimePoint::min() && sample.get_queue_delay() < min_queue_delay / 3)
+    saturation_.is_open = false;
   if (delay > min_queue_delay / 4 + 2 * mean_jitter_) queue_time_ = sample.entry_time;
   if (last_departure_time_ < sample.entry_time)
     mean_jitter_ += (delay - mean_jitter_) / kHistorySize;
@@ -78,9 +81,11 @@ void CapacityBound::extend_saturation(const Sample& sample, Duration max_jitter)
     saturation_.start_time =
         sample.is_lost ? sample.entry_time : sample.departure_time - sample.overtaking_duration;
     saturated_bit_count_ = dropped_bit_count_ = 0;
+    fastest_prefix_ = {};
     // What entered before a drop may arrive after it, but has taken its tokens before.
     drop_time_ = sample.is_lost ? sample.entry_time : TimePoint::min();
   }
+  if (sample.is_lost) remove_refuted_prefix(sample.departure_time, max_jitter);
   saturation_ = {saturation_.start_time, sample.departure_time, saturated_bit_count_,
                  sample.is_lost, true};
   if (saturation_.get_rate() > 0) estimate_ = saturation_.get_rate();
@@ -91,6 +96,24 @@ void CapacityBound::extend_saturation(const Sample& sample, Duration max_jitter)
   const Duration duration = saturation_.get_duration() + max_jitter;
   if (sample.is_lost) return follow_drops(bit_count, duration);
   raise_rate(bit_count, duration);
+}
+
+// Random loss can begin a series of drops while the bucket has tokens. The beginning of that series
+// then passes more than the longer remainder allows.
+void CapacityBound::remove_refuted_prefix(TimePoint drop_time, Duration max_jitter) {
+  const Duration duration = drop_time - saturation_.start_time;
+  const double min_rate =
+      (saturated_bit_count_ - kMaxDatagramBitCount) / to_seconds(duration + max_jitter);
+  Prefix& prefix = fastest_prefix_;
+  if (min_rate > prefix.min_bits_per_second) prefix = {duration, saturated_bit_count_, min_rate};
+  if (duration <= 2 * prefix.duration) return;
+  const double max_rate = (saturated_bit_count_ - prefix.bit_count + kMaxDatagramBitCount) /
+                          to_seconds(duration - prefix.duration);
+  if (max_rate >= prefix.min_bits_per_second) return;
+  if (max_rate < bits_per_second_) bits_per_second_ = lossless_bits_per_second_;
+  saturation_.start_time += prefix.duration;
+  saturated_bit_count_ -= prefix.bit_count;
+  prefix = {};
 }
 
 void CapacityBound::follow_drops(double bit_count, Duration duration) {
@@ -128,12 +151,16 @@ void CapacityBound::update_periods(const Sample& sample) {
         min_policer_bits_per_second_, period.bit_count / to_seconds(duration + kMaxBucketDuration));
     fill_rate *= 2;
   }
-  const double bucket_bit_count = get_bucket_bit_count();
   double fill_rate = std::max(bits_per_second_, kMinBitsPerSecond / 2);
   for (Period& period : periods_) {
     period.add_sample(sample, fill_rate);
     const Duration duration = sample.departure_time - period.start_time + 2 * mean_jitter_;
-    raise_rate(period.bit_count - bucket_bit_count, duration);
+    // A policer's bucket grows with its rate, which may exceed the bound.
+    const double bucket_share =
+        policed_rate_ ? to_seconds(kMaxBucketDuration) / to_seconds(duration + kMaxBucketDuration)
+                      : 0;
+    raise_rate(period.bit_count - std::max(kMaxBucketBitCount, bucket_share * period.bit_count),
+               duration);
     // No policer of that rate passes this much, so the loss was random or the link has changed.
     if (policed_rate_ && period.start_time > saturation_.end_time &&
         kFillRatio * (period.bit_count - get_policer_bit_count(*policed_rate_)) >

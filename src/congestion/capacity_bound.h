@@ -66,10 +66,19 @@ class CapacityBound {
     double bit_count = 0;
   };
 
+  // The part of `saturation_` up to one of its drops.
+  struct Prefix {
+    Duration duration{};
+    double bit_count = 0;
+    // The least rate of a bucket that was empty at its start.
+    double min_bits_per_second = 0;
+  };
+
   // Both return whether the sample has found the bucket empty.
   bool add_delivery(const Sample& sample, Duration min_queue_delay);
   bool add_loss(const Sample& sample);
   void extend_saturation(const Sample& sample, Duration max_jitter);
+  void remove_refuted_prefix(TimePoint drop_time, Duration max_jitter);
   void follow_drops(double bit_count, Duration duration);
   void update_periods(const Sample& sample);
   void raise_rate(double bit_count, Duration duration);
@@ -96,6 +105,7 @@ class CapacityBound {
   double saturated_bit_count_ = 0;
   double dropped_bit_count_ = 0;
   TimePoint drop_time_;
+  Prefix fastest_prefix_;
 
   // Each is the time since a bucket was full, for buckets that fill at 1, 2 and 4 times the bound.
   std::array<Period, 3> periods_;

@@ -24,6 +24,10 @@ class PathMtu {
   void handle_loss(TimePoint now, bool is_severe);
   void handle_acknowledgement(size_t size);
 
+  // A search is optional traffic, but a check of the current size is not.
+  void postpone_search(TimePoint time) {
+    if (!is_verifying_) probe_time_ = std::max(probe_time_, time);
+  }
   // Returns the sizes to probe now, valid until the next call.
   std::span<const size_t> select_probes(TimePoint now, Duration rtt);
 

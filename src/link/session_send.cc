@@ -369,6 +369,8 @@ void Session::finish_batch(TimePoint now, Packetizer& packetizer, bool has_succe
 }
 
 void Session::send_mtu_probes(TimePoint now) {
+  if (Pacer& pacer = endpoint_->pacer_; pacer.get_mean_allowance(now) < 0)
+    path_mtu_.postpone_search(pacer.get_release_time());
   for (const size_t mtu : path_mtu_.select_probes(now, statistics_.smoothed_rtt)) {
     // The probe counter is not expanded by its receiver, so it must not wrap.
     if (epoch_->mtu_probe_count == 1 << kCounterBits) return;

@@ -22,8 +22,10 @@ endforeach()
 add_test(NAME sim.seed_930719 COMMAND listcast-sim --seed 930719)
 add_test(NAME sim.seed_930669 COMMAND listcast-sim --seed 930669)
 # A known issue (README.md) of rate control on narrow uplinks.
-foreach(seed 5388 11384 6018690)
-  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure C5)
+add_test(NAME sim.seed_6030894 COMMAND listcast-sim --seed 6030894 --expect-failure C5)
+# MTU probes, jitter, random loss, a false fall and the end of a fallback have exceeded an uplink.
+foreach(seed 5388 11384 6018690 6022103 6031515 6032252)
+  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # A known issue (README.md): extra traffic after a disturbance.
 foreach(seed 6008352 6013214)

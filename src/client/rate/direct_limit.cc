@@ -18,6 +18,7 @@ void DirectLimit::set_load(TimePoint now, const DirectLoad& load) {
   if (load_.demand > 0 && load_.relayed_video_rate == 0)
     exemption_time_ = now + link::MeanRateLimiter::kWindow;
   if (now >= exemption_time_) exemption_time_ = TimePoint::min();
+  if (now >= copy_loss_time_ + congestion::kRateMemory) copy_loss_time_ = TimePoint::min();
   load_ = load;
   if (!load.has_copies) {
     search_ = {};
@@ -25,9 +26,10 @@ void DirectLimit::set_load(TimePoint now, const DirectLoad& load) {
   }
   peak_demand_ = std::max(peak_demand_, load.demand);
   is_fallback_ |= !load.has_relay;
-  // A bound that a whole search has left below the sufficient rate is no longer loose.
+  // A bound that a whole search has left below the sufficient rate is no longer loose. Keyframes
+  // and repairs fill the maximum at a lower demand.
   const bool is_link_full =
-      !is_bound_loose() || peak_demand_ > get_max_rate() ||
+      !is_bound_loose() || kProbeGain * peak_demand_ > get_max_rate() ||
       (search_.has_completed_search() &&
        std::max(peak_demand_, get_target_rate(kProbeGain)) > get_proven_rate());
   end_time_ = is_link_full ? now + link::MeanRateLimiter::kWindow : TimePoint::min();
@@ -35,6 +37,8 @@ void DirectLimit::set_load(TimePoint now, const DirectLoad& load) {
 
 // Relayed video takes nothing from the copies' maximum, as far as no policer can be that slow.
 double DirectLimit::get_max_media_rate() const {
+  // The link may have slowed since that proof.
+  if (copy_loss_time_ != TimePoint::min()) return max_bits_per_second_;
   return std::clamp(kPacingRatio * uplink_.get_bound().get_min_policer_rate(), max_bits_per_second_,
                     max_bits_per_second_ + load_.relayed_video_rate);
 }
@@ -99,8 +103,13 @@ double DirectLimit::get_mean_rate() const {
   if (search_.is_searching())
     rate = std::max(rate, load_.audio_rate + kMinSharedVideoBitsPerSecond);
   // A probe has to exceed a whole bucket beside the least video.
-  if (is_search_starved())
-    rate = std::max(rate, load_.audio_rate + kProbeGain * kMinSharedVideoBitsPerSecond);
+  if (is_search_starved()) {
+    const double search_rate = load_.audio_rate + kProbeGain * kMinSharedVideoBitsPerSecond;
+    // The fall may be false. Without relayed video, a probe also fits the proven rate.
+    rate = std::max(rate, load_.relayed_video_rate > 0
+                              ? search_rate
+                              : std::min(search_rate, uplink_.get_former_link().proven_rate));
+  }
   // Relayed video is never withheld, so it would leave no room to refute a false limit.
   // A policer builds no queue that would stop the probes.
   const bool is_policed =

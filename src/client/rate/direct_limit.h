@@ -30,6 +30,8 @@ class DirectLimit {
 
   void set_load(TimePoint now, const DirectLoad& load);
   const DirectLoad& get_load() const { return load_; }
+  // The relayed copy of a frame leaves first, so a policer may drop only the direct ones.
+  void handle_copy_loss(TimePoint now) { copy_loss_time_ = now; }
   // Whether the last copies still count toward a limit that the link may really have.
   bool limits_after_copies(TimePoint now) const { return now <= end_time_; }
   // Whether the member has been without a relay. The others may return to theirs later.
@@ -44,6 +46,8 @@ class DirectLimit {
   bool is_search_starved() const;
   // The limit over any 2 s, probes included, or 0 without one.
   double get_mean_rate() const;
+  // The upper limit of get_mean_rate().
+  double get_max_rate() const;
   // These replace the congestion controller's rate where they are lower.
   double get_burst_capacity() const;
   double get_layer_capacity() const;
@@ -59,7 +63,6 @@ class DirectLimit {
  private:
   double get_base_rate() const { return load_.audio_rate + load_.relayed_video_rate; }
   double get_max_media_rate() const;
-  double get_max_rate() const;
   double get_target_rate(double demand_ratio) const;
   // The rate up to which a link whose capacity has fallen is searched; otherwise 0.
   double get_recovery_rate() const;
@@ -75,6 +78,8 @@ class DirectLimit {
   TimePoint end_time_ = TimePoint::min();
   // When relayed video may become exempt, or the minimum once that has passed.
   TimePoint exemption_time_ = TimePoint::min();
+  // The minimum once kRateMemory has passed.
+  TimePoint copy_loss_time_ = TimePoint::min();
   double peak_demand_ = 0;
   bool is_fallback_ = false;
   // Whether the running search has followed a fall of the capacity.

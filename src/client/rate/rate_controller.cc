@@ -98,7 +98,9 @@ void RateController::handle_acknowledgements(TimePoint now, const link::Session&
                 path_classifier_);
   if (!path_classifier_.has_own_bottleneck(get_path_id(session))) {
     // A relay reports what its outage has lost once it is back.
-    add_results(now, session, results, has_remote_loss(now, session) ? kNever : relay_change_time_,
+    const bool is_loss_remote = has_remote_loss(now, session);
+    if (is_loss_remote) direct_limit_->handle_copy_loss(now);
+    add_results(now, session, results, is_loss_remote ? kNever : relay_change_time_,
                 is_beside_relayed_video(session) || is_beside_probe(session), uplink_);
   }
   if (session.get_tag() == kRelaySessionTag && !results.empty())
@@ -254,6 +256,17 @@ bool RateController::can_send_keyframe_for_direct_receiver(TimePoint now,
                                                            size_t keyframe_size) const {
   return !has_relayed_and_direct_load() ||
          endpoint_.get_mean_allowance(now) >= 2 * static_cast<double>(keyframe_size);
+}
+
+double RateController::get_keyframe_budget(TimePoint now) const {
+  const TimePoint saturation_time =
+      std::max(uplink_.get_bound().get_saturation().end_time, uplink_.get_former_link().time);
+  if (!has_relayed_and_direct_load() || now > saturation_time + congestion::kRateMemory)
+    return std::numeric_limits<double>::infinity();
+  // Below the maximum the pacer enforces the limit.
+  const double spare_rate = direct_limit_->get_max_rate() - direct_limit_->get_mean_rate();
+  return endpoint_.get_mean_allowance(now) +
+         spare_rate / 8 * to_seconds(link::MeanRateLimiter::kWindow);
 }
 
 void RateController::set_direct_load(TimePoint now, const DirectLoad& load) {

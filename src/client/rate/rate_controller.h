@@ -81,6 +81,9 @@ class RateController {
   // A keyframe that only a direct receiver needs also goes to the relay, and must not cost the
   // relayed receivers their video or exceed the direct limit.
   bool can_send_keyframe_for_direct_receiver(TimePoint now, size_t keyframe_size) const;
+  // The bytes that keyframes for relayed receivers may add without exceeding the maximum over 2 s,
+  // from which they are exempt. Infinite unless the uplink of a mixed call was recently saturated.
+  double get_keyframe_budget(TimePoint now) const;
 
   // Call before each allocation.
   void set_direct_load(TimePoint now, const DirectLoad& load);

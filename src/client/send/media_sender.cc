@@ -358,15 +358,29 @@ void MediaSender::request_keyframe(TimePoint now, uint8_t track_id) {
   next_deadline_ = std::min(next_deadline_, std::max(now, track.keyframe_request_time));
 }
 
+bool MediaSender::is_periodic_keyframe_due(TimePoint now, const Track& track) {
+  const Duration wait = track.periodic_keyframe_time + track.keyframe_interval - now;
+  return wait > -kMinKeyframeRequestInterval && wait < link::MeanRateLimiter::kWindow;
+}
+
+bool MediaSender::has_room_for_keyframe(TimePoint now, const Track& track) const {
+  // An overload would drop the keyframe, and a static source sends no frame that requests another.
+  if (rate_controller_.is_overloaded(Route::kRelay)) return false;
+  const double budget = rate_controller_.get_keyframe_budget(now);
+  // The periodic keyframe would follow this one and its direct copy.
+  if (is_periodic_keyframe_due(now, track)) return budget >= 3.0 * track.keyframe_size;
+  // A keyframe may exceed any budget, so it waits only until the last one has left the window.
+  return budget >= track.keyframe_size ||
+         now - 2 * link::MeanRateLimiter::kWindow >
+             std::max(track.keyframe_request_time, track.periodic_keyframe_time);
+}
+
 void MediaSender::request_keyframe_within_budget(TimePoint now, uint8_t track_id, PeerMask peers) {
   const Track& track = tracks_[track_id];
   // A requested keyframe must not take the budget of the next periodic one.
-  const Duration wait = track.periodic_keyframe_time + track.keyframe_interval - now;
-  const bool is_keyframe_due =
-      wait > -kMinKeyframeRequestInterval && wait < link::MeanRateLimiter::kWindow;
   if ((peers & ~router_.get_direct_peers()) != 0 ||
       rate_controller_.can_send_keyframe_for_direct_receiver(
-          now, track.keyframe_size * (is_keyframe_due ? 2 : 1))) {
+          now, track.keyframe_size * (is_periodic_keyframe_due(now, track) ? 2 : 1))) {
     request_keyframe(now, track_id);
   }
 }
@@ -407,11 +421,8 @@ bool MediaSender::handle_timeout(TimePoint now) {
     Track& track = tracks_[id];
     has_paused |= detect_pause(now, id);
     if (!track.needs_keyframe || !can_send_track(id)) continue;
-    // An overload would drop the keyframe, and a static source sends no frame that requests
-    // another.
-    const TimePoint request_time = rate_controller_.is_overloaded(Route::kRelay)
-                                       ? now + kPauseTimeout / 3
-                                       : track.keyframe_request_time;
+    const TimePoint request_time =
+        has_room_for_keyframe(now, track) ? track.keyframe_request_time : now + kPauseTimeout / 3;
     if (now < request_time) {
       next_deadline_ = std::min(next_deadline_, request_time);
       continue;

@@ -145,13 +145,15 @@ class MediaSender {
   // For requests that are repeated: one for direct `peers` alone waits for the uplink's budget.
   void request_keyframe_within_budget(TimePoint now, uint8_t track_id, PeerMask peers);
   bool detect_pause(TimePoint now, uint8_t track_id);
+  static bool is_periodic_keyframe_due(TimePoint now, const Track& track);
   // Whether `peer` was sent a keyframe from `sequence` on that repair can still complete.
   static bool has_recent_keyframe(TimePoint now, Track& track, PeerMask peer, uint64_t sequence);
   void update_interest(TimePoint now, uint8_t track_id);
   // Returns the peers that may still know the previous track with this id.
   PeerMask find_outdated_peers(uint8_t track_id) const;
-  // A keyframe request waits until this holds.
+  // A keyframe request waits until both hold.
   bool can_send_track(uint8_t track_id) const;
+  bool has_room_for_keyframe(TimePoint now, const Track& track) const;
   bool is_video_track(uint8_t track_id) const;
   TimePoint get_pause_time(TimePoint now, uint8_t track_id) const;
   void begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe);

@@ -35,6 +35,14 @@ class FallbackTest : public CallFixture {
                  participant.random());
   }
 
+  // `uplink.offered` includes what this policer drops, but not what police_link's does.
+  static void police_measured_uplink(LinkDirection& uplink, double bits_per_second,
+                                     Duration bucket_duration) {
+    uplink.bits_per_second = bits_per_second;
+    uplink.queue_limit = 0ms;
+    uplink.bucket_duration = bucket_duration;
+  }
+
   void expect_video_fallback(Duration max_gap) {
     kill_all_relays();
     measure_for(5s);
@@ -64,8 +72,7 @@ TEST_P(FallbackTest, SenderWithARelayKeepsDirectCopiesWithinTheMaximum) {
 TEST_P(FallbackTest, SearchBesideRelayedVideoStaysWithinAKnownPolicer) {
   add_participants(4, 2);
   Participant& sender = participants_[0];
-  sender.uplink = {.bits_per_second = 100e6};
-  police_link(sender, sender.port.uplink, 2e6, 240ms);
+  police_measured_uplink(sender.uplink, 2e6, 240ms);
   start_senders(1);
   for (const size_t index : {2, 3}) participants_[index].is_cut_off_from_relays = true;
   const TimePoint start_time = now() + 4s;
@@ -104,7 +111,7 @@ TEST_P(FallbackTest, SimulcastSenderThatRegainsItsRelayStaysWithinTheMaximum) {
   add_participants(12, 3);
   Participant& sender = participants_[0];
   sender.keyframe_size_ratio = 3;
-  police_link(sender, sender.port.uplink, 5e6, 96ms);
+  police_measured_uplink(sender.uplink, 5e6, 96ms);
   join_all();
   sender.start_media({150e3, 500e3, 1.4e6});
   run_for(5s);
@@ -117,15 +124,17 @@ TEST_P(FallbackTest, SimulcastSenderThatRegainsItsRelayStaysWithinTheMaximum) {
     sender.is_cut_off_from_relays = false;
     run_for(5s);
   }
+  // Relayed video is exempt from the maximum, so one keyframe per layer may add to a full window.
+  constexpr double kKeyframeBitCount = 3 * (150e3 + 500e3 + 1.4e6) / 30;
   EXPECT_LE(sender.uplink.find_peak_load(start_time) * sender.uplink.bits_per_second,
-            kDefaultMaxDirectBitRate);
+            kDefaultMaxDirectBitRate + kKeyframeBitCount / 2);
 }
 
 TEST_P(FallbackTest, BacklogOfRelayedVideoLeavesInNoBurstAfterAFallback) {
   add_participants(6, 2);
   Participant& sender = participants_[0];
   sender.keyframe_size_ratio = 1;
-  police_link(sender, sender.port.uplink, 8e6, 60ms);
+  police_measured_uplink(sender.uplink, 8e6, 60ms);
   start_senders(1);
   for (const size_t index : {0, 3, 4, 5}) participants_[index].is_cut_off_from_relays = true;
   run_for(5s);
@@ -202,7 +211,7 @@ TEST_P(FallbackTest, StallsOfADownlinkAreNoBottleneckOfItsPath) {
 TEST_P(FallbackTest, UplinkPolicerThatBeginsDuringAFallbackIsNotExceeded) {
   start_sender_without_relay();
   Participant& sender = participants_[0];
-  police_link(sender, sender.port.uplink, 2.4e6, 50ms);
+  police_measured_uplink(sender.uplink, 2.4e6, 50ms);
   const TimePoint start_time = now() + 2s;
   run_for(20s);
   EXPECT_LE(sender.uplink.find_peak_load(start_time) * sender.uplink.bits_per_second, 2.4e6);
@@ -233,6 +242,8 @@ TEST_P(FallbackTest, TargetBitRateOfAMixedCallFitsAPolicedUplink) {
   start_senders(1);
   run_for(4s);
   for (const size_t index : {2, 3}) participants_[index].is_cut_off_from_relays = true;
+  // FirstSearchBehindAnUnknownPolicerCostsNoRelayedVideo covers the first search.
+  run_for(4s);
   measure_for(20s);
   EXPECT_EQ(summarize_flow(sender, participants_[1], kVideo).delivery_ratio, 1);
   EXPECT_LT(sender.target_bit_rate, 2e6);

@@ -192,6 +192,11 @@ TEST_P(MixedCallTest, FixedCameraRecoversWithinAPolicer) {
   EXPECT_LE(outcome.peak_load, 1);
 }
 
+TEST_P(MixedCallTest, DirectCopyOfALowRateSourceRecoversFromADeepDip) {
+  const Outcome outcome = run_call({kFastUplink, {"low", 1250, 5}, kDeepDip});
+  EXPECT_EQ(outcome.late.best_direct_frame_ratio, 1);
+}
+
 TEST_P(MixedCallTest, SenderWithoutARelayRecoversFromADeepDip) {
   const Outcome outcome = run_call({kFastUplink, kAdaptiveCamera, kDeepDip, {0, 1, 2}});
   EXPECT_GT(outcome.late.relayed_bits_per_second, 0.7e6);
@@ -230,14 +235,34 @@ TEST_P(MixedCallTest, RequestedKeyframeCostsTheDirectReceiverNoPeriodicOne) {
   EXPECT_LE(outcome.peak_load * kMediumUplink.bits_per_second, 5e6);
 }
 
-// The excess depends on the phase of the keyframes.
-using MixedCallKnownIssueTest = MixedCallTest;
-INSTANTIATE_TEST_SUITE_P(Seeds, MixedCallKnownIssueTest, ::testing::Values(1));
-
-TEST_P(MixedCallKnownIssueTest, LargeKeyframesStayWithinADeepPolicerAfterADip) {
+// The relayed copy of a keyframe takes the tokens, so only the direct path has loss.
+TEST_P(MixedCallTest, LargeKeyframesStayWithinADeepPolicerAfterALastingFall) {
   const Outcome outcome = run_call({kDeepBucketUplink, kScreen, kLastingFall});
+  EXPECT_LE(outcome.peak_load, 1);
+}
+
+TEST_P(MixedCallTest, RequestedKeyframesStayWithinADeepPolicerAfterHeavyLoss) {
+  const Outcome outcome = run_call({kDeepBucketUplink, kScreen, kLoss, {2, 3}});
+  EXPECT_LE(outcome.peak_load, 1);
+}
+
+TEST_P(MixedCallTest, RequestedKeyframesStayWithinADeepPolicerAfterADip) {
+  const Outcome outcome = run_call({kDeepBucketUplink, kScreen, kDeepDip});
+  EXPECT_LE(outcome.peak_load, 1);
+  EXPECT_EQ(outcome.late.relayed_frame_ratio, 1);
+}
+
+// The excess depends on the phase of the keyframes.
+using MixedCallLoadKnownIssueTest = MixedCallTest;
+INSTANTIATE_TEST_SUITE_P(Seeds, MixedCallLoadKnownIssueTest, ::testing::Values(1558));
+
+TEST_P(MixedCallLoadKnownIssueTest, LargeKeyframesStayWithinADeepShaperAfterALastingFall) {
+  const Outcome outcome = run_call({kShapedUplink, kScreen, kLastingFall, {2, 3}});
   testing::expect_known_issue([&] { EXPECT_LE(outcome.peak_load, 1); });
 }
+
+using MixedCallKnownIssueTest = MixedCallTest;
+INSTANTIATE_TEST_SUITE_P(Seeds, MixedCallKnownIssueTest, ::testing::Values(1));
 
 TEST_P(MixedCallKnownIssueTest, AdaptiveCameraRecoversBehindAPolicerThatKeepsItsBucket) {
   const Dip dip{.name = "1", .bits_per_second = 1e6, .bucket_duration = 500ms};

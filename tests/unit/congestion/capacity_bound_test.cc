@@ -128,6 +128,31 @@ TEST(CapacityBoundTest, ALongerSeriesOfDropsRefutesOneThatRandomLossBegan) {
   EXPECT_GE(link.bound.get_rate(), 0.9 * link.capacity);
 }
 
+TEST(CapacityBoundTest, RandomLossShortlyBeforeTheBucketEmptiesProvesNoRate) {
+  for (Duration loss_duration = 15ms; loss_duration < 70ms; loss_duration += 5ms) {
+    SCOPED_TRACE(to_milliseconds(loss_duration));
+    Bucket link{.capacity = 1e6, .bucket_size = 64000, .is_policer = true};
+    link.send_at_rate(0.7e6, 2s);
+    link.send_at_rate(8e6, 70ms - loss_duration);
+    link.loss_period = 6;
+    link.send_at_rate(8e6, loss_duration);
+    link.loss_period = 0;
+    link.send_at_rate(8e6, 150ms);
+    EXPECT_LE(link.bound.get_rate(), link.capacity);
+    EXPECT_GE(link.bound.get_rate(), 0.7 * link.capacity);
+  }
+}
+
+TEST(CapacityBoundTest, JitterShortlyBeforeTheBucketEmptiesProvesNoRate) {
+  Bucket link{.capacity = 1e6, .bucket_size = 32000};
+  link.send_at_rate(0.5e6, 2s);
+  link.send_at_rate(4e6, 40ms);
+  link.last_departure_time = link.now + 22ms;
+  link.send_at_rate(4e6, 100ms);
+  EXPECT_LE(link.bound.get_rate(), link.capacity);
+  EXPECT_GE(link.bound.get_rate(), 0.7 * link.capacity);
+}
+
 TEST(CapacityBoundTest, ALowerMeasurementReplacesTheBound) {
   Bucket link;
   link.send_at_rate(6e6, 400ms);

@@ -87,6 +87,17 @@ TEST_F(LinkTest, FollowsThePathMtuWithoutCountingProbesAsLoss) {
   EXPECT_EQ(server.records.size(), 50);
 }
 
+TEST_F(LinkTest, MtuSearchWaitsForTheMeanRateLimit) {
+  connect();
+  const size_t base_size = client.session->get_statistics().max_datagram_size;
+  client.endpoint->set_mean_rate_limit(network.now, 1e3, 0);
+  run_stream(client, 1s, 2048);
+  EXPECT_EQ(client.session->get_statistics().max_datagram_size, base_size);
+  client.endpoint->set_mean_rate_limit(network.now, 0, 0);
+  network.run_for(1s);
+  EXPECT_EQ(client.session->get_statistics().max_datagram_size, 1472);
+}
+
 TEST_F(LinkTest, PacesBulkRecordsButNotPriorityRecords) {
   connect();
   client.session->set_pacing_rate(network.now, 1e6);
