@@ -36,7 +36,7 @@ std::optional<ProbeRequest> BoundSearch::update_search(TimePoint now, const Capa
       search.is_running && bound.get_last_entry_time() >= search.time + search.probe.duration;
   if (bound.get_rate() >= input.target_bits_per_second ||
       now > search.time + 2 * kMinSearchInterval ||
-      (has_result && !select_next_probe(now, bound, max_rate, search))) {
+      (has_result && !select_next_probe(now, bound, max_rate, input.is_load_yielding, search))) {
     const bool has_risen = kFillRatio * bound.get_rate() > search.initial_bits_per_second;
     // The interval grows only while consecutive searches find the same capacity.
     const bool has_fallen =
@@ -105,7 +105,7 @@ void BoundSearch::start_search(TimePoint now, const CapacityBound& bound, const 
 }
 
 bool BoundSearch::select_next_probe(TimePoint now, const CapacityBound& bound, double max_rate,
-                                    Search& search) const {
+                                    bool is_load_yielding, Search& search) const {
   const CapacityBound::Saturation& saturation = bound.get_saturation();
   const bool is_saturated = saturation.end_time >= search.time;
   const bool is_queued = bound.get_queue_time() >= search.time;
@@ -140,6 +140,12 @@ bool BoundSearch::select_next_probe(TimePoint now, const CapacityBound& bound, d
   if (rate < kFillRatio * bound.get_rate() && !saturation.has_drops) return true;
   if (is_measuring_probe && 2 * saturation.get_duration() < search.probe.duration) {
     rate = std::max(rate, kFillRatio * search.probe.bits_per_second);
+  }
+  // Far above the bound, the budget ends a probe soon after the bucket is empty. A slower one
+  // delivers more of that budget.
+  if (is_load_yielding && saturation.has_drops && saturation.get_rate() == 0 &&
+      rate > 4 * bound.get_rate()) {
+    rate = search.probe.bits_per_second / kGain / kProbeGain;
   }
   if (is_measuring_probe && kPacingRatio * rate < bound.get_rate()) return false;
   search.probe = make_measuring_probe(rate, bound);

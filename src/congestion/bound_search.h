@@ -54,7 +54,7 @@ class BoundSearch {
   void start_search(TimePoint now, const CapacityBound& bound, const Input& input);
   // Returns false if no further probe would raise the bound.
   bool select_next_probe(TimePoint now, const CapacityBound& bound, double max_rate,
-                         Search& search) const;
+                         bool is_load_yielding, Search& search) const;
 
   std::optional<Search> search_;
   TimePoint end_time_;

@@ -76,6 +76,7 @@ constexpr Source kScreen{"screen550", 2200, 250, 25, false, 200ms};
 
 constexpr Dip kDeepDip{"0.6", 0.6e6};
 constexpr Dip kShallowDip{"1.8", 1.8e6};
+constexpr Dip kFixedBucketDip{.name = "1", .bits_per_second = 1e6, .bucket_duration = 500ms};
 constexpr Dip kLoss{.name = "loss", .loss_ratio = 0.3};
 constexpr Dip kLastingFall{.name = "fall", .initial_bits_per_second = 50e6};
 
@@ -185,6 +186,12 @@ TEST_P(MixedCallTest, AdaptiveCameraRecoversFromAShallowDip) {
   EXPECT_EQ(outcome.late.best_direct_frame_ratio, 1);
 }
 
+TEST_P(MixedCallTest, AdaptiveCameraRecoversBehindAPolicerThatKeepsItsBucket) {
+  const Outcome outcome = run_call({kPolicedUplink, kAdaptiveCamera, kFixedBucketDip});
+  EXPECT_LE(outcome.peak_load, 1);
+  EXPECT_GT(outcome.late.relayed_bits_per_second, 1.45e6);
+}
+
 TEST_P(MixedCallTest, FixedCameraRecoversWithinAPolicer) {
   const Outcome outcome = run_call({kPolicedUplink, kCamera, kDeepDip});
   EXPECT_EQ(outcome.late.relayed_frame_ratio, 1);
@@ -264,11 +271,9 @@ TEST_P(MixedCallLoadKnownIssueTest, LargeKeyframesStayWithinADeepShaperAfterALas
 using MixedCallKnownIssueTest = MixedCallTest;
 INSTANTIATE_TEST_SUITE_P(Seeds, MixedCallKnownIssueTest, ::testing::Values(1));
 
-TEST_P(MixedCallKnownIssueTest, AdaptiveCameraRecoversBehindAPolicerThatKeepsItsBucket) {
-  const Dip dip{.name = "1", .bits_per_second = 1e6, .bucket_duration = 500ms};
-  const Outcome outcome = run_call({kPolicedUplink, kAdaptiveCamera, dip});
-  EXPECT_LE(outcome.peak_load, 1);
-  testing::expect_known_issue([&] { EXPECT_GT(outcome.late.relayed_bits_per_second, 1.45e6); });
+TEST_P(MixedCallKnownIssueTest, AdaptiveCameraRecoversSoonBehindAPolicerThatKeepsItsBucket) {
+  const Outcome outcome = run_call({kPolicedUplink, kAdaptiveCamera, kFixedBucketDip});
+  testing::expect_known_issue([&] { EXPECT_GT(outcome.immediate.relayed_bits_per_second, 1e6); });
 }
 
 TEST_P(MixedCallKnownIssueTest, RelayedLargeKeyframesResumeSoonAfterADip) {
