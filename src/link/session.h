@@ -165,8 +165,8 @@ class Session {
     Reassembler reassembler;
     DatagramCipher receive_cipher;
     LossCounter loss_counter;
-    // Of the datagram with the highest counter.
-    TimePoint newest_arrival_time = kNever;
+    // Of the datagram with the highest counter, or of the handshake before the first.
+    TimePoint newest_arrival_time;
     // Null unless EndpointOptions::estimates_capacity.
     std::unique_ptr<CapacityEstimator> capacity;
     uint64_t next_feedback_counter = 0;

@@ -91,7 +91,8 @@ void Session::begin_epoch(const HandshakeResult& result) {
             .arrivals = {max_gap_count, result.peer_parameters.requests_arrival_times,
                          options.reports_packet_results},
             .reassembler = {options.max_record_size, options.max_queue_size, max_gap_count},
-            .receive_cipher = DatagramCipher(result.receive_key)});
+            .receive_cipher = DatagramCipher(result.receive_key),
+            .newest_arrival_time = endpoint_->arrival_time_});
   if (const SendDropLog* log = endpoint_->send_drop_log_) {
     epoch_->initial_unidentified_batch_count = log->get_unidentified_batch_count();
   }

@@ -35,7 +35,10 @@ class MemoryNetwork {
       });
     }
 
+    TimePoint find_receive_drop_time() override { return receive_drop_time; }
+
     SocketAddress address;
+    TimePoint receive_drop_time = TimePoint::min();
     // Optional access links. A datagram crosses its sender's uplink, `filter`, `delay` and its
     // receiver's downlink, in this order.
     std::optional<emulation::Link> uplink;

@@ -44,6 +44,20 @@ TEST_F(PausedReaderTest, ReorderedDatagramThatWaitsInTheSocketIsNotLost) {
   EXPECT_EQ(counters.received_count, counters.expected_count);
 }
 
+TEST_F(PausedReaderTest, FirstDatagramsThatTheReaderDiscardsAreNotLost) {
+  network.filter = [&](const MemoryNetwork::Datagram& datagram) {
+    if (datagram.source == client.port.address || !is_session_datagram(datagram.bytes)) return true;
+    client.port.receive_drop_time = network.now;
+    return false;
+  };
+  connect();
+  ASSERT_GT(server.session->get_statistics().sent_datagram_count, 0);
+  network.filter = nullptr;
+  run_stream(server, 3s);
+  EXPECT_GT(client.session->get_statistics().inbound.received_count, 50);
+  EXPECT_EQ(client.session->get_statistics().inbound.lost_count, 0);
+}
+
 class LateDatagramTest : public LinkTest, public ::testing::WithParamInterface<int> {
  protected:
   // Of every 47 datagrams of the client, one is late if `delay` is set, and another is dropped if
