@@ -9,6 +9,7 @@
 #include "cli/event_text.h"
 #include "cli/monitor_requests.h"
 #include "cli/node_requests.h"
+#include "cluster/reload.h"
 
 namespace listcast::cli {
 namespace {
@@ -60,19 +61,21 @@ class LossListCommand final : public Command {
     const admin::QueryParameters query = {{"limit", std::to_string(limit_)}};
     if (relay_name_.empty()) {
       const size_t node_count = config.relays.size() + config.gateways.size();
-      // A monitor of release 0.4.0 reports no count.
-      const auto count_polled_nodes = [&](const json& response) {
-        return response.value("polled_node_count", node_count);
+      const std::string fingerprint = cluster::compute_fingerprint(config);
+      // A monitor of release 0.4.0 reports none of these fields. A stale one may poll removed
+      // nodes.
+      const auto rank_response = [&](const json& response) {
+        return std::tuple(std::min(response.value("polled_node_count", node_count), node_count),
+                          count_unread_nodes(response) == 0,
+                          response.value("cluster_fingerprint", fingerprint) == fingerprint);
       };
       const MonitorResponses answers = query_monitors(
           options_, config, monitor_name_, "/v1/verdicts", query, [&](const json& response) {
-            return count_polled_nodes(response) >= node_count && count_unread_nodes(response) == 0;
+            return rank_response(response) == std::tuple(node_count, true, true);
           });
-      return std::ranges::max(answers.responses, {},
-                              [&](const MonitorResponse& response) {
-                                return std::pair(count_polled_nodes(response.body),
-                                                 count_unread_nodes(response.body) == 0);
-                              })
+      return std::ranges::max(
+                 answers.responses, {},
+                 [&](const MonitorResponse& response) { return rank_response(response.body); })
           .body;
     }
     return make_admin_client(get_node(config.relays, "relay", relay_name_).admin_address.advertised,

@@ -54,7 +54,9 @@ void CallResolver::request_event_calls(TimePoint now, const json& events) {
       Entry& entry = entries_[call_id];
       entry.request_time = now;
       entry.is_requested = true;
-      if (!std::exchange(entry.has_events, true)) entry.lookup_time = {};
+      if (!entry.event_period) entry.lookup_time = {};
+      extend_gap(entry.event_period,
+                 {event.value("started_at", 0.0), event.value("last_seen_at", 0.0)});
       for (const uint32_t member : list_members(event)) {
         if (entry.event_members.size() >= kMaxMembersPerCall) entry.event_members.clear();
         const bool is_known = entry.names && entry.names->identities.contains(member);
@@ -78,10 +80,32 @@ void CallResolver::request_calls(TimePoint now, const std::vector<CallId>& calls
   }
 }
 
+void CallResolver::Entry::add_unnamed_period(std::optional<HistoryGap>& gap) const {
+  if (names || !has_failed_lookup || !event_period) return;
+  extend_gap(gap, *event_period);
+  gap->reason = "the monitor could not look up the name of a call in the directory";
+}
+
+std::optional<HistoryGap> CallResolver::find_unnamed_period() const {
+  const std::lock_guard lock(mutex_);
+  std::optional<HistoryGap> gap;
+  for (const auto& [call_id, entry] : entries_) entry.add_unnamed_period(gap);
+  return gap;
+}
+
+std::optional<HistoryGap> CallResolver::remove_idle_calls(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  std::optional<HistoryGap> gap;
+  std::erase_if(entries_, [&](const auto& entry) {
+    const bool is_idle = now - entry.second.request_time > kEntryTimeout;
+    if (is_idle) entry.second.add_unnamed_period(gap);
+    return is_idle;
+  });
+  return gap;
+}
+
 std::vector<std::string> CallResolver::select_batch(TimePoint now) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(entries_,
-                [&](const auto& entry) { return now - entry.second.request_time > kEntryTimeout; });
   std::vector<std::pair<TimePoint, std::string>> due_calls;
   for (const auto& [call_id, entry] : entries_) {
     if (entry.is_requested && entry.lookup_time <= now) {
@@ -125,6 +149,7 @@ void CallResolver::resolve_batch(TimePoint now, const ClusterAccess& access,
       return fetch_calls(access.make_client(node.admin_address), query);
     }));
   }
+  size_t failure_count = 0;
   for (std::future<json>& response : responses) {
     try {
       json calls = response.get();
@@ -141,8 +166,15 @@ void CallResolver::resolve_batch(TimePoint now, const ClusterAccess& access,
       }
     } catch (const std::exception& error) {
       spdlog::debug("call name lookup failed: {}", error.what());
+      ++failure_count;
     }
   }
+  // Every majority of a shard has a replica that knows the call.
+  if (failure_count <=
+      std::min<size_t>(access.config.directory.replica_count, responses.size()) / 2)
+    return;
+  const std::lock_guard lock(mutex_);
+  for (const std::string& call_id : call_ids) entries_[call_id].has_failed_lookup = true;
 }
 
 const CallNames* CallResolver::find_names(const std::string& call_id) const {

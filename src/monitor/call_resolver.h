@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "monitor/cluster_access.h"
+#include "monitor/history.h"
 #include "monitor/member_names.h"
 
 namespace listcast::monitor {
@@ -23,6 +24,10 @@ class CallResolver {
   // Sends at most one request to each directory node, and passes each answer's calls on.
   void resolve_batch(TimePoint now, const ClusterAccess& access,
                      const std::function<void(const nlohmann::json& calls)>& handle_calls);
+  // Returns the period of the events whose calls have no name since a lookup has failed.
+  std::optional<HistoryGap> find_unnamed_period() const;
+  // Forgets the calls that nothing has requested for long, and returns that period for them.
+  std::optional<HistoryGap> remove_idle_calls(TimePoint now);
   // Adds the known call names and member identities to an array of events.
   void add_names(nlohmann::json& events) const;
   // Erases the `unreachable` verdicts on the home links of members that have left.
@@ -30,12 +35,16 @@ class CallResolver {
 
  private:
   struct Entry {
+    void add_unnamed_period(std::optional<HistoryGap>& gap) const;
+
     TimePoint request_time;
     // The earliest time of the next lookup. A first event resets it, and so comes first. So does
     // a member that no earlier event has named, and each silence of a member, which may have left.
     TimePoint lookup_time;
     bool is_requested = false;
-    bool has_events = false;
+    bool has_failed_lookup = false;
+    // Covers its events.
+    std::optional<HistoryGap> event_period;
     // Each with the start of its silence in Unix seconds, or 0.
     std::set<std::pair<uint32_t, int64_t>> event_members;
     std::optional<CallNames> names;

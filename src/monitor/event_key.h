@@ -6,6 +6,9 @@
 
 namespace listcast::monitor {
 
+// The `error` of an outage that only neighbors have seen.
+inline constexpr auto kInferredOutageError = "its neighbors lost it";
+
 // The fields of an event on its way to the history, which stores none.
 // The name of the node whose poll gave the event.
 inline constexpr auto kReporterField = "reporter";

@@ -164,6 +164,12 @@ HistoryCursor make_first_cursor(double now) {
   return {.last_seen_at = now - kRecentSeconds, .is_recent = true};
 }
 
+void extend_gap(std::optional<HistoryGap>& gap, const HistoryGap& other) {
+  if (!gap) gap = other;
+  gap->started_at = std::min(gap->started_at, other.started_at);
+  gap->ended_at = std::max(gap->ended_at, other.ended_at);
+}
+
 bool is_damage(const std::exception& error) {
   if (const auto* failure = dynamic_cast<const SQLite::Exception*>(&error)) {
     return failure->getErrorCode() == SQLITE_CORRUPT || failure->getErrorCode() == SQLITE_NOTADB;
@@ -256,14 +262,19 @@ void History::record_event(json event) {
   const double started_at = event.at("started_at");
   const double last_seen_at = event.at("last_seen_at");
   const double loss_percent = event.value("loss_percent", 0.0);
-  const std::string body = admin::serialize_json(event);
 
-  SQLite::Statement select(*database_,
-                           "SELECT id FROM events WHERE key = ? AND last_seen_at >= ? "
-                           "AND started_at <= ? ORDER BY last_seen_at LIMIT 1");
+  SQLite::Statement select(
+      *database_,
+      "SELECT id, body ->> '$.error' FROM events WHERE key = ? AND last_seen_at >= ? "
+      "AND started_at <= ? ORDER BY last_seen_at LIMIT 1");
   SQLite::bind(select, key, started_at - kEpisodeGapSeconds, last_seen_at + kEpisodeGapSeconds);
+  const bool is_stored = select.executeStep();
+  // A poll has given a more exact cause.
+  if (is_stored && event.value("error", "") == kInferredOutageError)
+    event["error"] = select.getColumn(1).getString();
+  const std::string body = admin::serialize_json(event);
   int64_t id = 0;
-  if (select.executeStep()) {
+  if (is_stored) {
     id = select.getColumn(0).getInt64();
     // A verdict's counts are cumulative, whereas a degraded flow's are those of its worst window.
     execute_statement(

@@ -44,6 +44,9 @@ struct HistoryGap {
   std::string reason;
 };
 
+// Makes `gap` cover the period of `other`. An empty `gap` also takes its reason.
+void extend_gap(std::optional<HistoryGap>& gap, const HistoryGap& other);
+
 // Whether `error` of a History says that its file is damaged.
 bool is_damage(const std::exception& error);
 // Whether it says that the file was read-only when it was opened, which lasts until it is reopened.

@@ -36,8 +36,8 @@ void HistoryStore::Batch::add_event(json event) {
   const std::pair key(make_event_key(event), event.at("started_at").get<int64_t>());
   const auto entry = events.find(key);
   if (entry == events.end() && events.size() >= kMaxQueueSize) {
-    return add_gap({event["started_at"], event.at("last_seen_at"),
-                    "events were discarded while the history could not be written"});
+    return extend_gap(gap, {event["started_at"], event.at("last_seen_at"),
+                            "events were discarded while the history could not be written"});
   }
   if (entry != events.end() && !event.contains(kRefutedField)) {
     merge_by_key(entry->second.at("calls"), "call_id", event.at("calls"));
@@ -55,12 +55,6 @@ void HistoryStore::Batch::add_call(const json& call) {
   } else if (calls.size() < kMaxQueueSize) {
     calls[call_id] = call;
   }
-}
-
-void HistoryStore::Batch::add_gap(const HistoryGap& other) {
-  if (!gap) gap = other;
-  gap->started_at = std::min(gap->started_at, other.started_at);
-  gap->ended_at = std::max(gap->ended_at, other.ended_at);
 }
 
 HistoryStore::HistoryStore(const std::filesystem::path& data_directory, const Retention& retention,
@@ -92,6 +86,11 @@ void HistoryStore::add_events(json events, ReadPositions positions) {
 void HistoryStore::add_calls(const json& calls) {
   const std::lock_guard lock(mutex_);
   for (const json& call : calls) queue_.add_call(call);
+}
+
+void HistoryStore::add_gap(const HistoryGap& gap) {
+  const std::lock_guard lock(mutex_);
+  extend_gap(queue_.gap, gap);
 }
 
 void HistoryStore::count_error(const std::string& error) {
@@ -143,7 +142,7 @@ void HistoryStore::open_history() {
     history_.reset();
     spdlog::error("the history {} was deleted", file_.string());
     const std::lock_guard lock(mutex_);
-    queue_.add_gap({0, read_unix_seconds(), "the history file was deleted"});
+    extend_gap(queue_.gap, {0, read_unix_seconds(), "the history file was deleted"});
   }
   if (std::exchange(is_read_only_, false) || is_damaged_) history_.reset();
   if (history_) return;
@@ -220,7 +219,7 @@ void HistoryStore::write_queue() {
     // Writing a report twice changes nothing.
     for (auto& [key, event] : queue_.events) batch.add_event(std::move(event));
     for (const auto& [call_id, call] : queue_.calls) batch.add_call(call);
-    if (queue_.gap) batch.add_gap(*queue_.gap);
+    if (queue_.gap) extend_gap(batch.gap, *queue_.gap);
     batch.positions.swap(queue_.positions);
     queue_ = std::move(batch);
     // An attempt to write a long queue, or to replace a large file, takes a while.

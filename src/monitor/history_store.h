@@ -25,6 +25,7 @@ class HistoryStore {
   void add_events(nlohmann::json events, ReadPositions positions);
   // Takes the argument of History::record_calls.
   void add_calls(const nlohmann::json& calls);
+  void add_gap(const HistoryGap& gap);
 
   // Both throw admin::HttpError 503 if the file cannot be read within a second.
   bool has_call(const std::string& name) const;
@@ -43,12 +44,11 @@ class HistoryStore {
     std::map<std::pair<std::string, int64_t>, nlohmann::json> events;
     std::map<std::string, nlohmann::json> calls;  // By call_id
     ReadPositions positions;
-    // Covers the events that exceeded the queue's limit.
+    // Covers the events that exceeded the queue's limit, and those of add_gap.
     std::optional<HistoryGap> gap;
 
     void add_event(nlohmann::json event);
     void add_call(const nlohmann::json& call);
-    void add_gap(const HistoryGap& other);
   };
 
   // Calls `read` with the history.

@@ -74,6 +74,8 @@ Monitor::Monitor(const MonitorOptions& options, cluster::ClusterConfig config,
       store_task_(poll_interval_, poll_interval_, [this] { store_events(); }),
       resolve_task_(CallResolver::kInterval, CallResolver::kInterval,
                     [this] {
+                      if (const auto gap = resolver_.remove_idle_calls(io::read_clock()))
+                        history_.add_gap(*gap);
                       resolver_.resolve_batch(
                           io::read_clock(), get_fleet()->get_access(),
                           [this](const json& calls) { history_.add_calls(calls); });
@@ -89,7 +91,9 @@ Monitor::Monitor(const MonitorOptions& options, cluster::ClusterConfig config,
   server_.start();
 }
 
-Monitor::~Monitor() = default;
+Monitor::~Monitor() {
+  if (const auto gap = resolver_.find_unnamed_period()) history_.add_gap(*gap);
+}
 
 void Monitor::reload_cluster(cluster::ClusterConfig config, const cluster::ClusterKeys& keys) {
   const std::shared_ptr<Fleet> previous = get_fleet();
@@ -200,6 +204,7 @@ json Monitor::list_verdicts(const HttpRequest& request) const {
           {"total_count", total_count},
           {"omitted_count", omitted_count},
           {"matching_count", matching_count},
+          {"cluster_fingerprint", cluster::compute_fingerprint(fleet->get_access().config)},
           {"polled_node_count", fleet->list_answer_periods().size()},
           {"unread_node_count", fleet->list_unread_nodes(read_unix_seconds()).size()},
           {"verdicts", std::move(verdicts)}};
@@ -221,6 +226,10 @@ json Monitor::list_history(const HttpRequest& request) const {
         "incomplete_reason",
         fmt::format("{} cannot poll {}{}", name_, nodes[0],
                     nodes.size() > 1 ? fmt::format(" and {} more", nodes.size() - 1) : ""));
+  }
+  if (const auto gap = query.call_name ? resolver_.find_unnamed_period() : std::nullopt;
+      gap && gap->ended_at >= query.since && gap->started_at <= query.until) {
+    page.emplace("incomplete_reason", gap->reason);
   }
   // The name may be among what is missing.
   if (query.call_name && !page.contains("incomplete_reason")) check_call_name(*query.call_name);

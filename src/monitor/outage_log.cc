@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "monitor/event_key.h"
 #include "telemetry/interface_send_loss.h"
 
 namespace listcast::monitor {
@@ -239,7 +240,7 @@ void OutageLog::add_inferred_outage(const Period& period, const Outage& poll_out
   if (inferred_outages_.size() == kMaxEntryCount) inferred_outages_.pop_front();
   Outage& outage = inferred_outages_.emplace_back(Outage{.started_at = period.start,
                                                          .ended_at = period.end,
-                                                         .error = "its neighbors lost it",
+                                                         .error = kInferredOutageError,
                                                          .is_confirmed = true});
   const double start_delay_s = period.start - poll_outage.started_at;
   outage.is_nested =

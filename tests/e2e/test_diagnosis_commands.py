@@ -260,6 +260,64 @@ def test_loss_list_uses_the_monitor_that_polls_the_most_nodes(
     assert count_polled_nodes() == 2
 
 
+def test_loss_list_skips_a_monitor_that_still_polls_a_removed_relay(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(site_count=1, relays_per_site=3, replica_count=1)
+    [host] = cluster.allocate_hosts(1)
+    with cluster.cluster_file.open("a") as file:
+        file.write(f'\n[[monitors]]\nname = "monitor-1"\nadmin_address = "{host}:7999"\n')
+    stale_file = cluster.cluster_file.with_name("stale.toml")
+    stale_file.write_text(cluster.cluster_file.read_text())
+    cluster.run_command("cluster", "remove-relay", RELAY)
+    cluster.start_node("monitor-0", "--cluster", stale_file)
+    other_names = [name for name in cluster.read_nodes() if name != "monitor-0"]
+    for name in other_names:
+        cluster.start_node(name)
+    cluster.wait_until_ready(*other_names)
+
+    def has_complete_view(monitor: str, verdict_count: int) -> bool:
+        response = cluster.run_json("loss", "list", "--monitor", monitor)
+        return (response["polled_node_count"], response["unread_node_count"],
+                len(response["verdicts"])) == (2, 0, verdict_count)
+
+    wait_until(lambda: has_complete_view("monitor-0", 1) and has_complete_view("monitor-1", 0))
+    assert cluster.run_json("loss", "list")["verdicts"] == []
+
+
+def test_history_is_incomplete_while_a_row_lacks_the_name_of_its_call(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(site_count=1, relays_per_site=2, replica_count=1)
+    [directory] = cluster.read_nodes("directory").values()
+    [host] = cluster.allocate_hosts(1)
+    # The monitor asks a closed port in place of the directory.
+    cut_file = cluster.cluster_file.with_name("cut.toml")
+    cut_file.write_text(
+        cluster.cluster_file.read_text().replace(directory["admin_address"], f"{host}:7998"))
+    cluster.start_node("monitor-0", "--cluster", cut_file)
+    other_names = [name for name in cluster.read_nodes() if name != "monitor-0"]
+    for name in other_names:
+        cluster.start_node(name)
+    cluster.wait_until_ready(*other_names)
+
+    def is_reported() -> bool:
+        result = cluster.run_command("call", "history", CALL, exit_code=3)
+        return "could not look up" in result.stderr
+
+    with start_load(cluster, 1, sites=["site-0", "site-0"]) as load:
+        relay = find_busiest_relay(cluster, load)
+        wait_until(lambda: cluster.fetch_json(relay, "/v1/verdicts?calls=1")["call_ids"])
+        cluster.processes[relay].send_signal(signal.SIGSTOP)
+        time.sleep(0.7)
+        cluster.processes[relay].send_signal(signal.SIGCONT)
+        wait_until(is_reported)
+    cluster.stop_node("monitor-0")
+    cluster.stop_node(directory["name"])
+    cluster.start_node("monitor-0")
+    wait_until(is_reported)
+
+
 def test_loss_list_accepts_a_monitor_that_reports_no_node_count(
     make_cluster: Callable[..., Cluster]
 ) -> None:

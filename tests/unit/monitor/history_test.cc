@@ -292,6 +292,21 @@ TEST_F(HistoryTest, RestartIgnoresTheEventsThatTheEarlierProcessHasDecided) {
   EXPECT_EQ(History(file, {}).list_events({}), json({events[1], events[2]}));
 }
 
+TEST_F(HistoryTest, InferredOutageKeepsTheStoredCause) {
+  History history(file, {});
+  for (const char* error : {kInferredOutageError, "timeout", kInferredOutageError}) {
+    history.record_events(json::array({{{"kind", "unreachable"},
+                                        {"hop", {{"type", "relay"}, {"relay", "a"}}},
+                                        {"started_at", 10},
+                                        {"last_seen_at", 20},
+                                        {"error", error},
+                                        {"calls", json::array()}}}));
+  }
+  const json events = history.list_events({});
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events[0]["error"], "timeout");
+}
+
 TEST_F(HistoryTest, RetentionPausesAfterEachThousandRows) {
   constexpr size_t kEventCount = 3500;
   History history(file, {.max_age = 1000s});
