@@ -117,6 +117,7 @@ webrtc::Offer WebRtcConnection::apply_description(const std::string& text) {
     receivers_.emplace_back(section.formats.front(), 0, [this](ByteView datagram, PacketFlags) {
       if (const auto packet = rtp::parse_packet(datagram))
         options_.handle_packet(restore_packet(packet->payload));
+      return true;
     });
     for (const uint32_t ssrc : section.ssrcs) receivers_by_ssrc_[ssrc] = &receivers_.back();
   }

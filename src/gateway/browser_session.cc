@@ -343,10 +343,10 @@ void BrowserSession::handle_replacement(bool is_same_incarnation) {
   if (client_) client_->core.suspend(io::read_clock());
 }
 
-void BrowserSession::handle_media(TimePoint now, const std::string& mid, size_t layer,
+bool BrowserSession::handle_media(TimePoint now, const std::string& mid, size_t layer,
                                   ByteView payload, PacketFlags flags) {
   const std::optional<uint8_t> track_id = local_tracks_.find_track_id(mid, layer);
-  if (client_ && track_id) client_->member.send_media(now, *track_id, payload, flags);
+  return client_ && track_id && client_->member.send_media(now, *track_id, payload, flags);
 }
 
 void BrowserSession::handle_keyframe_request(TimePoint now, webrtc::SourceId track) {

@@ -106,7 +106,7 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   void handle_request(TimePoint now, const HeartbeatRequest& request);
   void handle_request(TimePoint now, const LeaveRequest& request);
 
-  void handle_media(TimePoint now, const std::string& mid, size_t layer, ByteView payload,
+  bool handle_media(TimePoint now, const std::string& mid, size_t layer, ByteView payload,
                     PacketFlags flags) override;
   void handle_keyframe_request(TimePoint now, webrtc::SourceId track) override;
   void handle_layer_change(TimePoint now) override;

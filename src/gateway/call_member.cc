@@ -27,12 +27,12 @@ void CallMember::handle_datagram(TimePoint now, const SocketAddress& source, Mut
   client::dispatch_events(core_, *this);
 }
 
-void CallMember::send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags) {
-  if (core_.send(now, track_id, payload, flags).error == ErrorCode::kOk) {
-    speaker_detector_.add_packet(now, member_id_, payload);
-  }
+bool CallMember::send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags) {
+  const bool is_accepted = core_.send(now, track_id, payload, flags).error == ErrorCode::kOk;
+  if (is_accepted) speaker_detector_.add_packet(now, member_id_, payload);
   // At a low rate, one unsent frame would count as a backlog when the next one begins.
   if (flags.is_end_of_frame) core_.flush(now);
+  return is_accepted;
 }
 
 void CallMember::apply_state(TimePoint now, const StateRequest& state) {

@@ -43,7 +43,8 @@ class CallMember final : private Listener {
   // `datagram` is for the core.
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
                        Duration read_delay);
-  void send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
+  // Returns whether the track has accepted `payload`.
+  bool send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
   // Throws SignalingError.
   void apply_state(TimePoint now, const StateRequest& state);
   // Tells the other browsers whether this one is still heard.

@@ -86,7 +86,7 @@ void PeerConnection::update_receivers(const Offer& offer, const std::set<std::st
     for (size_t layer = receiver.layers.size(); layer < section.get_layer_count(); ++layer) {
       receiver.layers.emplace_back(section.formats.front(), section.extension_ids.audio_level,
                                    [this, mid, layer](ByteView payload, PacketFlags flags) {
-                                     handler_.handle_media(now_, mid, layer, payload, flags);
+                                     return handler_.handle_media(now_, mid, layer, payload, flags);
                                    });
     }
   }

@@ -36,7 +36,8 @@ class PeerConnection {
   class Handler {
    public:
     virtual ~Handler() = default;
-    virtual void handle_media(TimePoint now, const std::string& mid, size_t layer, ByteView payload,
+    // Returns false if the track refuses `payload`, as a muted one does.
+    virtual bool handle_media(TimePoint now, const std::string& mid, size_t layer, ByteView payload,
                               PacketFlags flags) = 0;
     // `track` names the layer.
     virtual void handle_keyframe_request(TimePoint now, SourceId track) = 0;

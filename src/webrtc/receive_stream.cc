@@ -4,6 +4,7 @@
 
 #include "rtp/header_extension.h"
 #include "rtp/red.h"
+#include "webrtc/srtp.h"
 
 namespace listcast::webrtc {
 namespace {
@@ -19,8 +20,7 @@ constexpr size_t kMaxMissingCount = rtp::SourceSequencer::kMaxHeldPacketCount;
 
 }  // namespace
 
-ReceiveStream::ReceiveStream(const PayloadFormat& format, uint8_t audio_level_id,
-                             rtp::FrameMarker::Sink sink)
+ReceiveStream::ReceiveStream(const PayloadFormat& format, uint8_t audio_level_id, Sink sink)
     : format_(format),
       audio_level_id_(audio_level_id),
       sink_(std::move(sink)),
@@ -89,7 +89,9 @@ void ReceiveStream::handle_payload(ByteView payload, PacketFlags flags) {
     keyframe_backoff_.reset_interval();
   }
   is_keyframe_open_ = flags.is_keyframe && !flags.is_end_of_frame;
-  sink_(payload, flags);
+  // A video decoder needs the gap, which shows that the next frames lack their references.
+  if (!sink_(payload, flags) && format_.codec->kind == TrackKind::kAudio && !is_rtcp(payload))
+    translator_.retract_packet();
 }
 
 void ReceiveStream::track_sequence(TimePoint now, uint16_t sequence, bool is_retransmission) {

@@ -12,7 +12,10 @@ namespace listcast::webrtc {
 // One RTP stream from a browser: requests what is missing, and yields the payloads of a track.
 class ReceiveStream {
  public:
-  ReceiveStream(const PayloadFormat& format, uint8_t audio_level_id, rtp::FrameMarker::Sink sink);
+  // Returns false if the track refuses `payload`.
+  using Sink = std::function<bool(ByteView payload, PacketFlags flags)>;
+
+  ReceiveStream(const PayloadFormat& format, uint8_t audio_level_id, Sink sink);
 
   // Takes media, RED and retransmissions. Returns false for another payload type.
   bool handle_packet(TimePoint now, rtp::Packet packet);
@@ -44,7 +47,7 @@ class ReceiveStream {
 
   const PayloadFormat format_;
   const uint8_t audio_level_id_;
-  const rtp::FrameMarker::Sink sink_;
+  const Sink sink_;
   rtp::InboundTranslator translator_;
   std::optional<uint32_t> ssrc_;
   // Sequence numbers here do not wrap.

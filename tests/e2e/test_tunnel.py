@@ -7,6 +7,7 @@ import socket
 import ssl
 import subprocess
 import sys
+import time
 import tomllib
 from pathlib import Path
 from typing import Callable, Iterator
@@ -224,6 +225,23 @@ def test_return_to_udp_blames_no_uplink(network: Network) -> None:
             for verdict in cluster.run_json("loss", "list", exit_code=None)["verdicts"]:
                 if (verdict["kind"], verdict["hop"]["type"]) == ("unreachable", "uplink"):
                     pytest.fail(f"the client's uplink works, but has the verdict {verdict}")
+
+
+@pytest.mark.xfail(reason="an idle client rarely checks its relays", raises=pytest.fail.Exception)
+def test_member_without_tracks_learns_of_a_join_after_udp_is_blocked(network: Network) -> None:
+    cluster = network.start_cluster()
+    with network.home.enter():
+        home_context = create_context(cluster)
+        ann = listcast.Client(home_context, cluster.create_token("demo", "ann"))
+    with home_context, create_context(cluster) as context:
+        bob = listcast.Client(context, cluster.create_token("demo", "bob"))
+        ann.join().wait()
+        time.sleep(3)  # Its attachments become idle.
+        network.firewall.block_udp()
+        bob.join().wait()
+        time.sleep(2)
+        if "bob" not in ann.get_roster().members:
+            pytest.fail("ann lacks bob 2 s after his join")
 
 
 def test_outage_of_all_relays_moves_nobody_into_a_tunnel(network: Network) -> None:

@@ -61,6 +61,7 @@ void forward_datagrams(ByteView input) {
   webrtc::SendStream sender(kSection, 2, downlink, counters);
   webrtc::ReceiveStream receiver(kSection.formats[0], 1, [&](ByteView payload, PacketFlags flags) {
     sender.send_packet(now, {.flags = flags, .payload = payload}, *kSection.formats[0].codec);
+    return true;
   });
   webrtc::ArrivalLog arrivals;
   split_parts(input, [&](ByteView part) {

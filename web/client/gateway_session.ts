@@ -96,6 +96,8 @@ export class GatewaySession {
   private lastError?: ListcastError;
   // When media last flowed, or else when the session joined.
   private mediaTimeMs = 0;
+  // When the active gateway was last silent on its WebSocket.
+  private signalingLossTimeMs = 0;
   private retryTimeMs = 0;
   private heartbeatTimeMs = 0;
   private standbyRenewalTimeMs = 0;
@@ -295,15 +297,17 @@ export class GatewaySession {
     const isStarting = !this.hasHadMedia && outageMs < MEDIA_WARNING_TIMEOUT_MS;
     const isJoined = (active?.isJoined ?? false) && !this.isolation.isOngoing(nowMs);
     this.host.handleHealth(isStarting && isJoined);
-    if (outageMs < MEDIA_WARNING_TIMEOUT_MS) return;
     const hasSignaling =
       active?.isJoined && nowMs - active.liveness.messageTimeMs < HEARTBEAT_INTERVAL_MS;
+    if (!hasSignaling) this.signalingLossTimeMs = nowMs;
     const error = hasSignaling
       ? new ListcastError("media_unreachable", `gateway ${active.url} answers, but no media passes`)
       : (this.lastError ?? new ListcastError("unreachable", "no gateway answers"));
     if (outageMs >= RECONNECTION_TIMEOUT_MS) return this.host.handleEnd(error);
-    if (hasSignaling && !this.hasWarned) this.host.handleWarning(error);
-    this.hasWarned ||= Boolean(hasSignaling);
+    const answeredMs = Math.min(outageMs, nowMs - this.signalingLossTimeMs);
+    if (answeredMs < MEDIA_WARNING_TIMEOUT_MS || this.hasWarned) return;
+    this.hasWarned = true;
+    this.host.handleWarning(error);
   }
 
   private openConnections(): void {

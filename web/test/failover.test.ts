@@ -135,6 +135,20 @@ test("a page whose probes are blocked tries a WebSocket again", async () => {
   deepEqual(service.listMessages("standby").length, 2);
 });
 
+test("the end of an outage is no media_unreachable", async () => {
+  const service = new FakeService(1);
+  await service.connectRoom();
+  const gateway = service.getGateway("a0");
+  gateway.link = "silent";
+  await service.clock.runFor(8000);
+  gateway.link = "up";
+  gateway.dropsMedia = true;
+  await service.clock.runFor(2000);
+  deepEqual(service.events, ["trackSubscribed"]);
+  await service.clock.runFor(3000);
+  deepEqual(service.events, ["trackSubscribed", "error: media_unreachable"]);
+});
+
 test("an isolation that ends within one tick is followed by reconnected", async () => {
   const service = new FakeService(1);
   await service.connectRoom();

@@ -6,6 +6,7 @@ const LATENCY_MS = 5;
 export interface SocketPeer {
   /** `silent`: every packet is lost. `stalled`: those of TCP are. `closed`: TCP is refused. */
   link: "up" | "silent" | "stalled" | "closed";
+  dropsMedia: boolean;
   /** Firefox delays a WebSocket by up to 60 s, depending on this count. */
   refusedSocketCount: number;
   handleMessage(socket: FakeSocket, message: BrowserMessage): void;
@@ -87,13 +88,14 @@ export class FakePeerConnection {
   }
 
   setRemoteDescription(): Promise<void> {
+    if (this.peer.dropsMedia) return Promise.resolve();
     this.connectionState = "connected";
     return Promise.resolve(this.onconnectionstatechange?.());
   }
 
   getStats(): Promise<object[]> {
-    if (this.connectionState === "connected" && ["up", "stalled"].includes(this.peer.link))
-      ++this.byteCount;
+    const hasMedia = ["up", "stalled"].includes(this.peer.link) && !this.peer.dropsMedia;
+    if (this.connectionState === "connected" && hasMedia) ++this.byteCount;
     return Promise.resolve([{ id: "pair", type: "candidate-pair", bytesReceived: this.byteCount }]);
   }
 

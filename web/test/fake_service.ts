@@ -19,6 +19,7 @@ export class FakeGateway implements SocketPeer {
   link: SocketPeer["link"] = "up";
   /** Without a directory, a join gets this error, and a leave only heartbeats. */
   directoryError?: "directory_unavailable" | "outcome_unknown";
+  dropsMedia = false;
   isIsolated = false;
   isPartitioned = false;
   awaitsMembers = false;

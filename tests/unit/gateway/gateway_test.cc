@@ -100,6 +100,7 @@ TEST(QualityMeterTest, NamesTheWorstHopOfEachMember) {
   webrtc::ReceiveStream stream({rtp::find_codec("opus"), 111}, 0,
                                [&](ByteView payload, PacketFlags) {
                                  meter.count_packet({.sender_id = 2, .payload = payload}, 0);
+                                 return true;
                                });
   stream.set_uplink_loss(25);
   stream.handle_packet({}, {.payload_type = 111, .payload = as_bytes("audio")});

@@ -71,8 +71,9 @@ class BrowserStub : public PeerConnection::Handler {
   }
 
  private:
-  void handle_media(TimePoint, const std::string&, size_t, ByteView payload, PacketFlags) override {
-    track_payloads.emplace_back(payload.begin(), payload.end());
+  bool handle_media(TimePoint, const std::string&, size_t, ByteView payload, PacketFlags) override {
+    if (!is_muted) track_payloads.emplace_back(payload.begin(), payload.end());
+    return !is_muted;
   }
   void handle_keyframe_request(TimePoint, SourceId) override { ++keyframe_request_count; }
   void handle_layer_change(TimePoint) override { ++layer_change_count; }
@@ -96,6 +97,7 @@ class BrowserStub : public PeerConnection::Handler {
   PeerConnection connection{
       context_, {}, std::bind_front(&BrowserStub::store_batch, this), *this, counters};
   std::vector<Bytes> track_payloads;
+  bool is_muted = false;
   int keyframe_request_count = 0;
   int layer_change_count = 0;
 };

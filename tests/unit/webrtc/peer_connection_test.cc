@@ -240,6 +240,30 @@ TEST_F(PeerConnectionTest, RedRestoresLostUplinkAudioWithoutDelay) {
   }
 }
 
+TEST_F(PeerConnectionTest, MutedAudioLeavesNoSequenceGap) {
+  start_publishing({&opus, 111});
+  for (uint16_t index = 0; index < 500; ++index, now += 20ms) {
+    is_muted = index >= 10 && index < 490;
+    send_media({false, 111, index, index * 960U, 1, {}, {}, Bytes(1)});
+  }
+  ASSERT_EQ(track_payloads.size(), 20);
+  for (size_t index = 0; index < 20; ++index)
+    EXPECT_EQ(parse_media(track_payloads[index]).sequence, index);
+  EXPECT_EQ(parse_media(track_payloads.back()).timestamp, 499 * 960);
+}
+
+TEST_F(PeerConnectionTest, MutedVideoLeavesNoSequenceGap) {
+  start_publishing({&vp8, 96});
+  for (int index = 0; index < 3; ++index) {
+    is_muted = index == 1;
+    send_frame(0, kKeyframe);
+  }
+  ASSERT_EQ(track_payloads.size(), 2);
+  const int step =
+      parse_media(track_payloads[1]).sequence - parse_media(track_payloads[0]).sequence;
+  testing::expect_known_issue([&] { EXPECT_EQ(step, 1); });
+}
+
 class DownlinkAudioTest : public PeerConnectionTest,
                           public ::testing::WithParamInterface<std::optional<uint8_t>> {};
 

@@ -66,10 +66,11 @@ class StreamTest : public ::testing::Test {
     needs_keyframe_ |= !content.keyframe_request_ssrcs.empty();
   }
 
-  void deliver_packet(ByteView payload, PacketFlags /*flags*/) {
+  bool deliver_packet(ByteView payload, PacketFlags /*flags*/) {
     const uint16_t sequence = rtp::parse_packet(payload).value_or(rtp::Packet{}).sequence;
     gap_count_ += delivered_count_++ > 0 && sequence != next_sequence_;
     next_sequence_ = sequence + 1;
+    return true;
   }
 
   TimePoint now_{33s};
