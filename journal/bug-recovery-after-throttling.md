@@ -1,4 +1,4 @@
-# B112: video resumed up to 4.7 s after all relays were throttled: not reproduced
+# B112: video resumed up to 4.7 s after all relays were throttled: open
 
 **Found by** an independent tester, without a script. [Earlier attempts](bug-open-recovery-and-rate-limits.md) did not show it either. All runs have 3 relays, 6 calls of 6 and 18 s of throttling.
 
@@ -12,4 +12,17 @@
 In the slow real runs that we sampled, the relays' threads still waited 2 to 7 s per second for a CPU, so the overload had not ended. That may have been the tester's cause too.
 A run on an idle machine would tell.
 
-**Test.** `scenario.relays.all-throttled` checks the promised 2 s, and passes. No run fails repeatably, so no test is expected to fail.
+**Test.** `scenario.relays.all-throttled` checks the promised 2 s, and passes.
+
+## Reproduced on narrow downlinks
+
+All earlier runs had downlinks of 150 Mbps or more. In the simulator, with caps of 9 to 15% and five videos of 1.5 Mbps per receiver, 6 runs each:
+
+| Downlink of 40% of the members | 99.9% of the video arrives after |
+|---|---|
+| 15 Mbps | 1 to 3 s |
+| 12 Mbps | 3 to 5 s |
+| 10 Mbps | 6 s to over 9 s |
+
+Probably the relays' bursts limit those downlinks, whose search then needs that long. That was not traced, and no fix was tried. Whether the tester's links were narrow is unknown.
+`scenario.relays.all-throttled.narrow-downlinks` is expected to fail.

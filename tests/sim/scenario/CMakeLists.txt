@@ -30,6 +30,16 @@ listcast_add_scenario_test(relays/full-site --call-count 32 --relay-speed 0.2 EX
 listcast_add_scenario_test(relays/all-overloaded --call-count 9 --relay-speed 0.06
   EXCLUDE P5 P7 "P8 99.9%")
 listcast_add_scenario_test(relays/all-throttled)
+# A known issue (README.md): with downlinks of 10 Mbps, only the check of the recovery must fail.
+set(throttled_file ${PROJECT_SOURCE_DIR}/scenarios/relays/all-throttled.json)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${throttled_file})
+file(READ ${throttled_file} scenario_text)
+string(JSON scenario_text SET "${scenario_text}" home_links classes 1 down_mbps 10)
+file(CONFIGURE OUTPUT narrow-downlinks.json CONTENT "@scenario_text@" @ONLY)
+add_test(NAME scenario.relays.all-throttled.narrow-downlinks COMMAND listcast-sim
+  --scenario ${CMAKE_CURRENT_BINARY_DIR}/narrow-downlinks.json)
+set_tests_properties(scenario.relays.all-throttled.narrow-downlinks PROPERTIES LABELS scenario
+  PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"pass\"},{[^}]*\"status\":\"fail\"")
 listcast_add_scenario_test(attribution/hidden-loss)
 listcast_add_scenario_test(attribution/small-losses)
 listcast_add_scenario_test(attribution/many-faults)
