@@ -24,7 +24,8 @@ void DirectLimit::set_load(TimePoint now, const DirectLoad& load) {
     search_ = {};
     return;
   }
-  peak_demand_ = std::max(peak_demand_, load.demand);
+  if (!load.is_demand_assumed) peak_measured_demand_ = std::max(peak_measured_demand_, load.demand);
+  if (load.demand > 0) peak_demand_ = std::max(peak_measured_demand_, load.demand);
   is_fallback_ |= !load.has_relay;
   // A bound that a whole search has left below the sufficient rate is no longer loose. Keyframes
   // and repairs fill the maximum at a lower demand.

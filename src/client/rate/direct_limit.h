@@ -10,6 +10,8 @@ namespace listcast::client {
 struct DirectLoad {
   // With every copy of the video; 0 without video.
   double demand = 0;
+  // Whether `demand` includes the assumed rate of a video that is not measured yet.
+  bool is_demand_assumed = false;
   // The parts that no limit holds back: all audio, and the one copy of video for the relay.
   double audio_rate = 0;
   double relayed_video_rate = 0;
@@ -80,7 +82,9 @@ class DirectLimit {
   TimePoint exemption_time_ = TimePoint::min();
   // The minimum once kRateMemory has passed.
   TimePoint copy_loss_time_ = TimePoint::min();
+  // An assumed demand counts only until a measured one replaces it.
   double peak_demand_ = 0;
+  double peak_measured_demand_ = 0;
   bool is_fallback_ = false;
   // Whether the running search has followed a fall of the capacity.
   bool is_recovery_search_ = false;

@@ -33,6 +33,12 @@ PeerMask find_restricted_peers(const UplinkRequest& request) {
   return peers;
 }
 
+bool has_unmeasured_video(const UplinkRequest& request) {
+  return std::ranges::any_of(request.video_sources, [](const std::vector<UplinkTrack>& layers) {
+    return layers.front().packets_per_second == 0;
+  });
+}
+
 }  // namespace
 
 Demand UplinkPlanner::update_plan(TimePoint now, MemberId member, const Tracks& tracks) {
@@ -49,6 +55,7 @@ Demand UplinkPlanner::update_plan(TimePoint now, MemberId member, const Tracks& 
   const bool has_relay = mode == TransportMode::kMixed || mode == TransportMode::kRelay;
   rate_controller_.set_direct_load(
       now, {.demand = allocation.get_video_demand(),
+            .is_demand_assumed = has_unmeasured_video(request),
             .audio_rate = allocation.audio_bits_per_second,
             .relayed_video_rate = has_relay ? allocation.listed_bits_per_second : 0,
             .has_relay = has_relay,
@@ -63,15 +70,12 @@ Demand UplinkPlanner::update_plan(TimePoint now, MemberId member, const Tracks& 
   apply_allocation(now, tracks, allocation, allocate_paused_sources(now, tracks, request));
   list_withheld_tracks(now, request, allocation);
   update_target_bit_rate(request, allocation);
-  const auto is_unmeasured = [&](const std::vector<UplinkTrack>& layers) {
-    return layers.front().packets_per_second == 0;
-  };
   const auto is_paused = [&](const proto::Track& track) {
     return sender_.is_paused(now, track.id());
   };
   return {.bits_per_second = allocation.get_video_demand(),
           .is_restricted = allocation.is_restricted,
-          .is_assumed = std::ranges::any_of(request.video_sources, is_unmeasured),
+          .is_assumed = has_unmeasured_video(request),
           .has_paused_video = std::ranges::any_of(tracks, is_paused)};
 }
 

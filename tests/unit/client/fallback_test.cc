@@ -370,6 +370,20 @@ TEST_P(FallbackTest, LowRateVideoReachesTheDirectReceiverOfAMixedCall) {
   EXPECT_EQ(count_complete_flows(&participants_[0], nullptr, kVideo), 2);
 }
 
+TEST_P(FallbackTest, LowRateVideoThatStartsInAMixedCallNeedsNoSearchForTheAssumedRate) {
+  add_participants(3, 2);
+  participants_[0].uplink.added_delay = participants_[0].downlink.added_delay = 90ms;
+  join_all();
+  participants_[2].start_media({});
+  participants_[2].is_cut_off_from_relays = true;
+  run_for(4s);
+  participants_[0].keyframe_size_ratio = 1;
+  participants_[0].start_media({100e3});
+  measure_for(6s);
+  EXPECT_LT(to_milliseconds(summarize_flow(participants_[0], participants_[2], kVideo).longest_gap),
+            2500);
+}
+
 TEST_P(FallbackTest, VideoStartsWhileAllAudioIsMuted) {
   add_participants(3, 2);
   start_senders(3);

@@ -52,6 +52,21 @@ TEST_P(ClientKnownIssueTest, ForwarderWhoseDownlinkSlowsTakesNoVideoFromOthers) 
   EXPECT_EQ(count_complete_flows(&sender, nullptr, kVideo), 3);
 }
 
+TEST_P(ClientKnownIssueTest, VideoStartsInAMixedCallAfterAStepOfTheUplinksDelay) {
+  add_participants(3, 2);
+  join_all();
+  Participant& sender = participants_[0];
+  participants_[2].start_media({});
+  participants_[2].is_cut_off_from_relays = true;
+  sender.uplink.added_delay = 40ms;
+  run_for(4s);
+  sender.start_media({1.5e6});
+  run_for(4s);
+  measure_for(4s);
+  ASSERT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+  testing::expect_known_issue([&] { EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1); });
+}
+
 TEST_P(ClientKnownIssueTest, LowRateVideoStartsSoonInAFallback) {
   add_participants(3, 3);
   for (Participant& participant : participants_) participant.keyframe_size_ratio = 1;
