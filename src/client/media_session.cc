@@ -71,6 +71,7 @@ void MediaSession::apply_roster(TimePoint now) {
     if (peer == nullptr && other.id != member->id) {
       peer = peers_.add_peer(other);
       if (peer == nullptr) continue;
+      peer->introduction_time = now;
       peer->channel.set_first_version(get_first_sequence());
       receiver_.add_peer(now, *peer);
     }

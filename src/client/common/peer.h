@@ -61,6 +61,8 @@ struct Peer {
   // a path.
   bool is_permitted = false;
   bool is_subscribed = false;
+  // When this client's roster first listed it.
+  TimePoint introduction_time;
   // Whether this client's source filter admits its media.
   bool is_accepted = false;
   // Per track, the first sequence number that the application has not heard of.

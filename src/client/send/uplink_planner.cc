@@ -258,12 +258,16 @@ void UplinkPlanner::list_withheld_tracks(TimePoint now, const UplinkRequest& req
   withheld_tracks_.clear();
   for (Peer& peer : peers_.list_peers()) {
     peer.withheld_tracks = 0;
-    if (!peer.is_subscribed) continue;
+    // A later member is subscribed once its state has arrived, which needs a path.
+    const bool is_state_overdue =
+        peer.is_permitted && now > peer.introduction_time + 2 * kTiming.convergence_time;
+    if (!peer.is_subscribed && !is_state_overdue) continue;
     // A client without a relay or any direct session still tries the relay that has failed.
     const bool is_reachable =
-        (peer.route == Route::kDirect && !peer.has_direct_path_failed(now)) ||
-        (peer.route == Route::kRelay && router_.get_mode() != TransportMode::kDirect &&
-         !peer.overlay_check.needs_direct_session());
+        peer.is_subscribed &&
+        ((peer.route == Route::kDirect && !peer.has_direct_path_failed(now)) ||
+         (peer.route == Route::kRelay && router_.get_mode() != TransportMode::kDirect &&
+          !peer.overlay_check.needs_direct_session()));
     const auto check_source = [&](std::span<const UplinkTrack> layers) {
       const PeerMask bit = to_bit(peer.slot);
       const auto is_sent = [&](const auto& track) { return allocation.receivers[track.id] & bit; };

@@ -444,6 +444,27 @@ TEST_P(FallbackTest, MemberThatReachesNobodyReportsItsTracksAsWithheld) {
                   WithheldTrack{receiver.member_id, kVideo, WithholdReason::kUnreachable}));
 }
 
+TEST_P(FallbackTest, UnreachableMemberThatJoinsLaterIsReported) {
+  add_participants(2, 2);
+  start_call({});
+  Participant& sender = participants_[0];
+  sender.is_cut_off_from_relays = true;
+  run_for(3s);
+  Participant& joiner = add_participant(1, {.can_share_address = false});
+  joiner.core.join(now());
+  run_for(1s);
+  EXPECT_THAT(sender.transport.withheld_tracks, ::testing::IsEmpty());
+  run_for(2s);
+  EXPECT_THAT(sender.transport.withheld_tracks,
+              ::testing::ElementsAre(
+                  WithheldTrack{joiner.member_id, kAudio, WithholdReason::kUnreachable}));
+  sender.is_cut_off_from_relays = false;
+  run_for(10s);
+  measure_for(2s);
+  EXPECT_THAT(sender.transport.withheld_tracks, ::testing::IsEmpty());
+  EXPECT_EQ(summarize_flow(sender, joiner, kAudio).delivery_ratio, 1);
+}
+
 TEST_P(FallbackTest, CrashedReceiverGivesUpItsVideoCopy) {
   add_participants(4, 2);
   start_senders(1);
