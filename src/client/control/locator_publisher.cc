@@ -147,7 +147,16 @@ bool LocatorPublisher::republish_address(TimePoint now, const membership::Member
     const link::Session* session = peer.find_direct_session();
     return session != nullptr && session->is_responsive();
   });
-  if (reaches_peer && !has_one_ip_version(attachments_.get_cluster())) return false;
+  // A joiner knows no alternate address, and has itself been saved in the directory's IP version.
+  const auto lacks_usable_address = [&](const Peer& peer) {
+    const std::optional<SocketAddress>& address = peer.member.locators.reflexive_address;
+    return !peer.channel.has_peer_state() && address && member.locators.reflexive_address &&
+           address->is_ipv4() != member.locators.reflexive_address->is_ipv4();
+  };
+  if (reaches_peer && !has_one_ip_version(attachments_.get_cluster()) &&
+      std::ranges::none_of(peers_.list_peers(), lacks_usable_address)) {
+    return false;
+  }
   request_address_update(now);
   return true;
 }

@@ -1,5 +1,6 @@
 // Members with IPv4 and IPv6, in a cluster where only the first site's relays have IPv4.
 #include "membership/protocol.h"
+#include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -43,6 +44,50 @@ TEST_P(DualStackTest, UnreachableMemberChangesNoOtherPairsIpVersion) {
   }
   measure_for(3s);
   EXPECT_EQ(summarize_flow(participants_[1], stranded, kAudio).delivery_ratio, 1);
+}
+
+TEST_P(DualStackTest, JoinerReachesAMemberWithoutARelayWhoseAddressHasAnotherIpVersion) {
+  for (const size_t site : {1, 0}) add_participant(site);
+  start_call({});
+  run_for(8s);
+  participants_[0].is_cut_off_from_relays = true;
+  run_for(5s);
+  Participant& joiner = add_participant(0);
+  joiner.core.join(now());
+  joiner.start_media({});
+  measure_for(4s);
+  EXPECT_EQ(summarize_flow(participants_[0], participants_[1], kAudio).delivery_ratio, 1);
+  measure_for(5s);
+  EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+}
+
+TEST_P(DualStackTest, JoinerReachesMembersOfAnotherIpVersionWhileAllRelaysAreDown) {
+  for (const size_t site : {1, 2}) add_participant(site);
+  start_call({});
+  run_for(8s);
+  kill_all_relays();
+  run_for(5s);
+  Participant& joiner = add_participant(0);
+  joiner.core.join(now());
+  joiner.start_media({});
+  measure_for(4s);
+  EXPECT_EQ(summarize_flow(participants_[0], participants_[1], kAudio).delivery_ratio, 1);
+  measure_for(5s);
+  EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+}
+
+TEST_P(DualStackTest, JoinerWithoutARelayReachesAMemberWhoseAddressHasAnotherIpVersion) {
+  add_participant(1);
+  start_call({});
+  run_for(200s);
+  Participant& joiner = add_participant(0);
+  joiner.is_cut_off_from_relays = true;
+  joiner.core.join(now());
+  joiner.start_media({});
+  run_for(5s);
+  measure_for(5s);
+  ASSERT_NE(joiner.member_id, 0);
+  testing::expect_known_issue([&] { EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1); });
 }
 
 TEST_P(DualStackTest, RebindingThatNoReplicaSawIsPublished) {
