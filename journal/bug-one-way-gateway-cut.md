@@ -11,3 +11,6 @@
 Two rooms on that gateway moved 4.5 s apart, and lacked media in between.
 
 **Cost.** One control message per second and member during a partition or an outage.
+
+**T43-1, caused by this fix.** A second tester showed that the new probes also started the timeout of silence, so a stall of 1 s instead of 2 s isolated a room in a cut-off site and split its call.
+That timeout now starts no earlier than 1 s after the member was last heard. `SilenceUnderTwoSecondsLosesNoMemberInAPartition` was seen failing.

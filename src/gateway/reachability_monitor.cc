@@ -81,7 +81,9 @@ void ReachabilityMonitor::update_peer(TimePoint now, uint32_t member_id,
   }
   if (now < peer.next_probe_time) return;
   peer.next_probe_time = now + kProbeInterval;
-  peer.first_probe_time = std::min(peer.first_probe_time, now);
+  // In a partition, a probe can precede the silence.
+  peer.first_probe_time =
+      std::min(peer.first_probe_time, std::max(now, peer.receive_time + kProbeInterval));
   peer.unanswered_time = std::min(peer.unanswered_time, now);
   core_.probe_peer(now, member_id);
 }
