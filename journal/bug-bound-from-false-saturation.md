@@ -21,7 +21,7 @@ It now divides by the period plus one second.
 
 ## Results
 
-With the first three fixes, 3 of those 3,470 seeds failed, at 1.08 times at most.
+With the first three fixes, 3 of those 3,470 seeds failed, at 1.08 times at most. With all, 1 fails, at 1.04. The median peak is 0.86 times the uplink, and p99 0.96, before and after.
 
 ## Open
 

@@ -12,6 +12,8 @@ Letting requests wait in every mixed call gave the same peaks in 96 calls. It wa
 ## Results
 
 Of 120 calls with large keyframes behind deep buckets of 5 Mbps, 3 exceed the uplink after the fault instead of 30, by at most 23% instead of 148%.
+Of 720 mixed calls on five uplinks, 28 exceed it instead of 59. All but three of those have a source of 6 or 8 Mbps behind a deep bucket, which is exempt itself and unchanged.
+Relayed receivers decode 72.5% of the frames in the first 10 s after the fault instead of 74.0%, and 95% from 40 s on, as before.
 
 ## Cost
 

@@ -130,6 +130,35 @@ TEST_P(FallbackTest, SimulcastSenderThatRegainsItsRelayStaysWithinTheMaximum) {
             kDefaultMaxDirectBitRate + kKeyframeBitCount / 2);
 }
 
+TEST_P(FallbackTest, LargestCatalogsStayWithinTheUplinkWhenTheRelaysReturn) {
+  site_delay_ = 60ms;
+  add_participants(12, 3);
+  join_all();
+  // The fifth sends only audio.
+  for (size_t index = 0; index < 5; ++index) {
+    Participant& sender = participants_[index];
+    sender.follows_target = true;
+    police_measured_uplink(sender.uplink, 5e6, 96ms);
+    sender.start_media(std::vector<double>(index < 4 ? 1 : 0, 1.5e6));
+    for (size_t count = 2; count < kMaxTracksPerMember; ++count)
+      sender.core.publish_track(now(), {TrackKind::kVideo, "vp8", std::string(85, 'x')});
+  }
+  run_for(5s);
+  const TimePoint start_time = now();
+  for (int outage = 0; outage < 2; ++outage) {
+    kill_all_relays();
+    run_for(6s);
+    for (Relay& relay : relays_) start_relay(relay);
+    measure_for(5s);
+    EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap), 1000);
+  }
+  EXPECT_LE(participants_[4].uplink.find_peak_load(start_time), 0.5);
+  double peak_load = 0;
+  for (size_t index = 0; index < 4; ++index)
+    peak_load = std::max(peak_load, participants_[index].uplink.find_peak_load(start_time));
+  testing::expect_known_issue([&] { EXPECT_LE(peak_load, 1); });
+}
+
 TEST_P(FallbackTest, BacklogOfRelayedVideoLeavesInNoBurstAfterAFallback) {
   add_participants(6, 2);
   Participant& sender = participants_[0];
