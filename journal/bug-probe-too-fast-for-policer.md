@@ -7,6 +7,9 @@ recovered 5 Mbps link just before its end. Those drops prevented the refutation,
 
 **Fix.** After such brief drops far above the bound, a recovery search repeats its probe at two thirds of the rate.
 
+At first that applied only to drops without an estimate. Drops of 43 to 48 ms give one but raise no bound, and kept a fixed source at the dip's rate for a minute in 1 of 24 seeds, and now in none
+(`LargeKeyframesRecoverBehindAPolicerThatKeepsItsBucket`).
+
 **Test.** `MixedCallTest.AdaptiveCameraRecoversBehindAPolicerThatKeepsItsBucket`, formerly expected to fail. The camera has its full rate from 40 s after the dip in 22 of 24 seeds, instead of 1 of 16.
 The other two average 1.40 and 1.42 of 1.5 Mbps over the next 20 s. The tester's script no longer exists, so this is only simulated.
 

@@ -143,9 +143,9 @@ bool BoundSearch::select_next_probe(TimePoint now, const CapacityBound& bound, d
   }
   // Far above the bound, the budget ends a probe soon after the bucket is empty. A slower one
   // delivers more of that budget.
-  if (is_load_yielding && saturation.has_drops && saturation.get_rate() == 0 &&
-      rate > 4 * bound.get_rate()) {
-    rate = search.probe.bits_per_second / kGain / kProbeGain;
+  if (is_load_yielding && saturation.has_drops &&
+      saturation.get_duration() < kMeasurementInterval / 2 && rate > 4 * bound.get_rate()) {
+    rate = std::min(rate, search.probe.bits_per_second / kGain / kProbeGain);
   }
   if (is_measuring_probe && kPacingRatio * rate < bound.get_rate()) return false;
   search.probe = make_measuring_probe(rate, bound);

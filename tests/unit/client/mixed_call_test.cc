@@ -192,6 +192,15 @@ TEST_P(MixedCallTest, AdaptiveCameraRecoversBehindAPolicerThatKeepsItsBucket) {
   EXPECT_GT(outcome.late.relayed_bits_per_second, 1.45e6);
 }
 
+// With these seeds, the drops of each probe give an estimate, but are too brief to raise the bound.
+using MixedCallBriefDropTest = MixedCallTest;
+INSTANTIATE_TEST_SUITE_P(Seeds, MixedCallBriefDropTest, ::testing::Values(14, 1181));
+
+TEST_P(MixedCallBriefDropTest, LargeKeyframesRecoverBehindAPolicerThatKeepsItsBucket) {
+  const Outcome outcome = run_call({kPolicedUplink, {"key132", 4400, 30}, kFixedBucketDip, {2, 3}});
+  EXPECT_EQ(outcome.late.relayed_frame_ratio, 1);
+}
+
 TEST_P(MixedCallTest, FixedCameraRecoversWithinAPolicer) {
   const Outcome outcome = run_call({kPolicedUplink, kCamera, kDeepDip});
   EXPECT_EQ(outcome.late.relayed_frame_ratio, 1);
