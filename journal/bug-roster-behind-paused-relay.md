@@ -16,4 +16,18 @@ The slowest leaves now take 1.65 and 1.89 s. The tester's script was not run aga
 
 **Cost.** A silent peer, also a crashed one, is sent a small roster once per locator: by calculation up to 12 kB instead of 4 kB per 800 ms from each member. No format changes.
 
-**Open (T37-5).** With the fix, an independent tester's 8 of 60 leaves still took 2.3 s with a large roster (before: 13), and 1 of 60 with a small one. By their reading, the request and the chunks still use one relay.
+## T37-5: two phases that the sweep had missed
+
+With that fix, an independent tester's 8 of 60 leaves still took 2.3 s with a large roster (before: 13), and 1 of 60 with a small one.
+
+| Roster | Cause | Fix | Slowest leave in the sweep |
+|---|---|---|---|
+| Large | The relay paused between the request and the chunks. The offer had just made the member probe it, and it probes an idle primary only once per second. | A request that brings no chunk makes the member probe its relays. | 2.30 s, now 1.48 s |
+| Small | A message that the member sent just before the pause restarted its peers' silence timeout. | An overdue state message goes to all locators of a peer without media, with a small roster too. | 2.45 s, now 1.38 s |
+
+The tester had read that the request and the chunks should use every relay. That was not needed.
+Sending the small roster's message to all locators of *every* peer also worked, but shifted the timing of calls with media, which do not need it.
+
+**Tests.** `LargeRosterBypassesARelayThatPausesAfterItsRequest` and `SmallRosterBypassesARelayThatPausesJustAfterTheMemberWasHeard` fail without the fixes. The tester's script no longer exists, and the case was not run on real processes.
+
+**Cost.** One probe per relay for each unanswered request, and two more small messages with each overdue push to such a peer.

@@ -71,7 +71,7 @@ class ControlPlane {
   const Router& router_;
   membership::DirectoryClient& directory_;
   ClientStatistics& statistics_;
-  RosterGossip roster_gossip_{peers_, router_, directory_};
+  RosterGossip roster_gossip_{peers_, attachments_, router_, directory_};
   std::optional<uint32_t> published_primary_;
   RemovedMembers removed_members_;
   PeerDataExchange peer_data_{peers_, router_};

@@ -9,15 +9,21 @@ namespace {
 constexpr size_t kMaxPushedRosterSize = 4000;
 constexpr uint32_t kMaxAttemptCount = 3;
 
+// Such a peer sends no media that would reveal the failure of its relay.
+bool is_idle(TimePoint now, const Peer& peer) {
+  return peer.channel.has_peer_state() && now > peer.last_receive_time + kTiming.answer_margin;
+}
+
 }  // namespace
 
 void RosterGossip::share_roster(TimePoint now, const Peer& peer,
                                 ControlChannel::Transmission& transmission) {
   const bool is_large = directory_.get_signed_roster().size() > kMaxPushedRosterSize;
+  // A large roster's copy per locator would overload slow links.
+  const bool are_chunks_for_all_locators = transmission.is_for_all_locators && !is_large;
+  // A message through a standby makes the peer check its primary relay.
+  transmission.is_for_all_locators |= transmission.needs_roster && (is_large || is_idle(now, peer));
   if (transmission.is_roster_unconfirmed && is_large) {
-    // A copy per locator would overload slow links. An offer through a standby makes the peer check
-    // its primary relay instead.
-    transmission.is_for_all_locators |= transmission.needs_roster;
     // An early offer only asks whether the peer accepts offers.
     transmission.message.set_offers_roster(transmission.needs_roster ||
                                            !transmission.can_peer_request_roster);
@@ -25,8 +31,7 @@ void RosterGossip::share_roster(TimePoint now, const Peer& peer,
   }
   if (!transmission.needs_roster) return;
   for (const proto::RosterChunk& chunk : split_roster(directory_.get_signed_roster())) {
-    send_chunk(now, peer, directory_.get_roster().version, chunk,
-               transmission.is_for_all_locators && !is_large);
+    send_chunk(now, peer, directory_.get_roster().version, chunk, are_chunks_for_all_locators);
   }
 }
 
@@ -128,6 +133,8 @@ void RosterGossip::request_roster(TimePoint now) {
   });
   request_time_ = kNever;
   if (offers_.empty()) return;
+  // The primary relay may have failed since the offer. Without media, only a probe shows that.
+  if (offers_.front().attempt_count > 0) attachments_.probe_all_relays(now);
   // A sender is kept only while it delivers.
   std::ranges::stable_sort(offers_, {}, &Offer::attempt_count);
   ++offers_.front().attempt_count;

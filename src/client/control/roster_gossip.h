@@ -14,8 +14,9 @@ namespace listcast::client {
 // at a time.
 class RosterGossip {
  public:
-  RosterGossip(const PeerTable& peers, const Router& router, membership::DirectoryClient& directory)
-      : peers_(peers), router_(router), directory_(directory) {}
+  RosterGossip(const PeerTable& peers, AttachmentSet& attachments, const Router& router,
+               membership::DirectoryClient& directory)
+      : peers_(peers), attachments_(attachments), router_(router), directory_(directory) {}
 
   // Pushes the roster to `peer`, or adds an offer to `transmission`, if the peer may lack it.
   void share_roster(TimePoint now, const Peer& peer, ControlChannel::Transmission& transmission);
@@ -49,6 +50,7 @@ class RosterGossip {
   void request_roster(TimePoint now);
 
   const PeerTable& peers_;
+  AttachmentSet& attachments_;
   const Router& router_;
   membership::DirectoryClient& directory_;
   RosterAssembler assembler_;

@@ -319,8 +319,11 @@ TEST_P(LargeRosterTest, KnownIssueLargestRosterSpreadsSlowlyFromOneSlowUplink) {
 class MutedCallTest : public CallFixture {
  protected:
   // Returns the longest time from a saved leave until a member without the directory applies it,
-  // over the phases at which that member's relay stops answering.
-  Duration measure_max_leave_delay(size_t filter_size) {
+  // over the phases at which that member's relay stops answering. They begin
+  // `min_pause_delay` after the leave request. With `changes_state`, the member sends a new state
+  // just before.
+  Duration measure_max_leave_delay(size_t filter_size, Duration min_pause_delay = 0s,
+                                   bool changes_state = false) {
     site_delay_ = 165ms;
     Participant& observer = add_participant(0);
     for (int index = 0; index < 4; ++index) add_participant(2);
@@ -344,7 +347,13 @@ class MutedCallTest : public CallFixture {
       const auto set_stopped = [&relay](bool is_stopped) {
         relay.client_port->is_stopped = relay.peer_port->is_stopped = is_stopped;
       };
-      leaver.timers.emplace(now() + phase % 10 * 100ms, [=] { set_stopped(true); });
+      const TimePoint pause_time = now() + min_pause_delay + phase % 10 * 100ms;
+      leaver.timers.emplace(pause_time, [=] { set_stopped(true); });
+      if (changes_state) {
+        observer.timers.emplace(pause_time - 20ms, [this, &observer, phase] {
+          observer.core.set_track_muted(now(), kAudio, phase % 2 == 1);
+        });
+      }
       const size_t result_count = leaver.results.size();
       leaver.core.leave(now());
       while (leaver.results.size() == result_count) run_for(10ms);
@@ -372,6 +381,16 @@ TEST_P(MutedCallTest, SmallRosterBypassesAPausedRelay) {
 
 TEST_P(MutedCallTest, LargeRosterBypassesAPausedRelay) {
   const Duration delay = measure_max_leave_delay(9);
+  EXPECT_LE(delay, 2s);
+}
+
+TEST_P(MutedCallTest, SmallRosterBypassesARelayThatPausesJustAfterTheMemberWasHeard) {
+  const Duration delay = measure_max_leave_delay(0, 100ms, /*changes_state=*/true);
+  EXPECT_LE(delay, 2s);
+}
+
+TEST_P(MutedCallTest, LargeRosterBypassesARelayThatPausesAfterItsRequest) {
+  const Duration delay = measure_max_leave_delay(9, 800ms);
   EXPECT_LE(delay, 2s);
 }
 
