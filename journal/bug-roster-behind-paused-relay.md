@@ -23,11 +23,12 @@ With that fix, an independent tester's 8 of 60 leaves still took 2.3 s with a la
 | Roster | Cause | Fix | Slowest leave in the sweep |
 |---|---|---|---|
 | Large | The relay paused between the request and the chunks. The offer had just made the member probe it, and it probes an idle primary only once per second. | A request that brings no chunk makes the member probe its relays. | 2.30 s, now 1.48 s |
-| Small | A message that the member sent just before the pause restarted its peers' silence timeout. | An overdue state message goes to all locators of a peer without media, with a small roster too. | 2.45 s, now 1.38 s |
+| Small | A message that the member sent just before the pause restarted its peers' silence timeout. | An overdue state message goes to all locators with a small roster too, if the call has no media. | 2.45 s, now 1.38 s |
 
 The tester had read that the request and the chunks should use every relay. That was not needed.
 Sending the small roster's message to all locators of *every* peer also worked, but shifted the timing of calls with media, which do not need it.
+So did sending it to each peer that had been silent for 50 ms. Seed 1240346 then had a `congestion` verdict on a downlink without drops, which is not traced.
 
 **Tests.** `LargeRosterBypassesARelayThatPausesAfterItsRequest` and `SmallRosterBypassesARelayThatPausesJustAfterTheMemberWasHeard` fail without the fixes. The tester's script no longer exists, and the case was not run on real processes.
 
-**Cost.** One probe per relay for each unanswered request, and two more small messages with each overdue push to such a peer.
+**Cost.** One probe per relay for each unanswered request, and two more small messages with each overdue push in such a call.

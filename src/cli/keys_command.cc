@@ -60,6 +60,7 @@ class RotateCommand final : public Command {
     const std::string previous_fingerprint = cluster::compute_fingerprint(config);
     if (is_leaked_ && keys.token.size() < 2)
       throw CommandError(ExitCode::kInvalidInput, "--leaked needs a rotation of the token key");
+    const size_t previous_key_count = keys.directory.size();
     SystemRandom random;
     if (stage_ == "add") cluster::add_new_keys(config, keys, list_names_, random);
     if (stage_ == "promote") cluster::promote_new_keys(config, keys);
@@ -67,11 +68,14 @@ class RotateCommand final : public Command {
     if (is_leaked_) keys.token.front().replaces_leaked_key = true;
 
     // The keys file records the stage and is written last, so an interrupted stage can be repeated.
-    std::vector<std::string> files;
-    if (cluster::compute_fingerprint(config) != previous_fingerprint) {
+    const bool is_changed = cluster::compute_fingerprint(config) != previous_fingerprint;
+    if (is_changed) {
       ++config.revision;
-      cluster::save_cluster_config(files.emplace_back(options_.get_cluster_file()), config);
+      cluster::save_cluster_config(options_.get_cluster_file(), config);
     }
+    std::vector<std::string> files;
+    // Each stage of a directory key changes the cluster file, maybe in the interrupted attempt.
+    if (is_changed || previous_key_count > 1) files.push_back(options_.get_cluster_file());
     cluster::save_cluster_keys(files.emplace_back(options_.get_keys_file()), keys);
     options_.print_result({{"stage", stage_}, {"changed_files", files}},
                           fmt::format("Distribute {}, then run `listcast reload`.\n{}\n",

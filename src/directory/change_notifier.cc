@@ -82,10 +82,10 @@ void ChangeNotifier::handle_new_commit(Shard& shard, const std::string& call_nam
   const auto call = calls_.find(call_name);
   if (call == calls_.end()) return;
   const DeliveryCheck check{&shard, call_name, call->second.latest_version};
-  for (const proto::MemberSecret* member :
-       list_uninformed_members(check, call->second, *shard.find_register(call_name))) {
+  const Register& entry = *shard.find_register(call_name);
+  for (const proto::MemberSecret* member : list_uninformed_members(check, call->second, entry)) {
     if (std::ranges::count(served_incarnations, member->incarnation()) == 0) {
-      notify_unless_watching(call_name, *member);
+      notify_unless_watching(call_name, entry, *member);
     }
   }
 }
@@ -162,7 +162,8 @@ void ChangeNotifier::run_check(DeliveryCheck check) {
   }
   if (check.attempt > 0) {
     store_.set_delivery_overdue(shard, call_name, true);
-    for (const proto::MemberSecret* member : members) notify_unless_watching(call_name, *member);
+    for (const proto::MemberSecret* member : members)
+      notify_unless_watching(call_name, *entry, *member);
     // A member that reconnects then need not wait for this round.
     if (entry->get_committed_version() < check.version && !proposer_.has_operations(call_name)) {
       proposer_.submit_operation(shard, call_name, {.kind = Operation::Kind::kRewrite}, nullptr);
@@ -197,11 +198,11 @@ std::vector<const proto::MemberSecret*> ChangeNotifier::list_uninformed_members(
   return members;
 }
 
-void ChangeNotifier::notify_unless_watching(const std::string& call_name,
+void ChangeNotifier::notify_unless_watching(const std::string& call_name, const Register& entry,
                                             const proto::MemberSecret& member) {
   if (std::ranges::count(watches_.get_watchers(call_name), member.incarnation(),
                          &ClientSession::incarnation) == 0) {
-    request_reconnection(sink_, member);
+    request_reconnection(sink_, entry, member);
   }
 }
 

@@ -47,7 +47,8 @@ class ChangeNotifier {
   std::vector<const proto::MemberSecret*> list_uninformed_members(const DeliveryCheck& check,
                                                                   const UndeliveredCall& call,
                                                                   const Register& entry) const;
-  void notify_unless_watching(const std::string& call_name, const proto::MemberSecret& member);
+  void notify_unless_watching(const std::string& call_name, const Register& entry,
+                              const proto::MemberSecret& member);
 
   NodeContext& context_;
   RegisterStore& store_;

@@ -117,8 +117,10 @@ void ClientService::handle_datagram(const SocketAddress& source, MutableBytes da
   const uint64_t refused_count = get_statistics().refused_handshake_count;
   const uint64_t limited_count = get_statistics().rate_limited_handshake_count;
   endpoint_.handle_datagram(context_.now, source, datagram);
-  if (get_statistics().rate_limited_handshake_count > limited_count)
+  if (get_statistics().rate_limited_handshake_count > limited_count) {
+    ++context_.counters.shed_datagram_count;
     context_.client_loss_time = context_.now;
+  }
   if (get_statistics().refused_handshake_count > refused_count &&
       unknown_key_limiter_.try_consume(context_.now)) {
     sink_.send_datagram(source, membership::kUnknownKeyDatagram);

@@ -60,10 +60,15 @@ membership::proto::Response describe_commit(const Commit& commit, uint64_t incar
   return response;
 }
 
-void request_reconnection(DatagramSink& sink, const proto::MemberSecret& member) {
-  if (const std::optional<SocketAddress> address = membership::decode_address(member.address())) {
-    sink.send_datagram(*address, membership::make_reconnect_datagram(member.incarnation()));
-  }
+void request_reconnection(DatagramSink& sink, const Register& entry,
+                          const proto::MemberSecret& member) {
+  const auto send_to = [&](const std::string& bytes) {
+    if (const std::optional<SocketAddress> address = membership::decode_address(bytes))
+      sink.send_datagram(*address, membership::make_reconnect_datagram(member.incarnation()));
+  };
+  send_to(member.address());
+  const auto watcher = entry.watcher_addresses.find(member.incarnation());
+  if (watcher != entry.watcher_addresses.end()) send_to(watcher->second);
 }
 
 void send_response(TimePoint now, ClientSession& client,

@@ -57,8 +57,9 @@ struct ClientSession {
 membership::proto::Response describe_commit(const Commit& commit, uint64_t incarnation,
                                             uint64_t known_version);
 
-// Asks `member`, at its stored address and outside any session, to poll this replica.
-void request_reconnection(DatagramSink& sink, const proto::MemberSecret& member);
+// Asks `member`, at its stored addresses and outside any session, to poll this replica.
+void request_reconnection(DatagramSink& sink, const Register& entry,
+                          const proto::MemberSecret& member);
 
 // Paces a large response, and drops it while earlier ones are waiting. The client asks again.
 void send_response(TimePoint now, ClientSession& client,

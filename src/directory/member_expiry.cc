@@ -108,7 +108,7 @@ void MemberExpiry::handle_presence_query(Shard& shard, size_t sender_slot,
   for (const proto::MemberSecret& member : entry->value->members()) {
     if (std::ranges::count(query.probed_members(), member.member_id()) > 0 &&
         presence_.record_probe(call_name, member.member_id())) {
-      request_reconnection(sink_, member);
+      request_reconnection(sink_, *entry, member);
     }
   }
   proto::PresenceReport answer = query;
@@ -148,7 +148,8 @@ bool MemberExpiry::prepare_join(Shard& shard, const std::string& call_name, Oper
     presence_.keep_detached_members(call_name, probe_time, join.silent_members);
     return true;
   }
-  for (const proto::MemberSecret& member : value.members()) request_reconnection(sink_, member);
+  for (const proto::MemberSecret& member : value.members())
+    request_reconnection(sink_, *entry, member);
   return false;
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "directory/call_record.h"
 #include "directory/handover.h"
 
 namespace listcast::directory {
@@ -30,6 +31,12 @@ void replace_value(NodeContext& context, Register& entry, ValuePointer value) {
   if (entry.value && value) context.former_members.add_departed_members(*entry.value, *value);
   entry.value = std::move(value);
   if (entry.has_members()) ++context.live_call_count;
+  if (!entry.value) return;
+  std::erase_if(entry.watcher_addresses, [&](const auto& watcher) {
+    const proto::Departure* departure = find_departure(*entry.value, watcher.first);
+    return departure != nullptr ? !departure->has_removed_member()
+                                : find_member(*entry.value, watcher.first) == nullptr;
+  });
 }
 
 }  // namespace
@@ -152,6 +159,8 @@ bool RegisterStore::load_registers(const StoredState& state) {
     entry.promised = entry.accepted = Ballot::decode(stored.accepted());
     entry.vote_counter = entry.accepted.counter;
     entry.is_delivery_overdue = stored.is_delivery_overdue();
+    entry.watcher_addresses.insert(stored.watcher_addresses().begin(),
+                                   stored.watcher_addresses().end());
     entry.uncommitted_version = stored.uncommitted_version();
     if (entry.uncommitted_version != 0) entry.abandoned_ballot = entry.accepted;
     if (shard.is_local()) {
@@ -222,6 +231,19 @@ void RegisterStore::set_delivery_overdue(Shard& shard, const std::string& call_n
   Register& entry = get_or_create_register(shard, call_name);
   if (std::exchange(entry.is_delivery_overdue, is_overdue) != is_overdue)
     mark_dirty(shard, call_name);
+}
+
+void RegisterStore::set_watcher_address(Shard& shard, const std::string& call_name,
+                                        uint64_t incarnation, const std::string& address) {
+  Register* entry = shard.find_register(call_name);
+  const proto::MemberSecret* member =
+      entry != nullptr && entry->value ? find_member(*entry->value, incarnation) : nullptr;
+  if (member == nullptr) return;
+  const bool is_changed =
+      member->address() == address
+          ? entry->watcher_addresses.erase(incarnation) > 0
+          : std::exchange(entry->watcher_addresses[incarnation], address) != address;
+  if (is_changed) mark_dirty(shard, call_name);
 }
 
 void RegisterStore::abandon_ballot(Shard& shard, const std::string& call_name, Ballot ballot,
@@ -395,6 +417,8 @@ void RegisterStore::start_batch() {
     entry->accepted.encode(*stored.mutable_accepted());
     stored.set_value(entry->value->SerializeAsString());
     stored.set_is_delivery_overdue(entry->is_delivery_overdue);
+    stored.mutable_watcher_addresses()->insert(entry->watcher_addresses.begin(),
+                                               entry->watcher_addresses.end());
     if (entry->accepted == entry->abandoned_ballot)
       stored.set_uncommitted_version(entry->uncommitted_version);
     write.value = stored.SerializeAsString();

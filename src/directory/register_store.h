@@ -40,6 +40,9 @@ class RegisterStore {
   // Stores `value` unless the register has a later one or `ballot` is void.
   void adopt_value(Shard& shard, const std::string& call_name, Ballot ballot, ValuePointer value);
   void set_delivery_overdue(Shard& shard, const std::string& call_name, bool is_overdue);
+  // Updates Register::watcher_addresses if `incarnation` is a member.
+  void set_watcher_address(Shard& shard, const std::string& call_name, uint64_t incarnation,
+                           const std::string& address);
   // This node's accept of `ballot` has ended without a commit. See Register::abandoned_ballot.
   void abandon_ballot(Shard& shard, const std::string& call_name, Ballot ballot,
                       uint64_t uncommitted_version);

@@ -132,7 +132,7 @@ struct ReplicaCounters {
   uint64_t acknowledged_change_count = 0;
   uint64_t refused_request_count = 0;
   uint64_t overloaded_request_count = 0;
-  // Client datagrams that had waited too long in the socket.
+  // Client datagrams that had waited too long in the socket, and handshakes above a limit.
   uint64_t shed_datagram_count = 0;
   uint64_t malformed_message_count = 0;
   uint64_t unsupported_version_count = 0;  // Datagrams

@@ -80,6 +80,9 @@ struct Register {
   bool is_delivery_overdue = false;
   // In memory only: every member has confirmed this version.
   uint64_t delivered_version = 0;
+  // Durable, by incarnation: the address from which a member watches this replica, unless `value`
+  // has it. It differs behind a symmetric NAT, and between replicas of two IP versions.
+  std::map<uint64_t, std::string> watcher_addresses;
 
   bool has_members() const { return value != nullptr && value->members_size() > 0; }
   uint64_t get_committed_version() const { return commit ? commit->value->version() : 0; }

@@ -5,6 +5,7 @@
 #include "directory/call_record.h"
 #include "directory/fair_share.h"
 #include "membership/protocol.h"
+#include "membership/roster_codec.h"
 
 namespace listcast::directory {
 namespace {
@@ -47,9 +48,10 @@ bool is_behind(const ClientSession& client, uint64_t version) {
 
 }  // namespace
 
-WatchService::WatchService(NodeContext& context, PeerNetwork& network, Proposer& proposer,
-                           Presence& presence, MemberExpiry& expiry)
+WatchService::WatchService(NodeContext& context, RegisterStore& store, PeerNetwork& network,
+                           Proposer& proposer, Presence& presence, MemberExpiry& expiry)
     : context_(context),
+      store_(store),
       network_(network),
       proposer_(proposer),
       presence_(presence),
@@ -66,6 +68,7 @@ void WatchService::handle_poll(ClientSession& client, const membership::proto::R
   }
   client.poll_time = now;
   if (!client.is_watching && !add_watcher(call, client, entry)) return;
+  store_address(client);
 
   const Commit* commit = entry != nullptr ? entry->commit.get() : nullptr;
   if (commit != nullptr && client.roster_version == 0) observe_join(client, *commit->value);
@@ -137,6 +140,7 @@ void WatchService::handle_new_commit(Shard& shard, const std::string& call_name,
   const auto call = calls_.find(call_name);
   if (call == calls_.end()) return;
   for (ClientSession* client : call->second.watchers) {
+    store_address(*client);
     if (client->roster_version == 0) {
       observe_join(*client, *commit.value);
       presence_.add_members(call_name, *commit.value);
@@ -208,6 +212,11 @@ TimePoint WatchService::get_next_deadline() const {
       std::min(push_timers_[0].get_next_deadline(), push_timers_[1].get_next_deadline());
   return std::min(std::max(push_time, push_limiter_.get_available_time(1)),
                   repair_timers_.get_next_deadline());
+}
+
+void WatchService::store_address(const ClientSession& client) {
+  store_.set_watcher_address(*client.shard, client.call_name, client.incarnation,
+                             membership::encode_address(client.link->get_peer_address()));
 }
 
 void WatchService::send_watch_response(ClientSession& client,

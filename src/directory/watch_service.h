@@ -13,8 +13,8 @@ namespace listcast::directory {
 // and the other replicas only if it does not report success in time.
 class WatchService {
  public:
-  WatchService(NodeContext& context, PeerNetwork& network, Proposer& proposer, Presence& presence,
-               MemberExpiry& expiry);
+  WatchService(NodeContext& context, RegisterStore& store, PeerNetwork& network, Proposer& proposer,
+               Presence& presence, MemberExpiry& expiry);
 
   // Handles a POLL or an ACKNOWLEDGE of an authorized client.
   void handle_poll(ClientSession& client, const membership::proto::Request& request);
@@ -46,6 +46,7 @@ class WatchService {
 
   // Returns false if the identity has too many watchers.
   bool add_watcher(Call& call, ClientSession& client, const Register* entry);
+  void store_address(const ClientSession& client);
   void send_watch_response(ClientSession& client, membership::proto::Response response);
   void push_commit(ClientSession& client, const Commit& commit, bool is_poll_answer);
   void schedule_push(ClientSession& client, TimePoint time);
@@ -55,6 +56,7 @@ class WatchService {
   void repair_commit(const std::string& call_name);
 
   NodeContext& context_;
+  RegisterStore& store_;
   PeerNetwork& network_;
   Proposer& proposer_;
   Presence& presence_;

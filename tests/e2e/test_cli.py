@@ -151,6 +151,16 @@ def test_rotation_of_one_key_leaves_the_others(make_cluster):
     assert changed_names == {"admin", "ticket"}
 
 
+def test_repetition_of_an_interrupted_stage_names_the_cluster_file(make_cluster: Any) -> None:
+    cluster = make_cluster()
+    cluster.run_command("keys", "rotate", "add")
+    previous_keys = cluster.keys_file.read_text()
+    cluster.run_command("keys", "rotate", "promote")
+    cluster.keys_file.write_text(previous_keys)
+    result = cluster.run_json("keys", "rotate", "promote")
+    assert result["changed_files"] == [str(cluster.cluster_file), str(cluster.keys_file)]
+
+
 def test_token_verifies_with_a_stock_library(cluster):
     token = cluster.create_token("démo", "ann", "--no-publish", "--lifetime=60")
     claims = jwt.decode(token, cluster.read_keys()["token"][0]["secret"], ["HS256"])

@@ -9,11 +9,6 @@ namespace {
 constexpr size_t kMaxPushedRosterSize = 4000;
 constexpr uint32_t kMaxAttemptCount = 3;
 
-// Such a peer sends no media that would reveal the failure of its relay.
-bool is_idle(TimePoint now, const Peer& peer) {
-  return peer.channel.has_peer_state() && now > peer.last_receive_time + kTiming.answer_margin;
-}
-
 }  // namespace
 
 void RosterGossip::share_roster(TimePoint now, const Peer& peer,
@@ -21,8 +16,11 @@ void RosterGossip::share_roster(TimePoint now, const Peer& peer,
   const bool is_large = directory_.get_signed_roster().size() > kMaxPushedRosterSize;
   // A large roster's copy per locator would overload slow links.
   const bool are_chunks_for_all_locators = transmission.is_for_all_locators && !is_large;
-  // A message through a standby makes the peer check its primary relay.
-  transmission.is_for_all_locators |= transmission.needs_roster && (is_large || is_idle(now, peer));
+  // In a call without media, only a message through a standby makes the peer check its primary.
+  const link::Session* session = attachments_.get_primary_session();
+  const bool is_idle =
+      peer.channel.has_peer_state() && session != nullptr && !session->carries_media(now);
+  transmission.is_for_all_locators |= transmission.needs_roster && (is_large || is_idle);
   if (transmission.is_roster_unconfirmed && is_large) {
     // An early offer only asks whether the peer accepts offers.
     transmission.message.set_offers_roster(transmission.needs_roster ||

@@ -448,6 +448,46 @@ TEST_F(FaultTest, RestartedReplicasReachAMemberWhoseAddressChangedDuringItsJoin)
   EXPECT_TRUE(wait_until([&] { return alice.list_identities().size() == 2; }, 2s));
 }
 
+// The address that the proposer of the join has saved admits only that proposer.
+TEST_F(FaultTest, RestartedReplicaReachesAMemberBehindASymmetricNat) {
+  start_cluster();
+  const uint32_t nat_host = 0x0a000001;
+  should_drop = [&](Datagram datagram) {
+    const bool is_outbound = datagram.source.get_ipv4() == nat_host;
+    if (!is_outbound && datagram.destination.get_ipv4() != nat_host) return false;
+    const uint16_t public_port =
+        1000 + (is_outbound ? datagram.destination : datagram.source).get_ipv4() % 1000;
+    if (is_outbound) {
+      datagram.source.port = public_port;
+    } else if (std::exchange(datagram.destination.port, 1) != public_port) {
+      return true;
+    }
+    network.deliver_after(network.delay, std::move(datagram));
+    return true;
+  };
+  TestClient& alice = join("alice");
+  ASSERT_EQ(alice.port->address.get_ipv4(), nat_host);
+  join("bob");
+  run_for(1s);
+  kill_node(get_node(0));
+  kill_node(get_node(1));
+  start_node(get_node(1));
+  run_for(2s);
+  const auto kick = [&](const std::string& identity) {
+    return run_admin_request(get_node(2), {AdminRequest::Action::kKick, "call", identity}).status;
+  };
+  ASSERT_EQ(kick("bob"), AdminResult::Status::kSaved);
+  EXPECT_TRUE(wait_until([&] { return alice.list_identities().size() == 1; }, 2s));
+
+  run_for(1s);
+  kill_node(get_node(1));
+  kill_node(get_node(2));
+  for (const size_t rank : {1, 2}) start_node(get_node(rank));
+  run_for(2s);
+  ASSERT_EQ(kick("alice"), AdminResult::Status::kSaved);
+  EXPECT_TRUE(wait_until([&] { return alice.removal.has_value(); }, 2s));
+}
+
 TEST_F(FaultTest, MembersLearnOfAnEndThatWasAcceptedJustBeforeAllReplicasRestarted) {
   start_cluster();
   TestClient& alice = join("alice");
@@ -703,6 +743,26 @@ TEST_F(FaultTest, BackloggedReplicaDropsHandshakesAndServesItsClients) {
   EXPECT_EQ(get_status(get_node(0)).client_session_count, 1);
   leave(alice);
   EXPECT_EQ(get_status(get_node(0)).counters.acknowledged_change_count, 2);
+}
+
+TEST_F(FaultTest, HandshakesAboveTheLimitAreCounted) {
+  start_cluster();
+  std::optional<Datagram> handshake;
+  should_drop = [&](const Datagram& datagram) {
+    if (datagram.destination == nodes[get_node(0)].client_port->address) handshake = datagram;
+    return false;
+  };
+  start_join(make_token("alice"));
+  ASSERT_TRUE(wait_until([&] { return handshake.has_value(); }, 1s));
+  Datagram datagram = handshake.value_or(Datagram{});
+  for (int count = 0; count < 100; ++count) {
+    ++datagram.source.port;
+    network.deliver_after(0s, datagram);
+  }
+  run_for(1ms);
+  const ReplicaStatus status = get_status(get_node(0));
+  // One handshake is answered at only a few addresses.
+  EXPECT_GT(status.counters.shed_datagram_count, 80);
 }
 
 TEST_F(FaultTest, JoinOfAnOverloadedHostOpensNoFurtherSessionAndIsSaved) {
