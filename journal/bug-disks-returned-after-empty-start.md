@@ -27,4 +27,5 @@ A directory that starts wholly empty has a new id, so its former disks cannot be
 Erasing would lose those calls' kicks, while a returned call without members expires.
 
 **Open, also in 0.4.0.** A read or change in the empty shard, such as a locator update, commits a value that outranks the disks (`KnownIssueCallThatIsUsedBeforeItsDisksReturnIsLost`).
+By the code, so does a purge, whose floor voids the disks' values. Not tried: merging a returned disk's revocations into the later value.
 On real processes, 8 calls that had just begun lost their replicas for 40 s. In three runs 1, 1 and 2 of them were lost, and with 0.4.0 one in each of two runs.
