@@ -34,3 +34,6 @@ The ballot is drawn again, and seeds 1 to 6 pass. That gap is not traced, and ot
 |---|---|
 | Raise the ballot counter to the Unix time in each recovery from all peers | Every power loss would give versions 16 digits. They would exceed the jump that a poll may cause, so a rebuilt directory could no longer remove members. |
 | Discard a value that is above the restore's counter and dated before it | A clock step before a power loss would discard saved changes. |
+
+**Open (T41-3), also before the fix.** Another tester confirmed the cost above, with clocks that were 1 h ahead at the first start only: 20 of 20 joins and kicks were lost.
+Until that hour has passed, an epoch only counts reboots (`KnownIssueAbandonedBackupIsMergedAfterTheClocksWereAhead`). No fix was tried.

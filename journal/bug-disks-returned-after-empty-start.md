@@ -29,3 +29,9 @@ Erasing would lose those calls' kicks, while a returned call without members exp
 **Open, also in 0.4.0.** A read or change in the empty shard, such as a locator update, commits a value that outranks the disks (`KnownIssueCallThatIsUsedBeforeItsDisksReturnIsLost`).
 By the code, so does a purge, whose floor voids the disks' values. Not tried: merging a returned disk's revocations into the later value.
 On real processes, 8 calls that had just begun lost their replicas for 40 s. In three runs 1, 1 and 2 of them were lost, and with 0.4.0 one in each of two runs.
+
+## T41-1, caused by that fix
+
+Another tester restored all nodes from before a change of the placement. 10 of 30 calls that the backups lacked went on unlisted, because a step also leaves a shard unsettled, and one without calls was taken for an empty start.
+A shard in a step no longer counts. `RestoreFromBeforeAStepRemovesTheMembersOfALostCall` fails without that.
+The tester's script gives 0 of 30 for both kinds of step, in one run each.

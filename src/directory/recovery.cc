@@ -253,7 +253,9 @@ void Recovery::record_possible_restore(const ShardCopy& copy) {
       store_.get_identity().is_incomplete() ? 0 : context_.get_wall_time().time_since_epoch() / 1ms;
   store_.observe_restore(
       shard, has_old_replica || shard.registers.empty() ? 0 : store_.get_counter(), time_ms);
-  if (!copy.is_settled && shard.registers.empty()) store_.observe_empty_start(shard, time_ms);
+  // A step also leaves the disks that have held the shard unsettled.
+  if (!copy.is_settled && copy.previous_size == 0 && shard.registers.empty())
+    store_.observe_empty_start(shard, time_ms);
 }
 
 }  // namespace listcast::directory

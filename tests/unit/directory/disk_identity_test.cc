@@ -272,11 +272,28 @@ TEST_F(EmptyStartTest, MemberIsRemovedIfNoDiskReturns) {
   EXPECT_TRUE(clients[0].removal);
 }
 
+// The step leaves the restored disks' shard unsettled, as an empty disk's is.
+TEST_F(EmptyStartTest, RestoreFromBeforeAStepRemovesTheMembersOfALostCall) {
+  start_cluster(5, 3, 1);
+  const std::vector<StoredState> backups = copy_disks();
+  set_replica_count(5);
+  for (size_t node = 0; node < nodes.size(); ++node) restart_node(node);
+  wait_until_all_available();
+  TestClient& alice = join("alice");
+  restore_disks(backups);
+  run_for(20s);
+  EXPECT_TRUE(alice.removal);
+}
+
 class AbandonedBackupTest : public DiskIdentityTest {
  protected:
-  // Returns a backup of node 0 with high ballots, and restores all nodes from earlier backups.
   StoredState abandon_backup() {
     start_cluster();
+    return abandon_history();
+  }
+
+  // Returns a backup of node 0 with high ballots, and restores all nodes from earlier backups.
+  StoredState abandon_history() {
     const std::vector<StoredState> backups = copy_disks();
     for (int count = 0; count < 3; ++count) restore_disks(copy_disks());
     save_join("old");
@@ -332,6 +349,21 @@ TEST_F(AbandonedBackupTest, BackupThatHasSeenMoreRebootsRollsBackNoPeer) {
   restore_disk(0, abandon_backup());
   check_saved_call_is_unchanged();
   EXPECT_EQ(sum_counter(&ReplicaCounters::rollback_count), 0);
+}
+
+// The clocks are behind every epoch, so an epoch only counts the reboots that the disks know.
+TEST_F(AbandonedBackupTest, KnownIssueAbandonedBackupIsMergedAfterTheClocksWereAhead) {
+  start_cluster();
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    cut_power(node);
+    start_node(node);
+    nodes[node].replica->set_wall_time(network.now, get_wall_time() + 1h);
+  }
+  wait_until_all_available();
+  restore_disk(0, abandon_history());
+  run_for(5s);
+  const std::vector<std::string> identities = read_identities(0);
+  testing::expect_known_issue([&] { EXPECT_THAT(identities, ElementsAre("new")); });
 }
 
 // No majority is recovered, so the highest ballots win, which are those of the backup.

@@ -10,6 +10,7 @@
 #include <future>
 
 #include "directory/disk_storage.h"
+#include "tests/support/known_issue.h"
 
 namespace listcast::directory {
 namespace {
@@ -145,6 +146,20 @@ TEST_F(RecordDatabaseTest, FileThatIsRestoredBesideALaterLogKeepsAllItsRecords) 
     EXPECT_TRUE(state.entries == expected) << state.entries.size() << " records";
     EXPECT_FALSE(state.is_current);
   }
+}
+
+// The log holds every page of the new database, so its records are complete.
+TEST_F(RecordDatabaseTest, KnownIssueLogOfAnEmptyStartReplacesARestoredFile) {
+  database->write_transaction({{"a", "1"}});
+  database.reset();
+  filesystem::rename(data, root / "backup");
+  reopen();
+  database->write_transaction({{"b", "2"}});
+  filesystem::copy(data / "directory.sqlite-wal", root / "backup");
+  database.reset();
+  copy_path(root / "backup", data);
+  reopen();
+  testing::expect_known_issue([&] { EXPECT_EQ(state.entries, (Entries{{"a", "1"}})); });
 }
 
 TEST_F(RecordDatabaseTest, MarkerIsErasedOnlyOnceItsDataDirectoryIsGone) {
