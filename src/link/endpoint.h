@@ -98,6 +98,8 @@ struct EndpointOptions {
   size_t max_record_size = 2560;
   // Limits the bytes that wait in one session's queue.
   size_t max_queue_size = 512 * 1024;
+  // Replaces it, if it is larger, while a pacer limits the session. A whole frame then has to wait.
+  size_t max_paced_queue_size = 0;
   // Limits on the responder. A handshake costs it about 0.1 ms of CPU.
   size_t max_session_count = 100'000;
   double max_handshakes_per_second = 2000;

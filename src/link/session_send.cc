@@ -11,7 +11,9 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
                           const SendOptions& options) {
   const size_t size = header.size() + payload.get_bytes().size();
   // The last eighth of the queue is reserved for priority records.
-  const size_t max_queue_size = endpoint_->options_.max_queue_size;
+  size_t max_queue_size = endpoint_->options_.max_queue_size;
+  if (pacer_ && pacer_->is_limiting())
+    max_queue_size = std::max(max_queue_size, endpoint_->options_.max_paced_queue_size);
   const size_t queue_limit = options.is_priority ? max_queue_size : max_queue_size / 8 * 7;
   // A latest value replaces its predecessor, so its type bounds its memory.
   const bool is_latest_value = options.reliability == Reliability::kLatestValue;

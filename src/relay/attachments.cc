@@ -37,8 +37,10 @@ Attachments::Attachments(RelayId self, const RelayConfig& config,
       read_wall_clock_(std::move(read_wall_clock)),
       media_handler_(media_handler),
       telemetry_(telemetry),
-      endpoint_({.max_queue_size = 1024 * 1024, .responder_id = to_integer(self)}, *this, sink,
-                random) {
+      endpoint_({.max_queue_size = 1024 * 1024,
+                 .max_paced_queue_size = 4 * 1024 * 1024,
+                 .responder_id = to_integer(self)},
+                *this, sink, random) {
   if (const cluster::RelayNode* node = config.topology->find_relay(self)) {
     listen_address_ = node->client_address.get_listen_address();
   }

@@ -330,6 +330,14 @@ TEST_P(SlideShowTest, SlideShowYieldsToACameraAtTwoFramesPerSecond) {
   expect_slides_to_yield(add_camera_viewer(1e6));
 }
 
+TEST_P(KeyframeTest, KeyframeOfOverOneMegabyteReachesAPacedDownlink) {
+  get_viewer().downlink = {.bits_per_second = 10e6, .queue_limit = 100ms};
+  keyframe_packet_count_ = 1400;
+  send_frame(true, keyframe_packet_count_);
+  run_source(15s);
+  expect_current_picture(get_viewer());
+}
+
 TEST_P(KeyframeTest, KeyframeTakesTwoSecondsOnTheDownlink) {
   get_viewer().downlink = {.bits_per_second = 1e6, .queue_limit = 100ms};
   keyframe_packet_count_ = 200;

@@ -67,6 +67,23 @@ TEST_P(ClientKnownIssueTest, VideoStartsInAMixedCallAfterAStepOfTheUplinksDelay)
   testing::expect_known_issue([&] { EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1); });
 }
 
+TEST_P(ClientKnownIssueTest, FirstSpeechArrivesSoonAfterThreeFailuresOfAnIdleListenersRelays) {
+  Participant& speaker = add_participant(0);
+  Participant& listener = add_participant(1, {.can_share_address = false});
+  join_all();
+  run_for(20s);
+  const auto relays = listener.core.get_statistics().relays;
+  for (const auto& relay : {relays.remote, relays.backup, relays.primary}) {
+    run_for(3s);
+    kill_relay(get_relay(relay));
+  }
+  speaker.start_media({});
+  measure_for(8s);
+  const FlowSummary audio = summarize_flow(speaker, listener, kAudio);
+  ASSERT_GT(audio.delivery_ratio, 0);
+  testing::expect_known_issue([&] { EXPECT_LT(audio.longest_gap, 1s); });
+}
+
 TEST_P(ClientKnownIssueTest, LowRateVideoStartsSoonInAFallback) {
   add_participants(3, 3);
   for (Participant& participant : participants_) participant.keyframe_size_ratio = 1;
