@@ -14,6 +14,31 @@ bool has_one_ip_version(const cluster::ClusterConfig& cluster) {
 
 }  // namespace
 
+bool can_republish_address(const cluster::ClusterConfig& cluster, const PeerTable& peers,
+                           const membership::Member& member) {
+  if (has_one_ip_version(cluster)) return true;
+  const std::optional<SocketAddress>& own_address = member.locators.reflexive_address;
+  const bool changes_version =
+      own_address && std::ranges::none_of(cluster.directories, [&](const auto& node) {
+        return node.client_address.advertised.is_ipv4() == own_address->is_ipv4();
+      });
+  bool needs_own_version = false;
+  for (const Peer& peer : peers.list_peers()) {
+    const link::Session* session = peer.find_direct_session();
+    needs_own_version |= session != nullptr && session->is_responsive();
+    const std::optional<SocketAddress>& address = peer.member.locators.reflexive_address;
+    if (!address || !own_address) continue;
+    if (address->is_ipv4() != own_address->is_ipv4()) {
+      // A joiner knows no alternate address, and has been saved in the directory's IP version.
+      if (!peer.channel.has_peer_state()) return true;
+    } else if (changes_version && peer.channel.has_peer_state()) {
+      // Release 0.4.0 announces no alternate address, and tries only the published one.
+      needs_own_version |= !peer.remote_state.has_alternate_address();
+    }
+  }
+  return !needs_own_version;
+}
+
 void LocatorPublisher::set_saved_locators(const membership::Locators& locators) {
   locators_ = locators;
   locators_.has_home_site = attachments_.get_locators().has_home_site;
@@ -142,21 +167,7 @@ bool LocatorPublisher::republish_address(TimePoint now, const membership::Member
   if (now < republication_time_) return false;
   republication_time_ = kNever;
   unreachable_peers_ = unreachable_peers;
-  // The directory's IP version might replace one in which another peer is reachable.
-  const bool reaches_peer = std::ranges::any_of(peers_.list_peers(), [](const Peer& peer) {
-    const link::Session* session = peer.find_direct_session();
-    return session != nullptr && session->is_responsive();
-  });
-  // A joiner knows no alternate address, and has itself been saved in the directory's IP version.
-  const auto lacks_usable_address = [&](const Peer& peer) {
-    const std::optional<SocketAddress>& address = peer.member.locators.reflexive_address;
-    return !peer.channel.has_peer_state() && address && member.locators.reflexive_address &&
-           address->is_ipv4() != member.locators.reflexive_address->is_ipv4();
-  };
-  if (reaches_peer && !has_one_ip_version(attachments_.get_cluster()) &&
-      std::ranges::none_of(peers_.list_peers(), lacks_usable_address)) {
-    return false;
-  }
+  if (!can_republish_address(attachments_.get_cluster(), peers_, member)) return false;
   request_address_update(now);
   return true;
 }

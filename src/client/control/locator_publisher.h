@@ -6,6 +6,11 @@
 
 namespace listcast::client {
 
+// Whether `member` may replace its address with the one that the directory sees. That one can have
+// another IP version than a peer needs.
+bool can_republish_address(const cluster::ClusterConfig& cluster, const PeerTable& peers,
+                           const membership::Member& member);
+
 // Versions this member's locators, and decides when the directory has to learn them at once. It
 // normally gets them late, so that a site's failure sends it no burst (C4).
 class LocatorPublisher {

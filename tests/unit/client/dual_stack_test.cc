@@ -1,4 +1,5 @@
 // Members with IPv4 and IPv6, in a cluster where only the first site's relays have IPv4.
+#include "client/control/locator_publisher.h"
 #include "membership/protocol.h"
 #include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
@@ -123,6 +124,24 @@ TEST_P(DualStackTest, PairReturnsToItsIpVersionIfTheAlternateAddressIsOutdated) 
     measure_for(5s);
     EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
   }
+}
+
+TEST(AddressRepublicationTest, PeerWithoutAnAlternateAddressKeepsThePairsIpVersion) {
+  const SocketAddress ipv6_address{.ip = {0xfd}, .port = 1};
+  cluster::ClusterConfig cluster;
+  cluster.relays.emplace_back().client_address.advertised = ipv6_address;
+  cluster.directories.emplace_back().client_address.advertised = SocketAddress::from_ipv4(1, 1);
+  membership::Member member;
+  member.locators.reflexive_address = ipv6_address;
+  PeerTable peers;
+  Peer& peer = *peers.add_peer(member);
+  proto::ControlMessage message;
+  message.set_state_version(1);
+  message.set_state("");
+  ASSERT_TRUE(peer.channel.handle_message({}, message));
+  EXPECT_FALSE(can_republish_address(cluster, peers, member));
+  peer.remote_state.mutable_alternate_address();
+  EXPECT_TRUE(can_republish_address(cluster, peers, member));
 }
 
 }  // namespace
