@@ -1,0 +1,17 @@
+# Open: the only relay of a distant site sheds a video for over 1 s
+
+**Found by** `scenario.independent.degraded-relays` at `67c7a71d`, which only shifted its timing: a gap of 1,338 ms. Six other runs at `9affd803` had at most 338 ms there.
+`scenario.relays.full-site` had a gap of 1,007 ms after the same commit, also of a video that an overloaded relay shed. Both passed again after later commits, by timing.
+
+**Cause.** The relay had been capped for 9 s, so its overload was no evacuation. When it fell behind, it shed one video whole, until the call had moved:
+
+| Step | Time |
+|---|---|
+| Waiting in the queue, before the offer | 0.15 s |
+| The offer to the next site, and its acceptance | 0.30 s |
+| The client's probe of that relay | 0.33 s |
+| The new locators reach the sender, and its video returns | 0.57 s |
+
+**Not tried.** Dropping one of the two waits leaves over 1 s. Dropping both would move calls to a relay that has neither room nor answered.
+
+**Test.** `scenario.relays.distant-overload` is expected to fail. It overloads such a relay from the start, and 4 of 6 seeds have a gap of 1.2 to 2.1 s, so it tries up to ten.
