@@ -33,3 +33,7 @@ Keeping a discarded gap for as long as it is missing failed `GapsThatNeverSettle
 
 **Cost.** For 30 s after a late datagram, real loss is counted up to 2.5 s later, and a second burst of equally late datagrams has no row, as in 0.4.0.
 Those that settle before the first one arrives still count as lost. One small allocation per session.
+
+**Open (T42-3),** a regression of this fix that an independent tester found. After datagrams that were 2.4 s late, a `loss` row began 2.1 to 3.1 s after its first drop, and 70% for 2 s was stored as 125 of 125.
+The link meter pairs settled loss with the previous sample's datagrams, and the feedback does not tell it the peer's allowance. It would need a history of samples per link, and concurrent reordering would distort that; it was not built.
+The fix stays, because false blame is worse. `LossThatSettlesAfterALongReorderAllowanceIsDatedAtItsFirstDrop` is expected to fail.
