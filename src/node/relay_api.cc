@@ -10,6 +10,7 @@
 #include "telemetry/published_verdict.h"
 #include "telemetry/snapshot_limit.h"
 #include "telemetry/snapshot_merge.h"
+#include "wire/records.h"
 
 namespace listcast::node {
 namespace {
@@ -35,7 +36,7 @@ class RelayApi {
     json status = {
         {"name", format.get_relay_name(access_.relay)},
         {"site", node != nullptr ? node->site : ""},
-        {"ready", !state.is_draining},
+        {"ready", !state.is_draining && !is_starting(state.threads.has_all_links)},
         {"draining", state.is_draining},
         {"cluster_fingerprint", get_cluster_fingerprint(topology)},
         {"keys_fingerprint", access_.get_keys_fingerprint()},
@@ -127,8 +128,12 @@ class RelayApi {
 
   std::optional<std::string> check_readiness() {
     if (access_.is_draining()) return "the relay is draining";
+    bool has_all_links = true;
     // A stalled thread makes the check time out.
-    access_.visit_threads([](const auto&, const auto&) {});
+    access_.visit_threads([&](const auto&, const RelayThreadStatus& status) {
+      has_all_links &= status.has_all_links;
+    });
+    if (is_starting(has_all_links)) return "the relay is connecting to its neighbors";
     return std::nullopt;
   }
 
@@ -180,6 +185,11 @@ class RelayApi {
     return ages;
   }
 
+  // The drain of another relay must not move calls to one that has no routes yet.
+  bool is_starting(bool has_all_links) const {
+    return !has_all_links && io::read_clock() < monotonic_start_time_ + wire::kRelayStartDuration;
+  }
+
   // Threads only copy; merging and formatting stay on the HTTP thread.
   RelayState collect_state(TimePoint since = kNever) {
     RelayState state{.host = access_.get_host_status(), .is_draining = access_.is_draining()};
@@ -188,6 +198,7 @@ class RelayApi {
         [&](const telemetry::RelayTelemetry& thread, const RelayThreadStatus& status) {
           snapshots.push_back(thread.take_snapshot(io::read_clock(), since));
           state.threads.attachment_count += status.attachment_count;
+          state.threads.has_all_links &= status.has_all_links;
           state.threads.received_datagram_count += status.received_datagram_count;
           state.threads.sent_datagram_count += status.sent_datagram_count;
           state.threads.send_call_count += status.send_call_count;

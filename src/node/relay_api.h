@@ -17,6 +17,7 @@ struct RelayThreadStatus {
   uint64_t sent_datagram_count = 0;
   uint64_t send_call_count = 0;
   uint64_t segmentation_fallback_count = 0;
+  bool has_all_links = true;
 };
 
 // How a relay uses its host.

@@ -67,6 +67,8 @@ std::unique_lock<std::mutex> RelayThread::lock_core() {
 
 RelayThreadStatus RelayThread::get_status() const {
   RelayThreadStatus status{.attachment_count = core_->get_attachment_count()};
+  status.has_all_links =
+      std::ranges::all_of(core_->get_routes().get_links(), &relay::LinkState::is_responsive);
   for (const RelaySocket* socket : {&client_socket_, &peer_socket_}) {
     const io::UdpSocketStatistics& statistics = socket->get_socket().get_statistics();
     status.received_datagram_count += statistics.received_datagram_count;

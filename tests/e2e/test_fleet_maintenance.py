@@ -181,3 +181,12 @@ def test_rolling_restart_of_all_nodes(own_cluster):
         load.check_delivery()
         calls = {call["name"]: call for call in cluster.run_json("call", "list")["calls"]}
         assert [calls[f"load-{index}"]["member_count"] for index in range(4)] == [3] * 4
+
+
+def test_relay_is_not_ready_while_it_connects_to_its_neighbors(make_cluster):
+    cluster = make_cluster(site_count=2, relays_per_site=1)
+    relay = "site-0-relay-0"
+    cluster.start_node(relay)
+    cluster.wait_until_ready(relay)
+    # Its only neighbor is down, so only the timeout makes it ready.
+    assert cluster.fetch_json(relay, "/v1/verdicts")["uptime_s"] >= 1.5
