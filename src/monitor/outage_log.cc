@@ -143,14 +143,15 @@ bool OutageLog::is_settled(const Outage& outage) const {
   return outage.is_restart || settled_at_ > get_end(outage) + kSettlingSeconds;
 }
 
+bool OutageLog::has_stall(double time, double min_delay_s) const {
+  return std::ranges::any_of(slowdowns_, [&](const Slowdown& slowdown) {
+    return slowdown.max_delay_s >= min_delay_s && is_within(time, slowdown.period);
+  });
+}
+
 bool OutageLog::has_failed(const Outage& outage, const NeighborEvidence& evidence) const {
   if (outage.has_nested_failure) return false;
-  if (std::ranges::any_of(slowdowns_, [&](const Slowdown& slowdown) {
-        return slowdown.max_delay_s >= kToleranceSeconds &&
-               is_within(outage.started_at, slowdown.period);
-      })) {
-    return true;
-  }
+  if (has_stall(outage.started_at, kToleranceSeconds)) return true;
   if (outage.is_heard) return false;
   if (outage.is_restart) {
     // A relay that the monitor could not reach may have been drained meanwhile.
@@ -204,11 +205,27 @@ void OutageLog::review_outage(Outage& outage) {
   outage.started_at = std::min(outage.started_at, started_at);
 }
 
+// Idle neighbors also miss a short crash or stall, so the relay's own report has to exclude both.
+void OutageLog::review_inferred_outages(const Outage& poll_outage) {
+  if (poll_outage.is_restart || !is_settled(poll_outage)) return;
+  for (Outage& outage : inferred_outages_) {
+    if (!outage.is_confirmed || !is_within(outage.started_at, get_possible_period(poll_outage)) ||
+        has_stall(outage.started_at, kSampleSeconds) ||
+        links_.assess_outage(name_, {outage.started_at, get_end(outage)}).reachability !=
+            Reachability::kHeard) {
+      continue;
+    }
+    outage.is_confirmed = false;
+    outage.is_refuted = outage.has_changed = true;
+  }
+}
+
 void OutageLog::review_outages() {
   for (Outage& outage : outages_) {
-    if (settled_at_ <=
-        std::max(get_end(outage), outage.last_failed_poll_at) + 2 * kReconnectSeconds)
-      review_outage(outage);
+    if (settled_at_ > std::max(get_end(outage), outage.last_failed_poll_at) + 2 * kReconnectSeconds)
+      continue;
+    review_outage(outage);
+    review_inferred_outages(outage);
   }
   for (Outage& outage : inferred_outages_) {
     if (outage.is_nested && !outage.is_start_observed) add_nested_calls(outage);

@@ -56,7 +56,9 @@ struct Outage {
   bool has_changed = true;
 
   // One failed poll may be this monitor's own pause.
-  bool is_reportable() const { return failed_poll_count >= 2 || (is_confirmed && ended_at); }
+  bool is_reportable() const {
+    return failed_poll_count >= 2 || ((is_confirmed || is_refuted) && ended_at);
+  }
   bool may_interrupt_calls() const { return is_start_observed && !is_planned; }
   bool interrupts_calls() const { return is_confirmed && may_interrupt_calls(); }
 };
@@ -110,8 +112,11 @@ class OutageLog {
   void close_outage(double ended_at);
   // Whether the polls after its end can no longer change what `outage` was.
   bool is_settled(const Outage& outage) const;
+  bool has_stall(double time, double min_delay_s) const;
   bool has_failed(const Outage& outage, const NeighborEvidence& evidence) const;
   void review_outage(Outage& outage);
+  // Refutes those within `poll_outage` that a neighbor's later report contradicts.
+  void review_inferred_outages(const Outage& poll_outage);
   void add_nested_calls(Outage& outage) const;
   void review_outages();
   // Both explain an event in a time in which the monitor could not poll the relay. They return

@@ -98,6 +98,27 @@ TEST(HistoryMergeTest, IsIncompleteOnlyIfEveryPageIs) {
   EXPECT_EQ(merge_history_pages({incomplete_page, incomplete_page}), incomplete_page);
 }
 
+TEST(HistoryMergeTest, RefutedOutageCausedNoFailover) {
+  const auto make_row = [](const char* kind, const char* relay, double started_at) {
+    return json{{"kind", kind},
+                {"hop", {{"type", "relay"}, {"relay", relay}}},
+                {"backup_relay", nullptr},
+                {"started_at", started_at},
+                {"last_seen_at", started_at + 10}};
+  };
+  json outage = make_row("unreachable", "r0", 100);
+  outage["error"] = "timeout";
+  const json other_relay = make_row("failover", "r1", 100);
+  const json other_time = make_row("failover", "r0", 60);
+  json page = make_page({});
+  page[kAnswerPeriodsField]["r0"] = {50, 129};
+  EXPECT_EQ(
+      merge_history_pages(
+          {make_page({outage, make_row("failover", "r0", 99), other_relay, other_time}), page})
+          .at("events"),
+      json::array({other_relay, other_time}));
+}
+
 TEST(HistoryMergeTest, RelayThatAnsweredAnotherMonitorThroughoutHadNoOutage) {
   const json outage = {{"kind", "unreachable"},
                        {"hop", {{"type", "relay"}, {"relay", "r0"}}},

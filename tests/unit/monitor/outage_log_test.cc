@@ -308,6 +308,26 @@ TEST_F(MonitorCutTest, DrainHidesNoLaterCrash) {
   expect_failure(130, kLaterCall);
 }
 
+TEST_F(MonitorCutTest, LateReportOfANeighborThatHeardTheRelayRefutesOnlyAFalseFailure) {
+  for (const bool has_restarted : {false, true}) {
+    fail_polls(20);
+    for (int index = 0; index < 2; ++index) links.record_failure("b");
+    const Period silence{now - 1, now + 5};
+    links.record_silence("a", "relay", silence, {kLaterCall});
+    ASSERT_EQ(log.explain_failover(silence.start), Cause::kRelay);
+    ASSERT_THAT(take_interrupted_calls(), ElementsAre(kLaterCall));
+    now = silence.end;
+    fail_polls(40);
+    if (has_restarted) process_started_at = silence.end;
+    answer_polls(8);
+    EXPECT_EQ(std::ranges::count_if(
+                  log.take_outages(),
+                  [](const Outage& outage) { return outage.is_nested && outage.is_refuted; }),
+              has_restarted ? 0 : 1);
+    EXPECT_EQ(log.explain_failover(silence.start), has_restarted ? Cause::kRelay : Cause::kOther);
+  }
+}
+
 TEST_F(OutageLogTest, KeepsDecidingAfterItsClockHasSteppedBack) {
   now = 70;
   answer_polls(1);
