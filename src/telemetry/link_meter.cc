@@ -131,6 +131,7 @@ void LinkMeter::backdate_inbound_gaps(TimePoint now, const link::SessionStatisti
       statistics.skipped_record_count == previous_.skipped_record_count) {
     inbound_.pause_counter = statistics.inbound.expected_count;
     inbound_.pause_time = inbound_.progress_time;
+    if (was_idle_) inbound_.discard_gaps(statistics.inbound);
   }
 }
 

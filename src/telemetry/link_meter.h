@@ -87,7 +87,8 @@ class LinkMeter {
   // would then count as recent loss.
   void discard_stale_gaps(TimePoint now);
   // Call it before add_sample. If `statistics` ends a pause of the inbound direction and misses no
-  // record, its gaps are not of the new media, and are dated before the pause.
+  // record, its gaps are not of the new media, and are dated before the pause. Those of an idle
+  // session are discarded, as at its next keepalive.
   void backdate_inbound_gaps(TimePoint now, const link::SessionStatistics& statistics);
 
   const LinkLoss& get_inbound() const { return inbound_.loss; }

@@ -8,17 +8,18 @@
 
 #include "telemetry/snapshot_limit.h"
 #include "telemetry/snapshot_merge.h"
+#include "tests/support/known_issue.h"
 
 namespace listcast::telemetry {
 namespace {
 
-using testing::IsEmpty;
+using ::testing::IsEmpty;
 
 constexpr RelayId kRelay{1};
 constexpr RelayId kNeighbor{2};
 const Hop kClient = Hop::for_client(CallId{7}, MemberId{1});
 
-class RelayTelemetryTest : public testing::Test {
+class RelayTelemetryTest : public ::testing::Test {
  protected:
   // Runs sampling rounds of 100 records each. `sample_links` supplies the links' counters.
   void run_rounds(int round_count, const std::function<void()>& sample_links) {
@@ -99,7 +100,7 @@ TEST_F(RelayTelemetryTest, ChargesClientSocketOverflowAndSendFailuresToTheRelay)
     sample_traffic(kClient, 5, 5);
   });
   EXPECT_THAT(list_verdict_keys(),
-              testing::ElementsAre(VerdictKey{VerdictKind::kLoss, {HopType::kRelay, kRelay}}));
+              ::testing::ElementsAre(VerdictKey{VerdictKind::kLoss, {HopType::kRelay, kRelay}}));
 }
 
 // A relay that samples right after each stall finds its sessions failed every time.
@@ -114,7 +115,7 @@ TEST_F(RelayTelemetryTest, SlowRelayHidesNoLossOfItsLinks) {
     }
   }
   EXPECT_THAT(list_verdict_keys(),
-              testing::IsSupersetOf(
+              ::testing::IsSupersetOf(
                   {VerdictKey{VerdictKind::kLoss, {HopType::kUplink, kRelay, kClient}},
                    VerdictKey{VerdictKind::kLoss, {HopType::kDownlink, kRelay, kClient}},
                    VerdictKey{VerdictKind::kLoss,
@@ -132,8 +133,8 @@ TEST_F(RelayTelemetryTest, OverflowBehindABacklogExplainsAGapThatOpensMuchLater)
   run_rounds(4, [&] { telemetry.sample_link(now, kClient, statistics, true, {}); });
   run_rounds(1, [&] { sample_traffic(kClient, 20, 0); });
   const auto uplink_loss =
-      testing::Contains(VerdictKey{VerdictKind::kLoss, {HopType::kUplink, kRelay, kClient}});
-  EXPECT_THAT(list_verdict_keys(), testing::Not(uplink_loss));
+      ::testing::Contains(VerdictKey{VerdictKind::kLoss, {HopType::kUplink, kRelay, kClient}});
+  EXPECT_THAT(list_verdict_keys(), ::testing::Not(uplink_loss));
   run_rounds(1, [&] { sample_traffic(kClient, 3, 0); });
   EXPECT_THAT(list_verdict_keys(), uplink_loss);
 }
@@ -190,7 +191,7 @@ TEST_F(RelayTelemetryTest, ReportsASilentNeighborAsUnreachableAndNotAsLossy) {
     telemetry.sample_link(now, neighbor, statistics, false, {});
   });
   EXPECT_THAT(list_verdict_keys(),
-              testing::ElementsAre(
+              ::testing::ElementsAre(
                   VerdictKey{VerdictKind::kUnreachable, {HopType::kRelayLink, kRelay, neighbor}}));
 }
 
@@ -241,7 +242,7 @@ TEST_F(RelayTelemetryTest, CountsASilenceThatIsTooShortForAnOutageAsLoss) {
   run_rounds(4, [&] { sample_traffic(kClient, 0, 0); });
   run_rounds(1, [&] { telemetry.sample_link(now, kClient, statistics, false, {}); });
   run_rounds(1, [&] { sample_traffic(kClient, 60, 0); });
-  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(VerdictKey{
+  EXPECT_THAT(list_verdict_keys(), ::testing::ElementsAre(VerdictKey{
                                        VerdictKind::kLoss, {HopType::kUplink, kRelay, kClient}}));
 }
 
@@ -264,16 +265,16 @@ TEST_F(CongestionTest, OverloadOfTheRelayIsNoCongestionOfADownlink) {
   run_congested_rounds(30, [&] { telemetry.count_dropped(DropReason::kOverload, 10); });
   run_congested_rounds(30, [&] { telemetry.note_delay(150ms); });
   run_congested_rounds(10);
-  EXPECT_THAT(list_verdict_keys(), testing::Not(testing::Contains(congestion)));
+  EXPECT_THAT(list_verdict_keys(), ::testing::Not(::testing::Contains(congestion)));
   EXPECT_EQ(telemetry.get_drop_count(DropReason::kQueueOverflow), 62 * 20);
   EXPECT_EQ(telemetry.get_drop_count(DropReason::kDownlinkCongestion), 7 * 20);
   run_congested_rounds(20);
-  EXPECT_THAT(list_verdict_keys(), testing::Contains(congestion));
+  EXPECT_THAT(list_verdict_keys(), ::testing::Contains(congestion));
 }
 
 TEST_F(CongestionTest, SlowRelayIsBlamedForTheRecordsThatExpireInItsQueues) {
   run_congested_rounds(4, [&] { telemetry.note_delay(150ms); });
-  EXPECT_THAT(list_verdict_keys(), testing::UnorderedElementsAre(
+  EXPECT_THAT(list_verdict_keys(), ::testing::UnorderedElementsAre(
                                        VerdictKey{VerdictKind::kLoss, {HopType::kRelay, kRelay}},
                                        VerdictKey{VerdictKind::kSlow, {HopType::kRelay, kRelay}}));
 }
@@ -282,7 +283,7 @@ TEST_F(CongestionTest, RecurringSlowRoundsDoNotHideACongestedDownlink) {
   int round = 0;
   run_congested_rounds(28, [&] { telemetry.note_delay(round++ % 8 == 0 ? 150ms : 0ms); });
   EXPECT_EQ(telemetry.get_drop_count(DropReason::kQueueOverflow), 3 * 20);
-  EXPECT_THAT(list_verdict_keys(), testing::Contains(congestion));
+  EXPECT_THAT(list_verdict_keys(), ::testing::Contains(congestion));
 }
 
 TEST_F(CongestionTest, StallOfAClientIsNeitherCongestionNorTheRelaysLoss) {
@@ -290,7 +291,7 @@ TEST_F(CongestionTest, StallOfAClientIsNeitherCongestionNorTheRelaysLoss) {
   run_congested_rounds(10);
   EXPECT_THAT(list_verdict_keys(), IsEmpty());
   run_congested_rounds(18);
-  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(congestion));
+  EXPECT_THAT(list_verdict_keys(), ::testing::ElementsAre(congestion));
 }
 
 // The drops begin before the client can report its pause, and continue while its rate recovers.
@@ -304,7 +305,7 @@ TEST_F(CongestionTest, PauseOfAClientIsNoCongestionOfItsDownlink) {
   run_congested_rounds(10);
   EXPECT_THAT(list_verdict_keys(), IsEmpty());
   run_congested_rounds(18);
-  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(congestion));
+  EXPECT_THAT(list_verdict_keys(), ::testing::ElementsAre(congestion));
 }
 
 TEST_F(CongestionTest, VideoThatWaitsForASlowRelayIsNoCongestionOfTheirLink) {
@@ -317,11 +318,11 @@ TEST_F(CongestionTest, VideoThatWaitsForASlowRelayIsNoCongestionOfTheirLink) {
       sample_traffic(neighbor, 0, 0);
     });
   };
-  const auto link_congestion = testing::Contains(VerdictKey{
+  const auto link_congestion = ::testing::Contains(VerdictKey{
       VerdictKind::kCongestion, {HopType::kRelayLink, kNeighbor, Hop::for_relay(kRelay)}});
   run_shedding_rounds(30, 1, 0ms);
   run_shedding_rounds(30, 0, 150ms);
-  EXPECT_THAT(list_verdict_keys(), testing::Not(link_congestion));
+  EXPECT_THAT(list_verdict_keys(), ::testing::Not(link_congestion));
   run_shedding_rounds(28, 0, 0ms);
   EXPECT_THAT(list_verdict_keys(), link_congestion);
 }
@@ -330,7 +331,7 @@ TEST_F(CongestionTest, EarlierCongestionOutlastsAnOverload) {
   run_congested_rounds(4);
   run_congested_rounds(40, [&] { telemetry.note_delay(150ms); });
   EXPECT_THAT(telemetry.list_verdicts(now),
-              testing::Contains(testing::Field(&Verdict::key, congestion)));
+              ::testing::Contains(::testing::Field(&Verdict::key, congestion)));
   EXPECT_EQ(telemetry.get_drop_count(DropReason::kQueueOverflow), 0);
 }
 
@@ -367,11 +368,11 @@ TEST_F(OutageTest, ReportsDeadLinksOnceWithTheirCallsAndDuration) {
   run_failed_rounds(24);
   run_working_rounds(1, 90);
   run_working_rounds(6);
-  EXPECT_THAT(list_verdict_keys(), testing::UnorderedElementsAre(
+  EXPECT_THAT(list_verdict_keys(), ::testing::UnorderedElementsAre(
                                        dead_link, VerdictKey{VerdictKind::kUnreachable,
                                                              {HopType::kUplink, kRelay, kClient}}));
   for (const Verdict& verdict : telemetry.list_verdicts(now, {})) {
-    EXPECT_THAT(verdict.detail.calls, testing::ElementsAre(kClient.call));
+    EXPECT_THAT(verdict.detail.calls, ::testing::ElementsAre(kClient.call));
     EXPECT_EQ(verdict.period.start, start_time);
     EXPECT_EQ(verdict.period.end, start_time + 12s);
   }
@@ -381,28 +382,28 @@ TEST_F(OutageTest, DoesNotNameADirectionThatStillDelivers) {
   run_failed_rounds(10, 5);
   run_failed_rounds(2);
   EXPECT_THAT(list_verdict_keys(),
-              testing::ElementsAre(
+              ::testing::ElementsAre(
                   VerdictKey{VerdictKind::kUnreachable, {HopType::kDownlink, kRelay, kClient}}));
   run_failed_rounds(24);
   EXPECT_THAT(list_verdict_keys(),
-              testing::IsSupersetOf(
+              ::testing::IsSupersetOf(
                   {dead_link, {VerdictKind::kUnreachable, {HopType::kUplink, kRelay, kClient}}}));
 }
 
 TEST_F(OutageTest, NamesADirectionThatDeliversOnlyAFewDatagrams) {
   run_failed_rounds(4, 1, 19);
-  EXPECT_THAT(list_verdict_keys(), testing::Contains(dead_link));
+  EXPECT_THAT(list_verdict_keys(), ::testing::Contains(dead_link));
 }
 
 TEST_F(OutageTest, ReportsItsOwnStallInsteadOfItsLinks) {
   now += 10s;
   run_failed_rounds(10);
-  ASSERT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
+  ASSERT_THAT(list_verdict_keys(), ::testing::ElementsAre(slow_relay));
   const VerdictDetail detail = telemetry.list_verdicts(now, {})[0].detail;
   EXPECT_EQ(detail.max_delay, 10s);
-  EXPECT_THAT(detail.calls, testing::ElementsAre(kClient.call));
+  EXPECT_THAT(detail.calls, ::testing::ElementsAre(kClient.call));
   run_failed_rounds(20);
-  EXPECT_THAT(list_verdict_keys(), testing::UnorderedElementsAre(slow_relay, dead_link));
+  EXPECT_THAT(list_verdict_keys(), ::testing::UnorderedElementsAre(slow_relay, dead_link));
 }
 
 TEST_F(OutageTest, ClientThatLeavesASheddingRelayHasNoDeadHomeLink) {
@@ -410,7 +411,7 @@ TEST_F(OutageTest, ClientThatLeavesASheddingRelayHasNoDeadHomeLink) {
   run_working_rounds(1);
   run_failed_rounds(6);
   EXPECT_THAT(list_verdict_keys(),
-              testing::UnorderedElementsAre(
+              ::testing::UnorderedElementsAre(
                   VerdictKey{VerdictKind::kLoss, {HopType::kRelay, kRelay}}, dead_link));
 }
 
@@ -418,11 +419,11 @@ TEST_F(OutageTest, ListsTheCallsOfDroppedRecordsWithoutAFurtherProbe) {
   const StreamId stream{CallId{8}};
   telemetry.count_dropped(telemetry.count_received(stream, kClient, 50), DropReason::kExpired, 50);
   run_rounds(1, [] {});
-  EXPECT_THAT(telemetry.list_verdicts(now).at(0).detail.calls, testing::ElementsAre(stream.call));
+  EXPECT_THAT(telemetry.list_verdicts(now).at(0).detail.calls, ::testing::ElementsAre(stream.call));
   telemetry.count_dropped(DropReason::kOverload);
   run_rounds(1, [] {});
   EXPECT_THAT(telemetry.list_verdicts(now).at(0).detail.calls,
-              testing::ElementsAre(kClient.call, stream.call));
+              ::testing::ElementsAre(kClient.call, stream.call));
 }
 
 TEST_F(OutageTest, ListsTheCallsOfAnOverflowWhoseLossSettlesAfterTheyHaveLeft) {
@@ -430,7 +431,8 @@ TEST_F(OutageTest, ListsTheCallsOfAnOverflowWhoseLossSettlesAfterTheyHaveLeft) {
   run_rounds(8, [&] { telemetry.sample_link(now, kClient, statistics, true, {}); });
   run_rounds(1, [&] { sample_traffic(kClient, 50, 0); });
   EXPECT_EQ(telemetry.list_verdicts(now).at(0).key.hop.type, HopType::kRelay);
-  EXPECT_THAT(telemetry.list_verdicts(now).at(0).detail.calls, testing::ElementsAre(kClient.call));
+  EXPECT_THAT(telemetry.list_verdicts(now).at(0).detail.calls,
+              ::testing::ElementsAre(kClient.call));
 }
 
 TEST_F(OutageTest, ReportsQueueDelayWithoutDropsAsSlow) {
@@ -441,7 +443,7 @@ TEST_F(OutageTest, ReportsQueueDelayWithoutDropsAsSlow) {
     telemetry.note_delay(130ms);
     run_working_rounds(4);
   }
-  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
+  EXPECT_THAT(list_verdict_keys(), ::testing::ElementsAre(slow_relay));
   run_working_rounds(12);
   EXPECT_THAT(telemetry.list_verdicts(now), IsEmpty());
 }
@@ -459,7 +461,7 @@ TEST_F(OutageTest, ReportsADelayAsItsOwnOnlyIfAllLinksShareIt) {
   run_with_rtts(150ms, 500ms);
   EXPECT_THAT(list_verdict_keys(), IsEmpty());
   run_with_rtts(350ms, 500ms);
-  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
+  EXPECT_THAT(list_verdict_keys(), ::testing::ElementsAre(slow_relay));
 }
 
 TEST_F(OutageTest, RttEstimatesOfRepeatedHandshakesAreNoDelay) {
@@ -486,7 +488,24 @@ TEST_F(OutageTest, ClientSampleThatMissesARoundStillBoundsTheHostsDelay) {
   run_rounds(1, [&] { sample_relay_links(300ms); });
   EXPECT_THAT(list_verdict_keys(), IsEmpty());
   run_rounds(1, [&] { sample_relay_links(300ms); });
-  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
+  EXPECT_THAT(list_verdict_keys(), ::testing::ElementsAre(slow_relay));
+}
+
+TEST_F(OutageTest, GapOfAnIdleSessionIsLossOnlyIfItMissesARecord) {
+  for (const bool misses_record : {false, true}) {
+    run_rounds(1, [&] { telemetry.sample_link(now, kClient, statistics, true, {}, true); });
+    run_rounds(16, [] {});
+    statistics.inbound.expected_count += 9;
+    statistics.skipped_record_count += misses_record ? 1 : 0;
+    run_rounds(1, [&] { telemetry.sample_link(now, kClient, statistics, true, {}); });
+    statistics.inbound.lost_count += 9;
+    run_rounds(8, [&] {
+      statistics.inbound.expected_count += 25;
+      statistics.inbound.received_count += 25;
+      telemetry.sample_link(now, kClient, statistics, true, {});
+    });
+    EXPECT_EQ(list_verdict_keys().size(), misses_record ? 1 : 0);
+  }
 }
 
 TEST_F(OutageTest, GapOfAnIdleSessionInAPauseIsNoLoss) {
@@ -494,7 +513,7 @@ TEST_F(OutageTest, GapOfAnIdleSessionInAPauseIsNoLoss) {
   now += 7s;
   run_working_rounds(1, 5);
   run_working_rounds(4);
-  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
+  EXPECT_THAT(list_verdict_keys(), ::testing::ElementsAre(slow_relay));
 }
 
 TEST_F(OutageTest, GapThatOpensInTheSecondSampleAfterAPauseIsNoLoss) {
@@ -502,7 +521,7 @@ TEST_F(OutageTest, GapThatOpensInTheSecondSampleAfterAPauseIsNoLoss) {
   run_working_rounds(1);
   run_working_rounds(1, 5);
   run_working_rounds(4);
-  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
+  EXPECT_THAT(list_verdict_keys(), ::testing::ElementsAre(slow_relay));
 }
 
 TEST_F(OutageTest, GapOfAPauseThatSettlesAfterALongReorderAllowanceIsNoLoss) {
@@ -513,7 +532,7 @@ TEST_F(OutageTest, GapOfAPauseThatSettlesAfterALongReorderAllowanceIsNoLoss) {
   for (link::DirectionCounters* counters : {&statistics.inbound, &statistics.outbound})
     counters->lost_count += 20;
   run_working_rounds(4);
-  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(slow_relay));
+  EXPECT_THAT(list_verdict_keys(), ::testing::ElementsAre(slow_relay));
 }
 
 TEST_F(OutageTest, GapThatSettlesLateProlongsNoVerdictOnARelayLink) {
@@ -545,6 +564,20 @@ TEST_F(OutageTest, GapThatAKeepaliveOpensIsDatedAtThePreviousDatagram) {
   EXPECT_THAT(telemetry.list_verdicts(now), IsEmpty());
 }
 
+TEST_F(OutageTest, VerdictOnLostKeepalivesStartsBeforeTheNextMedia) {
+  const auto sample_link = [&] { telemetry.sample_link(now, kClient, statistics, true, {}); };
+  run_rounds(16, sample_link);
+  const TimePoint media_time = now;
+  statistics.inbound.expected_count += 9;
+  run_rounds(2, sample_link);
+  statistics.inbound.lost_count += 9;
+  run_rounds(2, sample_link);
+  listcast::testing::expect_known_issue([&] {
+    for (const Verdict& verdict : telemetry.list_verdicts(now, {}))
+      EXPECT_LT(verdict.period.start, media_time - 1s);
+  });
+}
+
 TEST_F(OutageTest, DistantNeighborGetsTheTimeOfOneRetry) {
   const auto sample_link = [&] { telemetry.sample_link(now, neighbor, statistics, false, {}); };
   statistics.smoothed_rtt = 340ms;
@@ -552,7 +585,7 @@ TEST_F(OutageTest, DistantNeighborGetsTheTimeOfOneRetry) {
   run_rounds(2, sample_link);
   EXPECT_THAT(list_verdict_keys(), IsEmpty());
   run_rounds(1, sample_link);
-  EXPECT_THAT(list_verdict_keys(), testing::ElementsAre(dead_link));
+  EXPECT_THAT(list_verdict_keys(), ::testing::ElementsAre(dead_link));
 }
 
 TEST_F(RelayTelemetryTest, SendersReportOfItsDownlinkNeedsGapsAndDegradesAtMostOneCall) {
@@ -573,9 +606,9 @@ TEST_F(RelayTelemetryTest, GapsDuringALongBacklogAreNoEvidenceAgainstAnUplink) {
     sample_traffic(kClient, 40, 0);
   });
   EXPECT_THAT(list_verdict_keys(),
-              testing::ElementsAre(VerdictKey{VerdictKind::kSlow, {HopType::kRelay, kRelay}}));
+              ::testing::ElementsAre(VerdictKey{VerdictKind::kSlow, {HopType::kRelay, kRelay}}));
   run_rounds(12, [&] { sample_traffic(kClient, 40, 0); });
-  EXPECT_THAT(list_verdict_keys(), testing::Contains(VerdictKey{
+  EXPECT_THAT(list_verdict_keys(), ::testing::Contains(VerdictKey{
                                        VerdictKind::kLoss, {HopType::kUplink, kRelay, kClient}}));
 }
 
@@ -584,7 +617,7 @@ TEST_F(RelayTelemetryTest, RecurringBacklogsThatReorderNothingHideNoLoss) {
     telemetry.note_delay(300ms);
     sample_traffic(kClient, 3, 0);
   });
-  EXPECT_THAT(list_verdict_keys(), testing::Contains(VerdictKey{
+  EXPECT_THAT(list_verdict_keys(), ::testing::Contains(VerdictKey{
                                        VerdictKind::kLoss, {HopType::kUplink, kRelay, kClient}}));
 }
 
@@ -604,7 +637,7 @@ TEST_F(RelayTelemetryTest, KernelDropsAreEvidenceOnlyIfSessionsMissDatagrams) {
   EXPECT_THAT(list_verdict_keys(), IsEmpty());
   run_with_kernel_drops(40);
   EXPECT_THAT(list_verdict_keys(),
-              testing::ElementsAre(VerdictKey{VerdictKind::kLoss, {HopType::kRelay, kRelay}}));
+              ::testing::ElementsAre(VerdictKey{VerdictKind::kLoss, {HopType::kRelay, kRelay}}));
 }
 
 TEST_F(RelayTelemetryTest, InterfaceDropsAreItsOwnAsFarAsSessionsMissDatagrams) {
@@ -617,11 +650,11 @@ TEST_F(RelayTelemetryTest, InterfaceDropsAreItsOwnAsFarAsSessionsMissDatagrams) 
     return std::pair(telemetry.get_drop_count(DropReason::kInterfaceReceiveOverflow),
                      telemetry.get_drop_count(DropReason::kInterfaceSendOverflow));
   };
-  EXPECT_THAT(run_with_interface_drops(0), testing::Pair(0, 0));
+  EXPECT_THAT(run_with_interface_drops(0), ::testing::Pair(0, 0));
   EXPECT_THAT(list_verdict_keys(), IsEmpty());
-  EXPECT_THAT(run_with_interface_drops(5), testing::Pair(30, 60));
+  EXPECT_THAT(run_with_interface_drops(5), ::testing::Pair(30, 60));
   EXPECT_THAT(list_verdict_keys(),
-              testing::ElementsAre(VerdictKey{VerdictKind::kLoss, {HopType::kRelay, kRelay}}));
+              ::testing::ElementsAre(VerdictKey{VerdictKind::kLoss, {HopType::kRelay, kRelay}}));
 }
 
 TEST_F(RelayTelemetryTest, RecordsAFailoverWhileAnotherThreadHoldsTheSharedMutex) {
@@ -657,7 +690,7 @@ TEST_F(RelayTelemetryTest, ThreadsShareVerdictsAndKernelDrops) {
   merge_snapshot(second.take_snapshot(now), total);
   ASSERT_EQ(total.verdicts.size(), 2);
   EXPECT_THAT((std::array{total.verdicts[0].key.hop.type, total.verdicts[1].key.hop.type}),
-              testing::UnorderedElementsAre(HopType::kUplink, HopType::kRelay));
+              ::testing::UnorderedElementsAre(HopType::kUplink, HopType::kRelay));
   ASSERT_EQ(total.links.size(), 1);
   EXPECT_EQ(total.links[0].inbound_total, (LossCount{400, 0}));
   EXPECT_EQ(total.links[0].sent_record_count, 10);
@@ -676,7 +709,7 @@ TEST(SnapshotLimitTest, KeepsTheWorstHomeLinksAndEveryOverlayVerdict) {
   lost_counts.reserve(snapshot.verdicts.size());
   for (const Verdict& verdict : snapshot.verdicts)
     lost_counts.push_back(verdict.detail.current.count.lost);
-  EXPECT_THAT(lost_counts, testing::UnorderedElementsAre(1, 2, 3, 9, 10));
+  EXPECT_THAT(lost_counts, ::testing::UnorderedElementsAre(1, 2, 3, 9, 10));
 }
 
 TEST(DisabledTelemetryTest, KeepsTotalsOnly) {
