@@ -13,3 +13,6 @@ The scripts of T39-3 and T39-4 pass. That of T39-5 still reported one row, whose
 **Rejected.** Calling every period with a nameless call incomplete: one such row in a week would fail all queries.
 
 **Limits.** A monitor that is killed within 10 minutes of such a call's last event stores no gap. While no monitor has the command's cluster file, `loss list` asks all of them.
+
+**T43-2, a regression of T39-3's fix.** Another tester restarted the monitor during the directory's outage. The stored gap then failed every query, also after the call had got its name.
+Such a gap now holds only while one of its events has a nameless call (`GapOfAnUnnamedCallEndsWithItsName`). If that name never comes, queries that cover its period exit with 3 until retention ends it.

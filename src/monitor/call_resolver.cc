@@ -82,8 +82,7 @@ void CallResolver::request_calls(TimePoint now, const std::vector<CallId>& calls
 
 void CallResolver::Entry::add_unnamed_period(std::optional<HistoryGap>& gap) const {
   if (names || !has_failed_lookup || !event_period) return;
-  extend_gap(gap, *event_period);
-  gap->reason = "the monitor could not look up the name of a call in the directory";
+  extend_gap(gap, {event_period->started_at, event_period->ended_at, kUnnamedCallReason});
 }
 
 std::optional<HistoryGap> CallResolver::find_unnamed_period() const {

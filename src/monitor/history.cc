@@ -166,6 +166,7 @@ HistoryCursor make_first_cursor(double now) {
 
 void extend_gap(std::optional<HistoryGap>& gap, const HistoryGap& other) {
   if (!gap) gap = other;
+  if (gap->reason == kUnnamedCallReason) gap->reason = other.reason;
   gap->started_at = std::min(gap->started_at, other.started_at);
   gap->ended_at = std::max(gap->ended_at, other.ended_at);
 }
@@ -357,8 +358,12 @@ ReadPositions History::list_read_positions(double now) const {
 std::optional<std::string> History::find_gap_reason(const HistoryQuery& query) const {
   const std::lock_guard lock(mutex_);
   SQLite::Statement select(*database_,
-                           "SELECT reason FROM gaps WHERE ended_at >= ? AND started_at <= ?");
-  SQLite::bind(select, query.since, query.until);
+                           "SELECT reason FROM gaps WHERE ended_at >= ?1 AND started_at <= ?2 "
+                           "AND (reason != ?3 OR EXISTS (SELECT 1 FROM events "
+                           "JOIN event_calls ON event = id WHERE last_seen_at "
+                           "BETWEEN gaps.started_at AND gaps.ended_at + ?4 "
+                           "AND call_id NOT IN (SELECT call_id FROM calls)))");
+  SQLite::bind(select, query.since, query.until, kUnnamedCallReason, kRecentSeconds);
   return select.executeStep() ? std::optional(select.getColumn(0).getString()) : std::nullopt;
 }
 

@@ -44,7 +44,11 @@ struct HistoryGap {
   std::string reason;
 };
 
-// Makes `gap` cover the period of `other`. An empty `gap` also takes its reason.
+// A stored gap with this reason holds only while an event of its period has a call without a name.
+inline constexpr auto kUnnamedCallReason =
+    "the monitor could not look up the name of a call in the directory";
+
+// Makes `gap` cover `other`, whose reason it takes if it is empty or has kUnnamedCallReason.
 void extend_gap(std::optional<HistoryGap>& gap, const HistoryGap& other);
 
 // Whether `error` of a History says that its file is damaged.

@@ -292,6 +292,15 @@ TEST_F(HistoryTest, RestartIgnoresTheEventsThatTheEarlierProcessHasDecided) {
   EXPECT_EQ(History(file, {}).list_events({}), json({events[1], events[2]}));
 }
 
+TEST_F(HistoryTest, GapOfAnUnnamedCallEndsWithItsName) {
+  History history(file, {});
+  history.record_events(json::array({make_event(10, 20, 1), make_event(100, 110, 1, "02")}));
+  history.record_gap({10, 20, kUnnamedCallReason});
+  EXPECT_EQ(history.find_gap_reason({}), kUnnamedCallReason);
+  history.record_calls(json::array({make_call("01", "standup", 1, "alice")}), 30);
+  EXPECT_EQ(history.find_gap_reason({}), std::nullopt);
+}
+
 TEST_F(HistoryTest, InferredOutageKeepsTheStoredCause) {
   History history(file, {});
   for (const char* error : {kInferredOutageError, "timeout", kInferredOutageError}) {
