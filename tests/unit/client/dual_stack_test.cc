@@ -10,6 +10,18 @@ namespace {
 class DualStackTest : public CallFixture {
  protected:
   DualStackTest() : CallFixture(/*site_count=*/5, 2, /*first_ipv6_relay=*/2) {}
+
+  // The first two participants have no gap meanwhile.
+  void expect_joiner_to_connect() {
+    run_for(5s);
+    Participant& joiner = add_participant(0);
+    joiner.core.join(now());
+    joiner.start_media({});
+    measure_for(4s);
+    EXPECT_EQ(summarize_flow(participants_[0], participants_[1], kAudio).delivery_ratio, 1);
+    measure_for(5s);
+    EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DualStackTest, ::testing::Range(1, get_seed_count() + 1));
@@ -52,14 +64,7 @@ TEST_P(DualStackTest, JoinerReachesAMemberWithoutARelayWhoseAddressHasAnotherIpV
   start_call({});
   run_for(8s);
   participants_[0].is_cut_off_from_relays = true;
-  run_for(5s);
-  Participant& joiner = add_participant(0);
-  joiner.core.join(now());
-  joiner.start_media({});
-  measure_for(4s);
-  EXPECT_EQ(summarize_flow(participants_[0], participants_[1], kAudio).delivery_ratio, 1);
-  measure_for(5s);
-  EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+  expect_joiner_to_connect();
 }
 
 TEST_P(DualStackTest, JoinerReachesMembersOfAnotherIpVersionWhileAllRelaysAreDown) {
@@ -67,14 +72,7 @@ TEST_P(DualStackTest, JoinerReachesMembersOfAnotherIpVersionWhileAllRelaysAreDow
   start_call({});
   run_for(8s);
   kill_all_relays();
-  run_for(5s);
-  Participant& joiner = add_participant(0);
-  joiner.core.join(now());
-  joiner.start_media({});
-  measure_for(4s);
-  EXPECT_EQ(summarize_flow(participants_[0], participants_[1], kAudio).delivery_ratio, 1);
-  measure_for(5s);
-  EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+  expect_joiner_to_connect();
 }
 
 TEST_P(DualStackTest, JoinerWithoutARelayReachesAMemberWhoseAddressHasAnotherIpVersion) {
