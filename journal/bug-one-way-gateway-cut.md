@@ -7,8 +7,8 @@
 **Fix.** Without working relays and a directory majority, the gateway also probes the members that it hears. One that does not answer for 3 s no longer holds the room, which gets `partitioned`, and is `lost` itself if nobody answers.
 `isolated` would be faster, but loss on a direct path could then end a working session during an outage. `partitioned` moves a room only to a gateway whose probe succeeds.
 
-**Test.** `test_member_that_nobody_hears_is_told_to_move`, seen failing. With the tester's script (one run each), media resumes after 9.7 s, or 7.6 s for a site, against 3.5 s for a cut of both directions.
-Two rooms on that gateway moved 4.5 s apart, and lacked media in between.
+**Test.** `test_member_that_nobody_hears_is_told_to_move`, seen failing. With the tester's script (three runs for a host, and one each otherwise), media resumes after 9.4 to 11.1 s, or 7.6 s for a site, against 3.5 s for a cut of both directions.
+Rooms that all answer each other on that gateway stay ([why](bug-shared-isolated-gateway.md)).
 
 **Cost.** One control message per second and member during a partition or an outage.
 

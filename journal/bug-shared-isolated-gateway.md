@@ -29,23 +29,21 @@ and all three forms of T17-1 lack video in 0 of 56 samples.
 loses a browser that cannot leave the cut-off site. A room that hears an SDK member stays, since that member cannot follow
 (`test_member_that_hears_an_sdk_member_is_told_of_no_partition`).
 
-## Rooms that hear all their members
+## Rooms that hear all their members: open
 
-They stayed, and so missed a later join on the other side: the gateway checked the directory only for a lone member or after it had lost one.
+They stay, and so miss a later join on the other side. `test_members_that_all_share_an_isolated_site_learn_of_a_later_join` is expected to fail.
 
 **Tried and undone.** Checking whenever the primary relay is isolated passed that test and T17-1's script. But an independent tester showed that it splits a working call if only one
 browser can leave the site (T34-1, 3 of 3 runs), which is worse. A fix needs the rooms to agree that all of them can move.
 
-**Fix.** The gateway sends `partitioned` with `awaits_members`. The room probes, connects a standby to the better gateway, and reports `can_move`, which the gateways exchange. Once all members have, each moves.
+**Tried and undone: an agreement.** The gateway sends `partitioned` with `awaits_members`. The room probes, connects a standby to the better gateway, and reports `can_move`, which the gateways exchange. Once all members have, each moves.
 In the first version, a standby from before the partition counted, although its uplink was blocked, and the call split. Only a new standby counts now.
 
 **Measured** with two Chromium pages in a site of its own network namespace, one run each: both moved and saw the joiner about 8 s after the cut, 0.5 s apart. Both stayed if one reached the other gateway not at all or only
 its WebSocket, and if the other site was paused.
 
-**Tests.** `test_members_that_all_share_an_isolated_site_learn_of_a_later_join`, which was expected to fail and now also checks the agreement, and "a partitioned room waits" in `web/test/failover.test.ts`.
-
-**Cost.** Two optional fields in the signaling protocol and one in the peer data. Such calls now probe during an outage of the other sites. A call with an SDK member or an older page stays. If a waiting room's gateway fails or drains,
-it moves to that standby alone.
+An independent tester then showed two faults of calls that had worked. A waiting room had given up its standby in the site, so a drain or a pause of its gateway split the call (T43-3, 4 of 4 runs).
+Under a one-way cut, the first room's new gateway withdrew its `can_move`, and the second followed 3 to 4 s later (T43-4, 3 of 7). Another attempt needs a third connection, and an agreement that outlasts the move.
 
 **A move at the end of an outage** (from reading). The two probes ran at once, so the active gateway's could fail just before the outage ended and the other's succeed just after. The active one is now probed second.
 "a room stays if an outage ends during its probes" was seen failing.

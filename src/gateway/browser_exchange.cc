@@ -41,10 +41,6 @@ void BrowserExchange::set_disconnected(bool is_disconnected) {
   is_outdated_ |= std::exchange(is_disconnected_, is_disconnected) != is_disconnected;
 }
 
-void BrowserExchange::set_can_move(bool can_move) {
-  is_outdated_ |= std::exchange(can_move_, can_move) != can_move;
-}
-
 bool BrowserExchange::exchange_data(TimePoint now, std::vector<Delivery>& deliveries) {
   for (const client::PeerData& change : core_.take_peer_data()) {
     is_outdated_ = true;
@@ -102,7 +98,6 @@ std::string BrowserExchange::encode_data(const Peer& peer) const {
   proto::BrowserData data;
   data.set_metadata(metadata_);
   data.set_is_disconnected(is_disconnected_);
-  data.set_can_move(can_move_);
   data.set_received_sequence(peer.received_sequence);
   size_t size = metadata_.size() + kMaxFieldOverhead;
   for (const proto::ChatMessage& message : peer.pending_messages) {

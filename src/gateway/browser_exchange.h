@@ -39,8 +39,6 @@ class BrowserExchange {
   // Throws SignalingError if a recipient is over kMaxPendingCount.
   void apply_state(const StateRequest& state);
   void set_disconnected(bool is_disconnected);
-  void set_can_move(bool can_move);
-  bool can_move() const { return can_move_; }
   void handle_roster_change() { is_outdated_ = true; }
   // Reads and writes the peer data of the core, which is joined. Appends the new messages for the
   // browser to `deliveries`, and returns whether anything else may have changed.
@@ -65,7 +63,6 @@ class BrowserExchange {
   uint64_t browser_roster_version_ = 0;
   std::string metadata_;
   bool is_disconnected_ = false;
-  bool can_move_ = false;
   bool is_outdated_ = false;
 };
 

@@ -297,10 +297,6 @@ void BrowserSession::handle_request(TimePoint now, const StateRequest& request) 
   client_->member.apply_state(now, request);
 }
 
-void BrowserSession::handle_request(TimePoint /*now*/, const HeartbeatRequest& request) {
-  if (client_) client_->member.set_can_move(request.can_move);
-}
-
 void BrowserSession::handle_request(TimePoint now, const LeaveRequest& request) {
   if (!client_ && request.resumption)
     resume_membership(now, *request.resumption, /*is_leave=*/true);

@@ -103,7 +103,7 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   void handle_request(TimePoint now, const OfferRequest& request);
   void handle_request(TimePoint now, const AnswerAppliedRequest& request);
   void handle_request(TimePoint now, const StateRequest& request);
-  void handle_request(TimePoint now, const HeartbeatRequest& request);
+  void handle_request(TimePoint /*now*/, const HeartbeatRequest& /*request*/) {}
   void handle_request(TimePoint now, const LeaveRequest& request);
 
   bool handle_media(TimePoint now, const std::string& mid, size_t layer, ByteView payload,

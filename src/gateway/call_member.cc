@@ -210,7 +210,6 @@ void CallMember::report_quality() {
   bool hears_sdk_member = false;
   bool is_answered = false;
   bool is_unanswered = false;
-  bool can_all_move = exchange_.can_move();
   for (const MemberInfo& member : core_.get_roster().members) {
     const uint32_t id = member.member_id;
     if (id == member_id_) continue;
@@ -219,7 +218,6 @@ void CallMember::report_quality() {
     hears_sdk_member |= reachability_.is_answered_by(id) && data == nullptr;
     if (status == kReachable)
       (reachability_.is_answered_by(id) ? is_answered : is_unanswered) = true;
-    can_all_move &= status == kUnreachable || (data && data->can_move());
     others.push_back(
         {.member_id = id,
          .identity = member.identity,
@@ -237,11 +235,9 @@ void CallMember::report_quality() {
   if (is_unanswered && !is_answered) members.front()["quality"] = "lost";
   handler_.send_message({{"type", "quality"}, {"members", members}});
   if (status == kUnreachable || status != reported_reachability_) report_reachability();
-  if (reachability_.is_partitioned() && !hears_sdk_member) {
-    // A call that is complete moves only as a whole.
-    const bool awaits_members = reachability_.reaches_all_peers() && !can_all_move;
-    handler_.send_message({{"type", "partitioned"}, {"awaits_members", awaits_members}});
-  }
+  // A move would split a complete call if some member cannot follow.
+  if (reachability_.is_partitioned() && !reachability_.reaches_all_peers() && !hears_sdk_member)
+    handler_.send_message({{"type", "partitioned"}});
   connection_.announce_uplink_loss(quality_meter_.get_uplink_loss());
 }
 

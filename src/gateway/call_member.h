@@ -49,8 +49,6 @@ class CallMember final : private Listener {
   void apply_state(TimePoint now, const StateRequest& state);
   // Tells the other browsers whether this one is still heard.
   void set_disconnected(bool is_disconnected) { exchange_.set_disconnected(is_disconnected); }
-  // Tells them whether this one could follow them out of a partition.
-  void set_can_move(bool can_move) { exchange_.set_can_move(can_move); }
   // Tells the other browsers at once, and asks the directory, which may take long.
   void leave_call(TimePoint now);
   // Calls Handler::handle_state no earlier than `time`.

@@ -172,7 +172,7 @@ Request read_request(const json& message, const std::string& type) {
   if (type == "offer") return read_offer(message);
   if (type == "answer_applied") return AnswerAppliedRequest{};
   if (type == "state") return read_state(message);
-  if (type == "heartbeat") return HeartbeatRequest{read_flag(message, "can_move", false)};
+  if (type == "heartbeat") return HeartbeatRequest{};
   if (type == "leave")
     return message.contains("record") ? LeaveRequest{read_resumption(message)} : LeaveRequest{};
   throw SignalingError("invalid_message", fmt::format("unknown type {:?}", type));

@@ -105,10 +105,7 @@ struct StateRequest {
   std::vector<OutgoingMessage> messages;
 };
 
-struct HeartbeatRequest {
-  // The browser has a standby at a gateway that reaches the cluster, while this one does not.
-  bool can_move = false;
-};
+struct HeartbeatRequest {};
 
 struct LeaveRequest {
   // Names the membership on a connection that is not active.

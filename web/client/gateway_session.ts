@@ -74,8 +74,8 @@ export class GatewaySession {
   private policy = new FailoverPolicy();
   private isolation = new Isolation();
   private partitionSearch?: PartitionSearch;
-  // A new connection to the same gateway replaces the active one as soon as it has media.
-  private needsRenewal = false;
+  // A new connection to this gateway replaces the active one as soon as it has media.
+  private targetUrl?: string;
   // The latest join whose connection has failed before the gateway's final answer.
   private abandonedJoin?: JoinParameters;
   // The session has joined once it has one.
@@ -204,30 +204,7 @@ export class GatewaySession {
     // Heartbeats must not pile up behind a stall.
     const isHeard =
       this.ticker.nowMs - (this.active?.liveness.messageTimeMs ?? 0) < HEARTBEAT_INTERVAL_MS;
-    if (this.active?.isJoined && isHeard)
-      this.active.sendMessage({ type: "heartbeat", can_move: this.canLeavePartition() });
-  }
-
-  private canLeavePartition(): boolean {
-    const standby = this.findTargetStandby();
-    return !this.needsRenewal && (standby?.liveness.hasMedia(this.ticker.nowMs) ?? false);
-  }
-
-  private get targetUrl(): string | undefined {
-    return this.needsRenewal ? this.active?.url : this.partitionSearch?.targetUrl;
-  }
-
-  private findTargetStandby(): GatewayConnection | undefined {
-    const { standby } = this;
-    if (!standby || standby.url !== this.targetUrl) return undefined;
-    // Only a handshake during the partition shows that the standby's uplink works.
-    const isNew = standby.liveness.startTimeMs >= (this.partitionSearch?.startTimeMs ?? 0);
-    return isNew ? standby : undefined;
-  }
-
-  private clearTarget(): void {
-    this.needsRenewal = false;
-    if (this.partitionSearch) this.partitionSearch.targetUrl = undefined;
+    if (this.active?.isJoined && isHeard) this.active.sendMessage({ type: "heartbeat" });
   }
 
   private checkTimeouts(): void {
@@ -256,24 +233,24 @@ export class GatewaySession {
     const { nowMs } = this.ticker;
     if (!active || !this.record) return;
     if (!this.partitionSearch?.isOngoing(nowMs)) this.partitionSearch = undefined;
-    if (active.media.takeRenewalRequest()) this.needsRenewal = true;
+    this.targetUrl ??= this.partitionSearch?.takeTargetUrl();
+    if (active.media.takeRenewalRequest()) this.targetUrl ??= active.url;
     const { targetUrl } = this;
-    const isTargetDue = this.needsRenewal || (targetUrl && !this.partitionSearch?.awaitsMembers);
     const action = this.policy.selectAction(nowMs, active.liveness, standby?.liveness);
     if (action === "use_standby") {
       active.reportFailure("media_unreachable", "no media arrives, while another connection works");
     } else if (action === "replace_standby") {
       if (standby) this.gateways.addFailure(standby.url);
-      this.clearTarget();
+      this.targetUrl = undefined;
       this.closeStandby();
       this.failureCount = this.retryTimeMs = 0;
       // The cause is probably at this end, and the gateway that has worked is the nearest.
       if (active.liveness.isEstablished) this.openStandby(active.url, this.record);
-    } else if (targetUrl && !this.findTargetStandby()) {
+    } else if (targetUrl && standby?.url !== targetUrl) {
       this.closeStandby();
       this.openStandby(targetUrl, this.record);
     } else if (
-      (this.isDraining || isTargetDue || this.isolation.isMoveDue(nowMs)) &&
+      (this.isDraining || targetUrl || this.isolation.isMoveDue(nowMs)) &&
       standby?.liveness.hasMedia(nowMs)
     ) {
       active.reportFailure("draining", "it has asked the browser to move");
@@ -372,7 +349,6 @@ export class GatewaySession {
     } else if (message.type === "partitioned") {
       const { nowMs } = this.ticker;
       this.partitionSearch ??= new PartitionSearch(connection.url, nowMs);
-      this.partitionSearch.awaitsMembers = message.awaits_members;
       this.partitionSearch.addReport(nowMs, this.gateways.listUrlsAcrossSites(), this.record);
     } else if (message.type === "reachable") {
       this.isolation = new Isolation();
@@ -422,8 +398,7 @@ export class GatewaySession {
       if (connection.isJoined && connection.liveness.isEstablished) this.failureCount = 0;
       return this.handleActiveFailure(connection.url, error);
     }
-    this.standby = undefined;
-    this.clearTarget();
+    this.standby = this.targetUrl = undefined;
     ++this.failureCount;
     this.scheduleRetry();
   }
@@ -434,8 +409,7 @@ export class GatewaySession {
     this.earlyMessages = [];
     this.isDraining = false;
     this.isolation.handleMove();
-    this.partitionSearch = undefined;
-    this.needsRenewal = false;
+    this.partitionSearch = this.targetUrl = undefined;
     this.policy = new FailoverPolicy();
     this.lastError = error;
     this.isRemoved = ["removed", "replaced"].includes(error.code);

@@ -30,10 +30,7 @@ async function probeCluster(url: string, record: string): Promise<boolean | unde
  * its partition from an outage of the other nodes, in which a move would end the media that works.
  */
 export class PartitionSearch {
-  /** The gateway to move to. Clear it if its connection fails, and the search continues. */
-  targetUrl?: string;
-  /** Whether the move must wait until every member has a connection outside the partition. */
-  awaitsMembers = false;
+  private targetUrl?: string;
   private reportTimeMs: number;
   private roundTimeMs = 0;
   private isProbing = false;
@@ -42,7 +39,7 @@ export class PartitionSearch {
   /** Times are the session's. */
   constructor(
     private readonly activeUrl: string,
-    readonly startTimeMs: number,
+    private readonly startTimeMs: number,
   ) {
     this.reportTimeMs = startTimeMs;
   }
@@ -51,12 +48,18 @@ export class PartitionSearch {
     return nowMs - this.reportTimeMs < REPORT_TIMEOUT_MS;
   }
 
+  /** Returns the gateway to move to, once. If that move fails, the search continues. */
+  takeTargetUrl(): string | undefined {
+    const { targetUrl } = this;
+    this.targetUrl = undefined;
+    return targetUrl;
+  }
+
   /** `urls` are all gateways, in the order of preference. */
   addReport(nowMs: number, urls: string[], record: string): void {
     this.reportTimeMs = nowMs;
     if (this.isProbing || nowMs < this.roundTimeMs) return;
     this.roundTimeMs = nowMs + Math.min((nowMs - this.startTimeMs) / 10, MAX_ROUND_INTERVAL_MS);
-    if (this.targetUrl) return void this.runRound([this.targetUrl], record);
     const otherUrls = urls.filter((url) => url !== this.activeUrl);
     if (otherUrls.every((url) => this.probedUrls.has(url))) this.probedUrls.clear();
     const candidates = otherUrls.filter((url) => !this.probedUrls.has(url));
@@ -75,7 +78,6 @@ export class PartitionSearch {
       this.probedUrls.add(url);
       if ((await runProbe(url)) && (await (activeResult ??= runProbe(this.activeUrl))) === false)
         this.targetUrl ??= url;
-      else if (this.targetUrl === url) this.targetUrl = undefined;
     });
     await Promise.all(comparisons);
     this.isProbing = false;

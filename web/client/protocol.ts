@@ -88,8 +88,7 @@ export type GatewayMessage =
       gateways: Gateway[];
     }
   | { type: "gateways"; gateway: string; gateways: Gateway[] }
-  | { type: "standby_ready" | "left" | "reachable" | "confirm_join" }
-  | { type: "partitioned"; awaits_members: boolean }
+  | { type: "standby_ready" | "left" | "reachable" | "partitioned" | "confirm_join" }
   | { type: "probe_result"; reaches_cluster: boolean }
   | { type: "token_result"; token_version: number; accepted: boolean }
   | { type: "heartbeat"; silence_ms: number }
@@ -129,8 +128,7 @@ export type BrowserMessage =
       accepts_duplicates: boolean;
     }
   | ({ type: "state"; version: number; messages: OutgoingMessage[] } & DesiredState)
-  | { type: "heartbeat"; can_move: boolean }
-  | { type: "answer_applied" | "join_confirmation" };
+  | { type: "answer_applied" | "heartbeat" | "join_confirmation" };
 
 /** The gateway's limits. */
 export const LIMITS = {

@@ -45,32 +45,6 @@ test("a partitioned room moves once, to the only gateway that reaches the cluste
   deepEqual([service.room.gateway, service.listMessages("resume").length], ["f0", 1]);
 });
 
-for (const endsPartition of [false, true]) {
-  test(`a partitioned room waits for the ${endsPartition ? "partition's end" : "members"}`, async () => {
-    const service = new FakeService(1, 1, 1);
-    await service.connectRoom();
-    const gateway = service.getGateway("a0");
-    const canMove = (): boolean | undefined => service.listMessages("heartbeat").pop()?.can_move;
-    Object.assign(gateway, { isPartitioned: true, awaitsMembers: true, reachesCluster: false });
-    const countStandbys = (name: string): number =>
-      service.getGateway(name).receivedMessages.filter(({ type }) => type === "standby").length;
-    const [first, second] = countStandbys("b0") > 0 ? ["b0", "c0"] : ["c0", "b0"];
-    service.getGateway(second).reachesCluster = false;
-    await service.clock.runFor(10_000);
-    deepEqual([service.room.gateway, canMove()], ["a0", true]);
-    // The standby from before the partition has been replaced.
-    deepEqual(countStandbys(first), 2);
-    service.getGateway(first).reachesCluster = false;
-    await service.clock.runFor(8000);
-    deepEqual(canMove(), false);
-    service.getGateway(second).reachesCluster = true;
-    await service.clock.runFor(12_000);
-    Object.assign(gateway, endsPartition ? { isPartitioned: false } : { awaitsMembers: false });
-    await service.clock.runFor(5000);
-    deepEqual([service.room.gateway, canMove()], [endsPartition ? "a0" : second, false]);
-  });
-}
-
 test("a room stays if an outage ends during its probes", async () => {
   const service = new FakeService(1, 1);
   await service.connectRoom();

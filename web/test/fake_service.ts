@@ -22,7 +22,6 @@ export class FakeGateway implements SocketPeer {
   dropsMedia = false;
   isIsolated = false;
   isPartitioned = false;
-  awaitsMembers = false;
   reachesCluster = true;
   refusedSocketCount = 0;
   issuesRecords = true;
@@ -39,10 +38,7 @@ export class FakeGateway implements SocketPeer {
     this.url = `http://${name}`;
     setInterval(() => this.sendMessage({ type: "heartbeat", silence_ms: 0 }), 200);
     setInterval(() => this.isIsolated && this.sendError("isolated", false), 1000);
-    setInterval(() => {
-      if (this.isPartitioned)
-        this.sendMessage({ type: "partitioned", awaits_members: this.awaitsMembers });
-    }, 1000);
+    setInterval(() => this.isPartitioned && this.sendMessage({ type: "partitioned" }), 1000);
   }
 
   sendMessage(message: GatewayMessage): void {
