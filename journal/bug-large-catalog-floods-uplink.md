@@ -4,14 +4,14 @@
 
 **Cause.** Each change and each repetition of the peer state carries the whole catalog of 1.7 kB, to 11 peers and after a failover through four paths. Only the number of changes was limited.
 
-**Fix.** Per peer, the bytes of a state beyond 500 have a budget of 5 kB per second, with a burst of 10 kB. Half of the burst is reserved for the first report of a failover. Without budget, a message leaves without the state.
+**Fix.** Per peer, states of over 500 bytes have a budget of 5 kB per second, with a burst of 10 kB. Half of the burst is reserved for the first report of a failover. Without budget, a message leaves without the state.
 
-**Results.** One run each of the tester's script: when all relays return, one camera's sender offers 5.12 Mbps and the others at most 4.89; members without a camera offer at most 2.1.
+**Results.** These are of a first version, which charged only the bytes beyond 500 and later reached 2.57 Mbps in the test. One run each of the tester's script: when all relays return, one camera's sender offers 5.12 Mbps and the others at most 4.89; members without a camera offer at most 2.1.
 After one relay's kill the peak is 4.02 Mbps instead of 5.01, and the longest gap 385 ms.
 
-**Test.** `FallbackTest.LargestCatalogsStayWithinTheUplinkWhenTheRelaysReturn`. Its member without a camera offered 3.0 to 3.2 Mbps before, and must now stay within 2.5.
+**Test.** `FallbackKnownIssueTest.LargestCatalogsStayWithinTheUplinkWhenTheRelaysReturn`. Its member without a camera offered 3.0 to 3.2 Mbps before, and must now stay within 2.5.
 
-**Open.** The remaining burst still comes on top of a window that video has filled: up to 1.21 times the uplink in 10 seeds. That check of the test is expected to fail.
+**Open.** The remaining burst still comes on top of a window that video has filled: in 6 of 12 seeds with four cameras, by up to 37%. That check of the test is expected to fail.
 Leaving an acknowledged catalog out would remove it, but needs a protocol change, and was not tried.
 
 **Cost.** After several failovers in a row, a change of such a large state can wait for up to 2 s (calculated).

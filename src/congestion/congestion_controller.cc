@@ -339,7 +339,7 @@ void CongestionController::detect_fall(double capacity) {
 // The link is saturated at about its former rate, or this controller searches it again.
 void CongestionController::detect_recovery() {
   if (!former_link_.has_fallen) return;
-  former_link_.time = update_time_;
+  former_link_.time = fall_time_ = update_time_;
   const double min_rate = kFillRatio * former_link_.proven_rate;
   const double estimate = bound_.get_estimate().value_or(0);
   const bool is_measured =

@@ -92,6 +92,8 @@ class CongestionController {
   // While a sender's link is slower than it has provably been, the bound at which its former limit
   // returns. Otherwise 0.
   double get_recovery_rate() const;
+  // When that rate was last above 0.
+  TimePoint get_fall_time() const { return fall_time_; }
   // Only a sender has one.
   const CapacityBound& get_bound() const { return bound_; }
   const FormerLink& get_former_link() const { return former_link_; }
@@ -145,6 +147,7 @@ class CongestionController {
   FormerLink former_link_;
   // When the bound last restored the limit of `former_link_`.
   TimePoint restoration_time_ = TimePoint::min();
+  TimePoint fall_time_ = TimePoint::min();
   Limit limit_;
   Limit limit_before_loss_test_;
   // The highest rates of the current period and of the previous one.

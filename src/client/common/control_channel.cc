@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kMinRetransmissionTimeout = 2 * kTiming.answer_margin;
 constexpr Duration kMaxRetransmissionTimeout = 2 * kTiming.max_round_trip;
 // A state of a few tracks is limited only by the number of its changes.
-constexpr double kUnchargedStateSize = 500;
+constexpr size_t kMaxUnchargedStateSize = 500;
 // Three locators, and the direct path or the duplicate.
 constexpr double kAllLocatorsCopyCount = 4;
 
@@ -114,7 +114,7 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
       peer_accepts_offers_ && now - unanswered_time_ < kMaxRetransmissionTimeout + local_delay;
   const bool ends_gap = acknowledged_version_ < failover_state_version_;
   if (acknowledged_version_ < state_version_) {
-    const double size = std::max(static_cast<double>(state_.size()) - kUnchargedStateSize, 0.0);
+    const double size = state_.size() > kMaxUnchargedStateSize ? state_.size() : 0;
     // Half of the burst is reserved for the first report of a failover.
     const double reserve = ends_gap && attempt_count_ == 0 ? 0 : kMaxStateBurstSize / 2;
     if (size > 0 && size_limit_.get_tokens(now) < reserve) {

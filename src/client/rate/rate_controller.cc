@@ -259,9 +259,7 @@ bool RateController::can_send_keyframe_for_direct_receiver(TimePoint now,
 }
 
 double RateController::get_keyframe_budget(TimePoint now) const {
-  const TimePoint saturation_time =
-      std::max(uplink_.get_bound().get_saturation().end_time, uplink_.get_former_link().time);
-  if (!has_relayed_and_direct_load() || now > saturation_time + congestion::kRateMemory)
+  if (!has_relayed_and_direct_load() || now > uplink_.get_fall_time() + congestion::kRateMemory)
     return std::numeric_limits<double>::infinity();
   // Below the maximum the pacer enforces the limit.
   const double spare_rate = direct_limit_->get_max_rate() - direct_limit_->get_mean_rate();

@@ -82,7 +82,7 @@ class RateController {
   // relayed receivers their video or exceed the direct limit.
   bool can_send_keyframe_for_direct_receiver(TimePoint now, size_t keyframe_size) const;
   // The bytes that keyframes for relayed receivers may add without exceeding the maximum over 2 s,
-  // from which they are exempt. Infinite unless the uplink of a mixed call was recently saturated.
+  // from which they are exempt. Infinite unless the uplink of a mixed call has recently fallen.
   double get_keyframe_budget(TimePoint now) const;
 
   // Call before each allocation.

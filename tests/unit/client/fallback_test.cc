@@ -43,6 +43,47 @@ class FallbackTest : public CallFixture {
     uplink.bucket_duration = bucket_duration;
   }
 
+  // The first participant sends simulcast in a mixed call, and loses its relays three times.
+  double measure_peak_rate_across_outages() {
+    Participant& sender = participants_[0];
+    sender.keyframe_size_ratio = 3;
+    join_all();
+    sender.start_media({150e3, 500e3, 1.4e6});
+    run_for(5s);
+    const TimePoint start_time = now();
+    for (size_t index = 4; index < participants_.size(); ++index)
+      participants_[index].is_cut_off_from_relays = true;
+    for (const Duration outage_duration : {1600ms, 2200ms, 2800ms}) {
+      sender.is_cut_off_from_relays = true;
+      run_for(outage_duration);
+      sender.is_cut_off_from_relays = false;
+      run_for(5s);
+    }
+    return sender.uplink.find_peak_load(start_time) * sender.uplink.bits_per_second;
+  }
+
+  void start_mixed_call_with_large_keyframes() {
+    add_participants(3, 2);
+    participants_[0].keyframe_size_ratio = 50;
+    participants_[0].uplink.bits_per_second = 20e6;
+    start_senders(1);
+    participants_[2].is_cut_off_from_relays = true;
+    run_for(10s);
+  }
+
+  // Counts the joins within 700 ms of which the first participant gets a keyframe request.
+  int count_joins_with_keyframe_request(int join_count) {
+    int count = 0;
+    for (int index = 0; index < join_count; ++index) {
+      run_for(2500ms);
+      const auto request_count = participants_[0].keyframe_request_count;
+      add_participant(0).core.join(now());
+      run_for(700ms);
+      count += participants_[0].keyframe_request_count > request_count ? 1 : 0;
+    }
+    return count;
+  }
+
   void expect_video_fallback(Duration max_gap) {
     kill_all_relays();
     measure_for(5s);
@@ -94,6 +135,23 @@ TEST_P(FallbackTest, DirectReceiversCostRelayedReceiversNoLargeKeyframe) {
   }
 }
 
+// Each keyframe queues for 30 ms or more, which is a saturation but no fall of the capacity.
+TEST_P(FallbackTest, KeyframeRequestOfAMixedCallIsImmediateOnAConstantUplink) {
+  start_mixed_call_with_large_keyframes();
+  EXPECT_EQ(count_joins_with_keyframe_request(3), 3);
+}
+
+TEST_P(FallbackTest, KeyframeRequestOfAMixedCallIsImmediateAfterADip) {
+  start_mixed_call_with_large_keyframes();
+  participants_[0].keyframe_size_ratio = 150;
+  for (const double bits_per_second : {1e6, 20e6}) {
+    participants_[0].uplink.bits_per_second = bits_per_second;
+    run_for(bits_per_second < 2e6 ? 5s : 10s);
+  }
+  const int join_count = count_joins_with_keyframe_request(6);
+  testing::expect_known_issue([&] { EXPECT_EQ(join_count, 6); });
+}
+
 TEST_P(FallbackTest, DirectReceiverOfAMixedCallGetsLargeKeyframes) {
   add_participants(3, 2);
   participants_[0].keyframe_size_ratio = 150;
@@ -109,54 +167,17 @@ TEST_P(FallbackTest, DirectReceiverOfAMixedCallGetsLargeKeyframes) {
 TEST_P(FallbackTest, SimulcastSenderThatRegainsItsRelayStaysWithinTheMaximum) {
   site_delay_ = 50ms;
   add_participants(12, 3);
-  Participant& sender = participants_[0];
-  sender.keyframe_size_ratio = 3;
-  police_measured_uplink(sender.uplink, 5e6, 96ms);
-  join_all();
-  sender.start_media({150e3, 500e3, 1.4e6});
-  run_for(5s);
-  const TimePoint start_time = now();
-  for (size_t index = 4; index < participants_.size(); ++index)
-    participants_[index].is_cut_off_from_relays = true;
-  for (const Duration outage_duration : {1600ms, 2200ms, 2800ms}) {
-    sender.is_cut_off_from_relays = true;
-    run_for(outage_duration);
-    sender.is_cut_off_from_relays = false;
-    run_for(5s);
-  }
-  // Relayed video is exempt from the maximum, so one keyframe per layer may add to a full window.
-  constexpr double kKeyframeBitCount = 3 * (150e3 + 500e3 + 1.4e6) / 30;
-  EXPECT_LE(sender.uplink.find_peak_load(start_time) * sender.uplink.bits_per_second,
-            kDefaultMaxDirectBitRate + kKeyframeBitCount / 2);
+  police_link(participants_[0], participants_[0].port.uplink, 5e6, 96ms);
+  EXPECT_LE(measure_peak_rate_across_outages(), kDefaultMaxDirectBitRate);
 }
 
-TEST_P(FallbackTest, LargestCatalogsStayWithinTheUplinkWhenTheRelaysReturn) {
-  site_delay_ = 60ms;
+TEST_P(FallbackTest, SimulcastSenderThatRegainsItsRelayOffersNoMoreThanItsUplink) {
+  site_delay_ = 50ms;
   add_participants(12, 3);
-  join_all();
-  // The fifth sends only audio.
-  for (size_t index = 0; index < 5; ++index) {
-    Participant& sender = participants_[index];
-    sender.follows_target = true;
-    police_measured_uplink(sender.uplink, 5e6, 96ms);
-    sender.start_media(std::vector<double>(index < 4 ? 1 : 0, 1.5e6));
-    for (size_t count = 2; count < kMaxTracksPerMember; ++count)
-      sender.core.publish_track(now(), {TrackKind::kVideo, "vp8", std::string(85, 'x')});
-  }
-  run_for(5s);
-  const TimePoint start_time = now();
-  for (int outage = 0; outage < 2; ++outage) {
-    kill_all_relays();
-    run_for(6s);
-    for (Relay& relay : relays_) start_relay(relay);
-    measure_for(5s);
-    EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap), 1000);
-  }
-  EXPECT_LE(participants_[4].uplink.find_peak_load(start_time), 0.5);
-  double peak_load = 0;
-  for (size_t index = 0; index < 4; ++index)
-    peak_load = std::max(peak_load, participants_[index].uplink.find_peak_load(start_time));
-  testing::expect_known_issue([&] { EXPECT_LE(peak_load, 1); });
+  police_measured_uplink(participants_[0].uplink, 5e6, 96ms);
+  // Relayed video is exempt from the maximum, so one keyframe per layer may add to a full window.
+  constexpr double kKeyframeBitCount = 3 * (150e3 + 500e3 + 1.4e6) / 30;
+  EXPECT_LE(measure_peak_rate_across_outages(), kDefaultMaxDirectBitRate + kKeyframeBitCount / 2);
 }
 
 TEST_P(FallbackTest, BacklogOfRelayedVideoLeavesInNoBurstAfterAFallback) {
@@ -271,8 +292,6 @@ TEST_P(FallbackTest, TargetBitRateOfAMixedCallFitsAPolicedUplink) {
   start_senders(1);
   run_for(4s);
   for (const size_t index : {2, 3}) participants_[index].is_cut_off_from_relays = true;
-  // FirstSearchBehindAnUnknownPolicerCostsNoRelayedVideo covers the first search.
-  run_for(4s);
   measure_for(20s);
   EXPECT_EQ(summarize_flow(sender, participants_[1], kVideo).delivery_ratio, 1);
   EXPECT_LT(sender.target_bit_rate, 2e6);
@@ -294,6 +313,36 @@ TEST_P(FallbackKnownIssueTest, FirstSearchBehindAnUnknownPolicerCostsNoRelayedVi
   const FlowSummary video = summarize_flow(sender, participants_[1], kVideo);
   ASSERT_GT(video.delivery_ratio, 0.8);
   testing::expect_known_issue([&] { EXPECT_EQ(video.delivery_ratio, 1); });
+}
+
+TEST_P(FallbackKnownIssueTest, LargestCatalogsStayWithinTheUplinkWhenTheRelaysReturn) {
+  site_delay_ = 60ms;
+  add_participants(12, 3);
+  join_all();
+  // The one after the cameras' senders has only audio.
+  constexpr size_t kCameraCount = 10;
+  for (size_t index = 0; index <= kCameraCount; ++index) {
+    Participant& sender = participants_[index];
+    sender.follows_target = true;
+    police_measured_uplink(sender.uplink, 5e6, 96ms);
+    sender.start_media(std::vector<double>(index < kCameraCount ? 1 : 0, 1.5e6));
+    for (size_t count = 2; count < kMaxTracksPerMember; ++count)
+      sender.core.publish_track(now(), {TrackKind::kVideo, "vp8", std::string(85, 'x')});
+  }
+  run_for(5s);
+  const TimePoint start_time = now();
+  for (int outage = 0; outage < 2; ++outage) {
+    kill_all_relays();
+    run_for(6s);
+    for (Relay& relay : relays_) start_relay(relay);
+    measure_for(5s);
+    EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap), 1000);
+  }
+  EXPECT_LE(participants_[kCameraCount].uplink.find_peak_load(start_time), 0.5);
+  double peak_load = 0;
+  for (size_t index = 0; index < kCameraCount; ++index)
+    peak_load = std::max(peak_load, participants_[index].uplink.find_peak_load(start_time));
+  testing::expect_known_issue([&] { EXPECT_LE(peak_load, 1); });
 }
 
 TEST_P(FallbackTest, TwoDirectReceiversGetEveryVideoWithinAHigherMaximum) {
