@@ -12,6 +12,7 @@ After one relay's kill the peak is 4.02 Mbps instead of 5.01, and the longest ga
 **Test.** `FallbackKnownIssueTest.LargestCatalogsStayWithinTheUplinkWhenTheRelaysReturn`. Its member without a camera offered 3.0 to 3.2 Mbps before, and must now stay within 2.5.
 
 **Open.** The remaining burst still comes on top of a window that video has filled: in 6 of 12 seeds with four cameras, by up to 37%. That check of the test is expected to fail.
+With `--policer`, one real run of the final version still offered 4.8 to 7.2 Mbps, mostly 1 to 3 s after the return. That was not traced.
 Leaving an acknowledged catalog out would remove it, but needs a protocol change, and was not tried.
 
 **Cost.** After several failovers in a row, a change of such a large state can wait for up to 2 s (calculated).

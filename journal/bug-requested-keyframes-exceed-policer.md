@@ -20,6 +20,7 @@ Relayed receivers decode 72.5% of the frames in the first 10 s after the fault i
 It waited for 30 s after any saturation, and the results above are of that version. An independent tester found that a 200 kB keyframe saturates even 50 Mbps, so that joiners waited up to 4 s for good,
 and that a first search behind a 5 Mbps policer froze a camera for 2 s. Now only a fall below a proven rate counts (`KeyframeRequestOfAMixedCallIsImmediateOnAConstantUplink`).
 With the tester's script, 12 of 12 joiners have a picture within 0.3 s, and the longest freeze after a failover is 1.1 s. Behind the policer it is 0.6 s or less in 11 of 12 calls, and 1.1 s in one.
+Of 180 calls with large keyframes, 4 now exceed the uplink after the fault instead of 30, and 3 before it instead of 4.
 
 ## Cost
 
