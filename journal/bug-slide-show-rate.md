@@ -39,3 +39,6 @@ among them all 3 with the losing order at 2 frames per second, and in 2 of 48 af
 Letting any camera displace a flowing static source would also take a static screen from its viewers. Slides under 2 s apart are not static.
 
 **Cost.** One field, which a 0.4.0 sender lacks, and one more control message when a paused source becomes static.
+
+**Open (T42-4).** An independent tester's slides still displaced a camera in 2 of 10 calls at 2 frames per second (before: 3 of 4), in 3 of 6 at 1, and in none of 13 at 5 or 30.
+The suspected cause is the one above: a declined camera comes after flowing slides. `SlideShowYieldsToACameraThatWasBrieflyDeclined` declines it by a preference, and is expected to fail.

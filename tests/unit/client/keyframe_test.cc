@@ -330,6 +330,18 @@ TEST_P(SlideShowTest, SlideShowYieldsToACameraAtTwoFramesPerSecond) {
   expect_slides_to_yield(add_camera_viewer(1e6));
 }
 
+TEST_P(SlideShowTest, SlideShowYieldsToACameraThatWasBrieflyDeclined) {
+  get_viewer().frames_per_second = 2;
+  get_viewer().keyframe_size_ratio = 1;
+  Participant& viewer = add_camera_viewer(1e6);
+  // This stands for an estimate that has dipped below the camera's rate.
+  const std::string camera_identity(get_viewer().core.get_identity());
+  viewer.core.set_video_preference(now(), camera_identity, {.is_enabled = false});
+  viewer.timers.emplace(now() + 6s,
+                        [&] { viewer.core.set_video_preference(now(), camera_identity, {}); });
+  testing::expect_known_issue([&] { expect_slides_to_yield(viewer); });
+}
+
 TEST_P(KeyframeTest, KeyframeOfOverOneMegabyteReachesAPacedDownlink) {
   get_viewer().downlink = {.bits_per_second = 10e6, .queue_limit = 100ms};
   keyframe_packet_count_ = 1400;
