@@ -37,3 +37,7 @@ The ballot is drawn again, and seeds 1 to 6 pass. That gap is not traced, and ot
 
 **Open (T41-3), also before the fix.** Another tester confirmed the cost above, with clocks that were 1 h ahead at the first start only: 20 of 20 joins and kicks were lost.
 Until that hour has passed, an epoch only counts reboots (`KnownIssueAbandonedBackupIsMergedAfterTheClocksWereAhead`). No fix was tried.
+
+**T41-4, caused by the fix.** During an upgrade, a node with an empty disk and a slow clock got a lower epoch than its former one, because donors of 0.4.0 report none. A returning peer then forced a second recovery.
+An epoch now follows the clock only once the disk has the directory's id, which needs every node upgraded. `SlowClockDuringAnUpgradeCausesNoRollback` fails without that.
+By the code, the third cause therefore remains between two lineages that both began without an id.

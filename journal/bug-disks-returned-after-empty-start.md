@@ -35,3 +35,5 @@ On real processes, 8 calls that had just begun lost their replicas for 40 s. In 
 Another tester restored all nodes from before a change of the placement. 10 of 30 calls that the backups lacked went on unlisted, because a step also leaves a shard unsettled, and one without calls was taken for an empty start.
 A shard in a step no longer counts. `RestoreFromBeforeAStepRemovesTheMembersOfALostCall` fails without that.
 The tester's script gives 0 of 30 for both kinds of step, in one run each.
+
+**T41-5 (open, part of the known issue).** All 17 calls that had just begun ended within 190 s, probably by their members' locator updates. All 17 that were 190 s old waited for their disks.

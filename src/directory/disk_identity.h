@@ -31,6 +31,7 @@ class DiskIdentity {
   bool update_identity();
   // This node copies from `node`. Returns whether the identity changed.
   bool observe_donor(NodeIndex node);
+  bool has_directory_id() const { return directory_id_ != 0; }
   // Whether no directory has used the disk.
   bool is_blank() const { return is_blank_; }
   // Whether the disk was blank, has yet to recover some of its shards, and may be part of the

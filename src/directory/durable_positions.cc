@@ -44,11 +44,8 @@ void DurablePositions::start_lineage() {
   }
 }
 
-void DurablePositions::assign_epoch(uint64_t counter) {
-  if (epoch_ != 0) return;
-  epoch_ = std::max<uint64_t>(
-      {counter, max_own_epoch_ + 1,
-       static_cast<uint64_t>(context_.get_wall_time().time_since_epoch() / 1us)});
+void DurablePositions::assign_epoch(uint64_t min_epoch) {
+  if (epoch_ == 0) epoch_ = std::max(min_epoch, max_own_epoch_ + 1);
 }
 
 void DurablePositions::assign_upgrade_epoch() {

@@ -13,7 +13,7 @@ namespace listcast::directory {
 // Positions are comparable only within a lineage. Each recovery of the whole node starts one, with
 // a random id, because it makes good whatever the earlier ones have lost. A lineage's
 // epoch exceeds those that its donors have seen, so it orders the lineages that have voted. It is
-// also at least the Unix time in microseconds, which orders them across a restore of all nodes.
+// normally at least the Unix time in microseconds, which orders them across a restore of all nodes.
 class DurablePositions {
  public:
   explicit DurablePositions(const NodeContext& context)
@@ -27,8 +27,8 @@ class DurablePositions {
 
   void start_lineage();
   uint64_t get_lineage_id() const { return lineage_id_; }
-  // The lineage is about to vote, and gets an epoch of at least `counter` unless it has one.
-  void assign_epoch(uint64_t counter);
+  // The lineage is about to vote, and gets an epoch of at least `min_epoch` unless it has one.
+  void assign_epoch(uint64_t min_epoch);
   // The same for a lineage that has voted before this start.
   void assign_upgrade_epoch();
   // Every later lineage of this node gets a higher epoch.

@@ -311,7 +311,11 @@ void RegisterStore::mark_recovered(Shard& shard, std::function<void()> handle_re
   for (auto& [call_name, entry] : shard.registers) entry.vote_counter = entry.accepted.counter;
   is_stored_as_recovered_[shard.index] = true;
   shard.handover.set_is_settled(true);
-  positions_.assign_epoch(make_ballot().counter);
+  const uint64_t counter = make_ballot().counter;
+  // Until the directory has an id, donors may run release 0.4.0, and pass on only their counters.
+  const uint64_t time_us =
+      identity_.has_directory_id() ? context_.get_wall_time().time_since_epoch() / 1us : 0;
+  positions_.assign_epoch(std::max(counter, time_us));
   mark_shard_dirty(shard);
   run_when_durable(
       [this, &shard, boot_id = context_.boot_id, callback = std::move(handle_recovered)] {

@@ -781,6 +781,29 @@ TEST_F(DiskIdentityTest, FormerMachineIsDetectedAfterAllClocksWereSetBack) {
   check_former_machine_recovers(-24h);
 }
 
+// Donors of release 0.4.0 report neither an epoch nor a time.
+TEST_F(DiskIdentityTest, SlowClockDuringAnUpgradeCausesNoRollback) {
+  start_cluster(5);
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    kill_node(node);
+    downgrade_disk(nodes[node].disk);
+  }
+  nodes[0].disk.is_current = false;
+  for (size_t node = 0; node < 4; ++node) start_node(node);
+  ASSERT_TRUE(wait_until([&] { return is_available(0); }, 5s));
+  run_for(2s);
+  kill_node(1);
+  erase_disk(0);
+  for (const size_t node : {2, 3}) restart_without_id(node);
+  for (const size_t node : {0, 4}) start_node(node);
+  for (const size_t node : {0, 2, 3, 4})
+    nodes[node].replica->set_wall_time(network.now, get_wall_time() - 1h);
+  ASSERT_TRUE(wait_until([&] { return is_available(0); }, 5s));
+  start_node(1);
+  run_for(2s);
+  EXPECT_EQ(sum_counter(&ReplicaCounters::rollback_count), 0);
+}
+
 TEST_F(DiskIdentityTest, RestoredMemoryIsDetectedByAWitnessThatAnswersLast) {
   lose_join_of_bob();
   for (size_t node = 0; node < nodes.size(); ++node) start_node(node);

@@ -209,6 +209,22 @@ TEST_F(IdentityTest, KnownIssueRepeatedKickEndsBeforeALongLivedToken) {
   testing::expect_known_issue([&] { EXPECT_EQ(reason, RefusalReason::kInvalidToken); });
 }
 
+TEST_F(IdentityTest, KnownIssueChangeWhileAllClocksAreADayAheadEndsAKick) {
+  start_cluster();
+  const std::string token = make_token("eve");
+  ASSERT_EQ(try_join(token), RefusalReason::kNone);
+  kick_member("eve");
+  const auto set_clocks = [&](Duration offset) {
+    for (TestNode& node : nodes) node.replica->set_wall_time(network.now, get_wall_time() + offset);
+    run_for(2s);
+  };
+  set_clocks(25h);
+  ASSERT_EQ(try_join(make_token("carol", "call", 48h)), RefusalReason::kNone);
+  set_clocks(0h);
+  const RefusalReason reason = try_join(token);
+  testing::expect_known_issue([&] { EXPECT_EQ(reason, RefusalReason::kInvalidToken); });
+}
+
 // Empty disks look like a first start, after which a kick of an unknown identity revokes nothing.
 TEST_F(IdentityTest, KnownIssueRepeatedKickRevokesNothingAfterARestartFromEmptyDisks) {
   start_cluster();
