@@ -12,6 +12,12 @@ namespace {
 
 using nlohmann::json;
 
+ClusterAccess start_directory(admin::AdminServer& directory) {
+  directory.start();
+  const SocketAddress address = SocketAddress::from_ipv4(0x7f000001, directory.get_port());
+  return {{.directories = {{.admin_address = {address}}}}, "token"};
+}
+
 TEST(CallResolverTest, UnknownMemberCausesOneImmediateLookup) {
   std::atomic<int> roster_member = 1;
   admin::AdminServer directory({.tokens = {"token"}});
@@ -21,9 +27,7 @@ TEST(CallResolverTest, UnknownMemberCausesOneImmediateLookup) {
     const json call = {{"call_id", "07"}, {"name", "standup"}, {"members", json::array({member})}};
     return admin::make_json_response({{"calls", json::array({call})}});
   });
-  directory.start();
-  const SocketAddress address = SocketAddress::from_ipv4(0x7f000001, directory.get_port());
-  const ClusterAccess access{{.directories = {{.admin_address = {address}}}}, "token"};
+  const ClusterAccess access = start_directory(directory);
 
   CallResolver resolver;
   TimePoint now;
@@ -80,9 +84,7 @@ TEST(CallResolverTest, EventsOfACallWithAFailedLookupAreAGapUntilItIsNamed) {
     const json call = {{"call_id", "07"}, {"name", "standup"}, {"members", json::array()}};
     return admin::make_json_response({{"calls", json::array({call})}});
   });
-  directory.start();
-  const SocketAddress address = SocketAddress::from_ipv4(0x7f000001, directory.get_port());
-  const ClusterAccess access{{.directories = {{.admin_address = {address}}}}, "token"};
+  const ClusterAccess access = start_directory(directory);
   CallResolver resolver;
   TimePoint now;
   const auto resolve_event = [&](const char* call_id, double time) {
@@ -123,9 +125,7 @@ TEST(CallResolverTest, ResolvesWithoutAFreeThread) {
   directory.add_public_route("/v1/call-instances", [](const admin::HttpRequest&) {
     return admin::make_json_response({{"calls", json::array()}});
   });
-  directory.start();
-  const SocketAddress address = SocketAddress::from_ipv4(0x7f000001, directory.get_port());
-  const ClusterAccess access{{.directories = {{.admin_address = {address}}}}, "token"};
+  const ClusterAccess access = start_directory(directory);
   CallResolver resolver;
   resolver.request_calls({}, {CallId{7}});
 
