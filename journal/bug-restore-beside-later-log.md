@@ -10,5 +10,13 @@
 
 **Cost.** A damaged file is read twice.
 
-**Open (T41-2), also in 0.4.0.** Another tester lost 40 of 40 calls beside the log of a database that had started empty. That log holds every page, so the records are complete (`KnownIssueLogOfAnEmptyStartReplacesARestoredFile`).
-No fix was tried, for lack of time to test a change of every start. A random id in the file's header would find only a log that holds the header page. The id would have to be in the `head` row, and be read without the log before the file is locked.
+## T41-2: the log of an empty start, also in 0.4.0
+
+Another tester lost 40 of 40 calls beside the log of a database that had started empty. That log holds every page, so the records were complete.
+
+**Fix.** The `head` row of a new database has a random `creation_id`. Each start with a log reads it from the file alone, before the file is locked, and takes a log with another id for incomplete.
+An id in the file's header would find only a log that holds the header page, and `VACUUM` can renumber a random row id.
+
+**Test.** `LogOfAnEmptyStartDoesNotReplaceARestoredFile` read the log's record without the fix. `OwnLogIsAppliedBeforeAndAfterTheFirstCheckpoint` guards plain crashes.
+
+**Cost.** One column, which 0.4.0 ignores. Two databases that 0.4.0 created have no ids, and are not told apart. If a disk damages just the id in the file, the node discards its own log and recovers from its peers.

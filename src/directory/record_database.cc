@@ -54,6 +54,33 @@ bool is_corruption(const SQLite::Exception& error) {
   return code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR;
 }
 
+std::unique_ptr<SQLite::Database> open_without_log(const std::filesystem::path& path) {
+  const std::string encoded_path = absl::StrReplaceAll(std::filesystem::absolute(path).string(),
+                                                       {{"%", "%25"}, {"?", "%3f"}, {"#", "%23"}});
+  return std::make_unique<SQLite::Database>(fmt::format("file://{}?immutable=1", encoded_path),
+                                            SQLite::OPEN_READONLY | SQLite::OPEN_URI);
+}
+
+// Drawn when the database is created. 0 if a release before 0.5.0 created it.
+int64_t read_creation_id(const SQLite::Database& database) {
+  constexpr int kColumnIndex = 3;
+  SQLite::Statement head(database, "SELECT * FROM head");
+  return head.executeStep() && head.getColumnCount() > kColumnIndex
+             ? head.getColumn(kColumnIndex).getInt64()
+             : 0;
+}
+
+// Empty without a log, and if the file is missing, is damaged or has had no checkpoint.
+std::optional<int64_t> read_creation_id_without_log(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path) || !std::filesystem::exists(get_log_path(path))) return {};
+  try {
+    return read_creation_id(*open_without_log(path));
+  } catch (const SQLite::Exception& error) {
+    if (!is_corruption(error)) throw;
+    return {};
+  }
+}
+
 void execute_statement(SQLite::Statement& statement) {
   statement.exec();
   statement.reset();
@@ -108,10 +135,13 @@ void RecordDatabase::open_database(StoredState& state) {
   state = {};
   bool is_complete = false;
   try {
+    const std::optional<int64_t> creation_id = read_creation_id_without_log(path_);
     open_file(path_);
     check_format();
     read_records(state);
-    is_complete = has_read_all_records();
+    // The log of another database can hold all of its pages.
+    is_complete =
+        has_read_all_records() && (!creation_id || creation_id == read_creation_id(*database_));
     if (!is_complete && damage_.empty()) damage_ = "records are missing or outdated";
     state.is_current = check_records();
   } catch (const SQLite::Exception& error) {
@@ -158,8 +188,9 @@ void RecordDatabase::check_format() {
   database_->exec(fmt::format(
       "BEGIN;"
       "CREATE TABLE records (id INTEGER PRIMARY KEY, key BLOB, value BLOB, checksum INTEGER);"
-      "CREATE TABLE head (transaction_id INTEGER, previous_id INTEGER, checksum_sum INTEGER);"
-      "INSERT INTO head VALUES (0, 0, 0); PRAGMA user_version = {}; COMMIT",
+      "CREATE TABLE head (transaction_id INTEGER, previous_id INTEGER, checksum_sum INTEGER,"
+      " creation_id INTEGER);"
+      "INSERT INTO head VALUES (0, 0, 0, random()); PRAGMA user_version = {}; COMMIT",
       kFormatVersion));
 }
 
@@ -188,14 +219,10 @@ bool RecordDatabase::has_read_all_records() const {
 
 // SQLite applies any valid log, also one that is later or earlier than a restored file.
 void RecordDatabase::read_without_log(StoredState& state) {
-  const std::string encoded_path = absl::StrReplaceAll(std::filesystem::absolute(path_).string(),
-                                                       {{"%", "%25"}, {"?", "%3f"}, {"#", "%23"}});
   // Closing it applies the log to the file.
   std::unique_ptr<SQLite::Database> database_with_log = std::move(database_);
   try {
-    database_ =
-        std::make_unique<SQLite::Database>(fmt::format("file://{}?immutable=1", encoded_path),
-                                           SQLite::OPEN_READONLY | SQLite::OPEN_URI);
+    database_ = open_without_log(path_);
     StoredState file_state;
     read_records(file_state);
     if (!has_read_all_records()) return;

@@ -10,7 +10,6 @@
 #include <future>
 
 #include "directory/disk_storage.h"
-#include "tests/support/known_issue.h"
 
 namespace listcast::directory {
 namespace {
@@ -149,7 +148,7 @@ TEST_F(RecordDatabaseTest, FileThatIsRestoredBesideALaterLogKeepsAllItsRecords) 
 }
 
 // The log holds every page of the new database, so its records are complete.
-TEST_F(RecordDatabaseTest, KnownIssueLogOfAnEmptyStartReplacesARestoredFile) {
+TEST_F(RecordDatabaseTest, LogOfAnEmptyStartDoesNotReplaceARestoredFile) {
   database->write_transaction({{"a", "1"}});
   database.reset();
   filesystem::rename(data, root / "backup");
@@ -158,8 +157,26 @@ TEST_F(RecordDatabaseTest, KnownIssueLogOfAnEmptyStartReplacesARestoredFile) {
   filesystem::copy(data / "directory.sqlite-wal", root / "backup");
   database.reset();
   copy_path(root / "backup", data);
-  reopen();
-  testing::expect_known_issue([&] { EXPECT_EQ(state.entries, (Entries{{"a", "1"}})); });
+  for (int restart = 0; restart < 2; ++restart) {
+    reopen();
+    EXPECT_EQ(state.entries, (Entries{{"a", "1"}}));
+    EXPECT_FALSE(state.is_current);
+  }
+}
+
+TEST_F(RecordDatabaseTest, OwnLogIsAppliedBeforeAndAfterTheFirstCheckpoint) {
+  Entries expected;
+  for (const std::string key : {"a", "b"}) {
+    database->write_transaction({{key, "1"}});
+    expected[key] = "1";
+    copy_path(data, root / key);
+    database.reset();
+    copy_path(root / key, data);
+    reopen();
+    EXPECT_EQ(state.entries, expected);
+    EXPECT_TRUE(state.is_current);
+    reopen();
+  }
 }
 
 TEST_F(RecordDatabaseTest, MarkerIsErasedOnlyOnceItsDataDirectoryIsGone) {
