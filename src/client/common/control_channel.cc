@@ -10,10 +10,6 @@ namespace {
 // 2 s of a healed partition.
 constexpr Duration kMinRetransmissionTimeout = 2 * kTiming.answer_margin;
 constexpr Duration kMaxRetransmissionTimeout = 2 * kTiming.max_round_trip;
-// A state of a few tracks is limited only by the number of its changes.
-constexpr size_t kMaxUnchargedStateSize = 500;
-// Three locators, and the direct path or the duplicate.
-constexpr double kAllLocatorsCopyCount = 4;
 
 uint32_t to_timestamp(TimePoint time) {
   return time.time_since_epoch() / 1ms;
@@ -102,6 +98,10 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
   message.set_send_time_ms(to_timestamp(now));
   timed_send_time_ = unanswered_time_ == kNever ? std::optional(now) : std::nullopt;
   unanswered_time_ = std::min(unanswered_time_, now);
+  if (acknowledged_version_ < state_version_) {
+    message.set_state_version(state_version_);
+    message.set_state(state_);
+  }
   // A silent peer may be idle behind a failed relay. A message through a standby makes it check.
   const Duration silence_timeout =
       std::min(2 * (round_trip_time_ + kMinRetransmissionTimeout), kMaxRetransmissionTimeout);
@@ -113,19 +113,6 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
   transmission.can_peer_request_roster =
       peer_accepts_offers_ && now - unanswered_time_ < kMaxRetransmissionTimeout + local_delay;
   const bool ends_gap = acknowledged_version_ < failover_state_version_;
-  if (acknowledged_version_ < state_version_) {
-    const double size = state_.size() > kMaxUnchargedStateSize ? state_.size() : 0;
-    // Half of the burst is reserved for the first report of a failover.
-    const double reserve = ends_gap && attempt_count_ == 0 ? 0 : kMaxStateBurstSize / 2;
-    if (size > 0 && size_limit_.get_tokens(now) < reserve) {
-      send_time_ =
-          std::min(size_limit_.get_available_time(reserve), now + kMaxRetransmissionTimeout);
-      return transmission;
-    }
-    size_limit_.consume(now, size * (transmission.is_for_all_locators ? kAllLocatorsCopyCount : 1));
-    message.set_state_version(state_version_);
-    message.set_state(state_);
-  }
   send_time_ =
       now + advance_backoff(ends_gap ? 0ns : round_trip_time_, attempt_count_) + 2 * local_delay;
   return transmission;

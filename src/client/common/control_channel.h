@@ -61,13 +61,9 @@ class ControlChannel {
   bool is_synchronized() const;
 
  private:
-  static constexpr double kMaxStateBurstSize = 10'000;
-
   // Members' states depend on each other, as forwarders on offers, and can oscillate.
   TokenBucket change_limit_{/*tokens_per_second=*/5, /*capacity=*/10};
   TokenBucket failover_limit_{/*tokens_per_second=*/2, /*capacity=*/3};
-  // In bytes. A large catalog goes to every peer and locator, and no pacer holds it back.
-  TokenBucket size_limit_{/*tokens_per_second=*/5000, kMaxStateBurstSize};
   std::string state_;
   uint64_t state_version_ = 0;
   uint64_t acknowledged_version_ = 0;

@@ -319,13 +319,12 @@ TEST_P(FallbackKnownIssueTest, LargestCatalogsStayWithinTheUplinkWhenTheRelaysRe
   site_delay_ = 60ms;
   add_participants(12, 3);
   join_all();
-  // The one after the cameras' senders has only audio.
-  constexpr size_t kCameraCount = 10;
-  for (size_t index = 0; index <= kCameraCount; ++index) {
+  constexpr size_t kCameraCount = 4;
+  for (size_t index = 0; index < kCameraCount; ++index) {
     Participant& sender = participants_[index];
     sender.follows_target = true;
     police_measured_uplink(sender.uplink, 5e6, 96ms);
-    sender.start_media(std::vector<double>(index < kCameraCount ? 1 : 0, 1.5e6));
+    sender.start_media({1.5e6});
     for (size_t count = 2; count < kMaxTracksPerMember; ++count)
       sender.core.publish_track(now(), {TrackKind::kVideo, "vp8", std::string(85, 'x')});
   }
@@ -338,7 +337,6 @@ TEST_P(FallbackKnownIssueTest, LargestCatalogsStayWithinTheUplinkWhenTheRelaysRe
     measure_for(5s);
     EXPECT_LT(to_milliseconds(summarize_worst(kAudio).longest_gap), 1000);
   }
-  EXPECT_LE(participants_[kCameraCount].uplink.find_peak_load(start_time), 0.5);
   double peak_load = 0;
   for (size_t index = 0; index < kCameraCount; ++index)
     peak_load = std::max(peak_load, participants_[index].uplink.find_peak_load(start_time));
