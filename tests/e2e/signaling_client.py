@@ -16,6 +16,8 @@ class Connection:
     def __init__(self, cluster: Cluster, gateway: str, message_type: str, **fields: Any) -> None:
         address = cluster.read_nodes()[gateway]["http_address"]
         stream = socket.create_connection(parse_address(address), TIMEOUT_SECONDS)
+        # The garbage collector would end the session of a member that a test no longer refers to.
+        cluster.exit_stack.enter_context(stream)
         self.socket = websocket.create_connection(f"ws://{address}/v1/signal", socket=stream)
         self.send_message(message_type, **fields)
 

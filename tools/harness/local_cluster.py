@@ -1,5 +1,6 @@
 """Runs the `listcast` binary, and clusters of it on loopback."""
 
+import contextlib
 import functools
 import ipaddress
 import itertools
@@ -84,6 +85,8 @@ class Cluster:
         self.keys_file = directory / "keys.toml"
         self.environment = {**os.environ, "LISTCAST_CLUSTER": str(self.cluster_file)}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        # What a test opens and does not close itself, such as its clients' sockets.
+        self.exit_stack = contextlib.ExitStack()
         self.sites = [f"site-{index}" for index in range(site_count)]
         # A random first host and port keep concurrent clusters apart.
         generator = random.SystemRandom()
@@ -117,6 +120,7 @@ class Cluster:
     def close(self) -> None:
         for name in list(self.processes):
             self.stop_node(name, signal.SIGKILL)
+        self.exit_stack.close()
 
     def allocate_hosts(self, count: int) -> list[str]:
         return list(itertools.islice(self._hosts, count))
