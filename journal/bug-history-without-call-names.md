@@ -16,3 +16,5 @@ The scripts of T39-3 and T39-4 pass. That of T39-5 still reported one row, whose
 
 **T43-2, a regression of T39-3's fix.** Another tester restarted the monitor during the directory's outage. The stored gap then failed every query, also after the call had got its name.
 Such a gap now holds only while one of its events has a nameless call (`GapOfAnUnnamedCallEndsWithItsName`). If that name never comes, queries that cover its period exit with 3 until retention ends it.
+
+**T45-1, a hole in that correction.** The gap also ended when a nameless event outlasted it. It now holds for every event that overlaps it (`GapOfAnUnnamedCallHoldsWhileItsEventGoesOn`, which failed before).

@@ -360,8 +360,8 @@ std::optional<std::string> History::find_gap_reason(const HistoryQuery& query) c
   SQLite::Statement select(*database_,
                            "SELECT reason FROM gaps WHERE ended_at >= ?1 AND started_at <= ?2 "
                            "AND (reason != ?3 OR EXISTS (SELECT 1 FROM events "
-                           "JOIN event_calls ON event = id WHERE last_seen_at "
-                           "BETWEEN gaps.started_at AND gaps.ended_at + ?4 "
+                           "JOIN event_calls ON event = id WHERE last_seen_at >= gaps.started_at "
+                           "AND events.started_at <= gaps.ended_at + ?4 "
                            "AND call_id NOT IN (SELECT call_id FROM calls)))");
   SQLite::bind(select, query.since, query.until, kUnnamedCallReason, kRecentSeconds);
   return select.executeStep() ? std::optional(select.getColumn(0).getString()) : std::nullopt;

@@ -119,23 +119,11 @@ bool refutes_outage(const json& page, const json& event, double offset_s) {
 
 json merge_history_pages(std::vector<json> pages) {
   for (json& page : pages) {
-    auto& events = page.at("events").get_ref<json::array_t&>();
-    json::array_t refuted_outages;
-    std::erase_if(events, [&](const json& event) {
-      const bool is_refuted = std::ranges::any_of(pages, [&](const json& other) {
+    std::erase_if(page.at("events").get_ref<json::array_t&>(), [&](const json& event) {
+      return std::ranges::any_of(pages, [&](const json& other) {
         return &other != &page &&
                refutes_outage(other, event, get_offset_s(other) - get_offset_s(page));
       });
-      if (is_refuted) refuted_outages.push_back(event);
-      return is_refuted;
-    });
-    // The other monitor has those that had another cause.
-    std::erase_if(events, [&](const json& event) {
-      return event.at("kind") == "failover" &&
-             std::ranges::any_of(refuted_outages, [&](const json& outage) {
-               return event.at("hop") == outage.at("hop") &&
-                      have_common_period(event, outage, kTimeToleranceSeconds);
-             });
     });
   }
   std::ranges::stable_sort(pages, {}, [&](const json& page) {

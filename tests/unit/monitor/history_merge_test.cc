@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "tests/support/known_issue.h"
+
 namespace listcast::monitor {
 namespace {
 
@@ -98,25 +100,35 @@ TEST(HistoryMergeTest, IsIncompleteOnlyIfEveryPageIs) {
   EXPECT_EQ(merge_history_pages({incomplete_page, incomplete_page}), incomplete_page);
 }
 
-TEST(HistoryMergeTest, RefutedOutageCausedNoFailover) {
-  const auto make_row = [](const char* kind, const char* relay, double started_at) {
-    return json{{"kind", kind},
-                {"hop", {{"type", "relay"}, {"relay", relay}}},
-                {"backup_relay", nullptr},
-                {"started_at", started_at},
-                {"last_seen_at", started_at + 10}};
-  };
-  json outage = make_row("unreachable", "r0", 100);
+json make_relay_row(const char* kind, const char* relay, double started_at) {
+  return {{"kind", kind},
+          {"hop", {{"type", "relay"}, {"relay", relay}}},
+          {"backup_relay", nullptr},
+          {"started_at", started_at},
+          {"last_seen_at", started_at + 10}};
+}
+
+// The page of a monitor that takes `relay` for failed.
+json make_outage_page(const char* relay) {
+  json outage = make_relay_row("unreachable", relay, 100);
   outage["error"] = "timeout";
-  const json other_relay = make_row("failover", "r1", 100);
-  const json other_time = make_row("failover", "r0", 60);
+  return make_page({outage, make_relay_row("failover", relay, 99)});
+}
+
+TEST(HistoryMergeTest, KnownIssueRefutedOutageKeepsItsFailover) {
   json page = make_page({});
   page[kAnswerPeriodsField]["r0"] = {50, 129};
-  EXPECT_EQ(
-      merge_history_pages(
-          {make_page({outage, make_row("failover", "r0", 99), other_relay, other_time}), page})
-          .at("events"),
-      json::array({other_relay, other_time}));
+  testing::expect_known_issue([&] {
+    EXPECT_EQ(merge_history_pages({make_outage_page("r0"), page}).at("events"), json::array());
+  });
+}
+
+TEST(HistoryMergeTest, MonitorsOnBothSidesOfACutKeepTheirFailovers) {
+  std::vector<json> pages = {make_outage_page("r0"), make_outage_page("r1")};
+  pages[0][kAnswerPeriodsField]["r1"] = pages[1][kAnswerPeriodsField]["r0"] = {50, 129};
+  const json events = merge_history_pages(pages).at("events");
+  EXPECT_EQ(events.size(), 2);
+  for (const json& event : events) EXPECT_EQ(event.at("kind"), "failover");
 }
 
 TEST(HistoryMergeTest, RelayThatAnsweredAnotherMonitorThroughoutHadNoOutage) {

@@ -301,6 +301,13 @@ TEST_F(HistoryTest, GapOfAnUnnamedCallEndsWithItsName) {
   EXPECT_EQ(history.find_gap_reason({}), std::nullopt);
 }
 
+TEST_F(HistoryTest, GapOfAnUnnamedCallHoldsWhileItsEventGoesOn) {
+  History history(file, {});
+  history.record_events(json::array({make_event(10, 100, 1)}));
+  history.record_gap({10, 20, kUnnamedCallReason});
+  EXPECT_EQ(history.find_gap_reason({}), kUnnamedCallReason);
+}
+
 TEST_F(HistoryTest, InferredOutageKeepsTheStoredCause) {
   History history(file, {});
   for (const char* error : {kInferredOutageError, "timeout", kInferredOutageError}) {
