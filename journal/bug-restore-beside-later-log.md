@@ -19,4 +19,7 @@ An id in the file's header would find only a log that holds the header page, and
 
 **Test.** `LogOfAnEmptyStartDoesNotReplaceARestoredFile` read the log's record without the fix. `OwnLogIsAppliedBeforeAndAfterTheFirstCheckpoint` guards plain crashes.
 
-**Cost.** One column, which 0.4.0 ignores. Two databases that 0.4.0 created have no ids, and are not told apart. If a disk damages just the id in the file, the node discards its own log and recovers from its peers.
+**Cost.** Two columns, which 0.4.0 ignores. Two databases that 0.4.0 created have no ids, and are not told apart.
+
+**T46-1, a regression of that fix.** One flipped bit in the file's id made a node discard its own log, which lost 10 of 10 calls with one replica. The id is now stored twice, and copies that differ decide nothing
+(`DamagedHeadRowInTheFileDiscardsNoLog`, which failed before).

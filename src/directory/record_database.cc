@@ -61,13 +61,15 @@ std::unique_ptr<SQLite::Database> open_without_log(const std::filesystem::path& 
                                             SQLite::OPEN_READONLY | SQLite::OPEN_URI);
 }
 
-// Drawn when the database is created. 0 if a release before 0.5.0 created it.
-int64_t read_creation_id(const SQLite::Database& database) {
+// Drawn when the database is created. 0 if a release before 0.5.0 created it, and empty if damage
+// has made it differ from its copy.
+std::optional<int64_t> read_creation_id(const SQLite::Database& database) {
   constexpr int kColumnIndex = 3;
   SQLite::Statement head(database, "SELECT * FROM head");
-  return head.executeStep() && head.getColumnCount() > kColumnIndex
-             ? head.getColumn(kColumnIndex).getInt64()
-             : 0;
+  if (!head.executeStep()) return {};
+  if (head.getColumnCount() <= kColumnIndex + 1) return 0;
+  const int64_t id = head.getColumn(kColumnIndex).getInt64();
+  return id == head.getColumn(kColumnIndex + 1).getInt64() ? std::optional(id) : std::nullopt;
 }
 
 // Empty without a log, and if the file is missing, is damaged or has had no checkpoint.
@@ -189,8 +191,9 @@ void RecordDatabase::check_format() {
       "BEGIN;"
       "CREATE TABLE records (id INTEGER PRIMARY KEY, key BLOB, value BLOB, checksum INTEGER);"
       "CREATE TABLE head (transaction_id INTEGER, previous_id INTEGER, checksum_sum INTEGER,"
-      " creation_id INTEGER);"
-      "INSERT INTO head VALUES (0, 0, 0, random()); PRAGMA user_version = {}; COMMIT",
+      " creation_id INTEGER, creation_id_copy INTEGER);"
+      "INSERT INTO head VALUES (0, 0, 0, random(), 0);"
+      "UPDATE head SET creation_id_copy = creation_id; PRAGMA user_version = {}; COMMIT",
       kFormatVersion));
 }
 

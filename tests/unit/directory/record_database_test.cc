@@ -179,6 +179,25 @@ TEST_F(RecordDatabaseTest, OwnLogIsAppliedBeforeAndAfterTheFirstCheckpoint) {
   }
 }
 
+TEST_F(RecordDatabaseTest, DamagedHeadRowInTheFileDiscardsNoLog) {
+  database->write_transaction({{"a", "1"}});
+  reopen();
+  database->write_transaction({{"b", "2"}});
+  copy_path(data, root / "crashed");
+  // The row ends the third page.
+  constexpr int kRowEnd = 3 * 4096;
+  for (int offset = kRowEnd - 48; offset < kRowEnd; ++offset) {
+    database.reset();
+    copy_path(root / "crashed", data);
+    std::fstream stream(file, std::ios::in | std::ios::out | std::ios::binary);
+    const int byte = stream.seekg(offset).get();
+    stream.seekp(offset).put(static_cast<char>(byte ^ 1));
+    stream.close();
+    reopen();
+    EXPECT_EQ(state.entries, (Entries{{"a", "1"}, {"b", "2"}})) << offset;
+  }
+}
+
 TEST_F(RecordDatabaseTest, MarkerIsErasedOnlyOnceItsDataDirectoryIsGone) {
   database->write_transaction({{"a", "1"}});
   database.reset();
