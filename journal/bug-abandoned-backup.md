@@ -41,3 +41,6 @@ Until that hour has passed, an epoch only counts reboots (`KnownIssueAbandonedBa
 **T41-4, caused by the fix.** During an upgrade, a node with an empty disk and a slow clock got a lower epoch than its former one, because donors of 0.4.0 report none. A returning peer then forced a second recovery.
 An epoch now follows the clock only once the disk has the directory's id, which needs every node upgraded. `SlowClockDuringAnUpgradeCausesNoRollback` fails without that.
 By the code, the third cause therefore remains between two lineages that both began without an id.
+
+**Open (T46-2).** While a node still runs 0.4.0, an epoch is only a counter, and an independent tester lost 20 of 20 joins in this sequence, as with 0.4.0. Epochs that followed the clock during the upgrade prevented that, but caused T41-4.
+`KnownIssueAbandonedBackupIsMergedAfterTheClocksWereAhead` shows the same cause; no test has this trigger.

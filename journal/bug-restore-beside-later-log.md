@@ -23,3 +23,6 @@ An id in the file's header would find only a log that holds the header page, and
 
 **T46-1, a regression of that fix.** One flipped bit in the file's id made a node discard its own log, which lost 10 of 10 calls with one replica. The id is now stored twice, and copies that differ decide nothing
 (`DamagedHeadRowInTheFileDiscardsNoLog`, which failed before).
+
+**Open (T46-3).** The tester confirmed the limit of two databases of 0.4.0: 40 of 40 calls (`KnownIssueLogOfAnEarlierReleaseReplacesItsRestoredFile`). Not tried: adding the id to an old database at its first start, which
+would still leave a log that 0.4.0 wrote.

@@ -31,6 +31,13 @@ endforeach()
 foreach(seed 6008352 6013214)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure Q5)
 endforeach()
+# Known issues (README.md): video gaps after a delay step and a cut, late loss, a second move, and a
+# verdict without a fault.
+add_test(NAME sim.seed_7005576 COMMAND listcast-sim --seed 7005576 --expect-failure P5)
+add_test(NAME sim.seed_7060523 COMMAND listcast-sim --seed 7060523 --expect-failure site)
+add_test(NAME sim.seed_7023803 COMMAND listcast-sim --seed 7023803 --expect-failure Q5)
+add_test(NAME sim.seed_7031182 COMMAND listcast-sim --seed 7031182 --expect-failure Q4)
+add_test(NAME sim.seed_7009245 COMMAND listcast-sim --seed 7009245 --expect-failure P7)
 # Behind a policer, a sender joins again during a fallback, or its relays return.
 foreach(seed 1852 2853 1204151 1204403)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})

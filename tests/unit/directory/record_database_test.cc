@@ -2,6 +2,7 @@
 
 #include <SQLiteCpp/Database.h>
 #include <gmock/gmock.h>
+#include <sqlite3.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
 
@@ -10,6 +11,7 @@
 #include <future>
 
 #include "directory/disk_storage.h"
+#include "tests/support/known_issue.h"
 
 namespace listcast::directory {
 namespace {
@@ -162,6 +164,35 @@ TEST_F(RecordDatabaseTest, LogOfAnEmptyStartDoesNotReplaceARestoredFile) {
     EXPECT_EQ(state.entries, (Entries{{"a", "1"}}));
     EXPECT_FALSE(state.is_current);
   }
+}
+
+TEST_F(RecordDatabaseTest, KnownIssueLogOfAnEarlierReleaseReplacesItsRestoredFile) {
+  // Release 0.4.0 stored no creation id.
+  const auto start_empty = [&](const std::string& key) {
+    database.reset();
+    filesystem::remove(file);
+    {
+      SQLite::Database old(file.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE);
+      sqlite3_db_config(old.getHandle(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+      old.exec(
+          "PRAGMA journal_mode = WAL; PRAGMA user_version = 1;"
+          "CREATE TABLE records (id INTEGER PRIMARY KEY, key BLOB, value BLOB, checksum INTEGER);"
+          "CREATE TABLE head (transaction_id INTEGER, previous_id INTEGER, checksum_sum INTEGER);"
+          "INSERT INTO head VALUES (0, 0, 0)");
+    }
+    reopen();
+    database->write_transaction({{key, "1"}});
+  };
+  start_empty("a");
+  database.reset();
+  copy_path(data, root / "backup");
+  start_empty("b");
+  filesystem::copy(data / "directory.sqlite-wal", root / "backup");
+  database.reset();
+  copy_path(root / "backup", data);
+  reopen();
+  EXPECT_EQ(state.entries.size(), 1);
+  testing::expect_known_issue([&] { EXPECT_EQ(state.entries, (Entries{{"a", "1"}})); });
 }
 
 TEST_F(RecordDatabaseTest, OwnLogIsAppliedBeforeAndAfterTheFirstCheckpoint) {
