@@ -36,6 +36,7 @@ endforeach()
 add_test(NAME sim.seed_7005576 COMMAND listcast-sim --seed 7005576 --expect-failure P5)
 add_test(NAME sim.seed_7060523 COMMAND listcast-sim --seed 7060523 --expect-failure site)
 add_test(NAME sim.seed_7023803 COMMAND listcast-sim --seed 7023803 --expect-failure Q5)
+add_test(NAME sim.seed_7096146 COMMAND listcast-sim --seed 7096146 --expect-failure P8)
 add_test(NAME sim.seed_7031182 COMMAND listcast-sim --seed 7031182 --expect-failure Q4)
 add_test(NAME sim.seed_7009245 COMMAND listcast-sim --seed 7009245 --expect-failure P7)
 # Behind a policer, a sender joins again during a fallback, or its relays return.
