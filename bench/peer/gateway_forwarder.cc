@@ -74,6 +74,7 @@ class GatewayTransport final : public Transport {
     if (!signaling_->take_message("joined").is_null()) send_offer(json::array());
     if (const json answer = signaling_->take_message("answer"); !answer.is_null()) {
       connection_.apply_answer(answer.at("sdp"));
+      signaling_->send_message({{"type", "answer_applied"}});
       ++answer_count_;
     }
     if (answer_count_ == 1 && offer_count_ == 1) subscribe_if_complete();

@@ -126,7 +126,6 @@ ResumeRequest read_resumption(const json& message) {
 
 OfferRequest read_offer(const json& message) {
   OfferRequest request{webrtc::parse_offer(read_text(message, "sdp"))};
-  request.options.awaits_confirmation = read_flag(message, "confirms_answer", false);
   request.options.accepts_duplicates = read_flag(message, "accepts_duplicates", true);
   std::set<std::string> labels;
   for (const json& entry : get_field(message, "publications", Type::array)) {

@@ -54,7 +54,6 @@ std::string PeerConnection::apply_offer(const Offer& offer,
   update_receivers(offer, published_mids);
   update_senders(offer, subscriptions, options);
   remove_ended_streams(offer);
-  if (!options.awaits_confirmation) confirm_answer();
 
   std::vector<SectionAnswer> answers(offer.sections.size());
   const auto get_answer = [&](const std::string& mid) -> SectionAnswer& {

@@ -20,9 +20,6 @@ struct SourceId {
 };
 
 struct SubscriptionOptions {
-  // New subscriptions start only at confirm_answer: a browser discards a packet that overtakes the
-  // answer, or guesses its section.
-  bool awaits_confirmation = false;
   // A browser synchronizes a member's audio with only one of its videos, and not with these.
   std::set<SourceId> unsynchronized_sources;
   // Whether a lossy downlink without RED may get each audio frame twice.
@@ -54,7 +51,8 @@ class PeerConnection {
   std::string apply_offer(const Offer& offer, const std::set<std::string>& published_mids,
                           const std::map<SourceId, std::string>& subscriptions,
                           const SubscriptionOptions& options = {});
-  // The browser has applied the last answer.
+  // The browser has applied the last answer. New subscriptions start only now: a browser discards a
+  // packet that overtakes the answer, or guesses its section.
   void confirm_answer();
   bool is_connected() const { return transport_.is_connected(); }
 

@@ -262,7 +262,6 @@ SharedPacket SendStream::encode_packet(rtp::Packet packet) const {
   extension.add_element(extension_ids_.transport_sequence, std::array<uint8_t, 2>{});
   const ByteView level = rtp::find_extension_element(packet.extension, rtp::kTrackAudioLevelId);
   if (level.size() == 1) extension.add_element(extension_ids_.audio_level, level);
-  // Unless the browser confirms its answers, a packet can overtake the one that names its SSRC.
   extension.add_element(extension_ids_.mid, as_bytes(mid_));
   packet.extension = extension.get_extension();
   packet.sources = {};

@@ -169,7 +169,6 @@ export class MediaConnection {
           synchronized: source !== "screen",
         })),
       ],
-      confirms_answer: true,
       // A transform precedes the jitter buffer, which discards the duplicates.
       accepts_duplicates: !this.host.options.configureReceiver,
     };

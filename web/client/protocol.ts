@@ -124,7 +124,6 @@ export type BrowserMessage =
         track_id: number;
         synchronized?: boolean;
       }[];
-      confirms_answer: true;
       accepts_duplicates: boolean;
     }
   | ({ type: "state"; version: number; messages: OutgoingMessage[] } & DesiredState)

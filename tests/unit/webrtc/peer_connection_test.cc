@@ -42,6 +42,7 @@ class PeerConnectionTest : public ::testing::Test, public BrowserStub {
   void start_subscription(const PayloadFormat& format) {
     connect(make_offer(format));
     apply_offer(make_offer(format), {}, {{kSource, "0"}});
+    connection.confirm_answer();
   }
 
   bool send_media(rtp::Packet packet, const std::string& rid = "", const std::string& mid = "0") {
@@ -400,19 +401,22 @@ TEST_F(PeerConnectionTest, OnlyANewSubscriptionWaitsForTheConfirmationOfItsAnswe
     return receive_packets().size();
   };
   connect(offer);
-  apply_offer(offer, {}, {{kSource, "0"}}, {.awaits_confirmation = true});
+  apply_offer(offer, {}, {{kSource, "0"}});
   EXPECT_EQ(count_delivered_packets(), 0);
   connection.confirm_answer();
   EXPECT_EQ(count_delivered_packets(), 1);
-  apply_offer(offer, {}, {{kSource, "0"}}, {.awaits_confirmation = true});
+  apply_offer(offer, {}, {{kSource, "0"}});
   EXPECT_EQ(count_delivered_packets(), 1);
 }
 
 // Firefox gives such a packet to another member's track.
 TEST_F(PeerConnectionTest, PacketDoesNotOvertakeTheAnswerOfAClientThatConfirmsNone) {
-  start_subscription({&vp8, 96, kRtxType});
+  const Offer offer = make_offer({&vp8, 96, kRtxType});
+  connect(offer);
+  connection.confirm_answer();  // Covers no later offer.
+  apply_offer(offer, {}, {{kSource, "0"}});
   deliver_packet(vp8, kKeyframe);
-  testing::expect_known_issue([&] { EXPECT_THAT(receive_packets(), IsEmpty()); });
+  EXPECT_THAT(receive_packets(), IsEmpty());
 }
 
 TEST_F(PeerConnectionTest, StaticSourceIsAskedForTheKeyframeThatPrecededTheSubscription) {
@@ -424,7 +428,7 @@ TEST_F(PeerConnectionTest, StaticSourceIsAskedForTheKeyframeThatPrecededTheSubsc
     return count;
   };
   connect(offer);
-  apply_offer(offer, {}, {{kSource, "0"}}, {.awaits_confirmation = true});
+  apply_offer(offer, {}, {{kSource, "0"}});
   deliver_packet(vp8, kKeyframe);
   EXPECT_EQ(count_requests(5s), 0);
   connection.confirm_answer();
@@ -500,6 +504,7 @@ TEST_F(PeerConnectionTest, BrowserThatAcceptsNoDuplicatesGetsEachAudioFrameOnce)
   const Offer offer = make_offer({&opus, 111});
   connect(offer);
   apply_offer(offer, {}, {{kSource, "0"}}, {.accepts_duplicates = false});
+  connection.confirm_answer();
   measure_missing_audio(10);
   receive_packets();
   deliver_packet(opus, Bytes(80, 1));
