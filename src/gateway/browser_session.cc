@@ -8,6 +8,7 @@
 #include "io/clock.h"
 #include "io/clock_id.h"
 #include "telemetry/gateway_credential.h"
+#include "telemetry/published_verdict.h"
 
 namespace listcast::gateway {
 namespace {
@@ -381,6 +382,8 @@ void BrowserSession::handle_joined() {
                 {"call", core.get_call_name()},
                 {"identity", core.get_identity()},
                 {"member_id", core.get_member_id().value_or(0)},
+                {"call_id", telemetry::format_call_id(CallId{core.get_roster().call_id})},
+                {"roster_version", core.get_roster().version},
                 {"gateway", context_.config->node.name},
                 {"gateways", describe_gateways(*context_.config)}});
 }
