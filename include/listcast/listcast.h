@@ -19,6 +19,7 @@ extern "C" {
 
 #define LISTCAST_MAX_PAYLOAD_BYTES 2048
 #define LISTCAST_UNLIMITED_BIT_RATE UINT64_MAX
+#define LISTCAST_UNKNOWN_PACKET_COUNT 0
 
 typedef int32_t ListcastStatus;
 enum {
@@ -150,10 +151,11 @@ typedef struct ListcastPacket {
 typedef struct ListcastGap {
   const char* sender_identity;
   uint64_t first_sequence;
-  uint64_t count;
+  uint64_t count;  // LISTCAST_UNKNOWN_PACKET_COUNT if the sequence numbers jump within the gap
   uint32_t sender_id;
   uint32_t reason;  // LISTCAST_GAP_*
   uint8_t track_id;
+  uint64_t next_sequence;  // The first one after the gap
 } ListcastGap;
 
 typedef struct ListcastTrack {

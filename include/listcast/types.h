@@ -204,7 +204,10 @@ enum class GapReason : std::uint8_t {
   kInterrupted,
 };
 
-// Sequence numbers that are never delivered. Per (sender_id, track_id), packets and gaps together
+inline constexpr std::uint64_t kUnknownPacketCount = 0;
+
+// The sequence numbers from `first_sequence` up to, but excluding, `next_sequence` are never
+// delivered. Per (sender_id, track_id), packets and gaps together
 // cover every sequence number from 0 to the last delivered one, once and in order.
 struct Gap {
   std::uint32_t sender_id = 0;
@@ -212,8 +215,11 @@ struct Gap {
   std::string_view sender_identity;
   std::uint8_t track_id = 0;
   std::uint64_t first_sequence = 0;
+  // The packets in the range, or kUnknownPacketCount if the sequence numbers jump within it, as
+  // they do in every interrupted gap.
   std::uint64_t count = 0;
   GapReason reason = GapReason::kLost;
+  std::uint64_t next_sequence = 0;
 };
 
 // What a receiver accepts from one sender when it fits video to its downlink.

@@ -24,8 +24,6 @@ from .types import (
 MAX_EVENT_COUNT = 16384
 # A reader that stays too slow must not make every frame a keyframe.
 _KEYFRAME_REQUEST_INTERVAL_SECONDS = 1
-# The bits above it count a browser's changes of gateway.
-_SEQUENCE_EPOCH_SHIFT = 32
 
 EventType = TypeVar("EventType", bound=Event)
 # sender_id and track_id
@@ -50,13 +48,14 @@ def _is_membership_boundary(event: Event) -> bool:
 
 def _merge_gaps(first: Gap, second: Gap) -> Gap:
     begin = min(first.first_sequence, second.first_sequence)
-    end = max(gap.first_sequence + gap.packet_count for gap in (first, second))
+    end = max(first.next_sequence, second.next_sequence)
+    count = None if None in (first.packet_count, second.packet_count) else end - begin
     reasons = {first.reason, second.reason}
-    if len(reasons) > 1 and begin >> _SEQUENCE_EPOCH_SHIFT != end >> _SEQUENCE_EPOCH_SHIFT:
+    if len(reasons) > 1 and count is None:
         reasons.add(GapReason.INTERRUPTED)
     priorities = (GapReason.INTERRUPTED, GapReason.LOST, GapReason.SKIPPED)
     reason = next(reason for reason in priorities if reason in reasons)
-    return first._replace(first_sequence=begin, packet_count=end - begin, reason=reason)
+    return first._replace(first_sequence=begin, packet_count=count, reason=reason, next_sequence=end)
 
 
 class EventQueue:
@@ -147,7 +146,7 @@ class EventQueue:
         if packet.kind == TrackKind.VIDEO:
             self._undecodable_tracks.add(_get_track_key(packet))
         track = (packet.sender_id, packet.sender_identity, packet.track_id)
-        return Gap(*track, packet.sequence, 1, reason)
+        return Gap(*track, packet.sequence, 1, reason, packet.sequence + 1)
 
     def _drop_oldest_event(self) -> None:
         event = self._events[0]

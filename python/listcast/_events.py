@@ -61,8 +61,9 @@ def _convert_gap(pointer: Any) -> types.Gap:
         decode_text(gap.sender_identity),
         gap.track_id,
         gap.first_sequence,
-        gap.count,
+        gap.count or None,
         types.GapReason(gap.reason),
+        gap.next_sequence,
     )
 
 

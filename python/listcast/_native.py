@@ -117,6 +117,7 @@ class Gap(Structure):
         ("sender_id", c_uint32),
         ("reason", c_uint32),
         ("track_id", c_uint8),
+        ("next_sequence", c_uint64),
     ]
 
 

@@ -1,7 +1,7 @@
 """Value types. They mirror listcast/types.h, and enumerators have the values of the C interface."""
 
 from enum import IntEnum
-from typing import NamedTuple, Union
+from typing import NamedTuple, Optional, Union
 
 MAX_PAYLOAD_BYTES = 2048
 UNLIMITED_BIT_RATE = 2**64 - 1
@@ -135,14 +135,16 @@ class Packet(NamedTuple):
 
 
 class Gap(NamedTuple):
-    """Sequence numbers that are never delivered."""
+    """The sequence numbers in range(first_sequence, next_sequence) are never delivered."""
 
     sender_id: int
     sender_identity: str
     track_id: int
     first_sequence: int
-    packet_count: int
+    # None if the sequence numbers jump within the range, as they do in every interrupted gap.
+    packet_count: Optional[int]
     reason: GapReason
+    next_sequence: int
 
 
 class Track(NamedTuple):

@@ -132,14 +132,17 @@ void Bridge::on_gap(const Gap& gap) {
   if (const auto entry = outputs_.find(gap.sender_id); entry != outputs_.end()) {
     entry->second.handle_gap(gap);
   }
-  if (gap.reason != GapReason::kLost) return;
-  handle_event_(
-      {{"event", "loss"},
-       {"identity", gap.sender_identity},
-       {"track_id", gap.track_id},
-       {"first_sequence", gap.first_sequence},
-       {"packet_count", gap.count}},
-      fmt::format("lost {} packets of {}, track {}", gap.count, gap.sender_identity, gap.track_id));
+  if (gap.reason == GapReason::kSkipped) return;
+  const bool is_loss = gap.reason == GapReason::kLost;
+  handle_event_({{"event", is_loss ? "loss" : "interruption"},
+                 {"identity", gap.sender_identity},
+                 {"track_id", gap.track_id},
+                 {"first_sequence", gap.first_sequence},
+                 {"next_sequence", gap.next_sequence},
+                 {"packet_count", is_loss ? nlohmann::json(gap.count) : nlohmann::json()}},
+                fmt::format("lost {} packets of {}, track {}",
+                            is_loss ? std::to_string(gap.count) : "an unknown number of",
+                            gap.sender_identity, gap.track_id));
 }
 
 void Bridge::on_track_event(TrackEvent event, const TrackInfo& track) {

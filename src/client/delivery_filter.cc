@@ -11,13 +11,14 @@ Peer* find_accepted_peer(const PeerTable& peers, uint32_t sender_id) {
 Gap report_gap(Peer& peer, uint8_t track_id, uint64_t end_sequence, GapReason reason,
                ClientStatistics& statistics) {
   const uint64_t first_sequence = std::exchange(peer.unreported_sequences[track_id], end_sequence);
-  const uint64_t count = end_sequence - first_sequence;
   // Most sequence numbers of an earlier epoch were never used.
-  const uint64_t packet_count = std::min(count, end_sequence - get_epoch_start(end_sequence));
+  const uint64_t packet_count =
+      end_sequence - std::max(first_sequence, get_epoch_start(end_sequence));
   if (reason == GapReason::kLost) statistics.lost_packet_count += packet_count;
   if (reason == GapReason::kSkipped) statistics.skipped_packet_count += packet_count;
-  return {
-      to_integer(peer.member.id), peer.member.identity, track_id, first_sequence, count, reason};
+  Gap gap = make_gap(to_integer(peer.member.id), track_id, first_sequence, end_sequence, reason);
+  gap.sender_identity = peer.member.identity;
+  return gap;
 }
 
 }  // namespace
@@ -49,7 +50,7 @@ std::optional<Event> poll_deliverable_event(EventQueue& events, const PeerTable&
       return report_gap(*peer, gap.track_id, gap.first_sequence, GapReason::kSkipped, statistics);
     }
     events.pop_event();
-    return report_gap(*peer, gap.track_id, gap.first_sequence + gap.count, gap.reason, statistics);
+    return report_gap(*peer, gap.track_id, gap.next_sequence, gap.reason, statistics);
   }
   return std::nullopt;
 }

@@ -40,6 +40,7 @@ static_assert(LISTCAST_REMOVAL_FAILED == to_integer(RemovalReason::kFailed));
 static_assert(LISTCAST_TRACK_VIDEO == to_integer(TrackKind::kVideo));
 static_assert(LISTCAST_TRACK_UNPUBLISHED == to_integer(TrackEvent::kUnpublished));
 static_assert(LISTCAST_DUPLICATE_ALWAYS == to_integer(AudioDuplication::kAlways));
+static_assert(LISTCAST_UNKNOWN_PACKET_COUNT == kUnknownPacketCount);
 static_assert(LISTCAST_GAP_INTERRUPTED == to_integer(GapReason::kInterrupted));
 static_assert(LISTCAST_MODE_DIRECT == to_integer(TransportMode::kDirect));
 static_assert(LISTCAST_WITHHELD_UNREACHABLE == to_integer(WithholdReason::kUnreachable));

@@ -83,7 +83,8 @@ void CListener::on_gap(const Gap& gap) {
                               .count = gap.count,
                               .sender_id = gap.sender_id,
                               .reason = to_integer(gap.reason),
-                              .track_id = gap.track_id};
+                              .track_id = gap.track_id,
+                              .next_sequence = gap.next_sequence};
   callbacks_.on_gap(callbacks_.user_data, &converted);
 }
 

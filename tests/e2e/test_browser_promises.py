@@ -70,6 +70,7 @@ class Listener:
     def __init__(self, meeting: Meeting) -> None:
         self.arrivals: list[Arrival] = []
         self.ranges: list[range] = []
+        self.gaps: list[listcast.Gap] = []
         context = meeting.enter_context(listcast.Context(meeting.cluster.cluster_file))
         token = meeting.create_token("listener")
         self.client = listcast.Client(context, token, site="site-2", on_event=self._handle_event)
@@ -77,8 +78,8 @@ class Listener:
 
     def _handle_event(self, event: listcast.Event) -> None:
         if isinstance(event, listcast.Gap) and event.sender_identity == "ann":
-            end = event.first_sequence + event.packet_count
-            self.ranges.append(range(event.first_sequence, end))
+            self.gaps.append(event)
+            self.ranges.append(range(event.first_sequence, event.next_sequence))
         elif isinstance(event, listcast.Packet) and event.sender_identity == "ann":
             self.ranges.append(range(event.sequence, event.sequence + 1))
             is_rtcp = 192 <= event.payload[1] <= 223
@@ -208,6 +209,8 @@ def test_frames_arrive_once_and_in_order_while_relays_and_gateways_fail(
         assert [pair for pair in itertools.pairwise(indexes) if pair[0] >= pair[1]] == []
     ranges = list(listener.ranges)
     assert [each.start for each in ranges] == [0] + [each.stop for each in ranges[:-1]]
+    interruptions = [gap for gap in listener.gaps if gap.reason == listcast.GapReason.INTERRUPTED]
+    assert {gap.packet_count for gap in interruptions} == {None}
 
 
 @pytest.mark.xfail(reason="a move needs several tasks of the page", raises=TimeoutError)

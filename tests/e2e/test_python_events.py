@@ -65,12 +65,12 @@ def test_queue_keeps_the_order_of_each_track_and_stays_bounded(
     requests = []
     queue = _event_queue.EventQueue()
     queue.push_event(listcast.KeyframeRequest(3))
-    queue.push_event(Gap(1, "ann", 0, 0, 5, GapReason.SKIPPED))
+    queue.push_event(Gap(1, "ann", 0, 0, 5, GapReason.SKIPPED, 5))
     packets = [Packet(1, "ann", 0, TrackKind.VIDEO, n, False, True, b"x") for n in range(5, 1005)]
     for packet in packets:
         queue.push_event(packet)
     events = [queue.pop_event(object, 0, lambda *track: requests.append(track)) for _ in range(6)]
-    gap = Gap(1, "ann", 0, 0, 1001, GapReason.LOST)
+    gap = Gap(1, "ann", 0, 0, 1001, GapReason.LOST, 1001)
     assert events == [listcast.KeyframeRequest(3), gap, *packets[-4:]]
     assert requests == [(1, 0)]
 
@@ -92,15 +92,15 @@ def test_overflow_merges_no_gaps_across_a_rejoin() -> None:
         1, listcast.RequestKind.JOIN, listcast.RequestOutcome.SAVED, listcast.ErrorCode.OK,
         "", 1, 1, 2,
     )
-    former_gap = Gap(1, "ann", 0, 50, 5, GapReason.LOST)
-    events = [former_gap, result, Gap(1, "bob", 0, 0, 2, GapReason.LOST)]
+    former_gap = Gap(1, "ann", 0, 50, 5, GapReason.LOST, 55)
+    events = [former_gap, result, Gap(1, "bob", 0, 0, 2, GapReason.LOST, 2)]
     assert read_after_overflow(events) == events
 
 
 def test_overflow_reports_no_sequence_jump_as_lost() -> None:
     packet = Packet(1, "ann", 0, TrackKind.AUDIO, 2**32, False, True, b"x")
-    events = read_after_overflow([Gap(1, "ann", 0, 0, 2**32, GapReason.SKIPPED), packet])
-    assert events == [Gap(1, "ann", 0, 0, 2**32 + 1, GapReason.INTERRUPTED)]
+    events = read_after_overflow([Gap(1, "ann", 0, 0, None, GapReason.SKIPPED, 2**32), packet])
+    assert events == [Gap(1, "ann", 0, 0, None, GapReason.INTERRUPTED, 2**32 + 1)]
 
 
 @pytest.mark.parametrize("method", ["push_event", "pop_event"])
@@ -136,7 +136,7 @@ def test_exception_at_any_bytecode_loses_and_repeats_no_event(
         with contextlib.suppress(TimeoutError):
             while True:
                 events.append(queue.pop_event(object, 0, print))
-        ranges = [range(event.first_sequence, event.first_sequence + event.packet_count)
+        ranges = [range(event.first_sequence, event.next_sequence)
                   if isinstance(event, Gap) else [event.sequence] for event in events]
         assert list(itertools.chain(*ranges)) == list(range(5)), raising_index
         if next(indexes) <= raising_index:
@@ -189,7 +189,7 @@ for event in events:
     if isinstance(event, listcast.Packet):
         sequences.append(event.sequence)
     elif isinstance(event, listcast.Gap):
-        sequences.extend(range(event.first_sequence, event.first_sequence + event.packet_count))
+        sequences.extend(range(event.first_sequence, event.next_sequence))
 assert interrupt_count > 0 and sequences and sequences == list(range(len(sequences))), sequences
 """
 
@@ -450,7 +450,7 @@ def test_refused_source_filter_keeps_queued_packets(
         bob.set_source_filter(["ann", *map(str, range(64))]).wait()
     assert bob.read_event(Packet, timeout=0.5).payload == b"x"
     bob.set_source_filter(["cat"], include=True)
-    assert bob.read_event(Gap, timeout=0.5)[3:] == (1, 1, GapReason.SKIPPED)
+    assert bob.read_event(Gap, timeout=0.5)[3:] == (1, 1, GapReason.SKIPPED, 2)
 
 
 def test_get_roster_passes_on_the_exception_of_a_signal_handler(

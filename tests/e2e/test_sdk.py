@@ -117,7 +117,7 @@ def test_filtered_packets_are_reported_as_skipped(
     wait_until_applied(bob.join_source("ann"))
     ann.send(track_id, b"included")
     gap = read_event(bob, listcast.Gap)
-    assert gap == (ann.get_member_id(), "ann", track_id, 0, 1, listcast.GapReason.SKIPPED)
+    assert gap == (ann.get_member_id(), "ann", track_id, 0, 1, listcast.GapReason.SKIPPED, 1)
     assert read_event(bob, listcast.Packet).payload == b"included"
 
 
@@ -128,7 +128,7 @@ def test_queued_packets_do_not_outlive_a_leave(
     ann.send(publish_track(ann, bob, TrackKind.AUDIO), b"queued")
     wait_until(lambda: bob.get_statistics().delivered_packet_count == 1)
     bob.leave_source("ann")
-    assert read_event(bob, listcast.Gap)[3:] == (0, 1, listcast.GapReason.SKIPPED)
+    assert read_event(bob, listcast.Gap)[3:] == (0, 1, listcast.GapReason.SKIPPED, 1)
     bob.close()
     assert get_error_code(bob.read_event) == ErrorCode.INVALID_STATE
 

@@ -1,5 +1,7 @@
 #include "client/common/event.h"
 
+#include "client/common/control_channel.h"
+
 namespace listcast::client {
 namespace {
 
@@ -20,6 +22,18 @@ struct EventDispatcher {
 };
 
 }  // namespace
+
+Gap make_gap(uint32_t sender_id, uint8_t track_id, uint64_t first_sequence, uint64_t next_sequence,
+             GapReason reason) {
+  // Nobody knows how many sequence numbers of an earlier epoch were used.
+  const bool has_jump = first_sequence < get_epoch_start(next_sequence);
+  return {.sender_id = sender_id,
+          .track_id = track_id,
+          .first_sequence = first_sequence,
+          .count = has_jump ? kUnknownPacketCount : next_sequence - first_sequence,
+          .reason = reason,
+          .next_sequence = next_sequence};
+}
 
 void dispatch_event(const Event& event, Listener& listener) {
   std::visit(EventDispatcher{listener}, event);

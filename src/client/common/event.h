@@ -39,6 +39,10 @@ struct PeerData {
 using Event = std::variant<PacketEvent, Gap, RequestResult, RosterInfo, RemovalReason, TrackChange,
                            KeyframeRequest, TargetBitRate, TransportStatus>;
 
+// Derives the count from the range, and leaves sender_identity empty.
+Gap make_gap(uint32_t sender_id, uint8_t track_id, uint64_t first_sequence, uint64_t next_sequence,
+             GapReason reason);
+
 // Calls the method of `listener` that corresponds to `event`.
 void dispatch_event(const Event& event, Listener& listener);
 

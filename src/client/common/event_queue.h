@@ -45,14 +45,15 @@ class EventQueue {
         continue;
       }
       const PacketView& packet = queued->packet;
-      Gap* gap = events_.empty() ? nullptr : std::get_if<Gap>(&events_.back());
+      uint64_t first_sequence = packet.sequence;
+      const Gap* gap = events_.empty() ? nullptr : std::get_if<Gap>(&events_.back());
       if (gap != nullptr && gap->reason == GapReason::kLost && gap->sender_id == packet.sender_id &&
-          gap->track_id == packet.track_id && gap->first_sequence + gap->count == packet.sequence) {
-        ++gap->count;
-      } else {
-        events_.emplace_back(
-            Gap{packet.sender_id, {}, packet.track_id, packet.sequence, 1, GapReason::kLost});
+          gap->track_id == packet.track_id && gap->next_sequence == packet.sequence) {
+        first_sequence = gap->first_sequence;
+        events_.pop_back();
       }
+      events_.emplace_back(make_gap(packet.sender_id, packet.track_id, first_sequence,
+                                    packet.sequence + 1, GapReason::kLost));
     }
   }
 

@@ -227,8 +227,7 @@ void TrackReceiver::deliver_packet(const PacketHeader& header, ByteView payload,
 
 void TrackReceiver::report_gap(SequenceRange range, GapReason reason) {
   needs_keyframe_ = true;
-  events_.push_event(
-      Gap{to_integer(sender_), {}, track_id_, range.begin, range.end - range.begin, reason});
+  events_.push_event(make_gap(to_integer(sender_), track_id_, range.begin, range.end, reason));
 }
 
 }  // namespace listcast::client

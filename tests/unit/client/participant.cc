@@ -97,8 +97,10 @@ void Participant::on_packet(const PacketView& packet) {
 
 void Participant::on_gap(const Gap& gap) {
   Flow& flow = flows[{gap.sender_id, gap.track_id}];
-  EXPECT_GT(gap.count, 0);
-  EXPECT_EQ(gap.first_sequence, std::exchange(flow.next_sequence, gap.first_sequence + gap.count));
+  EXPECT_GT(gap.next_sequence, gap.first_sequence);
+  const bool has_jump = gap.first_sequence >> 32 != gap.next_sequence >> 32;
+  EXPECT_EQ(gap.count, has_jump ? kUnknownPacketCount : gap.next_sequence - gap.first_sequence);
+  EXPECT_EQ(gap.first_sequence, std::exchange(flow.next_sequence, gap.next_sequence));
   flow.gaps.push_back(gap);
 }
 

@@ -1,7 +1,6 @@
 // What a gateway needs of a client: resumption on another host, peer data and a downlink limit.
 #include <gmock/gmock.h>
 
-#include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -322,9 +321,9 @@ TEST_P(ResumptionTest, GapOfAResumptionCountsOnlyPacketsThatWereSent) {
   Participant& resumed = resume_member(participants_[0].core.export_state(), 1);
   run_for(2s);
   const Flow& flow = participants_[1].get_flow(resumed, kAudio);
-  testing::expect_known_issue([&] {
-    EXPECT_THAT(flow.gaps, ::testing::Each(::testing::Field(&Gap::count, ::testing::Le(100))));
-  });
+  ASSERT_EQ(flow.gaps.size(), 1);
+  EXPECT_EQ(flow.gaps[0].count, kUnknownPacketCount);
+  EXPECT_EQ(flow.gaps[0].next_sequence, uint64_t{1} << 32);
 }
 
 TEST_P(ResumptionTest, SequenceJumpIsInNoCounterOfAJoinerOrOfAFilteringReceiver) {
