@@ -35,8 +35,6 @@ class InboundTranslator {
   void add_packet(TimePoint now, const Packet& packet) { sequencer_.add_packet(now, packet); }
   // Two reports never follow each other, so that the track of a paused encoder is silent.
   void add_sender_report(TimePoint now, const SenderReport& report);
-  // For the sink: the next packet takes the sequence number of the one that it has just got.
-  void retract_packet() { rewriter_.retract_packet(); }
   void set_reorder_timeout(Duration timeout) { sequencer_.set_reorder_timeout(timeout); }
   void handle_timeout(TimePoint now) { sequencer_.handle_timeout(now); }
   TimePoint get_next_deadline() const { return sequencer_.get_next_deadline(); }

@@ -17,11 +17,6 @@ class StreamRewriter {
   void close_sequence_gap() { closes_sequence_gap_ = true; }
   // Accounts for an inserted packet with a `count` of 1, and for a removed one with -1.
   void shift_sequence(int count) { sequence_offset_ += count; }
-  // Frees the sequence number of the newest packet.
-  void retract_packet() {
-    --sequence_;
-    shift_sequence(-1);
-  }
   // The next packet starts a new source, even if it has the same SSRC.
   void end_source() { input_ssrc_.reset(); }
 

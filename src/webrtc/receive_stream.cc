@@ -17,6 +17,8 @@ constexpr Duration kMaxRepairTimeout = 500ms;
 // Audio is not retransmitted, and a wait for a lost packet delays the following ones.
 constexpr Duration kAudioReorderTimeout = 10ms;
 constexpr size_t kMaxMissingCount = rtp::SourceSequencer::kMaxHeldPacketCount;
+// Of the sequence number in an RTP header.
+constexpr size_t kSequenceOffset = 2;
 
 }  // namespace
 
@@ -84,14 +86,34 @@ void ReceiveStream::handle_payload(ByteView payload, PacketFlags flags) {
   // Only the sequencer knows whether a retransmission has come in time.
   const uint64_t skipped_count = translator_.get_sequencer().get_skipped_packet_count();
   if (std::exchange(skipped_packet_count_, skipped_count) != skipped_count) request_keyframe();
-  if (flags.is_keyframe && !is_keyframe_open_) {
+  const bool starts_keyframe = flags.is_keyframe && !is_keyframe_open_;
+  if (starts_keyframe) {
     needs_keyframe_ = false;
     keyframe_backoff_.reset_interval();
   }
   is_keyframe_open_ = flags.is_keyframe && !flags.is_end_of_frame;
-  // A video decoder needs the gap, which shows that the next frames lack their references.
-  if (!sink_(payload, flags) && format_.codec->kind == TrackKind::kAudio && !is_rtcp(payload))
-    translator_.retract_packet();
+  if (is_rtcp(payload)) {
+    // If the track accepts a report, only the lack of a keyframe keeps its video interrupted.
+    const PacketFlags report_flags = is_interrupted_ ? PacketFlags{.is_end_of_frame = true} : flags;
+    if (sink_(payload, report_flags) && is_interrupted_) request_keyframe();
+  } else if (!is_interrupted_ || starts_keyframe || format_.codec->kind == TrackKind::kAudio) {
+    forward_packet(payload, flags);
+  }
+}
+
+void ReceiveStream::forward_packet(ByteView payload, PacketFlags flags) {
+  ByteReader reader(payload.subspan(kSequenceOffset));
+  uint16_t sequence = rtp::read_big_endian_16(reader);
+  if (is_interrupted_) sequence_shift_ = *forwarded_sequence_ + 1 - sequence;
+  sequence += sequence_shift_;
+  if (sequence_shift_ != 0) {
+    shifted_packet_.assign(payload.begin(), payload.end());
+    ByteWriter(MutableBytes(shifted_packet_).subspan(kSequenceOffset)).write(htobe16(sequence));
+    payload = shifted_packet_;
+  }
+  const bool is_accepted = sink_(payload, flags);
+  if (is_accepted) forwarded_sequence_ = sequence;
+  is_interrupted_ = !is_accepted && forwarded_sequence_;
 }
 
 void ReceiveStream::track_sequence(TimePoint now, uint16_t sequence, bool is_retransmission) {

@@ -12,7 +12,8 @@ namespace listcast::webrtc {
 // One RTP stream from a browser: requests what is missing, and yields the payloads of a track.
 class ReceiveStream {
  public:
-  // Returns false if the track refuses `payload`.
+  // Returns false if the track refuses `payload`, as a muted one does. That is no loss, so the next
+  // accepted packet continues the sequence numbers. For video, it starts a keyframe.
   using Sink = std::function<bool(ByteView payload, PacketFlags flags)>;
 
   ReceiveStream(const PayloadFormat& format, uint8_t audio_level_id, Sink sink);
@@ -41,6 +42,7 @@ class ReceiveStream {
 
   void add_packet(TimePoint now, rtp::Packet packet);
   void handle_payload(ByteView payload, PacketFlags flags);
+  void forward_packet(ByteView payload, PacketFlags flags);
   void track_sequence(TimePoint now, uint16_t sequence, bool is_retransmission);
   Duration get_request_interval() const;
   Duration get_repair_timeout() const;
@@ -60,6 +62,13 @@ class ReceiveStream {
   rtp::KeyframeBackoff keyframe_backoff_;
   // From a request to its retransmission, smoothed.
   Duration repair_delay_ = 80ms;
+
+  // Of the last packet that the track has accepted.
+  std::optional<uint16_t> forwarded_sequence_;
+  // Whether the track has refused a packet since then.
+  bool is_interrupted_ = false;
+  uint16_t sequence_shift_ = 0;
+  Bytes shifted_packet_;
 
   uint8_t uplink_loss_ = 0;
   LossCount loss_;

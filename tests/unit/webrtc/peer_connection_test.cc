@@ -3,7 +3,6 @@
 #include "base/random.h"
 #include "rtp/header_extension.h"
 #include "rtp/red.h"
-#include "tests/support/known_issue.h"
 #include "tests/unit/webrtc/browser_stub.h"
 
 namespace listcast::webrtc {
@@ -11,6 +10,7 @@ namespace {
 
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
+using ::testing::Pair;
 
 constexpr uint8_t kRtxType = 97;
 constexpr uint8_t kRedType = 63;
@@ -262,7 +262,42 @@ TEST_F(PeerConnectionTest, MutedVideoLeavesNoSequenceGap) {
   ASSERT_EQ(track_payloads.size(), 2);
   const int step =
       parse_media(track_payloads[1]).sequence - parse_media(track_payloads[0]).sequence;
-  testing::expect_known_issue([&] { EXPECT_EQ(step, 1); });
+  EXPECT_EQ(step, 1);
+}
+
+TEST_F(PeerConnectionTest, UnmutedVideoResumesAtTheStartOfAKeyframe) {
+  start_publishing({&vp8, 96});
+  uint16_t sequence = 65530;
+  const auto send_part = [&](uint32_t timestamp, bool is_last, const Bytes& payload) {
+    send_media({is_last, 96, ++sequence, timestamp, 1, {}, {}, payload});
+  };
+  const Bytes continuation = {0, 0};
+  send_part(0, true, kKeyframe);
+  is_muted = true;
+  send_part(3000, true, kDeltaFrame);
+  ++sequence;  // Lost during the mute
+  send_part(9000, false, kKeyframe);
+  run_for(1s);
+  is_muted = false;
+  send_part(9000, true, continuation);
+  send_part(12'000, true, kDeltaFrame);
+  EXPECT_THAT(run_for(1s), IsEmpty());
+  // The track accepts the report, which shows that only the keyframe is missing.
+  send_packet(rtp::RtcpWriter({.ssrc = 1, .timestamp = 12'000}, "").get_datagram());
+  EXPECT_THAT(run_for(1ms), ElementsAre(1));
+  send_part(15'000, false, kKeyframe);
+  send_part(15'000, true, continuation);
+  ++sequence;  // Lost after the mute
+  send_part(21'000, true, kDeltaFrame);
+  run_for(1s);
+
+  std::vector<std::pair<uint16_t, uint32_t>> packets;
+  for (const Bytes& payload : track_payloads) {
+    if (const auto packet = rtp::parse_packet(payload))
+      packets.emplace_back(packet->sequence, packet->timestamp);
+  }
+  EXPECT_THAT(packets, ElementsAre(Pair(65531, 0), Pair(65532, 15'000), Pair(65533, 15'000),
+                                   Pair(65535, 21'000)));
 }
 
 class DownlinkAudioTest : public PeerConnectionTest,
