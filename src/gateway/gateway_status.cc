@@ -58,6 +58,7 @@ void write_metrics(const GatewayStatus& status, admin::MetricsWriter& writer) {
       {"invalid_rtp", counters.invalid_rtp_count},
       {"unknown_stream", counters.unknown_stream_count},
       {"oversized", counters.oversized_packet_count},
+      {"upstream_loss", counters.upstream_loss_drop_count},
       {"congestion", counters.congestion_drop_count},
       {"overload", counters.overload_drop_count},
       {"socket_overflow", status.socket_overflow_count + counters.socket_overflow_count}};

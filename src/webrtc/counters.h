@@ -17,7 +17,9 @@ struct Counters {
   uint64_t invalid_rtp_count = 0;
   uint64_t unknown_stream_count = 0;
   uint64_t oversized_packet_count = 0;
-  // Both count video up to the next keyframe: for the browser's link, and for the gateway's CPU.
+  // These three count video up to the next keyframe: for a loss before the gateway, for the
+  // browser's link, and for the gateway's CPU.
+  uint64_t upstream_loss_drop_count = 0;
   uint64_t congestion_drop_count = 0;
   uint64_t overload_drop_count = 0;
   uint64_t socket_overflow_count = 0;

@@ -72,7 +72,7 @@ bool SendStream::admit_keyframe_request(TimePoint now) {
 }
 
 bool SendStream::is_idle_picture_loss(TimePoint now) const {
-  if (history_.empty() || needs_keyframe_ || !is_last_frame_keyframe_) return false;
+  if (history_.empty() || needs_keyframe() || !is_last_frame_keyframe_) return false;
   const OutgoingPacket& packet = *history_.back().packet;
   if (packet.status != OutgoingPacket::Status::kArrived) return false;
   // A frame that is not decoded does not restart the browser's timer, which thus expires earlier.
@@ -82,7 +82,7 @@ bool SendStream::is_idle_picture_loss(TimePoint now) const {
 
 bool SendStream::admit_idle_keyframe_request(TimePoint now) {
   if (!idle_start_time_) idle_start_time_ = now;
-  if (formats_.front().codec->kind != TrackKind::kVideo || !needs_keyframe_ ||
+  if (formats_.front().codec->kind != TrackKind::kVideo || !needs_keyframe() ||
       now - *idle_start_time_ < kIdleTimeout || idle_request_count_ == kMaxIdleRequestCount ||
       !admit_keyframe_request(now)) {
     return false;
@@ -92,24 +92,30 @@ bool SendStream::admit_idle_keyframe_request(TimePoint now) {
 }
 
 bool SendStream::admit_video(const PacketView& packet) {
-  const bool is_overloaded = downlink_.is_overloaded();
-  if (open_frame_track_id_ != packet.track_id) {
-    needs_keyframe_ = is_overloaded || (needs_keyframe_ && !packet.flags.is_keyframe);
-    if (packet.flags.is_keyframe) dependent_packet_count_ = 0;
-  } else if (is_overloaded && history_.size() >= kMaxHistorySize) {
-    needs_keyframe_ = true;  // Bounds a frame that never ends.
-  }
+  const bool starts_frame = open_frame_track_id_ != packet.track_id;
   open_frame_track_id_ =
       packet.flags.is_end_of_frame ? std::nullopt : std::optional(packet.track_id);
-  is_shed_ = needs_keyframe_ && (is_shed_ || downlink_.is_shedding());
-  if (is_shed_) {
-    ++counters_.overload_drop_count;
-    ++downlink_.get_drop_counts().overload_count;
-  } else if (needs_keyframe_ && sequence_offset_) {
+  // The size of the history bounds a frame that never ends.
+  if (downlink_.is_overloaded() && (starts_frame || history_.size() >= kMaxHistorySize)) {
+    suspend_video(downlink_.is_shedding() ? VideoState::kOverload : VideoState::kCongestion);
+  } else if (starts_frame && packet.flags.is_keyframe) {
+    video_state_ = VideoState::kFlowing;
+  }
+  if (starts_frame && packet.flags.is_keyframe) dependent_packet_count_ = 0;
+  count_dropped_packet();
+  return !needs_keyframe();
+}
+
+void SendStream::count_dropped_packet() {
+  if (video_state_ == VideoState::kUpstreamLoss) {
+    ++counters_.upstream_loss_drop_count;
+  } else if (video_state_ == VideoState::kCongestion) {
     ++counters_.congestion_drop_count;
     ++downlink_.get_drop_counts().congestion_count;
+  } else if (video_state_ == VideoState::kOverload) {
+    ++counters_.overload_drop_count;
+    ++downlink_.get_drop_counts().overload_count;
   }
-  return !needs_keyframe_;
 }
 
 void SendStream::send_media(TimePoint now, rtp::Packet packet, const PayloadFormat& format) {
@@ -165,7 +171,8 @@ void SendStream::send_audio(TimePoint now, rtp::Packet packet, const PayloadForm
 void SendStream::send_video(TimePoint now, const rtp::Packet& packet, const PayloadFormat& format) {
   const uint16_t step = packet.sequence - std::exchange(newest_sequence_, packet.sequence);
   dependent_packet_count_ += dependent_packet_count_ == 0 ? 1 : step;
-  repairable_packet_count_ = step == 1 ? repairable_packet_count_ + 1 : 1;
+  consecutive_packet_count_ = step == 1 ? consecutive_packet_count_ + 1 : 1;
+  unexpired_packet_count_ += step;
   trim_history(now);
   history_.push_back({encode_packet(packet), format.rtx_payload_type});
   downlink_.send_packet(now, history_.back().packet, Downlink::Priority::kVideo);
@@ -178,7 +185,7 @@ void SendStream::trim_history(TimePoint now) {
     if (oldest.status == OutgoingPacket::Status::kArrived) continue;
     if (history_.size() < kMaxHistorySize && oldest.send_time >= now - kHistoryDuration) return;
     const uint16_t age = newest_sequence_ - oldest.sequence;
-    repairable_packet_count_ = std::min<uint64_t>(repairable_packet_count_, age);
+    unexpired_packet_count_ = std::min<uint64_t>(unexpired_packet_count_, age);
   }
 }
 
@@ -189,8 +196,11 @@ void SendStream::repair_packet(TimePoint now, uint16_t sequence) {
     return static_cast<int16_t>(candidate.packet->sequence - sequence) < 0;
   });
   const bool is_stored = entry != history_.end() && entry->packet->sequence == sequence;
-  if (is_stored ? !retransmit_packet(now, *entry) : age >= repairable_packet_count_)
-    needs_keyframe_ = true;
+  if (is_stored ? !retransmit_packet(now, *entry) : age >= unexpired_packet_count_) {
+    suspend_video(VideoState::kCongestion);
+  } else if (!is_stored && age >= consecutive_packet_count_) {
+    suspend_video(VideoState::kUpstreamLoss);
+  }
 }
 
 void SendStream::repair_last_packet(TimePoint now) {

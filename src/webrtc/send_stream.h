@@ -51,6 +51,10 @@ class SendStream {
   std::optional<uint8_t> get_track_id() const { return translator_.get_track_id(); }
 
  private:
+  // Whether video is dropped up to the next keyframe, and why. Of several causes, the last one
+  // in this list is counted.
+  enum class VideoState : uint8_t { kFlowing, kStarting, kUpstreamLoss, kCongestion, kOverload };
+
   struct HistoryEntry {
     SharedPacket packet;
     std::optional<uint8_t> rtx_payload_type;
@@ -60,6 +64,9 @@ class SendStream {
 
   // Drops whole frames, from an overload to the next keyframe.
   bool admit_video(const PacketView& packet);
+  void suspend_video(VideoState cause) { video_state_ = std::max(video_state_, cause); }
+  bool needs_keyframe() const { return video_state_ != VideoState::kFlowing; }
+  void count_dropped_packet();
   void send_media(TimePoint now, rtp::Packet packet, const PayloadFormat& format);
   void send_audio(TimePoint now, rtp::Packet packet, const PayloadFormat& format);
   void send_video(TimePoint now, const rtp::Packet& packet, const PayloadFormat& format);
@@ -81,8 +88,10 @@ class SendStream {
   uint16_t rtx_sequence_ = 0;
   uint32_t timestamp_ = 0;
   std::deque<HistoryEntry> history_;
-  // This many of the newest sequence numbers are in `history_`, or have reached the browser.
-  uint64_t repairable_packet_count_ = 0;
+  // Among this many of the newest sequence numbers, none was lost upstream.
+  uint64_t consecutive_packet_count_ = 0;
+  // Among this many, none has left `history_` before it reached the browser.
+  uint64_t unexpired_packet_count_ = 0;
   std::optional<rtp::SenderReport> sender_report_;
   rtp::RedEncoder red_encoder_;
   bool accepts_duplicates_ = true;
@@ -90,9 +99,7 @@ class SendStream {
   // The track whose frame has not ended.
   std::optional<uint8_t> open_frame_track_id_;
   bool is_last_frame_keyframe_ = false;
-  bool needs_keyframe_ = true;
-  // Whether the gateway's load is the cause.
-  bool is_shed_ = false;
+  VideoState video_state_ = VideoState::kStarting;
   // The sequence numbers from the start of the last keyframe. Older losses do not matter.
   uint64_t dependent_packet_count_ = 0;
   rtp::KeyframeBackoff keyframe_backoff_;

@@ -1,6 +1,7 @@
 // A SendStream and a ReceiveStream at the two ends of an emulated link, in simulated time.
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "emulation/link.h"
 #include "rtp/header_extension.h"
 #include "tests/support/webrtc_offer.h"
@@ -41,6 +42,7 @@ class StreamTest : public ::testing::Test {
       const bool is_last = index == kPacketsPerFrame - 1;
       const Bytes packet =
           rtp::encode_packet({is_last, 96, ++sequence_, timestamp_, 5, {}, {}, payload});
+      if (std::cmp_less(random_.draw_below(100), upstream_loss_percent_)) continue;
       needs_keyframe_ |= sender_.send_packet(
           now_, {.flags = {is_keyframe, is_last}, .payload = packet}, *section_.formats[0].codec);
     }
@@ -84,6 +86,8 @@ class StreamTest : public ::testing::Test {
   ReceiveStream receiver_{section_.formats[0], 0,
                           std::bind_front(&StreamTest::deliver_packet, this)};
   ArrivalLog arrivals_;
+  SeededRandom random_{1};
+  int upstream_loss_percent_ = 0;
   bool needs_keyframe_ = false;
   uint16_t sequence_ = 65000;
   uint32_t timestamp_ = 0;
@@ -115,6 +119,43 @@ TEST_F(StreamTest, NarrowLinkIsMeasuredAndDropsWholeFramesUntilItWidens) {
   link_.set_rate(now_, 50e6);
   run_for(20s);
   EXPECT_GT(downlink_.get_capacity().value_or(50e6), 2e6);
+}
+
+TEST_F(StreamTest, UpstreamLossIsNoCongestionButANarrowLinkStillIs) {
+  downlink_.set_demand({1.5e6, true});
+  run_for(1s);
+  for (const int loss_percent : {2, 20, 100, 60}) {
+    upstream_loss_percent_ = loss_percent;
+    run_for(5s);
+  }
+  EXPECT_EQ(downlink_.get_loss().lost_count, 0);
+  EXPECT_EQ(downlink_.get_drop_counts().congestion_count, 0);
+  EXPECT_EQ(counters_.congestion_drop_count, 0);
+  EXPECT_GT(counters_.upstream_loss_drop_count, 100);
+
+  upstream_loss_percent_ = 1;
+  link_.set_rate(now_, 200e3);
+  run_for(10s);
+  EXPECT_GT(downlink_.get_drop_counts().congestion_count, 100);
+}
+
+TEST_F(StreamTest, LinkLossIsMeasuredBesideUpstreamLoss) {
+  run_for(1s);
+  upstream_loss_percent_ = 1;
+  link_.set_loss(5);
+  run_for(60s);
+  const LossCount loss = downlink_.get_loss();
+  EXPECT_NEAR(1.0 * loss.lost_count / loss.packet_count, 0.05, 0.015);
+}
+
+TEST_F(StreamTest, LinkLossBeyondRepairCountsAgainstTheLink) {
+  run_for(1s);
+  link_.set_loss(100);
+  run_for(1500ms);
+  link_.set_loss(0);
+  run_for(1s);
+  EXPECT_GT(downlink_.get_drop_counts().congestion_count, 0);
+  EXPECT_EQ(counters_.upstream_loss_drop_count, 0);
 }
 
 }  // namespace
