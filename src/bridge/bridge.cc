@@ -19,18 +19,24 @@ ContextOptions select_application_loop(ContextOptions options) {
   return options;
 }
 
+std::filesystem::path create_sdp_directory(std::filesystem::path directory,
+                                           std::string_view own_identity) {
+  if (directory.empty()) directory = "sdp/" + encode_file_stem(own_identity, 0);
+  std::filesystem::create_directories(directory);
+  return directory;
+}
+
 }  // namespace
 
 Bridge::Bridge(io::EventLoop& loop, const BridgeOptions& options, EventHandler handle_event)
     : loop_(loop),
       handle_event_(std::move(handle_event)),
-      sdp_directory_(options.sdp_directory),
       port_allocator_(options.first_rtp_address),
       output_socket_(options.first_rtp_address.with_port(0)),
       context_(select_application_loop(options.context)),
-      client_(context_, options.client, *this) {
-  if (sdp_directory_.empty()) sdp_directory_ = "sdp/" + encode_file_stem(client_.get_identity(), 0);
-  std::filesystem::create_directories(sdp_directory_);
+      client_(context_, options.client, *this),
+      outputs_(output_socket_, create_sdp_directory(options.sdp_directory, client_.get_identity()),
+               options.rejoin_timeout) {
   for (const InputOptions& input : options.inputs) open_input(input, options.first_rtp_address);
   loop_.add_reader(context_.get_descriptor(), [this] { context_.process_events(); });
   loop_.add_reader(output_socket_.get_descriptor(), [this] { receive_player_feedback(); });
@@ -43,13 +49,15 @@ Bridge::~Bridge() {
 
 void Bridge::process_events(TimePoint deadline) {
   for (const RtpInput& input : inputs_) deadline = std::min(deadline, input.get_next_deadline());
-  if (std::ranges::any_of(outputs_, [](const auto& entry) { return entry.second.has_video(); })) {
+  if (std::ranges::any_of(outputs_.get_outputs(),
+                          [](const auto& entry) { return entry.second.has_video(); })) {
     if (const TimePoint now = io::read_clock(); now >= player_check_time_) {
       request_keyframes_for_new_players(now);
     }
     deadline = std::min(deadline, player_check_time_);
   }
-  loop_.run_once(deadline);
+  loop_.run_once(std::min(deadline, outputs_.get_next_deadline()));
+  outputs_.handle_timeout(io::read_clock());
   for (RtpInput& input : inputs_) input.handle_timeout(io::read_clock());
 }
 
@@ -101,17 +109,9 @@ void Bridge::on_request_completed(const RequestResult& result) {
 }
 
 void Bridge::on_roster_changed(const RosterInfo& roster) {
-  // Departures go first, because a member that rejoins has the same SDP file.
-  const size_t departure_count = std::erase_if(outputs_, [&](const auto& entry) {
-    return std::ranges::count(roster.members, entry.first, &MemberInfo::member_id) == 0;
-  });
-  const size_t remaining_count = outputs_.size();
-  std::vector<std::string> identities;
-  for (const MemberInfo& member : roster.members) {
-    identities.push_back(member.identity);
-    outputs_.try_emplace(member.member_id, output_socket_, sdp_directory_, member);
-  }
-  if (departure_count == 0 && outputs_.size() == remaining_count) return;
+  if (!outputs_.update_members(io::read_clock(), roster.members)) return;
+  std::vector<std::string> identities(roster.members.size());
+  std::ranges::transform(roster.members, identities.begin(), &MemberInfo::identity);
   handle_event_({{"event", "roster"}, {"version", roster.version}, {"members", identities}},
                 fmt::format("members: {}", fmt::join(identities, ", ")));
 }
@@ -121,17 +121,13 @@ void Bridge::on_removed(RemovalReason reason) {
 }
 
 void Bridge::on_packet(const PacketView& packet) {
-  const auto entry = outputs_.find(packet.sender_id);
-  const TimePoint now = io::read_clock();
-  if (entry == outputs_.end() || !entry->second.forward_packet(now, packet)) {
+  RtpOutput* output = outputs_.find_output(packet.sender_id);
+  if (output == nullptr || !output->forward_packet(io::read_clock(), packet))
     ++unforwarded_packet_count_;
-  }
 }
 
 void Bridge::on_gap(const Gap& gap) {
-  if (const auto entry = outputs_.find(gap.sender_id); entry != outputs_.end()) {
-    entry->second.handle_gap(gap);
-  }
+  if (RtpOutput* output = outputs_.find_output(gap.sender_id)) output->handle_gap(gap);
   if (gap.reason == GapReason::kSkipped) return;
   const bool is_loss = gap.reason == GapReason::kLost;
   handle_event_({{"event", is_loss ? "loss" : "interruption"},
@@ -146,15 +142,15 @@ void Bridge::on_gap(const Gap& gap) {
 }
 
 void Bridge::on_track_event(TrackEvent event, const TrackInfo& track) {
-  const auto entry = outputs_.find(track.member_id);
-  if (entry == outputs_.end()) return;
+  RtpOutput* output = outputs_.find_output(track.member_id);
+  if (output == nullptr) return;
   try {
-    if (event == TrackEvent::kPublished) open_output(entry->second, track);
-    if (event == TrackEvent::kUnpublished) entry->second.remove_track(track.track_id);
+    if (event == TrackEvent::kPublished) open_output(*output, track);
+    if (event == TrackEvent::kUnpublished) output->remove_track(track.track_id);
   } catch (const std::runtime_error& error) {
     // A full disk or a lack of ports affects one track, and a callback must not throw.
-    report_warning(fmt::format("track {} of {}: {}", track.track_id, entry->second.get_identity(),
-                               error.what()));
+    report_warning(
+        fmt::format("track {} of {}: {}", track.track_id, output->get_identity(), error.what()));
   }
 }
 
@@ -190,7 +186,7 @@ void Bridge::receive_player_feedback() {
   for (const auto& datagram : output_socket_.receive_batch()) {
     const rtp::RtcpContent content = rtp::parse_rtcp(datagram.bytes).value_or(rtp::RtcpContent{});
     for (const uint32_t ssrc : content.keyframe_request_ssrcs) {
-      for (const auto& [member_id, output] : outputs_) {
+      for (const auto& [member_id, output] : outputs_.get_outputs()) {
         const std::optional<uint8_t> track_id = output.find_video_track(ssrc);
         if (track_id) client_.request_keyframe(member_id, *track_id);
       }
@@ -201,7 +197,7 @@ void Bridge::receive_player_feedback() {
 void Bridge::request_keyframes_for_new_players(TimePoint now) {
   player_check_time_ = now + kPlayerCheckInterval;
   const BoundSockets sockets = read_bound_sockets();
-  for (auto& [member_id, output] : outputs_) {
+  for (auto& [member_id, output] : outputs_.get_outputs()) {
     for (const uint8_t track_id : output.poll_keyframe_requests(now, sockets)) {
       client_.request_keyframe(member_id, track_id);
     }

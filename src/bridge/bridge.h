@@ -3,11 +3,10 @@
 #include <filesystem>
 #include <functional>
 #include <list>
-#include <map>
 #include <nlohmann/json_fwd.hpp>
 
+#include "bridge/output_table.h"
 #include "bridge/rtp_input.h"
-#include "bridge/rtp_output.h"
 #include "io/event_loop.h"
 #include "listcast/client.h"
 
@@ -30,6 +29,8 @@ struct BridgeOptions {
   SocketAddress first_rtp_address;
   // If empty, sdp/<own identity>, which keeps bridges in one working directory apart.
   std::filesystem::path sdp_directory;
+  // How long the players of a sender that has left keep running.
+  Duration rejoin_timeout;
 };
 
 // Receives each event as a JSON object with an "event" member, and as a line of text.
@@ -73,15 +74,14 @@ class Bridge final : private Listener {
 
   io::EventLoop& loop_;
   EventHandler handle_event_;
-  std::filesystem::path sdp_directory_;
   PortAllocator port_allocator_;
   io::UdpSocket output_socket_;
-  std::map<uint32_t, RtpOutput> outputs_;  // By member_id
   TimePoint player_check_time_;
   uint64_t unforwarded_packet_count_ = 0;
   std::optional<RemovalReason> removal_reason_;
   Context context_;
   Client client_;
+  OutputTable outputs_;
   std::list<RtpInput> inputs_;
 };
 

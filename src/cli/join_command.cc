@@ -95,6 +95,11 @@ class JoinCommand final : public Command {
     app.add_option("--rtp-address", rtp_address_,
                    "Local address of the RTP ports, and the first, even port to select from")
         ->capture_default_str();
+    app.add_option("--rejoin-timeout", rejoin_timeout_seconds_,
+                   "End a sender's streams this many seconds after it has left, unless it has "
+                   "joined again")
+        ->check(CLI::Range(0.0, 1e9))
+        ->capture_default_str();
     app.add_option("--duration", duration_seconds_, "Leave after this many seconds")
         ->check(CLI::Range(0.001, 1e9));
     app.footer("SIGUSR1 reloads the token file, and without --url the cluster file.");
@@ -170,7 +175,8 @@ class JoinCommand final : public Command {
     bridge::BridgeOptions options{.context = context_,
                                   .client = {.token = read_token(), .site = site_},
                                   .first_rtp_address = *address,
-                                  .sdp_directory = sdp_directory_};
+                                  .sdp_directory = sdp_directory_,
+                                  .rejoin_timeout = from_seconds(rejoin_timeout_seconds_)};
     if (context_.urls.empty()) options.context.cluster_file = common_.get_cluster_file();
     for (const std::string& input : inputs_) options.inputs.push_back(parse_input(input));
     return options;
@@ -249,6 +255,8 @@ class JoinCommand final : public Command {
   std::vector<std::string> inputs_;
   std::string sdp_directory_;
   std::string rtp_address_ = "127.0.0.1:6000";
+  // By default, ffmpeg waits no longer for a packet.
+  double rejoin_timeout_seconds_ = 10;
   std::optional<double> duration_seconds_;
   bool is_stopping_ = false;
   OutputQueue output_;

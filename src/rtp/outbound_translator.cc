@@ -31,6 +31,11 @@ std::optional<OutboundTranslator::Datagrams> OutboundTranslator::translate_packe
 }
 
 bool OutboundTranslator::select_layer(TimePoint now, const PacketView& packet) {
+  // A decoder would apply these frames to the previous track's picture.
+  if (!track_id_ && has_keyframes_ && !packet.flags.is_keyframe) {
+    waiting_track_id_ = packet.track_id;
+    return false;
+  }
   if (track_id_ && packet.track_id != track_id_) {
     const auto repair_end = repair_end_times_.find(packet.track_id);
     const bool is_repaired = repair_end != repair_end_times_.end() && now < repair_end->second;
@@ -42,6 +47,7 @@ bool OutboundTranslator::select_layer(TimePoint now, const PacketView& packet) {
     repair_end_times_[*track_id_] = now + kMaxRepairDelay;
     rewriter_.end_source();
   }
+  has_keyframes_ |= packet.flags.is_keyframe && codec_.kind == TrackKind::kVideo;
   track_id_ = packet.track_id;
   arrival_time_ = now;
   waiting_track_id_.reset();
@@ -54,6 +60,12 @@ void OutboundTranslator::handle_gap(const Gap& gap) {
   if (gap.track_id == track_id_ && gap.reason != GapReason::kLost) {
     rewriter_.close_sequence_gap();
   }
+}
+
+void OutboundTranslator::end_track() {
+  rewriter_.end_source();
+  track_id_ = waiting_track_id_ = std::nullopt;
+  repair_end_times_.clear();
 }
 
 Bytes OutboundTranslator::encode_goodbye() const {

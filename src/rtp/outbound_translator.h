@@ -25,12 +25,15 @@ class OutboundTranslator {
   // Returns nothing if the payload is neither RTP nor RTCP.
   std::optional<Datagrams> translate_packet(TimePoint now, const PacketView& packet);
   void handle_gap(const Gap& gap);
+  // The stream continues with another track, whose video starts at a keyframe.
+  void end_track();
   // Returns the RTCP datagram that ends the stream.
   Bytes encode_goodbye() const;
 
   const Codec& get_codec() const { return codec_; }
-  // Both are absent before the first packet.
+  // Absent before the first packet.
   std::optional<uint32_t> get_ssrc() const { return rewriter_.get_output_ssrc(); }
+  // Also absent from end_track to the next packet.
   std::optional<uint8_t> get_track_id() const { return track_id_; }
   // Returns the layer that waits for a keyframe while the current one is silent, if any.
   std::optional<uint8_t> get_waiting_track_id() const { return waiting_track_id_; }
@@ -45,6 +48,8 @@ class OutboundTranslator {
   // The layer that the player gets.
   std::optional<uint8_t> track_id_;
   TimePoint arrival_time_;
+  // A sender need not flag keyframes.
+  bool has_keyframes_ = false;
   std::optional<uint8_t> waiting_track_id_;
   // Per layer that the player has left, until when its packets may precede that change.
   std::map<uint8_t, TimePoint> repair_end_times_;

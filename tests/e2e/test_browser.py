@@ -51,14 +51,47 @@ def test_chromium_firefox_and_ffmpeg_see_and_hear_each_other(
         page.wait_for_media(sender)
     hash_files = [tmp_path / "cat" / f"{sender}.md5" for sender in ("ann", "bob")]
     for hash_file in hash_files:
-        hash_file.touch()
-        command = media.build_decode_command(hash_file.with_suffix(".sdp"), hash_file)
-        call.start_tool([*command[:-1], "-flush_packets", "1", hash_file])
+        start_decoder(call, hash_file)
     wait_until(lambda: all(map(has_audio_and_motion, hash_files)))
 
 
+def test_recording_continues_across_a_camera_restart_and_a_gateway_change(
+    meeting: Meeting, tmp_path: Path
+) -> None:
+    call = meeting.enter_context(BridgedCall(meeting.cluster, tmp_path, {"cat": "site-2"}, []))
+    bridge = call.members["cat"]
+    ann = meeting.join_call(meeting.start_chromium(), "ann")
+    wait_until(lambda: len(bridge.find_events("output")) == 2)
+    hash_file = tmp_path / "cat" / "ann.md5"
+    start_decoder(call, hash_file)
+
+    def wait_for_frames() -> None:
+        frame_count = len(set(read_hashes(hash_file).video))
+        wait_until(lambda: len(set(read_hashes(hash_file).video)) > frame_count + 20)
+
+    wait_for_frames()
+    ann.click_button("#camera")
+    wait_until(lambda: "m=video" not in hash_file.with_suffix(".sdp").read_text())
+    ann.click_button("#camera")
+    wait_for_frames()
+    meeting.cluster.stop_node("site-0-gateway-0", signal.SIGKILL)
+    assert bridge.wait_for_event("interruption", identity="ann")["packet_count"] is None
+    wait_for_frames()
+    assert len({event["port"] for event in bridge.find_events("output")}) == 2
+
+
+def start_decoder(call: BridgedCall, hash_file: Path) -> None:
+    hash_file.touch()
+    command = media.build_decode_command(hash_file.with_suffix(".sdp"), hash_file)
+    call.start_tool([*command[:-1], "-flush_packets", "1", hash_file])
+
+
+def read_hashes(hash_file: Path) -> media.FrameHashes:
+    return media.parse_hashes(hash_file.read_text().rpartition("\n")[0])
+
+
 def has_audio_and_motion(hash_file: Path) -> bool:
-    decoded = media.parse_hashes(hash_file.read_text().rpartition("\n")[0])
+    decoded = read_hashes(hash_file)
     return len(set(decoded.video)) > 10 and len(set(decoded.audio)) > 1
 
 

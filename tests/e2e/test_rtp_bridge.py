@@ -62,6 +62,26 @@ def test_ffmpeg_decodes_every_frame_and_bridge_marks_keyframes(
     ]
 
 
+def test_ffmpeg_decodes_every_frame_across_a_rejoin(cluster: Cluster, tmp_path: Path) -> None:
+    clip = tmp_path / "clip.mkv"
+    media.encode_clip(clip, "vp8", 1, 0)
+    with BridgedCall(cluster, tmp_path, {"ann": "site-0", "bob": "site-1"}, ["ann"]) as call:
+        bob = call.members["bob"]
+        call.start_decoders()
+        call.send_clips({"ann": clip})
+        call.members["ann"].stop()
+        wait_until(lambda: bob.find_events("roster")[-1]["members"] == ["bob"])
+        arguments = ["--token", cluster.create_token(call.name, "ann"), "--send=vp8", "--send=opus"]
+        call.members["ann"] = call.enter_context(Participant(cluster, tmp_path / "ann", *arguments))
+        wait_until(lambda: len(bob.find_events("output")) == 4)
+        call.send_clips({"ann": clip})
+        call.stop_members()
+        decoded = call.read_decoded_frames()["ann", "bob"]
+    expected = media.hash_clip(clip)
+    assert decoded.video == 2 * expected.video
+    assert len(decoded.audio) == 2 * len(expected.audio)
+
+
 def test_gstreamer_decodes_every_frame(cluster: Cluster, tmp_path: Path) -> None:
     with BridgedCall(cluster, tmp_path, SITES, ["ann"]) as call:
         receivers = []

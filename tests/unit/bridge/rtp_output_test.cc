@@ -6,6 +6,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "bridge/output_table.h"
 #include "bridge/sdp.h"
 #include "tests/unit/rtp/rtp_packets.h"
 
@@ -23,6 +24,12 @@ struct RecordingSink final : DatagramSink {
   std::vector<std::pair<uint16_t, Bytes>> datagrams;
 };
 
+std::string read_text(const std::filesystem::path& file) {
+  std::stringstream text;
+  text << std::ifstream(file).rdbuf();
+  return text.str();
+}
+
 TEST(RtpOutput, ForwardsStreamAndRemovesFileAtEnd) {
   RecordingSink sink;
   PortAllocator ports(SocketAddress::from_ipv4(0x7f000001, 6000));
@@ -38,11 +45,10 @@ TEST(RtpOutput, ForwardsStreamAndRemovesFileAtEnd) {
     EXPECT_EQ(
         output.add_track({.track_id = 5, .config = {.simulcast_group = 1}}, codec, ports).port,
         port);
-    std::stringstream text;
-    text << std::ifstream(sdp_file).rdbuf();
-    EXPECT_THAT(text.str(), HasSubstr("m=video " + std::to_string(port) +
-                                      " RTP/AVP 97\r\na=rtpmap:97 H264/90000\r\n"));
-    EXPECT_EQ(text.str().find("m=video"), text.str().rfind("m=video"));
+    const std::string text = read_text(sdp_file);
+    EXPECT_THAT(text, HasSubstr("m=video " + std::to_string(port) +
+                                " RTP/AVP 97\r\na=rtpmap:97 H264/90000\r\n"));
+    EXPECT_EQ(text.find("m=video"), text.rfind("m=video"));
     EXPECT_TRUE(output.forward_packet({}, {.track_id = 3, .payload = packet}));
     EXPECT_TRUE(output.forward_packet(
         {}, {.track_id = 3, .payload = rtp::RtcpWriter(report, "").get_datagram()}));
@@ -155,9 +161,99 @@ TEST_F(RtpOutputTest, LeavesTheSdpFileOfItsSuccessorAlone) {
   const SocketAddress address = add_video_track(successor, 0);
   add_video_track(*output_, 1);
   output_.reset();
-  std::stringstream text;
-  text << std::ifstream(successor.get_sdp_file()).rdbuf();
-  EXPECT_THAT(text.str(), HasSubstr("m=video " + std::to_string(address.port)));
+  EXPECT_THAT(read_text(successor.get_sdp_file()),
+              HasSubstr("m=video " + std::to_string(address.port)));
+}
+
+TEST_F(RtpOutputTest, RepublishedSourceContinuesItsStreamAtAWholeKeyframe) {
+  const io::UdpSocket player(add_video_track(*output_, 0));
+  const std::string sdp = read_text(output_->get_sdp_file());
+  poll_requests();
+  forward_frame(0, true);
+  const auto [port, first_datagram] = sink_.datagrams.at(0);
+  output_->remove_track(0);
+  EXPECT_EQ(sink_.datagrams.size(), 1);
+  EXPECT_EQ(read_text(output_->get_sdp_file()), sdp);
+
+  now_ += 2s;
+  const Bytes keyframe_start = rtp::make_rtp_packet(1, false, {1, 2});
+  output_->forward_packet(now_, {.track_id = 4, .flags = {true, false}, .payload = keyframe_start});
+  EXPECT_EQ(add_video_track(*output_, 4).port, port);
+  EXPECT_EQ(read_text(output_->get_sdp_file()), sdp);
+  EXPECT_FALSE(forward_frame(4, true));
+  EXPECT_THAT(poll_requests(), ElementsAre(4));
+  EXPECT_FALSE(forward_frame(4, false));
+  ASSERT_TRUE(forward_frame(4, true));
+  const rtp::Packet first = rtp::parse_packet(first_datagram).value_or(rtp::Packet{});
+  const rtp::Packet next = rtp::parse_packet(sink_.datagrams[0].second).value_or(rtp::Packet{});
+  EXPECT_EQ(std::tuple(next.ssrc, next.sequence, next.timestamp),
+            std::tuple(first.ssrc, first.sequence + 1, first.timestamp + 2 * 90'000));
+}
+
+TEST_F(RtpOutputTest, OnlyTheSameLabelAndCodecShareAPortAndOnlyInTurn) {
+  const auto add_track = [&](uint8_t track_id, const std::string& label, const char* codec) {
+    const TrackInfo track{.track_id = track_id, .config = {.label = label}};
+    return output_->add_track(track, *rtp::find_codec(codec), ports_).port;
+  };
+  const uint16_t camera_port = add_track(0, "camera", "vp8");
+  output_->remove_track(0);
+  const uint16_t screen_port = add_track(0, "screen", "vp8");
+  EXPECT_NE(screen_port, camera_port);
+  EXPECT_THAT(read_text(output_->get_sdp_file()),
+              testing::Not(HasSubstr("m=video " + std::to_string(camera_port))));
+  EXPECT_NE(add_track(1, "camera", "h264"), camera_port);
+  EXPECT_EQ(add_track(2, "camera", "vp8"), camera_port);
+  EXPECT_NE(add_track(3, "camera", "vp8"), camera_port);
+  EXPECT_THAT(sink_.datagrams, ElementsAre());
+  // Four streams exist, so the last label exceeds the limit, and ends the oldest unused stream.
+  for (size_t index = 4; index <= kMaxTracksPerMember; ++index) {
+    add_track(4, std::to_string(index), "vp8");
+    output_->remove_track(4);
+  }
+  EXPECT_EQ(sink_.datagrams.size(), 1);
+}
+
+class OutputTableTest : public RtpOutputTest {
+ protected:
+  // Returns the port of the member's video.
+  uint16_t join_member(uint32_t member_id, const std::string& identity) {
+    EXPECT_TRUE(table_.update_members(now_, {{member_id, identity}}));
+    return add_video_track(*table_.find_output(member_id), 0).port;
+  }
+
+  OutputTable table_{sink_, testing::TempDir(), 10s};
+};
+
+TEST_F(OutputTableTest, IdentityKeepsItsPortAndItsPlayerUntilTheRejoinTimeout) {
+  const uint16_t port = join_member(1, member_.identity);
+  const std::filesystem::path sdp_file = table_.find_output(1)->get_sdp_file();
+  EXPECT_EQ(join_member(2, member_.identity), port);
+  EXPECT_EQ(table_.find_output(1), nullptr);
+  table_.update_members(now_, {});
+  table_.handle_timeout(now_ += 9s);
+  EXPECT_EQ(join_member(3, member_.identity), port);
+  table_.handle_timeout(now_ += 1h);
+  EXPECT_THAT(sink_.datagrams, ElementsAre());
+
+  for (const uint32_t member_id : {4, 5}) {
+    table_.update_members(now_, {});
+    EXPECT_TRUE(std::filesystem::exists(sdp_file));
+    EXPECT_EQ(table_.get_next_deadline(), now_ + 10s);
+    table_.handle_timeout(now_ += 10s);
+    EXPECT_EQ(table_.get_next_deadline(), kNever);
+    EXPECT_THAT(std::exchange(sink_.datagrams, {}), ElementsAre(Pair(port + 1, testing::_)));
+    EXPECT_FALSE(std::filesystem::exists(sdp_file));
+    EXPECT_EQ(join_member(member_id, member_.identity), port);
+  }
+}
+
+TEST_F(OutputTableTest, OnlyTheLatestDeparturesKeepTheirPorts) {
+  std::vector<uint16_t> ports;
+  for (uint32_t index = 0; index < OutputTable::kMaxDepartureCount + 2; ++index)
+    ports.push_back(join_member(index + 1, member_.identity + "-" + std::to_string(index)));
+  EXPECT_THAT(sink_.datagrams, ElementsAre(Pair(ports[0] + 1, testing::_)));
+  EXPECT_EQ(join_member(100, member_.identity + "-1"), ports[1]);
+  EXPECT_NE(join_member(101, member_.identity + "-0"), ports[0]);
 }
 
 TEST(Sdp, EncodesIdentityAsOneHarmlessFileName) {
