@@ -73,7 +73,7 @@ def main() -> None:
         )
         time_commands(cluster, "cluster validate", "cluster validate")
         time_commands(cluster, "cluster add-relay", "cluster add-relay site-0 127.0.0.1")
-        rotation = [f"keys rotate {stage}" for stage in ("add", "promote", "retire")]
+        rotation = [f"keys rotate {stage}" for stage in ("add", "promote", "retire --routine")]
         time_commands(cluster, "keys rotate", *rotation)
         time_commands(cluster, "token create", "token create --call=a --identity=b")
         added_relays = list(cluster.read_nodes("relay"))[-REPEAT_COUNT:]

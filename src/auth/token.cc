@@ -15,8 +15,6 @@
 namespace listcast::auth {
 namespace {
 
-// Tolerates a backend whose clock is ahead of the directory's.
-constexpr auto kNotBeforeLeeway = 60s;
 // The year 2223. Later times overflow WallTime.
 constexpr double kMaxUnixTime = 8e9;
 // Overrides `iat`.
@@ -140,6 +138,14 @@ int64_t count_seconds(Duration duration) {
   return std::chrono::ceil<std::chrono::seconds>(duration).count();
 }
 
+void check_lifetime(const TokenClaims& claims, WallTime now, Duration max_lifetime) {
+  const Duration lifetime = claims.expiry - std::min(claims.issue_time.value_or(now), now);
+  if (lifetime <= max_lifetime + kClockLeeway) return;
+  throw TokenError(fmt::format(
+      "token has a lifetime of {} s; the cluster's directory.max_token_lifetime_s is {}",
+      count_seconds(lifetime), count_seconds(max_lifetime)));
+}
+
 }  // namespace
 
 bool is_valid_name(std::string_view name) {
@@ -177,7 +183,7 @@ std::string create_token(const cluster::TokenKey& key, const TokenClaims& claims
 }
 
 TokenResult verify_token(const std::vector<cluster::TokenKey>& keys, std::string_view token,
-                         WallTime now) {
+                         WallTime now, Duration max_lifetime) {
   try {
     check_syntax(token);
     const auto signing_key =
@@ -192,11 +198,12 @@ TokenResult verify_token(const std::vector<cluster::TokenKey>& keys, std::string
     if (!is_admissible_name(claims.call) || !is_admissible_name(claims.identity))
       throw TokenError(describe_name_rule("token claims 'call' and 'sub'"));
     if (payload.contains("nbf")) {
-      if (const WallTime start = read_time(payload, "nbf"); start > now + kNotBeforeLeeway) {
+      if (const WallTime start = read_time(payload, "nbf"); start > now + kClockLeeway) {
         throw TokenError(fmt::format("token is not valid for another {} s",  //
                                      count_seconds(start - now)));
       }
     }
+    check_lifetime(claims, now, max_lifetime);
     if (claims.expiry <= now) {
       return {.error = fmt::format("token expired {} s ago", count_seconds(now - claims.expiry)),
               .is_expired = true};

@@ -18,6 +18,9 @@ inline constexpr size_t kMaxTokenSize = 4096;
 // The limit on call names and identities, in bytes.
 inline constexpr size_t kMaxNameSize = 128;
 
+// Tolerates a backend whose clock is ahead of the directory's.
+inline constexpr Duration kClockLeeway = 60s;
+
 // A token that has an `aud` claim must list this audience.
 inline constexpr const char* kAudience = "listcast";
 
@@ -58,8 +61,10 @@ bool is_valid_name(std::string_view name);
 // Throws std::invalid_argument if the call name or the identity is not a valid name.
 std::string create_token(const cluster::TokenKey& key, const TokenClaims& claims);
 
+// Refuses a token that expires more than `max_lifetime` and kClockLeeway after its issue time or
+// after `now`.
 TokenResult verify_token(const std::vector<cluster::TokenKey>& keys, std::string_view token,
-                         WallTime now);
+                         WallTime now, Duration max_lifetime);
 
 // Reads the claims without checking the signature or the expiry, as a client does.
 TokenResult parse_token(std::string_view token);

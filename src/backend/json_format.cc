@@ -56,6 +56,8 @@ json format_event(const directory::CallEvent& event) {
   if (event.type != Type::kMemberJoined) {
     result["reason"] = to_string(event.reason);
     result["duration_ms"] = event.start_ms ? json(event.time_ms - *event.start_ms) : json();
+    if (event.earliest_start_ms)
+      result["max_duration_ms"] = event.time_ms - *event.earliest_start_ms;
   }
   return result;
 }

@@ -118,7 +118,8 @@ class EndCommand final : public CallCommand {
 };
 
 const Registration<ShowCommand> kShow("call show", "Show a call's members");
-const Registration<KickCommand> kKick("call kick", "Remove a member from a call");
+const Registration<KickCommand> kKick("call kick",
+                                      "Remove a member from a call, and revoke its tokens");
 const Registration<EndCommand> kEnd("call end", "Remove every member of a call");
 
 }  // namespace

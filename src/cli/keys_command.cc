@@ -28,8 +28,13 @@ const std::map<std::string, std::string> kNextSteps = {
      "`listcast keys rotate promote`."},
     {"promote",
      "When `listcast status` passes, backends and clients have the new files, and the old tokens "
-     "and tickets have expired, run `listcast keys rotate retire`."},
+     "and tickets have expired, run `listcast keys rotate retire --routine`. After a leak, do not "
+     "wait for the clients, and pass --leaked instead."},
     {"retire", "The rotation is complete when `listcast status` passes."}};
+
+constexpr const char* kStepAfterLeak =
+    "When `listcast status` passes, refresh the legitimate members' tokens, and restart every "
+    "node.";
 
 class RotateCommand final : public Command {
  public:
@@ -43,14 +48,20 @@ class RotateCommand final : public Command {
             ->delimiter(',')
             ->allow_extra_args(false)
             ->check(CLI::IsMember(std::vector(list_names_)));
-    app.add_flag("--leaked", is_leaked_,
-                 "With `retire`: restarts also remove the members whose old tokens have expired");
+    CLI::Option* leaked_option = app.add_flag(
+        "--leaked", is_leaked_,
+        "With `retire`: a restart of all nodes removes the members of the old token key");
+    app.add_flag("--routine", is_routine_, "With `retire`: no member is removed")
+        ->excludes(leaked_option);
     options_.add_all_options(app);
   }
 
   ExitCode run_command() override {
-    if (stage_ != "retire" && is_leaked_)
-      throw CommandError(ExitCode::kInvalidInput, "--leaked applies to the stage `retire` alone");
+    if (stage_ != "retire" && (is_leaked_ || is_routine_)) {
+      throw CommandError(ExitCode::kInvalidInput,
+                         fmt::format("{} applies to the stage `retire` alone",
+                                     is_leaked_ ? "--leaked" : "--routine"));
+    }
     if (stage_ != "add" && !only_option_->empty()) {
       throw CommandError(ExitCode::kInvalidInput, "--only applies to the stage `add` alone");
     }
@@ -58,13 +69,15 @@ class RotateCommand final : public Command {
     cluster::ClusterConfig config = options_.load_config();
     cluster::ClusterKeys keys = options_.load_keys();
     const std::string previous_fingerprint = cluster::compute_fingerprint(config);
-    if (is_leaked_ && keys.token.size() < 2)
-      throw CommandError(ExitCode::kInvalidInput, "--leaked needs a rotation of the token key");
+    const bool rotates_token_key = keys.token.size() > 1;
     const size_t previous_key_count = keys.directory.size();
     SystemRandom random;
     if (stage_ == "add") cluster::add_new_keys(config, keys, list_names_, random);
     if (stage_ == "promote") cluster::promote_new_keys(config, keys);
-    if (stage_ == "retire") cluster::retire_old_keys(config, keys);
+    if (stage_ == "retire") {
+      cluster::retire_old_keys(config, keys);
+      check_retirement_cause(rotates_token_key);
+    }
     if (is_leaked_) keys.token.front().replaces_leaked_key = true;
 
     // The keys file records the stage and is written last, so an interrupted stage can be repeated.
@@ -77,16 +90,32 @@ class RotateCommand final : public Command {
     // Each stage of a directory key changes the cluster file, maybe in the interrupted attempt.
     if (is_changed || previous_key_count > 1) files.push_back(options_.get_cluster_file());
     cluster::save_cluster_keys(files.emplace_back(options_.get_keys_file()), keys);
-    options_.print_result({{"stage", stage_}, {"changed_files", files}},
-                          fmt::format("Distribute {}, then run `listcast reload`.\n{}\n",
-                                      fmt::join(files, " and "), kNextSteps.at(stage_)));
+    options_.print_result(
+        {{"stage", stage_}, {"changed_files", files}},
+        fmt::format("Distribute {}, then run `listcast reload`.\n{}\n", fmt::join(files, " and "),
+                    is_leaked_ ? kStepAfterLeak : kNextSteps.at(stage_)));
     return ExitCode::kSuccess;
   }
 
  private:
+  // Nothing in the directory tells a member with a forged token from a legitimate one.
+  void check_retirement_cause(bool rotates_token_key) const {
+    if (!is_leaked_ && !is_routine_) {
+      throw CommandError(ExitCode::kInvalidInput,
+                         "`retire` needs --leaked, if the old token key may have leaked and its "
+                         "members must be removed, or --routine, which removes nobody");
+    }
+    if (is_leaked_ && !rotates_token_key) {
+      throw CommandError(
+          ExitCode::kInvalidInput,
+          "--leaked needs a rotation of the token key; for other keys pass --routine");
+    }
+  }
+
   CommonOptions options_;
   std::string stage_;
   bool is_leaked_ = false;
+  bool is_routine_ = false;
   std::vector<std::string> list_names_{cluster::kKeyListNames.begin(),
                                        cluster::kKeyListNames.end()};
   const CLI::Option* only_option_ = nullptr;

@@ -12,7 +12,7 @@
 namespace listcast::cli {
 namespace {
 
-constexpr uint32_t kMaxLifetimeSeconds = 366 * 24 * 3600;
+constexpr uint32_t kMaxLifetimeSeconds = cluster::kMaxTokenLifetimeLimit / 1s;
 
 class CreateTokenCommand final : public Command {
  public:
@@ -40,6 +40,7 @@ class CreateTokenCommand final : public Command {
     check_name("--identity", claims_.identity);
     const cluster::ClusterKeys keys = options_.load_keys();
     cluster::require_keys(keys, cluster::KeyRole::kBackend);
+    check_lifetime();
     claims_.issue_time = io::read_wall_clock();
     claims_.expiry = *claims_.issue_time + std::chrono::seconds(lifetime_seconds_);
     std::string token;
@@ -57,6 +58,17 @@ class CreateTokenCommand final : public Command {
   }
 
  private:
+  // Up to the default limit, a backend needs no cluster file.
+  void check_lifetime() const {
+    if (1s * lifetime_seconds_ <= cluster::kDefaultMaxTokenLifetime) return;
+    const Duration max_lifetime = options_.load_config().directory.max_token_lifetime;
+    if (1s * lifetime_seconds_ <= max_lifetime) return;
+    throw CommandError(
+        ExitCode::kInvalidInput,
+        fmt::format("--lifetime {} exceeds the cluster file's directory.max_token_lifetime_s of {}",
+                    lifetime_seconds_, max_lifetime / 1s));
+  }
+
   CommonOptions options_;
   auth::TokenClaims claims_;
   uint32_t lifetime_seconds_ = 3600;

@@ -81,6 +81,9 @@ struct RelayConfig {
   uint32_t worker_count = 0;
 };
 
+inline constexpr Duration kDefaultMaxTokenLifetime = 24h;
+inline constexpr Duration kMaxTokenLifetimeLimit = 366 * 24h;
+
 struct DirectoryConfig {
   uint32_t shard_count = 64;
   // Replicas per shard: 1, 3 or 5.
@@ -92,6 +95,8 @@ struct DirectoryConfig {
   uint32_t previous_replica_count = 0;
   std::string removed_node;
   std::string removed_node_site;
+  // Longer tokens are refused, so that a revocation of this duration outlasts every earlier token.
+  Duration max_token_lifetime = kDefaultMaxTokenLifetime;
 };
 
 // The public halves of one DirectoryKey.

@@ -135,7 +135,8 @@ void remove_directory(ClusterConfig& config, const std::string& name) {
                directory.generation + 1,
                0,
                name,
-               node->site};
+               node->site,
+               directory.max_token_lifetime};
   config.directories.erase(node);
 }
 
@@ -145,8 +146,13 @@ void set_replica_count(ClusterConfig& config, uint32_t replica_count) {
     throw ConfigError(fmt::format("the replica count can change to 3 or 5, not {}", replica_count));
   if (replica_count == directory.replica_count)
     throw ConfigError(fmt::format("directory.replica_count is already {}", replica_count));
-  directory = {directory.shard_count, replica_count, directory.generation + 1,
-               directory.replica_count};
+  directory = {directory.shard_count,
+               replica_count,
+               directory.generation + 1,
+               directory.replica_count,
+               "",
+               "",
+               directory.max_token_lifetime};
 }
 
 void remove_relay(ClusterConfig& config, std::string_view name) {

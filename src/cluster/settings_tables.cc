@@ -24,13 +24,15 @@ void read_relay_settings(const TableReader& table, RelayConfig& relay) {
 
 void read_directory_settings(const TableReader& table, DirectoryConfig& directory) {
   table.allow_keys({"shard_count", "replica_count", "generation", "previous_replica_count",
-                    "removed_node", "removed_node_site"});
+                    "removed_node", "removed_node_site", "max_token_lifetime_s"});
   directory.shard_count = table.read_integer<uint32_t>("shard_count", directory.shard_count);
   directory.replica_count = table.read_integer<uint32_t>("replica_count", directory.replica_count);
   directory.generation = table.read_integer<uint32_t>("generation", 0);
   directory.previous_replica_count = table.read_integer<uint32_t>("previous_replica_count", 0);
   directory.removed_node = table.read_string("removed_node", "");
   directory.removed_node_site = table.read_string("removed_node_site", "");
+  directory.max_token_lifetime =
+      1s * table.read_integer<uint32_t>("max_token_lifetime_s", directory.max_token_lifetime / 1s);
 }
 
 std::string format_directory_change(const DirectoryConfig& directory) {
@@ -59,13 +61,19 @@ std::string format_settings(const ClusterConfig& config) {
   if (config.relay.max_thread_count != kMaxThreadCount) {
     thread_settings += fmt::format("max_thread_count = {}\n", config.relay.max_thread_count);
   }
+  std::string directory_settings = format_directory_change(config.directory);
+  // Releases before 0.6.0 refuse this key.
+  if (config.directory.max_token_lifetime != kDefaultMaxTokenLifetime) {
+    directory_settings +=
+        fmt::format("max_token_lifetime_s = {}\n", config.directory.max_token_lifetime / 1s);
+  }
   return fmt::format(
       "\n[relay]\n{}max_hold_time_ms = {}\ndrain_timeout_s = {}\ntelemetry = "
       "{}\n"
       "\n[directory]\nshard_count = {}\nreplica_count = {}\n{}",
       thread_settings, to_milliseconds(config.relay.max_hold_time),
       to_seconds(config.relay.drain_timeout), config.relay.telemetry, config.directory.shard_count,
-      config.directory.replica_count, format_directory_change(config.directory));
+      config.directory.replica_count, directory_settings);
 }
 
 }  // namespace listcast::cluster

@@ -214,6 +214,8 @@ void validate_settings(const ClusterConfig& config) {
   validate_name("name", config.name);
   check_range("relay.max_thread_count", config.relay.max_thread_count, 1, kMaxThreadCount);
   check_range("directory.shard_count", config.directory.shard_count, 1, kMaxShardCount);
+  check_range("directory.max_token_lifetime_s", config.directory.max_token_lifetime / 1s, 1,
+              kMaxTokenLifetimeLimit / 1s);
   const uint32_t replica_count = config.directory.replica_count;
   if (replica_count != 1 && replica_count != 3 && replica_count != 5) {
     throw KeyError("directory.replica_count",

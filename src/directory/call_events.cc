@@ -47,6 +47,26 @@ ValuePointer redate_events(proto::CallValue value, uint64_t first_version, WallT
   return parse_value(value.SerializeAsString());
 }
 
+ValuePointer bound_start_times(proto::CallValue value, uint64_t first_version, WallTime now) {
+  const int64_t time_ms = now.time_since_epoch() / 1ms;
+  for (const proto::CallEvent& event : value.events()) {
+    if (event.version() < first_version || event.call_id() != value.call_id() ||
+        event.type() != to_integer(CallEvent::Type::kMemberJoined)) {
+      continue;
+    }
+    const auto member = std::ranges::find(*value.mutable_members(), event.member_id(),
+                                          &proto::MemberSecret::member_id);
+    if (member == value.mutable_members()->end()) continue;
+    member->set_earliest_join_ms(event.time_ms());
+    member->set_join_ms(std::max(member->join_ms(), time_ms));
+    value.set_last_event_ms(std::max(value.last_event_ms(), time_ms));
+    if (event.sequence() != 1) continue;
+    value.set_earliest_start_ms(event.time_ms());
+    value.set_start_ms(member->join_ms());
+  }
+  return parse_value(value.SerializeAsString());
+}
+
 size_t get_events_size(const proto::CallValue& value) {
   size_t size = 0;
   for (const proto::CallEvent& event : value.events()) size += event.ByteSizeLong();
@@ -67,6 +87,9 @@ CallEvent decode_event(std::string_view register_name, const proto::CallEvent& e
           .id_suffix = event.id_suffix(),
           .time_ms = event.time_ms(),
           .start_ms = event.start_ms() != 0 ? std::optional(event.start_ms()) : std::nullopt,
+          .earliest_start_ms = event.earliest_start_ms() != 0
+                                   ? std::optional(event.earliest_start_ms())
+                                   : std::nullopt,
           .member_id = MemberId{event.member_id()},
           .identity = event.identity(),
           .reason = membership::decode_removal_reason(event.reason())};

@@ -10,6 +10,9 @@ namespace listcast::directory {
 void stamp_event(proto::CallValue& value, WallTime now, proto::CallEvent& event);
 // Returns `value` with the events from `first_version` on, which nobody has seen, dated `now`.
 ValuePointer redate_events(proto::CallValue value, uint64_t first_version, WallTime now);
+// For events from `first_version` on that may have been saved and delivered, or may only be saved
+// `now`. They keep their times, and the starts that they report get both bounds.
+ValuePointer bound_start_times(proto::CallValue value, uint64_t first_version, WallTime now);
 
 size_t get_events_size(const proto::CallValue& value);
 void erase_events(proto::CallValue& value, uint64_t last_version);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "directory/call_events.h"
-#include "directory/revocation.h"
 #include "membership/protocol.h"
 #include "membership/roster_codec.h"
 
@@ -44,7 +43,8 @@ uint32_t get_token_key(const proto::MemberSecret& member) {
 }
 
 CallRecord::CallRecord(const std::string& call_name, Base base, uint64_t version,
-                       bool records_events, TimePoint now, WallTime wall_time, Random& random)
+                       bool records_events, TimePoint now, const RevocationClock& clock,
+                       Random& random)
     : call_name_(call_name),
       base_(base.value ? std::move(base.value) : std::make_shared<proto::CallValue>()),
       base_age_(base.age),
@@ -52,7 +52,7 @@ CallRecord::CallRecord(const std::string& call_name, Base base, uint64_t version
       version_(version),
       records_events_(records_events),
       now_(now),
-      wall_time_(wall_time),
+      clock_(clock),
       random_(random) {
   // Even a read of an unused name commits a versioned tombstone.
   if (base_->version() != 0) return;
@@ -69,7 +69,7 @@ OperationResult CallRecord::apply_operation(const Operation& operation) {
   }
   OperationResult result = dispatch_operation(operation);
   if (had_members && get_value().members().empty())
-    add_event(CallEvent::Type::kCallEnded, nullptr, value_.start_ms());
+    add_event(CallEvent::Type::kCallEnded, nullptr, value_.start_ms(), value_.earliest_start_ms());
   return result;
 }
 
@@ -108,6 +108,10 @@ OperationResult CallRecord::dispatch_operation(const Operation& operation) {
     case Kind::kRewrite:
       if (base_->version() < operation.held_version && operation.held_version < version_)
         begin_change();
+      // This stores their ages. Daily restarts would otherwise keep an ended call for good.
+      if (base_->members().empty() && !base_->revocations().empty() &&
+          base_age_ >= membership::kPurgeInterval)
+        begin_change();
       break;
     case Kind::kJoin:
       return apply_join(operation);
@@ -132,7 +136,7 @@ ValuePointer CallRecord::build_value() {
   if (!is_changed_) value_ = *base_;
   erase_events(value_, erased_version_);
   if (!is_changed_) return parse_value(value_.SerializeAsString());
-  erase_expired_revocations(value_, wall_time_);
+  erase_expired_revocations(value_, clock_);
   erase_old_departures(value_);
   membership::Roster& roster = get_roster();
   roster.call_name = call_name_;
@@ -140,7 +144,7 @@ ValuePointer CallRecord::build_value() {
   roster.version = version_;
   value_.set_roster(encode_roster(roster));
   value_.set_version(version_);
-  value_.set_change_ms(wall_time_.time_since_epoch() / 1ms);
+  value_.set_change_ms(clock_.now.time_since_epoch() / 1ms);
   return parse_value(value_.SerializeAsString());
 }
 
@@ -153,12 +157,13 @@ void CallRecord::begin_change() {
   if (std::exchange(is_changed_, true)) return;
   value_ = *base_;
   age_departures(value_, base_age_);
+  age_revocations(value_, base_age_);
   get_roster().removals.clear();
   if (may_be_restored_) skip_lost_ids();
 }
 
 void CallRecord::skip_lost_ids() {
-  const int64_t age_ms = wall_time_.time_since_epoch() / 1ms - value_.last_event_ms();
+  const int64_t age_ms = clock_.now.time_since_epoch() / 1ms - value_.last_event_ms();
   const Duration lost_duration = 1ms * std::clamp<int64_t>(age_ms, 0, kMaxLostDuration / 1ms);
   value_.set_last_member_id(value_.last_member_id() + get_max_join_count(lost_duration));
   value_.set_event_id_suffix(static_cast<uint32_t>(random_()) | 1);
@@ -210,6 +215,7 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
     value_.set_last_event_sequence(0);
     value_.set_last_event_ms(0);
     value_.set_event_id_suffix(0);
+    value_.clear_earliest_start_ms();
     roster.removals.clear();
   }
   if (predecessor != nullptr) remove_member(predecessor->id, RemovalReason::kReplaced, 0);
@@ -233,8 +239,7 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
   secret.set_identity_hash(operation.identity_hash);
   *secret.mutable_token() = token;
   secret.set_token_key(operation.token_key);
-  secret.set_token_expiry_ms(operation.token.expiry_ms());
-  secret.set_join_ms(add_event(CallEvent::Type::kMemberJoined, &member, 0));
+  secret.set_join_ms(add_event(CallEvent::Type::kMemberJoined, &member));
   if (starts_call) value_.set_start_ms(secret.join_ms());
   return {.status = Status::kSaved, .is_change = true};
 }
@@ -301,7 +306,6 @@ OperationResult CallRecord::apply_member_update(const Operation& operation) {
   merge_token_times(*changed.mutable_token(), operation.token);
   if (operation.kind == Kind::kSetGrants) {
     changed.set_token_key(operation.token_key);
-    changed.set_token_expiry_ms(operation.token.expiry_ms());
     changed.set_token_key_sequence(operation.token_sequence);
   }
   changed.set_token_sequence(std::max(changed.token_sequence(), operation.token_sequence));
@@ -348,8 +352,7 @@ OperationResult CallRecord::apply_removal(const Operation& operation) {
     if (operation.kind == Kind::kRetireTokenKey) {
       return std::ranges::any_of(get_value().members(), [&](const proto::MemberSecret& secret) {
         return MemberId{secret.member_id()} == member.id &&
-               get_token_key(secret) == operation.token_key &&
-               secret.token_expiry_ms() >= operation.token.expiry_ms();
+               get_token_key(secret) == operation.token_key;
       });
     }
     return operation.kind == Kind::kEnd || is_silent(member, operation);
@@ -359,8 +362,8 @@ OperationResult CallRecord::apply_removal(const Operation& operation) {
     if (is_selected(member)) selected.push_back(member.id);
   }
   if (selected.empty()) {
-    return {Status::kRefused, RefusalReason::kNotMember,
-            operation.kind == Kind::kKick && revoke_former_member(operation)};
+    if (operation.kind == Kind::kKick) return kick_non_member(operation);
+    return {Status::kRefused, RefusalReason::kNotMember};
   }
   const RemovalReason reason = operation.kind == Kind::kKick  ? RemovalReason::kKicked
                                : operation.kind == Kind::kEnd ? RemovalReason::kCallEnded
@@ -369,7 +372,7 @@ OperationResult CallRecord::apply_removal(const Operation& operation) {
     begin_change();
     for (const proto::MemberSecret& secret : value_.members()) {
       if (MemberId{secret.member_id()} != selected.front()) continue;
-      revoke_tokens(value_, hash_identity(operation.member.identity), secret.token(), wall_time_);
+      revoke_tokens(value_, hash_identity(operation.member.identity), secret.token(), clock_);
     }
   }
   for (const MemberId id : selected) remove_member(id, reason, operation.requester);
@@ -377,16 +380,14 @@ OperationResult CallRecord::apply_removal(const Operation& operation) {
 }
 
 // A member could otherwise escape its kick by leaving, and join again with the same token.
-bool CallRecord::revoke_former_member(const Operation& kick) {
-  const uint64_t identity_hash = hash_identity(kick.member.identity);
-  if (!kick.may_be_lost &&
-      !is_former_member(get_value(), get_unrecorded_age(), static_cast<uint32_t>(identity_hash)))
-    return false;
+OperationResult CallRecord::kick_non_member(const Operation& operation) {
+  const uint64_t identity_hash = hash_identity(operation.member.identity);
+  if (!has_revocation_space(get_value(), identity_hash))
+    return {Status::kRefused, RefusalReason::kOverloaded};
   begin_change();
   revoke_tokens(value_, identity_hash,
-                take_departed_token_times(value_, static_cast<uint32_t>(identity_hash)),
-                wall_time_);
-  return true;
+                take_departed_token_times(value_, static_cast<uint32_t>(identity_hash)), clock_);
+  return {.status = Status::kRefused, .reason = RefusalReason::kNotMember, .is_change = true};
 }
 
 void CallRecord::remove_member(MemberId id, RemovalReason reason, uint64_t request_nonce) {
@@ -396,14 +397,15 @@ void CallRecord::remove_member(MemberId id, RemovalReason reason, uint64_t reque
   const auto secret = std::ranges::find(secrets, to_integer(id), &proto::MemberSecret::member_id);
   last_reason_ = reason;
   if (secret != secrets.end())
-    add_event(CallEvent::Type::kMemberLeft, roster.find_member(id), secret->join_ms());
+    add_event(CallEvent::Type::kMemberLeft, roster.find_member(id), secret->join_ms(),
+              secret->earliest_join_ms());
   std::erase_if(roster.members, [&](const Member& member) { return member.id == id; });
   if (roster.removals.size() < kMaxCallSize) roster.removals.push_back({id, reason});
   if (secret == secrets.end()) return;
   proto::Departure& departure =
       add_departure(value_, secret->incarnation(), secret->identity_hash(), version_);
   departure.set_token_sequence(secret->token_sequence());
-  if (reason != RemovalReason::kKicked && exceeds_default_revocation(secret->token(), wall_time_))
+  if (reason != RemovalReason::kKicked && exceeds_default_revocation(secret->token(), clock_))
     *departure.mutable_token() = secret->token();
   departure.set_member_id(to_integer(id));
   departure.set_reason(to_integer(reason));
@@ -415,13 +417,15 @@ void CallRecord::remove_member(MemberId id, RemovalReason reason, uint64_t reque
   secrets.erase(secret);
 }
 
-int64_t CallRecord::add_event(CallEvent::Type type, const Member* member, int64_t start_ms) {
+int64_t CallRecord::add_event(CallEvent::Type type, const Member* member, int64_t start_ms,
+                              int64_t earliest_start_ms) {
   // Also an event that is not recorded takes a sequence number, so that the receiver sees the gap.
   proto::CallEvent event;
-  stamp_event(value_, wall_time_, event);
+  stamp_event(value_, clock_.now, event);
   event.set_type(to_integer(type));
   event.set_version(version_);
   event.set_start_ms(start_ms);
+  event.set_earliest_start_ms(earliest_start_ms);
   if (type != CallEvent::Type::kMemberJoined) event.set_reason(to_integer(last_reason_));
   if (member != nullptr) {
     event.set_member_id(to_integer(member->id));
@@ -442,7 +446,7 @@ bool CallRecord::is_join_forgotten(const Operation& operation) const {
 }
 
 int64_t CallRecord::get_join_start_ms(const Operation& operation) const {
-  return (wall_time_ - (now_ - operation.join_start_time)).time_since_epoch() / 1ms;
+  return (clock_.now - (now_ - operation.join_start_time)).time_since_epoch() / 1ms;
 }
 
 // A join, or the leave that cancels it, can be overtaken by the rejoin that followed it, and must

@@ -4,6 +4,7 @@
 #include "directory/departures.h"
 #include "directory/operation.h"
 #include "directory/replica.h"
+#include "directory/revocation.h"
 
 namespace listcast::directory {
 
@@ -28,7 +29,7 @@ class CallRecord {
 
   // A change gets `version`, which is above the base's.
   CallRecord(const std::string& call_name, Base base, uint64_t version, bool records_events,
-             TimePoint now, WallTime wall_time, Random& random);
+             TimePoint now, const RevocationClock& clock, Random& random);
 
   // Leaves OperationResult::commit unset.
   OperationResult apply_operation(const Operation& operation);
@@ -52,12 +53,13 @@ class CallRecord {
   OperationResult apply_member_update(const Operation& operation);
   OperationResult apply_refresh(const Operation& operation);
   OperationResult apply_removal(const Operation& operation);
+  OperationResult kick_non_member(const Operation& operation);
 
-  // Returns false unless the identity of `kick` is a former member, or may be a lost one.
-  bool revoke_former_member(const Operation& kick);
   void remove_member(MemberId id, membership::RemovalReason reason, uint64_t request_nonce);
-  // Returns the time of the event. `member` is null for the end of the call.
-  int64_t add_event(CallEvent::Type type, const membership::Member* member, int64_t start_ms);
+  // Returns the time of the event. `member` is null for the end of the call. See proto::CallEvent
+  // for the start times.
+  int64_t add_event(CallEvent::Type type, const membership::Member* member, int64_t start_ms = 0,
+                    int64_t earliest_start_ms = 0);
   proto::Departure& add_own_departure(const Operation& operation);
   // Returns the time that the ages in get_value() lack.
   Duration get_unrecorded_age() const { return is_changed_ ? Duration{} : base_age_; }
@@ -75,7 +77,7 @@ class CallRecord {
   const uint64_t version_;
   const bool records_events_;
   const TimePoint now_;
-  const WallTime wall_time_;
+  const RevocationClock clock_;
   Random& random_;
   bool is_changed_ = false;
   // The events up to this version are erased.

@@ -65,6 +65,11 @@ std::optional<uint32_t> find_identity_hash(Shard& shard, const std::string& call
   return std::nullopt;
 }
 
+auth::TokenResult verify_token(const NodeContext& context, std::string_view token, WallTime time) {
+  return auth::verify_token(context.options.keys.token, token, time,
+                            context.options.cluster->directory.max_token_lifetime);
+}
+
 std::string describe_refusal(RefusalReason reason) {
   switch (reason) {
     case RefusalReason::kCallFull:
@@ -250,8 +255,7 @@ std::optional<ClientService::Refusal> ClientService::authorize_session(ClientSes
 
 std::optional<ClientService::Refusal> ClientService::read_token(const Request& request,
                                                                 Operation& operation) const {
-  auth::TokenResult token =
-      auth::verify_token(context_.options.keys.token, request.token(), context_.get_wall_time());
+  auth::TokenResult token = verify_token(context_, request.token(), context_.get_wall_time());
   if (!token.claims && depends_on_clock(request)) {
     return Refusal{
         RefusalReason::kNoMajority,
@@ -284,8 +288,7 @@ bool ClientService::depends_on_clock(const Request& request) const {
   if (!claims || context_.find_call_shard(request.call_name())->nodes.size() == 1) return false;
   const WallTime time =
       context_.clock.find_nearest_possible_time(context_.now, claims->expiry - 1ms);
-  return time != context_.get_wall_time() &&
-         auth::verify_token(context_.options.keys.token, request.token(), time).claims;
+  return time != context_.get_wall_time() && verify_token(context_, request.token(), time).claims;
 }
 
 std::optional<ClientService::Refusal> ClientService::build_operation(const Request& request,

@@ -46,13 +46,6 @@ bool is_refusal(const proto::Departure& departure) {
   return departure.refusal_reason() != 0;
 }
 
-bool is_former_member(const proto::CallValue& value, Duration elapsed, uint32_t identity_hash) {
-  return std::ranges::any_of(value.departures(), [&](const proto::Departure& departure) {
-    return departure.identity_hash() == identity_hash && !is_refusal(departure) &&
-           (!departure.is_of_ended_call() || 1ms * departure.age_ms() + elapsed < kMaxRetention);
-  });
-}
-
 void age_departures(proto::CallValue& value, Duration elapsed) {
   value.set_history_ms(add_milliseconds(get_history_duration(value) / 1ms, elapsed));
   for (proto::Departure& departure : *value.mutable_departures())

@@ -16,9 +16,6 @@ inline constexpr Duration kMinDepartureRetention = 20s;
 const proto::Departure* find_departure(const proto::CallValue& value, uint64_t incarnation);
 // Whether the departure shows that its incarnation never was a member.
 bool is_refusal(const proto::Departure& departure);
-// Whether the identity has left this call, or an earlier call of its name within the retention
-// time, `elapsed` after the latest change of `value`.
-bool is_former_member(const proto::CallValue& value, Duration elapsed, uint32_t identity_hash);
 
 // Adds `elapsed` to the ages in `value`.
 void age_departures(proto::CallValue& value, Duration elapsed);

@@ -216,24 +216,18 @@ void MemberExpiry::expire_abandoned_calls(Shard& shard) {
 }
 
 // A restart of every node is the step that ends all access by a leaked key. Only a new token tells
-// a legitimate member from one that the leak admitted. A routine rotation retires the key after its
-// tokens have expired, so it removes nobody.
+// a legitimate member from one that the leak admitted. A routine rotation removes nobody.
 void MemberExpiry::remove_members_of_retired_keys(Shard& shard) {
+  if (!context_.options.keys.token.front().replaces_leaked_key) return;
   // The first replica that votes proposes.
   if ((~network_.get_unavailable_slots(shard) & ((1U << shard.own_slot) - 1)) != 0) return;
   Operation operation{.kind = Operation::Kind::kRetireTokenKey};
-  if (!context_.options.keys.token.front().replaces_leaked_key)
-    operation.token.set_expiry_ms(context_.clock.get_time(context_.start_time).time_since_epoch() /
-                                  1ms);
   for (const auto& [call_name, entry] : shard.registers) {
     if (!entry.has_members()) continue;
     std::set<uint32_t> retired_keys;
     for (const proto::MemberSecret& member : entry.value->members()) {
       const uint32_t key = get_token_key(member);
-      if (member.token_expiry_ms() >= operation.token.expiry_ms() &&
-          network_.has_restarted_without_key(shard, key)) {
-        retired_keys.insert(key);
-      }
+      if (network_.has_restarted_without_key(shard, key)) retired_keys.insert(key);
     }
     for (const uint32_t key : retired_keys) {
       operation.token_key = key;

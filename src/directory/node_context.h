@@ -4,6 +4,7 @@
 #include "directory/cluster_clock.h"
 #include "directory/former_members.h"
 #include "directory/placement.h"
+#include "directory/revocation.h"
 
 namespace listcast::directory {
 
@@ -14,6 +15,9 @@ struct NodeContext {
               Random& random_source);
 
   WallTime get_wall_time() const { return clock.get_time(now); }
+  RevocationClock get_revocation_clock() const {
+    return {get_wall_time(), options.cluster->directory.max_token_lifetime};
+  }
   // Returns null unless this node holds a replica of the shard.
   Shard* find_shard(uint32_t index) {
     return index < shard_table.size() && shard_table[index]->is_local() ? shard_table[index]

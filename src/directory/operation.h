@@ -26,7 +26,7 @@ struct Operation {
     kKick,
     kEnd,
     kExpire,
-    // Removes the members whose latest token has `token_key`, and expires no earlier than `token`.
+    // Removes the members whose latest token has `token_key`.
     kRetireTokenKey,
     // Adds the `revocations` to an archive register.
     kStoreRevocations,
@@ -55,8 +55,6 @@ struct Operation {
   // The fields that the kind sets or, for kKick and a kLeave that cancels a join, the identity.
   membership::Member member;
   SocketAddress source_address;
-  // kKick: a recent restore may have lost the identity's join or departure.
-  bool may_be_lost = false;
   // kSetGrants.
   uint32_t token_sequence = 0;
   // kJoin and kSetGrants: a refusal must also bind the attempts that other replicas may hold.

@@ -204,7 +204,6 @@ bool PeerNetwork::has_restarted_without_key(const Shard& shard, uint32_t fingerp
       context_.now < context_.start_time + kTokenRefreshTimeout) {
     return false;
   }
-  const bool is_leaked = context_.options.keys.token.front().replaces_leaked_key;
   size_t restarted_count = 1;
   for (NodeIndex node = 0; node < peers_.size(); ++node) {
     const Peer& peer = peers_[node];
@@ -213,8 +212,7 @@ bool PeerNetwork::has_restarted_without_key(const Shard& shard, uint32_t fingerp
     if (!has_key && !peer.loaded_token_keys.empty()) {
       ++restarted_count;
     } else if (std::ranges::count(shard.nodes, node) > 0) {
-      const bool is_awaited =
-          !is_leaked || context_.now < peer.reachable_until + kTokenRefreshTimeout;
+      const bool is_awaited = context_.now < peer.reachable_until + kTokenRefreshTimeout;
       if (has_key ? is_awaited : is_reachable(node)) return false;
     }
   }

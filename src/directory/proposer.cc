@@ -37,6 +37,11 @@ bool is_read_only(Kind kind) {
   return kind == Kind::kRead || kind == Kind::kCompare;
 }
 
+uint64_t get_committed_version(Shard& shard, const std::string& call_name) {
+  const Register* entry = shard.find_register(call_name);
+  return entry != nullptr ? entry->get_committed_version() : 0;
+}
+
 }  // namespace
 
 TimePoint Proposer::Request::get_expiry_time() const {
@@ -313,17 +318,18 @@ void Proposer::handle_vote(size_t sender_slot, const proto::Vote& vote) {
   begin_accept(call, round);
 }
 
+bool Proposer::has_undated_events(const Call& call, const Round& round) const {
+  return round.phase == proto::PREPARE && round.uncommitted_version == 0 && round.value &&
+         !round.value->events().empty() &&
+         get_committed_version(*call.shard, call.name) < round.value->version() &&
+         round.value->last_event_ms() <
+             (context_.get_wall_time() - kRefusalTimeout).time_since_epoch() / 1ms;
+}
+
 // A member may reach only a replica outside the quorum. So may the proposer of old events, which
 // alone knows whether they were ever saved.
 bool Proposer::awaits_minority(const Call& call, const Round& round) const {
-  const Register* entry = call.shard->find_register(call.name);
-  const bool has_old_events =
-      round.phase == proto::PREPARE && round.uncommitted_version == 0 && round.value &&
-      !round.value->events().empty() &&
-      (entry == nullptr || entry->get_committed_version() < round.value->version()) &&
-      round.value->last_event_ms() <
-          (context_.get_wall_time() - kRefusalTimeout).time_since_epoch() / 1ms;
-  return (round.silence > 0s || has_old_events) &&
+  return (round.silence > 0s || has_undated_events(call, round)) &&
          round.retransmission_count < kMaxMinorityRetransmissionCount &&
          round.tally.get_voter_count() <= network_.count_voting_peers(*call.shard);
 }
@@ -378,8 +384,16 @@ void Proposer::redate_uncommitted_events(const Call& call, Round& round) const {
   if (counter <=
       (round.uncommitted_version != 0 ? round.uncommitted_version : round.value->version()))
     round.uncommitted_version = counter;
-  if (round.uncommitted_version != 0)
-    round.value = redate_events(*round.value, round.uncommitted_version, context_.get_wall_time());
+  const WallTime now = context_.get_wall_time();
+  if (round.uncommitted_version != 0) {
+    round.value = redate_events(*round.value, round.uncommitted_version, now);
+  } else if (has_undated_events(call, round) &&
+             round.tally.count_accept_votes(round.accepted.counter) <
+                 call.shard->get_quorum_size()) {
+    // Only the replicas that did not answer know whether a majority has voted for the value.
+    round.value =
+        bound_start_times(*round.value, get_committed_version(*call.shard, call.name) + 1, now);
+  }
 }
 
 void Proposer::begin_accept(Call& call, Round& round) {
@@ -390,8 +404,8 @@ void Proposer::begin_accept(Call& call, Round& round) {
   if (round.accepted.counter <= round.purge_floor)
     learner_.publish_purge(call.name, round.purge_floor);
   CallRecord record(call.name, select_base(call, round), round.ballot.counter,
-                    network_.has_webhook(*call.shard), context_.now, context_.get_wall_time(),
-                    context_.random);
+                    network_.has_webhook(*call.shard), context_.now,
+                    context_.get_revocation_clock(), context_.random);
   for (Request& request : call.requests) {
     if (request.stage == Request::Stage::kCommitted) continue;
     Operation& operation = request.operation;

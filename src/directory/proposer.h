@@ -103,6 +103,8 @@ class Proposer {
   bool can_answer_from_commit(const Call& call, const Register* entry);
   bool defers_to_other_proposer(Call& call, const Register* entry);
   void send_vote_request(Call& call, unsigned slot_mask);
+  // Whether the prepared value has old events of which this node knows no commit.
+  bool has_undated_events(const Call& call, const Round& round) const;
   bool awaits_minority(const Call& call, const Round& round) const;
   void finish_comparisons(Call& call, const Round& round);
   void finish_read(Call& call, Round& round);

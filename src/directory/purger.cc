@@ -83,7 +83,8 @@ void Purger::check_shard(Shard& shard) {
 bool Purger::is_live(const Register& entry) const {
   return entry.has_members() ||
          (entry.value && (!entry.value->events().empty() ||
-                          has_unexpired_revocation(*entry.value, context_.get_wall_time())));
+                          has_unexpired_revocation(*entry.value, context_.now - entry.value_time,
+                                                   context_.get_revocation_clock())));
 }
 
 uint64_t Purger::select_purge_floor(const Shard& shard) const {

@@ -76,7 +76,8 @@ std::vector<CallSummary> select_calls(const NodeContext& context, const std::str
 AdminResult make_admin_result(Operation::Kind kind, const OperationResult& result) {
   using Status = AdminResult::Status;
   if (result.status == OperationResult::Status::kUnknown) return {Status::kUnknown};
-  if (!result.commit) return {Status::kUnavailable};
+  if (!result.commit || result.reason == membership::RefusalReason::kOverloaded)
+    return {Status::kUnavailable};
   const proto::CallValue& value = *result.commit->value;
   const bool is_found = kind == Operation::Kind::kRead
                             ? value.members_size() > 0
@@ -195,13 +196,10 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         request.action == AdminRequest::Action::kKick  ? Operation::Kind::kKick
         : request.action == AdminRequest::Action::kEnd ? Operation::Kind::kEnd
                                                        : Operation::Kind::kRead;
-    const bool follows_restore =
-        context_.get_wall_time() < WallTime(1ms * shard->restore_time_ms) + kMinRevocationLifetime;
     archive_.submit_operation(*shard, request.call_name,
                               {.kind = kind,
                                .requester = context_.random() | 1,
-                               .member = {.identity = std::move(request.identity)},
-                               .may_be_lost = follows_restore},
+                               .member = {.identity = std::move(request.identity)}},
                               [kind, callback = std::move(handle_result)](const auto& result) {
                                 callback(make_admin_result(kind, result));
                               });

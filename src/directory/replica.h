@@ -64,7 +64,7 @@ struct CallInstance {
 struct AdminResult {
   enum class Status : uint8_t {
     kSaved,
-    // No such call, or for kKick no such member.
+    // No such call, or for kKick no such member. The kick has still revoked the identity's tokens.
     kNotFound,
     // This node holds no replica of the call's shard.
     kWrongNode,
@@ -109,6 +109,8 @@ struct CallEvent {
   int64_t time_ms = 0;
   // When the member had joined, or the call had started. Absent if no release recorded that yet.
   std::optional<int64_t> start_ms;
+  // If set, that time is unknown, and between this one and `start_ms`.
+  std::optional<int64_t> earliest_start_ms;
   MemberId member_id{};
   std::string identity;
   // For kCallEnded, that of the last member.

@@ -21,6 +21,25 @@ int64_t to_unix_milliseconds(WallTime time) {
 void merge_revocation(proto::Revocation& revocation, const proto::Revocation& other) {
   merge_token_times(*revocation.mutable_last_token(), other.last_token());
   revocation.set_end_ms(std::max(revocation.end_ms(), other.end_ms()));
+  revocation.set_age_ms(std::min(revocation.age_ms(), other.age_ms()));
+}
+
+// Whether `later`, an entry of the same call, revokes no more than `earlier`.
+bool is_same_revocation(const proto::Revocation& earlier, proto::Revocation later) {
+  if (later.age_ms() < earlier.age_ms()) return false;
+  later.set_age_ms(earlier.age_ms());
+  return later.SerializeAsString() == earlier.SerializeAsString();
+}
+
+int64_t get_revocation_duration_ms(const RevocationClock& clock) {
+  return (clock.max_token_lifetime + auth::kClockLeeway) / 1ms;
+}
+
+bool has_expired(const proto::Revocation& revocation, Duration elapsed,
+                 const RevocationClock& clock) {
+  return std::cmp_greater_equal(revocation.age_ms() + elapsed / 1ms,
+                                get_revocation_duration_ms(clock)) &&
+         revocation.end_ms() <= to_unix_milliseconds(clock.now);
 }
 
 }  // namespace
@@ -46,19 +65,27 @@ void merge_token_times(proto::TokenTimes& times, const proto::TokenTimes& other)
   times.set_expiry_ms(std::max(times.expiry_ms(), other.expiry_ms()));
 }
 
-bool exceeds_default_revocation(const proto::TokenTimes& times, WallTime now) {
-  return times.issue_ms() > to_unix_milliseconds(now) ||
-         times.expiry_ms() > to_unix_milliseconds(now + kMinRevocationLifetime);
+bool exceeds_default_revocation(const proto::TokenTimes& times, const RevocationClock& clock) {
+  const int64_t now_ms = to_unix_milliseconds(clock.now);
+  return times.issue_ms() > now_ms ||
+         times.expiry_ms() > now_ms + get_revocation_duration_ms(clock);
+}
+
+bool has_revocation_space(const proto::CallValue& value, uint64_t identity_hash) {
+  return value.revocations_size() < kLateArchiveThreshold ||
+         std::ranges::count(value.revocations(), identity_hash, &proto::Revocation::identity_hash) >
+             0;
 }
 
 void revoke_tokens(proto::CallValue& value, uint64_t identity_hash,
-                   const proto::TokenTimes& presented, WallTime now) {
+                   const proto::TokenTimes& presented, const RevocationClock& clock) {
   proto::Revocation revocation;
   revocation.set_identity_hash(identity_hash);
-  revocation.mutable_last_token()->set_issue_ms(to_unix_milliseconds(now));
-  merge_token_times(*revocation.mutable_last_token(), presented);
+  proto::TokenTimes& last_token = *revocation.mutable_last_token();
+  last_token.set_issue_ms(to_unix_milliseconds(clock.now));
+  merge_token_times(last_token, presented);
   revocation.set_end_ms(
-      std::max(presented.expiry_ms(), to_unix_milliseconds(now + kMinRevocationLifetime)));
+      std::max(presented.expiry_ms(), last_token.issue_ms() + get_revocation_duration_ms(clock)));
   add_revocation(value, revocation);
 }
 
@@ -110,7 +137,7 @@ void erase_archived_revocations(proto::CallValue& value,
   bound.set_archive_version(version);
   for (const proto::Revocation& revocation : value.revocations()) {
     const bool is_archived = std::ranges::any_of(archived, [&](const proto::Revocation& other) {
-      return other.SerializeAsString() == revocation.SerializeAsString();
+      return is_same_revocation(other, revocation);
     });
     if (is_archived || revocation.archive_version() != 0) {
       merge_revocation(bound, revocation);
@@ -121,16 +148,22 @@ void erase_archived_revocations(proto::CallValue& value,
   *value.mutable_revocations() = std::move(remaining);
 }
 
-bool has_unexpired_revocation(const proto::CallValue& value, WallTime now) {
+void age_revocations(proto::CallValue& value, Duration elapsed) {
+  for (proto::Revocation& revocation : *value.mutable_revocations())
+    revocation.set_age_ms(revocation.age_ms() + elapsed / 1ms);
+}
+
+bool has_unexpired_revocation(const proto::CallValue& value, Duration elapsed,
+                              const RevocationClock& clock) {
   return std::ranges::any_of(value.revocations(), [&](const proto::Revocation& revocation) {
-    return revocation.end_ms() > to_unix_milliseconds(now);
+    return !has_expired(revocation, elapsed, clock);
   });
 }
 
-void erase_expired_revocations(proto::CallValue& value, WallTime now) {
+void erase_expired_revocations(proto::CallValue& value, const RevocationClock& clock) {
   auto& revocations = *value.mutable_revocations();
   const auto is_expired = [&](const proto::Revocation& revocation) {
-    return revocation.end_ms() <= to_unix_milliseconds(now);
+    return has_expired(revocation, 0s, clock);
   };
   revocations.erase(std::remove_if(revocations.begin(), revocations.end(), is_expired),
                     revocations.end());

@@ -8,8 +8,11 @@
 
 namespace listcast::directory {
 
-// Covers the tokens that the directory has never seen, up to this lifetime.
-inline constexpr Duration kMinRevocationLifetime = 24h;
+// When a change is made, and the cluster's limit on the lifetime of tokens.
+struct RevocationClock {
+  WallTime now;
+  Duration max_token_lifetime{};
+};
 
 // Never returns 0.
 uint64_t hash_identity(std::string_view identity);
@@ -20,12 +23,14 @@ proto::TokenTimes get_token_times(const auth::TokenClaims& claims);
 // Raises each of `times` to that of `other`.
 void merge_token_times(proto::TokenTimes& times, const proto::TokenTimes& other);
 
-// Whether a kick from `now` on would miss a token of `times`, or end before it expires, unless it
-// is given those times.
-bool exceeds_default_revocation(const proto::TokenTimes& times, WallTime now);
+// Whether a later kick would miss a token of `times`, or end before it expires, unless it is given
+// those times. That takes a postdated token, or one from before the limit on lifetimes was lowered.
+bool exceeds_default_revocation(const proto::TokenTimes& times, const RevocationClock& clock);
+// Whether the kick of an identity that is no member leaves space for the kicks of all members.
+bool has_revocation_space(const proto::CallValue& value, uint64_t identity_hash);
 // `presented` holds the latest times of the tokens that the kicked member has used.
 void revoke_tokens(proto::CallValue& value, uint64_t identity_hash,
-                   const proto::TokenTimes& presented, WallTime now);
+                   const proto::TokenTimes& presented, const RevocationClock& clock);
 void add_revocation(proto::CallValue& value, const proto::Revocation& revocation);
 bool revokes_token(const proto::Revocation& revocation, uint64_t identity_hash,
                    const proto::TokenTimes& token);
@@ -38,7 +43,12 @@ std::vector<proto::Revocation> select_archived_revocations(const proto::CallValu
 // Erases those of `archived` that no later kick has extended.
 void erase_archived_revocations(proto::CallValue& value,
                                 const std::vector<proto::Revocation>& archived, uint64_t version);
-bool has_unexpired_revocation(const proto::CallValue& value, WallTime now);
-void erase_expired_revocations(proto::CallValue& value, WallTime now);
+// Adds `elapsed` to the ages in `value`.
+void age_revocations(proto::CallValue& value, Duration elapsed);
+// A revocation expires once both its age and the wall clock show that its tokens have, so a step of
+// the wall clock can only lengthen it. `elapsed` is the time since the latest change of `value`.
+bool has_unexpired_revocation(const proto::CallValue& value, Duration elapsed,
+                              const RevocationClock& clock);
+void erase_expired_revocations(proto::CallValue& value, const RevocationClock& clock);
 
 }  // namespace listcast::directory

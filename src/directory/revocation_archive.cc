@@ -9,16 +9,16 @@ namespace {
 using Kind = Operation::Kind;
 using Status = OperationResult::Status;
 
+// With the proposer's own timeout, a kick has its result within 5 s.
+constexpr Duration kKickRetryPeriod = 500ms;
+
 }  // namespace
 
 void RevocationArchive::submit_operation(Shard& shard, const std::string& call_name,
                                          Operation operation, ResultCallback handle_result) {
   if (operation.kind == Kind::kKick) {
-    handle_result = [this, &shard, call_name,
-                     callback = std::move(handle_result)](const OperationResult& result) {
-      if (result.commit) archive_revocations(shard, call_name, *result.commit->value);
-      callback(result);
-    };
+    return submit_kick(shard, call_name, operation, std::move(handle_result),
+                       context_.now + kKickRetryPeriod);
   }
   const Register* entry = operation.presents_token() ? shard.find_register(call_name) : nullptr;
   if (entry != nullptr && entry->value)
@@ -42,6 +42,23 @@ void RevocationArchive::submit_operation(Shard& shard, const std::string& call_n
 
 void RevocationArchive::handle_timeout() {
   while (const auto run_task = tasks_.pop_due(context_.now)) (*run_task)();
+}
+
+void RevocationArchive::submit_kick(Shard& shard, const std::string& call_name,
+                                    const Operation& operation, ResultCallback handle_result,
+                                    TimePoint retry_deadline) {
+  proposer_.submit_operation(
+      shard, call_name, operation,
+      [=, this, &shard, callback = std::move(handle_result)](const OperationResult& result) {
+        if (!result.commit) return callback(result);
+        archive_revocations(shard, call_name, *result.commit->value);
+        if (result.reason != membership::RefusalReason::kOverloaded ||
+            context_.now >= retry_deadline)
+          return callback(result);
+        tasks_.schedule(context_.now, [=, this, &shard] {
+          submit_kick(shard, call_name, operation, callback, retry_deadline);
+        });
+      });
 }
 
 // What fails to move stays in the call, and moves after a later kick.

@@ -20,6 +20,9 @@ class RevocationArchive {
   TimePoint get_next_deadline() const { return tasks_.get_next_deadline(); }
 
  private:
+  // Repeats a kick that finds no space for its revocation until `retry_deadline`.
+  void submit_kick(Shard& shard, const std::string& call_name, const Operation& operation,
+                   ResultCallback handle_result, TimePoint retry_deadline);
   void archive_revocations(Shard& shard, const std::string& call_name,
                            const proto::CallValue& value);
   // The proposer's callbacks must not call it.

@@ -24,6 +24,10 @@ uint64_t VoteTally::find_uncommitted_counter(const Shard& shard) const {
   return lowest_counter;
 }
 
+size_t VoteTally::count_accept_votes(uint64_t counter) const {
+  return std::ranges::count_if(vote_counters_, [&](uint64_t voted) { return voted == counter; });
+}
+
 bool VoteTally::contains_quorum(const Shard& shard, unsigned slot_mask) const {
   const auto is_consistent = [&](unsigned mask) {
     for (size_t voter = 0; voter < shard.nodes.size(); ++voter) {

@@ -17,6 +17,8 @@ class VoteTally {
   // For a prepare: the lowest counter from which a quorum has voted for no accept, or UINT64_MAX.
   // No ballot between that counter and the prepared one has a commit, or can get one.
   uint64_t find_uncommitted_counter(const Shard& shard) const;
+  // Returns how many voters of a prepare last voted for an accept of `counter`, which is not 0.
+  size_t count_accept_votes(uint64_t counter) const;
   size_t get_voter_count() const { return std::popcount(voter_mask_); }
   // Returns the slots that a retransmission has to reach.
   unsigned get_missing_slots(const Shard& shard) const;

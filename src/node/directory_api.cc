@@ -306,19 +306,26 @@ HttpResponse list_call_instances(const DirectoryAccess& access, const HttpReques
   return admin::make_json_response({{"calls", calls}});
 }
 
+HttpError make_not_found_error(const AdminRequest& request, const membership::Roster& roster) {
+  const bool has_ended = roster.members.empty() && roster.call_id != CallId{};
+  std::string message =
+      has_ended ? fmt::format("call '{}' has ended", request.call_name)
+      : roster.members.empty()
+          ? fmt::format("no call is named '{}'", request.call_name)
+          : fmt::format("call '{}' has no member '{}'", request.call_name, request.identity);
+  // Only an invalid name has no version.
+  if (request.action == AdminRequest::Action::kKick && roster.version != 0)
+    message += fmt::format("; the earlier tokens of '{}' for it are revoked", request.identity);
+  return {404, message, has_ended ? "call_ended" : ""};
+}
+
 HttpResponse run_admin_request(const DirectoryAccess& access, const AdminRequest& request) {
   const AdminResult result = run_admin_requests(access, {request}).front();
   switch (result.status) {
     case AdminResult::Status::kSaved:
       return admin::make_json_response(format_roster(result.roster));
     case AdminResult::Status::kNotFound:
-      if (result.roster.members.empty() && result.roster.call_id != CallId{}) {
-        throw HttpError(404, fmt::format("call '{}' has ended", request.call_name), "call_ended");
-      }
-      throw HttpError(404, result.roster.members.empty()
-                               ? fmt::format("no call is named '{}'", request.call_name)
-                               : fmt::format("call '{}' has no member '{}'", request.call_name,
-                                             request.identity));
+      throw make_not_found_error(request, result.roster);
     case AdminResult::Status::kWrongNode:
       throw HttpError(421,
                       fmt::format("this node holds no replica of call '{}'", request.call_name));

@@ -135,7 +135,7 @@ def test_blocked_udp_and_a_retired_key_give_different_errors(own_cluster, tmp_pa
 
     cluster = own_cluster
     old_file = shutil.copy(cluster.cluster_file, tmp_path / "old.toml")
-    for stage in (["add", "--only", "directory"], ["promote"], ["retire"]):
+    for stage in (["add", "--only", "directory"], ["promote"], ["retire", "--routine"]):
         cluster.run_command("keys", "rotate", *stage)
         cluster.run_command("reload")
     assert "the key is retired" in read_join_error(old_file)

@@ -234,7 +234,7 @@ def test_ended_calls_of_a_replica_do_not_shorten_a_page(
 def outdated_deployment(deployment: Deployment) -> Deployment:
     """The first node has missed all stages of an admin token rotation."""
     deployment.start_nodes(*NODES)
-    for stage in (["add", "--only", "admin"], ["promote"], ["retire"]):
+    for stage in (["add", "--only", "admin"], ["promote"], ["retire", "--routine"]):
         deployment.cluster.run_command("keys", "rotate", *stage)
     for name in NODES[1:]:
         deployment.cluster.processes[name].send_signal(signal.SIGHUP)
@@ -265,7 +265,7 @@ def test_node_with_a_retired_admin_token_lists_calls_beside_a_dead_node(
     deployment.start_nodes(*NODES[:3])
     cluster.stop_node(NODES[2], signal.SIGKILL)
     wait_until(lambda: not cluster.fetch_json(NODES[0], "/v1/status")["peers"][1]["reachable"])
-    for stage in (["add", "--only", "admin"], ["promote"], ["retire"]):
+    for stage in (["add", "--only", "admin"], ["promote"], ["retire", "--routine"]):
         cluster.run_command("keys", "rotate", *stage)
     cluster.processes[NODES[1]].send_signal(signal.SIGHUP)
     cluster.wait_until_ready(NODES[1])
@@ -279,8 +279,8 @@ def test_node_that_starts_with_retired_keys_fails_its_health_check(deployment: D
     cluster.stop_node(NODES[0])
     keys_file = cluster.directory / "keys.toml"
     old_files = {path: path.read_text() for path in (keys_file, cluster.cluster_file)}
-    for stage in ("add", "promote", "retire"):
-        cluster.run_command("keys", "rotate", stage)
+    for stage in (["add"], ["promote"], ["retire", "--routine"]):
+        cluster.run_command("keys", "rotate", *stage)
     for name in NODES[1:]:
         cluster.stop_node(name)
     deployment.start_nodes(*NODES[1:])

@@ -77,6 +77,7 @@ def test_documented_hosts_file_generates_a_valid_cluster(tmp_path):
         (["token", "create", "--call", "", "--identity=a"], 2, "--call"),
         (["token", "create", "--call=a", "--identity=a\nb"], 2, '"a\\nb"'),
         (["token", "create", "--call=a", "--identity=a", "--lifetime=0"], 2, "--lifetime"),
+        (["token", "create", "--call=a", "--identity=a", "--lifetime=86401"], 2, "lifetime_s"),
         (["token", "create", "--call=a\x85", "--identity=a"], 2, "control characters"),
         (["call", "show", "absent"], 4, "absent"),
         (["call", "end", "absent"], 4, "absent"),
@@ -146,7 +147,12 @@ def test_rotation_of_one_key_leaves_the_others(make_cluster):
     result = cluster.run_json("keys", "rotate", "add", "--only=admin,ticket")
     assert result["changed_files"] == [str(cluster.keys_file)]
     cluster.run_command("keys", "rotate", "promote")
-    cluster.run_command("keys", "rotate", "retire")
+    promoted_keys = cluster.read_keys()
+    for flags in ([], ["--leaked"], ["--leaked", "--routine"]):
+        result = cluster.run_command("keys", "rotate", "retire", *flags, exit_code=2)
+        assert "--leaked" in result.stderr and "--routine" in result.stderr
+    assert cluster.read_keys() == promoted_keys
+    cluster.run_command("keys", "rotate", "retire", "--routine")
     changed_names = {name for name, keys in cluster.read_keys().items() if keys != old_keys[name]}
     assert changed_names == {"admin", "ticket"}
 
@@ -202,7 +208,7 @@ def test_list_show_kick_and_end(cluster, context, call):
     }
     assert re.search(r"ann +site-\d-relay-\d", cluster.run_command("call", "show", call).stdout)
 
-    cluster.run_command("call", "kick", call, "nobody", exit_code=4)
+    assert "revoked" in cluster.run_command("call", "kick", call, "nobody", exit_code=4).stderr
     members = cluster.run_json("call", "kick", call, identity)["members"]
     assert [member["identity"] for member in members] == ["ann"]
     assert bob.read_event(listcast.Removal, timeout=10).reason == listcast.RemovalReason.REMOVED

@@ -183,9 +183,8 @@ def test_node_that_missed_a_key_rotation_fails_no_request(
     cluster, name = own_cluster, "site-0-directory-0"
     previous_keys = shutil.copy(cluster.keys_file, tmp_path / "previous-keys.toml")
     cluster.stop_node(name)
-    for stage in ("add", "promote", "retire")[:stage_count]:
-        flags = ["--only", key_list] if stage == "add" else []
-        cluster.run_command("keys", "rotate", stage, *flags)
+    for stage in (["add", "--only", key_list], ["promote"], ["retire", "--routine"])[:stage_count]:
+        cluster.run_command("keys", "rotate", *stage)
         cluster.reload_nodes()
     cluster.start_node(name, "--keys", previous_keys)
     time.sleep(3)

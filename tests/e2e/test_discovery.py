@@ -149,8 +149,8 @@ def test_clients_follow_moved_directory_nodes_and_a_key_rotation(own_cluster: Cl
     cluster = own_cluster
     idle_context = create_context(cluster)
     with idle_context, start_calls(cluster, cluster.sites, 1) as load:
-        for stage in ("add", "promote", "retire"):
-            cluster.run_command("keys", "rotate", stage, *["--only=directory"] * (stage == "add"))
+        for stage in (["add", "--only=directory"], ["promote"], ["retire", "--routine"]):
+            cluster.run_command("keys", "rotate", *stage)
             reload_and_wait(cluster, load)
         # Each node forgets its sessions, so the clients need its new address and the new key.
         for name in cluster.read_nodes("directory"):
@@ -171,8 +171,8 @@ def test_clients_follow_moved_directory_nodes_and_a_key_rotation(own_cluster: Cl
 
 
 def rotate_directory_key(cluster: Cluster) -> None:
-    for stage in ("add", "promote", "retire"):
-        cluster.run_command("keys", "rotate", stage, *["--only=directory"] * (stage == "add"))
+    for stage in (["add", "--only=directory"], ["promote"], ["retire", "--routine"]):
+        cluster.run_command("keys", "rotate", *stage)
         cluster.run_command("reload", *cluster.processes)
         cluster.wait_until_ready(*cluster.processes)
         download_list(cluster)

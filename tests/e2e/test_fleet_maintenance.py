@@ -133,7 +133,7 @@ def test_rotate_every_key(own_cluster):
     old_token = cluster.create_token("old", "ann")
     with start_load(cluster) as load:
         for stage in ("add", "promote", "retire"):
-            cluster.run_command("keys", "rotate", stage)
+            cluster.run_command("keys", "rotate", stage, *["--routine"] * (stage == "retire"))
             # Half of the nodes are one stage ahead of the others and of the clients.
             early_names = list(cluster.processes)[::2]
             for name in early_names:

@@ -371,8 +371,8 @@ def test_record_follows_a_new_member_at_once(cluster: Cluster) -> None:
 def test_record_is_sealed_again_when_its_key_changes(cluster: Cluster) -> None:
     ann = join_call(cluster, "ann")
     record = ann.read_message("resumption")["record"]
-    for stage in ("add", "promote", "retire"):
-        cluster.run_command("keys", "rotate", stage)
+    for stage in (["add"], ["promote"], ["retire", "--routine"]):
+        cluster.run_command("keys", "rotate", *stage)
         cluster.reload_nodes()
     ann.send_message("state", version=1)
     while (message := json.loads(ann.socket.recv()))["type"] != "state_applied":

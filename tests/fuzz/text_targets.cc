@@ -67,7 +67,8 @@ const cluster::TokenKey kTokenKey{"1", "0123456789abcdef0123456789abcdef"};
 void parse_token(ByteView input) {
   const auth::TokenResult parsed = auth::parse_token(as_text(input));
   check_property(parsed.claims.has_value() == parsed.error.empty(), "claims or else an error");
-  const auth::TokenResult verified = auth::verify_token({kTokenKey}, as_text(input), WallTime());
+  const auth::TokenResult verified =
+      auth::verify_token({kTokenKey}, as_text(input), WallTime(), 24h);
   check_property(!verified.claims || verified.claims->identity == "alice", "no token is forged");
 }
 

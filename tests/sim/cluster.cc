@@ -23,6 +23,8 @@ cluster::GeneratedCluster generate_cluster(World& world, const Plan& plan,
   for (const size_t site : scenario.replica_sites) ++spec.sites[site].directory_count;
   spec.directory.shard_count = plan.shard_count;
   spec.directory.replica_count = scenario.replica_sites.size();
+  // The tokens are postdated, and the faults step the directory's clocks back.
+  spec.directory.max_token_lifetime = 7 * 24h;
   cluster::GeneratedCluster generated = cluster::generate_cluster(
       spec, cluster::make_host_per_node_allocator(0x0a000001), world.get_random());
   // Hosts are numbered in the order in which the processes are created.

@@ -28,8 +28,11 @@ std::string sign_json(const std::string& payload,
              std::string(as_text(crypto::compute_hmac(secret, as_bytes(content)))));
 }
 
+// Covers every `exp`.
+constexpr Duration kMaxLifetime = 200 * 365 * 24h;
+
 std::string get_error(std::string_view token) {
-  const TokenResult result = verify_token({kKey}, token, kNow);
+  const TokenResult result = verify_token({kKey}, token, kNow, kMaxLifetime);
   EXPECT_EQ(result.claims.has_value(), result.error.empty());
   return result.error;
 }
@@ -38,18 +41,19 @@ TEST(TokenTest, ClaimsSurviveARoundTripWithAnyConfiguredKey) {
   const TokenClaims claims{"call", "ann", {false, true, false}, kNow + 1min, kNow - 123ms};
   const std::string token = create_token(kKey, claims);
   for (const TokenResult& result :
-       {verify_token({{"2", "other"}, kKey}, token, kNow), parse_token(token)}) {
+       {verify_token({{"2", "other"}, kKey}, token, kNow, kMaxLifetime), parse_token(token)}) {
     const TokenClaims actual = result.claims.value_or(TokenClaims{});
     EXPECT_EQ(
         std::tie(actual.call, actual.identity, actual.grants, actual.expiry, actual.issue_time),
         std::tie(claims.call, claims.identity, claims.grants, claims.expiry, claims.issue_time));
   }
-  EXPECT_TRUE(verify_token({kKey}, token, kNow + 1min).is_expired);
-  EXPECT_FALSE(verify_token({{"1", "other"}}, token, kNow + 1min).is_expired);
+  EXPECT_TRUE(verify_token({kKey}, token, kNow + 1min, kMaxLifetime).is_expired);
+  EXPECT_FALSE(verify_token({{"1", "other"}}, token, kNow + 1min, kMaxLifetime).is_expired);
 }
 
 TEST(TokenTest, StockLibraryTokenGetsDefaultGrants) {
-  const TokenClaims claims = verify_token({kKey}, kStockToken, kNow).claims.value_or(TokenClaims{});
+  const TokenClaims claims =
+      verify_token({kKey}, kStockToken, kNow, kMaxLifetime).claims.value_or(TokenClaims{});
   EXPECT_EQ(claims.call, "会议 ☎");
   EXPECT_EQ(claims.identity, "ann@example.com");
   EXPECT_EQ(claims.grants, Grants{.can_publish = false});
@@ -70,6 +74,21 @@ TEST(TokenTest, EachDefectIsNamed) {
   EXPECT_THAT(get_error(sign_json("[1]")), HasSubstr("malformed"));
   EXPECT_THAT(get_error(sign_json("{}", R"({"alg":"none"})")), HasSubstr("HS256"));
   EXPECT_THAT(get_error(std::string(kMaxTokenSize + 1, 'a')), HasSubstr("limit is 4096"));
+}
+
+TEST(TokenTest, LifetimeIsLimitedFromTheIssueTimeAndFromThePresent) {
+  const auto verify = [](std::optional<WallTime> issue_time, WallTime expiry) {
+    const std::string token = create_token(kKey, {"call", "ann", {}, expiry, issue_time});
+    return verify_token({kKey}, token, kNow, 1h).error;
+  };
+  EXPECT_EQ(verify(kNow, kNow + 1h), "");
+  EXPECT_EQ(verify(std::nullopt, kNow + 1h), "");
+  EXPECT_EQ(verify(kNow + kClockLeeway, kNow + kClockLeeway + 1h), "");
+  const std::string error =
+      "token has a lifetime of 3720 s; the cluster's directory.max_token_lifetime_s is 3600";
+  EXPECT_EQ(verify(std::nullopt, kNow + 62min), error);
+  EXPECT_EQ(verify(kNow - 1h, kNow + 2min), error);
+  EXPECT_EQ(verify(kNow + 1h, kNow + 62min), error);
 }
 
 TEST(TokenTest, OtherAudienceAndCriticalExtensionAreRefused) {

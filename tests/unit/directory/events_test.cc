@@ -1,5 +1,4 @@
 // The events for the webhook: each saved change is reported at least once, and always alike.
-#include "tests/support/known_issue.h"
 #include "tests/unit/directory/test_directory.h"
 
 namespace listcast::directory {
@@ -56,6 +55,10 @@ class EventsTest : public DirectoryTest {
     return count;
   }
 
+  static std::optional<int64_t> get_earliest_start_ms(const CallEvent& event) {
+    return event.earliest_start_ms ? event.earliest_start_ms : event.start_ms;
+  }
+
   // Expects that every call is complete and has ended, and that each duration fits its times.
   void check_ended_calls() const {
     std::map<std::pair<CallId, MemberId>, int64_t> join_times;
@@ -68,10 +71,10 @@ class EventsTest : public DirectoryTest {
       if (event.type == Type::kMemberJoined) {
         ASSERT_TRUE(join_times.emplace(member, event.time_ms).second);
       } else if (event.type == Type::kMemberLeft) {
-        ASSERT_EQ(event.start_ms, join_times.at(member));
+        ASSERT_EQ(get_earliest_start_ms(event), join_times.at(member));
         join_times.erase(member);
       } else {
-        ASSERT_EQ(event.start_ms, events.at({event.call_id, 1}).time_ms);
+        ASSERT_EQ(get_earliest_start_ms(event), events.at({event.call_id, 1}).time_ms);
       }
       previous = &event;
     }
@@ -80,9 +83,11 @@ class EventsTest : public DirectoryTest {
   }
 
   // Expects that joins which only their proposer accepted before an outage are dated after it. The
-  // proposer restarts `restart_delay` into the outage.
+  // proposer restarts `restart_delay` into the outage. Without `has_exact_dates`, that holds for
+  // the later bound of each join.
   void check_joins_during_outages(std::optional<Duration> restart_delay,
-                                  bool keeps_replica_isolated = false) {
+                                  bool keeps_replica_isolated = false,
+                                  bool has_exact_dates = true) {
     for (int index = 0; index < 10; ++index) {
       const std::string call_name = std::to_string(index);
       TestClient& alice = start_join(make_token("alice", call_name));
@@ -110,7 +115,10 @@ class EventsTest : public DirectoryTest {
       }
       for (const auto& [key, event] : events) {
         if (event.call_name != call_name) continue;
-        EXPECT_GE(event.time_ms, recovery_ms);
+        if (has_exact_dates || event.type != Type::kMemberJoined) {
+          EXPECT_GE(event.time_ms, recovery_ms);
+        }
+        EXPECT_FALSE(has_exact_dates && event.earliest_start_ms);
         EXPECT_GE(event.start_ms.value_or(recovery_ms), recovery_ms);
       }
     }
@@ -196,10 +204,9 @@ TEST_F(EventsTest, JoinWhoseProposerCrashedDuringItsRoundIsDatedWhenItIsSaved) {
 }
 
 // The isolated replica may have voted for the join, and delivered its event.
-TEST_F(EventsTest, JoinWhoseProposerCrashedIsDatedWhenItIsSavedWithoutTheThirdReplica) {
+TEST_F(EventsTest, JoinWhoseDateIsUnknownEndsWithBothBoundsOfItsDuration) {
   start_cluster();
-  testing::expect_known_issue(
-      [&] { check_joins_during_outages(100ms, /*keeps_replica_isolated=*/true); });
+  check_joins_during_outages(100ms, /*keeps_replica_isolated=*/true, /*has_exact_dates=*/false);
 }
 
 TEST_F(EventsTest, SavedJoinKeepsItsTimeAfterItsVotersRestart) {
@@ -221,6 +228,8 @@ TEST_F(EventsTest, SavedJoinKeepsItsTimeAfterItsVotersRestart) {
     run_for(10s);
     EXPECT_LE(events.at({call_id, 1}).time_ms, join_ms);
     leave(alice);
+    run_for(1s);
+    EXPECT_EQ(events.at({call_id, 2}).start_ms, events.at({call_id, 1}).time_ms);
   }
 }
 

@@ -1,5 +1,5 @@
 // Kicks, limits and joins from several hosts, which all apply to an identity.
-#include "tests/support/known_issue.h"
+#include "directory/replication.pb.h"
 #include "tests/unit/directory/test_directory.h"
 
 namespace listcast::directory {
@@ -16,6 +16,37 @@ class IdentityTest : public DirectoryTest {
   RefusalReason try_join(const std::string& token) {
     TestClient& client = start_join(token);
     return wait_for_result(client, client.join_id, true).reason;
+  }
+
+  void kick_non_member(const std::string& identity) {
+    EXPECT_EQ(run_admin_request(0, {AdminRequest::Action::kKick, "call", identity}).status,
+              AdminResult::Status::kNotFound);
+  }
+
+  void set_max_token_lifetime(Duration lifetime) {
+    auto next_config = std::make_shared<cluster::ClusterConfig>(*config);
+    next_config->directory.max_token_lifetime = lifetime;
+    config = next_config;
+    reload_nodes();
+  }
+
+  void set_clocks(Duration offset) {
+    for (TestNode& node : nodes) node.replica->set_wall_time(network.now, get_wall_time() + offset);
+    run_for(2s);
+  }
+
+  // Erases the revocations that have expired. `clock_offset` is that of the nodes.
+  void change_call(Duration clock_offset = 0s) {
+    const WallTime now = get_wall_time() + clock_offset;
+    ASSERT_EQ(
+        try_join(auth::create_token(keys.token.front(), {"call", "carol", {}, now + 1min, now})),
+        RefusalReason::kNone);
+    leave(clients.back());
+  }
+
+  std::string make_token_without_issue_time(const std::string& identity, Duration lifetime) {
+    return auth::create_token(keys.token.front(),
+                              {"call", identity, {}, get_wall_time() + lifetime});
   }
 };
 
@@ -45,17 +76,13 @@ TEST_F(IdentityTest, TokensIssuedBeforeAKickStayRefusedAfterTheCallEnded) {
 
 TEST_F(IdentityTest, NoTokenWithoutIssueTimeSurvivesAKick) {
   start_cluster();
-  const auto create_token = [&](const std::string& identity, Duration lifetime) {
-    return auth::create_token(keys.token.front(),
-                              {"call", identity, {}, get_wall_time() + lifetime});
-  };
-  const std::string used_token = create_token("alice", 1h);
-  const std::string unused_token = create_token("alice", 2h);
+  const std::string used_token = make_token_without_issue_time("alice", 1h);
+  const std::string unused_token = make_token_without_issue_time("alice", 2h);
   ASSERT_EQ(try_join(used_token), RefusalReason::kNone);
   kick_member("alice");
   EXPECT_EQ(try_join(used_token), RefusalReason::kInvalidToken);
   EXPECT_EQ(try_join(unused_token), RefusalReason::kInvalidToken);
-  EXPECT_EQ(try_join(create_token("bob", 1h)), RefusalReason::kNone);
+  EXPECT_EQ(try_join(make_token_without_issue_time("bob", 1h)), RefusalReason::kNone);
   EXPECT_EQ(try_join(make_token("alice")), RefusalReason::kNone);
 }
 
@@ -111,10 +138,7 @@ TEST_F(IdentityTest, KickRevokesTheTokensOfAMemberThatHasJustLeft) {
   const std::string token = make_token("alice");
   const std::string other_token = make_token("bob");
   leave(join("alice"));
-  for (const char* identity : {"alice", "bob"}) {
-    EXPECT_EQ(run_admin_request(0, {AdminRequest::Action::kKick, "call", identity}).status,
-              AdminResult::Status::kNotFound);
-  }
+  kick_non_member("alice");
   EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken);
   EXPECT_EQ(try_join(other_token), RefusalReason::kNone);
   EXPECT_EQ(try_join(make_token("alice")), RefusalReason::kNone);
@@ -131,130 +155,160 @@ TEST_F(IdentityTest, KickRevokesAFormerMemberAfterTheLastMemberHasRejoined) {
   EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken);
 }
 
-TEST_F(IdentityTest, KickRevokesAMemberOfAnEarlierCallOfTheNameOnlyForTenMinutes) {
+TEST_F(IdentityTest, KickRevokesAMemberOfAnEarlierCallOfTheName) {
   start_cluster();
-  const std::string bob_token = make_token("bob");
-  const std::string eve_token = make_token("eve");
+  const std::string token = make_token("bob");
   leave(join("bob"));
-  leave(join("eve"));
   join("alice");
-  run_for(590s);
-  run_admin_request(0, {AdminRequest::Action::kKick, "call", "eve"});
+  run_for(11min);
+  kick_non_member("bob");
+  EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken);
+}
+
+TEST_F(IdentityTest, KickRevokesAnIdentityThatTheDirectoryHasNeverSeen) {
+  start_cluster();
+  const std::string eve_token = make_token("eve");
+  const std::string other_call_token = make_token("eve", "other call");
+  const std::string bob_token = make_token("bob");
+  kick_non_member("eve");
   EXPECT_EQ(try_join(eve_token), RefusalReason::kInvalidToken);
+  for (const std::string& token : {other_call_token, bob_token, make_token("eve")})
+    EXPECT_EQ(try_join(token), RefusalReason::kNone);
+}
+
+TEST_F(IdentityTest, ConcurrentKicksOfNonMembersRevokeNoOtherIdentitysToken) {
+  network.delay = 1ms;
+  start_cluster();
+  const std::string invited_token = make_token("invited");
+  std::vector<std::string> tokens;
+  size_t revoked_count = 0;
+  for (int index = 0; index < 200; ++index) {
+    tokens.push_back(make_token(std::to_string(index)));
+    nodes[index % 2].replica->submit_admin_request(
+        network.now, {AdminRequest::Action::kKick, "call", std::to_string(index)},
+        [&](const AdminResult& result) {
+          revoked_count += result.status == AdminResult::Status::kNotFound;
+        });
+  }
+  run_for(5s);
+  EXPECT_EQ(revoked_count, tokens.size());
+  EXPECT_EQ(try_join(invited_token), RefusalReason::kNone);
+  for (const std::string& token : tokens) {
+    EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken);
+    clients.back().port->is_stopped = true;
+  }
+}
+
+TEST_F(IdentityTest, NoUnusedTokenOutlastsAKick) {
+  start_cluster(1);
+  set_max_token_lifetime(5min);
+  const std::string longest_token = make_token("eve", "call", 6min);
+  const std::string overlong_token = make_token("eve", "call", 10min);
+  kick_non_member("eve");
+  run_for(350s);
+  change_call();
+  EXPECT_EQ(try_join(longest_token), RefusalReason::kInvalidToken);
+  EXPECT_EQ(try_join(make_token_without_issue_time("eve", 1min)), RefusalReason::kInvalidToken);
   run_for(15s);
-  run_admin_request(0, {AdminRequest::Action::kKick, "call", "bob"});
-  EXPECT_EQ(try_join(bob_token), RefusalReason::kNone);
+  change_call();
+  EXPECT_EQ(try_join(longest_token), RefusalReason::kExpiredToken);
+  EXPECT_EQ(try_join(overlong_token), RefusalReason::kInvalidToken);
+  EXPECT_EQ(try_join(make_token_without_issue_time("eve", 1min)), RefusalReason::kNone);
 }
 
-TEST_F(IdentityTest, KickRevokesAnIdentityThatARestoreHasLost) {
-  start_cluster();
-  const std::vector<StoredState> backups = copy_disks();
-  const std::string eve_token = make_token("eve");
-  const std::string bob_token = make_token("bob", "call", 48h);
-  ASSERT_EQ(try_join(eve_token), RefusalReason::kNone);
-  kick_member("eve");
-  restore_disks(backups);
-  run_admin_request(0, {AdminRequest::Action::kKick, "call", "eve"});
-  EXPECT_EQ(try_join(eve_token), RefusalReason::kInvalidToken);
-
-  for (TestNode& node : nodes) node.replica->set_wall_time(network.now, get_wall_time() + 25h);
-  run_for(2s);
-  run_admin_request(0, {AdminRequest::Action::kKick, "call", "bob"});
-  EXPECT_EQ(try_join(bob_token), RefusalReason::kNone);
-}
-
-TEST_F(IdentityTest, RepeatedKickRevokesAfterARestoreWithSomeEmptyDisks) {
-  start_cluster(5, 3, 16);
-  const std::vector<StoredState> backups = copy_disks();
+TEST_F(IdentityTest, RaisedTokenLifetimeExtendsEarlierKicks) {
+  start_cluster(1);
+  set_max_token_lifetime(1min);
   const std::string token = make_token("eve");
-  for (unsigned backup_mask = 1; backup_mask < 1U << nodes.size(); ++backup_mask) {
-    for (size_t node = 0; node < nodes.size(); ++node) erase_disk(node);
-    for (size_t node = 0; node < nodes.size(); ++node) {
-      if ((backup_mask >> node & 1) != 0) nodes[node].disk = backups[node];
-      start_node(node);
-      run_for(230ms);
-    }
-    run_for(2s);
-    run_admin_request(get_node(0), {AdminRequest::Action::kKick, "call", "eve"});
-    EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken) << backup_mask;
-    clients.back().port->is_stopped = true;
-  }
+  kick_non_member("eve");
+  set_max_token_lifetime(1h);
+  run_for(3min);
+  change_call();
+  EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken);
 }
 
-TEST_F(IdentityTest, KickOfAStrangerRevokesNothingAfterAFirstStartWithSlowDisks) {
-  start_cluster(7, 3, 4);
-  const std::string token = make_token("eve");
-  for (int round = 0; round < 20; ++round) {
-    network.delay = random.draw_duration(1ms, 100ms);
-    for (TestNode& node : nodes) node.write_delay = random.draw_duration(1ms, 200ms);
-    restore_disks(std::vector<StoredState>(nodes.size()));
-    run_admin_request(get_node(0), {AdminRequest::Action::kKick, "call", "eve"});
-    EXPECT_EQ(try_join(token), RefusalReason::kNone) << round;
-    clients.back().port->is_stopped = true;
-  }
-}
-
-// The token's expiry was lost with the member.
-TEST_F(IdentityTest, KnownIssueRepeatedKickEndsBeforeALongLivedToken) {
-  start_cluster();
-  const std::vector<StoredState> backups = copy_disks();
-  const std::string token = make_token("eve", "call", 48h);
-  ASSERT_EQ(try_join(token), RefusalReason::kNone);
-  restore_disks(backups);
-  run_admin_request(0, {AdminRequest::Action::kKick, "call", "eve"});
-  for (TestNode& node : nodes) node.replica->set_wall_time(network.now, get_wall_time() + 25h);
-  run_for(2s);
-  ASSERT_EQ(try_join(make_token("carol", "call", 48h)), RefusalReason::kNone);
-  const RefusalReason reason = try_join(token);
-  testing::expect_known_issue([&] { EXPECT_EQ(reason, RefusalReason::kInvalidToken); });
-}
-
-TEST_F(IdentityTest, KnownIssueChangeWhileAllClocksAreADayAheadEndsAKick) {
+TEST_F(IdentityTest, ChangeWhileAllClocksAreADayAheadEndsNoKick) {
+  purge_interval = 20s;
   start_cluster();
   const std::string token = make_token("eve");
   ASSERT_EQ(try_join(token), RefusalReason::kNone);
   kick_member("eve");
-  const auto set_clocks = [&](Duration offset) {
-    for (TestNode& node : nodes) node.replica->set_wall_time(network.now, get_wall_time() + offset);
-    run_for(2s);
-  };
   set_clocks(25h);
-  ASSERT_EQ(try_join(make_token("carol", "call", 48h)), RefusalReason::kNone);
+  change_call(25h);
+  // The purge has its turn too.
+  run_for(2min);
   set_clocks(0h);
-  const RefusalReason reason = try_join(token);
-  testing::expect_known_issue([&] { EXPECT_EQ(reason, RefusalReason::kInvalidToken); });
+  EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken);
 }
 
-// Empty disks look like a first start, after which a kick of an unknown identity revokes nothing.
-TEST_F(IdentityTest, KnownIssueRepeatedKickRevokesNothingAfterARestartFromEmptyDisks) {
-  start_cluster();
-  const std::string eve_token = make_token("eve");
-  ASSERT_EQ(try_join(eve_token), RefusalReason::kNone);
-  kick_member("eve");
-  restore_disks(std::vector<StoredState>(nodes.size()));
-  run_admin_request(0, {AdminRequest::Action::kKick, "call", "eve"});
-  const RefusalReason reason = try_join(eve_token);
-  testing::expect_known_issue([&] { EXPECT_EQ(reason, RefusalReason::kInvalidToken); });
+TEST_F(IdentityTest, BackwardClockStepEndsNoKickBeforeItsTokens) {
+  start_cluster(1);
+  set_max_token_lifetime(1min);
+  const std::string token = make_token("eve", "call", 1min);
+  kick_non_member("eve");
+  run_for(3min);
+  set_clocks(-3min);
+  change_call(-3min);
+  EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken);
+}
+
+TEST_F(IdentityTest, RevocationWithoutAnAgeLastsUntilItsStoredEnd) {
+  start_cluster(1);
+  set_max_token_lifetime(1min);
+  kick_non_member("eve");
+  kill_node(0);
+  // As release 0.5.0 stored the kick of a member with a long token.
+  std::string& bytes = nodes[0].disk.entries.at("call/call");
+  proto::StoredRegister stored;
+  proto::CallValue value;
+  ASSERT_TRUE(stored.ParseFromString(bytes) && value.ParseFromString(stored.value()));
+  value.mutable_revocations(0)->set_end_ms((get_wall_time() + 5min).time_since_epoch() / 1ms);
+  stored.set_value(value.SerializeAsString());
+  bytes = stored.SerializeAsString();
+  start_node(0);
+  for (const auto& [delay, expected] :
+       {std::pair(290s, RefusalReason::kInvalidToken), {15s, RefusalReason::kNone}}) {
+    run_for(delay);
+    change_call();
+    EXPECT_EQ(try_join(make_token_without_issue_time("eve", 1min)), expected);
+  }
+}
+
+TEST_F(IdentityTest, RevocationOfAnEndedCallExpiresAlthoughItsNodeRestartsMoreOften) {
+  purge_interval = 20s;
+  start_cluster(1, 1, 1);
+  set_max_token_lifetime(15min);
+  kick_non_member("eve");
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    // Each read leaves a tombstone, and so causes a purge.
+    for (int minute = 0; minute < 12; ++minute) {
+      read_identities(0, "other call");
+      run_for(1min);
+    }
+    kill_node(0);
+    start_node(0);
+  }
+  EXPECT_FALSE(nodes[0].disk.entries.contains("call/call"));
 }
 
 TEST_F(IdentityTest, KickRevokesAPostdatedOrLongLivedTokenThatTheMemberUsedBeforeALeave) {
   start_cluster();
   for (const bool rejoins : {false, true}) {
     const std::string identity = rejoins ? "alice" : "bob";
+    set_max_token_lifetime(1h);
     const std::string token = auth::create_token(
-        keys.token.front(), {"call", identity, {}, get_wall_time() + 48h, get_wall_time() + 1min});
+        keys.token.front(), {"call", identity, {}, get_wall_time() + 1h, get_wall_time() + 1min});
     ASSERT_EQ(try_join(token), RefusalReason::kNone);
+    set_max_token_lifetime(1s);
     leave(clients.back());
-    if (rejoins) join(identity);
+    if (rejoins) {
+      ASSERT_EQ(try_join(make_token(identity, "call", 1min)), RefusalReason::kNone);
+    }
     run_admin_request(0, {AdminRequest::Action::kKick, "call", identity});
+    run_for(3min);
+    change_call();
+    set_max_token_lifetime(1h);
     EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken) << identity;
-    // A change of the call erases the revocations that have ended.
-    for (TestNode& node : nodes) node.replica->set_wall_time(network.now, get_wall_time() + 25h);
-    run_for(2s);
-    ASSERT_EQ(try_join(make_token("carol", "call", 48h)), RefusalReason::kNone);
-    EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken) << identity;
-    for (TestNode& node : nodes) node.replica->set_wall_time(network.now, get_wall_time());
-    run_for(2s);
   }
 }
 

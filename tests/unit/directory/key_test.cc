@@ -1,6 +1,5 @@
 // What the retirement of a token key or a ticket key means for members.
 #include "directory/replication.pb.h"
-#include "tests/support/known_issue.h"
 #include "tests/unit/directory/test_directory.h"
 
 namespace listcast::directory {
@@ -119,44 +118,29 @@ TEST_F(KeyTest, MemberOfARetiredTokenKeyIsRemovedOnceEveryReplicaHasRestarted) {
   EXPECT_EQ(intruder.removal, RemovalReason::kExpired);
 }
 
-// The intruder is in the state of a legitimate member after a routine rotation.
-TEST_F(KeyTest, KnownIssueExpiredTokenOutlastsALeakThatIsNotMarked) {
-  start_cluster();
-  TestClient& intruder = start_join(make_token("intruder", "call", 5s));
-  run_for(10s);
-  ASSERT_TRUE(intruder.core->is_member());
-  keys.token = {{"new", "another secret"}};
-  reload_nodes();
-  for (size_t index = 0; index < nodes.size(); ++index) restart_node(index);
-  run_for(75s);
-  testing::expect_known_issue([&] { EXPECT_EQ(intruder.removal, RemovalReason::kExpired); });
-}
-
-TEST_F(KeyTest, RetiredKeyRemovesOnlyMembersWhoseTokensHaveNotExpired) {
+TEST_F(KeyTest, RoutineRetirementRemovesNobody) {
   start_cluster();
   start_join(make_token("alice", "call", 5s));
-  join("intruder");
   run_for(10s);
+  join("bob");
   keys.token = {{"new", "another secret"}};
   reload_nodes();
   for (size_t index = 0; index < nodes.size(); ++index) restart_node(index);
   run_for(5min);
-  EXPECT_THAT(read_identities(0), ElementsAre("alice"));
+  EXPECT_THAT(read_identities(0), ElementsAre("alice", "bob"));
 }
 
-TEST_F(KeyTest, RetiredKeyRemovesNoMemberWhoseRefreshThePreviousReleaseSaved) {
+TEST_F(KeyTest, LeakRemovesAMemberWhoseRefreshThePreviousReleaseSaved) {
   start_cluster(1);
-  join("alice");
+  retire_leaked_key();
   join("intruder");
+  join("alice");
   // Release 0.4.0 advances token_sequence, and keeps the fields that it does not know.
   edit_first_stored_member([](proto::MemberSecret& member) { member.set_token_sequence(1); });
-  TestClient& intruder = clients.back();
+  TestClient& alice = clients.back();
   ASSERT_EQ(
-      wait_for_result(intruder, intruder.core->refresh_token(network.now, make_token("intruder")))
-          .outcome,
+      wait_for_result(alice, alice.core->refresh_token(network.now, make_token("alice"))).outcome,
       Outcome::kSaved);
-  keys.token = {{"new", "another secret"}};
-  restart_node(0);
   run_for(2min);
   EXPECT_THAT(read_identities(0), ElementsAre("alice"));
 }
@@ -164,8 +148,7 @@ TEST_F(KeyTest, RetiredKeyRemovesNoMemberWhoseRefreshThePreviousReleaseSaved) {
 TEST_F(KeyTest, UnreachableReplicaDoesNotCountAsRestarted) {
   start_cluster();
   join("alice");
-  keys.token = {{"new", "another secret"}};
-  reload_nodes();
+  retire_leaked_key();
   restart_node(0);
   restart_node(1);
   run_for(2min);
@@ -177,7 +160,7 @@ TEST_F(KeyTest, UnreachableReplicaDoesNotCountAsRestarted) {
 TEST_F(KeyTest, NewReplicaOfTheSameProcessDoesNotCountAsRestarted) {
   start_cluster();
   join("alice");
-  keys.token = {{"new", "another secret"}};
+  keys.token = {{.id = "new", .secret = "another secret", .replaces_leaked_key = true}};
   for (size_t index = 0; index < nodes.size(); ++index) {
     ReplicaOptions options = make_options(index);
     inherit_token_keys(nodes[index].options, options);
@@ -192,7 +175,7 @@ TEST_F(KeyTest, ReplicaWithAnOutdatedKeysFileRemovesNobody) {
   start_cluster();
   join("alice");
   for (size_t index = 0; index < nodes.size(); ++index) restart_node(index);
-  keys.token = {{"old", "another secret"}};
+  keys.token = {{.id = "old", .secret = "another secret", .replaces_leaked_key = true}};
   restart_node(0);
   run_for(5min);
   EXPECT_THAT(read_identities(1), ElementsAre("alice"));
@@ -224,21 +207,10 @@ TEST_F(KeyTest, ReplicaThatDiesBeforeItsRestartKeepsNoMemberOfALeakedKey) {
   EXPECT_THAT(read_identities(0), IsEmpty());
 }
 
-TEST_F(KeyTest, RoutineRotationIgnoresTheExpiryOfAnEarlierToken) {
-  start_cluster(1);
-  TestClient& alice = join("alice");
-  alice.core->refresh_token(network.now, make_token("alice", "call", 5s));
-  run_for(10s);
-  keys.token = {{"new", "another secret"}};
-  restart_node(0);
-  run_for(2min);
-  EXPECT_THAT(read_identities(0), ElementsAre("alice"));
-}
-
 TEST_F(KeyTest, OnlyReplicaWithAnOutdatedKeysFileRemovesNobody) {
   start_cluster(3, 1);
   join("alice");
-  keys.token = {{"old", "another secret"}};
+  keys.token = {{.id = "old", .secret = "another secret", .replaces_leaked_key = true}};
   for (const bool is_isolated : {false, true}) {
     if (is_isolated) isolate_host(nodes[get_node(0)].peer_port);
     restart_node(get_node(0));
@@ -249,6 +221,7 @@ TEST_F(KeyTest, OnlyReplicaWithAnOutdatedKeysFileRemovesNobody) {
 
 TEST_F(KeyTest, MajorityWithAnOutdatedKeysFileRemovesNobodyBesideANewerNode) {
   start_cluster(3, 1);
+  keys.token.front().replaces_leaked_key = true;
   const std::vector<cluster::TokenKey> outdated_keys = keys.token;
   keys.token = {{"2", "another secret"}};
   reload_nodes();
