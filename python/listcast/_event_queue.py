@@ -55,7 +55,9 @@ def _merge_gaps(first: Gap, second: Gap) -> Gap:
         reasons.add(GapReason.INTERRUPTED)
     priorities = (GapReason.INTERRUPTED, GapReason.LOST, GapReason.SKIPPED)
     reason = next(reason for reason in priorities if reason in reasons)
-    return first._replace(first_sequence=begin, packet_count=count, reason=reason, next_sequence=end)
+    return first._replace(
+        first_sequence=begin, packet_count=count, reason=reason, next_sequence=end
+    )
 
 
 class EventQueue:

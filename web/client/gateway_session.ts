@@ -421,11 +421,16 @@ export class GatewaySession {
         return this.openConnections();
       return this.host.handleEnd(joinAttempts.describeOutcome(error));
     }
-    if (!isRetryable) return this.host.handleEnd(error);
-    if (error.code === "invalid_record" && Date.now() - this.recordTime >= MIN_RECORD_LIFETIME_MS) {
+    // The age of the record is the time without a gateway, also while the page did not run.
+    const recordAgeMs = Date.now() - this.recordTime;
+    if (
+      (error.code === "removed" && recordAgeMs >= RECONNECTION_TIMEOUT_MS) ||
+      (error.code === "invalid_record" && recordAgeMs >= MIN_RECORD_LIFETIME_MS)
+    ) {
       const message = "the membership has ended while the browser was suspended or offline";
-      return this.host.handleEnd(new ListcastError("removed", message));
+      return this.host.handleEnd(new ListcastError("expired", message));
     }
+    if (!isRetryable) return this.host.handleEnd(error);
     const hasTriedAll = ++this.failureCount >= this.gateways.size;
     if (standby) {
       this.active = standby;

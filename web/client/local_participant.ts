@@ -1,4 +1,6 @@
 import type { TextReceipt } from "./chat.js";
+import { DeviceCapture } from "./device_capture.js";
+import type { CaptureFunction } from "./device_capture.js";
 import { LocalTrackPublication } from "./local_track.js";
 import type { LocalTrackHost, PublishOptions } from "./local_track.js";
 import { supportsVideoCodec } from "./media_connection.js";
@@ -12,7 +14,10 @@ export interface LocalParticipantHost extends LocalTrackHost {
   handleTrackReplacement(publication: LocalTrackPublication): void;
 }
 
-type CaptureFunction = (constraints: MediaTrackConstraints) => Promise<MediaStream>;
+interface PendingCapture {
+  /** Of the new track. The previous one keeps its state if the capture fails. */
+  isMuted: boolean;
+}
 
 export class LocalParticipant {
   identity = "";
@@ -23,10 +28,9 @@ export class LocalParticipant {
   /** By source. Publications outlast reconnections. */
   readonly trackPublications = new Map<string, LocalTrackPublication>();
   private sharedMetadata = "";
-  // The tracks that this object has opened, with their constraints as JSON.
-  private readonly capturedTracks = new WeakMap<MediaStreamTrack, string>();
+  private readonly devices = new DeviceCapture();
   // By source. Any later request for the source cancels the capture.
-  private readonly pendingCaptures = new Map<string, Promise<MediaStream>>();
+  private readonly pendingCaptures = new Map<string, PendingCapture>();
 
   /** @internal */
   private readonly host: LocalParticipantHost;
@@ -79,11 +83,13 @@ export class LocalParticipant {
     if (!publication) return;
     this.trackPublications.delete(source);
     const { track } = publication;
-    if (this.capturedTracks.has(track) && track !== nextTrack) track.stop();
+    if (this.devices.ownsTrack(track) && track !== nextTrack) track.stop();
     this.host.handlePublicationChange(publication, false);
   }
 
   setMuted(source: string, isMuted: boolean): void {
+    const capture = this.pendingCaptures.get(source);
+    if (capture) capture.isMuted = isMuted;
     const publication = this.trackPublications.get(source);
     if (!publication) return;
     publication.isMuted = isMuted;
@@ -91,17 +97,25 @@ export class LocalParticipant {
     this.host.handleStateChange();
   }
 
-  /** A muted microphone stays open, so that unmuting loses no speech. */
+  /**
+   * A muted microphone stays open, so that unmuting loses no speech. New `constraints` also apply
+   * to it.
+   */
   async setMicrophoneEnabled(
     isEnabled: boolean,
     constraints?: MediaTrackConstraints,
   ): Promise<void> {
-    if (!isEnabled && !this.trackPublications.has("microphone"))
-      return this.unpublishTrack("microphone");
-    this.setMuted("microphone", !isEnabled);
-    if (!isEnabled) return;
-    await this.captureSource("microphone", constraints, (audio) =>
-      navigator.mediaDevices.getUserMedia({ audio }),
+    if (!isEnabled) {
+      const track = this.trackPublications.get("microphone")?.track;
+      if (!track) return this.unpublishTrack("microphone");
+      this.setMuted("microphone", true);
+      if (!constraints || !this.devices.ownsTrack(track)) return;
+    }
+    await this.captureSource(
+      "microphone",
+      constraints,
+      (audio) => navigator.mediaDevices.getUserMedia({ audio }),
+      !isEnabled,
     );
   }
 
@@ -143,6 +157,8 @@ export class LocalParticipant {
   private unpublishAtEnd(publication: LocalTrackPublication): void {
     const { track, source } = publication;
     track.addEventListener("ended", () => {
+      // A browser may end one device to open the next.
+      if (this.pendingCaptures.has(source)) return;
       if (this.trackPublications.get(source)?.track === track) this.unpublishTrack(source);
     });
   }
@@ -151,47 +167,68 @@ export class LocalParticipant {
     source: string,
     constraints: MediaTrackConstraints | undefined,
     captureStream: CaptureFunction,
+    isMuted = (this.pendingCaptures.get(source) ?? this.trackPublications.get(source))?.isMuted ??
+      false,
   ): Promise<void> {
     this.checkPublishGrant();
-    const constraintsText = JSON.stringify(constraints ?? {});
     const previousTrack = this.trackPublications.get(source)?.track;
-    if (previousTrack) {
-      const previousText = this.capturedTracks.get(previousTrack);
-      const isLive = previousTrack.readyState === "live";
-      if (isLive && (!constraints || previousText === constraintsText)) return;
-      // The track was stopped for other constraints, which still apply.
-      if (!constraints && this.pendingCaptures.has(source)) return;
-      // An open camera keeps its resolution, and a phone opens only one camera at a time.
-      if (previousText !== undefined) previousTrack.stop();
-    }
-    const capture = captureStream(constraints ?? {});
+    const isOpening = this.pendingCaptures.has(source);
+    const isLive = previousTrack?.readyState === "live";
+    // Without `constraints`, those of a pending change still apply.
+    const isCurrent = constraints
+      ? isLive && !isOpening && this.devices.hasConstraints(previousTrack, constraints)
+      : previousTrack && (isLive || isOpening);
+    if (isCurrent) return this.setMuted(source, isMuted);
+
+    const capture = { isMuted };
     this.pendingCaptures.set(source, capture);
     const isCancelled = (): boolean => this.pendingCaptures.get(source) !== capture;
-    const stream = await capture.catch((error: unknown) => {
-      if (!isCancelled()) this.unpublishTrack(source);
+    try {
+      const track = await this.devices.openSuccessor(
+        captureStream,
+        constraints ?? {},
+        previousTrack,
+        isCancelled,
+      );
+      if (track && isCancelled()) track.stop();
+      else if (track) this.adoptTrack(source, track, capture.isMuted);
+    } catch (error) {
+      if (!isCancelled()) await this.restoreSource(source, captureStream, isCancelled);
       throw error;
-    });
-    for (const track of stream.getTracks()) {
-      this.capturedTracks.set(track, constraintsText);
+    } finally {
+      if (!isCancelled()) this.pendingCaptures.delete(source);
+    }
+  }
+
+  /** Opens the previous device again if a failed change has closed it. */
+  private async restoreSource(
+    source: string,
+    captureStream: CaptureFunction,
+    isCancelled: () => boolean,
+  ): Promise<void> {
+    const publication = this.trackPublications.get(source);
+    if (!publication || publication.track.readyState === "live") return;
+    const track = await this.devices.reopenTrack(captureStream, publication.track);
+    if (isCancelled()) track?.stop();
+    else if (track) this.adoptTrack(source, track, publication.isMuted);
+    else this.unpublishTrack(source);
+  }
+
+  private adoptTrack(source: string, track: MediaStreamTrack, isMuted: boolean): void {
+    const publication = this.trackPublications.get(source);
+    track.enabled = !isMuted;
+    if (!publication?.canReplaceTrack(track)) {
+      const { simulcast, videoCodec, maxBitrate } = publication ?? {};
       try {
-        if (!isCancelled()) this.adoptTrack(source, track);
+        this.publishTrack(track, { source, simulcast, videoCodec, maxBitrate });
       } finally {
         if (this.trackPublications.get(source)?.track !== track) track.stop();
       }
-    }
-    if (!isCancelled()) this.pendingCaptures.delete(source);
-  }
-
-  private adoptTrack(source: string, track: MediaStreamTrack): void {
-    const publication = this.trackPublications.get(source);
-    // The source can be muted while the device opens.
-    track.enabled = !publication?.isMuted;
-    if (!publication?.canReplaceTrack(track)) {
-      const { simulcast, videoCodec, maxBitrate } = publication ?? {};
-      this.publishTrack(track, { source, simulcast, videoCodec, maxBitrate });
       return;
     }
+    if (this.devices.ownsTrack(publication.track)) publication.track.stop();
     publication.track = track;
+    publication.isMuted = isMuted;
     this.unpublishAtEnd(publication);
     this.host.handleTrackReplacement(publication);
   }

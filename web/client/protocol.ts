@@ -154,8 +154,12 @@ export class ListcastError extends Error {
   }
 }
 
-/** Throws unless `text` has at most `maxBytes` in UTF-8, in which it returns the text. */
+/** Throws unless `text` is a string of at most `maxBytes` in UTF-8, in which it returns the text. */
 export function checkText(name: string, text: string, maxBytes: number): string {
+  if (typeof text !== "string") {
+    const type = Object.prototype.toString.call(text).slice("[object ".length, -1);
+    throw new TypeError(`${name} has the type ${type}; expected a string`);
+  }
   const bytes = new TextEncoder().encode(text);
   // The round trip replaces unpaired surrogates, which the gateway's JSON parser refuses.
   if (bytes.length <= maxBytes) return new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);

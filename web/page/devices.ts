@@ -1,5 +1,5 @@
-// The device selectors and the lobby's preview. A selector's Off is the only record of whether its
-// device may be open, and it outlasts a reload.
+// The device selectors and the lobby's preview. Whether a source is on outlasts a reload. In the
+// lobby, choosing a device instead of Off turns it on. In a call, only its button does.
 import { getElement } from "./elements.js";
 import { showDeviceError, showNotice } from "./notices.js";
 
@@ -12,6 +12,7 @@ export const DEVICE_SOURCES = ["microphone", "camera"] as const;
 const preview = getElement<HTMLVideoElement>("preview");
 // What a source uses when it is turned on. Empty is the browser's default.
 const deviceIds = { camera: "", microphone: "" };
+const isEnabled = { camera: true, microphone: true };
 let previewCount = 0;
 
 function getSelector(source: DeviceSource): HTMLSelectElement {
@@ -27,13 +28,40 @@ function findStorage(): Storage | undefined {
   }
 }
 
-export function isDeviceSelected(source: DeviceSource): boolean {
-  return getSelector(source).value !== NO_DEVICE;
+function isInLobby(selector: HTMLElement): boolean {
+  return getElement("lobby").contains(selector);
 }
 
-export function setDeviceSelected(source: DeviceSource, isSelected: boolean): void {
-  getSelector(source).value = isSelected ? deviceIds[source] : NO_DEVICE;
-  findStorage()?.setItem(source, isSelected ? "on" : "off");
+function updateSelector(source: DeviceSource): void {
+  const selector = getSelector(source);
+  const showsOff = !isEnabled[source] && (isInLobby(selector) || selector.value === NO_DEVICE);
+  selector.value = showsOff ? NO_DEVICE : deviceIds[source];
+}
+
+export function moveSelectors(parent: HTMLElement): void {
+  parent.append(getElement("device-selectors"));
+  DEVICE_SOURCES.forEach(updateSelector);
+}
+
+export function isDeviceEnabled(source: DeviceSource): boolean {
+  return isEnabled[source];
+}
+
+export function setDeviceEnabled(source: DeviceSource, value: boolean): void {
+  isEnabled[source] = value;
+  findStorage()?.setItem(source, value ? "on" : "off");
+  updateSelector(source);
+}
+
+export function getDeviceId(source: DeviceSource): string {
+  return deviceIds[source];
+}
+
+/** An id that the selector does not list selects the default device. */
+export function setDeviceId(source: DeviceSource, deviceId: string): void {
+  const isListed = [...getSelector(source).options].some(({ value }) => value === deviceId);
+  deviceIds[source] = isListed ? deviceId : "";
+  updateSelector(source);
 }
 
 export function getConstraints(source: DeviceSource): MediaTrackConstraints {
@@ -47,21 +75,19 @@ export async function listDevices(source: DeviceSource): Promise<void> {
       kind === `${DEVICE_KINDS[source]}input` && label && deviceId !== "default",
   );
   if (devices.length === 0) return;
-  if (!devices.some(({ deviceId }) => deviceId === deviceIds[source])) deviceIds[source] = "";
-  const isSelected = isDeviceSelected(source);
   const options = devices.map(({ label, deviceId }) => new Option(label, deviceId));
   getSelector(source).replaceChildren(
     new Option("Default", ""),
     ...options,
     new Option("Off", NO_DEVICE),
   );
-  setDeviceSelected(source, isSelected);
+  setDeviceId(source, deviceIds[source]);
 }
 
 async function openDevice(source: DeviceSource): Promise<MediaStream | null> {
   try {
     showNotice(source, "");
-    if (!isDeviceSelected(source)) return null;
+    if (!isEnabled[source]) return null;
     const constraints = { [DEVICE_KINDS[source]]: getConstraints(source) };
     const stream = await navigator.mediaDevices.getUserMedia(constraints);
     await listDevices(source);
@@ -95,10 +121,11 @@ export async function startPreview(): Promise<void> {
 export function bindDevices(handleChange: (source: DeviceSource) => void): void {
   for (const source of DEVICE_SOURCES) {
     const selector = getSelector(source);
-    setDeviceSelected(source, findStorage()?.getItem(source) !== "off");
+    setDeviceEnabled(source, findStorage()?.getItem(source) !== "off");
     selector.onchange = () => {
-      if (isDeviceSelected(source)) deviceIds[source] = selector.value;
-      setDeviceSelected(source, isDeviceSelected(source));
+      const isOff = selector.value === NO_DEVICE;
+      if (!isOff) deviceIds[source] = selector.value;
+      if (isOff || isInLobby(selector)) setDeviceEnabled(source, !isOff);
       handleChange(source);
     };
     if (isSecureContext)

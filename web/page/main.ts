@@ -3,6 +3,7 @@ import { Room } from "../client/index.js";
 import type { LocalTrackPublication } from "../client/index.js";
 import { bindChat } from "./chat.js";
 import * as devices from "./devices.js";
+import { ignoreRepeatedTaps } from "./double_tap.js";
 import { createElement, getElement } from "./elements.js";
 import { bindGrid } from "./grid.js";
 import { listGatewayUrls, obtainToken, readInvitation } from "./invitation.js";
@@ -17,20 +18,23 @@ export const room = new Room();
 const local = room.localParticipant;
 const joinButton = getElement<HTMLButtonElement>("join");
 
-// The newest request of each source that is still opening.
-const pendingRequests = new Map<Source, Promise<void>>();
+// The newest request of each source, until it has taken effect.
+const pendingRequests = new Map<Source, { isEnabled: boolean }>();
+// The selections that the published tracks come from.
+const publishedDeviceIds = { camera: "", microphone: "" };
 
 /** Whether the source is sent, or is about to be. */
 function isSourceEnabled(source: Source): boolean {
-  return pendingRequests.has(source) || local.trackPublications.get(source)?.isMuted === false;
+  const isSent = local.trackPublications.get(source)?.isMuted === false;
+  return pendingRequests.get(source)?.isEnabled ?? isSent;
 }
 
-/** Makes the source's button and selector show what is sent. */
+/** Makes the source's button show what is sent. */
 function updateControl(source: Source): void {
   const button = getElement<HTMLButtonElement>(source);
   button.setAttribute("aria-pressed", String(isSourceEnabled(source)));
   button.disabled = !local.grants.publish;
-  if (source !== "screen") devices.setDeviceSelected(source, isSourceEnabled(source));
+  if (source !== "screen") devices.setDeviceEnabled(source, isSourceEnabled(source));
 }
 
 /** The room has cancelled the captures. */
@@ -39,25 +43,28 @@ function resetControls(): void {
   SOURCES.forEach(updateControl);
 }
 
-function requestSource(source: Source, isEnabled: boolean): Promise<void> {
+async function requestSource(source: Source, isEnabled: boolean): Promise<void> {
   if (source === "screen") return local.setScreenShareEnabled(isEnabled);
+  const deviceId = devices.getDeviceId(source);
   const constraints = devices.getConstraints(source);
-  return source === "camera"
-    ? local.setCameraEnabled(isEnabled, constraints)
-    : local.setMicrophoneEnabled(isEnabled, constraints);
+  if (source === "camera") await local.setCameraEnabled(isEnabled, constraints);
+  else await local.setMicrophoneEnabled(isEnabled, constraints);
+  if (deviceId === devices.getDeviceId(source)) publishedDeviceIds[source] = deviceId;
+  if (isEnabled) void devices.listDevices(source);
 }
 
 async function setSourceEnabled(source: Source, isEnabled: boolean): Promise<void> {
   showNotice(source, "");
-  const request = requestSource(source, isEnabled);
-  if (isEnabled) pendingRequests.set(source, request);
-  else pendingRequests.delete(source);
+  const request = { isEnabled };
+  pendingRequests.set(source, request);
   updateControl(source);
   try {
-    await request;
-    if (isEnabled && source !== "screen") void devices.listDevices(source);
+    await requestSource(source, isEnabled);
   } catch (error) {
-    if (pendingRequests.get(source) === request) showDeviceError(source, error);
+    if (pendingRequests.get(source) !== request) return;
+    showDeviceError(source, error);
+    if (source !== "screen" && local.trackPublications.has(source))
+      devices.setDeviceId(source, publishedDeviceIds[source]);
   }
   if (pendingRequests.get(source) !== request) return;
   pendingRequests.delete(source);
@@ -73,13 +80,13 @@ function watchDevice({ source, track }: LocalTrackPublication): void {
 
 function applyDeviceSelection(source: devices.DeviceSource): void {
   if (getElement("meeting").hidden) void devices.startPreview();
-  else void setSourceEnabled(source, local.grants.publish && devices.isDeviceSelected(source));
+  else void setSourceEnabled(source, local.grants.publish && devices.isDeviceEnabled(source));
 }
 
 function showMeeting(isInCall: boolean): void {
   getElement("lobby").hidden = isInCall;
   getElement("meeting").hidden = !isInCall;
-  getElement(isInCall ? "devices" : "lobby-devices").append(getElement("device-selectors"));
+  devices.moveSelectors(getElement(isInCall ? "devices" : "lobby-devices"));
   // No button gets the focus, because the user may still be typing.
   getElement(isInCall ? "grid" : "lobby-title").focus();
 }
@@ -143,6 +150,7 @@ bindGrid(room);
 bindPanels(room);
 bindChat(room);
 devices.bindDevices(applyDeviceSelection);
+ignoreRepeatedTaps(() => getElement("meeting").hidden);
 room
   .on("reconnecting", () => {
     // It would replace the notice that names the cause.

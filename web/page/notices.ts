@@ -10,6 +10,7 @@ const CALL_ERRORS: Partial<Record<string, string>> = {
   call_full: "This call is full. It can have 12 people.",
   directory_unavailable: BUSY_TEXT,
   draining: BUSY_TEXT,
+  expired: "You were disconnected while this device was asleep or offline. Join again.",
   gateway_full: BUSY_TEXT,
   invalid_name: "Your name or the call's name is empty, too long or has invisible characters.",
   invalid_token: "This invitation is not valid. Ask for a new one.",

@@ -10,7 +10,7 @@ test("a room that wakes with an expired record ends, and sends its texts to nobo
   service.clock.nowMs += 125_000;
   service.gateways.forEach((gateway) => gateway.closeSockets());
   deepEqual(await service.runWith(receipt, 2000), { undelivered: ["bob"] });
-  deepEqual(service.events.slice(-1), ["disconnected: removed"]);
+  deepEqual(service.events.slice(-1), ["disconnected: expired"]);
   deepEqual([service.listMessages("join").length, service.isMember], [1, false]);
 });
 
@@ -24,8 +24,22 @@ test("a record that has waited in the socket during a suspension is not taken fo
   await service.clock.runFor(100);
   service.gateways.forEach((gateway) => gateway.closeSockets());
   await service.clock.runFor(2000);
-  deepEqual(service.events.slice(-1), ["disconnected: removed"]);
+  deepEqual(service.events.slice(-1), ["disconnected: expired"]);
 });
+
+for (const [suspensionMs, code] of [
+  [20_000, "removed"],
+  [65_000, "expired"],
+] as const) {
+  test(`a membership that has ended after a suspension of ${suspensionMs} ms is ${code}`, async () => {
+    const service = new FakeService(1, 1);
+    await service.connectRoom();
+    service.clock.nowMs += suspensionMs;
+    service.getGateway("a0").sendError("removed", true);
+    await service.clock.runFor(100);
+    deepEqual(service.events.slice(-1), [`disconnected: ${code}`]);
+  });
+}
 
 test("a record that only one gateway refuses is resumed at another", async () => {
   const service = new FakeService(1, 1);

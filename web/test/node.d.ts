@@ -5,5 +5,5 @@ declare module "node:test" {
 
 declare module "node:assert/strict" {
   export function deepEqual<Value>(actual: Value, expected: Value): void;
-  export function throws(run: () => unknown, expected: { code: string }): void;
+  export function throws(run: () => unknown, expected: object): void;
 }
