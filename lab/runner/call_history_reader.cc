@@ -5,6 +5,7 @@
 #include "io/clock.h"
 #include "lab/load/identity.h"
 #include "lab/runner/verdict_poller.h"
+#include "telemetry/api_format.h"
 
 namespace listcast::lab {
 namespace {
@@ -42,6 +43,8 @@ void record_call_histories(const Scenario& scenario, const Workload& workload,
     if (!body) return;
     events.record_event(history::HistoryRead{call.index});
     for (const json& event : json::parse(*body).value("events", json::array())) {
+      // Such a row names no hop whose drops could be checked.
+      if (event.at("hop").at("type") == telemetry::kUnknownHopType) continue;
       events.record_event(parse_row(call.index, event, addresses));
     }
   }

@@ -61,9 +61,15 @@ std::string describe_evidence(const json& event) {
     text +=
         fmt::format(", worst stream {:.1f}%", evidence["worst_stream"].value("loss_percent", 0.0));
   }
+  if (event.contains("report")) {
+    text += fmt::format(", {:.1f}% in the worst 12 s", event.value("loss_percent", 0.0));
+  }
   if (event.contains("flow")) {
     text += fmt::format(", {} to {}", describe_member(event["flow"], "sender", "sender_identity"),
                         describe_member(event["flow"], "receiver", "receiver_identity"));
+    if (const size_t count = event.value("flows", json::array()).size(); count > 1) {
+      text += fmt::format(", the worst of {} flows", count);
+    }
   }
   return text;
 }
@@ -72,6 +78,7 @@ std::string describe_evidence(const json& event) {
 
 std::string describe_hop(const json& hop) {
   const std::string type = hop.at("type");
+  if (type == "unknown") return type;
   if (hop.contains("from")) {
     return fmt::format("link {} -> {}", get_text(hop, "from"), get_text(hop, "to"));
   }

@@ -52,7 +52,7 @@ void MediaSession::apply_roster(TimePoint now) {
       locators = {dependencies_.directory.get_credentials().highest_sequence, locators.relays};
       sender_.set_first_sequence(get_first_sequence());
       control_.set_first_version(get_first_sequence());
-      receiver_.skip_earlier_packets();
+      receiver_.resume_reception(get_first_sequence());
     }
     locator_publisher_.set_saved_locators(locators);
     rate_controller_.restore_uplink_history(now, dependencies_.uplink_history);
@@ -172,6 +172,7 @@ ErrorCode MediaSession::set_repair_timeout(MemberId sender, uint8_t track_id, Du
 }
 
 void MediaSession::close_sessions(TimePoint now) {
+  if (member_) receiver_.report_loss(now, attachments_);
   direct_sessions_.close_all_sessions(now);
   attachments_.close_sessions(now);
 }
@@ -195,6 +196,7 @@ void MediaSession::handle_timeout(TimePoint now) {
   }
   if (std::exchange(has_unreported_update_, false)) report_events();
   control_.handle_timeout(now, endpoint_.get_local_delay());
+  if (now >= receiver_.get_report_time()) receiver_.report_loss(now, attachments_);
   flush_sessions(now);
 }
 
@@ -206,7 +208,8 @@ TimePoint MediaSession::get_next_deadline() const {
   if (has_unreported_update_) return TimePoint{};
   return std::min({update_time_, endpoint_.get_next_deadline(), attachments_.get_next_deadline(),
                    direct_sessions_.get_next_deadline(), receiver_.get_next_deadline(),
-                   sender_.get_next_deadline(), control_.get_next_deadline()});
+                   receiver_.get_report_deadline(), sender_.get_next_deadline(),
+                   control_.get_next_deadline()});
 }
 
 void MediaSession::fill_statistics(ClientStatistics& statistics) const {
@@ -335,7 +338,6 @@ void MediaSession::handle_feedback(TimePoint now, link::Session& session,
                                    const link::FeedbackSample& sample) {
   if (DirectSessions::is_retained(session)) return;
   if (!sample.rtt) return;
-  sender_.handle_echo(now, sample);
   attachments_.compare_silent_paths(now, session, sample.outbound_send_time);
   if (session.get_tag() == kRelaySessionTag) {
     attachments_.handle_answer(now, session, sample);
@@ -402,7 +404,7 @@ void MediaSession::remove_peer(TimePoint now, Peer& peer) {
   control_.handle_departure(now, peer);
   direct_sessions_.close_sessions(now, peer);
   sender_.remove_receiver(peer.slot);
-  receiver_.remove_peer(peer);
+  receiver_.remove_peer(now, peer);
   peers_.remove_peer(peer.slot);
 }
 

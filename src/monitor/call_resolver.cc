@@ -27,6 +27,7 @@ std::vector<uint32_t> list_members(const json& event) {
   if (event.contains("flow")) {
     for (const char* key : {"sender", "receiver"}) members.push_back(event["flow"].at(key));
   }
+  for (const json& flow : event.value("flows", json::array())) members.push_back(flow.at("sender"));
   return members;
 }
 

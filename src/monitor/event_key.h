@@ -32,7 +32,9 @@ inline std::string make_event_key(const nlohmann::json& event) {
   using nlohmann::json;
   const std::string kind = event.at("kind");
   if (event.contains("flow")) {
-    return json({kind, event["flow"].at("call_id"), event["flow"].at("receiver")}).dump();
+    json key = {kind, event["flow"].at("call_id"), event["flow"].at("receiver")};
+    if (event.contains("report")) key.push_back(event["report"].at("episode"));
+    return key.dump();
   }
   json hop = event.at("hop");
   hop.erase("address");

@@ -303,7 +303,7 @@ json Fleet::take_events() {
   const auto select_event = [&](json& event) {
     std::optional<Cause> cause = explain_browser_event(event);
     if (!cause) cause = explain_congestion(event);
-    // A node that is the cause has its own verdict, but only relays see degraded flows.
+    // A node that is the cause has its own verdict, but only relays pass on degraded flows.
     bool is_stored = cause == Cause::kOther || (cause == Cause::kRelay && event.contains("flow"));
     if (!cause) {
       const std::string suspect_name = get_suspect_name(event);

@@ -12,6 +12,7 @@
 #include <set>
 
 #include "admin/http.h"
+#include "monitor/degraded_event.h"
 #include "monitor/link_log.h"
 #include "monitor/member_names.h"
 
@@ -110,6 +111,37 @@ void complete_calls(SQLite::Database& database, int64_t event_id, json& calls) {
     const std::string call_id = select.getColumn(0).getString();
     if (!listed_ids.contains(call_id)) calls.push_back({{"call_id", call_id}});
   }
+}
+
+// Makes `event` the more informative of two reports of one episode.
+void merge_reports(json stored, json& event) {
+  if (is_receiver_report(event)) return merge_receiver_reports(std::move(stored), event);
+  // A poll has given a more exact cause.
+  if (event.value("error", "") == kInferredOutageError) event["error"] = stored.value("error", "");
+  const auto get_lost_count = [](const json& report) {
+    return report.value("/evidence/lost"_json_pointer, 0.0);
+  };
+  // A verdict's counts are cumulative, whereas a relay's estimate of a flow is of its worst window.
+  const bool is_worse_window =
+      event.contains("flow") && event.at("loss_percent") > stored.at("loss_percent");
+  if (event.contains("evidence") && get_lost_count(event) < get_lost_count(stored) &&
+      !is_worse_window) {
+    event.swap(stored);
+  }
+}
+
+// Returns the events of the only call of `event` that overlap it.
+json list_concurrent_events(SQLite::Database& database, const json& event) {
+  SQLite::Statement select(
+      database,
+      "SELECT body FROM event_calls JOIN events ON id = event "
+      "WHERE call_id = ? AND last_seen_at >= ? AND started_at <= ? ORDER BY id");
+  SQLite::bind(select, event.at("calls").at(0).at("call_id").get<std::string>(),
+               event.at("started_at").get<double>() - kToleranceSeconds,
+               event.at("last_seen_at").get<double>() + kToleranceSeconds);
+  json events = json::array();
+  while (select.executeStep()) events.push_back(json::parse(select.getColumn(0).getString()));
+  return events;
 }
 
 // Inserts the rows of `source` into `target` in the direction `order`, up to the first damaged one.
@@ -263,31 +295,25 @@ void History::record_event(json event) {
   const double started_at = event.at("started_at");
   const double last_seen_at = event.at("last_seen_at");
   const double loss_percent = event.value("loss_percent", 0.0);
+  const json calls = event.at("calls");
 
-  SQLite::Statement select(
-      *database_,
-      "SELECT id, body ->> '$.error' FROM events WHERE key = ? AND last_seen_at >= ? "
-      "AND started_at <= ? ORDER BY last_seen_at LIMIT 1");
+  SQLite::Statement select(*database_,
+                           "SELECT id, body FROM events WHERE key = ? AND last_seen_at >= ? "
+                           "AND started_at <= ? ORDER BY last_seen_at LIMIT 1");
   SQLite::bind(select, key, started_at - kEpisodeGapSeconds, last_seen_at + kEpisodeGapSeconds);
   const bool is_stored = select.executeStep();
-  // A poll has given a more exact cause.
-  if (is_stored && event.value("error", "") == kInferredOutageError)
-    event["error"] = select.getColumn(1).getString();
-  const std::string body = admin::serialize_json(event);
   int64_t id = 0;
   if (is_stored) {
     id = select.getColumn(0).getInt64();
-    // A verdict's counts are cumulative, whereas a degraded flow's are those of its worst window.
-    execute_statement(
-        *database_,
-        "UPDATE events SET started_at = min(started_at, ?2), "
-        "last_seen_at = max(last_seen_at, ?3), loss_percent = max(loss_percent, ?4), "
-        "body = iif(ifnull(?5 ->> '$.evidence.lost' >= body ->> '$.evidence.lost', 1) "
-        "OR (?6 AND ?4 > loss_percent), ?5, body) WHERE id = ?1",
-        id, started_at, last_seen_at, loss_percent, body, int{event.contains("flow")});
+    merge_reports(json::parse(select.getColumn(1).getString()), event);
+    execute_statement(*database_,
+                      "UPDATE events SET started_at = min(started_at, ?2), "
+                      "last_seen_at = max(last_seen_at, ?3), loss_percent = max(loss_percent, ?4), "
+                      "body = ?5 WHERE id = ?1",
+                      id, started_at, last_seen_at, loss_percent, admin::serialize_json(event));
   } else {
     execute_statement(*database_, "INSERT INTO events VALUES (NULL, ?, ?, ?, ?, ?)", key,
-                      started_at, last_seen_at, loss_percent, body);
+                      started_at, last_seen_at, loss_percent, admin::serialize_json(event));
     id = database_->getLastInsertRowid();
   }
   if (is_refuted) execute_statement(*database_, "DELETE FROM event_calls WHERE event = ?", id);
@@ -298,7 +324,7 @@ void History::record_event(json event) {
         "AND body ->> '$.kind' = 'failover' AND body ->> '$.hop.relay' = ?3",
         started_at - kEpisodeGapSeconds, last_seen_at, event["hop"].value("relay", ""));
   }
-  for (const json& call : event.at("calls")) {
+  for (const json& call : calls) {
     execute_statement(*database_, "INSERT OR IGNORE INTO event_calls VALUES (?, ?)", id,
                       call.at("call_id").get<std::string>());
   }
@@ -406,6 +432,8 @@ void History::select_events(const HistoryQuery& query, const HistoryCursor& curs
     if (!query.keeps_active_field) event.erase("active");
     event.erase("recent");
     complete_calls(*database_, position.event_id, event["calls"]);
+    if (has_unknown_hop(event))
+      name_hop_from_verdicts(list_concurrent_events(*database_, event), event);
     rows.emplace_back(position, std::move(event));
   }
 }

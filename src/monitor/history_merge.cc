@@ -4,6 +4,7 @@
 #include <cmath>
 #include <span>
 
+#include "monitor/degraded_event.h"
 #include "monitor/event_key.h"
 
 namespace listcast::monitor {
@@ -51,11 +52,14 @@ bool is_more_complete(const json& event, const json& other) {
     if (!is_active) return get_duration_s(event) < get_duration_s(other);
   }
   const auto get_lost_count = [](const json& row) {
-    return row.value("/evidence/lost"_json_pointer, uint64_t{0});
+    return row.value(
+        json::json_pointer(is_receiver_report(row) ? "/report/lost" : "/evidence/lost"),
+        uint64_t{0});
   };
   if (get_lost_count(event) != get_lost_count(other)) {
     return get_lost_count(event) > get_lost_count(other);
   }
+  if (has_unknown_hop(event) != has_unknown_hop(other)) return has_unknown_hop(other);
   return get_duration_s(event) > get_duration_s(other) + kTimeToleranceSeconds;
 }
 

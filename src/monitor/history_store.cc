@@ -6,6 +6,7 @@
 
 #include "admin/http.h"
 #include "io/clock.h"
+#include "monitor/degraded_event.h"
 #include "monitor/wall_clock.h"
 
 namespace listcast::monitor {
@@ -42,6 +43,7 @@ void HistoryStore::Batch::add_event(json event) {
   if (entry != events.end() && !event.contains(kRefutedField)) {
     merge_by_key(entry->second.at("calls"), "call_id", event.at("calls"));
     if (entry->second.contains(kRefutedField)) event[kRefutedField] = true;
+    if (is_receiver_report(event)) merge_receiver_reports(entry->second, event);
   }
   events[key] = std::move(event);
 }

@@ -84,6 +84,8 @@ void Attachments::handle_record(TimePoint now, link::Session& session, uint8_t t
       (type == wire::kDownlinkControlRecord && handle_downlink_control(now, attachment, record)) ||
       (type == wire::kDeniedSendersRecord && handle_denied_senders(attachment, record)) ||
       (type == wire::kAssignmentRecord && handle_assignment(now, attachment, record)) ||
+      (type == wire::kLossReportRecord &&
+       telemetry_.receive_loss_report(now, attachment.hop, record)) ||
       (type == wire::kTicketRenewalRecord && handle_ticket_renewal(attachment, record))) {
     return;
   }
@@ -96,9 +98,6 @@ bool Attachments::handle_uplink_media(TimePoint now, Attachment& attachment, Byt
   wire::MediaHeader& header = media->header;
   header.call = attachment.hop.call;
   header.sender = attachment.hop.member;
-  header.is_late = endpoint_.is_record_late();
-  header.ingress_counts = {static_cast<uint16_t>(attachment.session->get_skipped_record_count()),
-                           attachment.failure_count};
   if (!attachment.policer.admit_record(now, *media)) {
     telemetry_.count_dropped(telemetry::DropReason::kRateLimited);
     media->payload = {};
@@ -199,7 +198,6 @@ void Attachments::handle_health_change(TimePoint now, link::Session& session) {
     attachment.failure_time = kNever;
   } else if (attachment.failure_time == kNever) {
     attachment.failure_time = now;
-    ++attachment.failure_count;
     media_handler_.handle_path_suspect(now, attachment.hop, session);
   }
 }
@@ -207,12 +205,6 @@ void Attachments::handle_health_change(TimePoint now, link::Session& session) {
 void Attachments::handle_record_expired(TimePoint now, link::Session& session, uint8_t type,
                                         ByteView record) {
   send_drop_notice(now, session, type, record);
-  if (const auto media = wire::parse_media_record(type, record);
-      media && !media->is_drop_notice()) {
-    const telemetry::Hop& client = attachments_[session.get_tag()].hop;
-    telemetry_.note_downlink_loss(now, {client.call, media->header.sender, media->header.track},
-                                  client.member);
-  }
   // The keyframes that receivers now need would expire behind the same backlog.
   if (session.get_queue_delay(now) > session.get_max_queue_delay() * 15 / 16)
     session.expire_bulk_records(now);
@@ -309,7 +301,7 @@ void Attachments::send_status(TimePoint now, Attachment& attachment) const {
   link::Session& session = *attachment.session;
   const Bytes record = wire::encode_attachment_status(
       {status_.is_draining, status_.is_isolated, session.get_peer_address(), status_.is_starting,
-       load_percent_, attachment.move_to, status_.is_busy});
+       load_percent_, attachment.move_to, status_.is_busy, telemetry_.is_enabled()});
   session.send_record(now, wire::kAttachmentStatusRecord, {}, link::Payload(record),
                       {.reliability = link::Reliability::kLatestValue});
   attachment.sent_status = status_;

@@ -112,7 +112,6 @@ class Attachments final : private link::EndpointHandler {
     RelayStatus sent_status;
     // kNever while the session is responsive.
     TimePoint failure_time = kNever;
-    uint16_t failure_count = 0;
     // Spares sample_links a cache miss per idle session.
     bool may_be_active = false;
     // As of the latest sample_links.

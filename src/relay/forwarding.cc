@@ -124,12 +124,6 @@ void RelayCore::forward_run(TimePoint now, const PacketRun& run) {
   telemetry::StreamCounters* stream =
       run.is_drop_notice ? nullptr
                          : telemetry_.count_received(get_stream_id(header), run.from, packet_count);
-  if (stream != nullptr && run.from.is_client()) {
-    for (const Packet& packet : run.packets) {
-      stream->uplink.add_packet(run.arrival_time, packet.sequence, packet.ingress_counts,
-                                packet.is_late || header.is_resent, header.media_class);
-    }
-  }
   if (has_expired) {
     if (!run.is_drop_notice) telemetry_.count_dropped(stream, DropReason::kExpired, packet_count);
     return;
@@ -227,13 +221,9 @@ void RelayCore::send_branch(TimePoint now, const PacketRun& run, const Branch& b
 
 void RelayCore::forward_probe(TimePoint now, const PacketRun& run) {
   const wire::MediaHeader& header = run.header;
-  const std::optional<telemetry::ReceivedProbe> probe = telemetry_.receive_probe(
-      now, get_stream_id(header), run.from, run.packets[0].get_payload(), run.header.sequence);
+  const std::optional<telemetry::ReceivedProbe> probe =
+      telemetry_.receive_probe(now, get_stream_id(header), run.from, run.packets[0].get_payload());
   if (!probe) return;
-  if (header.media_class == wire::MediaClass::kVideo) {
-    for (const wire::Receiver& receiver : header.receivers)
-      telemetry_.record_blocked_video(*probe, receiver.member);
-  }
   Network network{*this, now, header};
   const ListSplit split(header.receivers, self_, network, SuspectPolicy::kSwitch, run.from.relay);
   for (const wire::Receiver& receiver : split.get_local()) {

@@ -12,8 +12,6 @@ void assign_packet(const wire::MediaHeader& header, ByteView payload, Packet& pa
   packet.is_keyframe = header.is_keyframe;
   packet.is_end_of_frame = header.is_end_of_frame;
   packet.dropped_count = header.dropped_count;
-  packet.is_late = header.is_late;
-  packet.ingress_counts = header.ingress_counts;
   wire::MediaHeaderBuffer buffer;
   packet.downlink_record =
       link::Payload(wire::encode_media_header(wire::kDownlinkMediaRecord, header, buffer), payload);

@@ -18,8 +18,6 @@ struct Packet {
   bool is_keyframe = false;
   bool is_end_of_frame = false;
   uint8_t dropped_count = 1;
-  bool is_late = false;
-  wire::IngressCounts ingress_counts;
 
   ByteView get_payload() const { return downlink_record.get_bytes().last(payload_size); }
 };

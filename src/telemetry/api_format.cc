@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "telemetry/loss_window.h"
 #include "telemetry/published_verdict.h"
@@ -19,6 +20,12 @@ json format_stream(const StreamId& stream) {
   return {{"call_id", format_call_id(stream.call)},
           {"sender", to_integer(stream.sender)},
           {"track", to_integer(stream.track)}};
+}
+
+json format_stream_loss(const StreamLoss& loss) {
+  json result = format_stream(loss.stream);
+  result.update(format_loss_count(loss.count));
+  return result;
 }
 
 json format_window(const LossCount& count) {
@@ -42,10 +49,7 @@ json format_evidence(const Verdict& verdict, bool has_residual) {
   } else if (verdict.key.kind == VerdictKind::kLoss && has_residual) {
     result["residual"] = format_loss_count(evidence.residual);
   }
-  if (evidence.worst_stream) {
-    result["worst_stream"] = format_stream(evidence.worst_stream->stream);
-    result["worst_stream"].update(format_loss_count(evidence.worst_stream->count));
-  }
+  if (evidence.worst_stream) result["worst_stream"] = format_stream_loss(*evidence.worst_stream);
   return result;
 }
 
@@ -143,13 +147,26 @@ json ApiFormat::format_event(const Verdict& verdict) const {
 
 json ApiFormat::format_event(const Degradation& degradation) const {
   const DegradationDetail& detail = degradation.detail;
-  json event = format_episode("degraded", degradation, detail.worst_hop, degradation.period.start,
-                              {degradation.key.call});
-  event["loss_percent"] = to_percent(detail.loss_ratio);
-  event["evidence"] = format_window(detail.worst_hop_count);
-  event["flow"] = format_stream(detail.stream);
-  event["flow"]["receiver"] = to_integer(degradation.key.member);
-  event["flow"]["degraded_sender_count"] = detail.senders.size();
+  const Hop& receiver = degradation.key.receiver;
+  const std::optional<PathHop> hop = detail.find_lossy_hop();
+  json event =
+      format_episode("degraded", degradation, hop.value_or(PathHop{HopType::kRelay, detail.relay}),
+                     degradation.period.start, {receiver.call});
+  if (!hop) event["hop"]["type"] = kUnknownHopType;
+  event["loss_percent"] = to_percent(detail.peak.get_ratio());
+  json& evidence = event["evidence"] = format_loss_count(detail.worst_flow.count);
+  evidence["window_s"] =
+      std::max(std::chrono::ceil<std::chrono::seconds>(detail.duration), 1s).count();
+  evidence["worst_window"] = format_window(detail.peak);
+  std::set<MemberId> senders;
+  for (const StreamLoss& flow : detail.flows) {
+    senders.insert(flow.stream.sender);
+    event["flows"].push_back(format_stream_loss(flow));
+  }
+  event["flow"] = format_stream(detail.worst_flow.stream);
+  event["flow"].update(
+      {{"receiver", to_integer(receiver.member)}, {"degraded_sender_count", senders.size()}});
+  event["report"] = {{"episode", degradation.key.episode}, {"lost", detail.lost_count}};
   return event;
 }
 
@@ -182,8 +199,8 @@ json ApiFormat::format_trace(const Trace& trace) const {
   flow["receiver"] = to_integer(trace.receiver);
   flow["age_s"] = round_to_thousandths(to_seconds(trace.age));
   flow["loss_percent"] = to_percent(compute_path_loss_ratio(trace.hops, &HopMeasurement::count));
-  flow["residual_loss_percent"] =
-      to_percent(compute_path_loss_ratio(trace.hops, &HopMeasurement::residual));
+  flow["residual_loss_percent"] = to_percent(compute_residual_loss_ratio(trace));
+  if (trace.receiver_count) flow["receiver_count"] = format_loss_count(*trace.receiver_count);
   for (const HopMeasurement& measurement : trace.hops) {
     flow["hops"].push_back(format_measurement(measurement));
   }

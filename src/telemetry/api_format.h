@@ -13,6 +13,10 @@ namespace listcast::telemetry {
 inline constexpr uint64_t kMaxEpisodeCount = 10'000;
 inline constexpr Duration kMaxEventAge = 24h;
 
+// The `type` of a `degraded` event's hop if no counter explains the loss. Its `relay` is then the
+// one to which the receiver has reported.
+inline constexpr auto kUnknownHopType = "unknown";
+
 // Rounds to thousandths of a percent.
 double to_percent(double ratio);
 

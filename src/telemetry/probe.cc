@@ -5,12 +5,8 @@ namespace {
 
 constexpr uint8_t kCountedFlag = 1;
 constexpr uint8_t kCongestionFlag = 4;
-// In the lost count of an OutageLoss.
-constexpr uint64_t kDownlinkOutageFlag = uint64_t{1} << 31;
 constexpr Duration kDelayUnit = 50us;
 constexpr Duration kAgeUnit = 100ms;
-// The size of a SenderReport shows which parts it has.
-constexpr size_t kOutageLossSize = 9;
 constexpr size_t kClientFailoverSize = 5;
 
 void write_loss_count(ByteWriter& writer, const LossCount& count) {
@@ -28,39 +24,21 @@ void write_age(ByteWriter& writer, Duration age) {
 
 }  // namespace
 
-Bytes encode_sender_report(const SenderReport& report) {
-  Bytes payload((report.outage_loss ? kOutageLossSize : 0) +
-                (report.failover ? kClientFailoverSize : 0));
+Bytes encode_client_failover(const ClientFailover& failover) {
+  Bytes payload(kClientFailoverSize);
   ByteWriter writer(payload);
-  if (report.outage_loss) {
-    const auto [sent_count, lost_count] = report.outage_loss->count;
-    write_loss_count(
-        writer,
-        {sent_count, lost_count | (report.outage_loss->is_downlink ? kDownlinkOutageFlag : 0)});
-    write_age(writer, report.outage_loss->age);
-  }
-  if (report.failover) {
-    writer.write(report.failover->from);
-    writer.write(report.failover->to);
-    write_age(writer, report.failover->age);
-  }
+  writer.write(failover.from);
+  writer.write(failover.to);
+  write_age(writer, failover.age);
   return payload;
 }
 
-SenderReport parse_sender_report(ByteView payload) {
-  ByteReader reader(payload);
-  SenderReport report;
-  if (reader.get_remaining_size() >= kOutageLossSize) {
-    report.outage_loss = {read_loss_count(reader), reader.read<uint8_t>() * kAgeUnit};
-    report.outage_loss->is_downlink = (report.outage_loss->count.lost & kDownlinkOutageFlag) != 0;
-    report.outage_loss->count.lost &= ~kDownlinkOutageFlag;
-    if (report.outage_loss->count.lost > report.outage_loss->count.sent) return {};
-  }
-  if (reader.get_remaining_size() >= kClientFailoverSize) {
-    report.failover = {reader.read<RelayId>(), reader.read<RelayId>(),
-                       reader.read<uint8_t>() * kAgeUnit};
-  }
-  return reader.get_remaining_size() == 0 ? report : SenderReport{};
+std::optional<ClientFailover> parse_client_failover(ByteView payload) {
+  // In release 0.5.0, nine bytes of loss counts may precede it, or stand alone.
+  if (payload.size() % 9 != kClientFailoverSize) return std::nullopt;
+  ByteReader reader(payload.last(kClientFailoverSize));
+  return ClientFailover{reader.read<RelayId>(), reader.read<RelayId>(),
+                        reader.read<uint8_t>() * kAgeUnit};
 }
 
 ByteView encode_probe(const BranchCounters& branch, std::span<const ProbeBlock> blocks,

@@ -1,8 +1,7 @@
 // The payload of a media record with the probe flag (docs/monitoring.md).
 //
-// A client sends a probe with a SenderReport, with the class, track and receiver list
-// of the track's media. Its sequence field says on how many relays the client always sends that
-// media, or is 0. Each relay appends one block, and the egress relay keeps the result.
+// A client's probe has the class, track and receiver list of the track's media. Its payload is
+// empty or a ClientFailover. Each relay appends one block, and the egress relay keeps the result.
 #pragma once
 
 #include <optional>
@@ -19,16 +18,6 @@ constexpr Duration get_probe_interval(bool is_video) {
   return is_video ? 1s : 2s;
 }
 
-// A track's packets over the loss window, and those that its sender has lost in outages of its
-// home link.
-struct OutageLoss {
-  LossCount count;
-  // The time since the end of the latest outage.
-  Duration age{};
-  // Only the downlink was down. Video then waits for feedback and expires, and audio does not.
-  bool is_downlink = false;
-};
-
 // The sender has replaced its failed primary relay `from` by `to`, which answered `age` ago.
 struct ClientFailover {
   RelayId from = kNoRelay;
@@ -36,15 +25,9 @@ struct ClientFailover {
   Duration age{};
 };
 
-// The payload of a client's probe, which is usually empty.
-struct SenderReport {
-  std::optional<OutageLoss> outage_loss;
-  std::optional<ClientFailover> failover;
-};
-
-Bytes encode_sender_report(const SenderReport& report);
-// Returns an empty report if `payload` is malformed.
-SenderReport parse_sender_report(ByteView payload);
+Bytes encode_client_failover(const ClientFailover& failover);
+// Returns nothing if `payload` has none.
+std::optional<ClientFailover> parse_client_failover(ByteView payload);
 
 // What one relay measured for the stream over the loss window.
 struct ProbeBlock {
@@ -55,7 +38,7 @@ struct ProbeBlock {
   LossCount inside_relay;
   // That link after repair: the stream's packets, or all records for a client's uplink.
   LossCount link_residual;
-  // The time since link_residual or inside_relay last counted a loss.
+  // The time since link_residual or inside_relay last counted a loss. Only release 0.5.0 reads it.
   Duration loss_age{};
 
   friend bool operator==(const ProbeBlock&, const ProbeBlock&) = default;

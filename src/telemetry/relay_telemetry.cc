@@ -2,36 +2,13 @@
 
 #include <utility>
 
-#include "link/timing.h"
-
 namespace listcast::telemetry {
 namespace {
 
-// A path or a degradation outlives two lost audio probes.
+// A path outlives two lost audio probes.
 constexpr Duration kPathTimeout = 6500ms;
 // Senders list a failed primary until they learn the new locator; pauses in that are one failover.
 constexpr Duration kFailoverTimeout = 5s;
-// A packet counts as lost for good up to kMaxResultAge after its loss, and then for one window.
-constexpr Duration kResidualLossTimeout = kWindowSeconds * 1s + link::kMaxResultAge;
-// A flow is degraded from this loss on its whole path.
-constexpr double kDegradedLossRatio = 0.01;
-constexpr size_t kMaxActiveEpisodeCount = 4096;
-constexpr size_t kMaxEndedEpisodeCount = 1024;
-
-// The relay's own ratio applies to the packets between the outages.
-void add_outage_loss(const OutageLoss& loss, ProbeBlock& block) {
-  const auto [sent_count, lost_count] = loss.count;
-  const double other_lost_count = block.link_residual.get_ratio() * double(sent_count - lost_count);
-  block.link_residual = {sent_count, lost_count + static_cast<uint64_t>(other_lost_count)};
-  block.loss_age = std::min(block.loss_age, loss.age);
-}
-
-bool is_degraded(std::span<const HopMeasurement> hops) {
-  uint64_t lost_count = 0;
-  for (const HopMeasurement& hop : hops) lost_count += hop.residual.lost;
-  return lost_count >= kMinLostCount &&
-         compute_path_loss_ratio(hops, &HopMeasurement::residual) >= kDegradedLossRatio;
-}
 
 }  // namespace
 
@@ -41,25 +18,22 @@ RelayTelemetry::RelayTelemetry(const TelemetryOptions& options)
       streams_(options.stream_capacity),
       shared_(options.shared ? options.shared : std::make_shared<SharedAttribution>(options.relay)),
       attribution_(shared_->attribution),
-      degradations_(kPathTimeout, kMaxActiveEpisodeCount, kMaxEndedEpisodeCount),
+      receivers_(options.relay),
       failovers_(kFailoverTimeout, kMaxActiveEpisodeCount, kMaxEndedEpisodeCount) {}
 
 void RelayTelemetry::count_repaired(TimePoint now, const StreamId& id, RelayId neighbor) {
   const auto entry = paths_.find({id, neighbor});
-  if (entry != paths_.end()) entry->second->link_repairs.add(now, 0, 1);
+  if (entry != paths_.end() && entry->second->link) entry->second->link->repairs.add(now, 0, 1);
 }
 
-void RelayTelemetry::note_downlink_loss(TimePoint now, const StreamId& id, MemberId receiver) {
-  const std::pair flow(id, receiver);
-  if (options_.is_enabled && (downlink_loss_times_.size() < options_.stream_capacity ||
-                              downlink_loss_times_.contains(flow))) {
-    downlink_loss_times_[flow] = now;
-  }
+bool RelayTelemetry::receive_loss_report(TimePoint now, const Hop& client, ByteView record) {
+  const std::optional<LossReport> report = parse_loss_report(record);
+  if (report && options_.is_enabled) receivers_.add_report(now, client, *report);
+  return report.has_value();
 }
 
 std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const StreamId& id,
-                                                           const Hop& from, ByteView payload,
-                                                           uint64_t sender_path_count) {
+                                                           const Hop& from, ByteView payload) {
   if (!options_.is_enabled) return std::nullopt;
   ++counters_.probe_count;
   const std::optional<ProbePayload> upstream =
@@ -69,8 +43,7 @@ std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const 
     return std::nullopt;
   }
 
-  SenderReport report = from.is_client() ? parse_sender_report(payload) : SenderReport{};
-  if (const auto& failover = report.failover;
+  if (const auto failover = from.is_client() ? parse_client_failover(payload) : std::nullopt;
       failover && failover->to == options_.relay && failover->from != failover->to) {
     if (FailoverDetail* detail =
             extend_failover(now, {id.call, failover->from, failover->to}, now - failover->age)) {
@@ -85,74 +58,44 @@ std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const 
   }
   StreamPath& path = *entry->second;
   ReceivedProbe probe{now, id, streams_.find_or_insert(id), &path};
-  if (report.outage_loss && report.outage_loss->is_downlink)
-    probe.blocked_video.swap(report.outage_loss);
   // The stream has been elsewhere, so drops since its last probe here are not recent.
-  if (now - path.probe_time > kMaxProbeGap && !has_lost_probes(now, entry->first)) {
+  if (now - path.probe_time > kMaxProbeGap) {
     path.previous.reset();
     path.pending_packet_count = 0;
   }
   path.receivers.clear();
   path.blocks.assign(upstream->blocks.begin(), upstream->blocks.begin() + upstream->block_count);
-  path.blocks.push_back(
-      measure_stream(probe, from, upstream->branch, report.outage_loss, sender_path_count == 1));
+  path.blocks.push_back(measure_stream(probe, from, upstream->branch));
   path.probe_time = now;
   return probe;
 }
 
-bool RelayTelemetry::has_lost_probes(TimePoint now, const PathKey& key) const {
-  const auto& [stream, neighbor] = key;
-  const UplinkCounter* uplink =
-      neighbor == kNoRelay ? streams_.find_uplink_counter(stream) : nullptr;
-  return uplink != nullptr && uplink->get_gap_time() >= now - kMaxProbeGap;
-}
-
 ProbeBlock RelayTelemetry::measure_stream(const ReceivedProbe& probe, const Hop& from,
-                                          const BranchCounters& upstream,
-                                          const std::optional<OutageLoss>& outage_loss,
-                                          bool is_only_path) {
+                                          const BranchCounters& upstream) {
   const std::lock_guard lock(shared_->mutex);
   const TimePoint now = probe.time;
   StreamPath& path = *probe.path;
   const LinkMeter& meter = attribution_.get_meter(from);
   if (StreamCounters* stream = probe.counters) {
-    const UplinkCounter& uplink = stream->uplink;
-    const bool is_uplink = from.is_client();
-    // The uplink has lost all earlier probes, so its counts since the first packet are new.
-    if (!path.previous && has_lost_probes(now, {probe.stream, from.relay})) {
-      path.previous = {.upstream = {.is_counted = true},
-                       .link_restart_count = meter.get_restart_count(),
-                       .generation = stream->generation,
-                       .received_count = stream->received_count,
-                       .dropped_count = stream->dropped_count};
-    }
     path.add_reading(
-        now,
-        {is_uplink ? BranchCounters{.sent_count = uplink.get_expected_count(), .is_counted = true}
-                   : upstream,
-         meter.get_restart_count(), stream->generation,
-         is_uplink ? uplink.get_received_count()
-                   : stream->get_link_counter(from.relay, Direction::kInbound),
-         stream->received_count, stream->dropped_count, is_uplink, uplink.get_overdue_count()});
+        now, {upstream, meter.get_restart_count(), stream->generation,
+              from.is_client() ? 0 : stream->get_link_counter(from.relay, Direction::kInbound),
+              stream->received_count, stream->dropped_count});
   }
 
-  ProbeBlock block{
-      .relay = options_.relay,
-      .link = meter.get_inbound().raw.get_sum(now),
-      .link_delay = meter.get_rtt() / 2,
-      .inside_relay = path.inside_relay.get_sum(now),
-      .link_residual = path.link.get_sum(now),
-      .loss_age = std::min(path.link.get_loss_age(now), path.inside_relay.get_loss_age(now))};
+  ProbeBlock block{.relay = options_.relay,
+                   .link = meter.get_inbound().raw.get_sum(now),
+                   .link_delay = meter.get_rtt() / 2,
+                   .inside_relay = path.inside_relay.get_sum(now),
+                   .loss_age = path.inside_relay.get_loss_age(now)};
+  uint64_t repair_count = 0;
+  if (path.link) {
+    block.link_residual = path.link->residual.get_sum(now);
+    block.loss_age = std::min(block.loss_age, path.link->residual.get_loss_age(now));
+    repair_count = path.link->repairs.get_sum(now).lost;
+  }
   if (from.is_client()) {
-    const uint64_t overdue_count = is_only_path ? path.link_repairs.get_sum(now).lost : 0;
-    // UplinkCounter's count is an upper bound if the sender has skipped sequence numbers.
-    block.link_residual.lost = std::min(
-        block.link_residual.lost, meter.get_inbound().residual.get_sum(now).lost + overdue_count);
-    // To the sender, this relay's overflow looks like an outage.
-    if (outage_loss && meter.has_inbound_gaps() &&
-        meter.get_overflow_loss().get_sum(now).lost == 0) {
-      add_outage_loss(*outage_loss, block);
-    }
+    block.link_residual = meter.get_inbound().residual.get_sum(now);
     // Without a stream count from a trusted upstream, the stream's share of the attachment's
     // overflow loss stands in for its own.
     const double overflow_ratio = meter.get_overflow_loss().get_sum(now).get_ratio();
@@ -172,7 +115,7 @@ ProbeBlock RelayTelemetry::measure_stream(const ReceivedProbe& probe, const Hop&
     const uint64_t lost_count =
         std::min(block.link_residual.lost, meter.get_inbound().residual.get_sum(now).lost);
     if (!upstream.is_congested) block.link_residual.lost = lost_count;
-    const uint64_t raw_lost_count = lost_count + path.link_repairs.get_sum(now).lost;
+    const uint64_t raw_lost_count = lost_count + repair_count;
     attribution_.note_link_stream(
         now, from.relay,
         {probe.stream,
@@ -209,65 +152,17 @@ RelayTelemetry::PathHops RelayTelemetry::list_path_hops(TimePoint now, const Str
     upstream = Hop::for_relay(block.relay);
   }
   hops.push_back(attribution_.measure_downlink(now, Hop::for_client(stream.call, receiver)));
-  // The client's counts are of all its flows together.
-  const auto loss = downlink_loss_times_.find({stream, receiver});
-  if (loss == downlink_loss_times_.end() || now - loss->second > kResidualLossTimeout) {
-    hops.back().residual.lost = 0;
-  }
   return hops;
 }
 
 void RelayTelemetry::consume_probe(const ReceivedProbe& probe, MemberId receiver) {
   if (probe.path->receivers.size() >= kMaxCallSize) return;
   probe.path->receivers.push_back(receiver);
-
-  const PathHops hops = list_path_hops(probe.time, probe.stream, *probe.path, receiver);
-  if (!is_degraded(hops)) return;
-
-  const Hop& client = hops.back().hop.peer;
-  const std::lock_guard lock(shared_->mutex);
-  Duration loss_age = attribution_.get_downlink_loss_age(probe.time, client);
-  for (const ProbeBlock& block : probe.path->blocks) loss_age = std::min(loss_age, block.loss_age);
-  extend_degradation(probe, receiver, hops, loss_age);
-}
-
-void RelayTelemetry::record_blocked_video(const ReceivedProbe& probe, MemberId receiver) {
-  if (!probe.blocked_video) return;
-  const auto get_hop = [&](MemberId member) { return Hop::for_client(probe.stream.call, member); };
-  const Hop sender = get_hop(probe.stream.sender);
-  const LossCount& count = probe.blocked_video->count;
-  const PathHops hops{HopMeasurement{{HopType::kDownlink, options_.relay, sender}, count, count}};
-  // A sender may list any member ids, and must not fill the log with them.
-  const bool has_room =
-      degradations_.find_active(get_hop(receiver)) != nullptr ||
-      degradations_.count_active(get_hop({}), get_hop(MemberId{UINT32_MAX})) < kMaxCallSize;
-  const std::lock_guard lock(shared_->mutex);
-  if (has_room && is_degraded(hops) && attribution_.get_meter(sender).has_outbound_gaps()) {
-    extend_degradation(probe, receiver, hops, probe.blocked_video->age);
+  if (const Hop client = Hop::for_client(probe.stream.call, receiver);
+      receivers_.has_report(client)) {
+    receivers_.add_path(probe.stream, client,
+                        list_path_hops(probe.time, probe.stream, *probe.path, receiver));
   }
-}
-
-void RelayTelemetry::extend_degradation(const ReceivedProbe& probe, MemberId receiver,
-                                        const PathHops& hops, Duration loss_age) {
-  const double loss_ratio = compute_path_loss_ratio(hops, &HopMeasurement::residual);
-  const Hop client = Hop::for_client(probe.stream.call, receiver);
-  const TimePoint loss_time = probe.time - loss_age;
-  DegradationDetail* detail =
-      degradations_.extend_episode(probe.time, client, {loss_time, loss_time});
-  if (detail == nullptr) return;
-  if (detail->senders.size() < kMaxCallSize &&
-      std::ranges::count(detail->senders, probe.stream.sender) == 0) {
-    detail->senders.push_back(probe.stream.sender);
-  }
-  if (loss_ratio <= detail->loss_ratio) return;
-  const HopMeasurement& worst = *std::ranges::max_element(
-      hops, {}, [](const HopMeasurement& hop) { return hop.residual.get_ratio(); });
-  detail->stream = probe.stream;
-  detail->loss_ratio = loss_ratio;
-  detail->worst_hop = worst.hop;
-  if (worst.hop.type == HopType::kDownlink && worst.hop.peer == client)
-    detail->worst_hop.type = attribution_.find_downlink_loss_cause(probe.time, client);
-  detail->worst_hop_count = worst.residual;
 }
 
 void RelayTelemetry::sample_link(TimePoint now, const Hop& hop,
@@ -297,6 +192,7 @@ void RelayTelemetry::discard_pending_loss(const Hop& client) {
 
 void RelayTelemetry::remove_link(const Hop& hop) {
   if (!hop.is_client()) shared_->is_neighbor.at(to_integer(hop.relay)) = false;
+  receivers_.remove_receiver(hop);
   const std::lock_guard lock(shared_->mutex);
   attribution_.remove_link(hop);
 }
@@ -327,15 +223,12 @@ void RelayTelemetry::transfer_calls(const std::function<bool(CallId)>& is_moved,
                                     RelayTelemetry& target) {
   streams_.transfer_streams(is_moved, target.streams_);
   target.has_stream_drops_ |= has_stream_drops_;
-  const auto transfer_entries = [&](auto& source, auto& destination) {
-    for (auto next = source.begin(); next != source.end();) {
-      if (const auto entry = next++; is_moved(entry->first.first.call)) {
-        destination.insert(source.extract(entry));
-      }
+  for (auto next = paths_.begin(); next != paths_.end();) {
+    if (const auto entry = next++; is_moved(entry->first.first.call)) {
+      target.paths_.insert(paths_.extract(entry));
     }
-  };
-  transfer_entries(paths_, target.paths_);
-  transfer_entries(downlink_loss_times_, target.downlink_loss_times_);
+  }
+  receivers_.transfer_calls(is_moved, target.receivers_);
 }
 
 void RelayTelemetry::count_link_congestion(const StreamId& id, RelayId neighbor, size_t count) {
@@ -382,16 +275,13 @@ void RelayTelemetry::handle_timeout(TimePoint now) {
     const std::lock_guard lock(shared_->mutex);
     attribution_.finish_round(now);
   }
-  degradations_.end_idle_episodes(now);
+  receivers_.handle_timeout(now);
   failovers_.end_idle_episodes(now);
   if (now < next_sweep_time_) return;
   streams_.remove_idle_streams();
   next_sweep_time_ = now + kPathTimeout;
-  absl::erase_if(downlink_loss_times_,
-                 [&](const auto& entry) { return now - entry.second > kResidualLossTimeout; });
-  absl::erase_if(paths_, [&](const auto& entry) {
-    return now - entry.second->probe_time > kPathTimeout && !has_lost_probes(now, entry.first);
-  });
+  absl::erase_if(paths_,
+                 [&](const auto& entry) { return now - entry.second->probe_time > kPathTimeout; });
 }
 
 bool RelayTelemetry::is_link_lossy(RelayId neighbor) const {
@@ -405,7 +295,7 @@ Snapshot RelayTelemetry::take_snapshot(TimePoint now, TimePoint since) const {
                     .counters = counters_,
                     .links = attribution_.list_links(now),
                     .verdicts = list_verdicts(now, since),
-                    .degradations = degradations_.list_episodes(now, since),
+                    .degradations = receivers_.list_degradations(now, since),
                     .failovers = failovers_.list_episodes(now, since),
                     .drain_times = drain_times_};
   for (LinkSnapshot& link : snapshot.links) {
@@ -433,7 +323,11 @@ std::vector<Trace> RelayTelemetry::list_traces(TimePoint now, CallId call) const
     if (key.first.call != call || now - path->probe_time > kPathTimeout) continue;
     for (const MemberId receiver : path->receivers) {
       const PathHops hops = list_path_hops(now, key.first, *path, receiver);
-      traces.push_back({key.first, receiver, now - path->probe_time, {hops.begin(), hops.end()}});
+      traces.push_back({key.first,
+                        receiver,
+                        now - path->probe_time,
+                        {hops.begin(), hops.end()},
+                        receivers_.find_recent_loss(key.first, Hop::for_client(call, receiver))});
     }
   }
   std::ranges::sort(traces, {}, [](const Trace& trace) {

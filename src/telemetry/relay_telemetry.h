@@ -8,6 +8,7 @@
 
 #include "link/send_drop_log.h"
 #include "telemetry/attribution.h"
+#include "telemetry/receiver_log.h"
 #include "telemetry/snapshot.h"
 #include "telemetry/stream_path.h"
 #include "telemetry/stream_table.h"
@@ -58,8 +59,6 @@ struct ReceivedProbe {
   StreamId stream;
   StreamCounters* counters = nullptr;
   StreamPath* path = nullptr;
-  // What an outage of the downlink to the sender has taken, if the track is video.
-  std::optional<OutageLoss> blocked_video;
 };
 
 // The counters and traces of one relay thread, and the verdicts of its relay. Sans-I/O, in bounded
@@ -67,6 +66,8 @@ struct ReceivedProbe {
 class RelayTelemetry {
  public:
   explicit RelayTelemetry(const TelemetryOptions& options);
+
+  bool is_enabled() const { return options_.is_enabled; }
 
   // Starts loading what count_received uses into the cache.
   void prefetch_stream(const StreamId& id) const { streams_.prefetch_stream(id); }
@@ -129,21 +130,17 @@ class RelayTelemetry {
   // Counts a media record that the link from `neighbor` delivered late, as it does after a repair.
   void count_repaired(TimePoint now, const StreamId& id, RelayId neighbor);
 
-  // The queue to `receiver` has given up a record of stream `id`.
-  void note_downlink_loss(TimePoint now, const StreamId& id, MemberId receiver);
+  // Takes a wire::kLossReportRecord of `client`. Returns false if it is malformed.
+  bool receive_loss_report(TimePoint now, const Hop& client, ByteView record);
 
   // Takes the place of count_received for a probe. Returns nothing if the probe is to be discarded.
-  // `sender_path_count` is its sequence field, see probe.h.
   std::optional<ReceivedProbe> receive_probe(TimePoint now, const StreamId& id, const Hop& from,
-                                             ByteView payload, uint64_t sender_path_count = 0);
+                                             ByteView payload);
   // Returns the payload for the branch to neighbor `to`, valid until the next call. Queue it with
   // the priority of the probe's class, so that it keeps its position in the stream.
   ByteView extend_probe(const ReceivedProbe& probe, RelayId to);
   // Ends the probe's path at the local attachment of `receiver`. It is not sent to the client.
   void consume_probe(const ReceivedProbe& probe, MemberId receiver);
-  // For each receiver of a video probe. No path has the sender's downlink, so the sender's relay
-  // lists the receivers that ReceivedProbe::blocked_video degrades.
-  void record_blocked_video(const ReceivedProbe& probe, MemberId receiver);
 
   // See LinkSample.
   void sample_link(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
@@ -202,13 +199,8 @@ class RelayTelemetry {
   void report_link_congestion();
   // Returns null if no episode can start.
   FailoverDetail* extend_failover(TimePoint now, const FailoverKey& key, TimePoint time);
-  // Whether the stream keeps arriving on a lossy uplink, which does not repair probes.
-  bool has_lost_probes(TimePoint now, const PathKey& key) const;
   ProbeBlock measure_stream(const ReceivedProbe& probe, const Hop& from,
-                            const BranchCounters& upstream,
-                            const std::optional<OutageLoss>& outage_loss, bool is_only_path);
-  void extend_degradation(const ReceivedProbe& probe, MemberId receiver, const PathHops& hops,
-                          Duration loss_age);
+                            const BranchCounters& upstream);
   PathHops list_path_hops(TimePoint now, const StreamId& stream, const StreamPath& path,
                           MemberId receiver) const;
 
@@ -219,8 +211,6 @@ class RelayTelemetry {
   std::map<RelayId, Attribution::LinkCongestion> link_congestion_;
   StreamTable streams_;
   absl::flat_hash_map<PathKey, std::unique_ptr<StreamPath>> paths_;
-  // The latest note_downlink_loss of each flow.
-  absl::flat_hash_map<std::pair<StreamId, MemberId>, TimePoint> downlink_loss_times_;
   TimePoint next_sweep_time_;
   Duration max_delay_{};                    // Since report_counts
   bool has_misdirected_datagrams_ = false;  // Since report_counts
@@ -232,7 +222,7 @@ class RelayTelemetry {
   Attribution& attribution_;
   // What `attribution_` has of `counters_`.
   RelayCounters reported_counters_;
-  EpisodeLog<Hop, DegradationDetail> degradations_;
+  ReceiverLog receivers_;
   EpisodeLog<FailoverKey, FailoverDetail> failovers_;
   ProbeBuffer probe_buffer_{};
   std::map<RelayId, TimePoint> drain_times_;

@@ -60,16 +60,45 @@ struct VerdictDetail {
 };
 using Verdict = Episode<VerdictKey, VerdictDetail>;
 
-// The worst moment of the worst flow to one receiver, whose attachment is the episode's key. Its
-// loss is what remained after repair.
-struct DegradationDetail {
-  StreamId stream;
-  double loss_ratio = 0;  // Over the whole path
-  PathHop worst_hop;
-  LossCount worst_hop_count;
-  std::vector<MemberId> senders;  // Of all the receiver's degraded flows
+// Of one thread's degradations, and of its failovers.
+inline constexpr size_t kMaxActiveEpisodeCount = 4096;
+inline constexpr size_t kMaxEndedEpisodeCount = 1024;
+
+struct DegradationKey {
+  Hop receiver;
+  uint64_t episode = 0;  // See LossReport
+
+  friend auto operator<=>(const DegradationKey&, const DegradationKey&) = default;
 };
-using Degradation = Episode<Hop, DegradationDetail>;
+
+// The hop with the highest loss ratio, from the probe whose path had the highest.
+struct WorstHop {
+  PathHop hop;
+  double path_loss_ratio = 0;
+};
+
+// A receiver's own counts, from its latest LossReport of one episode.
+struct DegradationDetail {
+  // Returns nothing unless the counters on the worst flow's path show half of its loss ratio.
+  std::optional<PathHop> find_lossy_hop() const {
+    for (const WorstHop& worst : {after_repair, before_repair}) {
+      if (2 * worst.path_loss_ratio >= peak.get_ratio()) return worst.hop;
+    }
+    return std::nullopt;
+  }
+
+  // The flow with the highest ratio in one loss window, that window, and the time from the flow's
+  // first loss to its last.
+  StreamLoss worst_flow;
+  LossCount peak;
+  Duration duration{};
+  std::vector<StreamLoss> flows;
+  uint64_t lost_count = 0;
+  RelayId relay = kNoRelay;  // That has received the report
+  WorstHop after_repair;
+  WorstHop before_repair;
+};
+using Degradation = Episode<DegradationKey, DegradationDetail>;
 
 struct FailoverKey {
   CallId call{};
@@ -101,6 +130,8 @@ struct Trace {
   MemberId receiver{};
   Duration age{};
   std::vector<HopMeasurement> hops;
+  // The receiver's own counts of the loss window, unless it reports no loss of the stream.
+  std::optional<LossCount> receiver_count;
 };
 
 // Returns the share of packets that `hops` lose together, by the field `count` of each.
@@ -108,6 +139,15 @@ inline double compute_path_loss_ratio(const auto& hops, LossCount HopMeasurement
   double delivery_ratio = 1;
   for (const HopMeasurement& hop : hops) delivery_ratio *= 1 - (hop.*count).get_ratio();
   return 1 - delivery_ratio;
+}
+
+// Returns the share of the stream's packets that the receiver has missed. Without its own counts,
+// only relays and relay links count, because a home link's counts are of all its streams.
+inline double compute_residual_loss_ratio(const Trace& trace) {
+  if (trace.receiver_count) return trace.receiver_count->get_ratio();
+  std::vector<HopMeasurement> hops = trace.hops;
+  std::erase_if(hops, [](const HopMeasurement& hop) { return is_home_link(hop.hop.type); });
+  return compute_path_loss_ratio(hops, &HopMeasurement::residual);
 }
 
 // Datagram counts of the link to one neighbor. Outbound loss is what the neighbor reports.

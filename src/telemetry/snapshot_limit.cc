@@ -21,7 +21,7 @@ bool is_overlay_verdict(const Verdict& verdict) {
 
 size_t limit_episodes(size_t limit, Snapshot& snapshot) {
   keep_worst(limit, snapshot.degradations,
-             [](const Degradation& episode) { return episode.detail.loss_ratio; });
+             [](const Degradation& episode) { return episode.detail.peak.get_ratio(); });
   keep_worst(limit, snapshot.failovers,
              [](const Failover& episode) { return episode.detail.packet_count; });
   return keep_worst(limit + std::ranges::count_if(snapshot.verdicts, is_overlay_verdict),

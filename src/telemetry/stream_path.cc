@@ -21,26 +21,21 @@ void StreamPath::add_reading(TimePoint now, const ProbeReading& reading) {
   const uint32_t link_count = reading.link_received_count - before->link_received_count;
   const int64_t missing_count = int64_t{sent_count} - link_count;
   // When a link fails, the upstream relay sends its latest packets again over a detour.
-  const int32_t detour_count =
-      reading.is_uplink ? 0
-                        : std::max(0, static_cast<int32_t>(reading.received_count -
-                                                           before->received_count - link_count));
+  const int32_t detour_count = std::max(
+      0, static_cast<int32_t>(reading.received_count - before->received_count - link_count));
   const int64_t open_count = pending_packet_count + missing_count;
   const int64_t rerouted_count =
       std::clamp<int64_t>(open_count, 0, early_detour_count + detour_count);
   early_detour_count =
       std::min<int64_t>(detour_count, early_detour_count + detour_count - rerouted_count);
-  link_repairs.add(
-      now, 0, reading.is_uplink ? reading.overdue_count - before->overdue_count : rerouted_count);
-  // The uplink may lose the next probes too.
-  if (reading.is_uplink && now - probe_time > kMaxProbeGap) pending_packet_count = open_count;
+  if (!link) link = std::make_unique<LinkWindows>();
+  link->repairs.add(now, 0, rerouted_count);
   const int64_t lost_count =
       std::max<int64_t>(0, std::min(pending_packet_count, open_count - rerouted_count));
   pending_packet_count = open_count - rerouted_count - lost_count;
   // A surplus that the next probe does not explain consists of duplicates.
-  pending_packet_count =
-      std::max(pending_packet_count, reading.is_uplink ? 0 : std::min<int64_t>(missing_count, 0));
-  link.add(now, sent_count, lost_count);
+  pending_packet_count = std::max(pending_packet_count, std::min<int64_t>(missing_count, 0));
+  link->residual.add(now, sent_count, lost_count);
 }
 
 }  // namespace listcast::telemetry

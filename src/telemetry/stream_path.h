@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <memory>
 #include <optional>
 
 #include "telemetry/loss_window.h"
@@ -21,14 +22,15 @@ struct ProbeReading {
   uint32_t link_received_count = 0;
   uint32_t received_count = 0;
   uint32_t dropped_count = 0;
-  // `upstream` comes from the sequence numbers of the arrivals, so no packet can overtake it.
-  bool is_uplink = false;
-  // See UplinkCounter.
-  uint32_t overdue_count = 0;
 };
 
 // One stream as it arrives at this relay over one hop, according to its probes.
 struct StreamPath {
+  struct LinkWindows {
+    LossWindow residual;
+    LossWindow repairs;  // Its lost packets are those that arrived late or over another link.
+  };
+
   // Adds the difference from the previous reading, that of `probe_time`, to the windows.
   void add_reading(TimePoint now, const ProbeReading& reading);
 
@@ -40,8 +42,8 @@ struct StreamPath {
   int64_t pending_packet_count = 0;
   // Packets that came over a detour before the latest probe, which they may have overtaken.
   int64_t early_detour_count = 0;
-  LossWindow link;          // After repair
-  LossWindow link_repairs;  // Its lost packets are those that arrived late or over another link.
+  // Null until two readings have the upstream counters, which an uplink lacks.
+  std::unique_ptr<LinkWindows> link;
   LossWindow inside_relay;
   // The latest probe: its blocks, this relay's last, and the local receivers that it listed.
   absl::InlinedVector<ProbeBlock, 2> blocks;

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "telemetry/types.h"
-#include "telemetry/uplink_counter.h"
 
 namespace listcast::telemetry {
 
@@ -44,8 +43,6 @@ struct StreamCounters {
   uint8_t link_count = 0;
   // One inbound link and one branch per receiver.
   std::array<LinkCounter, kMaxCallSize> links{};
-  // Only at the sender's relay.
-  UplinkCounter uplink;
 };
 
 // The StreamCounters of at most `capacity` streams. Forwarding never reads it. An active stream is
@@ -61,12 +58,6 @@ class StreamTable {
     if (entry == streams_.end()) return nullptr;
     entry->second.is_used = true;
     return &entry->second;
-  }
-
-  // Unlike find_stream, it does not keep the stream from becoming idle.
-  const UplinkCounter* find_uplink_counter(const StreamId& id) const {
-    const auto entry = streams_.find(id);
-    return entry == streams_.end() ? nullptr : &entry->second.uplink;
   }
 
   // Returns null if there is no room. An insertion or a removal invalidates every earlier result.

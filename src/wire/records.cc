@@ -16,6 +16,7 @@ constexpr uint8_t kDrainingFlag = 0x01;
 constexpr uint8_t kIsolatedFlag = 0x02;
 constexpr uint8_t kStartingFlag = 0x04;
 constexpr uint8_t kBusyFlag = 0x08;
+constexpr uint8_t kLossReportFlag = 0x10;
 constexpr Duration kHeldTimeUnit = 100us;
 constexpr double kLoadScale = UINT16_MAX;
 static_assert(sizeof(Receiver) == 8, "a list entry is copied to the wire as it is");
@@ -118,7 +119,8 @@ std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView reco
 Bytes encode_attachment_status(const AttachmentStatus& status) {
   return encode_values<uint8_t>(
       (status.is_draining ? kDrainingFlag : 0) | (status.is_isolated ? kIsolatedFlag : 0) |
-          (status.is_starting ? kStartingFlag : 0) | (status.is_busy ? kBusyFlag : 0),
+          (status.is_starting ? kStartingFlag : 0) | (status.is_busy ? kBusyFlag : 0) |
+          (status.accepts_loss_reports ? kLossReportFlag : 0),
       status.reflexive_address.ip, status.reflexive_address.port, status.load_percent,
       status.move_to);
 }
@@ -132,7 +134,8 @@ std::optional<AttachmentStatus> parse_attachment_status(ByteView record) {
                                 (flags & kStartingFlag) != 0,
                                 reader.read<uint8_t>(),
                                 reader.read<RelayId>(),
-                                (flags & kBusyFlag) != 0};
+                                (flags & kBusyFlag) != 0,
+                                (flags & kLossReportFlag) != 0};
   return reader.is_valid() ? std::optional(status) : std::nullopt;
 }
 

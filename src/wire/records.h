@@ -23,6 +23,7 @@ inline constexpr uint8_t kTicketRenewalRecord = 15;      // Client to relay
 inline constexpr uint8_t kPlacementRecord = 16;          // Relay to relay
 inline constexpr uint8_t kAssignmentRecord = 17;         // Client to relay
 inline constexpr uint8_t kGatewayCredentialRecord = 18;  // Gateway to relay
+inline constexpr uint8_t kLossReportRecord = 19;         // Client to relay
 
 inline constexpr size_t kMaxReceiverCount = kMaxCallSize - 1;
 // The opaque payload: 2,048 bytes of application data and the SDK's end-to-end header.
@@ -63,14 +64,6 @@ class ReceiverList {
   uint8_t size_ = 0;
 };
 
-// What an ingress relay has seen of a sender's session. The counts wrap.
-struct IngressCounts {
-  // See link::Session::get_skipped_record_count.
-  uint16_t skipped_record_count = 0;
-  // How often the session has become unresponsive.
-  uint16_t failure_count = 0;
-};
-
 // The union of the three media headers. Each record type carries only the fields marked for it.
 struct MediaHeader {
   MediaClass media_class = MediaClass::kControl;
@@ -92,10 +85,6 @@ struct MediaHeader {
   uint8_t weight = 0;
   // The sender or a relay has sent the packet before, perhaps with success.
   bool is_resent = false;
-  // Not encoded. At the ingress relay: whether a later record of the session came first, and the
-  // session's counts at the arrival.
-  bool is_late = false;
-  IngressCounts ingress_counts;
 
   bool is_sheddable() const { return media_class == MediaClass::kVideo || weight >= kHeavyWeight; }
   // Higher ranks are shed first. A hash of the sender orders the streams of one weight.
@@ -142,6 +131,8 @@ struct AttachmentStatus {
   // The relay is nearly full. Its clients leave it to the relay to move their calls, and no others
   // come. Unlike load_percent, a change causes a new status.
   bool is_busy = false;
+  // The relay takes kLossReportRecord. False without telemetry, and in release 0.5.0.
+  bool accepts_loss_reports = false;
 
   friend bool operator==(const AttachmentStatus&, const AttachmentStatus&) = default;
 };

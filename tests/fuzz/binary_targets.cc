@@ -7,6 +7,7 @@
 #include "membership/roster_codec.h"
 #include "membership/signed_roster.h"
 #include "telemetry/probe.h"
+#include "telemetry/receiver_log.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "wire/records.h"
 
@@ -147,6 +148,30 @@ std::vector<Bytes> make_probes() {
 void parse_probe(ByteView input) {
   const auto probe = telemetry::parse_probe(input);
   check_property(!probe || probe->block_count <= probe->blocks.size(), "blocks fit their array");
+  telemetry::parse_client_failover(input);
+}
+
+std::vector<Bytes> make_loss_reports() {
+  return {telemetry::encode_loss_report(
+      {7,
+       300,
+       {{MemberId{1}, TrackId{2}, {600, 20}, {600, 250}, {900, 300}, 20s, 2s},
+        {MemberId{70000}, TrackId{0}, {600, 1}}}})};
+}
+
+void receive_loss_report(ByteView input) {
+  const auto report = telemetry::parse_loss_report(input);
+  if (!report) return;
+  check_property(telemetry::parse_loss_report(telemetry::encode_loss_report(*report)) == report,
+                 "a loss report survives encoding");
+  telemetry::ReceiverLog log(RelayId{1});
+  const TimePoint now(1s);
+  log.add_report(now, telemetry::Hop::for_client(CallId{1}, MemberId{2}), *report);
+  for (const telemetry::Degradation& episode : log.list_degradations(now, {})) {
+    check_property(episode.period.start <= episode.period.end && episode.period.end <= now,
+                   "a degradation lies in the past");
+    check_property(!episode.detail.find_lossy_hop(), "a report alone names no hop");
+  }
 }
 
 std::vector<Bytes> make_rosters() {
@@ -172,6 +197,7 @@ void parse_roster(ByteView input) {
     register_target("media_packets", {make_packets, receive_packets}),
     register_target("handshake", {make_handshakes, answer_handshake}),
     register_target("probe", {make_probes, parse_probe}),
+    register_target("loss_report", {make_loss_reports, receive_loss_report}),
     register_target("roster", {make_rosters, parse_roster})};
 
 }  // namespace

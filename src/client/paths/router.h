@@ -31,11 +31,6 @@ class Router {
   std::optional<telemetry::ClientFailover> find_recent_failover(TimePoint now) const {
     return attachments_.find_recent_failover(now);
   }
-  // Returns on how many relays it always sends a packet of `media_class`.
-  uint64_t count_relay_paths(wire::MediaClass media_class) const {
-    return media_class == wire::MediaClass::kAudio && attachments_.always_duplicates_audio() ? 2
-                                                                                             : 1;
-  }
   void send_packet(TimePoint now, const OutgoingPacket& packet) const;
   // Uses the direct session if there is one, and the overlay.
   void send_control(TimePoint now, const membership::Member& receiver,

@@ -2,6 +2,7 @@
 
 #include "client/common/forwarding_signature.h"
 #include "client/paths/direct_records.h"
+#include "link/timing.h"
 
 namespace listcast::client {
 
@@ -13,6 +14,7 @@ void MediaReceiver::update_track(const Peer& sender, uint8_t track_id, Update up
   TrackReceiver& track = tracks[track_id];
   track.set_round_trip_time(sender.channel.get_round_trip_time());
   update(track);
+  has_loss_ |= track.has_unsampled_loss();
   next_deadline_ = std::min(next_deadline_, track.get_next_deadline());
 }
 
@@ -24,6 +26,11 @@ void MediaReceiver::add_peer(TimePoint now, const Peer& peer) {
     handle_media(now, record.sender, {record.header, record.payload.get_bytes()});
     return true;
   });
+}
+
+void MediaReceiver::remove_peer(TimePoint now, const Peer& peer) {
+  sample_flows(now, peer);
+  tracks_[peer.slot].clear();
 }
 
 void MediaReceiver::handle_media(TimePoint now, MemberId sender, const wire::MediaRecord& record) {
@@ -115,6 +122,7 @@ void MediaReceiver::handle_timeout(TimePoint now, TimePoint pending_repair_time)
     for (TrackReceiver& track : tracks_[peer.slot]) {
       track.await_hop_repair(now, pending_repair_time);
       track.handle_timeout(now, requests);
+      has_loss_ |= track.has_unsampled_loss();
       next_deadline_ = std::min(next_deadline_, track.get_next_deadline());
     }
     for (const RepairMessage& request : requests) {
@@ -125,6 +133,34 @@ void MediaReceiver::handle_timeout(TimePoint now, TimePoint pending_repair_time)
       router_.send_packet(now, make_repair_packet(peer, request));
     }
   }
+}
+
+void MediaReceiver::sample_flows(TimePoint now, const Peer& sender) {
+  for (uint8_t track_id = 0; TrackReceiver & track : tracks_[sender.slot]) {
+    const FlowSample sample = track.take_sample(now);
+    if (sample.count.sent > 0 && sender.is_accepted) {
+      loss_reporter_.add_sample(now, sender.member.id, TrackId{track_id}, sample);
+    }
+    has_loss_ |= track.has_unsampled_loss();
+    ++track_id;
+  }
+}
+
+void MediaReceiver::report_loss(TimePoint now, const AttachmentSet& attachments) {
+  report_time_ = now + telemetry::kLossReportInterval;
+  has_loss_ = false;
+  for (const Peer& peer : peers_.list_peers()) sample_flows(now, peer);
+  link::Session* session = attachments.get_primary_session();
+  const wire::AttachmentStatus* status = session != nullptr && session->is_responsive()
+                                             ? attachments.get_primary().find_status()
+                                             : nullptr;
+  const telemetry::LossReport report = loss_reporter_.finish_round(now, status != nullptr);
+  has_loss_ |= !report.flows.empty();
+  if (report.flows.empty() || status == nullptr || !status->accepts_loss_reports) return;
+  // It shares a datagram with media or feedback. The next report repairs its loss.
+  session->send_record(now, wire::kLossReportRecord, {},
+                       link::Payload(telemetry::encode_loss_report(report)),
+                       {.deadline = now + 2 * link::kMaxFeedbackInterval});
 }
 
 void MediaReceiver::handle_record(TimePoint now, Peer& sender, const wire::MediaRecord& record) {

@@ -15,10 +15,14 @@ class MediaReceiver {
 
   void set_member(MemberId member) { member_ = member; }
   // Starts each track at its first arrival, because another core may have delivered the rest.
-  void skip_earlier_packets() { skips_earlier_packets_ = true; }
+  // That core's loss reports have episodes below `first_episode`.
+  void resume_reception(uint64_t first_episode) {
+    skips_earlier_packets_ = true;
+    loss_reporter_.set_first_episode(first_episode);
+  }
   // Delivers what the peer sent before the roster listed it.
   void add_peer(TimePoint now, const Peer& peer);
-  void remove_peer(const Peer& peer) { tracks_[peer.slot].clear(); }
+  void remove_peer(TimePoint now, const Peer& peer);
   // `sender` or this client has changed its primary relay.
   void handle_path_change(TimePoint now, const Peer& sender) {
     for (TrackReceiver& track : tracks_[sender.slot]) track.handle_path_change(now);
@@ -45,6 +49,12 @@ class MediaReceiver {
   void handle_timeout(TimePoint now, TimePoint pending_repair_time);
   TimePoint get_next_deadline() const { return next_deadline_; }
 
+  // Samples all flows, and sends the loss report, if any, to the primary relay.
+  void report_loss(TimePoint now, const AttachmentSet& attachments);
+  // When report_loss is due. Without loss, that is no reason to wake up.
+  TimePoint get_report_time() const { return report_time_; }
+  TimePoint get_report_deadline() const { return has_loss_ ? report_time_ : kNever; }
+
  private:
   // Media can overtake the roster that introduces its sender.
   struct EarlyRecord {
@@ -56,6 +66,7 @@ class MediaReceiver {
 
   void handle_record(TimePoint now, Peer& sender, const wire::MediaRecord& record);
   void expire_early_records(TimePoint now);
+  void sample_flows(TimePoint now, const Peer& sender);
   // Calls `update` with the track's receiver, and follows its deadline.
   template <typename Update>
   void update_track(const Peer& sender, uint8_t track_id, Update update);
@@ -70,6 +81,9 @@ class MediaReceiver {
   std::array<TimePoint, kMaxPeerCount> introduction_times_;
   std::vector<EarlyRecord> early_records_;
   TimePoint next_deadline_ = kNever;
+  LossReporter loss_reporter_;
+  TimePoint report_time_;
+  bool has_loss_ = false;
 };
 
 }  // namespace listcast::client

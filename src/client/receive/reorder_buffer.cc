@@ -48,6 +48,18 @@ bool ReorderBuffer::insert_packet(TimePoint now, const PacketHeader& header, Byt
   return true;
 }
 
+uint64_t ReorderBuffer::count_declared_losses() const {
+  uint64_t count = 0;
+  uint64_t skipped_end = next_sequence_;
+  for (const auto& [range, reason] : declared_gaps_) {
+    if (reason == GapReason::kSkipped) skipped_end = std::max(skipped_end, range.end);
+    // A range that ends an epoch has no known length.
+    if (reason != GapReason::kLost || range.begin < get_epoch_start(range.end)) continue;
+    count += range.end - std::clamp(skipped_end, range.begin, range.end);
+  }
+  return count;
+}
+
 uint64_t ReorderBuffer::get_first_missing_count() const {
   return held_packets_.front().header.sequence - skip_declared_gaps(next_sequence_);
 }

@@ -33,6 +33,8 @@ class ReorderBuffer {
 
   uint64_t get_next_sequence() const { return next_sequence_; }
   bool is_waiting() const { return !held_packets_.empty(); }
+  // Returns the packets that were declared lost, and have not been reported as a gap yet.
+  uint64_t count_declared_losses() const;
   // The next two require is_waiting().
   uint64_t get_first_missing_count() const;
   TimePoint get_first_arrival_time() const { return held_packets_.front().arrival_time; }

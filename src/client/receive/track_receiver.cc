@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/common/control_channel.h"
 #include "link/timing.h"
 
 namespace listcast::client {
@@ -27,6 +28,7 @@ constexpr uint64_t kMinRateSampleCount = 16;
 
 bool TrackReceiver::handle_packet(TimePoint now, TrackKind kind, const ParsedPacket& packet) {
   kind_ = kind;
+  time_ = now;
   const uint64_t next_sequence = buffer_.get_next_sequence();
   add_gap(packet.skipped, GapReason::kSkipped);
   detect_longer_path(now, packet.header.sequence);
@@ -86,6 +88,7 @@ void TrackReceiver::await_hop_repair(TimePoint now, TimePoint loss_time) {
 }
 
 void TrackReceiver::handle_timeout(TimePoint now, std::vector<RepairMessage>& requests) {
+  time_ = now;
   while (now >= get_abandon_deadline()) {
     buffer_.abandon_first_range(*this);
     delivery_deadline_ = now + kMaxRepairDuration;
@@ -108,6 +111,31 @@ void TrackReceiver::handle_timeout(TimePoint now, std::vector<RepairMessage>& re
 
 TimePoint TrackReceiver::get_next_deadline() const {
   return std::min({get_abandon_deadline(), get_request_deadline(), get_keyframe_deadline()});
+}
+
+// If a hop drops all packets of the track, no packet follows its notices, and no gap is reported.
+FlowSample TrackReceiver::take_sample(TimePoint now) {
+  const uint64_t declared_count = buffer_.count_declared_losses();
+  // Another path may still deliver the newer ones.
+  const uint64_t overdue_count =
+      std::min(std::exchange(declared_loss_count_, declared_count), declared_count);
+  if (overdue_count > sampled_loss_count_) {
+    count_loss(overdue_count - std::exchange(sampled_loss_count_, overdue_count), now);
+  }
+  return std::exchange(sample_, {});
+}
+
+bool TrackReceiver::has_unsampled_loss() const {
+  return sample_.count.lost > 0 || buffer_.count_declared_losses() > sampled_loss_count_;
+}
+
+void TrackReceiver::count_loss(uint64_t count, TimePoint time) {
+  sample_.count += {count, count};
+  // As in estimate_due_time, but of any length.
+  const Duration outage_duration = 2 * std::min<int64_t>(count, INT32_MAX) * frame_interval_;
+  const TimePoint start_time =
+      std::max({progress_time_, introduction_time_, time - outage_duration});
+  sample_.loss_period.include_period({std::min(start_time, time), time});
 }
 
 // A longer path delivers a run of consecutive packets late. Repair delivers single ones.
@@ -216,6 +244,8 @@ TimePoint TrackReceiver::get_keyframe_deadline() const {
 
 void TrackReceiver::deliver_packet(const PacketHeader& header, ByteView payload,
                                    const link::Payload& storage) {
+  ++sample_.count.sent;
+  declared_loss_count_ = sampled_loss_count_ = 0;
   // A keyframe that is damaged in turn does not allow an earlier request.
   if (header.starts_independent_frame) needs_keyframe_ = false;
   if (!needs_keyframe_ && header.flags.is_end_of_frame && !header.flags.is_keyframe) {
@@ -227,6 +257,13 @@ void TrackReceiver::deliver_packet(const PacketHeader& header, ByteView payload,
 
 void TrackReceiver::report_gap(SequenceRange range, GapReason reason) {
   needs_keyframe_ = true;
+  if (reason == GapReason::kLost) {
+    // Most sequence numbers of an earlier epoch were never used.
+    const uint64_t count = range.end - std::max(range.begin, get_epoch_start(range.end));
+    const uint64_t sampled_count = std::min(count, sampled_loss_count_);
+    sampled_loss_count_ -= sampled_count;
+    if (count > sampled_count) count_loss(count - sampled_count, time_);
+  }
   events_.push_event(make_gap(to_integer(sender_), track_id_, range.begin, range.end, reason));
 }
 

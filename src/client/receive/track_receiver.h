@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/common/event_queue.h"
+#include "client/receive/loss_reporter.h"
 #include "client/receive/reorder_buffer.h"
 
 namespace listcast::client {
@@ -45,6 +46,11 @@ class TrackReceiver final : private ReorderBuffer::Output {
   // When a frame had last been arriving for longer than kMaxRepairDuration.
   TimePoint get_slow_frame_time() const { return slow_frame_time_; }
 
+  // Returns the counts since the previous call. Calls are at least kMaxRepairDuration apart, except
+  // for the last.
+  FlowSample take_sample(TimePoint now);
+  bool has_unsampled_loss() const;
+
  private:
   bool is_new_member(TimePoint time) const {
     return time < introduction_time_ + 2 * kMaxRepairDuration;
@@ -62,6 +68,9 @@ class TrackReceiver final : private ReorderBuffer::Output {
   TimePoint get_abandon_deadline() const;
   TimePoint get_request_deadline() const;
   TimePoint get_keyframe_deadline() const;
+
+  // Adds `count` packets, which were due until `time`, to the sample.
+  void count_loss(uint64_t count, TimePoint time);
 
   void deliver_packet(const PacketHeader& header, ByteView payload,
                       const link::Payload& storage) override;
@@ -113,6 +122,13 @@ class TrackReceiver final : private ReorderBuffer::Output {
   SequenceRange late_run_;
   // When a long such run last grew, or until when the path before a move may deliver.
   TimePoint late_arrival_time_ = TimePoint::min();
+  FlowSample sample_;
+  // Packets that were declared lost, and whose gap waits for the next packet: their number at the
+  // previous sample, and how many of them the samples have counted.
+  uint64_t declared_loss_count_ = 0;
+  uint64_t sampled_loss_count_ = 0;
+  // Of the latest call with a time.
+  TimePoint time_;
 };
 
 }  // namespace listcast::client

@@ -129,7 +129,6 @@ void MediaSender::remove_receiver(size_t slot) {
     track.interested &= ~to_bit(slot);
     track.skipped_ranges[slot] = {};
     track.history.remove_receivers(to_bit(slot));
-    track.outage_counter.remove_receivers(to_bit(slot));
   }
 }
 
@@ -174,10 +173,8 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
                             starts_frame && (flags.is_keyframe || !track.keyframe_sequence),
                             now - track.pause_end_time < kMaxRepairDuration / 2};
   if (track.listed == 0) {
-    if (track.awaiting_keyframe != 0 && track.sibling_tracks == 0) {
+    if (track.awaiting_keyframe != 0 && track.sibling_tracks == 0)
       ++statistics_.withheld_packet_count;
-      track.outage_counter.count_packet(now, track.awaiting_keyframe);
-    }
     return header.sequence;
   }
   const auto media_class = is_video ? wire::MediaClass::kVideo : wire::MediaClass::kAudio;
@@ -190,15 +187,13 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
                               header.sequence,
                               flags};
   track.history.add_packet(now, packet);
-  track.outage_counter.count_packet(now, track.listed);
   router_.send_packet(now, packet);
   if (sends_probes_ && now >= track.probe_time) {
     track.probe_time = now + telemetry::get_probe_interval(is_video);
-    PeerMask receivers = track.listed;
-    const Bytes report = telemetry::encode_sender_report(
-        {track.outage_counter.report_loss(now, receivers), router_.find_recent_failover(now)});
-    router_.send_packet(now, {media_class, true, TrackId{track_id}, receivers,
-                              link::Payload(report), router_.count_relay_paths(media_class)});
+    const auto failover = router_.find_recent_failover(now);
+    const Bytes report = failover ? telemetry::encode_client_failover(*failover) : Bytes();
+    router_.send_packet(
+        now, {media_class, true, TrackId{track_id}, track.listed, link::Payload(report)});
   }
   return header.sequence;
 }

@@ -4,7 +4,6 @@
 #include "client/common/track_catalog.h"
 #include "client/paths/router.h"
 #include "client/rate/rate_controller.h"
-#include "client/send/outage_loss_counter.h"
 #include "client/send/rate_meter.h"
 #include "client/send/send_history.h"
 
@@ -63,7 +62,6 @@ class MediaSender {
     // The value of `next_sequence` at the last pause of a video, or 0.
     uint64_t pause_sequence = 0;
     TimePoint probe_time = TimePoint::min();
-    OutageLossCounter outage_counter;
     bool needs_keyframe = false;
     // Whether the source has yet to answer a request.
     bool is_keyframe_requested = false;
@@ -129,9 +127,6 @@ class MediaSender {
   void discard_video(size_t slot);
   void handle_repair_request(TimePoint now, const Peer& peer, const RepairMessage& request);
   // See OutageLossCounter.
-  void handle_echo(TimePoint now, const link::FeedbackSample& sample) {
-    for (Track& track : tracks_) track.outage_counter.handle_echo(now, sample);
-  }
   // The uplink has dropped a packet of `header`. Tells its receivers not to wait for it.
   void handle_dropped_packet(TimePoint now, const wire::MediaHeader& header, PeerMask receivers);
 

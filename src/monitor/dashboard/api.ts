@@ -9,6 +9,7 @@ export interface LossCount {
 export type Hop =
   | { type: "relay_link"; from: string; to: string }
   | { type: "relay"; relay: string }
+  | { type: "unknown" }
   | { type: "gateway"; gateway: string }
   | { type: "gateway_link"; from: string; to: string; gateway: string }
   | ({ type: "uplink" | "downlink"; call_id: string; member: number; identity?: string }
@@ -29,6 +30,7 @@ export interface Event {
   };
   recent?: LossCount & { window_s: number };
   flow?: { sender: number; receiver: number; sender_identity?: string; receiver_identity?: string };
+  flows?: LossCount[];
   backup_relay?: string | null;
   packet_count?: number;
   delay_ms?: number;

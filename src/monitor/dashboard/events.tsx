@@ -14,6 +14,7 @@ const MAX_LISTED_CALL_COUNT = 3;
 export type EventRow = Event & { summary?: string };
 
 function HopName({ hop }: { hop: Hop }) {
+  if (hop.type === "unknown") return <>unknown</>;
   if (hop.type === "relay_link") {
     return <>link <RelayLink name={hop.from} /> → <RelayLink name={hop.to} /></>;
   }
@@ -25,7 +26,7 @@ function HopName({ hop }: { hop: Hop }) {
 }
 
 function Evidence({ event }: { event: Event }) {
-  const { evidence, flow, recent, backup_relay: backupRelay } = event;
+  const { evidence, flow, flows, recent, backup_relay: backupRelay } = event;
   const packets = formatQuantity(event.packet_count ?? 0, "packet");
   if (backupRelay === null) return <>{packets} had no route</>;
   if (backupRelay && !event.packet_count) return <>a sender moved to <RelayLink name={backupRelay} /></>;
@@ -41,6 +42,7 @@ function Evidence({ event }: { event: Event }) {
   if (evidence.worst_stream) {
     parts.push(`worst stream ${formatPercent(evidence.worst_stream.loss_percent)}`);
   }
+  if (flows) parts.push(`${formatPercent(event.loss_percent ?? 0)} in the worst 12 s`);
   return (
     <>
       {parts.join(" · ")}
@@ -48,6 +50,7 @@ function Evidence({ event }: { event: Event }) {
         <>
           {" · "}<bdi>{flow.sender_identity ?? `member ${flow.sender}`}</bdi>
           {" to "}<bdi>{flow.receiver_identity ?? `member ${flow.receiver}`}</bdi>
+          {flows && flows.length > 1 && `, the worst of ${flows.length} flows`}
         </>
       )}
     </>

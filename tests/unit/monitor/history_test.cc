@@ -227,6 +227,46 @@ TEST_F(HistoryTest, RefutedOutageLosesItsCallsAndFailovers) {
   EXPECT_EQ(history.list_events({}), json({later_failover, outage}));
 }
 
+// Member 2 has missed `lost_count` packets of member 1.
+json make_report(int episode, int lost_count,
+                 const json& hop = {{"type", "unknown"}, {"relay", "b"}}) {
+  json event = make_event(100, 105, lost_count / 6.0);
+  event.update({{"kind", "degraded"},
+                {"hop", hop},
+                {"evidence", {{"lost", lost_count}}},
+                {"flow", {{"call_id", "01"}, {"sender", 1}, {"track", 0}, {"receiver", 2}}},
+                {"report", {{"episode", episode}, {"lost", lost_count}}}});
+  return event;
+}
+
+TEST_F(HistoryTest, ReportsOfOneEpisodeAtSeveralRelaysAreOneRow) {
+  const json hop = {{"type", "relay_link"}, {"from", "a"}, {"to", "b"}};
+  History history(file, {});
+  history.record_events({make_report(0, 40, hop), make_report(0, 60), make_report(0, 40, hop)});
+  history.record_events(json::array({make_report(1, 7)}));
+  EXPECT_EQ(history.list_events({}), json({make_report(1, 7), make_report(0, 60, hop)}));
+}
+
+TEST_F(HistoryTest, UnknownHopIsThatOfAConcurrentVerdictThatExplainsTheLoss) {
+  History history(file, {});
+  const auto get_hop_after = [&](const json& event) {
+    history.record_events(json::array({event}));
+    const json events = history.list_events({});
+    return std::ranges::find(events, "degraded", [](const json& row) { return row["kind"]; })
+        ->at("hop");
+  };
+  const json report = make_report(0, 120);
+  ASSERT_EQ(get_hop_after(report), report["hop"]);
+  EXPECT_EQ(get_hop_after(make_event(100, 105, 2)), report["hop"]) << "too little loss";
+  EXPECT_EQ(get_hop_after(make_event(120, 125, 50)), report["hop"]) << "another period";
+  json silence = make_event(100, 105, 100);
+  silence["kind"] = "unreachable";
+  silence["hop"]["member"] = 3;
+  EXPECT_EQ(get_hop_after(silence), report["hop"]) << "another member";
+  silence["hop"]["member"] = 1;
+  EXPECT_EQ(get_hop_after(silence), silence["hop"]);
+}
+
 TEST_F(HistoryTest, NestedFailureKeepsItsOwnRowAndItsFailovers) {
   json outage = make_event(100, 150, 0);
   outage.update({{"kind", "unreachable"}, {"hop", {{"type", "relay"}, {"relay", "a"}}}});

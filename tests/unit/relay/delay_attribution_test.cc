@@ -1,5 +1,6 @@
 // A queue that drops nothing causes no verdict on another hop.
 #include "tests/support/known_issue.h"
+#include "tests/support/loss_report.h"
 #include "tests/unit/relay/attribution_fixture.h"
 
 namespace listcast::relay {
@@ -50,12 +51,18 @@ class DelayAttributionTest : public AttributionTest {
     probe.receivers.push_back(receiver->entry);
     sender->send_media(probe, 0);
     overload_link(link);
+    link.reset();
+    receiver->primary_session->send_record(
+        network.now, wire::kLossReportRecord,
+        testing::encode_flow_loss({kCall, sender->entry.member, probe.track}, {1000, 20}));
+    network.run_for(100ms);
     sender->send_media(probe, 0);
     network.run_for(100ms);
     const auto snapshot = get_relay(2).core->get_telemetry().take_snapshot(network.now, {});
     std::vector<PathHop> hops;
     hops.reserve(snapshot.degradations.size());
-    for (const auto& row : snapshot.degradations) hops.push_back(row.detail.worst_hop);
+    for (const auto& row : snapshot.degradations)
+      hops.push_back(row.detail.find_lossy_hop().value_or(PathHop{}));
     return hops;
   }
 
@@ -87,9 +94,9 @@ TEST_F(DelayAttributionTest, VideoThatWaitsForQueuedFeedbackIsCongestionOfTheUpl
               ElementsAre(get_home_hop(HopType::kUplink, *receiver)));
 }
 
-TEST_F(DelayAttributionTest, DegradationByQueuedFeedbackNamesTheUplink) {
+TEST_F(DelayAttributionTest, DegradationByQueuedFeedbackNamesTheDownlinkWhoseQueueDropped) {
   EXPECT_THAT(list_hops_degraded_by_overload(receiver->port.uplink),
-              ElementsAre(get_home_hop(HopType::kUplink, *receiver)));
+              ElementsAre(get_home_hop(HopType::kDownlink, *receiver)));
 }
 
 TEST_F(DelayAttributionTest, DegradationByAQueuedDownlinkNamesTheDownlink) {

@@ -3,14 +3,15 @@
 #include <nlohmann/json.hpp>
 
 #include "telemetry/api_format.h"
+#include "tests/support/loss_report.h"
 #include "tests/unit/telemetry/simulated_path.h"
 
 namespace listcast::telemetry {
 namespace {
 
-using testing::ElementsAre;
-using testing::IsEmpty;
-using testing::IsSubsetOf;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::IsSubsetOf;
 using Path = SimulatedPath;
 
 constexpr int kAudioRate = 50;
@@ -127,8 +128,10 @@ TEST(AttributionTest, BlamesNothingForReorderingDelayMuteOmissionOrRestart) {
     path.restart_ingress();
     path.run_for(15s);
     EXPECT_THAT(path.get_blamed_hops(), IsEmpty());
-    EXPECT_THAT(path.get_relay(Path::kEgress).take_snapshot(path.get_time(), {}).degradations,
-                IsEmpty());
+    for (const CallId call : {CallId{1}, CallId{2}, CallId{3}}) {
+      const auto traces = path.get_relay(Path::kEgress).list_traces(path.get_time(), call);
+      EXPECT_EQ(compute_residual_loss_ratio(traces.at(0)), 0);
+    }
   }
 }
 
@@ -136,6 +139,10 @@ TEST(AttributionTest, ClearsAVerdictAndKeepsItForALateMonitor) {
   Path path(1, {kVideoRate});
   path.relay_link.loss_ratio = 0.1;
   path.run_for(10s);
+  path.get_relay(Path::kEgress)
+      .receive_loss_report(
+          path.get_time(), Path::get_downlink_hop(0).peer,
+          listcast::testing::encode_flow_loss(Path::get_stream_id(0), {1650, 165}));
   path.relay_link.loss_ratio = 0;
   path.run_for(15s);
   EXPECT_THAT(path.list_loss_verdicts(), IsEmpty());
@@ -145,7 +152,7 @@ TEST(AttributionTest, ClearsAVerdictAndKeepsItForALateMonitor) {
   EXPECT_FALSE(snapshot.verdicts[0].is_active);
   EXPECT_NEAR(snapshot.verdicts[0].detail.peak.count.get_ratio(), 0.1, 0.03);
   ASSERT_EQ(snapshot.degradations.size(), 1);
-  EXPECT_EQ(snapshot.degradations[0].detail.worst_hop, Path::get_link_hop());
+  EXPECT_EQ(snapshot.degradations[0].detail.find_lossy_hop(), Path::get_link_hop());
 }
 
 // Returns the only verdict of the egress relay as the API shows it, with the path's clock as Unix
@@ -190,7 +197,8 @@ TEST(AttributionTest, NamesARepairedLinkButNoDegradedFlow) {
   const HopMeasurement link = egress.list_traces(path.get_time(), CallId{1}).at(0).hops.at(2);
   EXPECT_NEAR(link.count.get_ratio(), 0.05, 0.005);
   EXPECT_LT(link.residual.get_ratio(), 0.001);
-  EXPECT_THAT(egress.take_snapshot(path.get_time(), {}).degradations, IsEmpty());
+  EXPECT_LT(compute_residual_loss_ratio(egress.list_traces(path.get_time(), CallId{1}).at(0)),
+            0.001);
 }
 
 TEST(AttributionTest, TracesEachHopsLoss) {

@@ -66,7 +66,7 @@ TEST(StreamPathTest, HandlesWraparoundAndIgnoresChangedGenerations) {
   add_reading(190, 177, 1);
   add_reading(5000, 277, 2);
   add_reading(5100, 377, 2);
-  EXPECT_EQ(path.link.get_sum({}), (LossCount{300, 3}));
+  EXPECT_EQ(path.link->residual.get_sum({}), (LossCount{300, 3}));
 }
 
 TEST(StreamPathTest, DoesNotCountAPacketThatIsRepairedAfterItsProbe) {
@@ -76,7 +76,7 @@ TEST(StreamPathTest, DoesNotCountAPacketThatIsRepairedAfterItsProbe) {
     path.add_reading({}, {{sent_count, 1, true}, 1, 0, received_count});
     sent_count += 100;
   }
-  EXPECT_EQ(path.link.get_sum({}), (LossCount{500, 0}));
+  EXPECT_EQ(path.link->residual.get_sum({}), (LossCount{500, 0}));
 }
 
 TEST(StreamPathTest, DoesNotCountPacketsWhoseDetourOvertakesALateProbe) {
@@ -91,7 +91,7 @@ TEST(StreamPathTest, DoesNotCountPacketsWhoseDetourOvertakesALateProbe) {
                                             {432, 422, 497}}) {
     path.add_reading({}, {{sent_count, 1, true}, 1, 0, link_count, total_count});
   }
-  EXPECT_EQ(path.link.get_sum({}), (LossCount{432, 3}));
+  EXPECT_EQ(path.link->residual.get_sum({}), (LossCount{432, 3}));
 }
 
 TEST(LossPeriodTest, LeavesOutSporadicDropsBeforeAndAfterTheLoss) {

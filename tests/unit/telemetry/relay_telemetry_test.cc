@@ -9,6 +9,7 @@
 #include "telemetry/snapshot_limit.h"
 #include "telemetry/snapshot_merge.h"
 #include "tests/support/known_issue.h"
+#include "tests/support/loss_report.h"
 
 namespace listcast::telemetry {
 namespace {
@@ -163,11 +164,13 @@ TEST_F(RelayTelemetryTest, VideoThatIsShedForALinkDegradesItsFlowOnThatLink) {
     const auto probe = egress.receive_probe(
         now, stream, ingress,
         telemetry.extend_probe(sent_probe.value_or(ReceivedProbe{}), kNeighbor));
+    egress.receive_loss_report(now, Hop::for_client(stream.call, MemberId{2}),
+                               listcast::testing::encode_flow_loss(stream, {100, 40}));
     if (probe) egress.consume_probe(*probe, MemberId{2});
     egress.handle_timeout(now);
   });
   const Snapshot snapshot = egress.take_snapshot(now);
-  EXPECT_EQ(snapshot.degradations.at(0).detail.worst_hop,
+  EXPECT_EQ(snapshot.degradations.at(0).detail.find_lossy_hop(),
             (PathHop{HopType::kRelayLink, kNeighbor, ingress}));
   EXPECT_THAT(snapshot.verdicts, IsEmpty());
   EXPECT_EQ(egress.list_traces(now, stream.call).at(0).hops.at(1).count.lost, 0);
@@ -588,16 +591,11 @@ TEST_F(OutageTest, DistantNeighborGetsTheTimeOfOneRetry) {
   EXPECT_THAT(list_verdict_keys(), ::testing::ElementsAre(dead_link));
 }
 
-TEST_F(RelayTelemetryTest, SendersReportOfItsDownlinkNeedsGapsAndDegradesAtMostOneCall) {
-  const Bytes report = encode_sender_report({OutageLoss{.count = {100, 50}, .is_downlink = true}});
-  for (const uint64_t lost_count : {0, 10}) {
-    run_rounds(2, [&] { sample_traffic(kClient, 0, lost_count); });
-    const auto probe =
-        telemetry.receive_probe(now, {kClient.call, kClient.member}, kClient, report);
-    for (uint32_t member = 2; probe && member < 100; ++member)
-      telemetry.record_blocked_video(*probe, MemberId{member});
-    EXPECT_EQ(telemetry.take_snapshot(now).degradations.size(), lost_count > 0 ? kMaxCallSize : 0);
-  }
+TEST(ClientFailoverTest, IsReadBehindTheLossCountsOfAnOlderSender) {
+  Bytes payload(9, 1);
+  EXPECT_FALSE(parse_client_failover(payload));
+  std::ranges::copy(encode_client_failover({kNeighbor, kRelay}), std::back_inserter(payload));
+  EXPECT_EQ(parse_client_failover(payload).value_or(ClientFailover{}).from, kNeighbor);
 }
 
 TEST_F(RelayTelemetryTest, GapsDuringALongBacklogAreNoEvidenceAgainstAnUplink) {
@@ -735,6 +733,8 @@ TEST_F(RelayTelemetryTest, MemoryStaysFlatUnderChurnWhileEveryFlowIsLossy) {
       telemetry.sample_link(now, client, statistics, true, {});
       telemetry.count_sent(telemetry.count_received({CallId{call}}, client), client);
       telemetry.record_failover(now, CallId{call}, kRelay, kNeighbor);
+      telemetry.receive_loss_report(now, client,
+                                    listcast::testing::encode_flow_loss({CallId{call}}, {100, 10}));
       const auto probe = telemetry.receive_probe(now, {CallId{call}}, client, {});
       if (probe) telemetry.consume_probe(*probe, client.member);
       if (call < first_call + kReplacedCount) telemetry.remove_link(client);

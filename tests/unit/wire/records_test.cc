@@ -94,7 +94,7 @@ TEST(MediaRecordTest, RejectsInvalidRecords) {
 
 TEST(ControlRecordTest, RoundTrips) {
   const SocketAddress address = SocketAddress::parse("[2001:db8::1]:9").value();
-  const AttachmentStatus status{false, true, address, true, 42, RelayId{7}, true};
+  const AttachmentStatus status{false, true, address, true, 42, RelayId{7}, true, true};
   EXPECT_EQ(parse_attachment_status(encode_attachment_status(status)), status);
   DeniedSenders denied{std::vector(kMaxDeniedSenderCount, MemberId{70000})};
   EXPECT_EQ(parse_denied_senders(encode_denied_senders(denied)).value().members, denied.members);
